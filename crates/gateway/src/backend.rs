@@ -21,6 +21,11 @@ pub trait Backend: Send + Sync + 'static {
         u64::MAX
     }
 
+    /// How many threads may check signatures at once, when one cannot keep up.
+    fn signature_threads(&self) -> usize {
+        1
+    }
+
     /// How far this node's shard is final. A node that is in no shard leaves it at the default.
     fn finality(&self) -> watch::Receiver<Finality>;
 

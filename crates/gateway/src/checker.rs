@@ -1,8 +1,8 @@
 //! The thread that checks signatures, and hands sound submissions to the backend.
 //!
 //! A signature costs a third as much in a batch, so whatever is waiting, from all streams, is
-//! checked together. There is one thread, so a token's submissions reach the backend in the order
-//! given.
+//! checked together. One thread hands them on, so a token's submissions reach the backend in the order
+//! given. It starts helpers only while it has fallen behind.
 //!
 //! - **Tokens take turns,** however many streams each has: the one that has had the fewest orders
 //!   checked goes next. Those of a [pushy](crate::conduct) token count four times.
@@ -28,7 +28,7 @@ use std::{
 };
 
 use kedge_api::Grant;
-use kedge_ledger::{Genesis, Input, check_inputs};
+use kedge_ledger::{Checked, Genesis, Input, check_inputs};
 use kedge_service::{Overload, Refusal, Request};
 use parking_lot::Mutex;
 
@@ -37,6 +37,8 @@ use crate::{Backend, Call, Responder, Strain, conduct::Conduct, limits::CROWDED,
 /// The tokens share a batch of about this many orders. Larger ones are hardly cheaper, and keep their
 /// first waiting.
 const BATCH: usize = 512;
+/// A helper is started only for this many signatures, since fewer cost much more each.
+const MIN_SHARE: usize = BATCH / 2;
 /// How many orders one turn takes. A token under suspicion gets only one turn in each batch.
 const TURN: usize = 16;
 /// What each order of a pushy token counts as.
@@ -173,7 +175,8 @@ impl Desk {
 
     /// Checks one batch, and a small one for each token under suspicion that gets a turn.
     fn round(&mut self, now: Instant) {
-        let room = self.backend.room().min(BATCH as u64) as usize;
+        let most = BATCH * self.backend.signature_threads();
+        let room = self.backend.room().min(most as u64) as usize;
         for (token, queue) in &mut self.queues {
             if !queue.waiting.is_empty() && (self.is_revoked)(token.id) {
                 queue.refuse_all();
@@ -221,7 +224,7 @@ impl Desk {
         let part = |(token, (input, responder))| (input, (token, responder));
         let (inputs, senders): (Vec<_>, Vec<_>) = batch.into_iter().map(part).unzip();
         let began = Instant::now();
-        let checked = self.strain.watch(|| check_inputs(&self.genesis, inputs));
+        let checked = self.check_in_shares(inputs);
         let penalty = (began.elapsed() * PENALTY).min(MAX_PENALTY);
 
         let mut calls = Vec::with_capacity(checked.len());
@@ -239,6 +242,25 @@ impl Desk {
         if !calls.is_empty() {
             self.backend.ask(calls);
         }
+    }
+
+    fn check_in_shares(&self, mut inputs: Vec<Input>) -> Vec<Checked> {
+        let Self { genesis, strain, .. } = self;
+        let check = |inputs| strain.watch(|| check_inputs(genesis, inputs));
+        let shares = (inputs.len() / MIN_SHARE).clamp(1, self.backend.signature_threads());
+        let length = inputs.len() / shares;
+        thread::scope(|scope| {
+            let start = |nth| {
+                let share = inputs.split_off(nth * length);
+                scope.spawn(move || check(share))
+            };
+            let helpers = Vec::from_iter((1..shares).rev().map(start));
+            let mut checked = check(inputs);
+            for helper in helpers.into_iter().rev() {
+                checked.extend(helper.join().expect("a panic ends the process"));
+            }
+            checked
+        })
     }
 }
 

@@ -34,7 +34,8 @@ pub struct RuntimeSettings {
     /// only if the first is always busy.
     pub workers: NonZeroUsize,
     /// How many threads share the signatures of a proof that is being verified, and the hashes of
-    /// a large block. With one, each of the verifier's threads checks its own.
+    /// a large block. With one, each of the verifier's threads checks its own. A leader that falls
+    /// behind with its clients' signatures uses up to half as many.
     pub signature_threads: NonZeroUsize,
     /// For nodes that share a machine: how many of its processors their provers may claim between
     /// them. Give each node the same number.

@@ -11,9 +11,9 @@ use crate::Answered;
 
 const BUSY: Refusal = Refusal::Overloaded { cause: Overload::Unanchored, retry_after: ECHO };
 
-/// Keeps what it is asked, and has room for so many orders in all, if it says.
+/// Keeps what it is asked, and has room for so many orders in all and so many threads, if it says.
 #[derive(Default)]
-struct Shard(Mutex<Vec<Call>>, Mutex<Option<usize>>);
+struct Shard(Mutex<Vec<Call>>, Mutex<Option<usize>>, Mutex<Option<usize>>);
 
 impl Shard {
     fn orders(&self) -> u64 {
@@ -47,6 +47,10 @@ impl Backend for Shard {
 
     fn room(&self) -> u64 {
         self.1.lock().map_or(u64::MAX, |most| (most as u64).saturating_sub(self.orders()))
+    }
+
+    fn signature_threads(&self) -> usize {
+        self.2.lock().unwrap_or(1)
     }
 
     fn finality(&self) -> watch::Receiver<Finality> {
@@ -260,4 +264,22 @@ fn what_a_token_has_waiting_when_it_is_revoked_never_reaches_the_shard() {
     rig.desk.is_revoked = Box::new(|id| id == 1);
     rig.round();
     assert_eq!((rig.shard.0.lock().len(), rig.waiting(1)), (1, 0));
+}
+
+#[test]
+fn helpers_keep_the_order_and_find_the_forgery_in_each_share() {
+    let mut rig = Rig::new();
+    *rig.shard.2.lock() = Some(3);
+    let (nonces, is_forged) = (0..3 * BATCH as u64 - 1, |nonce: &u64| nonce % 500 == 100);
+    for nonce in nonces.clone() {
+        let mut signed = rig.ledger.pay(transfer(0, nonce, 1, 1)).orders().unwrap().clone();
+        signed.signature.0[32] ^= u8::from(is_forged(&nonce));
+        rig.queue_copies(1, 1, &signed);
+    }
+    rig.round();
+    let nonce_of = |call: &Call| {
+        let Request::Submit(checked) = &call.request else { unreachable!() };
+        checked.sound().unwrap().orders().unwrap().body.0[0].id().nonce.0
+    };
+    assert!(rig.shard.0.lock().iter().map(nonce_of).eq(nonces.filter(|it| !is_forged(it))));
 }
