@@ -79,6 +79,8 @@ impl Port {
         http_2: Router,
     ) -> Arc<Self> {
         tls.alpn_protocols = vec![HTTP_2.to_vec(), b"http/1.1".to_vec()];
+        // Until it is given a state, a router builds a route's layers anew for each call.
+        let [http_1, http_2] = [http_1, http_2].map(|router| router.with_state(()));
         Arc::new(Self { acceptor: Arc::new(tls).into(), settings, http_1, http_2 })
     }
 

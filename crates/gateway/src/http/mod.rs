@@ -31,7 +31,7 @@ use http_body_util::{BodyExt, LengthLimitError, Limited};
 use kedge_api::{Error, Malformed, TokenError};
 use kedge_service::Refusal;
 use tokio::time::timeout;
-use tonic::{Status, metadata::MetadataMap, service::Interceptor};
+use tonic::Status;
 use utoipa::{
     OpenApi,
     openapi::security::{Http, HttpAuthScheme, SecurityScheme},
@@ -68,7 +68,7 @@ pub(crate) fn routes(gateway: Arc<Gateway>, tokens: Tokens) -> Router {
     Router::from(calls::routes())
         .route("/metrics", get(metrics::scrape))
         .route("/console/overview", get(overview::get).with_state(Arc::default()))
-        .route_layer(from_fn_with_state((gateway.clone(), tokens), guard))
+        .route_layer(from_fn_with_state(Arc::new((gateway.clone(), tokens)), guard))
         .merge(console::routes())
         .route("/livez", get("alive\n"))
         .route("/readyz", get(async move |check| metrics::readiness(&gateway, check)))
@@ -101,16 +101,16 @@ struct Guest {
 
 /// Reads no body before the token is known to be good, and makes the token pay for large ones.
 async fn guard(
-    State((gateway, mut tokens)): State<(Arc<Gateway>, Tokens)>,
+    State(door): State<Arc<(Arc<Gateway>, Tokens)>>,
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     let (mut head, body) = request.into_parts();
-    let metadata = MetadataMap::from_headers(head.headers.clone());
-    let (caller, ()) =
-        Caller::of(tokens.call(tonic::Request::from_parts(metadata, Default::default(), ()))?)?;
+    let (gateway, tokens) = &*door;
+    let caller = tokens.identify(&head.headers).map_err(Error::from)?;
+    caller.ensure_not_revoked()?;
     let call = head.extensions.remove().ok_or(Error::from(TokenError::Missing))?;
-    let guest = Guest { gateway, caller, call };
+    let guest = Guest { gateway: gateway.clone(), caller, call };
     let body = guest.read(body).await?;
     head.extensions.insert(guest.clone());
     let is_read = guest.caller.is_reader() || head.method == Method::GET;
