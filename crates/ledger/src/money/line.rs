@@ -4,6 +4,7 @@ use crate::{AccountId, Amount, Nonce, Posting, Record, Side, Standing};
 
 impl Record {
     /// The accounts whose statements have this record, each once.
+    #[inline]
     pub fn accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
         let subject = match *self {
             Self::Opened(opening) => Some(opening.account),
@@ -24,6 +25,7 @@ impl Record {
     }
 
     /// What it added to `account`'s balance. A debit is negative.
+    #[inline]
     pub fn change_to(&self, account: AccountId) -> i128 {
         let signed = |posting: Posting| match posting.side {
             Side::Credit => i128::from(posting.amount.0),
@@ -33,6 +35,7 @@ impl Record {
     }
 
     /// How it left `account`, which stood as `before`.
+    #[inline]
     pub fn leaves(&self, account: AccountId, before: Standing) -> Standing {
         let own_order = self.order().map(|order| order.id()).filter(|id| id.payer == account);
         Standing {

@@ -140,6 +140,7 @@ impl Record {
     }
 
     /// The order that took a nonce here, if any did.
+    #[inline]
     pub fn order(&self) -> Option<Order> {
         match *self {
             Self::Cancelled(id) => Some(Order::Cancel(id)),
@@ -211,6 +212,7 @@ impl Record {
     }
 
     /// Every change that this record made to a balance, the debit first.
+    #[inline]
     pub fn postings(&self) -> impl Iterator<Item = Posting> + use<> {
         let posting = |account, side, transfer: &Transfer| {
             Some(Posting { account, side, amount: transfer.amount })

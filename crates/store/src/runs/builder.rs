@@ -33,6 +33,11 @@ impl Builder {
         Self { label, paging, census, levels: vec![OpenPage::new(0, paging)], tree, filter }
     }
 
+    /// Makes room for this much of the tree.
+    pub(super) fn reserve(&mut self, bytes: usize) {
+        self.tree.pending.reserve(bytes);
+    }
+
     /// Adds rows, which must not sort before any that were added earlier.
     pub(super) fn push(&mut self, segment: Segment) -> io::Result<()> {
         self.filter.insert(segment.hash);

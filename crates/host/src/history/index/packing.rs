@@ -18,18 +18,32 @@ pub(super) fn pack<'a>(row: &impl BorshSerialize, buffer: &'a mut [u8; 256]) -> 
     row.serialize(&mut unused).expect("no kind of row is longer");
     let words = (MAX_PLAIN_BYTES - unused.len()).div_ceil(WORD_BYTES);
 
-    let mut end = 0_u8;
+    let mut end = 0;
     for word in &plain.as_chunks::<WORD_BYTES>().0[..words] {
-        let (start, mut mask) = (end, 0);
-        end = end.wrapping_add(1);
-        for (nth, &byte) in word.iter().enumerate() {
-            buffer[usize::from(end)] = byte;
-            mask |= u8::from(byte != 0) << nth;
-            end = end.wrapping_add(u8::from(byte != 0));
-        }
-        buffer[usize::from(start)] = mask;
+        let (mask, kept, count) = squeeze(u64::from_le_bytes(*word));
+        buffer[end] = mask;
+        buffer[end + 1..][..WORD_BYTES].copy_from_slice(&kept.to_le_bytes());
+        end += 1 + count;
     }
-    &buffer[..end.into()]
+    &buffer[..end]
+}
+
+/// Which bytes of `word` are not zero, those bytes side by side, and how many they are.
+#[allow(clippy::arithmetic_side_effects, reason = "no sum leaves its byte")]
+fn squeeze(word: u64) -> (u8, u64, usize) {
+    const ONES: u64 = u64::from_le_bytes([1; WORD_BYTES]);
+    const LOW_BITS: u64 = 0x7F * ONES;
+    const GATHER: u64 = u64::from_be_bytes([1, 2, 4, 8, 16, 32, 64, 128]);
+
+    let flags = (((word & LOW_BITS) + LOW_BITS) | word) >> 7 & ONES;
+    let [mask, count] = [GATHER, ONES].map(|factor| (flags.wrapping_mul(factor) >> 56) as u8);
+    let first = mask.trailing_zeros() % u8::BITS;
+    // They are usually one number's, and so side by side already.
+    if (u32::from(mask >> first) + 1).is_power_of_two() {
+        return (mask, word >> (8 * first), count.into());
+    }
+    let kept = word.to_be_bytes().into_iter().filter(|&byte| byte != 0);
+    (mask, kept.fold(0, |kept, byte| kept << 8 | u64::from(byte)), count.into())
 }
 
 /// Reads a row back, unless the bytes are not one of this kind.

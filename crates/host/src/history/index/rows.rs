@@ -9,6 +9,8 @@
 //! | the blocks | block with records | its earliest time |
 //! | the times | record that begins a piece | its time |
 
+use std::collections::VecDeque;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
     AccountId, BucketId, MainHeight, Record, Sequence, ShardId, Stamp, Standing, Timestamp,
@@ -21,6 +23,11 @@ use super::packing::{MAX_PLAIN_BYTES, pack};
 
 /// Raising it has every member build its index again.
 pub(super) const VERSION: u8 = 1;
+
+/// A line of a payment with no reference takes a little less.
+const USUAL_ROW_BYTES: usize = 56;
+/// The standings of so many records are looked up in a run, so that their cache misses overlap.
+const LOOKUP_RECORDS: usize = 256;
 
 /// Whose rows lie together.
 #[derive(Clone, Copy)]
@@ -72,6 +79,7 @@ pub(super) struct ArrivalRow {
 /// A block's rows in the table of lines.
 pub(super) fn lines(AnchoredBlock { anchor, block }: &AnchoredBlock) -> Batch {
     let (mut batch, buffer) = (Batch::new(block.header.height().0), &mut [0; 256]);
+    batch.reserve(block.records.len().saturating_mul(2), USUAL_ROW_BYTES);
     for shift in &block.shifts {
         for group in [Group::Map, Group::Bucket(shift.bucket)] {
             batch.push(group.number(), 0, pack(shift, buffer));
@@ -85,17 +93,26 @@ pub(super) fn lines(AnchoredBlock { anchor, block }: &AnchoredBlock) -> Batch {
         (timed(&block.stamps, block.records.len()).peekable(), Timestamp(0));
     let mut standings = FxHashMap::from_iter(block.changes.iter().map(|it| (it.id, it.before)));
     let anchored = anchor.main_height();
+    let mut befores = VecDeque::new();
     for (index, &record) in (0..).zip(&block.records) {
         if let Some(stamp) = stamps.next_if(|it| it.first == index) {
             time = stamp.time;
             batch.push(Group::Times.number(), index, pack(&time, buffer));
         }
+        if (index as usize).is_multiple_of(LOOKUP_RECORDS) {
+            for (at, record) in (index..).zip(&block.records[index as usize..]).take(LOOKUP_RECORDS)
+            {
+                record.accounts().for_each(|account| {
+                    let standing = standings.entry(account).or_default();
+                    let after = record.leaves(account, standing.unwrap_or_default());
+                    befores.push_back((at, account, standing.replace(after)));
+                });
+            }
+        }
         let line = |before| LineRow { before, time, anchored, record };
         let mut owner = None;
-        for account in record.accounts() {
-            let standing = standings.entry(account).or_default();
-            batch.push(Group::Account(account).number(), index, pack(&line(*standing), buffer));
-            *standing = Some(record.leaves(account, standing.unwrap_or_default()));
+        while let Some((_, account, before)) = befores.pop_front_if(|(at, ..)| *at == index) {
+            batch.push(Group::Account(account).number(), index, pack(&line(before), buffer));
             owner = Some(account);
         }
         if let Some(ticket) = record.arrival() {
