@@ -8,7 +8,8 @@ taken over a stretch of steady load, which leaves out making the ledger and chec
 by the payments offered meanwhile. So it means nothing if the ledger fell behind. It needs Linux.
 
 On a ledger of `kedge dev` it also splits `nodes` by role and thread, and counts page faults. What no
-other thread accounts for is put down to the provers' work outside the burn.
+other thread accounts for is put down to the provers' work outside the burn. `peak_mb` and
+`budget_mb` are those of the member that came nearest to its memory budget.
 """
 
 import json
@@ -26,7 +27,7 @@ SETTLE_S = 3
 
 
 def sample(kedge, cluster, pid):
-    """The time, and the microseconds used so far. None if a process did not answer."""
+    """The time, the microseconds used so far, and memory. None if a process did not answer."""
     command = [kedge, "status", "--cluster", cluster, "--json"]
     printed = subprocess.run(command, capture_output=True, check=False).stdout
     try:
@@ -35,17 +36,23 @@ def sample(kedge, cluster, pid):
         counters = [node["status"]["counters"] for node in nodes_in(ledger)]
         folder, leaders = Path(cluster).parent, {shard["leader"] for shard in ledger["shards"]}
         split = threads.used(folder, leaders) if (folder / "nodes.json").exists() else {}
+        peaks = threads.peak_bytes(folder) if split else {}
     except (OSError, TypeError, ValueError):
         return None
     proofs = sum(each["proof_cpu_us"] for each in counters)
     nodes = sum(each["process_cpu_us"] for each in counters) - proofs
     if split:
         split["followers.prove"] = nodes - sum(us for name, us in split.items() if "." in name)
-    return time.time(), split | {
+    budgets = {
+        node["name"]: node["status"]["counters"].get("process_budget_bytes")
+        for node in nodes_in(ledger)
+    }
+    used = split | {
         "nodes": nodes,
         "generator": sum(map(int, ticks)) * 1e6 / os.sysconf("SC_CLK_TCK"),
         "proofs": proofs,
     }
+    return time.time(), used, {name: (peak, budgets[name]) for name, peak in peaks.items()}
 
 
 def nodes_in(value):
@@ -63,9 +70,13 @@ def per_payment(samples, report):
     steady = [each for each in samples if each and SETTLE_S <= each[0] - began <= seconds]
     if len(steady) < 2:
         return None
-    (first_s, first), (last_s, last) = steady[0], steady[-1]
+    (first_s, first, _), (last_s, last, memory) = steady[0], steady[-1]
     payments = report["offered"] / seconds * (last_s - first_s)
     costs = {name: round((last[name] - first.get(name, 0)) / payments, 2) for name in last}
+    if memory:
+        pairs = [(memory[name][0], max(each[2][name][1] for each in steady)) for name in memory]
+        peak, budget = max(pairs, key=lambda pair: pair[0] / pair[1])
+        costs |= {"peak_mb": peak // 10**6, "budget_mb": budget // 10**6}
     return costs | {"over_s": round(last_s - first_s, 1)}
 
 

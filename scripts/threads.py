@@ -26,3 +26,13 @@ def used(folder: Path, leaders: set[str]) -> dict[str, float]:
             if name != "prove":
                 totals[f"{role}.{name}"] += time_ns // 1000
     return dict(totals)
+
+
+def peak_bytes(folder: Path) -> dict[str, int]:
+    """The most that each shard's member has had resident, by its name."""
+    peaks = {}
+    for node in json.loads((folder / "nodes.json").read_text()):
+        if isinstance(node["shard"], int):
+            status = Path("/proc", str(node["pid"]), "status").read_text()
+            peaks[node["name"]] = int(status.partition("VmHWM:")[2].split()[0]) << 10
+    return peaks
