@@ -1,5 +1,7 @@
 //! The state at a point within a block, from the block's own witness.
 
+use std::hint::black_box;
+
 use kedge_ledger::{
     Account, AccountId, Accounts, Books, BucketId, BucketSummary, BucketWitness, Format, Hash,
     PriorState, Threads, Touched, Witness, runs_of_buckets,
@@ -125,6 +127,13 @@ impl Accounts for Replayed<'_> {
 }
 
 impl PriorState for Replayed<'_> {
+    #[inline]
+    fn prefetch(&self, id: AccountId) {
+        if let Some(index) = self.directory.find(id) {
+            black_box((self.accounts[index].id, self.accounts[index].is_changed()));
+        }
+    }
+
     fn bucket(&self, _: BucketId) -> BucketSummary {
         unreachable!("only a move asks for a bucket, and a block with one is proved whole")
     }

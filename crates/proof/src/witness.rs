@@ -1,5 +1,7 @@
 //! A witness in the role of the prior state.
 
+use std::hint::black_box;
+
 use kedge_ledger::{
     Account, AccountId, Accounts, Amount, Books, BucketId, BucketSummary, BucketWitness, Channel,
     Format, Genesis, Hash, PriorState, Surplus, Tally, Threads, Touched, Witness, runs_of_buckets,
@@ -110,6 +112,13 @@ impl Accounts for Prior<'_> {
 
 /// So is a bucket that it leaves out.
 impl PriorState for Prior<'_> {
+    #[inline]
+    fn prefetch(&self, id: AccountId) {
+        if let Some(index) = self.directory.find(id) {
+            black_box(self.witness.accounts[index]);
+        }
+    }
+
     fn bucket(&self, id: BucketId) -> BucketSummary {
         let index = self.buckets.binary_search_by_key(&id, |bucket| bucket.0);
         index.map_or_else(|_| BucketSummary::empty(), |index| self.buckets[index].1)

@@ -4,9 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use crate::{
     Account, AccountId, Accounts, Block, BlockFull, Books, BucketId, BucketSummary, Checked,
-    Commitment, Genesis, HandOver, Input, OpenBlock, Order, Parcel, Parties, Piece, PriorState,
-    Receipt, Residents, Sealed, Snapshot, Spoiled, Staged, Staging, Touched, Trees, Update, Void,
-    hand_overs,
+    Commitment, Genesis, HandOver, OpenBlock, Parcel, Piece, PriorState, Residents, Sealed,
+    Snapshot, Spoiled, Staged, Staging, Touched, Trees, Update, Void, hand_overs,
 };
 
 /// The accounts as of the last block that was closed, and the open block on top.
@@ -79,7 +78,6 @@ impl Executor {
         if let Some(bucket) = self.lacks(&piece) {
             return Err(LeftOut::NotStaged(bucket));
         }
-        self.prefetch(&piece);
         let prior = Before { closed: &self.closed, staging: &self.staging };
         Ok(self.open.execute(genesis, &prior, piece)?)
     }
@@ -220,33 +218,6 @@ impl Executor {
         coming.find(|it| self.staging.wanted(it).is_some()).map(|it| it.bucket)
     }
 
-    fn prefetch(&self, piece: &Piece<Checked>) {
-        let prefetch = |id| self.closed.prefetch(id);
-        for input in piece.inputs.iter().flat_map(Checked::sound) {
-            match input {
-                Input::Orders(signed) => {
-                    for Parties { payer, payee } in signed.body.0.iter().map(Order::accounts) {
-                        prefetch(payer);
-                        payee.map(prefetch);
-                    }
-                }
-                Input::Bundle(it) => {
-                    it.claim.receipts.iter().map(Receipt::beneficiary).for_each(prefetch)
-                }
-                Input::Requests(batch) => {
-                    for step in batch.signed.body.requests.iter().flat_map(|it| &it.steps) {
-                        step.payers().chain(step.payee()).for_each(prefetch);
-                    }
-                }
-                Input::Openings(_)
-                | Input::Move(_)
-                | Input::Homes(_)
-                | Input::Appointments(_)
-                | Input::Amended(_) => {}
-            }
-        }
-    }
-
     fn before(&self) -> Before<'_> {
         Before { closed: &self.closed, staging: &self.staging }
     }
@@ -275,6 +246,11 @@ impl Accounts for Before<'_> {
 }
 
 impl PriorState for Before<'_> {
+    #[inline]
+    fn prefetch(&self, id: AccountId) {
+        self.closed.prefetch(id);
+    }
+
     fn bucket(&self, id: BucketId) -> BucketSummary {
         let summary = if self.closed.books.holds(id) {
             self.closed.bucket(id).and_then(|bucket| bucket.summary)

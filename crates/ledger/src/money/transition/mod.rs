@@ -13,6 +13,7 @@
 mod currencies;
 mod moving;
 mod operator;
+mod prefetch;
 mod requests;
 mod steps;
 
@@ -36,6 +37,9 @@ pub trait Accounts {
 pub trait PriorState: Accounts {
     /// The root and total of the bucket's accounts.
     fn bucket(&self, id: BucketId) -> BucketSummary;
+
+    /// Starts to bring the account into the processor's cache. It may be of any shard, or of none.
+    fn prefetch(&self, _id: AccountId) {}
 }
 
 /// Why an input, or one order or opening in it, had no effect and used no nonce.
@@ -153,6 +157,7 @@ impl OpenBlock {
             return Err(BlockFull);
         }
         self.size = size;
+        prefetch::prefetch(prior, &piece);
         let Piece { time, busy, inputs } = piece;
         self.stamps.push(Stamp { first: self.records.len() as u32, time });
 
