@@ -93,7 +93,7 @@ pub(super) fn lines(AnchoredBlock { anchor, block }: &AnchoredBlock) -> Batch {
         (timed(&block.stamps, block.records.len()).peekable(), Timestamp(0));
     let mut standings = FxHashMap::from_iter(block.changes.iter().map(|it| (it.id, it.before)));
     let anchored = anchor.main_height();
-    let mut befores = VecDeque::new();
+    let mut looked_up = VecDeque::new();
     for (index, &record) in (0..).zip(&block.records) {
         if let Some(stamp) = stamps.next_if(|it| it.first == index) {
             time = stamp.time;
@@ -105,13 +105,13 @@ pub(super) fn lines(AnchoredBlock { anchor, block }: &AnchoredBlock) -> Batch {
                 record.accounts().for_each(|account| {
                     let standing = standings.entry(account).or_default();
                     let after = record.leaves(account, standing.unwrap_or_default());
-                    befores.push_back((at, account, standing.replace(after)));
+                    looked_up.push_back((at, account, standing.replace(after)));
                 });
             }
         }
         let line = |before| LineRow { before, time, anchored, record };
         let mut owner = None;
-        while let Some((_, account, before)) = befores.pop_front_if(|(at, ..)| *at == index) {
+        while let Some((_, account, before)) = looked_up.pop_front_if(|(at, ..)| *at == index) {
             batch.push(Group::Account(account).number(), index, pack(&line(before), buffer));
             owner = Some(account);
         }
