@@ -50,6 +50,7 @@ pub(crate) const STEPS: &[Step] = &[
     live("chaos", chaos).after("build"),
     live("review", review).after("build"),
     live("promises", promises).after("build"),
+    live("keyed", keyed).after("build"),
 ];
 
 const fn busy(name: &'static str, check: Check) -> Step {
@@ -148,6 +149,11 @@ fn chaos(shell: &Shell) -> Result<()> {
 fn review(shell: &Shell) -> Result<()> {
     pytest(shell, "testing/review/tests")?;
     shell.run(".venv/bin/python -m testing.review --quick --kedge target/debug/kedge")
+}
+
+/// A minute of backends that race for keys through three tellers, while nodes and tellers fail.
+fn keyed(shell: &Shell) -> Result<()> {
+    shell.run(".venv/bin/python -m testing.review.keyed --quick --kedge target/debug/kedge")
 }
 
 /// A minute of users who do what the clients advise, while leaders fail. The judge's own test is
