@@ -25,9 +25,9 @@ HELLO_BYTES = 2 + 32 + 8 + 1 + 8 + 5 * 8 + 8
 #: A frame is its length, a version, and the index of one of these.
 KINDS = [
     "committee", "catch-up", "shard", "main", "verifier", "gossip", "reach", "newest anchor",
-    "probe",
+    "probe", "relayed",
 ]  # fmt: skip
-REPLICATION = KINDS[:2]
+REPLICATION = [*KINDS[:2], "relayed"]
 #: In a frame for a shard, the next byte is the index of one of these.
 SHARD_KINDS = [
     "endorsement", "want endorsement", "prove", "pulse", "verdict", "proved", "anchors", "pull",

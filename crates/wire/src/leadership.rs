@@ -107,6 +107,8 @@ pub struct Condition {
     pub headroom: Headroom,
     /// The other committees that do not answer it.
     pub unheard: Unheard,
+    /// The nearby colleague by way of which it would like its entries.
+    pub feeder: Option<Seat>,
     /// What the operator has last asked of it.
     pub wish: Wish,
     /// Its priority as a leader.

@@ -62,6 +62,7 @@ pub(crate) struct Health {
     pub(crate) is_serving: bool,
     pub(crate) is_halted: bool,
     pub(crate) is_fetching: bool,
+    pub(crate) wants_feeder: bool,
     /// How long the present write to its log has taken.
     pub(crate) writing_for: Duration,
 }
@@ -78,6 +79,7 @@ pub(crate) struct Leadership {
     /// What it last told its colleagues.
     report: Report,
     is_spared: bool,
+    feeder: Option<Seat>,
     distances: Arc<Distances>,
     is_drained: bool,
     is_expired: bool,
@@ -110,6 +112,7 @@ impl Leadership {
             colleagues: Colleagues::default(),
             report: Report::default(),
             is_spared: false,
+            feeder: None,
             distances: Arc::default(),
             is_drained: false,
             is_expired: false,
@@ -196,6 +199,11 @@ impl Leadership {
     /// Whether colleagues should do the proving.
     pub(crate) fn is_spared(&self) -> bool {
         self.is_spared
+    }
+
+    /// The member by way of which a colleague would like its entries.
+    pub(crate) fn feeder_of(&self, now: Moment, seat: Seat) -> Option<Seat> {
+        self.colleagues.report(now, seat)?.condition.feeder
     }
 
     /// As of the last round of pings.
@@ -286,6 +294,7 @@ impl Leadership {
             lags: self.speedometer.lags(now),
             headroom: self.probation.headroom(now, committee.headroom()),
             unheard: self.surveys.unheard(),
+            feeder: self.feeder.filter(|_| health.wants_feeder),
             wish: match self.request {
                 Some((Wish::Resigning, _)) => Wish::Resigning,
                 _ if self.is_drained || self.is_expired => Wish::Drained,
@@ -340,7 +349,10 @@ impl Leadership {
             to_main_leader: self.reports(now).map(|it| it.map(to_main).unwrap_or_default()),
             verifiers: self.surveys.verifiers.links(),
         });
-        let priorities = self.reports(now).map(|it| Some(it?.condition.priority));
+        let (reports, distances) = (self.reports(now), self.distances.colleagues);
+        self.feeder =
+            committee.leader().and_then(|it| policy::feeder(self.seat, it, &distances, &reports));
+        let priorities = reports.map(|it| Some(it?.condition.priority));
         committee.set_rivals(Rivals { priorities, round_trip: self.distances.to_furthest() });
     }
 

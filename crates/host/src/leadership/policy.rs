@@ -4,13 +4,16 @@
 //! compared field by field, the highest leads, and the present leader wins ties. The lead only ever
 //! moves up that one order, so it comes to rest whatever the faults are.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, time::Duration};
 
 use kedge_committee::Headroom;
 use kedge_ledger::{MAJORITY, SEATS, Seat};
 use kedge_wire::{Pace, Report, Wish};
 
 use super::speed::{Bars, cost_in, typical};
+
+/// A link is wide if its round trip is this long, and a colleague is near if it is this many times nearer.
+const WIDE: (Duration, u32) = (Duration::from_millis(12), 4);
 
 /// All that a leader knows of its committee.
 #[derive(Clone, Copy, Debug)]
@@ -245,6 +248,25 @@ pub(super) fn spares(seat: Seat, reports: &[Option<Report>; SEATS]) -> bool {
     let faster = delivering().filter(|it| cost_in(it) < cost_in(own)).count();
     let is_outdone = own.condition.lags && others().count() == SEATS - 1 && faster >= MAJORITY;
     (is_drained(own) || is_outdone) && !is_only_way_out
+}
+
+/// The colleague from which the member in `seat` should get its entries, given its round trips.
+/// Only an earlier seat will do, so that two neighbours do not wait for each other.
+pub(super) fn feeder(
+    seat: Seat,
+    leader: Seat,
+    round_trips: &[Duration; SEATS],
+    reports: &[Option<Report>; SEATS],
+) -> Option<Seat> {
+    let (own, far) = (reports[seat.index()]?, round_trips[leader.index()]);
+    let is_near = |it: &Seat| far >= WIDE.0 && round_trips[it.index()] <= far / WIDE.1;
+    let is_sound = |it: &Seat| {
+        let is_prompt = |it: Report| {
+            !it.condition.lags && !it.condition.is_stopping && it.links[leader.index()].is_some()
+        };
+        own.links[it.index()].is_some() && reports[it.index()].is_some_and(is_prompt)
+    };
+    Seat::ALL.into_iter().take(seat.index()).filter(is_near).find(is_sound)
 }
 
 impl Standing {

@@ -27,6 +27,16 @@ fn a_lost_region_costs_under_five_seconds_and_its_return_nothing() {
 }
 
 #[test]
+fn entries_cross_to_a_region_of_two_seats_only_once() {
+    let line = "regions --shards 2 --rate 400 --seconds 1";
+    let timings = run(&Options::parse_from(line.split(' '))).unwrap();
+    let crossed = &timings.phases[0].wide_bytes_by_kind;
+    // Two whole copies, and the third follower's appends without their payloads.
+    assert!((1..crossed["Committee"] / 3).contains(&crossed["RelayedAppend"]), "{crossed:?}");
+    assert!(!crossed.contains_key("RelayedPayloads"), "{crossed:?}");
+}
+
+#[test]
 fn a_region_that_half_fails_moves_each_lead_at_most_twice() {
     for line in ["lossy", "between --region c", "congested --congested-kbit 2000"] {
         let [_, onset, rest, _] = drill(&format!("{line} --shards 3 --seconds 12"));

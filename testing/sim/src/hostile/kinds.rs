@@ -2,7 +2,9 @@
 //!
 //! A new message stops [`Kind::of`] from compiling, and a new kind stops the traitor, who must make one.
 
-use kedge_wire::{CatchUp, Gossip, Message, Moving, NewestAnchor, Probe, Reach, ToMain, ToShard};
+use kedge_wire::{
+    CatchUp, Gossip, Message, Moving, NewestAnchor, Probe, Reach, Relayed, ToMain, ToShard,
+};
 use strum::{Display, VariantArray};
 
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, VariantArray)]
@@ -41,6 +43,8 @@ pub(crate) enum Kind {
     Pong,
     ProbeRequest,
     ProbeReply,
+    RelayedAppend,
+    RelayedPayloads,
     WantNewestAnchor,
     NewestAnchor,
     ProvisionalAnchor,
@@ -72,6 +76,8 @@ impl Kind {
     pub(crate) fn of(message: &Message) -> Self {
         match message {
             Message::Committee(_) => Self::Committee,
+            Message::Relayed(Relayed::Append(_)) => Self::RelayedAppend,
+            Message::Relayed(Relayed::Payloads(_)) => Self::RelayedPayloads,
             Message::Verifier(_) => Self::Proof,
             Message::Shard(message) => Self::to_shard(message),
             Message::CatchUp(message) => Self::catching_up(message),

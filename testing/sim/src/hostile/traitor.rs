@@ -18,7 +18,7 @@ use kedge_proof::Span;
 use kedge_wire::{
     CatchUp, CommitteeId, Condition, Detour, Errand, Forecast, Gossip, Inquiry, MAX_ITEMS, Message,
     Moving, NewestAnchor, News, Office, Pace, Probe, ProofTask, Pull, Pulse, Reach, Receipts,
-    Report, ToMain, ToShard, ToVerifier, Unheard, Wish,
+    Relayed, Report, ToMain, ToShard, ToVerifier, Unheard, Wish,
 };
 use strum::VariantArray;
 
@@ -47,7 +47,9 @@ impl<'a> Traitor<'a> {
         victims.retain(|&it| it != self.node);
         let is_colleague = |it: &NodeId| self.node.seat_of(*it).is_some();
         match self.choices.below(2) {
-            _ if kind == Kind::Committee => victims.retain(|it| !is_colleague(it)),
+            _ if matches!(kind, Kind::Committee | Kind::RelayedAppend) => {
+                victims.retain(|it| !is_colleague(it))
+            }
             0 if self.node.seat().is_some() => victims.retain(is_colleague),
             _ => {}
         }
@@ -97,6 +99,11 @@ impl<'a> Traitor<'a> {
             Kind::Committee | Kind::Proved | Kind::Candidate | Kind::Anchors | Kind::Homes => {
                 return None;
             }
+            Kind::RelayedAppend => match self.tamper(world.overheard.get(&Kind::Committee)?) {
+                Message::Committee(it) => Relayed::Append(it.without_payloads()).into(),
+                _ => return None,
+            },
+            Kind::RelayedPayloads => Relayed::Payloads(self.list(MAX_ITEMS, Self::bytes)).into(),
             Kind::Proof => ToVerifier { height, proof: self.bytes().to_vec().into() }.into(),
             Kind::Endorsement => {
                 ToShard::Endorsement { height, header: Hash::EMPTY, signature }.into()
@@ -359,6 +366,7 @@ impl<'a> Traitor<'a> {
             is_halted: self.choices.one_in(4),
             stores_entries: !self.choices.one_in(4),
             lags: self.flag(),
+            feeder: Some(self.choices.pick(&Seat::ALL)).filter(|_| self.flag()),
             headroom: self.choices.pick(&rooms),
             unheard: Unheard {
                 main: self.choices.one_in(4),

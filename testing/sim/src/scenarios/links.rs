@@ -128,6 +128,34 @@ fn nobody_is_elected_because_another_committee_is_down_for_everybody() -> Check 
     Ok(())
 }
 
+/// With region c down, every commit needs the follower whose feeder fails.
+#[test]
+fn a_follower_whose_feeder_fails_soon_gets_its_entries_from_the_leader() -> Check {
+    for is_paused in [true, false] {
+        let mut run = Run::started(Plan::quiet(1).in_regions())?;
+        let [leader, _, feeder, fed, far] = committee(0).members();
+        assert_eq!(run.leader(committee(0))?, leader);
+        run.cut_power(&[far])?;
+        run.run_for(seconds(2))?;
+        run.pay(0, 1)?;
+        assert_eq!(run.count(Counter::RelayTimeouts), 0);
+        if is_paused {
+            run.world.pause(feeder, run.world.now + seconds(30));
+        } else {
+            run.world.network.separate(&[feeder], &[fed], Time::MAX);
+        }
+        for _ in 0..50 {
+            let began = run.world.now;
+            run.pay(0, 1)?;
+            assert!(run.world.now - began < millis(250), "{:?}", run.world.now - began);
+        }
+        assert!(run.count(Counter::RelayTimeouts) > 0, "it had no feeder");
+        run.run_for(seconds(30))?;
+        run.finish()?;
+    }
+    Ok(())
+}
+
 fn a_sound_ledger_sends_no_pings(mode: Mode) -> Check {
     let mut run = Run::started(mode.quiet(3))?;
     run.run_for(seconds(3))?;
