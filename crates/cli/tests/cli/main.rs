@@ -26,6 +26,7 @@ mod moves;
 mod operating;
 mod overwriting;
 mod owners;
+mod payout_batches;
 mod payouts;
 mod provision;
 mod proxy;

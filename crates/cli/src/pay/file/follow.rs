@@ -1,0 +1,188 @@
+//! Follows lines from their acknowledgements to the stage of `--wait`.
+//!
+//! One question settles thousands of lines that go the usual way. Any other is followed by itself.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::{Duration, Instant},
+};
+
+use futures_util::{StreamExt, future::join_all, stream};
+use kedge_client::{Client, EventKind, Fate, Outcome, Progress, Stage};
+use kedge_ledger::{SecretKey, ShardId, Ticket, Transfer};
+use kedge_service::Arrival;
+use tokio::time::sleep;
+
+use super::{
+    payer::sign,
+    report::Report,
+    sender::{Ending, Line},
+};
+use crate::{
+    output::Unpaid,
+    pay::{MAX_UNDER_WAY, payee},
+    target::Connection,
+};
+
+/// How often receipts that are on their way are asked about.
+const POLL: Duration = Duration::from_millis(100);
+
+/// Follows one payer's lines.
+pub(super) struct Follower<'a> {
+    pub(super) connection: &'a Connection,
+    pub(super) client: &'a Client,
+    pub(super) key: SecretKey,
+    pub(super) until: Stage,
+}
+
+/// What is known of some receipts.
+#[derive(Default)]
+struct Receipts {
+    credited: BTreeSet<Ticket>,
+    /// Those that were waited for until the timeout.
+    late: BTreeSet<Ticket>,
+}
+
+impl Follower<'_> {
+    pub(super) async fn follow(self, mut lines: Vec<Line<'_>>) -> Vec<Report<'_>> {
+        let mut receipts = Receipts::default();
+        let mut is_late = false;
+        if lines.len() > 1 {
+            is_late = self.until == Stage::Final && !self.await_finality(&mut lines).await;
+            receipts = self.ask_about_receipts(&lines).await;
+        }
+        let reports = lines.into_iter().map(|line| self.report(line, &receipts, is_late));
+        stream::iter(reports).buffer_unordered(MAX_UNDER_WAY).collect().await
+    }
+
+    /// Once an order is final, so are all of its payer's before it. Gives false at the timeout.
+    async fn await_finality(&self, lines: &mut [Line<'_>]) -> bool {
+        let unfinal = acknowledged(lines).filter(|(_, progress)| !progress.is_final);
+        let Some(last) = unfinal.map(|(transfer, _)| transfer).max_by_key(|it| it.nonce) else {
+            return true;
+        };
+        match self.resend(last).await {
+            Some(Fate::Acknowledged(Progress { is_final: true, .. })) => {
+                acknowledged(lines).for_each(|(_, progress)| progress.is_final = true);
+                true
+            }
+            fate => fate == Some(Fate::NotKept),
+        }
+    }
+
+    async fn ask_about_receipts(&self, lines: &[Line<'_>]) -> Receipts {
+        let mut tickets = BTreeMap::<_, Vec<_>>::new();
+        for (_, ending) in lines {
+            if let Ending::Signed { transfer, fate, earlier } = ending
+                && let Some(ticket) = ticket_of(fate)
+                && (self.until == Stage::Credited || (*earlier && self.may_return(transfer)))
+            {
+                tickets.entry(ticket.destination).or_default().push(ticket);
+            }
+        }
+        let mut all = Receipts::default();
+        for found in
+            join_all(tickets.into_iter().map(|(shard, it)| self.ask_shard(shard, it))).await
+        {
+            all.credited.extend(found.credited);
+            all.late.extend(found.late);
+        }
+        all
+    }
+
+    async fn ask_shard(&self, shard: ShardId, mut pending: Vec<Ticket>) -> Receipts {
+        let deadline = Instant::now() + self.connection.timeout;
+        let mut credited = BTreeSet::new();
+        while let Some(time_left) = deadline.checked_duration_since(Instant::now()) {
+            let client = self.client.with_timeout(time_left);
+            match client.arrivals(shard, pending.clone()).await {
+                Ok(arrivals) => {
+                    for (ticket, arrival) in std::mem::take(&mut pending).into_iter().zip(arrivals)
+                    {
+                        match arrival {
+                            Arrival::Credited => _ = credited.insert(ticket),
+                            Arrival::Pending if self.until == Stage::Credited => {
+                                pending.push(ticket)
+                            }
+                            _ => {}
+                        }
+                    }
+                }
+                Err(error) if error.retry_after().is_none() => pending.clear(),
+                Err(_) => {}
+            }
+            if pending.is_empty() {
+                break;
+            }
+            sleep(POLL).await;
+        }
+        Receipts { credited, late: pending.into_iter().collect() }
+    }
+
+    async fn report<'a>(&self, line: Line<'a>, receipts: &Receipts, is_late: bool) -> Report<'a> {
+        let mut report = Report::unsent(line.0);
+        let (transfer, mut fate, earlier) = match line.1 {
+            Ending::Signed { transfer, fate, earlier } => (transfer, fate, earlier),
+            Ending::Declined(why) => return report.left(Outcome::Declined(why), Unpaid::Declined),
+            Ending::Unknown(why) => return report.left(format!("unknown: {why}"), Unpaid::Unknown),
+        };
+        (report.nonce, report.earlier) = (Some(transfer.nonce), earlier);
+        report.note(&fate, self.until);
+        let is_among = |set: &BTreeSet<_>| ticket_of(&fate).is_some_and(|it| set.contains(&it));
+        if is_among(&receipts.credited) {
+            return Report { outcome: Outcome::Credited.to_string(), unpaid: None, ..report };
+        }
+        if is_among(&receipts.late) {
+            return Report { unpaid: Some(Unpaid::Pending), ..report };
+        }
+        if report.unpaid == Some(Unpaid::Pending)
+            && !is_late
+            && let Some(end @ (Fate::Acknowledged(_) | Fate::NotKept)) = self.resend(transfer).await
+        {
+            report.note(&end, self.until);
+            fate = end;
+        }
+        if earlier && report.unpaid.is_none() && self.may_return(&transfer) {
+            Box::pin(self.ensure_no_return(&mut report, transfer, fate)).await;
+        }
+        report
+    }
+
+    /// The same transfer again has no effect, and is followed like the first.
+    async fn resend(&self, transfer: Transfer) -> Option<Fate> {
+        self.client.submit(sign(self.client, transfer, &self.key), self.until).await.pop()
+    }
+
+    /// The payee exists now, but an order from before this run may have found it missing.
+    fn may_return(&self, transfer: &Transfer) -> bool {
+        !payee::is_known(&self.connection.cluster, transfer.payee)
+    }
+
+    async fn ensure_no_return(&self, report: &mut Report<'_>, transfer: Transfer, mut fate: Fate) {
+        let Some(ticket) = ticket_of(&fate) else { return };
+        let client = self.connection.client.clone();
+        let deadline = Instant::now() + self.connection.timeout;
+        match payee::inquire(client, Default::default(), transfer, ticket, deadline).await {
+            None => {}
+            Some(EventKind::Expired) => report.unpaid = Some(Unpaid::Pending),
+            Some(end) => {
+                fate.update(end);
+                report.note(&fate, Stage::Credited);
+            }
+        }
+    }
+}
+
+fn acknowledged<'a>(lines: &'a mut [Line]) -> impl Iterator<Item = (Transfer, &'a mut Progress)> {
+    lines.iter_mut().filter_map(|(_, ending)| match ending {
+        Ending::Signed { transfer, fate: Fate::Acknowledged(it), .. } => Some((*transfer, it)),
+        _ => None,
+    })
+}
+
+/// The receipt of a payment that is in flight, as far as is known.
+fn ticket_of(fate: &Fate) -> Option<Ticket> {
+    let Fate::Acknowledged(progress) = fate else { return None };
+    let (ticket, _) = progress.recorded.record.departure()?;
+    (progress.outcome() == Outcome::InFlight).then_some(ticket)
+}

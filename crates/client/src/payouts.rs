@@ -1,0 +1,147 @@
+//! Many payments from one account under one nonce, and following many at once.
+
+use std::time::Instant;
+
+use kedge_api::Error;
+use kedge_ledger::{
+    Decline, Digest, Key, KeyedRequest, Leg, OrderId, Outcome, Requests, ScopedKey, SecretKey,
+    ShardId, Signed, Step, Ticket, Unused,
+};
+use kedge_service::{
+    Arrival, Bulk, BulkReply, Fate, KeyLookup, KeyReport, KeyStatus, Refusal, Reply, Request,
+};
+
+use crate::{Client, Member, access::Errand, network::Committee};
+
+/// What came of one payment of [`Client::pay_if_next`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LegFate {
+    /// The payer is debited.
+    Debited,
+    /// No money moved.
+    Declined(Decline),
+    /// It is not known to have run. The payer's statement tells for certain.
+    Unconfirmed,
+}
+
+impl Client {
+    /// Pays `legs` in order if `next` is still their payer's next nonce, and otherwise none of them. A
+    /// batch of orders cannot promise that, since its later orders run even if the first has lost its nonce.
+    ///
+    /// The batch takes `next` as a cancellation would, and each payment that is not declined takes one
+    /// of the nonces after it. After [`Error::Unknown`], it may run for as long as `next` is free.
+    pub async fn pay_if_next(
+        &self,
+        next: OrderId,
+        legs: &[Leg],
+        owner: &SecretKey,
+    ) -> Result<Vec<LegFate>, Error> {
+        // The nonce keeps the batch from running twice, so the keys need only be new.
+        let new_key = |_| ScopedKey { scope: next.payer, key: Key(rand::random()) };
+        let batch = &Batch { next, legs, keys: legs.iter().map(new_key).collect(), owner };
+        let start = Instant::now();
+        let submit = |client: Self| async move {
+            let home = Committee::Shard(client.shard_of(next.payer));
+            let attempt = |member| batch.attempt(&client, member, start);
+            client.access.persist(home, Errand::Write, attempt).await
+        };
+        if legs.is_empty() { Ok(Vec::new()) } else { self.despite_moves(submit).await }
+    }
+
+    /// What has become of up to [`MAX_BULK`](kedge_service::MAX_BULK) receipts for `destination`.
+    pub async fn arrivals(
+        &self,
+        destination: ShardId,
+        tickets: Vec<Ticket>,
+    ) -> Result<Vec<Arrival>, Error> {
+        let count = tickets.len();
+        let accept = |reply| match reply {
+            Reply::Bulk(BulkReply::Progress { arrivals, .. }) if arrivals.len() == count => {
+                Some(arrivals)
+            }
+            _ => None,
+        };
+        let request = Request::Bulk(Bulk::Arrivals(tickets));
+        self.access.read(Committee::Shard(destination), request, accept).await
+    }
+}
+
+struct Batch<'a> {
+    next: OrderId,
+    legs: &'a [Leg],
+    keys: Vec<ScopedKey>,
+    owner: &'a SecretKey,
+}
+
+impl Batch<'_> {
+    /// Each attempt is signed afresh, because members skip a batch whose lookup is a few blocks old.
+    async fn attempt(
+        &self,
+        client: &Client,
+        member: Member,
+        start: Instant,
+    ) -> Result<Vec<LegFate>, Error> {
+        let report = look_up(&member, &self.keys[..1]).await?;
+        let epoch = match report.keys[0] {
+            KeyStatus::Unused { epoch, .. } => epoch,
+            KeyStatus::Used(_) => return Ok(self.recall(&member).await),
+            KeyStatus::Elsewhere(home) => {
+                client.access.network.learn(self.next.payer.bucket(), home);
+                return Err(Refusal::Elsewhere(home).into());
+            }
+            // A new key needs no history, and with a wrong epoch the batch only pays nothing.
+            KeyStatus::NotYet => client.access.network.home(self.next.payer.bucket()).epoch,
+        };
+        let request = |(&id, &leg)| {
+            let steps = [Step::Pay(leg)];
+            KeyedRequest { epoch, ..KeyedRequest::new(id, Digest([0; 8]), steps) }
+        };
+        let requests = self.keys.iter().zip(self.legs).map(request).collect();
+        let requests = Requests { lane: self.next, seen: report.seen, requests };
+        let input = Signed::new(client.genesis().id(), requests, self.owner).into();
+        let Reply::Batch(answer) = member.submit_or_relay(&input, start).await? else {
+            return Err(Error::Unknown);
+        };
+        Ok(match answer.ran.filter(|ran| ran.fates.len() == self.legs.len()) {
+            Some(ran) => ran.fates.iter().map(LegFate::of_request).collect(),
+            None => self.recall(&member).await,
+        })
+    }
+
+    /// What took the nonce may have been an earlier attempt, whose answer was lost.
+    async fn recall(&self, member: &Member) -> Vec<LegFate> {
+        let fate = |status| match status {
+            KeyStatus::Used(row) => LegFate::of_outcome(row.outcome),
+            _ => LegFate::Unconfirmed,
+        };
+        match look_up(member, &self.keys).await {
+            Ok(report) => report.keys.into_iter().map(fate).collect(),
+            Err(_) => vec![LegFate::Unconfirmed; self.keys.len()],
+        }
+    }
+}
+
+impl LegFate {
+    fn of_request(fate: &Fate) -> Self {
+        match fate {
+            Fate::Used { row, .. } => Self::of_outcome(row.outcome),
+            Fate::Unused(Unused::Busy) => Self::Declined(Decline::DestinationBusy),
+            Fate::Unused(_) => Self::Unconfirmed,
+        }
+    }
+
+    fn of_outcome(outcome: Outcome) -> Self {
+        match outcome {
+            Outcome::Done { .. } => Self::Debited,
+            Outcome::Declined { why, .. } => Self::Declined(why),
+        }
+    }
+}
+
+async fn look_up(member: &Member, keys: &[ScopedKey]) -> Result<KeyReport, Error> {
+    let lookup = KeyLookup { keys: keys.iter().map(|&key| (key, None)).collect(), fresh: true };
+    match member.ask(Request::Keys(lookup)).await? {
+        Reply::Keys(report) if report.keys.len() == keys.len() => Ok(report),
+        _ => Err(member.bad_reply()),
+    }
+}
