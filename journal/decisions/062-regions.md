@@ -51,6 +51,11 @@ That took 8 CPU-minutes and 23 GB. It ran before [silent seats were excused soon
 | The next 12 s | 80 | 81 | 1,597 | 1,632 | 1,707 | 0 |
 | 24 s after its return | 30 | 113 | 1,140 | 1,218 | 1,417 | 1 |
 
+## Real processes
+
+This alone is not simulated. It is one run of a debug build on a loaded machine: `kedge dev --regions --proof-ms 100`, with `scatter` at 200 a second for 24 s. Region a's processes were frozen for 11 s.
+The longest acknowledgement took 977 ms, and the longest credit 2,266. Every balance was right, and each lead moved once and went home once. In calm, acknowledgement p99 was 54 ms, with the 8 ms rounds of `kedge dev`.
+
 ## Wrong guesses
 
 - With two shards, calm p99 was 1,251 ms, and proofs still crossed regions. The likely cause is that half of each block is then one bundle of credits, which cannot be cut. One prover ends late, so the proof counts as a second attempt, and goes to four verifiers. With six shards p99 was 1,116 ms, and few proofs crossed.
