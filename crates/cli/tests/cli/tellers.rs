@@ -11,8 +11,12 @@ use std::{
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
-use crate::common::{BALANCE, Dev, Lines, Process, eventually, kedge, money, refuse, succeed};
+use crate::{
+    common::{BALANCE, Dev, Lines, Process, eventually, kedge, money, refuse, succeed},
+    treasury::restored,
+};
 
 struct Teller {
     process: Process,
@@ -47,6 +51,18 @@ impl Teller {
         let answer: Value = serde_json::from_str(&answer).ok()?;
         assert!(answer["status"] == "credited" || answer["retry_after_ms"].is_u64(), "{answer}");
         answer["id"].as_str().map(String::from)
+    }
+
+    /// The answer to a payment of 40 from `payer`, always with the same key.
+    fn pay_over_tls(&self, folder: &Path, token: &str, payer: u64) -> Value {
+        let body =
+            json!({ "from": payer.to_string(), "to": "1", "amount": "40", "timeout_ms": 60_000 });
+        let mut curl = Command::new("curl");
+        curl.arg(format!("{}/v1/transfers", self.url))
+            .arg("--cacert")
+            .arg(folder.join("teller.pem"));
+        curl.args(["--oauth2-bearer", token, "-H", "Idempotency-Key: 1", "-d", &body.to_string()]);
+        serde_json::from_str(&succeed(&mut curl)).unwrap()
     }
 
     fn has_open_tasks(&self) -> bool {
@@ -175,16 +191,36 @@ fn init_makes_a_folder_that_serves_tls_and_can_do_nothing_of_the_operators() {
     succeed(&mut dev.command_line(&format!("open 5000 --owner {}", owner.trim())));
     succeed(&mut dev.command_line("pay 0 5000 90"));
     let later = Teller::start(&folder);
-    let pay = |from: &str| {
-        let body = json!({ "from": from, "to": "1", "amount": "40" }).to_string();
-        let mut curl = Command::new("curl");
-        curl.arg(format!("{}/v1/transfers", later.url))
-            .arg("--cacert")
-            .arg(folder.join("teller.pem"));
-        curl.args(["--oauth2-bearer", &teller.token, "-H", "Idempotency-Key: 1", "-d", &body]);
-        serde_json::from_str::<Value>(&succeed(&mut curl)).unwrap()
-    };
-    assert_eq!(pay("5000")["status"], "credited");
-    assert_eq!(pay("2")["reason"], "not_owner");
+    assert_eq!(later.pay_over_tls(&folder, &teller.token, 5000)["status"], "credited");
+    assert_eq!(later.pay_over_tls(&folder, &teller.token, 2)["reason"], "not_owner");
     assert_eq!(balance(&dev, 5000), 50);
+}
+
+#[test]
+fn a_restored_ledger_takes_no_old_token_and_no_key_until_the_operator_accepts_it() {
+    let (dev, home) = (Dev::start(&["--shards", "1", "--no-teller"]), TempDir::new().unwrap());
+    let (folder, key) = (home.path().join("custody"), home.path().join("bank.key"));
+    let owner = succeed(kedge(["key", "new"]).arg(&key));
+    let init = |dev: &Dev| {
+        succeed(dev.command_line("teller init --rows 1").arg("--key").args([&key, &folder]))
+    };
+    init(&dev);
+    dev.ask(&format!("open 5000 --owner {}", owner.trim()));
+    dev.ask("pay 0 5000 90");
+    let old = Teller::start(&folder);
+    assert_eq!(old.pay_over_tls(&folder, &old.token, 5000)["status"], "credited");
+    dev.ask("backup backup");
+
+    let dev = restored(
+        &dev.into_folder(),
+        "--genesis operator/genesis.bin --accounts-seed operator/accounts.seed",
+    );
+    init(&dev);
+    let new = Teller::start(&folder);
+    assert_eq!(new.pay_over_tls(&folder, &new.token, 5000)["reason"], "restored_ledger");
+    assert_eq!(balance(&dev, 5000), 50);
+    succeed(kedge(["teller", "accept-restore", "--config"]).arg(&folder));
+    let new = Teller::start(&folder);
+    assert_eq!(new.pay_over_tls(&folder, &old.token, 5000)["reason"], "token_invalid");
+    assert_eq!(new.pay_over_tls(&folder, &new.token, 5000)["status"], "credited");
 }

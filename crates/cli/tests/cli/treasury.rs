@@ -13,7 +13,7 @@ fn restore(old: &Path, new: &Path, flags: &str) -> Command {
     command
 }
 
-fn restored(old: &TempDir, flags: &str) -> Dev {
+pub(crate) fn restored(old: &TempDir, flags: &str) -> Dev {
     let mut dev = Dev::empty();
     succeed(&mut restore(old.path(), dev.path(), flags));
     fs::write(dev.path().join("dev.pid"), "").unwrap();

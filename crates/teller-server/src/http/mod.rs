@@ -84,7 +84,7 @@ pub(crate) fn routes(app: Arc<App>) -> Router {
         .with_state(app)
 }
 
-/// A route that needs `action`. No body is read before the token is known to be good.
+/// A route that needs `action`. No body is kept before the token is known to be good.
 fn guarded<F: Future<Output = Result<Response, Problem>> + Send + 'static>(
     operation: &'static str,
     action: Action,
@@ -94,9 +94,15 @@ fn guarded<F: Future<Output = Result<Response, Problem>> + Send + 'static>(
     let method = if is_write { MethodFilter::POST } else { MethodFilter::GET };
     on(method, async move |State(app): State<Arc<App>>, request: Request| {
         let start = Instant::now();
-        let response = match Caller::admit(app.clone(), operation, action, request) {
-            Ok(caller) => handler(caller).await.into_response(),
-            Err(problem) => problem.into_response(),
+        let (head, body) = request.into_parts();
+        let response = match app.admit(operation, action, &head) {
+            Ok(permit) => {
+                handler(Caller { app: app.clone(), permit, head, body }).await.into_response()
+            }
+            Err(problem) => {
+                discard(body).await;
+                problem.into_response()
+            }
         };
         app.metrics.note_call(operation, response.status().as_u16(), start.elapsed());
         response
@@ -145,31 +151,25 @@ impl App {
         }
         Ok(permit)
     }
-}
 
-impl Caller {
-    fn admit(
-        app: Arc<App>,
-        operation: &str,
-        action: Action,
-        request: Request,
-    ) -> Result<Self, Problem> {
-        let (head, body) = request.into_parts();
-        let permit = app.permit(&head.headers)?;
+    fn admit(&self, operation: &str, action: Action, head: &Parts) -> Result<Permit, Problem> {
+        let permit = self.permit(&head.headers)?;
         if !permit.actions.contains(&action) {
             let detail = format!("the token does not allow the action `{action}`");
             return Err(Problem::new(Reason::Forbidden, detail));
         }
-        if action == Action::Read && app.teller.vitals.is_strained.load(Ordering::Relaxed) {
+        if action == Action::Read && self.teller.vitals.is_strained.load(Ordering::Relaxed) {
             return Err(Failure::Full(Limit::Reads).into());
         }
         // One that was ignored would get the answer to another question than the caller asked.
         if operation != reads::STATEMENT && head.uri.query().is_some_and(|it| !it.is_empty()) {
             return Err(Problem::malformed("this call takes no query parameters"));
         }
-        Ok(Self { app, permit, head, body })
+        Ok(permit)
     }
+}
 
+impl Caller {
     fn may_use(&self, account: AccountId) -> Result<(), Problem> {
         if self.permit.covers(account) {
             return Ok(());
@@ -187,6 +187,7 @@ impl Caller {
         let body = std::mem::take(&mut self.body);
         let length = body.size_hint().upper().unwrap_or(MAX_BODY_BYTES as u64);
         if length > MAX_BODY_BYTES as u64 {
+            discard(body).await;
             return Err(too_large());
         }
         let read = async {
@@ -204,6 +205,12 @@ impl Caller {
             }
         }
     }
+}
+
+/// Lets a refused caller finish sending. Many clients show a reset, and not the answer, if it comes sooner.
+async fn discard(mut body: Body) {
+    const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+    _ = timeout(DISCARD_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
 }
 
 /// Serde would also fill a struct from an array, by position.

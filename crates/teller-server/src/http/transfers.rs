@@ -93,7 +93,7 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
 }
 
 pub(super) async fn cancel(mut caller: Caller) -> Result<Response, Problem> {
-    let (id, body) = (caller.scoped_key().await?, caller.body().await?);
+    let (body, id) = (caller.body().await?, caller.scoped_key().await?);
     let wait = if body.is_empty() { Wait::default() } else { parse(&body)? };
     let transfer = caller.app.write(Task::cancel(id), wait).await?;
     Ok(respond(StatusCode::OK, &TransferView::new(&transfer), TRANSFER_BYTES))
