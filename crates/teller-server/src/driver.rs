@@ -44,6 +44,8 @@ pub(crate) struct Vitals {
     pub(crate) open_and_counters: Mutex<(usize, Counters<Event>)>,
     /// Whether the processors are overloaded.
     pub(crate) is_strained: AtomicBool,
+    /// See [`Teller::is_nearly_full`].
+    pub(crate) is_nearly_full: AtomicBool,
     /// Whether the last node to respond turned the teller's own token away.
     pub(crate) is_barred: AtomicBool,
 }
@@ -124,6 +126,7 @@ impl Driver {
                     Output::Answer(id, it) => _ = self.callers.remove(&id).map(|to| to.send(it)),
                 }
             }
+            self.vitals.is_nearly_full.store(self.teller.is_nearly_full(), Ordering::Relaxed);
             if now >= self.next_vitals || self.teller.deadline().is_none() {
                 self.note_vitals(now, deadline.map(|it| now - it).unwrap_or_default());
             }

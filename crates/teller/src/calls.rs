@@ -198,6 +198,13 @@ impl Calls {
         self.weight
     }
 
+    /// Whether none of the first so many `shards` has more than a sixteenth of its room left.
+    pub(crate) fn is_nearly_full(&self, shards: usize) -> bool {
+        let is_near = |used: usize, limit: usize| used >= limit - limit / 16;
+        let mut backlogs = self.shard_backlogs.iter().take(shards);
+        is_near(self.weight, MAX_OPEN) || backlogs.all(|&it| is_near(it, MAX_SHARD_BACKLOG))
+    }
+
     fn join_backlog(&mut self, payer: AccountId, shard: ShardId) -> Result<(), Limit> {
         let of_payer = self.payer_backlogs.entry(payer).or_default();
         let of_shard = &mut self.shard_backlogs[shard.index()];

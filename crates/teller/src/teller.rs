@@ -254,6 +254,11 @@ impl Teller {
         self.calls.weight()
     }
 
+    /// Whether it has hardly any room for payments, whoever their payers are.
+    pub fn is_nearly_full(&self) -> bool {
+        self.calls.is_nearly_full(self.shard_count)
+    }
+
     /// How often things have happened since it started.
     pub fn counters(&self) -> &Counters<Event> {
         &self.counters

@@ -11,7 +11,7 @@ use kedge_service::*;
 use crate::{
     Answer, Call, CallId, Custodian, Failure, Output, Payment, Payout, Question, Setup, Status,
     Task, Teller, Time, WaitFor,
-    limits::{Limit, MAX_PAYER_BACKLOG},
+    limits::{Limit, MAX_PAYER_BACKLOG, MAX_SHARD_BACKLOG},
 };
 
 /// What a node does with a question. `None` is silence.
@@ -247,6 +247,18 @@ fn one_payers_backlog_neither_delays_nor_crowds_out_another() {
     let failed = rig.answers[&flood].iter().filter(|it| matches!(it, Answer::Failed(_)));
     assert!(failed.eq([&Answer::Failed(Failure::Full(Limit::PayerBacklog))]));
     assert_eq!(rig.teller.open_tasks(), 0);
+}
+
+#[test]
+fn a_stopped_shard_does_not_make_the_teller_full() {
+    let mut rig = Rig::new();
+    for (shard, is_full) in [(0, false), (1, true)] {
+        let payer = |key: usize| 2 * (key as u64 % 8) + shard;
+        rig.call((0..MAX_SHARD_BACKLOG).map(|key| pay(payer(key), key, 99, 5)), WaitFor::Settled);
+        assert_eq!(rig.teller.is_nearly_full(), is_full);
+    }
+    rig.run(2100, |_, _| None, execute);
+    assert!(!rig.teller.is_nearly_full());
 }
 
 #[test]

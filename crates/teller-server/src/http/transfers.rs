@@ -1,10 +1,12 @@
 //! The calls that use a key: a transfer, a batch of them, and a cancellation.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::atomic::Ordering};
 
 use axum::{http::StatusCode, response::Response};
 use kedge_ledger::{AccountId, Amount, Key, Reference, ScopedKey, Timestamp};
-use kedge_teller::{Answer, Call, Failure, Payment, Payout, Status, Task, Transfer, WaitFor};
+use kedge_teller::{
+    Answer, Call, Failure, Payment, Payout, Status, Task, Transfer, WaitFor, limits::Limit,
+};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value;
 
@@ -102,6 +104,10 @@ pub(super) async fn cancel(mut caller: Caller) -> Result<Response, Problem> {
 /// One malformed or forbidden transfer has the whole batch refused. Past that, each has its own result.
 pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem> {
     let body = caller.body().await?;
+    // Parsing what callers keep sending again would take the processors from what was admitted.
+    if caller.app.teller.vitals.is_nearly_full.load(Ordering::Relaxed) {
+        return Err(Failure::Full(Limit::Open).into());
+    }
     let BatchRequest { transfers, wait_for, timeout_ms } = parse(&body)?;
     let count = transfers.len();
     if !(1..=MAX_BATCH_TRANSFERS).contains(&count) {
