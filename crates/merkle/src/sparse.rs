@@ -20,6 +20,11 @@ impl Sparse {
         if self.leaves.is_empty() {
             return Hash::EMPTY;
         }
+        if level > 0
+            && let Some(&fork) = self.forks.get(&middle(level, index))
+        {
+            return fork;
+        }
         let start = u64::from(index) << level;
         let under = start as Position..=(start + (1 << level) - 1) as Position;
         let mut leaves = self.leaves.range(under);
