@@ -46,6 +46,8 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 055 [Which garbled Raft messages break a promise](decisions/055-garbled-raft-messages.md)
 - 096 [A second bootstrap keeps the ledger's id](decisions/096-a-second-bootstrap.md)
 - 097 [Overwritten entries are saved beside the log](decisions/097-overwritten-entries.md)
+- 113 [Layered checkpoints](decisions/113-layered-checkpoints.md)
+- 114 [Packed pages, and how far hashing is from its floor](decisions/114-packed-pages.md)
 
 ## Leadership, links and regions
 
@@ -72,6 +74,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 039 [A disk reserve that holds](decisions/039-disk-reserve.md)
 - 051 [A member's memory](decisions/051-memory.md)
 - 094 [A backup holds every payment that was acknowledged before it began](decisions/094-what-a-backup-holds.md)
+- 115 [Whole-ledger commands hold a bucket at a time](decisions/115-a-bucket-at-a-time.md)
 
 ## Upgrades
 
