@@ -103,6 +103,8 @@ def test_amounts_and_metadata_are_exact_and_read_back_in_every_way(teller):
     while pages[-1].more:
         pages.append(teller.statement(11, pages[-1].next, limit=2))
     assert [line.balance - BALANCE - amount for it in pages for line in it.lines] == [0, 1, 2]
+    assert teller.statement(11, order="desc", before=deadline).lines[0].amount == 1
+    assert teller.statement(11, since=deadline).lines == ()
 
 
 def test_whatever_does_not_pay_raises_and_says_what_became_of_the_key(ledger, teller):
@@ -123,6 +125,7 @@ def test_whatever_does_not_pay_raises_and_says_what_became_of_the_key(ledger, te
         failure(kedge.Refused, stranger.pay, 20, 21, 1)
         failure(kedge.Unknown, stranger.cancel, 20, "d")
         failure(kedge.ReadFailed, stranger.find, 20, "d")
+    assert failure(kedge.ReadFailed, stranger.account, 20).reason == "closed"
 
     batch = [TransferRequest(20, [Leg(21, amount)]) for amount in (7, BALANCE)]
     for _ in range(2):

@@ -5,7 +5,7 @@ import { Problem, readAccount, readBatch, readStatement, readTransfer } from "./
 import { Attempts, type CallOptions, type Tellers } from "./attempts.js";
 import { BatchFailed, InvalidArgument, KedgeError, ReadFailed } from "./errors.js";
 import { Outcome } from "./outcome.js";
-import { accountDigits, type AccountId, encode, segment, type TransferRequest } from "./requests.js";
+import { accountDigits, type AccountId, encode, segment, timestamp, type TransferRequest } from "./requests.js";
 
 const MAX_BATCH = 1000;
 
@@ -31,6 +31,12 @@ export interface StatementOptions extends CallOptions {
   cursor?: string;
   /** The most lines, up to 1,000. The default is 100. */
   limit?: number;
+  /** The default is `asc`, oldest first. Give each page the same `order`, `since` and `before`. */
+  order?: "asc" | "desc";
+  /** Leaves out the lines before this time. */
+  since?: Date;
+  /** Leaves out the lines from this time on. */
+  before?: Date;
 }
 
 /** Pays by idempotency key. Each call retries with the same key until it has an outcome or its time is up. */
@@ -108,12 +114,16 @@ export class Teller {
     return this.#read(readAccount, `/v1/accounts/${accountDigits(id)}`, options);
   }
 
-  /** A page of the account's statement, oldest first. */
+  /** A page of the account's statement. */
   async statement(id: AccountId, options: StatementOptions = {}): Promise<StatementPage> {
-    const query = new URLSearchParams({ limit: String(options.limit ?? 100) });
-    if (options.cursor !== undefined) {
-      query.set("from", options.cursor);
-    }
+    const { cursor, limit = 100, order = "asc", since, before } = options;
+    const query = new URLSearchParams({
+      limit: String(limit),
+      order,
+      ...(cursor !== undefined && { from: cursor }),
+      ...(since !== undefined && { since: timestamp(since) }),
+      ...(before !== undefined && { before: timestamp(before) }),
+    });
     return this.#read(readStatement, `/v1/accounts/${accountDigits(id)}/statement?${query.toString()}`, options);
   }
 

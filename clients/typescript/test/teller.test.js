@@ -66,6 +66,8 @@ test("amounts and metadata are exact, and read back by key, by id and in the sta
     balances.push(...page.lines.map((line) => line.balance - BALANCE - amount));
   }
   assert.deepEqual(balances, [0n, 1n, 2n]);
+  assert.equal((await teller.statement(11, { order: "desc", before: deadline })).lines[0].amount, 1n);
+  assert.deepEqual((await teller.statement(11, { since: deadline })).lines, []);
 });
 
 test("whatever does not pay throws, and says what became of the key", async () => {

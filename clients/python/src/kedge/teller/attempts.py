@@ -13,6 +13,7 @@ from typing import TypeVar
 import httpx
 from pydantic import ValidationError
 
+from ..closing import Closed
 from ..errors import InvalidArgument
 from ..model import Model
 from .answers import Problem
@@ -66,6 +67,8 @@ class Attempts:
                 content=body,
                 extensions={"timeout": timeout.as_dict()},
             )
+        except Closed:
+            return Problem(reason="closed", detail="the client is closed", outcome="unknown")
         except httpx.RequestError as error:
             if _is_untrusted(error):
                 detail = f"{error}; give the teller's certificate as `authority`"

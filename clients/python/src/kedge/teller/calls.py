@@ -4,6 +4,7 @@ import json
 import re
 from collections.abc import Iterable, Sequence
 from datetime import datetime
+from typing import Literal
 from urllib.parse import urlencode
 from uuid import UUID
 
@@ -13,7 +14,7 @@ from ..errors import BatchFailed, InvalidArgument, KedgeError, ReadFailed
 from .answers import Account, BatchError, BatchResponse, Problem, StatementPage, Transfer
 from .attempts import Attempts, M, Steps, Tellers, no_answer
 from .outcomes import Outcome
-from .requests import Leg, TransferRequest, WaitFor, digits, encode, new_key, segment
+from .requests import Leg, TransferRequest, WaitFor, digits, encode, new_key, segment, timestamp
 
 MAX_BATCH = 1000
 
@@ -124,10 +125,19 @@ class Calls:
         cursor: str | None = None,
         *,
         limit: int = 100,
+        order: Literal["asc", "desc"] = "asc",
+        since: datetime | None = None,
+        before: datetime | None = None,
         timeout: float | None = None,
     ) -> Steps[StatementPage]:
-        """A page of up to 1,000 lines, oldest first. The `cursor` is an earlier page's `next`."""
-        query = {"limit": digits(limit)} | ({} if cursor is None else {"from": cursor})
+        """A page of up to 1,000 lines. For the next, repeat the call with its `next` as `cursor`."""
+        query = {"limit": digits(limit), "order": order}
+        if cursor is not None:
+            query["from"] = cursor
+        if since is not None:
+            query["since"] = timestamp(since)
+        if before is not None:
+            query["before"] = timestamp(before)
         path = f"/v1/accounts/{digits(account)}/statement?{urlencode(query)}"
         return self._read(StatementPage, path, timeout)
 

@@ -10,15 +10,14 @@ from typing import Any, Concatenate, ParamSpec, Self
 
 import httpx
 
-from ..closing import SharedSocket
+from ..closing import Closed, SharedSocket
 from ..connections import Connections
 from .attempts import Steps, T
 from .calls import Calls
 
 P = ParamSpec("P")
 
-# A call holds its connection while it waits, so a limit would make calls wait for each other.
-LIMITS = httpx.Limits(max_connections=None, max_keepalive_connections=32)
+MAX_IDLE_CONNECTIONS = 256
 
 
 def _blocking(
@@ -127,7 +126,10 @@ class AsyncTeller:
         timeout: float = 30,
     ) -> None:
         self._calls = Calls(url, token, timeout)
-        self._pool = httpx.AsyncClient(verify=_tls(authority), limits=LIMITS, trust_env=False)
+        self._tls = _tls(authority)
+        # Each has one connection. A shared pool would look at every connection for every request.
+        self._idle: list[httpx.AsyncClient] = []
+        self._is_closed = False
 
     pay = _awaitable(Calls.pay)
     split = _awaitable(Calls.split)
@@ -139,8 +141,10 @@ class AsyncTeller:
     statement = _awaitable(Calls.statement)
 
     async def aclose(self) -> None:
-        """Closes the connections. A payment that is under way raises `Unknown`."""
-        await self._pool.aclose()
+        """Sends nothing more. A payment that needs another attempt raises `Unknown`."""
+        self._is_closed = True
+        while self._idle:
+            await self._idle.pop().aclose()
 
     async def __aenter__(self) -> Self:
         return self
@@ -150,6 +154,20 @@ class AsyncTeller:
 
     async def _carry_out(self, step: httpx.Request | float) -> httpx.Response | None:
         if isinstance(step, httpx.Request):
-            return await self._pool.send(step)
+            return await self._send(step)
         await asyncio.sleep(step)
         return None
+
+    async def _send(self, request: httpx.Request) -> httpx.Response:
+        if self._is_closed:
+            raise Closed("it has been closed")
+        if not self._idle:
+            self._idle.append(httpx.AsyncClient(verify=self._tls, trust_env=False))
+        http = self._idle.pop()
+        try:
+            return await http.send(request)
+        finally:
+            if self._is_closed or len(self._idle) >= MAX_IDLE_CONNECTIONS:
+                await http.aclose()
+            else:
+                self._idle.append(http)
