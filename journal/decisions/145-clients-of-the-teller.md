@@ -24,3 +24,17 @@ payment. The keys `.` and `..` are refused, since no URL can name them, and so t
 ## Go and not Java
 
 OpenAPI Generator's own package on PyPI holds its jar. Its Go client needs only the standard library, so CI needs no further registry.
+
+## What a payment costs the caller
+
+Client CPU for each payment, over plain HTTP on loopback. One run each, on a loaded machine.
+
+| | One at a time | Batches of 1,000 | Many calls at once |
+|---|--:|--:|--:|
+| Python, blocking | 1.5 ms | 51 µs | 3.3 ms on 64 threads |
+| Python, async, one httpx pool | | | 8.2 ms at 100, 6.9 ms at 1,000 |
+| Python, async, a stack of single connections | | | 1.7 ms at 100, 2.0 ms at 1,000 |
+| TypeScript | 3.0 ms | 36 µs | 1.5 ms at 1,000 |
+
+httpx's pool goes through all its connections for each request, so `AsyncTeller` keeps its own stack. The blocking client shares the nonce client's pool, which is
+safe across `fork` and `close`.
