@@ -1,7 +1,8 @@
 //! What sorted runs cost to write and to read, beside what the machine needs for the bare work.
 //!
-//! `cargo bench --bench runs -- FOLDER [BLOCKS]` fills a table of statement lines and one of keys,
-//! with blocks of 8,000 payments among 16 million accounts. Each needs about 1 MB a block in `FOLDER`.
+//! `cargo bench --bench runs -- FOLDER [BLOCKS [KEYS]]` fills a table of statement lines with blocks
+//! of 8,000 payments among 16 million accounts, at 1 MB a block in `FOLDER`. Then it spreads `KEYS`
+//! over the blocks of seven days, at 50 bytes a key.
 
 use std::hint::black_box;
 use std::ops::ControlFlow;
@@ -10,21 +11,23 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kedge_store::runs::{Batch, Direction, Layout, Reader, RowId, Table};
-use kedge_store::{Disk, FolderDisk};
+use kedge_store::{Disk, FolderDisk, Settings};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 const PAYMENTS: u32 = 8000;
 const ACCOUNTS: u64 = 16_000_000;
+const WEEK_BLOCKS: u64 = 7 * 172_800;
 
 fn main() {
     let mut arguments = std::env::args().skip(1).filter(|it| it != "--bench");
     let parent = arguments.next().map_or_else(std::env::temp_dir, Into::into);
     let blocks = arguments.next().map_or(200, |it| it.parse().expect("a number of blocks"));
+    let count = arguments.next().map_or(10_000_000, |it| it.parse().expect("a number of keys"));
     roofline(&parent);
     lines(&parent, blocks, "even", |random| random.random_range(0..ACCOUNTS));
     lines(&parent, blocks, "Zipf", |random| (ACCOUNTS as f64).powf(random.random()) as u64);
-    keys(&parent, blocks);
+    keys(&parent, count);
 }
 
 fn disk_in(parent: &Path) -> (Arc<dyn Disk>, tempfile::TempDir) {
@@ -62,7 +65,7 @@ fn roofline(parent: &Path) {
 fn fill(
     disk: &Arc<dyn Disk>,
     layout: Layout,
-    blocks: u64,
+    (blocks, each): (u64, u32),
     mut rows: impl FnMut(u64, &mut Batch),
 ) -> Table {
     let table = Table::open(disk.clone(), "rows", b"", layout).unwrap();
@@ -78,7 +81,7 @@ fn fill(
     }
     let files = disk.list().unwrap();
     let bytes: u64 = files.iter().map(|it| disk.open(it).unwrap().size_bytes().unwrap()).sum();
-    let payments = blocks * u64::from(PAYMENTS);
+    let payments = blocks * u64::from(each);
     let [adding, merging] = [adding, merging].map(|it| it.as_nanos() as u64 / payments);
     println!("  a payment: {adding} ns to add, {merging} ns to merge, {} bytes", bytes / payments);
     println!("  {payments} payments in {} files", files.len() - 1);
@@ -88,7 +91,8 @@ fn fill(
 fn lines(parent: &Path, blocks: u64, traffic: &str, account: fn(&mut SmallRng) -> u64) {
     println!("two lines of 48 bytes for each payment, {traffic} traffic");
     let ((disk, _folder), mut random) = (disk_in(parent), SmallRng::seed_from_u64(1));
-    let table = fill(&disk, Layout::default(), blocks, |_, batch| {
+    let layout = Settings::default().index_layout(Settings::default().index_cache_bytes);
+    let table = fill(&disk, layout, (blocks, PAYMENTS), |_, batch| {
         (0..2 * PAYMENTS).for_each(|line| batch.push(account(&mut random), line / 2, &[7; 48]));
     });
     let newest_twenty = |random: &mut SmallRng| {
@@ -106,13 +110,13 @@ fn lines(parent: &Path, blocks: u64, traffic: &str, account: fn(&mut SmallRng) -
     time("the newest 20 lines, not cached", 500, 1, newest_twenty);
 }
 
-fn keys(parent: &Path, blocks: u64) {
+fn keys(parent: &Path, count: u64) {
+    let (blocks, each) = (WEEK_BLOCKS, count.div_ceil(WEEK_BLOCKS) as u32);
     println!("one key of 32 bytes for each payment");
     let (disk, _folder) = disk_in(parent);
-    let layout = Layout { filter_bytes: 1 << 30, ..Layout::default() };
-    let table = fill(&disk, layout, blocks, |height, batch| {
-        (0..PAYMENTS)
-            .for_each(|index| batch.push(height << 32 | u64::from(index), index, &[7; 32]));
+    let layout = Settings::default().index_layout(Settings::default().index_key_cache_bytes);
+    let table = fill(&disk, layout, (blocks, each), |height, batch| {
+        (0..each).for_each(|index| batch.push(height << 32 | u64::from(index), index, &[7; 32]));
     });
     let look_up = |table: &Table, groups: Vec<u64>| {
         let mut found = 0;
@@ -124,7 +128,7 @@ fn keys(parent: &Path, blocks: u64) {
     time("an absent key", 1000, 1000, |random| assert_eq!(look_up(&table, absent(random)), 0));
     time("a present key", 100, 1000, |random| {
         let key =
-            |_| random.random_range(1..=blocks) << 32 | random.random_range(0..u64::from(PAYMENTS));
+            |_| random.random_range(1..=blocks) << 32 | random.random_range(0..u64::from(each));
         assert_eq!(look_up(&table, (0..1000).map(key).collect()), 1000);
     });
 }

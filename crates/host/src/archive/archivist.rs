@@ -170,6 +170,11 @@ impl Archivist {
         self.top = self.top.max(slot);
     }
 
+    /// Has the records after `slot` fetched before any older ones.
+    pub(crate) fn fetch_first_after(&mut self, slot: u64) {
+        self.resume_at = slot.saturating_add(1);
+    }
+
     /// The last slot that the archive should have.
     pub(crate) fn top(&self) -> u64 {
         self.top

@@ -55,6 +55,21 @@ fn a_block_is_archived_though_each_round_of_upkeep_outlasts_its_interval() {
     assert_eq!(history.gap_from(1, 1), None, "the block still waits after 100 rounds");
 }
 
+#[test]
+fn the_key_window_is_fetched_before_older_blocks() {
+    let genesis = Arc::new(Setup::new(1, [100; 2]).build().genesis);
+    let (kind, disk, store) =
+        (Kind { genesis, shard: Some(shard(0)) }, MemoryDisk::new().shared(), Settings::tiny());
+    let history = Arc::new(History::open(&kind, &disk, &store).unwrap());
+    let spares = Log::open(disk.clone(), &store, Default::default()).unwrap().0.spares();
+    let own = (kind, Seat::ALL[0], BootId(1));
+    let mut archivist = Archivist::new(own, (history, disk, spares), DiskSettings::default(), 100);
+    for (unneeded, first) in [(60, 61), (u64::MAX, 1)] {
+        archivist.fetch_first_after(unneeded);
+        assert_eq!(archivist.wanted(), Some(first..=100));
+    }
+}
+
 /// What a colleague does with each request.
 #[derive(Clone, Copy, Debug)]
 enum Manner {
