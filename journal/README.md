@@ -71,6 +71,9 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 019 [Indexing a block at a time, and what else held `bulk` back](decisions/019-indexing-blocks.md)
 - 023 [Backups](decisions/023-backups.md)
 - 030 [Retention](decisions/030-retention.md)
+- 103 [One index of sorted runs](decisions/103-one-index-of-sorted-runs.md)
+- 104 [Only the operator's signature ends the keeping of history](decisions/104-signed-retention.md)
+- 105 [What a time means in a statement](decisions/105-periods.md)
 - 039 [A disk reserve that holds](decisions/039-disk-reserve.md)
 - 051 [A member's memory](decisions/051-memory.md)
 - 094 [A backup holds every payment that was acknowledged before it began](decisions/094-what-a-backup-holds.md)

@@ -5,11 +5,11 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 
 | End state | Means | Rows |
 |---|---|--:|
-| not reached | No fix was built. The file may say what one would take. | 6 |
+| not reached | No fix was built. The file may say what one would take. | 5 |
 | tried and failed | A fix was built and taken out. | 4 |
 | impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 5 |
-| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 32 |
-| fixed | The file says what the fix cost, and which tests defend it. | 362 |
+| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 30 |
+| fixed | The file says what the fix cost, and which tests defend it. | 365 |
 
 | Bug | What went wrong | End state |
 |---|---|---|
@@ -18,7 +18,6 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [LI91](li91-a-resend-is-searched-after-its-caller-has-gone.md) | A resend is searched to its end after its caller has timed out | not reached |
 | [LI96](li96-lookups-crowd-the-present-home.md) | Lookups that need a stopped shard crowd out reads about the payer's present home | not reached |
 | [PR12](pr12-credits-behind-starved-provers.md) | No limit bounds a credit's delay while all provers are short of CPU | not reached |
-| [ST98](st98-a-file-that-nobody-found-for-a-moment.md) | A file that no member found for a moment is called lost until one restarts | not reached |
 | [LI10](li10-strict-targets-and-storms.md) | `follower-death` misses its targets of time | tried and failed |
 | [LI30](li30-a-false-audition.md) | A member that lies about its auditions wins turns | tried and failed |
 | [LI36](li36-a-disk-that-takes-more-than-it-reports.md) | A checkpoint is put off on a disk that takes more than it reports | tried and failed |
@@ -43,8 +42,6 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [SE46](se46-a-replacement-that-is-in-no-roster.md) | A renewal shut out a replacement that the main shard had not been told of | narrowed; the rest was not reached |
 | [ST26](st26-a-short-hole-filled-falsely.md) | A liar can spoil a main member's oldest cuts | narrowed; the rest was not reached |
 | [ST67](st67-true-disks-copied-over-old-folders.md) | A halted committee stays halted if its true disks are copied over its old folders | narrowed; the rest was not reached |
-| [ST82](st82-given-up-before-the-fourth-was-heard.md) | A member gave up a lost first file that one colleague still had | narrowed; the rest was not reached |
-| [ST93](st93-files-out-of-reach-were-erased.md) | A data folder that was out of reach for a moment made a member delete the last copy of its history | narrowed; the rest was not reached |
 | [VA25](va25-a-leaders-bounds-are-large.md) | A lying leader can make its colleagues hold more than their settings allow | narrowed; the rest was not reached |
 | [ED2](ed2-one-wrong-clock.md) | One wrong clock kept a whole committee down | narrowed; the rest was tried and failed |
 | [LI34](li34-callers-pass-the-budget.md) | Callers with tokens take a member past its memory budget | narrowed; the rest was tried and failed |
@@ -387,6 +384,9 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [ST76](st76-a-deleted-checkpoint-stalls-a-refill.md) | Deleted checkpoints stalled a colleague's refill | fixed |
 | [ST80](st80-a-failed-read-of-the-index.md) | A failed read of the index stopped a running member | fixed |
 | [ST81](st81-a-colleagues-index-erased-the-archive.md) | A colleague's index, or its file `pruned`, made a member erase its archive | fixed |
+| [ST82](st82-given-up-before-the-fourth-was-heard.md) | A member gave up a lost first file that one colleague still had | fixed |
+| [ST93](st93-files-out-of-reach-were-erased.md) | A data folder that was out of reach for a moment made a member delete the last copy of its history | fixed |
+| [ST98](st98-a-file-that-nobody-found-for-a-moment.md) | A file that no member found for a moment is called lost until one restarts | fixed |
 | [ST88](st88-a-failed-listing-of-the-index.md) | A failed listing of the index's folder stopped a running member | fixed |
 | [ST94](st94-a-file-of-another-size-erased-the-archive.md) | One archive file with another number of heights made a member erase all its others | fixed |
 | [TO5, CO28](to5-co28-an-admitted-and-empty-shard.md) | The main shard, and a shard that is admitted and empty | fixed |

@@ -1,6 +1,6 @@
 # ST82. A member gave up a lost first file that one colleague still had
 
-**Narrowed.** It is still open if the colleague is away for over 10 s.
+**Fixed,** in two steps.
 
 ## How it showed
 
@@ -22,16 +22,14 @@ It gives them up at once only if all four colleagues lack them. Otherwise it goe
 
 While one colleague is silent, a replacement in a committee that has pruned is healthy up to 10 s later. That is from the code, and was not measured. No message or format has changed.
 
-## What is left
+## The second fix
 
-It does not wait for ever, since a replacement must become healthy without what three colleagues have pruned (D48), even while the fourth is dead or lies.
-So a colleague that is away for longer is not asked again. Blocks that three retentions have passed are not promised three copies, and the runbook now says what follows from that.
-No fix of that was built. One would go on asking for blocks that were given up, and take them back.
+A colleague that was away for over 10 s was not asked again. The member now goes on asking until all four lack the blocks, and only its health does not wait for them. See [journal 104](../decisions/104-signed-retention.md).
 
 ## Tests
 
 - `a_lost_first_file_is_fetched_from_the_one_colleague_that_has_not_pruned_it`
-- `a_lost_first_file_is_fetched_from_a_colleague_that_was_down_for_long` is expected to fail.
+- `a_lost_first_file_is_fetched_from_a_colleague_that_was_down_for_long`
 
 The tester's case was run again twice, and both members fetched the file.
 

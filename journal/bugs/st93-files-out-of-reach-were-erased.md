@@ -1,6 +1,6 @@
 # ST93. A data folder that was out of reach for a moment made a member delete the last copy of its history
 
-**Narrowed.** Nothing is deleted now. It is still open that a running member counts such files as pruned until it is restarted.
+**Fixed,** in two steps.
 
 ## How it showed
 
@@ -23,14 +23,13 @@ That of [ST81](st81-a-colleagues-index-erased-the-archive.md): a start counts as
 
 None beyond ST81's.
 
-## What is left
+## The second fix
 
-Until it is restarted, the member reports healthy, and refuses those blocks as no longer kept, though its disk has them. A shard's member exits instead if the folder is still away as it notes the height.
-No fix was built. One would list the folder before giving up, and take back the files that it finds.
+Until it was restarted, the member still refused those blocks as no longer kept. A file that goes missing under a running member is now looked for again, and is never given up meanwhile. See [journal 104](../decisions/104-signed-retention.md).
 
 ## Tests
 
 - `a_start_keeps_the_last_copy_of_files_that_were_out_of_reach` fails without ST81's fix.
-- `a_running_member_takes_back_files_that_were_out_of_reach` is expected to fail.
+- `a_running_member_takes_back_files_that_were_out_of_reach`
 
 Another tester ran the three cases again: a shard with the folder away, a shard with an empty mount point, and the main shard. No file was deleted, and after the restart the old answer was given.

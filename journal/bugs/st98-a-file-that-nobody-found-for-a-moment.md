@@ -14,8 +14,7 @@ What is left of [ST93](st93-files-out-of-reach-were-erased.md) has the same caus
 
 ## Fix
 
-Not reached: no fix was built. Upkeep would have to list the folder, and take back a file that the catalog lacks. The writer may meanwhile have begun another file for the same heights,
-so that is no small change. The runbook says to restart one member first.
+Upkeep looks again for each file that was not found, and takes it back. Blocks that all five lack are unavailable, and not `not_kept`, until the operator signs their loss. See [journal 104](../decisions/104-signed-retention.md).
 
 ## Cost
 
@@ -23,4 +22,4 @@ None.
 
 ## Tests
 
-`a_file_that_nobody_found_for_a_moment_is_read_again` is expected to fail. `one_restart_brings_back_a_file_that_nobody_found_for_a_moment` defends the runbook's step.
+`a_file_that_nobody_found_for_a_moment_is_read_again` fails without the fix. `one_restart_brings_back_a_file_that_nobody_found_for_a_moment` defends the runbook's step.
