@@ -59,7 +59,9 @@ def read_pages(folder: Path) -> None:
             raise RuntimeError(report)
         pages = int(re.findall(r"(\d+) requests in", report)[0])
         each_us = (cpu_seconds(members) - before) / pages * 1e6
-        print(f"  {pages // READ_SECONDS} pages a second, {each_us:.0f} µs of all five members each")
+        print(
+            f"  {pages // READ_SECONDS} pages a second, {each_us:.0f} µs of all five members each"
+        )
 
 
 def main(kedge: str, folder: Path) -> None:

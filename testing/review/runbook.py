@@ -166,5 +166,6 @@ def retain(faults, blocks):
     faults.record.write("retention", blocks=blocks)
     faults.ledger.insist("retention", blocks)
     faults.ledger.shard_flags += ["--set", f"disk.retention_blocks={blocks}"]
+    faults.ledger.shard_flags += ["--set", "block.key_window_hours=0"]
     for shard in set(faults.ledger.status()) - {"main"}:
         faults.rolling_restart(faults.ledger.members(shard))

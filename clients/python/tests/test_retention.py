@@ -8,7 +8,12 @@ import kedge
 
 
 def test_what_is_pruned_is_never_taken_for_unpaid_or_for_the_whole(tmp_path):
-    settings = ["disk.retention_blocks=6", "store.archive_segment_heights=2", "disk.upkeep_ms=50"]
+    settings = [
+        "disk.retention_blocks=6",
+        "block.key_window_hours=0",
+        "store.archive_segment_heights=2",
+        "disk.upkeep_ms=50",
+    ]
     with Ledger.run(tmp_path, *(word for it in settings for word in ("--set", it))) as ledger:
         bank = Bank(ledger)
         with bank.client as client:

@@ -48,6 +48,13 @@ impl KeyLookups {
         first.map_or(u64::MAX, |first| first.0.saturating_sub(1))
     }
 
+    /// The last block that may be pruned. A key that was used on another shard needs its arrival here,
+    /// and its bucket's adoption, so the whole window stays. Blocks up to `missing` are gone already.
+    pub(crate) fn last_prunable(&self, chain: &Chain, missing: u64) -> u64 {
+        let before_window = chain.archived().0.saturating_sub(self.window_blocks);
+        before_window.max(missing).min(self.last_unneeded(chain))
+    }
+
     pub(crate) fn start(
         &mut self,
         outlet: &mut Outlet,
@@ -55,6 +62,9 @@ impl KeyLookups {
         id: RequestId,
         lookup: KeyLookup,
     ) {
+        if self.window_blocks == 0 {
+            return outlet.refuse(id, Refusal::Unsupported);
+        }
         if chain.is_in_doubt() {
             return outlet.refuse(id, Refusal::CatchingUp);
         }

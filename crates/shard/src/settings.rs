@@ -1,6 +1,6 @@
 //! What an operator can tune. None of it is part of the rules, so members need not agree on it.
 
-use std::{num::NonZeroU32, time::Duration};
+use std::time::Duration;
 
 use kedge_proof::Cost;
 use serde::{Deserialize, Serialize};
@@ -21,7 +21,7 @@ impl Settings {
     /// clock can have a key forgotten. A new leader or a full block can seal before the interval is
     /// over, so there is a sixteenth to spare.
     pub fn key_window_blocks(&self) -> u64 {
-        let window = Duration::from_hours(self.block.key_window_hours.get().into());
+        let window = Duration::from_hours(self.block.key_window_hours.into());
         let blocks = (window.as_millis() as u64).div_ceil(self.block.interval_ms.max(1).into());
         blocks.saturating_add(blocks.div_ceil(16))
     }
@@ -37,13 +37,13 @@ pub struct BlockSettings {
     pub group_commit_us: u32,
     /// How long an idempotency key is honoured at least. Give every member the same. No block of
     /// this time is pruned, from a shard's first key on.
-    pub key_window_hours: NonZeroU32,
+    /// With 0, payments by key are refused, and a retention may be as short as you like.
+    pub key_window_hours: u32,
 }
 
 impl Default for BlockSettings {
     fn default() -> Self {
-        let key_window_hours = const { NonZeroU32::new(7 * 24).unwrap() };
-        Self { interval_ms: 500, group_commit_us: 2000, key_window_hours }
+        Self { interval_ms: 500, group_commit_us: 2000, key_window_hours: 7 * 24 }
     }
 }
 

@@ -311,6 +311,7 @@ class Operations(Faults):
         self.scribe.save_books(compare=True)
         self.record.write("retention", blocks=RETENTION)
         self.ledger.shard_flags += ["--set", f"disk.retention_blocks={RETENTION}"]
+        self.ledger.shard_flags += ["--set", "block.key_window_hours=0"]
         self.lose_power(list(self.ledger.argv))
         self.heal()
         with self.stopped(*self.line_up("main")[:2]):

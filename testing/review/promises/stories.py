@@ -442,6 +442,7 @@ class Stories(Faults):
         self.record.write("retention", blocks=RETENTION)
         self.ledger.insist("retention", RETENTION)
         self.ledger.shard_flags += ["--set", f"disk.retention_blocks={RETENTION}"]
+        self.ledger.shard_flags += ["--set", "block.key_window_hours=0"]
         self.everywhere(self.lose_power, SHARDS)
         self.heal()
         time.sleep(6)

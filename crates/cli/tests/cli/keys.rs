@@ -88,6 +88,8 @@ fn every_member_finds_a_key_after_a_restart_an_empty_disk_and_a_move() {
         rows.push((number.to_string(), signer.pay(&dev, &number.to_string())));
         dev.ask("pay 4 4 1 --wait final");
     }
+    // The payee's shard has used no key, and yet must keep the first arrival.
+    assert!(dev.ask("follow 1 --limit 1")["place"] == "1.0");
     dev.stop(Signal::TERM);
     dev.resume(&[]);
     let node = dev.node("shard-0-1");

@@ -24,6 +24,7 @@ fn pruning() -> Dev {
 fn pruning_on(shards: &str) -> Dev {
     let settings = [
         "disk.retention_blocks=12",
+        "block.key_window_hours=0",
         "store.archive_segment_heights=2",
         "disk.upkeep_ms=50",
         "disk.checkpoint_log_bytes=1000",

@@ -13,8 +13,12 @@ use tokio::runtime::Runtime;
 use crate::common::{self, BALANCE, Dev, eventually, refuse, succeed};
 
 fn pruning() -> Dev {
-    let settings =
-        ["disk.retention_blocks=6", "store.archive_segment_heights=2", "disk.upkeep_ms=50"];
+    let settings = [
+        "disk.retention_blocks=6",
+        "block.key_window_hours=0",
+        "store.archive_segment_heights=2",
+        "disk.upkeep_ms=50",
+    ];
     let settings = settings.into_iter().chain(["disk.checkpoint_log_bytes=1000"]);
     Dev::start(&Vec::from_iter(settings.flat_map(|it| ["--set", it])))
 }
@@ -111,7 +115,9 @@ fn what_three_members_keep_is_not_refused_on_the_word_of_a_fourth() {
     assert_eq!(dev.ask("retention 6")["retention_blocks"], 6);
     let mut node = dev.node("shard-0-4");
     node.kill();
-    node.argv.extend(["--set", "disk.retention_blocks=6"].map(String::from));
+    node.argv.extend(
+        ["--set", "disk.retention_blocks=6", "--set", "block.key_window_hours=0"].map(String::from),
+    );
     let _pruner = node.restart();
     age_member_past(&dev, &node.name, 2, block_of(&dev, "2 0", "record"));
     for _ in 0..300 {
@@ -134,7 +140,9 @@ fn an_arrival_that_three_members_keep_is_not_refused_on_the_word_of_their_leader
     assert_eq!(dev.ask("retention 6")["retention_blocks"], 6);
     let mut node = dev.node("shard-0-4");
     node.kill();
-    node.argv.extend(["--set", "disk.retention_blocks=6"].map(String::from));
+    node.argv.extend(
+        ["--set", "disk.retention_blocks=6", "--set", "block.key_window_hours=0"].map(String::from),
+    );
     let _pruner = node.restart();
     age_member_past(&dev, &node.name, 2, block_of(&dev, "1 0", "delivery"));
     eventually("it leads", || (exit_code(&dev, "lead shard-0-4") == Some(0)).then_some(()));

@@ -44,8 +44,12 @@ fn a_batch_is_settled_even_if_its_second_shard_will_never_take_its_part() {
 
 #[test]
 fn a_new_payment_is_made_though_the_nonce_that_a_wallet_or_a_stream_had_in_mind_is_pruned() {
-    let settings =
-        ["disk.retention_blocks=6", "store.archive_segment_heights=2", "disk.upkeep_ms=50"];
+    let settings = [
+        "disk.retention_blocks=6",
+        "block.key_window_hours=0",
+        "store.archive_segment_heights=2",
+        "disk.upkeep_ms=50",
+    ];
     let settings = settings.into_iter().chain(["disk.checkpoint_log_bytes=1000"]);
     let flags = settings.flat_map(|it| ["--set", it]).chain(["--shards", "1"]);
     let dev = Dev::start(&Vec::from_iter(flags));
