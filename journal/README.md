@@ -15,6 +15,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 088 [The teller's loop is pure, and asks about thousands of payments at once](decisions/088-the-tellers-loop.md)
 - 089 [The teller's API, tokens and folder](decisions/089-the-tellers-api.md)
 - 090 [What tellers carry](decisions/090-what-tellers-carry.md)
+- 091 [Busy payers give way at a full shard](decisions/091-busy-payers-give-way.md)
 - 083 [One reader, and where an amount ends](decisions/083-one-reader-and-whole-amounts.md)
 - 084 [References that a spreadsheet has saved again](decisions/084-references-that-were-saved-again.md)
 - 085 [A resend with no salt cannot tell](decisions/085-a-resend-with-no-salt.md)

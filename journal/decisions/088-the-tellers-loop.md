@@ -12,7 +12,7 @@ The client's pipeline, which does the retrying today, is not simulated. [070](07
 | Waiting for credits | One watch at the leader for up to 4,096 receipts, begun once their block is final. | A request for each receipt, as the exchange has. Watching from the acknowledgement would resend each ticket many times. |
 | Finding the leader | A watch is answered within 250 ms, so it is also the heartbeat. After 350 ms of silence, colleagues are asked. | Statuses are large, and paced as reads. |
 | Lanes | Picked at random, kept while they work, and left when another teller takes the nonce. | A row for each teller needs each to have a number, and then they are not identical. |
-| Fairness | A payer with over 64 payments waiting gets a line of its own. | A line for every payer costs an allocation a payment. |
+| Fairness | A payer with over 64 legs waiting gets a line of its own. That was not enough: see [091](091-busy-payers-give-way.md). | A line for every payer costs an allocation a payment. |
 
 These were reasoned, and the other sides were not built. 4,000 payments reach their credits in at most 8 calls to nodes, which a test checks.
 

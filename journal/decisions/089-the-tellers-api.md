@@ -17,3 +17,9 @@
 | Lanes begin at 2^32, and in `kedge dev` just above the trial accounts. | A bucket's tree is as deep as its highest number needs. The cost of the extra levels was not measured. |
 
 **What failed.** A 401 was sent before the body had been read. Over HTTP/2, `curl` then sometimes showed a reset stream and no answer. A refused body is now read and dropped, for up to 2 s.
+
+An independent test found three more:
+
+- A restored ledger gives a lost payment's nonce to another, so the lost payment's id read as credited. Its ids now end with its mark, and others are refused.
+- A quoted `Idempotency-Key` was another key than the same text in a batch or a cancellation, and so paid twice. Such keys are refused, as are `.` and `..`, which no URL can name.
+- The deadline `9999-12-31T23:59:59Z` was refused, because it is past the end of the time library's timestamps.

@@ -16,4 +16,4 @@ There are 625,000 accounts, random keys, TLS, fsync, history, and whole proofs o
 In a profile of the members on another machine, the archive thread had 23%, the proofs 21% and the core thread 21%. So the gap is in the members.
 
 **Overload fed itself.** At 380,000, callers sent 58 to 116 million transfers again, and tellers parsed each before they refused it, at about 1.2 µs. That took up to
-30 µs a payment from the same cores, and halved the rate. A teller with no room for any shard now refuses a batch unparsed. Delaying the refusal was passed over, since it would hold connections.
+30 µs a payment from the same cores, and halved the rate. A teller with no room for any shard now refuses a batch unparsed. The table is from before that change and [091](091-busy-payers-give-way.md), and the gain has not been measured. Delaying the refusal was passed over, since it would hold connections.

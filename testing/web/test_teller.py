@@ -152,6 +152,15 @@ def test_a_doubtful_request_is_refused_and_leaves_its_key_free(teller, change):
     assert summary(teller.key(13, "bad")) == (404, "not_found")
 
 
+def test_a_key_that_could_not_be_cancelled_as_it_was_sent_is_refused(teller):
+    for key in ['"quoted"', ".", ".."]:
+        assert summary(teller.pay(19, 20, 5, key)) == (400, "malformed")
+    assert summary(teller.pay(19, 20, 5, deadline="9999-12-31T23:59:59Z")) == (200, "credited")
+    for deadline in ["2099-01-01T12:00:00Z", "2099-01-01T13:30:00+01:30"]:
+        assert summary(teller.pay(19, 20, 5, "zones", deadline=deadline)) == (200, "credited")
+    assert teller.gain(20) == 10
+
+
 def test_each_transfer_of_a_batch_has_its_own_result(teller):
     rows = [("a", 15, 5), ("a", 15, 5), ("b", 15, 2 * BALANCE), ("c", 901, 5), ("d", 15, 0)]
     transfers = [{"key": k, "from": str(p), "to": "16", "amount": str(a)} for k, p, a in rows]

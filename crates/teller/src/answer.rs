@@ -2,8 +2,8 @@
 
 use std::{fmt, str::FromStr};
 
-use kedge_ledger::{Account, AccountId, Decline, Key, Leg, OrderId, ScopedKey, Steps};
-use kedge_service::Refusal;
+use kedge_ledger::{Account, AccountId, Decline, Genesis, Key, Leg, OrderId, ScopedKey, Steps};
+use kedge_service::{Mark, Refusal};
 use smallvec::SmallVec;
 
 use crate::{limits::Limit, task::legs_of};
@@ -26,6 +26,8 @@ pub enum Answer {
 pub struct Transfer {
     /// The same in every answer about it.
     pub id: TransferId,
+    /// On a restored ledger, its mark. That ledger uses the nonces of lost payments again.
+    pub mark: Option<Mark>,
     /// Where the money is.
     pub status: Status,
     /// Whether its block on the payer's shard is proved and anchored.
@@ -111,6 +113,11 @@ pub enum TransferId {
 }
 
 impl TransferId {
+    /// The [mark](Transfer::mark) of this ledger's transfers: the first bytes of its id, if it was restored.
+    pub fn mark_on(genesis: &Genesis) -> Option<Mark> {
+        genesis.is_restored().then(|| Mark(u64::from_be_bytes(genesis.id().0.0.as_chunks().0[0])))
+    }
+
     /// The payer.
     pub fn payer(self) -> AccountId {
         match self {

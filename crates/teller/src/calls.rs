@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use kedge_ledger::{Account, AccountId, Home, MAX_SHARDS, ShardId};
+use kedge_ledger::{Account, AccountId, Home, KeyedRequest, MAX_SHARDS, ShardId};
+use kedge_service::Mark;
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -14,6 +15,9 @@ use crate::{
     lookup::Clearance,
     task::Work,
 };
+
+/// A payer with more legs than this in its backlog waits apart from the others.
+const BUSY_PAYER_LEGS: usize = 64;
 
 /// Matches [`Answers`] with their call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -59,7 +63,14 @@ pub(crate) enum End {
 /// One [`Answer`] for each task of a call, in order. They are put together as they are taken, which
 /// can be on another thread than the teller's.
 #[derive(Debug)]
-pub struct Answers(std::vec::IntoIter<Item>);
+pub struct Answers(std::vec::IntoIter<Item>, Option<Mark>);
+
+/// One payer's payments that wait for their acknowledgement.
+#[derive(Default)]
+struct Backlog {
+    payments: usize,
+    legs: usize,
+}
 
 struct OpenCall {
     items: Vec<Item>,
@@ -69,19 +80,21 @@ struct OpenCall {
 }
 
 pub(crate) struct Calls {
+    mark: Option<Mark>,
     open: FxHashMap<CallId, OpenCall>,
     expiries: BTreeSet<(Time, CallId)>,
     answered: Vec<(CallId, Answers)>,
     count: u64,
     weight: usize,
     reads: usize,
-    payer_backlogs: FxHashMap<AccountId, usize>,
+    payer_backlogs: FxHashMap<AccountId, Backlog>,
     shard_backlogs: Vec<usize>,
 }
 
 impl Calls {
-    pub(crate) fn new() -> Self {
+    pub(crate) fn new(mark: Option<Mark>) -> Self {
         Self {
+            mark,
             open: FxHashMap::default(),
             expiries: BTreeSet::new(),
             answered: Vec::new(),
@@ -119,7 +132,7 @@ impl Calls {
             request.map_or(1, |it| it.steps.len().max(1) + it.metadata.len() / METADATA_UNIT_BYTES);
         self.weight += weight;
         let room = match request {
-            Some(request) => self.join_backlog(request.id.scope, shard),
+            Some(request) => self.join_backlog(request, shard),
             None => self.join_reads(),
         };
         let item = Item {
@@ -148,19 +161,20 @@ impl Calls {
         item.end.is_none().then_some(item)
     }
 
-    /// How many of `payer`'s payments wait for their acknowledgement.
-    pub(crate) fn backlog_of(&self, payer: AccountId) -> usize {
-        self.payer_backlogs.get(&payer).copied().unwrap_or(0)
+    pub(crate) fn is_busy(&self, payer: AccountId) -> bool {
+        self.payer_backlogs.get(&payer).is_some_and(|backlog| backlog.legs > BUSY_PAYER_LEGS)
     }
 
     pub(crate) fn leave_backlog(&mut self, id: ItemId) {
         let Some(item) = self.get(id).filter(|item| item.is_in_backlog) else { return };
         item.is_in_backlog = false;
-        let (shard, payer) = (item.shard, item.work.key().expect("it is a write").scope);
+        let request = item.work.request().expect("it is a write");
+        let (shard, payer, legs) = (item.shard, request.id.scope, request.steps.len());
         self.shard_backlogs[shard.index()] -= 1;
         let backlog = self.payer_backlogs.get_mut(&payer).expect("it was counted");
-        *backlog -= 1;
-        if *backlog == 0 {
+        backlog.payments -= 1;
+        backlog.legs -= legs;
+        if backlog.payments == 0 {
             self.payer_backlogs.remove(&payer);
         }
     }
@@ -205,12 +219,13 @@ impl Calls {
         is_near(self.weight, MAX_OPEN) || backlogs.all(|&it| is_near(it, MAX_SHARD_BACKLOG))
     }
 
-    fn join_backlog(&mut self, payer: AccountId, shard: ShardId) -> Result<(), Limit> {
-        let of_payer = self.payer_backlogs.entry(payer).or_default();
+    fn join_backlog(&mut self, request: &KeyedRequest, shard: ShardId) -> Result<(), Limit> {
+        let of_payer = self.payer_backlogs.entry(request.id.scope).or_default();
         let of_shard = &mut self.shard_backlogs[shard.index()];
-        *of_payer += 1;
+        of_payer.payments += 1;
+        of_payer.legs += request.steps.len();
         *of_shard += 1;
-        if *of_payer > MAX_PAYER_BACKLOG {
+        if of_payer.payments > MAX_PAYER_BACKLOG {
             return Err(Limit::PayerBacklog);
         }
         if *of_shard > MAX_SHARD_BACKLOG {
@@ -234,7 +249,7 @@ impl Calls {
         let open = self.open.remove(&id).expect("it is closed once");
         self.expiries.remove(&(open.expires, id));
         self.weight -= open.weight;
-        self.answered.push((id, Answers(open.items.into_iter())));
+        self.answered.push((id, Answers(open.items.into_iter(), self.mark)));
     }
 }
 
@@ -260,7 +275,7 @@ impl Iterator for Answers {
                 Work::Write(it) => Some(Content { steps: it.steps, metadata: it.metadata }),
                 _ => None,
             };
-            used.expect("only a task with an outcome ends so").into_transfer(asked)
+            used.expect("only a task with an outcome ends so").into_transfer(asked, self.1)
         };
         Some(match end.expect("a call is answered once all its tasks have ended") {
             End::Reached => Answer::Transfer(transfer()),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kedge_ledger::{
     Debit, Height, KeyUse, Leg, OrderId, Outcome, Place, Record, ScopedKey, ShardId, Step, Ticket,
 };
-use kedge_service::{Arrival, Bulk, BulkReply, Executed, Recorded, Reply, Request};
+use kedge_service::{Arrival, Bulk, BulkReply, Executed, Mark, Recorded, Reply, Request};
 use smallvec::SmallVec;
 
 use crate::{
@@ -336,7 +336,7 @@ impl Used {
     }
 
     /// The answer, given what the task itself `asked` for.
-    pub(crate) fn into_transfer(self, asked: Option<Content>) -> Transfer {
+    pub(crate) fn into_transfer(self, asked: Option<Content>, mark: Option<Mark>) -> Transfer {
         let legs = SmallVec::from_iter(self.legs.iter().map(|leg| match leg {
             Whereabouts::Sent(_) => LegStatus::InFlight,
             Whereabouts::Credited => LegStatus::Credited,
@@ -348,6 +348,6 @@ impl Used {
         };
         let content = self.content.map(|it| *it).or(asked).filter(|_| status != Status::Cancelled);
         let Self { id, is_final, replayed, .. } = self;
-        Transfer { id, status, is_final, replayed, legs, content }
+        Transfer { id, mark, status, is_final, replayed, legs, content }
     }
 }

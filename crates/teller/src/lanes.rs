@@ -44,6 +44,8 @@ pub(crate) struct Route {
     pub(crate) shard: ShardId,
     /// The payer who is its own lane, or `None` for the custodian's lanes.
     pub(crate) own: Option<AccountId>,
+    /// On the custodian's lanes, busy payers have batches apart, which a shard can refuse apart.
+    pub(crate) of_busy: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -71,17 +73,17 @@ impl Lanes {
     /// How `payer`'s requests reach `shard`, if any key might be the payer's.
     pub(crate) fn route(
         &mut self,
-        payer: AccountId,
+        (payer, is_busy): (AccountId, bool),
         shard: ShardId,
         homes: &[ShardId],
     ) -> Option<Route> {
         if self.own_key(payer).is_some() {
-            return Some(Route { shard, own: Some(payer) });
+            return Some(Route { shard, own: Some(payer), of_busy: false });
         }
         let lanes = self.keyring.custodian.as_ref()?.lanes.clone();
         let has_lanes = self.held.get(&shard).is_some_and(|held| !held.is_empty())
             || on_shard(lanes, shard, homes).next().is_some();
-        Some(Route { shard, own: (!has_lanes).then_some(payer) })
+        Some(Route { shard, own: (!has_lanes).then_some(payer), of_busy: has_lanes && is_busy })
     }
 
     /// A free lane, and the key that owns it.

@@ -15,8 +15,6 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const FAILURE_PAUSE: Duration = Duration::from_millis(10);
 /// The rest before following a redirection, in case two members name each other.
 const REDIRECT_PAUSE: Duration = Duration::from_millis(1);
-/// No member's word makes a teller pause for longer.
-const MAX_PAUSE: Duration = Duration::from_millis(500);
 /// When any question is given up.
 pub(crate) const QUESTION_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -25,8 +23,6 @@ pub(crate) struct Leader {
     pub(crate) seat: Seat,
     /// It is asked nothing before this.
     pub(crate) paused_until: Time,
-    /// It is sent no batch before this.
-    pub(crate) overloaded_until: Time,
     heard_at: Time,
     next_probe: Time,
     probes: usize,
@@ -34,20 +30,12 @@ pub(crate) struct Leader {
 
 impl Default for Leader {
     fn default() -> Self {
-        let (paused_until, overloaded_until, heard_at, next_probe) = Default::default();
-        Self { seat: Seat::ALL[0], paused_until, overloaded_until, heard_at, next_probe, probes: 0 }
+        let (paused_until, heard_at, next_probe) = Default::default();
+        Self { seat: Seat::ALL[0], paused_until, heard_at, next_probe, probes: 0 }
     }
 }
 
 impl Leader {
-    pub(crate) fn is_overloaded(&self, now: Time) -> bool {
-        now < self.overloaded_until
-    }
-
-    pub(crate) fn note_overload(&mut self, now: Time, retry_after: Duration) {
-        self.overloaded_until = now + retry_after.clamp(FAILURE_PAUSE, MAX_PAUSE);
-    }
-
     /// Takes the response to a question that only a leader answers.
     pub(crate) fn handle_response(&mut self, now: Time, seat: Seat, response: &Response) {
         if seat != self.seat {

@@ -19,6 +19,7 @@
 
 mod answer;
 mod calls;
+mod congestion;
 mod follow;
 mod inquiry;
 mod lanes;

@@ -37,6 +37,15 @@ impl<T> FairQueue<T> {
         line.push_back(item);
     }
 
+    pub(crate) fn shared_len(&self) -> usize {
+        self.shared.len()
+    }
+
+    /// Passes the busy payers over.
+    pub(crate) fn pop_shared(&mut self) -> Option<T> {
+        self.shared.pop_front().inspect(|_| self.length -= 1)
+    }
+
     pub(crate) fn pop(&mut self) -> Option<T> {
         self.length = self.length.checked_sub(1)?;
         self.is_shared_turn = !self.is_shared_turn;

@@ -54,8 +54,10 @@ struct Draft {
 
 impl Outboxes {
     /// Whether a full batch is waiting for one of the custodian's lanes.
-    pub(crate) fn is_backed_up(&self, shard: ShardId) -> bool {
-        self.0.get(&Route { shard, own: None }).is_some_and(|it| it.queue.len() >= MAX_BATCH)
+    pub(crate) fn is_backed_up(&self, shard: ShardId, of_busy: bool) -> bool {
+        self.0
+            .get(&Route { shard, own: None, of_busy })
+            .is_some_and(|it| it.queue.len() >= MAX_BATCH)
     }
 }
 
@@ -64,7 +66,8 @@ impl Teller {
     pub(crate) fn post(&mut self, id: ItemId) {
         let Some(item) = self.calls.get(id) else { return };
         let (Some(key), Some(clearance)) = (item.work.key(), item.clearance) else { return };
-        match self.lanes.route(key.scope, clearance.seen.shard, &self.homes) {
+        let payer = (key.scope, self.calls.is_busy(key.scope));
+        match self.lanes.route(payer, clearance.seen.shard, &self.homes) {
             Some(route) => self.outboxes.0.entry(route).or_default().queue.push_back(id),
             None => self.calls.fail(id, Failure::NotOwner(key.scope)),
         }
@@ -79,13 +82,17 @@ impl Teller {
         }
     }
 
+    fn is_busy(&self, route: Route) -> bool {
+        route.of_busy || route.own.is_some_and(|payer| self.calls.is_busy(payer))
+    }
+
     fn is_batch_due(&mut self, route: Route) -> bool {
         let Outbox { queue, window } = &self.outboxes.0[&route];
         let lanes = if route.own.is_some() { 1 } else { LANES_PER_SHARD };
         let opens_at = window.opens_at(lanes, queue.len() >= MAX_BATCH);
         let Some(opens_at) = opens_at.filter(|_| !queue.is_empty()) else { return false };
-        let leader = &self.shard(route.shard).leader;
-        let due = opens_at.max(leader.paused_until).max(leader.overloaded_until);
+        let (is_busy, view) = (self.is_busy(route), self.shard(route.shard));
+        let due = opens_at.max(view.leader.paused_until).max(view.congestion.opens_at(is_busy));
         if due > self.now {
             self.wake_by(due);
         }
@@ -120,7 +127,9 @@ impl Teller {
     /// Takes as many requests as surely fit half a block, under the lowest of their heights.
     fn draft(&mut self, route: Route) -> Draft {
         let limits = self.genesis.limits;
-        let most_weight = (MAX_BATCH as u64).min(limits.block_operations / 2);
+        let is_busy = self.is_busy(route);
+        let most_weight = self.shard(route.shard).congestion.most_weight(is_busy);
+        let most_weight = most_weight.min(limits.block_operations / 2);
         let most_bytes = MAX_REQUESTS_BYTES.min(limits.block_bytes / 2);
         let mut queue = std::mem::take(&mut self.outboxes.0.entry(route).or_default().queue);
         let (mut draft, mut weight, mut bytes) = (Draft::default(), 1, ENVELOPE_BYTES);
@@ -164,6 +173,7 @@ impl Teller {
                 if ran.fates.len() == items.len() =>
             {
                 self.shard(shard).obstacle = None;
+                self.shard(shard).congestion.note_success();
                 self.lanes.keep(route, moved_on(next_nonce));
                 for (id, fate) in items.into_iter().zip(ran.fates) {
                     match fate {
@@ -222,7 +232,8 @@ impl Teller {
             }
             _ => match refusal.retry_after() {
                 Some(wait) => {
-                    self.shard(route.shard).leader.note_overload(now, wait);
+                    let is_busy = self.is_busy(route);
+                    self.shard(route.shard).congestion.note_refusal(now, wait, is_busy);
                     self.counters.count(Event::BatchesOverloaded);
                     None
                 }

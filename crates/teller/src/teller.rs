@@ -15,8 +15,9 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Answers, Call, CallId, Failure, Keyring, Task, Time,
+    Answers, Call, CallId, Failure, Keyring, Task, Time, TransferId,
     calls::{Calls, End, ItemId},
+    congestion::Congestion,
     follow::Unfinal,
     inquiry::{Entry, Inquiries, InquiryId, Topic},
     lanes::Lanes,
@@ -133,6 +134,7 @@ pub(crate) enum Purpose {
 #[derive(Default)]
 pub(crate) struct ShardView {
     pub(crate) leader: Leader,
+    pub(crate) congestion: Congestion,
     pub(crate) ranking: crate::inquiry::Ranking,
     pub(crate) unfinal: Unfinal,
     /// Its last refusal, unless it has served since.
@@ -167,11 +169,11 @@ impl Teller {
         Self {
             now: Time::ZERO,
             refuses_keys: genesis.is_restored() && !accepts_restore,
+            calls: Calls::new(TransferId::mark_on(&genesis)),
             genesis,
             homes: map.lines().map(|(_, home)| home.shard).collect(),
             shard_count: map.shards(),
             shards: BTreeMap::new(),
-            calls: Calls::new(),
             inquiries: Inquiries::default(),
             lanes: Lanes::new(keyring),
             outboxes: Outboxes::default(),
@@ -196,7 +198,7 @@ impl Teller {
                 Work::ReadAccount(account) => (Topic::Accounts, self.home(*account)),
             };
             let is_refused = self.refuses_keys && work.key().is_some();
-            let is_shed = topic != Topic::Lookup && self.shard(shard).leader.is_overloaded(now);
+            let is_shed = topic != Topic::Lookup && self.shard(shard).congestion.is_overloaded(now);
             let (id, room) = self.calls.add(call, work, wait_for, shard);
             match room {
                 _ if is_refused => self.calls.fail(id, Failure::Restored),
@@ -313,7 +315,8 @@ impl Teller {
         }
     }
 
-    fn expire(&mut self, id: ItemId) {
+    /// Answers a task with whatever is known of it.
+    pub(crate) fn expire(&mut self, id: ItemId) {
         let Some(item) = self.calls.get(id) else { return };
         let obstacle = self.shards.get(&item.shard).and_then(|view| view.obstacle);
         let end = match (&item.used, item.work.request()) {

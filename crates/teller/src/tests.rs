@@ -250,6 +250,23 @@ fn one_payers_backlog_neither_delays_nor_crowds_out_another() {
 }
 
 #[test]
+fn a_payer_whose_batches_a_full_shard_refuses_holds_up_no_other() {
+    let mut rig = Rig::new();
+    let retry_after = Duration::from_millis(125);
+    let full = Refusal::Overloaded { cause: Overload::BlockFull, retry_after };
+    let takes_small = |node, batch: &Requests| match batch.requests.len() {
+        ..100 => execute(node, batch),
+        _ => Some(Err(full)),
+    };
+    rig.call((0..20_000).map(|key| pay(2, key, 4, 5)), WaitFor::Acknowledged);
+    for key in 0..100 {
+        let modest = rig.call([pay(6, key, 4, 5)], WaitFor::Acknowledged);
+        rig.run(10, honest, takes_small);
+        assert_eq!(rig.outcome(modest), Ok((Status::Credited, false)));
+    }
+}
+
+#[test]
 fn a_stopped_shard_does_not_make_the_teller_full() {
     let mut rig = Rig::new();
     for (shard, is_full) in [(0, false), (1, true)] {

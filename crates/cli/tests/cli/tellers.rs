@@ -57,11 +57,18 @@ impl Teller {
     fn pay_over_tls(&self, folder: &Path, token: &str, payer: u64) -> Value {
         let body =
             json!({ "from": payer.to_string(), "to": "1", "amount": "40", "timeout_ms": 60_000 });
+        self.curl(
+            folder,
+            token,
+            "transfers",
+            &["-H", "Idempotency-Key: 1", "-d", &body.to_string()],
+        )
+    }
+
+    fn curl(&self, folder: &Path, token: &str, path: &str, flags: &[&str]) -> Value {
         let mut curl = Command::new("curl");
-        curl.arg(format!("{}/v1/transfers", self.url))
-            .arg("--cacert")
-            .arg(folder.join("teller.pem"));
-        curl.args(["--oauth2-bearer", token, "-H", "Idempotency-Key: 1", "-d", &body.to_string()]);
+        curl.arg(format!("{}/v1/{path}", self.url)).arg("--cacert").arg(folder.join("teller.pem"));
+        curl.args(["--oauth2-bearer", token]).args(flags);
         serde_json::from_str(&succeed(&mut curl)).unwrap()
     }
 
@@ -222,5 +229,11 @@ fn a_restored_ledger_takes_no_old_token_and_no_key_until_the_operator_accepts_it
     succeed(kedge(["teller", "accept-restore", "--config"]).arg(&folder));
     let new = Teller::start(&folder);
     assert_eq!(new.pay_over_tls(&folder, &old.token, 5000)["reason"], "token_invalid");
-    assert_eq!(new.pay_over_tls(&folder, &new.token, 5000)["status"], "credited");
+    let paid = new.pay_over_tls(&folder, &new.token, 5000);
+    assert_eq!(paid["status"], "credited");
+
+    // A payment that the restore lost would have had this one's nonce.
+    let read = |id: &str| new.curl(&folder, &new.token, &format!("transfers/{id}"), &[]);
+    assert_eq!(read(paid["id"].as_str().unwrap()), paid);
+    assert_eq!(read("5000-1")["reason"], "restored_ledger");
 }

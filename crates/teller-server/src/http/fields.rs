@@ -2,7 +2,9 @@
 
 use std::{borrow::Cow, fmt, marker::PhantomData, time::Duration};
 
+use jiff::{SignedDuration, civil, fmt::temporal::Pieces};
 use kedge_ledger::{AccountId, Amount, Key, Reference, Timestamp};
+use kedge_service::Mark;
 use kedge_teller::{TransferId, WaitFor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::Value;
@@ -76,16 +78,27 @@ impl Field for Timestamp {
     const EXPECTED: &str = "a time in RFC 3339, such as \"2030-01-31T17:00:00Z\"";
 
     fn parse(text: &str) -> Option<Self> {
-        let time: jiff::Timestamp = text.parse().ok()?;
-        Some(Self(time.as_microsecond().try_into().unwrap_or(0)))
+        // A `jiff::Timestamp` ends just before 9999-12-31, which is how many write "never".
+        let pieces = Pieces::parse(text).ok()?;
+        let local = pieces.date().to_datetime(pieces.time()?);
+        let offset = SignedDuration::from_secs(pieces.to_numeric_offset()?.seconds().into());
+        let time = local.duration_since(civil::datetime(1970, 1, 1, 0, 0, 0, 0)) - offset;
+        Some(Self(time.as_micros().try_into().unwrap_or(0)))
     }
 }
 
-impl Field for TransferId {
+/// A transfer's id as callers have it. On a restored ledger, it ends with that ledger's mark.
+pub(super) struct MarkedId(pub(super) TransferId, pub(super) Option<Mark>);
+
+impl Field for MarkedId {
     const EXPECTED: &str = "a transfer's id, such as \"17-4\"";
 
     fn parse(text: &str) -> Option<Self> {
-        text.parse().ok()
+        let Some((id, digits)) = text.split_once("-r") else {
+            return Some(Self(text.parse().ok()?, None));
+        };
+        let mark = Mark(u64::from_be_bytes(hex::FromHex::from_hex(digits).ok()?));
+        Some(Self(id.parse().ok()?, Some(mark)))
     }
 }
 
@@ -115,9 +128,14 @@ impl Serialize for Text<Amount> {
     }
 }
 
-impl Serialize for Text<TransferId> {
+impl Serialize for Text<MarkedId> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(&self.0)
+        match self.0 {
+            MarkedId(id, None) => serializer.collect_str(&id),
+            MarkedId(id, Some(Mark(mark))) => {
+                serializer.collect_str(&format_args!("{id}-r{mark:016x}"))
+            }
+        }
     }
 }
 
@@ -155,6 +173,10 @@ pub(super) fn key(text: &str) -> Result<Key, Problem> {
         return Err(Problem::malformed(
             "a key can have no control character, and no space at either end",
         ));
+    }
+    // Some libraries quote the header's value, and a URL cannot have a segment of dots.
+    if text.starts_with('"') || matches!(text, "." | "..") {
+        return Err(Problem::malformed("send a key without quotes; it cannot be `.` or `..`"));
     }
     Ok(Key::of(text.as_bytes()))
 }

@@ -2,13 +2,13 @@
 
 use axum::{extract::Query, http::StatusCode, response::Response};
 use kedge_ledger::{AccountId, Amount, Delivery, Receipt, Record};
-use kedge_service::{Line, Selection};
+use kedge_service::{Line, Mark, Selection};
 use kedge_teller::{Answer, Call, Failure, Task, TransferId, WaitFor};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    App, Caller, DEFAULT_TIMEOUT, Problem,
-    fields::Text,
+    App, Caller, DEFAULT_TIMEOUT, Problem, Reason,
+    fields::{MarkedId, Text},
     respond,
     transfers::transfer_in,
     views::{TRANSFER_BYTES, TransferView},
@@ -58,7 +58,7 @@ struct StatementView {
 #[derive(Serialize)]
 struct LineView {
     kind: &'static str,
-    transfer: Text<TransferId>,
+    transfer: Text<MarkedId>,
     from: Text<AccountId>,
     to: Text<AccountId>,
     amount: Text<Amount>,
@@ -75,8 +75,12 @@ pub(super) async fn key(mut caller: Caller) -> Result<Response, Problem> {
 }
 
 pub(super) async fn transfer(mut caller: Caller) -> Result<Response, Problem> {
-    let Text(id) = caller.path::<Text<TransferId>>().await?;
+    let Text(MarkedId(id, mark)) = caller.path::<Text<MarkedId>>().await?;
     caller.may_use(id.payer())?;
+    if mark != caller.app.mark() {
+        let detail = "that id is from before a restore, or is another ledger's";
+        return Err(Problem::new(Reason::RestoredLedger, detail));
+    }
     let task = match id {
         TransferId::Key(key) => Task::read_key(key, true),
         TransferId::Nonce(order) => {
@@ -123,7 +127,9 @@ pub(super) async fn statement(mut caller: Caller) -> Result<Response, Problem> {
         client.brought_forward(account, selection, from, &page).await?.map(Text);
     let mut lines = Vec::new();
     for pages in 1..=MAX_PAGES {
-        lines.extend(page.items.iter().filter_map(|line| LineView::new(account, line)));
+        lines.extend(
+            page.items.iter().filter_map(|line| LineView::new(account, caller.app.mark(), line)),
+        );
         let left = limit.saturating_sub(lines.len() as u32);
         if left == 0 || !page.more || pages == MAX_PAGES {
             break;
@@ -142,6 +148,10 @@ pub(super) async fn statement(mut caller: Caller) -> Result<Response, Problem> {
 }
 
 impl App {
+    fn mark(&self) -> Option<Mark> {
+        TransferId::mark_on(self.client.genesis())
+    }
+
     async fn read(&self, task: Task) -> Answer {
         let call =
             Call { tasks: vec![task], wait_for: WaitFor::Acknowledged, timeout: DEFAULT_TIMEOUT };
@@ -156,7 +166,11 @@ impl App {
 
 impl LineView {
     /// The line, if it changed `account`'s balance.
-    fn new(account: AccountId, &Line { recorded, balance }: &Line) -> Option<Self> {
+    fn new(
+        account: AccountId,
+        mark: Option<Mark>,
+        &Line { recorded, balance }: &Line,
+    ) -> Option<Self> {
         let (kind, transfer) = match recorded.record {
             Record::Paid(it) if it.payer == it.payee => return None,
             Record::Paid(it) if it.payee == account => ("credit", it),
@@ -171,7 +185,7 @@ impl LineView {
             jiff::Timestamp::from_microsecond(recorded.time.0.try_into().unwrap_or(i64::MAX));
         Some(Self {
             kind,
-            transfer: Text(TransferId::Nonce(transfer.id())),
+            transfer: Text(MarkedId(TransferId::Nonce(transfer.id()), mark)),
             from: Text(transfer.payer),
             to: Text(transfer.payee),
             amount: Text(transfer.amount),

@@ -1,11 +1,11 @@
 //! A transfer as callers see it.
 
 use kedge_ledger::{AccountId, Amount, Decline};
-use kedge_teller::{LegStatus, Status, Transfer, TransferId};
+use kedge_teller::{LegStatus, Status, Transfer};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
-use super::fields::{Text, decode_metadata};
+use super::fields::{MarkedId, Text, decode_metadata};
 
 /// Room for a transfer with one leg, a key and a reference.
 pub(super) const TRANSFER_BYTES: usize = 256;
@@ -15,7 +15,7 @@ pub(super) struct TransferView<'a> {
     /// Only in a batch.
     #[serde(skip_serializing_if = "Option::is_none")]
     key: Option<&'a str>,
-    id: Text<TransferId>,
+    id: Text<MarkedId>,
     status: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<&'static str>,
@@ -47,14 +47,14 @@ impl<'a> TransferView<'a> {
     }
 
     pub(super) fn new(transfer: &'a Transfer) -> Self {
-        let &Transfer { id, status, is_final, replayed, ref content, .. } = transfer;
+        let &Transfer { id, mark, status, is_final, replayed, ref content, .. } = transfer;
         let (leg, reason) = match status {
             Status::Declined { leg, reason } => (Some(leg), Some(decline_word(reason))),
             _ => (None, None),
         };
         Self {
             key: None,
-            id: Text(id),
+            id: Text(MarkedId(id, mark)),
             status: status_word(status),
             reason,
             leg,

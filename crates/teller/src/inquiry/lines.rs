@@ -13,8 +13,6 @@ use crate::{
     window::Window,
 };
 
-/// A payer with a longer backlog waits in a line of its own.
-const BUSY_PAYER_BACKLOG: usize = 64;
 /// The longest rest between two tries. The first is a millisecond, and each is twice the last.
 const MAX_BACKOFF: Duration = Duration::from_millis(100);
 
@@ -96,7 +94,7 @@ impl Teller {
             }
         };
         let shard = shard.expect("a task has what its topic asks about");
-        let is_busy = |&payer: &_| self.calls.backlog_of(payer) > BUSY_PAYER_BACKLOG;
+        let is_busy = |&payer: &_| self.calls.is_busy(payer);
         let busy_payer = scope.filter(|_| topic.members() > 1).filter(is_busy);
         self.inquiries.lines.entry((shard, topic)).or_default().queue.push(entry, busy_payer);
     }
@@ -129,12 +127,15 @@ impl Teller {
     /// One question's worth of a line, if it is time to ask one.
     fn next_entries(&mut self, shard: ShardId, topic: Topic) -> Option<Vec<Entry>> {
         // A backlog is left in this line, where payers take turns and no lookup grows stale.
-        if topic == Topic::Lookup && self.outboxes.is_backed_up(shard) {
+        let is_backed_up =
+            |of_busy| topic == Topic::Lookup && self.outboxes.is_backed_up(shard, of_busy);
+        if is_backed_up(false) {
             return None;
         }
-        let (most, window) = topic.limits();
-        let line = self.inquiries.lines.get_mut(&(shard, topic)).filter(|it| it.queue.len() > 0)?;
-        let mut due = line.window.opens_at(window, line.queue.len() >= most)?;
+        let ((most, window), skips_busy) = (topic.limits(), is_backed_up(true));
+        let line = self.inquiries.lines.get_mut(&(shard, topic))?;
+        let length = if skips_busy { line.queue.shared_len() } else { line.queue.len() };
+        let mut due = line.window.opens_at(window, length >= most).filter(|_| length > 0)?;
         if topic == Topic::Deliveries {
             due = due.max(self.shards.entry(shard).or_default().leader.paused_until);
         }
@@ -142,7 +143,10 @@ impl Teller {
             self.wake_by(due);
             return None;
         }
-        let queued = std::iter::from_fn(|| line.queue.pop());
+        let queued =
+            std::iter::from_fn(
+                || if skips_busy { line.queue.pop_shared() } else { line.queue.pop() },
+            );
         let live = queued.filter(|entry| self.calls.get(entry.item).is_some());
         Some(Vec::from_iter(live.take(most))).filter(|entries| !entries.is_empty())
     }

@@ -136,7 +136,11 @@ impl Teller {
         // A block has three copies until three members have given it up.
         if inquiry.has_pruned.iter().filter(|&&has| has).count() >= MAJORITY {
             for entry in self.close_inquiry(id).entries {
-                self.calls.fail(entry.item, Failure::Refused(Refusal::NotKept));
+                // A write's key is used by now, and a refusal would be taken for a no.
+                match self.calls.get(entry.item).is_some_and(|item| item.work.request().is_some()) {
+                    true => self.expire(entry.item),
+                    false => self.calls.fail(entry.item, Failure::Refused(Refusal::NotKept)),
+                }
             }
         } else if inquiry.failures >= SEATS {
             self.give_up(id);
