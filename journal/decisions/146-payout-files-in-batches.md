@@ -15,7 +15,8 @@ Only the last was built. The others fail on these cases, which need no measureme
 | The teller's loop in process, with a key made from each reference. This was the plan. | The statement must still be read, for payments that have no key or whose key is forgotten. But when the loop loses a nonce, it signs again at the next without reading anything. So a payment with no key that lands after the scan is paid again: an earlier release's run, an order of a killed run, or `kedge pay --reference`. A decline uses its key, so lines would need generations of keys. No nonce is known before sending, which the restore runbook needs. |
 | **A batch of keyed requests whose lane is the payer** | It runs only if it gets the payer's next nonce, so it is a compare-and-swap on the statement. The old rule holds word for word. The keys are random, and serve only to recognise a batch whose answer was lost. |
 
-So safety does not depend on the key window, on a restore being accepted, or on which release the other run is.
+So safety does not depend on the key window, on a restore being accepted, or on which release the other run is. As a check, a batch was made to
+sign again at the next nonce, as the teller's loop does. The run then paid `107` after `000107`, and `a_batch_that_is_overtaken_by_a_payment_with_no_key_does_not_pay_it_again` failed.
 
 ## Details
 
