@@ -4,7 +4,11 @@
 //! [`new_seed`](kedge_client::new_seed) is never a valid public key. One in sixteen secrets from
 //! elsewhere is, so the owner is also compared with the secrets that this command can see.
 
-use std::{fs, os::unix::fs::MetadataExt, path::PathBuf};
+use std::{
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_client::{Cluster, read_seed};
@@ -41,6 +45,21 @@ pub(crate) fn parse(text: &str, cluster: &Cluster) -> Result<PublicKey> {
     Ok(owner)
 }
 
+/// Reads the secret of a key that may be given accounts. A saved public key would serve as a secret
+/// too, and then anybody could spend from them.
+pub(crate) fn read_secret(file: &Path) -> Result<[u8; 32]> {
+    let seed = read_seed(file)?;
+    let is_kept_secret = file.extension().is_none_or(|it| it != "pub")
+        && file.metadata().is_ok_and(|it| is_private(&it));
+    ensure!(
+        is_kept_secret || !PublicKey(seed).is_valid(),
+        "{} seems to hold a public key, and anybody could spend with a secret made of that. If it \
+         is a secret key, keep it in a file of mode 600 whose name does not end in .pub",
+        file.display()
+    );
+    Ok(seed)
+}
+
 fn is_secret_of(cluster: &Cluster, seed: [u8; 32]) -> bool {
     let public = SecretKey::from_seed(seed).public();
     let registry = &cluster.genesis.registry;
@@ -62,5 +81,9 @@ fn key_file_holding(seed: [u8; 32]) -> Option<PathBuf> {
 }
 
 fn is_private_key_file(file: &fs::Metadata) -> bool {
-    KEY_FILE_BYTES.contains(&file.len()) && file.mode() & 0o077 == 0
+    KEY_FILE_BYTES.contains(&file.len()) && is_private(file)
+}
+
+fn is_private(file: &fs::Metadata) -> bool {
+    file.mode() & 0o077 == 0
 }

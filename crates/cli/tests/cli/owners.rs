@@ -3,6 +3,7 @@
 use std::fs;
 
 use kedge_client::{read_seed, write_seed};
+use kedge_files::{PUBLIC, SECRET, write_file};
 use kedge_ledger::PublicKey;
 use serde_json::json;
 
@@ -47,6 +48,24 @@ fn a_secret_key_is_never_published_as_an_owner() {
     let public = succeed(kedge(["key", "show", "0.key"]).current_dir(dev.path()));
     fs::write(dev.path().join("0.pub"), &public).unwrap();
     assert_eq!(dev.ask(&format!("open 500 --owner {public}"))["open"], json!([500]));
+}
+
+#[test]
+fn a_saved_public_key_is_not_taken_for_a_secret() {
+    let folder = tempfile::tempdir().unwrap();
+    let show = |name: &str, content: &str, mode| {
+        let file = folder.path().join(name);
+        write_file(&file, content, mode).unwrap();
+        kedge(["key", "show", file.to_str().unwrap()])
+    };
+    let public = succeed(kedge(["key", "new", "new.key"]).current_dir(&folder));
+    for (name, mode) in [("alice.pub", PUBLIC), ("alice.pub", SECRET), ("public.key", PUBLIC)] {
+        refuse(&mut show(name, &public, mode), "seems to hold a public key");
+    }
+
+    let secret = fs::read_to_string(folder.path().join("new.key")).unwrap();
+    assert_eq!(succeed(&mut show("mounted", &secret, PUBLIC)), public);
+    succeed(&mut show("old.key", &hex::encode(secret_that(PublicKey::is_valid)), SECRET));
 }
 
 #[test]
