@@ -380,17 +380,6 @@ fn a_shard_that_is_short_of_disk_takes_a_bucket_and_what_is_ahead_of_it_and_then
 #[test]
 fn a_bucket_that_does_not_fit_half_of_the_reserve_takes_no_member_down() -> Check {
     let mut plan = Plan::quiet(2);
-    plan.settings.disk.checkpoint_log_bytes = 1 << 40;
-    offer_a_bucket_that_does_not_fit(plan, 512 << 10)
-}
-
-/// The log may take half of the reserve, and a checkpoint eight ninths of the other half.
-#[test]
-fn a_checkpoint_beside_a_bucket_that_does_not_fit_leaves_some_of_the_reserve() -> Check {
-    offer_a_bucket_that_does_not_fit(Plan::quiet(2), (1 << 20) / 9)
-}
-
-fn offer_a_bucket_that_does_not_fit(mut plan: Plan, least_free_bytes: u64) -> Check {
     plan.settings.disk.reserve_bytes = 2 << 20;
     plan.settings.disk.upkeep_ms = 5;
     plan.setup.balances.extend((1..60_000).map(|slot| (account(slot * 4096), Amount(1))));
@@ -400,7 +389,7 @@ fn offer_a_bucket_that_does_not_fit(mut plan: Plan, least_free_bytes: u64) -> Ch
     for node in committee(1).members() {
         assert!(run.world.status(node).is_some());
         let free = kedge_store::Disk::free_bytes(&run.world.machine(node).disk).unwrap();
-        assert!(free > least_free_bytes, "{node} has only {free} bytes left");
+        assert!(free > 512 << 10, "{node} has only {free} bytes left");
     }
     run.finish()
 }
