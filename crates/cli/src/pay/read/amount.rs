@@ -25,7 +25,7 @@ pub(super) fn ensure_whole(row: &Row, column: usize) -> Result<()> {
     let digits = &next[..next.len() - rest.len()];
     let mark = if digits.len() == 3 && !is_id && !amount.starts_with('0') {
         "a thousands mark"
-    } else if is_joined && (is_exponent(rest) || (!is_id && may_be_decimals(digits, rest))) {
+    } else if is_joined && (is_exponent(rest) || may_be_decimals(digits, rest, is_id)) {
         "a decimal comma"
     } else {
         return Ok(());
@@ -36,12 +36,15 @@ pub(super) fn ensure_whole(row: &Row, column: usize) -> Result<()> {
     )
 }
 
-fn may_be_decimals(digits: &str, rest: &str) -> bool {
+fn may_be_decimals(digits: &str, rest: &str, is_id: bool) -> bool {
     let is_date = matches!(rest.as_bytes(), [b'-' | b'/' | b'.' | b':', b'0'..=b'9', ..]);
     match digits.len() {
-        1 | 2 => !is_date,
-        // Databases print money with four decimals.
-        4 => digits.ends_with("00") && rest.is_empty(),
+        1 | 2 => !is_date && !is_id,
+        // Databases and `printf` pad the cents with zeros. Any longer text is no reference, or an id.
+        4..=16 => {
+            let ends_there = !rest.starts_with(|it: char| it.is_ascii_graphic() && it != '$');
+            digits[2..].bytes().all(|it| it == b'0') && ends_there
+        }
         _ => false,
     }
 }

@@ -37,6 +37,9 @@ fn stdin_and_a_file_read_a_line_alike() {
         ("1,2,5,rent\u{a0},", "5", "rent"),
         ("1,2,0001,101", "1", "101"),
         ("1,2,5,1001", "5", "1001"),
+        ("1,2,5,100100", "5", "100100"),
+        ("1,2,5,2000-01", "5", "2000-01"),
+        ("1,2,5,31000000000000000000000000000000", "5", "1"),
         ("1,2,5,000417", "5", "000417"),
         ("1,2,5,31.01.2027", "5", "31.01.2027"),
         ("1,2,5,2027-01/e17", "5", "2027-01/e17"),
@@ -52,6 +55,8 @@ fn stdin_and_a_file_read_a_line_alike() {
 fn part_of_an_amount_is_never_read_as_the_amount() {
     let thousands = ["1,000", "1000,000", "+100,000", "1,000.50", "1,000€", "1, 000"];
     let decimals = ["1,50", "12,5", "1250,00", "1250,50 ", "9,99 EUR", "12,5000", "1,23457E+11"];
+    let padded = ["12,50000", "12,500000", "12,000000", "12,99000000", "12,5000 EUR", "12,5000€"];
+    let decimals = [&decimals[..], &padded].concat();
     for (amounts, cause) in [(&thousands[..], "thousands mark"), (&decimals, "decimal comma")] {
         for amount in amounts {
             assert_refused(line(&format!("1,2,{amount}")), cause);
