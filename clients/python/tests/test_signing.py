@@ -51,6 +51,12 @@ def test_a_reference_is_text_or_a_uuid_and_never_hexadecimal():
         assert kedge.Transfer.model_validate_json(transfer.model_dump_json()) == transfer
 
 
+def test_a_saved_public_key_is_not_loaded_as_a_secret(tmp_path):
+    (tmp_path / "alice.pub").write_text(kedge.Key.generate().public.hex())
+    with pytest.raises(kedge.InvalidArgument, match="public key"):
+        kedge.Key.load(tmp_path / "alice.pub")
+
+
 def test_key_files_are_those_of_the_command_line(tmp_path):
     def public(*words):
         return bytes.fromhex(subprocess.check_output([KEDGE, "key", *words], text=True))

@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    fs, io,
+    io,
     net::SocketAddr,
     path::{Path, PathBuf},
     sync::Arc,
@@ -110,7 +110,7 @@ impl ConfigFile {
 
     /// Reads the file alone.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let text = fs::read_to_string(path).map_err(in_file(path))?;
+        let text = kedge_text::read_to_string(path).map_err(in_file(path))?;
         toml::from_str(&text).map_err(io::Error::other).map_err(in_file(path))
     }
 }
@@ -154,10 +154,13 @@ impl Config {
             return if is_safe { Ok(None) } else { Err(ConfigError::NoTls(*listen)) };
         };
         let (certificate, key) = (self.folder.join(certificate), self.folder.join(key));
-        let chain = CertificateDer::pem_file_iter(&certificate).and_then(Iterator::collect);
+        let read = |path: &Path| kedge_text::read_to_string(path).map_err(in_file(path));
+        let (chain_pem, key_pem) = (read(&certificate)?, read(&key)?);
+        let chain: Result<_, _> = CertificateDer::pem_slice_iter(chain_pem.as_bytes()).collect();
         let chain = chain.map_err(io::Error::other).map_err(in_file(&certificate))?;
-        let key =
-            PrivateKeyDer::from_pem_file(&key).map_err(io::Error::other).map_err(in_file(&key))?;
+        let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes())
+            .map_err(io::Error::other)
+            .map_err(in_file(&key))?;
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is easy to build")]
         let builder =
             ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());

@@ -37,6 +37,9 @@ class Key:
 
     @classmethod
     def load(cls, path: str | Path) -> Self:
+        # Its digits would serve as a secret, which anybody could then spend with.
+        if Path(path).suffix == ".pub":
+            raise InvalidArgument(f"{path} is named as a public key; give the secret key's file")
         try:
             return cls(bytes.fromhex(read_text(path)))
         except OSError as error:

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use kedge_client::{
     Client, Cluster, ClusterFile, Grant, Scope, Token, new_seed, read_seed, write_seed,
 };
-use kedge_files::{PUBLIC, SECRET, create_folder, write_file};
+use kedge_files::{PUBLIC, SECRET, create_file, create_folder, write_file};
 use kedge_ledger::{AccountId, BUCKETS, Charter, Format, Opening, SecretKey};
 use kedge_service::Opened;
 use kedge_teller::Custodian;
@@ -19,6 +19,7 @@ use serde_json::json;
 
 use crate::{
     output::{self, grouped},
+    owner,
     target::{Connection, LONG_TIMEOUT, Target, operator_key},
 };
 
@@ -55,7 +56,7 @@ pub(super) struct Args {
 }
 
 pub(super) fn run(args: Args) -> Result<()> {
-    let (seed, path) = (read_seed(&args.key)?, args.dir.join(ConfigFile::NAME));
+    let (seed, path) = (owner::read_secret(&args.key)?, args.dir.join(ConfigFile::NAME));
     let config = args.config(&path, seed)?;
     let KeysFile { first_lane, lanes, .. } = config.keys;
     let last_lane = first_lane + u64::from(lanes) - 1;
@@ -104,12 +105,17 @@ impl Args {
         let key =
             key.with_context(|| format!("{folder} is that of `kedge dev`; choose another"))?;
         ensure!(!key.exists() || read_seed(&key)? == seed, "{folder} is another custodian's");
-        if let Some(certificate) = config.tls.as_ref().map(|it| self.dir.join(&it.certificate)) {
-            let is_ignored = certificate.exists() && !self.host.is_empty();
+        if let Some(tls) = &config.tls {
+            let [certificate, key] = [&tls.certificate, &tls.key].map(|it| self.dir.join(it));
+            let (has_certificate, has_key) = (certificate.exists(), key.exists());
+            let (certificate, key) = (certificate.display(), key.display());
             ensure!(
-                !is_ignored,
-                "drop --host, or remove {} to get a new one",
-                certificate.display()
+                !has_certificate || self.host.is_empty(),
+                "drop --host, or remove {certificate} and {key} to get new ones"
+            );
+            ensure!(
+                has_certificate || !has_key,
+                "{key} is never overwritten; put its certificate in {certificate}, or remove it"
             );
         }
         config.keys.first_lane = self.first_lane.map_or(config.keys.first_lane, AccountId::get);
@@ -133,7 +139,7 @@ impl Args {
             let local = || vec!["localhost".into(), "127.0.0.1".into()];
             let hosts = Some(self.host.clone()).filter(|it| !it.is_empty()).unwrap_or_else(local);
             let made = rcgen::generate_simple_self_signed(hosts).context("--host is not a name")?;
-            write_file(&folder.join(&tls.key), made.signing_key.serialize_pem(), SECRET)?;
+            create_file(&folder.join(&tls.key), made.signing_key.serialize_pem(), SECRET)?;
             write_file(&folder.join(&tls.certificate), made.cert.pem(), PUBLIC)?;
         }
         // One by another name is the operator's own choice, and may be the operator's own file.

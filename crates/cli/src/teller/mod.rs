@@ -4,7 +4,6 @@ pub(crate) mod init;
 mod token;
 
 use std::{
-    fs,
     net::SocketAddr,
     path::{Path, PathBuf},
 };
@@ -122,7 +121,7 @@ fn accept_restore(file: &Path) -> Result<()> {
         genesis.is_restored(),
         "this ledger was not restored, so its tellers take keys already"
     );
-    let mut document: toml_edit::DocumentMut = fs::read_to_string(file)?.parse()?;
+    let mut document: toml_edit::DocumentMut = kedge_text::read_to_string(file)?.parse()?;
     document["accepted_restore"] = toml_edit::value(genesis.id().to_string());
     write_file(file, document.to_string(), PUBLIC)?;
     output::print_line(format!(

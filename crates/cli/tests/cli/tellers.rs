@@ -184,6 +184,29 @@ fn the_line_that_dev_prints_pays_once_even_after_a_restart() {
 }
 
 #[test]
+fn init_takes_no_public_key_overwrites_no_key_and_its_files_can_be_saved_by_windows() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (folder, init) = (dev.path().join("custody"), "teller init custody --rows 1 --key");
+    let public = succeed(kedge(["key", "new", "bank.key"]).current_dir(dev.path()));
+    fs::write(dev.path().join("bank.pub"), public).unwrap();
+    refuse(&mut dev.command_line(&format!("{init} bank.pub")), "seems to hold a public key");
+    succeed(&mut dev.command_line(&format!("{init} bank.key")));
+
+    let read = |name| fs::read_to_string(folder.join(name)).unwrap();
+    let files = ["tls.key", "teller.pem", "teller.toml"].map(|name| (name, read(name)));
+    fs::remove_file(folder.join("teller.pem")).unwrap();
+    refuse(&mut dev.command_line(&format!("{init} bank.key")), "tls.key is never overwritten");
+    assert_eq!(read("tls.key"), files[0].1);
+
+    for (name, text) in files {
+        let text = format!("\u{feff}{}", text.replace('\n', "\r\n"));
+        let bytes = Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes));
+        fs::write(folder.join(name), bytes).unwrap();
+    }
+    assert!(Teller::start(&folder).url.starts_with("https://"));
+}
+
+#[test]
 fn init_makes_a_folder_that_serves_tls_and_can_do_nothing_of_the_operators() {
     let dev = Dev::start(&["--no-teller"]);
     let (folder, init) = (dev.path().join("custody"), "teller init custody --rows 1 --key");
