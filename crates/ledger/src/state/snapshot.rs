@@ -60,6 +60,11 @@ impl Snapshot {
         self.bucket(id).map_or(0, |bucket| bucket.accounts.count())
     }
 
+    /// How many accounts all buckets have.
+    pub fn total_population(&self) -> u64 {
+        self.buckets.iter().flatten().map(|bucket| u64::from(bucket.accounts.count())).sum()
+    }
+
     /// The summary, from the buckets' own summaries.
     pub fn summary(&self) -> Summary {
         self.books.summary(self.bucket_tree().root())

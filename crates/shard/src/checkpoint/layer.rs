@@ -143,7 +143,7 @@ pub(crate) struct Image {
 impl Image {
     /// `deltas` are those of all blocks after the plan's parent, if that can be built on.
     pub(crate) fn new(state: &Snapshot, plan: CheckpointPlan, deltas: Vec<Arc<Delta>>) -> Self {
-        let total: u64 = BucketId::first(BUCKETS).map(|id| u64::from(state.population(id))).sum();
+        let total = state.total_population();
         let changed: u64 = deltas.iter().map(|delta| delta.weight()).sum();
         let quota = changed.max(total.div_ceil(MAX_LAYERS)).max(plan.layer_accounts);
         if quota >= total {
