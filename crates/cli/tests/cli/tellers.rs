@@ -260,3 +260,39 @@ fn a_restored_ledger_takes_no_old_token_and_no_key_until_the_operator_accepts_it
     assert_eq!(read(paid["id"].as_str().unwrap()), paid);
     assert_eq!(read("5000-1")["reason"], "restored_ledger");
 }
+
+/// The window counts blocks, so a restart with a long interval makes it 32 blocks for an hour.
+#[test]
+fn pruning_stops_at_the_key_window_and_each_key_in_it_is_paid_once() {
+    let settings = [
+        "block.key_window_hours=1",
+        "block.interval_ms=50",
+        "disk.retention_blocks=4",
+        "disk.upkeep_ms=50",
+        "store.archive_segment_heights=4",
+    ];
+    let settings = settings.into_iter().flat_map(|it| ["--set", it]);
+    let dev = Dev::start(&Vec::from_iter(settings.chain(["--shards", "1"])));
+    let teller = Teller::start(&dev.path().join("teller"));
+    let pay = |key| eventually("a key has its outcome", || teller.pay(key));
+    let ids = Vec::from_iter((0..48).map(pay));
+
+    let _members = [0, 1, 2, 3, 4].map(|seat| {
+        let mut node = dev.node(&format!("shard-0-{seat}"));
+        node.kill();
+        node.argv.extend(["--set", "block.interval_ms=120000"].map(String::from));
+        let process = node.restart();
+        succeed(&mut dev.kedge(&["wait", &node.name]));
+        process
+    });
+    eventually("every member has pruned", || {
+        let status = dev.kedge(&["status", "--json"]).output().ok()?.stdout;
+        let status: Value = serde_json::from_slice(&status).ok()?;
+        let mut members = status["shards"][0]["members"].as_array()?.iter();
+        members
+            .all(|it| it["status"]["counters"]["blocks_pruned"].as_u64() >= Some(16))
+            .then_some(())
+    });
+    assert_eq!(Vec::from_iter((18..48).map(pay)), ids[18..]);
+    assert_eq!(balance(&dev, 2), BALANCE + 48);
+}
