@@ -22,6 +22,12 @@ TOPICS = [
 ]
 
 
+def crosses_the_hole(question):
+    """Whether it asks for a statement on shard 0, from block 32 or earlier."""
+    is_even = question[0] == "history" and re.search(r"[02468]/statement$", question[1])
+    return is_even and int(question[2].split(".")[0]) <= 32
+
+
 def changes(ledger, *topics):
     """Asks the recorded questions again, and lists the values that differ."""
     found = []
@@ -29,7 +35,7 @@ def changes(ledger, *topics):
         assert ledger.record["answers"][topic]
         for it in ledger.record["answers"][topic]:
             question, new = it["question"], answer(ledger, it["question"])
-            if ledger.has_hole and question[0] == "history" and "gap" not in it["answer"]:
+            if ledger.has_hole and crosses_the_hole(question) and "gap" not in it["answer"]:
                 # Only the release's index knew which accounts had no line in the lost blocks.
                 new = [item for item in new if item != "gap"]
             found += differences(it["answer"], new, str(question), question[0] in MAY_QUOTE)
