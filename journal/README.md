@@ -121,3 +121,5 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 145 [The clients of the teller](decisions/145-clients-of-the-teller.md)
 - 146 [Payout files go in batches, under the payer's own nonce](decisions/146-payout-files-in-batches.md)
 - 150 [The docs are a manual, and the reference is generated](decisions/150-docs-as-a-manual.md)
+- 151 [The fault tests that changed since 9ce1192c](decisions/151-changed-fault-tests.md)
+- 152 [The siblings of the fixes for money and keys](decisions/152-siblings-of-the-fixes.md)
