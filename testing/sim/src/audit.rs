@@ -44,8 +44,9 @@ impl Run {
         for height in 0..=self.world.oracle.main_height().0 {
             self.add_up(MainHeight(height), &mut snapshots)?;
         }
-        self.tellers.judge(&mut self.world, &feeds)?;
-        self.world.oracle.judge(feeds, &mut self.world.paths)
+        let records = Vec::from_iter(feeds.iter().flatten().map(|recorded| recorded.record));
+        let used_keys = self.world.oracle.judge(feeds, &mut self.world.paths)?;
+        self.tellers.judge(&mut self.world, &records, &used_keys)
     }
 
     /// Where no member keeps the past, only the newest height can be added up.

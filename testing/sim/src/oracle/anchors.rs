@@ -148,13 +148,18 @@ impl Anchors {
         Ok(())
     }
 
-    pub(super) fn finalised(&mut self, shard: ShardId, finality: Finality) -> Check {
+    pub(super) fn check_final(&self, shard: ShardId, finality: Finality) -> Check {
         let anchored = self.headers.get(&(shard, finality.height)).map(|&(_, at)| at);
         require!(
             anchored == Some(finality.main_height),
             "P2",
             "shard {shard} reports {finality:?}, and that block is anchored at {anchored:?}"
         );
+        Ok(())
+    }
+
+    pub(super) fn finalised(&mut self, shard: ShardId, finality: Finality) -> Check {
+        self.check_final(shard, finality)?;
         self.reported[shard.index()] = self.reported[shard.index()].max(finality.height);
         self.reported_main = self.reported_main.max(finality.main_height);
         Ok(())

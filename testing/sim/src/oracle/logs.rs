@@ -96,6 +96,10 @@ impl Logs {
         self.check_item(shard, item)
     }
 
+    pub(super) fn check_key(&self, shard: ShardId, key: ScopedKey) -> Check {
+        self.check_item(shard, Item::Key(key))
+    }
+
     pub(super) fn check_opened(
         &self,
         shard: ShardId,

@@ -14,6 +14,8 @@
 //! The rest are made at the end, when every shard's whole feed is known:
 //!
 //! - `model`: the feeds obey the rules, replayed naively (P4, P5, P6).
+//! - `wishes`: they hold only what was signed and not refused. Each key is used once, by a request
+//!   that is done whole and in time, or is declined for the right reason.
 //! - `answers`: every answer that any client ever got is true of those feeds, at an instant between
 //!   its question and itself (P3, P7, P8). `moves` has those about buckets that move.
 
@@ -26,17 +28,14 @@ mod model;
 mod moves;
 mod requests;
 mod rosters;
+mod wishes;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kedge_committee::Entry;
 use kedge_ledger::{
-    Account, AccountId, Amendment, Clause, Edition, Height, Input, MainHeight, NodeId, Order,
-    Roster, ShardId, testing::Fixture,
+    Account, AccountId, Amendment, Clause, Edition, Height, Input, MainHeight, NodeId, Roster,
+    ShardId, testing::Fixture,
 };
 use kedge_proof::Cost;
 use kedge_service::{
@@ -46,7 +45,10 @@ use kedge_wire::Message;
 
 #[cfg(test)]
 pub(super) use self::burns::Burn;
-use self::{anchors::Anchors, burns::Burns, logs::Logs, model::Model, rosters::Rosters};
+pub(super) use self::wishes::UsedKeys;
+use self::{
+    anchors::Anchors, burns::Burns, logs::Logs, model::Model, rosters::Rosters, wishes::Wishes,
+};
 use super::{
     agenda::{Time, seconds},
     coverage::Path,
@@ -111,8 +113,7 @@ pub(super) struct Oracle {
     asked: u64,
     /// In order of answer.
     exchanges: Vec<(Question, Result<Reply, Failure>)>,
-    /// Orders, encoded, that their owners signed, and of which some attempt was not refused.
-    unrefused: BTreeSet<Vec<u8>>,
+    wishes: Wishes,
 }
 
 impl Oracle {
@@ -129,13 +130,18 @@ impl Oracle {
             waiting: BTreeMap::new(),
             asked: 0,
             exchanges: Vec::new(),
-            unrefused: BTreeSet::new(),
+            wishes: Wishes::default(),
         }
     }
 
     /// The highest block of `shard` that any of its members has reported as final.
     pub(super) fn final_height(&self, shard: ShardId) -> Height {
         self.anchors.reported[shard.index()]
+    }
+
+    /// The last block of `shard` for which an anchor exists, whether or not anybody has been told.
+    pub(super) fn anchored_height(&self, shard: ShardId) -> Height {
+        self.anchors.height(shard)
     }
 
     /// The highest anchored height that any node has reported.
@@ -211,21 +217,9 @@ impl Oracle {
             broken!("contract", "{node} answers {id:?} twice, or unasked");
         };
         if let Request::Submit(input) = &question.request
-            && let Ok(Input::Orders(signed)) = input.sound()
-            && !matches!(response, Some(Err(Failure::Refused(_))))
+            && let Ok(input) = input.sound()
         {
-            let is_passed_over = |at: usize| match response {
-                Some(Ok(Reply::Orders(all))) => matches!(all.get(at), Some(Answer::Elsewhere(_))),
-                _ => false,
-            };
-            let orders = signed.body.0.iter().enumerate().filter(|(at, _)| !is_passed_over(*at));
-            self.unrefused.extend(orders.map(|(_, it)| order_key(it, signed.signer)));
-        }
-        if let Request::Submit(input) = &question.request
-            && let Ok(Input::Requests(batch)) = input.sound()
-            && !matches!(response, Some(Err(Failure::Refused(_))))
-        {
-            self.unrefused.extend(requests::wishes_of(batch));
+            self.wishes.submitted(input, response);
         }
         let Some(answer) = response else { return Ok(()) };
         count(answer, paths);
@@ -279,13 +273,18 @@ impl Oracle {
     }
 
     /// Judges the whole history, given every shard's feed once all payments are complete.
-    pub(super) fn judge(&self, feeds: Vec<Vec<Recorded>>, paths: &mut Counters<Path>) -> Check {
-        let model =
-            Model::replay((&self.anchors.genesis, &self.origins), feeds, &self.unrefused, paths)?;
+    pub(super) fn judge(
+        &self,
+        feeds: Vec<Vec<Recorded>>,
+        paths: &mut Counters<Path>,
+    ) -> Check<UsedKeys> {
+        let model = Model::replay((&self.anchors.genesis, &self.origins), feeds, paths)?;
+        let used_keys = self.wishes.judge(&model)?;
         model.check_channels(&self.logs)?;
         self.rosters.judge(&self.anchors.genesis)?;
         self.anchors.check_against(&model)?;
-        answers::check(&self.exchanges, &model, &self.anchors, self.has_stray_moves)
+        answers::check(&self.exchanges, &model, &self.anchors, self.has_stray_moves)?;
+        Ok(used_keys)
     }
 
     fn check_reply(&mut self, question: &Question, reply: &Reply) -> Check {
@@ -293,6 +292,9 @@ impl Oracle {
             (Reply::Cut(cut), _) => self.anchors.shown_cut(question, cut, &self.logs),
             (Reply::Openings { .. }, Some(shard)) => {
                 self.logs.check_opened(shard, question, &self.origins)
+            }
+            (Reply::Batch(_) | Reply::Keys(_) | Reply::Requests(_), Some(shard)) => {
+                self.check_keyed_reply(shard, &question.request, reply)
             }
             (reply, Some(shard)) => records_in(reply).iter().try_for_each(|recorded| {
                 self.logs.check_durable(shard, &recorded.record)?;
@@ -327,10 +329,6 @@ fn shard_of(node: NodeId) -> Option<ShardId> {
         NodeId::Shard(shard, _) => Some(shard),
         NodeId::Main(_) | NodeId::Verifier(_) => None,
     }
-}
-
-fn order_key(order: &Order, signer: kedge_ledger::PublicKey) -> Vec<u8> {
-    borsh::to_vec(&(order, signer)).expect("writing to memory cannot fail")
 }
 
 fn count(answer: &Result<Reply, Failure>, paths: &mut Counters<Path>) {

@@ -1,15 +1,15 @@
 //! The rules once more, as naively as can be: they are replayed over each shard's feed, and must
 //! give exactly the records that it holds.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use kedge_ledger::{
     Account, AccountId, Amount, BucketId, Decline, Delivery, Epoch, Genesis, HandOver, Height,
-    Home, Order, OrderId, Place, Receipt, Record, Residents, Sequence, ShardId, Ticket, Transfer,
+    Home, OrderId, Place, Receipt, Record, Residents, Sequence, ShardId, Ticket, Transfer,
 };
 use kedge_service::{Counters, Recorded};
 
-use super::{Check, Logs, broken, order_key, requests::wish_as_leg, require};
+use super::{Check, Logs, broken, require};
 use crate::coverage::Path;
 
 /// A point in a shard's history: how many records there are before it.
@@ -54,7 +54,6 @@ impl Model {
     pub(super) fn replay(
         (genesis, origins): (&Genesis, &[BTreeMap<AccountId, Account>]),
         feeds: Vec<Vec<Recorded>>,
-        unrefused: &BTreeSet<Vec<u8>>,
         paths: &mut Counters<Path>,
     ) -> Check<Self> {
         let (mut shards, mut departures) = (Vec::new(), Departures::new());
@@ -81,7 +80,7 @@ impl Model {
                     _ => true,
                 }) {
                     paths.count(path(&recorded.record));
-                    shard.replay(recorded, unrefused, &mut departures)?;
+                    shard.replay(recorded, &mut departures)?;
                 }
             }
             let is_less = feeds.iter().map(VecDeque::len).sum::<usize>() < left;
@@ -101,6 +100,10 @@ impl Model {
     /// What took a nonce, on any shard.
     pub(super) fn taken(&self, id: OrderId) -> Option<Recorded> {
         self.shards.iter().find_map(|shard| Some(shard.feed[shard.orders.get(&id)? - 1]))
+    }
+
+    pub(super) fn shards(&self) -> &[Shard] {
+        &self.shards
     }
 
     pub(super) fn shard(&self, shard: ShardId) -> &Shard {
@@ -193,7 +196,7 @@ impl Shard {
     }
 
     /// By its own moves. What it hears of others' is in no feed.
-    fn home_at(&self, bucket: BucketId, instant: Instant) -> Home {
+    pub(super) fn home_at(&self, bucket: BucketId, instant: Instant) -> Home {
         let last = self.moves.get(&bucket).and_then(|all| all.iter().rfind(|it| it.0 <= instant));
         let first =
             ShardId::new(bucket.get() % self.founders).expect("it is below a shard's number");
@@ -204,12 +207,7 @@ impl Shard {
         self.holds_at(id.bucket(), self.feed.len())
     }
 
-    fn replay(
-        &mut self,
-        recorded: Recorded,
-        unrefused: &BTreeSet<Vec<u8>>,
-        departures: &mut Departures,
-    ) -> Check {
+    fn replay(&mut self, recorded: Recorded, departures: &mut Departures) -> Check {
         let Recorded { record, place, shard, .. } = recorded;
         require!(shard == self.id, "contract", "{recorded:?} is in the feed of shard {}", self.id);
         let follows = match self.feed.last().map(|last| last.place) {
@@ -227,11 +225,11 @@ impl Shard {
                 record
             }
             Record::Cancelled(id) => {
-                self.take_nonce(Order::Cancel(id), unrefused)?;
+                self.take_nonce(id)?;
                 record
             }
             Record::Declined(transfer, _) | Record::Paid(transfer) | Record::Sent(transfer, _) => {
-                self.take_nonce(Order::Pay(transfer), unrefused)?;
+                self.take_nonce(transfer.id())?;
                 self.pay(transfer, record.departure().map(|it| it.0.destination), place.height)
             }
             Record::Received(receipt, ticket, _) => {
@@ -257,13 +255,9 @@ impl Shard {
         Ok(())
     }
 
-    fn take_nonce(&mut self, order: Order, unrefused: &BTreeSet<Vec<u8>>) -> Check {
-        let id = order.id();
+    fn take_nonce(&mut self, id: OrderId) -> Check {
         let Some(payer) = self.account(id.payer) else { broken!("rules", "{id} has no payer") };
         require!(id.nonce == payer.nonce, "P6", "{id} applies in place of nonce {}", payer.nonce);
-        let is_wanted = unrefused.contains(&order_key(&order, payer.owner))
-            || wish_as_leg(&order, payer.owner).is_some_and(|it| unrefused.contains(&it));
-        require!(is_wanted, "refusals", "{order:?} applies, and was refused or never signed");
         self.set(id.payer, Account { nonce: id.nonce.next(), ..payer });
         self.orders.insert(id, self.feed.len());
         Ok(())

@@ -1,15 +1,46 @@
 //! Checks what members say of keyed requests. `tellers` checks what callers are told.
 
-use kedge_ledger::{
-    Batch, KeyUse, Leg, Order, PublicKey, Record, ScopedKey, Signed, Step, Transfer,
+use kedge_ledger::{Batch, Input, KeyUse, Leg, Record, ScopedKey, ShardId, Step};
+use kedge_service::{
+    BatchAnswer, Executed, Fate, Finality, KeyLookup, KeyReport, KeyStatus, Reply, Request,
 };
-use kedge_service::{BatchAnswer, Executed, Fate, KeyLookup, KeyReport, KeyStatus};
 
 use super::{
+    Check, Oracle,
     answers::{Judge, holds},
     model::Instant,
-    order_key,
 };
+
+impl Oracle {
+    /// A key that is called used is on three disks by now, and a block that is called final is anchored.
+    pub(super) fn check_keyed_reply(
+        &mut self,
+        shard: ShardId,
+        request: &Request,
+        reply: &Reply,
+    ) -> Check {
+        match (request, reply) {
+            (Request::Submit(input), Reply::Batch(BatchAnswer { ran: Some(ran), .. })) => {
+                let Input::Requests(batch) = input.as_ref() else { return Ok(()) };
+                let fates = batch.signed.body.requests.iter().zip(&ran.fates);
+                let mut used = fates.filter(|(_, fate)| matches!(fate, Fate::Used { .. }));
+                used.try_for_each(|(request, _)| self.logs.check_key(shard, request.id))
+            }
+            (Request::Keys(lookup), Reply::Keys(report)) => {
+                let statuses = lookup.keys.iter().zip(&report.keys);
+                let mut used = statuses.filter(|(_, status)| matches!(status, KeyStatus::Used(_)));
+                used.try_for_each(|(&(key, _), _)| self.logs.check_key(shard, key))?;
+                self.anchors.check_final(shard, report.finality)
+            }
+            (_, Reply::Requests(found)) => found.iter().flatten().try_for_each(|it| {
+                self.logs.check_key(shard, it.request.id)?;
+                let Some(main_height) = it.anchored else { return Ok(()) };
+                self.anchors.check_final(shard, Finality { height: it.place.height, main_height })
+            }),
+            _ => Ok(()),
+        }
+    }
+}
 
 impl Judge<'_> {
     pub(super) fn batch(&self, batch: &Batch, answer: &BatchAnswer) -> Option<Instant> {
@@ -54,25 +85,6 @@ impl Judge<'_> {
 pub(super) fn legs_of(batch: &Batch) -> impl Iterator<Item = &Leg> {
     let steps = batch.signed.body.requests.iter().flat_map(|request| &request.steps);
     steps.filter_map(|step| if let Step::Pay(leg) = step { Some(leg) } else { None })
-}
-
-/// What `batch` may do, encoded as the oracle keeps what was signed and not refused.
-pub(super) fn wishes_of(batch: &Batch) -> impl Iterator<Item = Vec<u8>> {
-    let Signed { ref body, signer, .. } = *batch.signed;
-    let legs = legs_of(batch).map(move |leg| leg_key(leg, signer));
-    legs.chain([order_key(&Order::Cancel(body.lane), signer)])
-}
-
-/// The same for the leg that `order` would be, if it came of a request.
-pub(super) fn wish_as_leg(order: &Order, signer: PublicKey) -> Option<Vec<u8>> {
-    let Order::Pay(Transfer { payer, payee, currency, amount, reference, .. }) = *order else {
-        return None;
-    };
-    Some(leg_key(&Leg { payer, payee, currency, amount, reference }, signer))
-}
-
-fn leg_key(leg: &Leg, signer: PublicKey) -> Vec<u8> {
-    borsh::to_vec(&("leg", leg, signer)).expect("writing to memory cannot fail")
 }
 
 /// The instant that all the parts of an answer need, if all are true.

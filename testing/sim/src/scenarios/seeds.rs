@@ -36,7 +36,12 @@ fn tellers_pay_each_key_once_in_a_dozen_storms() {
         assert_eq!(outcome.failure, None, "seed {seed}");
     }
     for path in [
+        Path::KeysCancelled,
+        Path::KeysExpired,
         Path::KeysPaid,
+        Path::KeysReused,
+        Path::SplitsPaid,
+        Path::SplitsUndone,
         Path::TellerBatchesUnknown,
         Path::TellerCallsLost,
         Path::TellerKeysRetraced,

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use kedge_ledger::{AccountId, Amount, Key, Reference, ScopedKey, Timestamp};
-use kedge_teller::{Answer, Call, Failure, Payment, Payout, Task, Transfer, WaitFor};
+use kedge_ledger::{AccountId, Amount, Height, Key, Reference, ScopedKey, Timestamp};
+use kedge_teller::{Answer, Call, Failure, LegStatus, Payment, Payout, Task, Transfer, WaitFor};
 
 use super::payers;
 use crate::{
@@ -24,6 +24,25 @@ pub(super) struct Attempt {
     wish: Wish,
     /// Whether some caller had been told the key's outcome when this one last called.
     was_told: bool,
+    /// What it last waited for.
+    wait_for: WaitFor,
+}
+
+impl Attempt {
+    fn new(id: ScopedKey, wish: Wish) -> Self {
+        Self { id, wish, was_told: false, wait_for: WaitFor::Acknowledged }
+    }
+
+    /// Whether `transfer` has come as far as this attempt asked. Reads do not wait.
+    fn is_satisfied_by(&self, transfer: &Transfer) -> bool {
+        let is_credited = !transfer.legs.contains(&LegStatus::InFlight);
+        match (self.wish, self.wait_for) {
+            (Wish::Read, _) | (_, WaitFor::Acknowledged) => true,
+            (_, WaitFor::Final) => transfer.is_final,
+            (_, WaitFor::Credited) => is_credited,
+            (_, WaitFor::Settled) => transfer.is_final && is_credited,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -40,12 +59,21 @@ enum Wish {
 #[derive(Debug, Default)]
 pub(super) struct Story {
     pub(super) contents: Vec<Payment<Vec<Payout>>>,
-    /// Each with the content that its caller sent, if it sent one.
-    pub(super) outcomes: Vec<(Option<usize>, Transfer)>,
+    pub(super) outcomes: Vec<Told>,
     /// The contents for which the key was called reused.
     pub(super) reused: Vec<usize>,
     /// Whether any write ended without word that it had no effect.
     pub(super) may_be_used: bool,
+}
+
+/// An outcome, as one caller was told it.
+#[derive(Debug)]
+pub(super) struct Told {
+    pub(super) transfer: Transfer,
+    /// The content that the caller sent, if it sent one.
+    pub(super) sent: Option<usize>,
+    /// How far each shard was anchored at that moment.
+    pub(super) anchored: Vec<Height>,
 }
 
 pub(super) struct Callers {
@@ -70,18 +98,22 @@ impl Callers {
         let count = self.stories.keys().filter(|id| id.scope == scope).count();
         let id = ScopedKey { scope, key: Key::of(&count.to_le_bytes()) };
         let first = self.content(world, id);
-        let other = Payment { metadata: b"other".into(), ..self.content(world, id) };
+        // Most misuses differ in a single field, so that the digest must cover each.
+        let unlike = Payment { metadata: b"other".into(), ..self.content(world, id) };
+        let other = match self.stories.len() % 4 {
+            0 => Payment { legs: [&first.legs[..], &unlike.legs].concat(), ..first.clone() },
+            1 => Payment { deadline: Some(Timestamp(u64::MAX)), ..first.clone() },
+            2 => Payment { metadata: unlike.metadata, ..first.clone() },
+            _ => unlike,
+        };
         self.stories.insert(id, Story { contents: vec![first, other], ..Story::default() });
 
         let more =
             [Wish::Pay(0), Wish::Pay(0), Wish::Pay(0), Wish::Pay(1), Wish::Cancel, Wish::Read];
-        let mut attempts = vec![(world.now, Attempt { id, wish: Wish::Pay(0), was_told: false })];
+        let mut attempts = vec![(world.now, Attempt::new(id, Wish::Pay(0)))];
         for _ in 0..self.dice.within(0..4) {
             let (wish, most_ms) = (self.dice.pick(&more), self.dice.pick(&[1, 20, 500, 6000]));
-            attempts.push((
-                world.now + self.dice.millis(0..most_ms),
-                Attempt { id, wish, was_told: false },
-            ));
+            attempts.push((world.now + self.dice.millis(0..most_ms), Attempt::new(id, wish)));
         }
         self.unfinished += attempts.len();
         attempts
@@ -89,7 +121,7 @@ impl Callers {
 
     pub(super) fn last_attempts(&mut self) -> Vec<Attempt> {
         self.unfinished += self.stories.len();
-        self.stories.keys().map(|&id| Attempt { id, wish: Wish::Settle, was_told: false }).collect()
+        self.stories.keys().map(|&id| Attempt::new(id, Wish::Settle)).collect()
     }
 
     pub(super) fn call(&mut self, attempt: &mut Attempt) -> Call {
@@ -104,11 +136,12 @@ impl Callers {
         let most_ms = self.dice.pick(&[30, 2000, 10_000, 10_000]);
         let wait_for =
             if let Wish::Settle = attempt.wish { WaitFor::Settled } else { self.dice.pick(&waits) };
+        attempt.wait_for = wait_for;
         Call { tasks: vec![task], wait_for, timeout: self.dice.millis(1..most_ms) }
     }
 
     /// Notes an answer, and gives whether it is a definite one.
-    pub(super) fn hear(&mut self, attempt: &Attempt, answer: Answer) -> Check<bool> {
+    pub(super) fn hear(&mut self, world: &World, attempt: &Attempt, answer: Answer) -> Check<bool> {
         let story = self.stories.get_mut(&attempt.id).expect("each key has its story");
         let sent = if let Wish::Pay(content) = attempt.wish { Some(content) } else { None };
         let is_definite = match &answer {
@@ -116,9 +149,14 @@ impl Callers {
             answer => matches!(answer, Answer::Transfer(_)),
         };
         match (answer, attempt.wish) {
+            (Answer::Transfer(it), _) if !attempt.is_satisfied_by(&it) => {
+                broken!("keys", "{attempt:?} is answered too soon, with {it:?}")
+            }
             (Answer::Transfer(it) | Answer::Unfinished(it), wish) => {
                 story.may_be_used |= !matches!(wish, Wish::Read);
-                story.outcomes.push((sent, it));
+                let anchored =
+                    world.shards().into_iter().map(|shard| world.oracle.anchored_height(shard));
+                story.outcomes.push(Told { transfer: it, sent, anchored: anchored.collect() });
             }
             (Answer::Failed(Failure::Unknown), _) => story.may_be_used = true,
             (Answer::Failed(Failure::KeyReused), Wish::Pay(content)) => story.reused.push(content),

@@ -179,7 +179,7 @@ impl Tellers {
                         self.calls.remove(&(process, call)).expect("a call is answered once");
                     let answer = answers.next().expect("it has one task");
                     world.trace("a caller", format_args!("gets {answer:?} for {attempt:?}"));
-                    if !self.callers.hear(&attempt, answer)? {
+                    if !self.callers.hear(world, &attempt, answer)? {
                         self.agenda
                             .add(world.now + self.dice.millis(0..200), Due::Attempt(attempt));
                     }
