@@ -216,6 +216,10 @@ plain_data! {
         Received { transfer: Transfer, is_return: bool, ticket: Ticket, delivery: Delivery },
         HandedOver(HandOver, Ticket),
         Adopted(HandOver, Ticket),
+        /// A request has used `key`. The `legs` records before this one are its own.
+        Requested { scope: Account, key: u128, legs: u8 },
+        /// A change of an account's owner or terms, or a new currency. No node admits those.
+        Forbidden,
     }
 
     /// A bucket on its way to the home of `epoch`.
@@ -350,9 +354,12 @@ impl Fact {
         match *self {
             Self::Cancelled(id) => Some(Order::Cancel(id)),
             Self::Declined(it, _) | Self::Paid(it) | Self::Sent(it, _) => Some(Order::Pay(it)),
-            Self::Opened(..) | Self::Received { .. } | Self::HandedOver(..) | Self::Adopted(..) => {
-                None
-            }
+            Self::Opened(..)
+            | Self::Received { .. }
+            | Self::HandedOver(..)
+            | Self::Adopted(..)
+            | Self::Requested { .. }
+            | Self::Forbidden => None,
         }
     }
 }

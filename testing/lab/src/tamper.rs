@@ -24,6 +24,7 @@ mod moves;
 mod orders;
 mod receipts;
 mod report;
+mod requests;
 mod segments;
 mod vault;
 mod witnesses;

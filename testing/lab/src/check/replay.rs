@@ -166,7 +166,21 @@ impl Step<'_> {
                 let received = self.receive(ticket, Cargo::Bucket(it));
                 self.adopt(it).and(received)
             }
+            Fact::Requested { scope, legs, .. } => self.end_request(scope, legs),
+            Fact::Forbidden => Err(Broken(Rules, "no node admits that".into())),
         }
+    }
+
+    /// A key may come again after its window, so this does not test that it is new.
+    fn end_request(&self, scope: Account, legs: u8) -> Result<(), Broken> {
+        self.existing(scope)?;
+        let feed = self.model.feed(self.shard);
+        let before =
+            feed[..self.position].iter().rev().take(feed[self.position].place.index as usize);
+        let is_leg = |it: &&Entry| matches!(it.fact, Fact::Paid(it) | Fact::Sent(it, _) if bucket(it.id.payer) == bucket(scope));
+        let found = before.take_while(is_leg).count();
+        require!(found == usize::from(legs), Rules, "{found} legs come just before it");
+        Ok(())
     }
 
     fn hand_over(&mut self, HandOver { bucket, epoch, total, .. }: HandOver) -> Result<(), Broken> {
@@ -309,5 +323,7 @@ fn kind(fact: &Fact) -> &'static str {
         },
         Fact::HandedOver(..) => "ledger: buckets handed over",
         Fact::Adopted(..) => "ledger: buckets adopted",
+        Fact::Requested { .. } => "ledger: keys used",
+        Fact::Forbidden => "ledger: forbidden",
     }
 }

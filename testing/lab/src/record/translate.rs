@@ -79,9 +79,12 @@ pub(super) fn fact(record: Record) -> Fact {
         Record::Sent(it, by) => Fact::Sent(transfer(it), ticket(by)),
         Record::HandedOver(it, by) => Fact::HandedOver(hand_over(it), ticket(by)),
         Record::Adopted(it, by) => Fact::Adopted(hand_over(it), ticket(by)),
-        Record::Requested(_) | Record::Changed(_) | Record::Issued(..) => {
-            unreachable!("no recorded client sends keyed requests")
-        }
+        Record::Requested(ledger::Requested { id, outcome, .. }) => Fact::Requested {
+            scope: id.scope.get(),
+            key: u128::from_le_bytes(id.key.0),
+            legs: if let ledger::Outcome::Done { records } = outcome { records } else { 0 },
+        },
+        Record::Changed(_) | Record::Issued(..) => Fact::Forbidden,
         Record::Received(receipt, by, end) => Fact::Received {
             transfer: transfer(*receipt.transfer()),
             is_return: matches!(receipt, Receipt::Return(_)),

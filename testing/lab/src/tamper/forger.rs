@@ -122,12 +122,9 @@ impl<'a> Forger<'a> {
         match &input {
             Input::Orders(signed) => signed.body.0.iter().try_for_each(|&it| self.obey(it))?,
             Input::Bundle(evidence) => self.receive(evidence.source, &evidence.claim.receipts),
+            Input::Requests(batch) => self.carry_out(&batch.signed.body)?,
             // It takes the vault's accounts as they are, so it is there that a forger lies.
-            Input::Move(_)
-            | Input::Homes(_)
-            | Input::Requests(_)
-            | Input::Appointments(_)
-            | Input::Amended(_) => {
+            Input::Move(_) | Input::Homes(_) | Input::Appointments(_) | Input::Amended(_) => {
                 let piece = self.ledger.piece([input.clone()]);
                 self.records.extend(self.vault.execute(&self.ledger.genesis, piece)?.0);
             }
@@ -220,7 +217,12 @@ impl<'a> Forger<'a> {
         if let Some(id) = self.vacancy() {
             self.force(self.ledger.open([id]))?;
         }
-        let input = self.ledger.pay(self.payment()?);
+        let input = if self.random.random() {
+            self.ledger.pay(self.payment()?)
+        } else {
+            let requests = self.requests()?;
+            self.sign(&requests).into()
+        };
         self.seal_with(input)
     }
 

@@ -1,9 +1,10 @@
 //! Honest histories of small ledgers, in which everything that can happen does.
 
 use kedge_ledger::{
-    AccountId, Accounts, Amount, BUCKETS, Busy, Charter, Checked, Format, Genesis, Hash, Input,
-    Limits, Nonce, Order, OrderId, Piece, Record, Reference, Sealed, SecretKey, Shipment, State,
-    Timestamp, Transfer, check_pieces,
+    AccountId, Accounts, Amount, BUCKETS, Batch, Busy, Charter, Checked, Currency, Digest, Epoch,
+    Format, Genesis, Hash, Input, Key, KeyedRequest, Leg, Limits, Nonce, Order, OrderId, Piece,
+    Record, Reference, Requests, ScopedKey, Screened, Sealed, SecretKey, Seen, Shipment, State,
+    Step, Timestamp, Transfer, check_pieces,
     testing::{Fixture, Setup, account},
 };
 use kedge_proof::{MAX_SEGMENTS, Proof, Segment, Span};
@@ -169,7 +170,8 @@ impl History {
     fn input(&self, state: &State, random: &mut Random) -> Option<Input> {
         let books = state.open().books();
         Some(match random.random_range(0..20) {
-            0..=8 => self.orders(state, random)?,
+            0..=5 => self.orders(state, random)?,
+            6..=8 => self.requests(state, random)?,
             9..=14 => {
                 let is_due = |it: &&Shipment| {
                     (it.claim.destination, it.claim.first)
@@ -190,6 +192,45 @@ impl History {
                 Input::Orders(signed)
             }
         })
+    }
+
+    /// One or two requests of one payer, with up to two legs each. Many are declined, void or skipped.
+    fn requests(&self, state: &State, random: &mut Random) -> Option<Input> {
+        let (payer, _) = state.sealed().accounts().choose(random)?;
+        let (standing, books) = (state.account(payer)?, state.sealed().books());
+        let step = |random: &mut Random| {
+            let most =
+                if random.random_ratio(1, 8) { u64::MAX } else { standing.balance.0 / 4 + 1 };
+            Step::Pay(Leg {
+                payer,
+                payee: self.any_account(random),
+                currency: Currency(random.random_ratio(1, 16).into()),
+                amount: Amount(random.random_range(1..=most)),
+                reference: Reference(random.random()),
+            })
+        };
+        let count = random.random_range(1..=2);
+        let request = |_| KeyedRequest {
+            id: ScopedKey { scope: payer, key: Key(random.random()) },
+            second_key: random.random_ratio(1, 8).then(|| Key(random.random())),
+            digest: Digest(random.random()),
+            epoch: Epoch(random.random_ratio(1, 16).into()),
+            deadline: random.random_ratio(1, 4).then(|| Timestamp(random.random())),
+            metadata: vec![random.random(); random.random_range(0..40)],
+            steps: (0..random.random_range(0..=2)).map(|_| step(random)).collect(),
+        };
+        let requests = Requests {
+            lane: OrderId { payer, nonce: standing.nonce },
+            seen: Seen { shard: books.shard, rebuilds: 0, height: books.height },
+            requests: (0..count).map(request).collect(),
+        };
+        let mut batch = Batch::from(self.ledger.sign(requests, &self.ledger.keys.owner(payer)));
+        batch.screened.fill_with(|| match random.random_range(0..16) {
+            0 => Screened::Repeated,
+            1 => Screened::Stale,
+            _ => Screened::Passed,
+        });
+        Some(Input::Requests(batch))
     }
 
     /// One to three orders of one payer, under one signature.

@@ -3,7 +3,8 @@
 use kedge_proof::Proof;
 
 use super::{
-    Forger, Forgery, Outcome, Random, bytes, headers, moves, orders, receipts, segments, witnesses,
+    Forger, Forgery, Outcome, Random, bytes, headers, moves, orders, receipts, requests, segments,
+    witnesses,
 };
 
 /// The [`Expected`] for a pattern over rejections, with every variant in scope.
@@ -74,6 +75,7 @@ pub(super) fn all() -> Vec<Kind> {
     [
         bytes::KINDS,
         orders::KINDS,
+        requests::KINDS,
         receipts::KINDS,
         moves::KINDS,
         witnesses::KINDS,

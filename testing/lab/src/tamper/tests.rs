@@ -14,7 +14,7 @@ fn no_tampered_block_is_accepted_and_no_honest_one_rejected() {
     let report = report(3000, 2);
     assert!(report.passed(), "{report}");
     assert_eq!((report.cases, report.kinds.len()), (3000, kind::all().len()));
-    assert_eq!(report.honest_records.len(), 8, "every sort of record: {:?}", report.honest_records);
+    assert_eq!(report.honest_records.len(), 9, "every sort of record: {:?}", report.honest_records);
     assert!(report.controls > report.honest / 2);
     for (in_segments, all) in [
         (report.cases_in_segments, report.cases),
