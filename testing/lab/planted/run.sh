@@ -28,8 +28,8 @@ mkdir -p "$SCRATCH/logs"
 SCRATCH=$(cd "$SCRATCH" && pwd)
 export CARGO_TARGET_DIR=$SCRATCH/target CARGO_PROFILE_DEV_DEBUG=false
 lab=$CARGO_TARGET_DIR/debug/kedge-lab
-targets=(--package=kedge-{cli,committee,lab,ledger,proof,sim,store})
-targets+=(--lib --test={committee,ledger,checks,model})
+targets=(--package=kedge-{cli,committee,host,lab,ledger,proof,shard,sim,store,teller})
+targets+=(--lib --test={committee,ledger,checks,model,requests})
 
 # Each step prints what it found. A line that starts with "caught" is a test's own verdict, and a
 # step that breaks down in any other way catches nothing.

@@ -1,6 +1,6 @@
 //! Checks what members say of keyed requests. `tellers` checks what callers are told.
 
-use kedge_ledger::{Batch, Input, KeyUse, Leg, Record, ScopedKey, ShardId, Step};
+use kedge_ledger::{Batch, Epoch, Home, Input, KeyUse, Leg, Record, ScopedKey, ShardId, Step};
 use kedge_service::{
     BatchAnswer, Executed, Fate, Finality, KeyLookup, KeyReport, KeyStatus, Reply, Request,
 };
@@ -56,11 +56,37 @@ impl Judge<'_> {
         let floor = if lookup.fresh { self.floor } else { 0 };
         let searched = &self.shard.feed[..self.shard.end_of(report.seen.height).max(floor)];
         let used = Vec::from_iter(searched.iter().filter_map(|it| Some(it.record.requested()?.id)));
-        latest(lookup.keys.iter().zip(&report.keys).map(|(&(id, _), status)| match status {
-            KeyStatus::Used(row) => self.key_use(id, row),
-            KeyStatus::Unused { .. } => holds(!used.contains(&id)),
-            KeyStatus::Elsewhere(_) | KeyStatus::NotYet => Some(0),
+        latest(lookup.keys.iter().zip(&report.keys).map(|(&(id, stay), status)| match *status {
+            KeyStatus::Used(row) => self.key_use(id, &row),
+            KeyStatus::Unused { epoch, earlier } => {
+                let is_sound = self.is_sound_lead(id, (epoch, earlier), stay.is_some());
+                holds(!used.contains(&id) && stay.is_none_or(|it| it == epoch) && is_sound)
+            }
+            KeyStatus::Elsewhere(home) => {
+                holds(self.model.home(id.scope.bucket(), home.epoch) == Some(home.shard))
+            }
+            KeyStatus::NotYet => Some(0),
         }))
+    }
+
+    /// Whether the bucket was here in `epoch`, and came from `earlier`: no run outlasts a key's window.
+    /// A member that is asked about a stay that `is_over` vouches for all of it.
+    fn is_sound_lead(
+        &self,
+        id: ScopedKey,
+        (epoch, earlier): (Epoch, Option<Home>),
+        is_over: bool,
+    ) -> bool {
+        let bucket = id.scope.bucket();
+        let Some((start, end)) = self.shard.stay(bucket, epoch) else { return false };
+        let home = |epoch| Some(Home { shard: self.model.home(bucket, epoch)?, epoch });
+        let is_unused = |end| {
+            let mut requests =
+                self.shard.feed[start..end].iter().filter_map(|it| it.record.requested());
+            requests.all(|it| it.id != id)
+        };
+        earlier == epoch.0.checked_sub(1).map(Epoch).and_then(home)
+            && (!is_over || end.is_some_and(is_unused))
     }
 
     pub(super) fn executed(&self, found: &[Option<Executed>]) -> Option<Instant> {
