@@ -2,7 +2,7 @@
 //!
 //! A history ends with the whole ledger, as it was read in the calm. That is not believed either:
 //!
-//! 1. `replay` runs each shard's feed from genesis, by the rules as the documents give them.
+//! 1. `model` replays each shard's feed from genesis, by the rules of [`kedge_model`].
 //! 2. `cuts` tests every anchored height against that replay, and `moves` where each receipt was sent.
 //! 3. `answers`, `lists` and `past` test that each answer is true of some prefix of the feed, and
 //!    work out how long that prefix must be, and may be.
@@ -17,7 +17,6 @@ mod lists;
 mod model;
 mod moves;
 mod past;
-mod replay;
 mod senders;
 #[cfg(test)]
 mod tests;
@@ -26,6 +25,7 @@ mod timeline;
 use std::{collections::BTreeMap, fmt, io, path::PathBuf};
 
 use anyhow::{Context, Result};
+use kedge_model::{Broken, require};
 use serde::Serialize;
 
 use self::{answers::Judge, model::Model, senders::Senders, timeline::Timeline};
@@ -69,19 +69,6 @@ pub struct Violation {
     /// The operations that show it, by their positions in the history.
     pub operations: BTreeMap<u64, String>,
 }
-
-/// An answer is false, or a record breaks the rules.
-struct Broken(Promise, String);
-
-/// Gives up with a [`Broken`] promise unless the condition holds.
-macro_rules! require {
-    ($condition:expr, $promise:expr, $($what:tt)+) => {
-        if !$condition {
-            return Err($crate::check::Broken($promise, format!($($what)+)));
-        }
-    };
-}
-use require;
 
 /// Checks the history in a file.
 pub fn run(Options { file }: &Options) -> Result<Report> {

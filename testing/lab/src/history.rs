@@ -1,42 +1,20 @@
 //! A history: what clients sent to a ledger and what came back, timed by one clock.
 //!
-//! The recorder writes it and the checker reads it. Its types are its own, and are plain numbers,
-//! so that no mistake in the ledger's types or arithmetic can hide in both.
+//! The recorder writes it and the checker reads it. Like the [facts](kedge_model::facts) that it
+//! holds, it has none of the ledger's types.
 
 mod file;
 
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use derive_more::Display;
-use serde::Serialize;
+pub use kedge_model::facts::*;
+use kedge_model::plain_data;
 
 pub use self::file::{Writer, read};
 
 /// Microseconds since the recording began.
 pub type Micros = u64;
-/// A shard's number.
-pub type Shard = u16;
-/// An account's number.
-pub type Account = u64;
-/// A bucket's number.
-pub type Bucket = u64;
-/// How many moves a bucket has made.
-pub type Epoch = u64;
-/// A public key.
-pub type Owner = [u8; 32];
-
-/// Gives each item what all the items of a history have in common.
-macro_rules! plain_data {
-    ($($item:item)*) => {
-        $(
-            #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-            #[allow(missing_docs, reason = "the fields are those of the ledger's interface")]
-            $item
-        )*
-    };
-}
-
 plain_data! {
     /// One thing that a client learned. A call that tells several things makes several.
     pub struct Operation {
@@ -154,100 +132,6 @@ plain_data! {
         Garbled(String),
     }
 
-    /// A payer and a nonce.
-    #[derive(Copy, Display, PartialOrd, Ord)]
-    #[display("{payer}/{nonce}")]
-    pub struct OrderId {
-        pub payer: Account,
-        pub nonce: u64,
-    }
-
-    /// An order to move money.
-    #[derive(Copy)]
-    pub struct Transfer {
-        pub id: OrderId,
-        pub payee: Account,
-        pub amount: u64,
-        pub reference: u128,
-    }
-
-    /// One use of a nonce.
-    #[derive(Copy)]
-    pub enum Order {
-        Pay(Transfer),
-        Cancel(OrderId),
-    }
-
-    /// A receipt's place in its channel.
-    #[derive(Copy, PartialOrd, Ord)]
-    pub struct Ticket {
-        pub source: Shard,
-        pub destination: Shard,
-        pub sequence: u64,
-    }
-
-    /// A record's block, and its position there.
-    #[derive(Copy, Default, Display, PartialOrd, Ord)]
-    #[display("{height}.{index}")]
-    pub struct Place {
-        pub height: u64,
-        pub index: u32,
-    }
-
-    /// A record as a client is shown it.
-    #[derive(Copy)]
-    pub struct Entry {
-        pub shard: Shard,
-        pub place: Place,
-        pub fact: Fact,
-        pub time: u64,
-        /// An anchored height that is said to include it.
-        pub anchored: Option<u64>,
-    }
-
-    /// What a record says.
-    #[derive(Copy)]
-    pub enum Fact {
-        Opened(Account, Owner),
-        Cancelled(OrderId),
-        Declined(Transfer, Decline),
-        Paid(Transfer),
-        Sent(Transfer, Ticket),
-        Received { transfer: Transfer, is_return: bool, ticket: Ticket, delivery: Delivery },
-        HandedOver(HandOver, Ticket),
-        Adopted(HandOver, Ticket),
-        /// A request has used `key`. The `legs` records before this one are its own.
-        Requested { scope: Account, key: u128, legs: u8 },
-        /// A change of an account's owner or terms, or a new currency. No node admits those.
-        Forbidden,
-    }
-
-    /// A bucket on its way to the home of `epoch`.
-    #[derive(Copy)]
-    pub struct HandOver {
-        pub bucket: Bucket,
-        pub epoch: Epoch,
-        pub root: [u8; 32],
-        pub total: u64,
-    }
-
-    /// Why a transfer moved no money.
-    #[derive(Copy)]
-    pub enum Decline {
-        InsufficientFunds,
-        NoSuchPayee,
-        DestinationBusy,
-    }
-
-    /// What became of a receipt.
-    #[derive(Copy)]
-    pub enum Delivery {
-        Credited,
-        Returned(Ticket),
-        Refunded,
-        Forwarded(Ticket),
-    }
-
     /// Where an order's money is.
     #[derive(Copy)]
     pub enum Outcome {
@@ -256,13 +140,6 @@ plain_data! {
         Declined,
         Returned,
         Cancelled,
-    }
-
-    /// An account's next nonce and balance. Each line of its statement makes this pair greater.
-    #[derive(Copy, Default, PartialOrd, Ord)]
-    pub struct Standing {
-        pub nonce: u64,
-        pub balance: u64,
     }
 
     /// A request for part of a list, and its answer.
@@ -297,70 +174,6 @@ plain_data! {
         pub balances: u128,
         pub sent: u128,
         pub received: u128,
-    }
-
-    /// What a client can rely on. `journal/runs/fault-testing.md` gives the rule for each.
-    #[derive(Copy, Display, PartialOrd, Ord, Serialize)]
-    pub enum Promise {
-        #[display("P2, final only once anchored")]
-        P2,
-        #[display("P3, nothing acknowledged or final is rolled back")]
-        P3,
-        #[display("P4, balances and receipts in flight equal the supply")]
-        P4,
-        #[display("P5, each credit once, and only after its debit is final")]
-        P5,
-        #[display("P6, nonce order")]
-        P6,
-        #[display("P7, reads see all that was acknowledged")]
-        P7,
-        #[display("P8, reads at an anchored height are consistent")]
-        P8,
-        #[display("P10, no write without a majority, and no credit lost")]
-        P10,
-        #[display("P12, a stopped shard stops no other")]
-        P12,
-        #[display("one nonce, one answer")]
-        Idempotency,
-        #[display("what is refused, forged or never sent has no effect")]
-        Refusal,
-        #[display("payments, declines and returns follow the rules")]
-        Rules,
-        #[display("a bucket moves whole, when ordered, and has one home at a time")]
-        Moves,
-        #[display("a statement has each of its account's records once, in order")]
-        Statement,
-        #[display("the feed has each record once, in order")]
-        Feed,
-        #[display("evidence is valid and true, and damage is never served")]
-        Evidence,
-        #[display("nodes stay up, and the ledger heals by itself")]
-        Healing,
-    }
-}
-
-impl Order {
-    /// The nonce that it asks for.
-    pub fn id(&self) -> OrderId {
-        match *self {
-            Self::Pay(Transfer { id, .. }) | Self::Cancel(id) => id,
-        }
-    }
-}
-
-impl Fact {
-    /// The order that took a nonce here, if any did.
-    pub fn order(&self) -> Option<Order> {
-        match *self {
-            Self::Cancelled(id) => Some(Order::Cancel(id)),
-            Self::Declined(it, _) | Self::Paid(it) | Self::Sent(it, _) => Some(Order::Pay(it)),
-            Self::Opened(..)
-            | Self::Received { .. }
-            | Self::HandedOver(..)
-            | Self::Adopted(..)
-            | Self::Requested { .. }
-            | Self::Forbidden => None,
-        }
     }
 }
 

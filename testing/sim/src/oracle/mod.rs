@@ -13,7 +13,7 @@
 //!
 //! The rest are made at the end, when every shard's whole feed is known:
 //!
-//! - `model`: the feeds obey the rules, replayed naively (P4, P5, P6).
+//! - `model`: the feeds obey the rules, as `kedge-model` restates them (P4, P5, P6).
 //! - `wishes`: they hold only what was signed and not refused. Each key is used once, by a request
 //!   that is done whole and in time, or is declined for the right reason.
 //! - `answers`: every answer that any client ever got is true of those feeds, at an instant between

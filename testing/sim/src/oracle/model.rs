@@ -1,15 +1,17 @@
-//! The rules once more, as naively as can be: they are replayed over each shard's feed, and must
-//! give exactly the records that it holds.
+//! Each shard's feed, once it has been replayed by the rules of [`kedge_model`], arranged by instant and
+//! in the ledger's types, so that answers can be compared with it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use kedge_ledger::{
     Account, AccountId, Amount, BucketId, Decline, Delivery, Epoch, Genesis, HandOver, Height,
-    Home, OrderId, Place, Receipt, Record, Residents, Sequence, ShardId, Ticket, Transfer,
+    Home, Nonce, OrderId, Place, PublicKey, Receipt, Record, Residents, Sequence, ShardId, Ticket,
+    testing::account,
 };
+use kedge_model::{Broken, Past, facts::Standing, translate};
 use kedge_service::{Counters, Recorded};
 
-use super::{Check, Logs, broken, require};
+use super::{Check, Logs, Violation, require};
 use crate::coverage::Path;
 
 /// A point in a shard's history: how many records there are before it.
@@ -22,15 +24,11 @@ pub(super) enum Cargo {
     Bucket(HandOver),
 }
 
-/// That, with the block that sent or received it.
+/// That, with the block that sent it.
 type Passage = (Cargo, Height);
-
-/// Each hand-over's destination and accounts, by bucket and new epoch.
-type Departures = BTreeMap<(BucketId, Epoch), (ShardId, Vec<(AccountId, Account)>)>;
 
 pub(super) struct Model {
     shards: Vec<Shard>,
-    departures: Departures,
 }
 
 pub(super) struct Shard {
@@ -47,54 +45,36 @@ pub(super) struct Shard {
     pub(super) arrivals: BTreeMap<Ticket, Instant>,
     /// By peer, and then by sequence.
     pub(super) sent: BTreeMap<ShardId, Vec<Passage>>,
-    received: BTreeMap<ShardId, Vec<Passage>>,
+    received: BTreeMap<ShardId, Vec<Height>>,
 }
 
 impl Model {
     pub(super) fn replay(
         (genesis, origins): (&Genesis, &[BTreeMap<AccountId, Account>]),
-        feeds: Vec<Vec<Recorded>>,
+        mut feeds: Vec<Vec<Recorded>>,
         paths: &mut Counters<Path>,
     ) -> Check<Self> {
-        let (mut shards, mut departures) = (Vec::new(), Departures::new());
-        for (id, origin) in ShardId::first(origins.len()).zip(origins) {
-            shards.push(Shard {
-                moves: BTreeMap::new(),
-                id,
-                founders: genesis.origins.len() as u64,
-                feed: Vec::new(),
-                timelines: origin.iter().map(|(&id, &account)| (id, vec![(0, account)])).collect(),
-                orders: BTreeMap::new(),
-                arrivals: BTreeMap::new(),
-                sent: BTreeMap::new(),
-                received: BTreeMap::new(),
-            });
+        // A shard that the operator has signed for may never have been admitted.
+        feeds.resize(origins.len(), Vec::new());
+        let (founders, mut first) = (genesis.origins.len(), None);
+        let origin = translate::accounts(origins.iter().flatten().map(|(&id, &it)| (id, it)));
+        let entries = feeds.iter().map(|feed| feed.iter().copied().map(translate::entry).collect());
+        let past = Past::replay(founders, origin, entries.collect(), |broken| {
+            first.get_or_insert(broken);
+        });
+        if let Some(Broken(promise, what)) = first {
+            return Err(Violation { promise: promise.into(), what });
         }
-        // A shard is replayed until it adopts a bucket whose hand-over has not been replayed yet.
-        let mut feeds: Vec<_> = feeds.into_iter().map(VecDeque::from).collect();
-        while let Some(stuck) = feeds.iter().find_map(|feed| feed.front().copied()) {
-            let left: usize = feeds.iter().map(VecDeque::len).sum();
-            for (shard, feed) in shards.iter_mut().zip(&mut feeds) {
-                while let Some(recorded) = feed.pop_front_if(|it| match it.record {
-                    Record::Adopted(it, _) => departures.contains_key(&(it.bucket, it.epoch)),
-                    _ => true,
-                }) {
-                    paths.count(path(&recorded.record));
-                    shard.replay(recorded, &mut departures)?;
-                }
-            }
-            let is_less = feeds.iter().map(VecDeque::len).sum::<usize>() < left;
-            require!(is_less, "P5", "{stuck:?} adopts a bucket that was not handed over");
-        }
-        Ok(Self { shards, departures })
+        feeds.iter().flatten().for_each(|recorded| paths.count(path(&recorded.record)));
+        let shard = |(id, feed)| Shard::new(id, founders as u64, feed, &past);
+        let shards = Vec::from_iter(ShardId::first(origins.len()).zip(feeds).map(shard));
+        shards.iter().try_for_each(Shard::check_hand_overs)?;
+        Ok(Self { shards })
     }
 
     /// The shard that had `bucket` in `epoch`, if it got that far.
     pub(super) fn home(&self, bucket: BucketId, epoch: Epoch) -> Option<ShardId> {
-        match epoch {
-            Epoch(0) => Some(self.shards[0].home_at(bucket, 0).shard),
-            _ => self.departures.get(&(bucket, epoch)).map(|it| it.0),
-        }
+        self.shards.iter().find(|shard| shard.stay(bucket, epoch).is_some()).map(|shard| shard.id)
     }
 
     /// What took a nonce, on any shard.
@@ -110,11 +90,9 @@ impl Model {
         &self.shards[shard.index()]
     }
 
-    /// Every receipt has arrived once, unchanged, and got into no log before its debit's anchor.
+    /// No receipt got into any log before its debit's anchor.
     pub(super) fn check_channels(&self, logs: &Logs) -> Check {
-        for (source, destination, sent, received) in self.channels() {
-            let is_same = sent.iter().map(|it| it.0).eq(received.iter().map(|it| it.0));
-            require!(is_same, "P5", "{destination} has not received what {source} sent it");
+        for (source, destination, sent, _) in self.channels() {
             for (sequence, &(_, height)) in (0..).map(Sequence).zip(sent) {
                 let ticket = Ticket { source, destination, sequence };
                 let was_final = logs.source_heights.get(&ticket) >= Some(&height);
@@ -135,7 +113,7 @@ impl Model {
         let height = |shard: ShardId| cut.get(shard.index()).copied().unwrap_or_default();
         for (source, destination, sent, received) in self.channels() {
             let sent_count = sent.partition_point(|it| it.1 <= height(source));
-            let received_count = received.partition_point(|it| it.1 <= height(destination));
+            let received_count = received.partition_point(|&it| it <= height(destination));
             let in_flight = sent.get(received_count..sent_count)?;
             let amount = |(cargo, _): &Passage| match cargo {
                 Cargo::Receipt(receipt) => u128::from(receipt.transfer().amount),
@@ -146,7 +124,7 @@ impl Model {
         Some(money)
     }
 
-    fn channels(&self) -> impl Iterator<Item = (ShardId, ShardId, &[Passage], &[Passage])> {
+    fn channels(&self) -> impl Iterator<Item = (ShardId, ShardId, &[Passage], &[Height])> {
         let pairs =
             self.shards.iter().flat_map(|from| self.shards.iter().map(move |to| (from, to)));
         pairs.map(|(from, to)| {
@@ -157,6 +135,22 @@ impl Model {
 }
 
 impl Shard {
+    fn new(id: ShardId, founders: u64, feed: Vec<Recorded>, past: &Past) -> Self {
+        let mut shard = Self {
+            id,
+            founders,
+            feed: Vec::new(),
+            timelines: timelines(past, id),
+            moves: BTreeMap::new(),
+            orders: BTreeMap::new(),
+            arrivals: BTreeMap::new(),
+            sent: BTreeMap::new(),
+            received: BTreeMap::new(),
+        };
+        feed.into_iter().for_each(|recorded| shard.index(recorded));
+        shard
+    }
+
     /// The instant just before `place`.
     pub(super) fn instant_of(&self, place: Place) -> Instant {
         self.feed.partition_point(|recorded| recorded.place < place)
@@ -203,167 +197,61 @@ impl Shard {
         last.map_or(Home { shard: first, epoch: Epoch(0) }, |it| it.1)
     }
 
-    fn holds(&self, id: AccountId) -> bool {
-        self.holds_at(id.bucket(), self.feed.len())
-    }
-
-    fn replay(&mut self, recorded: Recorded, departures: &mut Departures) -> Check {
-        let Recorded { record, place, shard, .. } = recorded;
-        require!(shard == self.id, "contract", "{recorded:?} is in the feed of shard {}", self.id);
-        let follows = match self.feed.last().map(|last| last.place) {
-            Some(last) if last.height == place.height => place.index == last.index + 1,
-            last => place.index == 0 && last < Some(place),
-        };
-        require!(follows, "P7", "shard {}'s feed has a hole before {place}", self.id);
+    fn index(&mut self, recorded @ Recorded { record, place, .. }: Recorded) {
         self.feed.push(recorded);
-
-        let expected = match record {
-            Record::Opened(opening) => {
-                let is_new = self.account(opening.account).is_none();
-                require!(is_new && self.holds(opening.account), "rules", "{record:?}");
-                self.set(opening.account, Account::new(opening.owner, Amount(0)));
-                record
-            }
-            Record::Cancelled(id) => {
-                self.take_nonce(id)?;
-                record
-            }
-            Record::Declined(transfer, _) | Record::Paid(transfer) | Record::Sent(transfer, _) => {
-                self.take_nonce(transfer.id())?;
-                self.pay(transfer, record.departure().map(|it| it.0.destination), place.height)
-            }
-            Record::Received(receipt, ticket, _) => {
-                let onward = record.departure().map_or(self.id, |it| it.0.destination);
-                self.receive((receipt, ticket), onward, place.height)?
-            }
-            Record::Requested(it) => {
-                require!(self.account(it.id.scope).is_some(), "rules", "{record:?} has no scope");
-                record
-            }
-            Record::Changed(_) | Record::Issued(..) => unreachable!("requests only pay"),
-            Record::HandedOver(it, ticket) => {
-                self.hand_over((it, ticket), place.height, departures)?
-            }
-            Record::Adopted(it, ticket) => {
-                self.arrive(Cargo::Bucket(it), ticket, place.height)?;
-                self.note_move(it, self.id);
-                departures[&(it.bucket, it.epoch)].1.iter().for_each(|&(id, it)| self.set(id, it));
-                record
-            }
+        let instant = self.feed.len();
+        self.orders.extend(record.order().map(|order| (order.id(), instant)));
+        let departure = match record {
+            Record::HandedOver(it, ticket) => Some((ticket, Cargo::Bucket(it))),
+            _ => record.departure().map(|(ticket, receipt)| (ticket, Cargo::Receipt(receipt))),
         };
-        require!(record == expected, "rules", "{record:?} should be {expected:?}");
+        if let Some((ticket, cargo)) = departure {
+            self.sent.entry(ticket.destination).or_default().push((cargo, place.height));
+        }
+        if let Record::Received(_, ticket, _) | Record::Adopted(_, ticket) = record {
+            self.received.entry(ticket.source).or_default().push(place.height);
+            self.arrivals.insert(ticket, instant);
+        }
+        if let Record::HandedOver(it, ticket) | Record::Adopted(it, ticket) = record {
+            let home = Home { shard: ticket.destination, epoch: it.epoch };
+            self.moves.entry(it.bucket).or_default().push((instant, home));
+        }
+    }
+
+    /// The replay hashes nothing, so it has tested each bucket's total and not its root.
+    fn check_hand_overs(&self) -> Check {
+        for (instant, recorded) in self.feed.iter().enumerate() {
+            let Record::HandedOver(claimed, _) = recorded.record else { continue };
+            let mut accounts = self.accounts_at(instant);
+            accounts.retain(|id, _| id.bucket() == claimed.bucket);
+            let residents: Residents = accounts.iter().map(|(id, &it)| (id.slot(), it)).collect();
+            require!(
+                residents.make(claimed.summary),
+                "rules",
+                "{claimed:?} is not of {accounts:?}"
+            );
+        }
         Ok(())
     }
+}
 
-    fn take_nonce(&mut self, id: OrderId) -> Check {
-        let Some(payer) = self.account(id.payer) else { broken!("rules", "{id} has no payer") };
-        require!(id.nonce == payer.nonce, "P6", "{id} applies in place of nonce {}", payer.nonce);
-        self.set(id.payer, Account { nonce: id.nonce.next(), ..payer });
-        self.orders.insert(id, self.feed.len());
-        Ok(())
-    }
-
-    /// Only the leader can tell whether a destination is busy, so its word is taken for that. So is
-    /// its choice of destination: a shard that has never had the payee's bucket will not take the receipt.
-    fn pay(&mut self, transfer: Transfer, to: Option<ShardId>, height: Height) -> Record {
-        let Transfer { payer, payee, amount, .. } = transfer;
-        let is_local = self.holds(payee);
-        if self.account(payer).is_none_or(|account| account.balance < amount) {
-            return Record::Declined(transfer, Decline::InsufficientFunds);
+fn timelines(past: &Past, shard: ShardId) -> BTreeMap<AccountId, Vec<(Instant, Account)>> {
+    let mut timelines = BTreeMap::<_, Vec<_>>::new();
+    for (&id, life) in BTreeMap::from_iter(&past.accounts) {
+        let stays = (0..).zip(past.homes(id));
+        for (epoch, stay) in stays.filter(|(_, stay)| stay.shard == translate::shard(shard)) {
+            let start = stay.came.map_or(0, |position| position + 1);
+            let first = life.after(|line| line.epoch < epoch).map(|standing| (start, standing));
+            let lines = life.lines.iter().filter(|line| line.epoch == epoch);
+            let lines = lines.map(|line| (line.spot.1 + 1, line.standing));
+            for (instant, Standing { nonce, balance }) in first.into_iter().chain(lines) {
+                let funded = Account::new(PublicKey(life.owner), Amount(balance));
+                let timeline = timelines.entry(account(id)).or_default();
+                timeline.push((instant, Account { nonce: Nonce(nonce), ..funded }));
+            }
         }
-        if is_local && self.account(payee).is_none() {
-            return Record::Declined(transfer, Decline::NoSuchPayee);
-        }
-        let Some(to) = to.or(is_local.then_some(self.id)) else {
-            return Record::Declined(transfer, Decline::DestinationBusy);
-        };
-        self.change_balance(payer, |balance| balance - amount.0);
-        if is_local {
-            self.change_balance(payee, |balance| balance + amount.0);
-            return Record::Paid(transfer);
-        }
-        Record::Sent(transfer, self.send(to, Cargo::Receipt(Receipt::Credit(transfer)), height))
     }
-
-    fn hand_over(
-        &mut self,
-        (claimed, ticket): (HandOver, Ticket),
-        height: Height,
-        departures: &mut Departures,
-    ) -> Check<Record> {
-        let HandOver { bucket, epoch, summary } = claimed;
-        let (home, to) = (self.home_at(bucket, self.feed.len()), ticket.destination);
-        let mut accounts = Vec::from_iter(self.accounts_at(self.feed.len()));
-        accounts.retain(|it| it.0.bucket() == bucket);
-        let residents: Residents = accounts.iter().map(|&(id, it)| (id.slot(), it)).collect();
-        let is_next = (home.shard, home.epoch.next()) == (self.id, epoch) && to != self.id;
-        require!(is_next && residents.make(summary), "rules", "{claimed:?} is not of {accounts:?}");
-        departures.insert((bucket, epoch), (to, accounts));
-        self.note_move(claimed, to);
-        Ok(Record::HandedOver(claimed, self.send(to, Cargo::Bucket(claimed), height)))
-    }
-
-    fn note_move(&mut self, HandOver { bucket, epoch, .. }: HandOver, shard: ShardId) {
-        self.moves.entry(bucket).or_default().push((self.feed.len(), Home { shard, epoch }));
-    }
-
-    fn arrive(&mut self, cargo: Cargo, ticket: Ticket, height: Height) -> Check {
-        let channel = self.received.entry(ticket.source).or_default();
-        let is_next = ticket.destination == self.id && ticket.sequence.0 == channel.len() as u64;
-        require!(is_next, "P5", "{ticket} arrives after {} others", channel.len());
-        channel.push((cargo, height));
-        self.arrivals.insert(ticket, self.feed.len());
-        Ok(())
-    }
-
-    /// Anything that goes on is taken to go `onward`, where it must not come before its bucket.
-    fn receive(
-        &mut self,
-        (receipt, ticket): (Receipt, Ticket),
-        onward: ShardId,
-        height: Height,
-    ) -> Check<Record> {
-        self.arrive(Cargo::Receipt(receipt), ticket, height)?;
-        let (transfer, owed) = match receipt {
-            Receipt::Credit(transfer) => (transfer, transfer.payee),
-            Receipt::Return(transfer) => (transfer, transfer.payer),
-        };
-        let delivery = if self.account(owed).is_some() {
-            self.change_balance(owed, |balance| balance + transfer.amount.0);
-            Delivery::Credited
-        } else if !self.holds(owed) {
-            let has_left = self.moves.contains_key(&owed.bucket());
-            require!(has_left, "P5", "{ticket} comes to a shard that has never had account {owed}");
-            Delivery::Forwarded(self.send(onward, Cargo::Receipt(receipt), height))
-        } else if self.holds(transfer.payer) {
-            self.change_balance(transfer.payer, |balance| balance + transfer.amount.0);
-            Delivery::Refunded
-        } else {
-            Delivery::Returned(self.send(onward, Cargo::Receipt(Receipt::Return(transfer)), height))
-        };
-        Ok(Record::Received(receipt, ticket, delivery))
-    }
-
-    fn send(&mut self, destination: ShardId, cargo: Cargo, height: Height) -> Ticket {
-        let channel = self.sent.entry(destination).or_default();
-        channel.push((cargo, height));
-        Ticket { source: self.id, destination, sequence: Sequence(channel.len() as u64 - 1) }
-    }
-
-    fn account(&self, id: AccountId) -> Option<Account> {
-        self.account_at(id, self.feed.len())
-    }
-
-    fn change_balance(&mut self, id: AccountId, change: impl Fn(u64) -> u64) {
-        let account = self.account(id).expect("it was seen to exist");
-        self.set(id, Account { balance: Amount(change(account.balance.0)), ..account });
-    }
-
-    fn set(&mut self, id: AccountId, account: Account) {
-        let (timeline, instant) = (self.timelines.entry(id).or_default(), self.feed.len());
-        timeline.pop_if(|last| last.0 == instant);
-        timeline.push((instant, account));
-    }
+    timelines
 }
 
 fn path(record: &Record) -> Path {

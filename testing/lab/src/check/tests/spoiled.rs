@@ -70,6 +70,15 @@ spoiled! {
         |it| *it.fact(0, 1) = Fact::Declined(LOCAL, Decline::NoSuchPayee);
     a_local_payment_declined_as_busy: Rules, "that reason is false",
         |it| *it.fact(0, 1) = Fact::Declined(LOCAL, Decline::DestinationBusy);
+    an_overdraft_declined_as_busy: Rules, "that reason is false",
+        |it| *it.fact(1, 2) = Fact::Declined(OVERDRAFT, Decline::DestinationBusy);
+    a_receipt_forwarded_by_a_stranger: P5, "never had account 2",
+        |it| *it.fact(1, 0) = received(pay(ANN, 1, ANN, 30), ticket(0, 0), Delivery::Forwarded(ticket(1, 0)));
+    a_request_that_lacks_its_leg: Rules, "0 legs come just before it",
+        |it| it.truth.feeds[1].push(entry(1, 1, 4, Fact::Requested { scope: BOB, key: 1, legs: 1 }));
+    a_key_of_another_shard: Rules, "no account 2",
+        |it| it.truth.feeds[1].push(entry(1, 1, 4, Fact::Requested { scope: ANN, key: 1, legs: 0 }));
+    a_change_of_terms: Rules, "no node admits that", |it| it.truth.feeds[1].push(entry(1, 1, 4, Fact::Forbidden));
     a_return_from_a_payee_that_exists: Rules, "account 3 exists",
         |it| *it.fact(1, 0) = received(ACROSS, ticket(0, 0), Delivery::Returned(ticket(1, 0)));
     a_credit_to_nobody: Rules, "no account 9",

@@ -7,29 +7,30 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use super::{
-    Broken, Report,
-    model::{BUCKETS, Cargo, Channel, Life, Line, Model, Passage, Stay, Totals, bucket},
+use crate::{
+    BUCKETS, Broken, Cargo, Channel, Life, Line, Passage, Past, Stay, Totals, bucket,
+    facts::{
+        Account, Decline, Delivery, Entry, Epoch, Fact, HandOver, OrderId, Owner, Place,
+        Promise::*, Shard, Standing, Ticket, Transfer,
+    },
     require,
 };
-use crate::history::{
-    Account, Decline, Delivery, Entry, Epoch, Fact, HandOver, OrderId, Place, Promise::*, Shard,
-    Standing, Ticket, Transfer, Truth,
-};
 
-impl Model {
-    pub(super) fn replay(truth: Truth, report: &mut Report) -> Self {
-        let Truth { supply, own, origin, feeds, cuts } = truth;
-        let founders = cuts.first().map_or(0, |it| it.headers.len()).clamp(1, feeds.len().max(1));
+impl Past {
+    /// Replays `feeds` from a genesis of so many shards and these accounts. It reports each broken
+    /// rule, and goes on.
+    pub fn replay(
+        founders: usize,
+        origin: Vec<(Account, Owner, Standing)>,
+        feeds: Vec<Vec<Entry>>,
+        mut report: impl FnMut(Broken),
+    ) -> Self {
         let first_home = |bucket| {
             vec![Stay { shard: (bucket % founders as u64) as Shard, came: None, left: None }]
         };
-        let mut model = Self {
-            supply,
-            own: own.0..own.1,
+        let mut past = Self {
             totals: vec![vec![Totals::default()]; feeds.len()],
             feeds,
-            cuts,
             accounts: FxHashMap::default(),
             stays: (0..BUCKETS).map(first_home).collect(),
             orders: FxHashMap::default(),
@@ -37,29 +38,28 @@ impl Model {
         };
         let mut residents = vec![Vec::new(); BUCKETS as usize];
         for (account, owner, standing) in origin {
-            let home = usize::from(model.homes(account)[0].shard);
-            model.totals[home][0].balances += u128::from(standing.balance);
-            model.accounts.insert(account, Life { owner, origin: Some(standing), lines: vec![] });
+            let home = usize::from(past.homes(account)[0].shard);
+            past.totals[home][0].balances += u128::from(standing.balance);
+            past.accounts.insert(account, Life { owner, origin: Some(standing), lines: vec![] });
             residents[bucket(account) as usize].push(account);
         }
-        while let Some((shard, position)) = model.next_turn() {
-            let entry @ Entry { place, fact, .. } = model.feed(shard)[position];
-            let totals = model.totals[usize::from(shard)][position];
+        while let Some((shard, position)) = past.next_turn() {
+            let entry @ Entry { place, fact, .. } = past.feed(shard)[position];
+            let totals = past.totals[usize::from(shard)][position];
             let residents = &mut residents;
-            let mut step = Step { model: &mut model, residents, shard, position, totals };
+            let mut step = Step { past: &mut past, residents, shard, position, totals };
             let (placed, applied) = (step.check_place(entry), step.apply(fact));
             let totals = step.totals;
-            model.totals[usize::from(shard)].push(totals);
+            past.totals[usize::from(shard)].push(totals);
             if let Err(Broken(promise, why)) = placed.and(applied) {
                 let what = format!("shard {shard} has {fact:?} at {place}, but {why}");
-                report.add(Broken(promise, what), []);
+                report(Broken(promise, what));
             }
-            report.cover(kind(&fact));
         }
-        for (ends, channel) in &model.channels {
-            channel.check(ends).unwrap_or_else(|broken| report.add(broken, []));
+        for (ends, channel) in &past.channels {
+            channel.check(ends).unwrap_or_else(&mut report);
         }
-        model
+        past
     }
 
     /// The next record of a shard that need not wait. If all must, one goes ahead, and fails.
@@ -90,7 +90,7 @@ impl Channel {
 
 /// The replay of one record.
 struct Step<'a> {
-    model: &'a mut Model,
+    past: &'a mut Past,
     /// The accounts of each bucket.
     residents: &'a mut [Vec<Account>],
     shard: Shard,
@@ -102,7 +102,7 @@ impl Step<'_> {
     /// A block may have no records, so heights may be skipped. Indexes may not.
     fn check_place(&self, Entry { shard, place, .. }: Entry) -> Result<(), Broken> {
         require!(shard == self.shard, Feed, "it names shard {shard}");
-        let earlier = &self.model.feed(self.shard)[..self.position];
+        let earlier = &self.past.feed(self.shard)[..self.position];
         let last = earlier.last().map(|entry| entry.place).unwrap_or_default();
         let follows = place == Place { index: last.index + 1, ..last };
         let begins = place.height > last.height && place.index == 0;
@@ -115,7 +115,7 @@ impl Step<'_> {
             Fact::Opened(account, owner) => {
                 require!(self.is_local(account), Rules, "the account belongs elsewhere");
                 require!(self.standing(account).is_none(), Rules, "the account is open already");
-                self.model.accounts.insert(account, Life { owner, origin: None, lines: vec![] });
+                self.past.accounts.insert(account, Life { owner, origin: None, lines: vec![] });
                 self.residents[bucket(account) as usize].push(account);
                 self.set(account, Standing::default());
                 Ok(())
@@ -126,6 +126,7 @@ impl Step<'_> {
                 let is_local = self.is_local(transfer.payee);
                 let holds = match reason {
                     Decline::InsufficientFunds => balance < transfer.amount,
+                    _ if balance < transfer.amount => false,
                     Decline::NoSuchPayee => is_local && self.standing(transfer.payee).is_none(),
                     Decline::DestinationBusy => !is_local,
                 };
@@ -147,7 +148,13 @@ impl Step<'_> {
                 let owed = if is_return { transfer.id.payer } else { transfer.payee };
                 match delivery {
                     Delivery::Credited => self.credit(owed, transfer.amount),
-                    Delivery::Forwarded(onward) => self.send(onward, cargo),
+                    Delivery::Forwarded(onward) => {
+                        self.send(onward, cargo)?;
+                        let was_here =
+                            self.past.homes(owed).iter().any(|it| it.shard == self.shard);
+                        require!(was_here, P5, "it has never had account {owed}");
+                        Ok(())
+                    }
                     Delivery::Returned(onward) => {
                         self.check_absent(owed)?;
                         self.send(onward, Cargo::Return(transfer))
@@ -174,7 +181,7 @@ impl Step<'_> {
     /// A key may come again after its window, so this does not test that it is new.
     fn end_request(&self, scope: Account, legs: u8) -> Result<(), Broken> {
         self.existing(scope)?;
-        let feed = self.model.feed(self.shard);
+        let feed = self.past.feed(self.shard);
         let before =
             feed[..self.position].iter().rev().take(feed[self.position].place.index as usize);
         let is_leg = |it: &&Entry| matches!(it.fact, Fact::Paid(it) | Fact::Sent(it, _) if bucket(it.id.payer) == bucket(scope));
@@ -186,11 +193,11 @@ impl Step<'_> {
     fn hand_over(&mut self, HandOver { bucket, epoch, total, .. }: HandOver) -> Result<(), Broken> {
         require!(bucket < BUCKETS && self.is_local(bucket), Moves, "the bucket is not there");
         let (held, due) = (self.money_in(bucket), self.epoch(bucket) + 1);
-        self.model.stays[bucket as usize][due as usize - 1].left = Some(self.position);
+        self.past.stays[bucket as usize][due as usize - 1].left = Some(self.position);
         self.totals.balances = self.totals.balances.saturating_sub(held);
         require!(held == total.into(), P4, "its accounts had {held}");
         require!(epoch == due, Moves, "its next epoch was {due}");
-        let feed = self.model.feed(self.shard);
+        let feed = self.past.feed(self.shard);
         let is_early = feed[self.position].place.index == 0
             || feed[..self.position]
                 .last()
@@ -200,10 +207,10 @@ impl Step<'_> {
     }
 
     fn adopt(&mut self, HandOver { bucket, epoch, .. }: HandOver) -> Result<(), Broken> {
-        let is_in_flight = self.model.homes(bucket).last().is_some_and(|it| it.left.is_some());
+        let is_in_flight = self.past.homes(bucket).last().is_some_and(|it| it.left.is_some());
         require!(bucket < BUCKETS && is_in_flight, Moves, "the bucket was not in flight");
         let stay = Stay { shard: self.shard, came: Some(self.position), left: None };
-        self.model.stays[bucket as usize].push(stay);
+        self.past.stays[bucket as usize].push(stay);
         self.totals.balances += self.money_in(bucket);
         require!(epoch == self.epoch(bucket), Moves, "its next epoch was {}", self.epoch(bucket));
         Ok(())
@@ -225,7 +232,7 @@ impl Step<'_> {
     fn take_nonce(&mut self, id: OrderId) -> Result<u64, Broken> {
         let standing = self.existing(id.payer)?;
         self.set(id.payer, Standing { nonce: id.nonce.saturating_add(1), ..standing });
-        let earlier = self.model.orders.insert(id, (self.shard, self.position));
+        let earlier = self.past.orders.insert(id, (self.shard, self.position));
         require!(earlier.is_none(), Idempotency, "that nonce was used before");
         require!(id.nonce == standing.nonce, P6, "the payer's next nonce was {}", standing.nonce);
         Ok(standing.balance)
@@ -258,7 +265,7 @@ impl Step<'_> {
             Rules,
             "the money is owed on this shard"
         );
-        let sent = &mut self.model.channels.entry((self.shard, destination)).or_default().sent;
+        let sent = &mut self.past.channels.entry((self.shard, destination)).or_default().sent;
         let due = Ticket { source: self.shard, destination, sequence: sent.len() as u64 };
         sent.push(Passage { position: self.position, cargo });
         self.totals.sent += u128::from(cargo.amount());
@@ -267,7 +274,7 @@ impl Step<'_> {
     }
 
     fn receive(&mut self, ticket: Ticket, cargo: Cargo) -> Result<(), Broken> {
-        let channel = self.model.channels.entry((ticket.source, self.shard)).or_default();
+        let channel = self.past.channels.entry((ticket.source, self.shard)).or_default();
         let due =
             Ticket { destination: self.shard, sequence: channel.received.len() as u64, ..ticket };
         require!(ticket == due, P5, "the next receipt to arrive was {due:?}");
@@ -277,18 +284,18 @@ impl Step<'_> {
     }
 
     fn is_local(&self, account: Account) -> bool {
-        self.model
+        self.past
             .homes(account)
             .last()
             .is_some_and(|it| it.shard == self.shard && it.left.is_none())
     }
 
     fn epoch(&self, account: Account) -> Epoch {
-        self.model.homes(account).len() as Epoch - 1
+        self.past.homes(account).len() as Epoch - 1
     }
 
     fn standing(&self, account: Account) -> Option<Standing> {
-        let life = self.model.accounts.get(&account).filter(|_| self.is_local(account))?;
+        let life = self.past.accounts.get(&account).filter(|_| self.is_local(account))?;
         life.lines.last().map(|line| line.standing).or(life.origin)
     }
 
@@ -299,31 +306,9 @@ impl Step<'_> {
     /// A record is one line of a statement, however often it touches the account.
     fn set(&mut self, account: Account, standing: Standing) {
         let (epoch, spot) = (self.epoch(account), (self.shard, self.position));
-        if let Some(Life { lines, .. }) = self.model.accounts.get_mut(&account) {
+        if let Some(Life { lines, .. }) = self.past.accounts.get_mut(&account) {
             lines.pop_if(|line| line.spot == spot);
             lines.push(Line { epoch, spot, standing });
         }
-    }
-}
-
-fn kind(fact: &Fact) -> &'static str {
-    match fact {
-        Fact::Opened(..) => "ledger: opened",
-        Fact::Cancelled(_) => "ledger: cancelled",
-        Fact::Declined(_, Decline::InsufficientFunds) => "ledger: declined, insufficient funds",
-        Fact::Declined(_, Decline::NoSuchPayee) => "ledger: declined, no such payee",
-        Fact::Declined(_, Decline::DestinationBusy) => "ledger: declined, destination busy",
-        Fact::Paid(_) => "ledger: paid within a shard",
-        Fact::Sent(..) => "ledger: sent to another shard",
-        Fact::Received { delivery, .. } => match delivery {
-            Delivery::Credited => "ledger: received and credited",
-            Delivery::Returned(_) => "ledger: received and returned",
-            Delivery::Refunded => "ledger: received and refunded",
-            Delivery::Forwarded(_) => "ledger: received and forwarded",
-        },
-        Fact::HandedOver(..) => "ledger: buckets handed over",
-        Fact::Adopted(..) => "ledger: buckets adopted",
-        Fact::Requested { .. } => "ledger: keys used",
-        Fact::Forbidden => "ledger: forbidden",
     }
 }
