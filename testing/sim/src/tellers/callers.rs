@@ -100,8 +100,9 @@ impl Callers {
         let first = self.content(world, id);
         // Most misuses differ in a single field, so that the digest must cover each.
         let unlike = Payment { metadata: b"other".into(), ..self.content(world, id) };
+        let dearer = |leg: &Payout| Payout { amount: Amount(leg.amount.0 + 1), ..*leg };
         let other = match self.stories.len() % 4 {
-            0 => Payment { legs: [&first.legs[..], &unlike.legs].concat(), ..first.clone() },
+            0 => Payment { legs: first.legs.iter().map(dearer).collect(), ..first.clone() },
             1 => Payment { deadline: Some(Timestamp(u64::MAX)), ..first.clone() },
             2 => Payment { metadata: unlike.metadata, ..first.clone() },
             _ => unlike,
