@@ -11,6 +11,7 @@ mod failover;
 mod forgeries;
 mod generations;
 mod growth;
+mod keys;
 mod lasting_faults;
 mod leaders;
 mod lies;

@@ -1,0 +1,77 @@
+//! Ways to pay a key twice that the tellers' storms seldom reach. Account 0 pays, and is its own lane.
+
+use kedge_ledger::{
+    Input, NodeId, Nonce, OrderId, Unused, check_inputs,
+    testing::{account, key, leg, request},
+};
+use kedge_service::{BatchAnswer, Fate, KeyLookup, KeyStatus, Refusal, Reply, Request};
+
+use super::{Check, Plan, Run, committee, refusal};
+use crate::agenda::{millis, seconds};
+
+fn lookup() -> Request {
+    Request::Keys(KeyLookup { keys: vec![(key(0, "rent"), None)], fresh: false })
+}
+
+impl Run {
+    /// Looks the key up at `leader`, and signs its payment.
+    fn sign_rent(&mut self, leader: NodeId) -> Check<Input> {
+        let Reply::Keys(report) = self.insist(leader, lookup())? else { panic!("it is no report") };
+        let lane = OrderId { payer: account(0), nonce: Nonce(0) };
+        Ok(self.world.fixture.batch(lane, report.seen, [request(key(0, "rent"), [leg(0, 2, 5)])]))
+    }
+
+    fn fate_of(&mut self, leader: NodeId, batch: Input) -> Check<Fate> {
+        let checked = check_inputs(&self.world.fixture.genesis, [batch]).remove(0);
+        match self.insist(leader, Request::Submit(checked))? {
+            Reply::Batch(BatchAnswer { ran: Some(mut ran), .. }) => Ok(ran.fates.remove(0)),
+            other => panic!("the batch does not run: {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_member_that_lacks_a_keys_block_refuses_to_look_it_up() -> Check {
+    let mut plan = Plan::quiet(1);
+    plan.settings.disk.checkpoint_log_bytes = 2000;
+    let mut run = Run::started(plan)?;
+    let (leader, [emptied, ..]) = run.leader_and_followers(committee(0))?;
+    let batch = run.sign_rent(leader)?;
+    let Fate::Used { row, .. } = run.fate_of(leader, batch)? else { panic!("it is not paid") };
+    for _ in 0..30 {
+        run.pay(1, 2)?;
+        run.run_for(millis(500))?;
+    }
+
+    run.restart_empty(emptied)?;
+    let (end, mut has_refused) = (run.world.now + seconds(30), false);
+    loop {
+        let response = run.call(emptied, lookup())?;
+        has_refused |= refusal(&response) == Some(Refusal::HistoryIncomplete);
+        if let Some(Ok(Reply::Keys(report))) = response
+            && report.seen.height >= row.place.height
+        {
+            assert_eq!(report.keys, [KeyStatus::Used(row)]);
+            break;
+        }
+        assert!(run.world.now < end, "{emptied} never finds the key");
+        run.run_for(millis(2))?;
+    }
+    assert!(has_refused, "its history never had a hole");
+    run.finish()
+}
+
+#[test]
+fn a_lookup_is_worthless_once_its_bucket_has_been_away() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let leader = run.leader(committee(0))?;
+    let batch = run.sign_rent(leader)?;
+    for (shard, epoch) in [(1, 1), (0, 2)] {
+        run.begin_move(shard);
+        run.await_epoch(shard, epoch)?;
+        run.calm()?;
+    }
+    assert_eq!(run.fate_of(leader, batch)?, Fate::Unused(Unused::Moved));
+    run.run_for(seconds(2))?;
+    run.finish()
+}
