@@ -118,6 +118,8 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 027 [An independent check](decisions/027-an-independent-check.md)
 - 028 [A second reading](decisions/028-a-second-reading.md)
 - 040 [Tests that were loosened, and records that were lost](decisions/040-the-record.md)
+- 155 [Checking keys, and the bugs that the checks catch](decisions/155-checking-keys.md)
+- 156 [The checkers restate the rules once](decisions/156-one-model.md)
 - 145 [The clients of the teller](decisions/145-clients-of-the-teller.md)
 - 146 [Payout files go in batches, under the payer's own nonce](decisions/146-payout-files-in-batches.md)
 - 150 [The docs are a manual, and the reference is generated](decisions/150-docs-as-a-manual.md)

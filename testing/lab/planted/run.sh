@@ -14,7 +14,8 @@
 #     SCRATCH  a folder in which to keep the copy, its build and the logs; without it, none is kept
 set -euo pipefail
 
-# Every patch applies to this commit, and journal/decisions/016-planted-bugs.md has its results.
+# journal/decisions/016-planted-bugs.md has the results at this commit, which is older than keys.
+# Those for the bugs about keys are in journal/decisions/155-checking-keys.md.
 recorded=269cfff
 
 here=$(cd "$(dirname "$0")" && pwd)
