@@ -20,6 +20,7 @@ items costs as much. The gain is that a rule has one home.
 ## The older planted bugs
 
 All eleven were compiled into one build behind a temporary switch, with the merged model, and the default seeds were run in order until one failed.
+Seeds 0 to 99 pass with no bug.
 The chaos step of [016](016-planted-bugs.md) was not run again. Every falsified history in `check::tests` is still caught, for the same reason.
 
 | Patch | First seed | The verdict |
@@ -34,4 +35,4 @@ The chaos step of [016](016-planted-bugs.md) was not run again. Every falsified 
 | `anchor-without-verdict` | 8 | P9: one verifier accepted it |
 | `prune-outbox-early` | 1 | P3: a checkpoint's outbox is not whole |
 | `refuse-what-was-proposed` | 12 | a refused payment is paid |
-| `checkpoint-without-fsync` | 7 | a shard never serves again after four members lose power |
+| `checkpoint-without-fsync` | 7 | a shard never serves again after four members lose power. Seed 10 fails too. |
