@@ -12,13 +12,13 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 035 [Whose payment is it?](decisions/035-whose-payment-is-it.md)
 - 070 [Keys are in the history, and members screen them](decisions/070-idempotency-keys.md)
 - 071 [All of money's formats at once, and what a plain account pays for them](decisions/071-terms-and-plain-accounts.md)
+- 083 [One reader, and where an amount ends](decisions/083-one-reader-and-whole-amounts.md)
+- 084 [References that a spreadsheet has saved again](decisions/084-references-that-were-saved-again.md)
+- 085 [A resend with no salt cannot tell](decisions/085-a-resend-with-no-salt.md)
 - 088 [The teller's loop is pure, and asks about thousands of payments at once](decisions/088-the-tellers-loop.md)
 - 089 [The teller's API, tokens and folder](decisions/089-the-tellers-api.md)
 - 090 [What tellers carry](decisions/090-what-tellers-carry.md)
 - 091 [Busy payers give way at a full shard](decisions/091-busy-payers-give-way.md)
-- 083 [One reader, and where an amount ends](decisions/083-one-reader-and-whole-amounts.md)
-- 084 [References that a spreadsheet has saved again](decisions/084-references-that-were-saved-again.md)
-- 085 [A resend with no salt cannot tell](decisions/085-a-resend-with-no-salt.md)
 - 098 [Answers that scripts act on](decisions/098-answers-that-scripts-act-on.md)
 
 ## Proofs and trees
@@ -47,8 +47,6 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 055 [Which garbled Raft messages break a promise](decisions/055-garbled-raft-messages.md)
 - 096 [A second bootstrap keeps the ledger's id](decisions/096-a-second-bootstrap.md)
 - 097 [Overwritten entries are saved beside the log](decisions/097-overwritten-entries.md)
-- 113 [Layered checkpoints](decisions/113-layered-checkpoints.md)
-- 114 [Packed pages, and how far hashing is from its floor](decisions/114-packed-pages.md)
 
 ## Leadership, links and regions
 
@@ -58,6 +56,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 061 [One policy for who leads and who proves](decisions/061-one-policy.md)
 - 062 [Three regions](decisions/062-regions.md)
 - 063 [How soon to excuse a silent seat](decisions/063-the-second-fault.md)
+- 064 [Each entry crosses a wide link once](decisions/064-crossing-once.md)
 
 ## Shards and channels
 
@@ -72,12 +71,14 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 019 [Indexing a block at a time, and what else held `bulk` back](decisions/019-indexing-blocks.md)
 - 023 [Backups](decisions/023-backups.md)
 - 030 [Retention](decisions/030-retention.md)
-- 103 [One index of sorted runs](decisions/103-one-index-of-sorted-runs.md)
-- 104 [Only the operator's signature ends the keeping of history](decisions/104-signed-retention.md)
-- 105 [What a time means in a statement](decisions/105-periods.md)
 - 039 [A disk reserve that holds](decisions/039-disk-reserve.md)
 - 051 [A member's memory](decisions/051-memory.md)
 - 094 [A backup holds every payment that was acknowledged before it began](decisions/094-what-a-backup-holds.md)
+- 103 [One index of sorted runs](decisions/103-one-index-of-sorted-runs.md)
+- 104 [Only the operator's signature ends the keeping of history](decisions/104-signed-retention.md)
+- 105 [What a time means in a statement](decisions/105-periods.md)
+- 113 [A checkpoint adds one layer, and no base is ever rewritten at once](decisions/113-layered-checkpoints.md)
+- 114 [Accounts stay in shared pages, now packed, and hashing stays far from its floor](decisions/114-packed-pages.md)
 - 115 [Whole-ledger commands hold a bucket at a time](decisions/115-a-bucket-at-a-time.md)
 
 ## Upgrades
@@ -118,10 +119,11 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 027 [An independent check](decisions/027-an-independent-check.md)
 - 028 [A second reading](decisions/028-a-second-reading.md)
 - 040 [Tests that were loosened, and records that were lost](decisions/040-the-record.md)
-- 155 [Checking keys, and the bugs that the checks catch](decisions/155-checking-keys.md)
-- 156 [The checkers restate the rules once](decisions/156-one-model.md)
+- 056 [CI side by side](decisions/056-ci-side-by-side.md)
 - 145 [The clients of the teller](decisions/145-clients-of-the-teller.md)
 - 146 [Payout files go in batches, under the payer's own nonce](decisions/146-payout-files-in-batches.md)
 - 150 [The docs are a manual, and the reference is generated](decisions/150-docs-as-a-manual.md)
 - 151 [The fault tests that changed since 9ce1192c](decisions/151-changed-fault-tests.md)
 - 152 [The siblings of the fixes for money and keys](decisions/152-siblings-of-the-fixes.md)
+- 155 [Checking keys, and the bugs that the checks catch](decisions/155-checking-keys.md)
+- 156 [The checkers restate the rules once](decisions/156-one-model.md)

@@ -40,7 +40,7 @@ The load halved between the two rows, so only the CPU compares. The lines took 9
 
 - Rows were guessed to cost 0.6 µs a payment at each member. In `bulk`, the archive and index threads of the five went from 3.2 to 10.1 µs together.
 - Rows first stayed in memory for 64 blocks. The test that a member's memory stops growing failed, so they leave after 8, at the price of one more merge.
-- Jobs in the new lane drew from the simulator's dice, and so changed every seed's story. Three tests of provers and verifiers then missed their limits, by 1 to 10%. Without the old index's draw at a power cut, `the_last_resort_brings_back_a_committee_without_two_dead_machines` met a `NonceGap`, which was not traced. The draws are as they were now, but those four tests depend on their seeds.
+- Jobs in the new lane drew from the simulator's dice, and so changed every seed's story. Three tests of provers and verifiers then missed their limits, by 1 to 10%. Without the old index's draw at a power cut, `the_last_resort_brings_back_a_committee_without_two_dead_machines` met a `NonceGap`. Of 301 seeds tried afterwards without that draw, only seed 192 gave it. There the test's own payment was refused, the next one was taken 10 s later, and the oracle found nothing wrong. The likely cause is that the load had not yet resent an earlier nonce of the same payer. The draws are as they were now, but those four tests depend on their seeds.
 - The old index knew which accounts had no line in a lost block. One that is built afterwards cannot, so every statement of that shard shows the gap.
 
 ## A start no longer reads the whole archive
