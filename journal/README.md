@@ -110,6 +110,11 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 052 [A cheaper generator](decisions/052-a-cheaper-generator.md)
 - 053 [The CPU that a payment costs](decisions/053-cpu-a-payment.md)
 - 054 [Fewer wake-ups in a round of the log](decisions/054-fewer-wake-ups.md)
+- 120 [Where a payment's time goes, and what to take next](decisions/120-where-the-time-is-now.md)
+- 121 [Keeping empty pages for four seconds](decisions/121-keeping-pages.md)
+- 122 [Signatures without IFMA](decisions/122-signatures-without-ifma.md)
+- 123 [Cheaper segments, verifiers and statement rows](decisions/123-segments-verifiers-and-rows.md)
+- 124 [Balance reads share their questions](decisions/124-shared-balance-reads.md)
 
 ## Testing and tools
 

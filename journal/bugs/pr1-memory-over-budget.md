@@ -44,6 +44,8 @@ These are of all five members, read every 15 s, for the five minutes up to each 
 The peak did rise by 18 MB after the 25th minute, while the largest blocks grew and the budget rose by 22. No member's peak came within 80 MB of the budget that it reported, or within 40 MB of 354.
 One run of this length cannot rule out a growth of a few megabytes an hour. It had one shard, so no receipts, and nobody read the past.
 
+Giving pages back at once proved too dear under load. They now [go back every four seconds](../decisions/121-keeping-pages.md).
+
 ## What was tried
 
 Delays of 1 or 25 ms before a page is given back, and other ways for threads to share pages, gave no clear gain.
