@@ -25,4 +25,4 @@ PR1's load ran for 17 minutes on an overloaded machine, and peaked at 391 MB of 
 ## A wrong guess
 
 We took it that an idle node allocates enough to have its pages given back. A review found members holding 175 to 197 MiB half a minute after a burst, where they had held 44 to 54.
-The test had hidden that, by prompting the allocator itself. A thread now does so every second, and the test only waits.
+The test had hidden that, by prompting the allocator itself. A thread now does so every second, and the test only waits. Idle members then fall to 98 to 121 MiB within 5 s, and stay there. That is still twice what they held before, and the rest was not traced.
