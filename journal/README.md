@@ -132,3 +132,4 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 152 [The siblings of the fixes for money and keys](decisions/152-siblings-of-the-fixes.md)
 - 155 [Checking keys, and the bugs that the checks catch](decisions/155-checking-keys.md)
 - 156 [The checkers restate the rules once](decisions/156-one-model.md)
+- 160 [One static binary, and a package that touches no service](decisions/160-packaging.md)

@@ -47,6 +47,7 @@ pub(crate) const STEPS: &[Step] = &[
     live("typescript", |shell| shell.run("clients/typescript/test/run.sh")).after("build"),
     live("go", |shell| pytest(shell, "clients/go")).after("build"),
     live("tutorial", |shell| pytest(shell, "testing/tutorial")).after("build-kedge"),
+    live("package", |shell| pytest(shell, "testing/package")).after("build-kedge"),
     live("chaos", chaos).after("build"),
     live("review", review).after("build"),
     live("promises", promises).after("build"),
