@@ -33,6 +33,8 @@ source. This is a small static program, built on glibc 2.36, that looks up a nam
 Nobody uses `compat` for hosts. It was the only other module of that glibc that we had, and stands for the rest. So the static binary keeps
 to the two built-in sources. That is one call, and is in C because the workspace forbids `unsafe`.
 
+The static binary takes its random bytes from `/dev`, and panics in a chroot that has none.
+
 `RUSTFLAGS` would replace the flags of `.cargo/config.toml`, and `--config` adds to them. `cargo -v` shows both on the compiler's line.
 
 ## What `cargo install --git` loses
@@ -40,3 +42,9 @@ to the two built-in sources. That is one call, and is in C because the workspace
 It ignores `.cargo/config.toml`, and so `curve25519-dalek` has no AVX-512 code. By reading, that costs a node nothing. The code runs only on
 processors with IFMA, and since [053](053-cpu-a-payment.md#signatures) those sign and verify with another library, which needs no flag. The one
 multiplication left is the command line's check of an owner's key. The difference was not measured. The flag can probably go.
+
+## What was run
+
+`testing/package` takes about 40 s. It runs the units' commands, but has no systemd. So the package was also installed once with apt in an
+emulated Debian 12, with ten nodes and a teller under their real units. They made a keyed payment, kept their process ids through an upgrade
+and a purge, and went on paying. An earlier try, emulated on two busy cores, elected no leader. This one had eight.
