@@ -24,6 +24,8 @@ One run from a fresh clone on 32 cores took 18.6 minutes and 403 CPU-minutes, wh
 | 3,600 seeds, and the release builds | 15.6 |
 | Ledgers under load | 18.6 |
 
+A later run on a quieter machine, with the change under "What is left" and a step for the package, took 16.6 minutes. The aim of 15 is missed.
+
 ## Wrong guesses
 
 - The plan expected 215 CPU-minutes and 13 minutes. The first stage is now bound by CPU, so more parallelism gains nothing. The simulator's scenarios are the largest cost: their times add up to 119 minutes, and the command line's to 32.
