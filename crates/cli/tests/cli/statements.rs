@@ -54,3 +54,13 @@ fn every_period_is_the_same_in_both_orders_and_in_csv_through_moves() {
         "period is empty",
     );
 }
+
+#[test]
+fn balances_at_a_time_are_given_only_once_they_cannot_change() {
+    let dev = Dev::start(&["--shards", "1"]);
+    dev.ask("proof-cost 1000");
+    dev.ask("pay 1 2 5 --wait acknowledged");
+    let balance = dev.ask(&format!("balance 2 --before {}", jiff::Timestamp::now()));
+    assert_eq!(money(&balance["accounts"][0]["balance"]), BALANCE + 5);
+    refuse(&mut dev.command_line("balance 2 --before 2999-01-01"), "in the future");
+}

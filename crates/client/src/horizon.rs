@@ -1,20 +1,21 @@
-//! Choosing a backup's height.
+//! Waiting for an anchored height that has every acknowledged record.
 //!
 //! The newest anchored height lacks the payments whose blocks are still being proved, though they
-//! have been acknowledged, and credited too within a shard. A backup waits for those.
+//! have been acknowledged, and credited too within a shard. Backups and closing balances wait.
 
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use kedge_client::{Client, Cut, Error};
 use kedge_ledger::{Anchor, Height, Place, ShardId};
 use kedge_service::Refusal;
+
+use crate::{Client, Cut, Error};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A cut that holds every record that was acknowledged before this call. The ledger need not be at
 /// rest. It waits for as long as some shard cannot anchor, so the caller sets a deadline.
-pub(super) async fn cut_with_all_acknowledged(client: &Client) -> Result<Cut, Error> {
+pub async fn cut_with_all_acknowledged(client: &Client) -> Result<Cut, Error> {
     // A shard that is not in this cut has no accounts yet.
     let mut cut = client.cut(None).await?;
     let bounds = try_join_all(cut.anchors.iter().map(|it| upper_bound(client, it))).await?;
