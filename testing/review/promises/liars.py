@@ -108,9 +108,10 @@ class Liars(Rollbacks):
         tls = context(self.ledger.folder, sender)
         with suppress(ConnectionError), tls.wrap_socket(raw, server_hostname=node) as stream:
             theirs = receive(stream, HELLO_BYTES)
+            noise = theirs[:1] + b"\xee"
             # Their version, ledger and clock; any instance; control traffic; no generations.
             stream.sendall(theirs[:34] + b"instance\1" + bytes(48) + theirs[-8:])
-            for it in bytes([theirs[0], KINDS.index("gossip"), ROSTER]) + roster[1:], b"\xee":
+            for it in bytes([theirs[0], KINDS.index("gossip"), ROSTER]) + roster[1:], noise:
                 stream.sendall(struct.pack("<I", len(it)) + it)
             while stream.recv(4096):
                 pass
@@ -128,6 +129,7 @@ class Liars(Rollbacks):
         main, shard = self.line_up("main"), self.line_up(0)
         sleeper, victims = self.line_up(1)[4], [main[4], shard[4]]
         self.kill(sleeper)
+        self.part(victims[:1], victims[1:])
         self.shut_out(victims)
         self.tried(int(self.amend(self.api.operator_key(), 1, 7401) == "made"), "amendment was made")
         asked = self.rpc.read(None, "Node/Ask", {"roster": {}}, node=main[0])

@@ -170,7 +170,8 @@ class Operations(Faults):
             self.must_not_start("D47", "on data in use", running, ledger.data(running), *ports)
         ours = (folder / "identity").read_text()
         _, version, owner = ours.splitlines()[0].split(" ", 2)
-        for it in int(version) - 1, int(version) + 1:
+        # Folders of the first release, which is version 6, and of later ones are migrated.
+        for it in 5, int(version) + 1:
             line = f"{it} {owner}"
             (folder / "identity").write_text(f"{zlib.crc32(line.encode()):08x} {line}\n" * 2)
             self.must_not_start("D55", "on data of another version", node, folder)

@@ -112,7 +112,8 @@ class Restores(Apart):
         """Each owner runs its file twice."""
         lines = defaultdict(list)
         for it in lost:
-            lines[it["payer"]].append("{payer},{payee},{amount},{reference}\n".format(**it))
+            if it["payer"] != it["payee"]:  # A file refuses these, and they move no money.
+                lines[it["payer"]].append("{payer},{payee},{amount},{reference}\n".format(**it))
 
         def pay(payer):
             path = self.folder / f"lost-{payer}.csv"

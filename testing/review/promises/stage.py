@@ -171,7 +171,8 @@ class Stage:
         question = {"amend": b"\1" + body + bytes.fromhex(public(key)) + signature}
 
         def attempt():
-            entry = self.rpc.call(None, "Node/Ask", question, node=self.line_up("main")[0])
+            leader = self.ledger.status()["main"]["leader"]
+            entry = self.rpc.call(None, "Node/Ask", question, node=leader)
             reason = (entry["reply"] or {}).get("reason")
             return reason if reason == "bad_amendment" else entry["outcome"] == "answered" and "made"
 
