@@ -24,7 +24,7 @@ One run from a fresh clone on 32 cores took 18.6 minutes and 403 CPU-minutes, wh
 | 3,600 seeds, and the release builds | 15.6 |
 | Ledgers under load | 18.6 |
 
-A later run on a quieter machine, with the change under "What is left" and a step for the package, took 16.6 minutes. The aim of 15 is missed.
+A later run on a quieter machine, with the change under "What is left" and a step for the package, took 16.6 minutes, and the next took 13.2. The aim was 15.
 
 ## Wrong guesses
 
