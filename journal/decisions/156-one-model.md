@@ -36,3 +36,9 @@ The chaos step of [016](016-planted-bugs.md) was not run again. Every falsified 
 | `prune-outbox-early` | 1 | P3: a checkpoint's outbox is not whole |
 | `refuse-what-was-proposed` | 12 | a refused payment is paid |
 | `checkpoint-without-fsync` | 7 | a shard never serves again after four members lose power. Seed 10 fails too. |
+
+## The Python books
+
+`testing/review` and its promise check each replayed the feeds too. The first one's books were kept, since they also test channels' sequence numbers,
+forwarding and hand-overs' totals. One table gives each rule its promises, and the promise check keeps only its account of who knew what, and when.
+That saved about 80 lines. In the three `--quick` runs, all 39, 16 and 21 falsified records are still caught by the promises that they name.

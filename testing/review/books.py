@@ -6,6 +6,19 @@ from dataclasses import dataclass
 from math import inf
 
 BUCKETS = 4096
+#: Each rule of the books: its name in checker.py, and its promises in promises.md.
+RULES = {
+    "order": ("feed", "D16"),
+    "balance": ("P4", "B1"),
+    "hand-over": ("P4", "B1 D20 D21"),
+    "nonce": ("P6", "B2 B10"),
+    "once": ("P5", "B2 B8 B15 B23"),
+    "unchanged": ("P5", "B8 D20 D21"),
+    "final first": ("P5", "B9"),
+    "delivery": ("P5", "B8 D6"),
+    "arrives": ("P10", "B1 B8 B15 D21"),
+    "decline": ("decline", "D5 D6"),
+}
 
 
 def place(text):
@@ -43,6 +56,17 @@ class Fact:
     def block(self):
         return place(self.record["place"])[1]
 
+    @property
+    def state(self):
+        """How an order ended."""
+        if self.record["kind"] != "sent":
+            return {"paid": "credited"}.get(self.record["kind"], self.record["kind"])
+        if not self.delivery:
+            return "in_flight"
+        arrival = self.delivery.record
+        is_back = arrival["is_return"] or arrival["delivery"] == "refunded"
+        return "returned" if is_back else "credited"
+
 
 @dataclass(slots=True)
 class Step:
@@ -79,7 +103,7 @@ class Books:
         for shard, feed in self.feeds.items():
             places, heights = self.places[shard], [it.height for it in feed]
             is_ordered = places == sorted(set(places)) and heights == sorted(heights)
-            require(is_ordered, "feed", "a feed is out of order", shard)
+            require(is_ordered, "order", "a feed is out of order", shard)
         self.replay()
 
     def replay(self):
@@ -92,9 +116,9 @@ class Books:
                     fact, moved = queue.popleft(), True
                     getattr(self, fact.record["kind"])(fact, fact.record)
         for queue in filter(None, queues):
-            self.require(False, "P5", "something arrived that was never sent", queue[0].record)
+            self.require(False, "once", "something arrived that was never sent", queue[0].record)
         for it in self.receipts.values():
-            self.require(it.arrived, "P10", "a receipt never arrived", it.sent.record)
+            self.require(it.arrived, "arrives", "a receipt never arrived", it.sent.record)
 
     def has_left(self, record):
         arrives = record["kind"] in ("received", "adopted")
@@ -118,24 +142,24 @@ class Books:
     def change(self, fact, account, amount=0, nonces=0):
         record, history = fact.record, self.histories.get(account)
         is_here = history and self.lives_here(account, record)
-        if self.require(is_here, "P4", f"account {account} was changed where it is not", record):
+        if self.require(is_here, "balance", f"account {account} was changed where it is not", record):
             last = history.pop() if history[-1].fact is fact else history[-1]
             cursor = self.homes[account % BUCKETS][1], *place(record["place"])[1:]
             history.append(Step(fact, cursor, last.balance + amount, last.nonce + nonces))
-            self.require(history[-1].balance >= 0, "P4", "an account is overdrawn", record)
+            self.require(history[-1].balance >= 0, "balance", "an account is overdrawn", record)
 
     def take_nonce(self, fact, amount=0):
         order = order_of(fact.record)
         payer, nonce = order["payer"], order["nonce"]
         is_next = payer in self.histories and self.histories[payer][-1].nonce == nonce
-        self.require(is_next, "P6", "an order did not have the next nonce", fact.record)
+        self.require(is_next, "nonce", "an order did not have the next nonce", fact.record)
         self.orders[payer, nonce] = fact
         self.change(fact, payer, -amount, 1)
 
     def send(self, fact, fields, amount, is_return=False):
         source, destination, sequence = name = ticket(fields)
         is_next = source == fact.record["shard"] and sequence == self.given[source, destination]
-        self.require(is_next, "P5", "a receipt is not the next in its channel", fact.record)
+        self.require(is_next, "once", "a receipt is not the next in its channel", fact.record)
         self.given[source, destination] += 1
         self.receipts[name] = Receipt(fact, amount, is_return)
 
@@ -144,10 +168,11 @@ class Books:
         source, destination, sequence = name = ticket(record["ticket"])
         receipt = self.receipts[name]
         is_next = destination == record["shard"] and sequence == self.taken[source, destination]
-        self.require(is_next, "P5", "a receipt was repeated or skipped", record)
+        self.require(is_next, "once", "a receipt was repeated or skipped", record)
         is_same = all(record[it] == receipt.sent.record.get(it) for it in same)
-        self.require(is_same, "P5", "a receipt changed on its way", record)
-        self.require(receipt.sent.height < fact.height, "P5", "credited before final", record)
+        self.require(is_same, "unchanged", "a receipt changed on its way", record)
+        is_later = receipt.sent.height < fact.height
+        self.require(is_later, "final first", "credited before final", record)
         self.taken[source, destination] += 1
         receipt.arrived = fact
         return receipt
@@ -156,7 +181,7 @@ class Books:
 
     def opened(self, fact, record):
         account = record["account"]
-        if self.require(account not in self.histories, "P4", "opened twice", record):
+        if self.require(account not in self.histories, "balance", "opened twice", record):
             self.histories[account] = [Step(fact, (), 0, 0)]
             self.residents[account % BUCKETS].append(account)
             self.change(fact, account)
@@ -199,7 +224,7 @@ class Books:
         else:
             due = "refunded" if self.lives_here(order["payer"], record) else "returned"
         is_right = (delivery, record["is_return"]) == (due, receipt.is_return)
-        self.require(is_right, "P5", f"a receipt should have been {due}", record)
+        self.require(is_right, "delivery", f"a receipt should have been {due}", record)
         if record.get("onward"):
             self.send(
                 fact, record["onward"], receipt.amount, receipt.is_return or due == "returned"
@@ -213,7 +238,8 @@ class Books:
         bucket = record["bucket"]
         total = sum(self.histories[it][-1].balance for it in self.residents[bucket])
         is_right = self.homes[bucket] == (record["shard"], record["epoch"] - 1)
-        self.require(is_right and total == int(record["total"]), "P4", "a false hand-over", record)
+        is_right = is_right and total == int(record["total"])
+        self.require(is_right, "hand-over", "a false hand-over", record)
         self.homes[bucket] = None, record["epoch"]
         self.send(fact, record["ticket"], total)
 

@@ -10,7 +10,7 @@ from itertools import accumulate
 from math import inf
 
 from .api import UNDECIDED, encode, payments, unrefused
-from .books import Books, order_of, place
+from .books import RULES, Books, order_of, place
 from .pruning import REASONS, Pruning
 
 #: What an honest call may be told while there are faults. Any other refusal is a wrong answer.
@@ -28,15 +28,6 @@ UNSETTLED = {"conflict", "not_kept", *UNDECIDED}
 
 def unsalted(entry):
     return entry["orders"][:1] if entry["call"] == "salted" else entry["orders"]
-
-
-def state_of(fact):
-    """What an order's state is in the end."""
-    if fact.record["kind"] != "sent":
-        return {"paid": "credited"}.get(fact.record["kind"], fact.record["kind"])
-    arrival = fact.delivery.record if fact.delivery else {}
-    is_back = arrival.get("is_return") or arrival.get("delivery") == "refunded"
-    return "returned" if is_back else "credited"
 
 
 def records_in(reply):
@@ -84,7 +75,11 @@ class Checker:
         copies, supply = self.calls["copy"], self.calls["closed"][0]["supply"]
         feeds = {it["shard"]: it["records"] for it in copies if "records" in it}
         descriptions = [it["reply"] for it in self.answers if it["call"] == "ledger"]
-        self.books = Books(feeds, supply, min(it["shards"] for it in descriptions), self.require)
+
+        def require(holds, rule, *about):
+            return self.require(holds, RULES[rule][0], *about)
+
+        self.books = Books(feeds, supply, min(it["shards"] for it in descriptions), require)
         self.supply = supply
         facts = [it for feed in self.books.feeds.values() for it in feed]
         self.facts = {(it.record["shard"], it.record["place"]): it for it in facts}
@@ -255,7 +250,7 @@ class Checker:
         is_kept = fact and payment.get("record") and self.fact(payment["record"]) is fact
         if not self.require(is_kept, "P3", "an outcome is not the nonce's", *about):
             return
-        allowed = [state_of(fact), *(["in_flight"] if fact.record["kind"] == "sent" else [])]
+        allowed = [fact.state, *(["in_flight"] if fact.record["kind"] == "sent" else [])]
         allowed = allowed if is_its_own else ["conflict"]
         self.require(payment["state"] in allowed, "P6", f"the state is not in {allowed}", *about)
         if fact.record["kind"] == "sent" and payment["state"] in ("credited", "returned"):
@@ -381,14 +376,14 @@ class Checker:
 
     def on_commands(self, entry, codes):
         """Exit code 0 is a payment of its own, and 3 (not paid) and 4 (refused) are none."""
-        found = [state_of(it) for it in self.by_reference[entry["payer"], entry["reference"]]]
+        found = [it.state for it in self.by_reference[entry["payer"], entry["reference"]]]
         most = sum(it not in (3, 4) for it in codes)
         is_right = codes.count(0) <= found.count("credited") <= most
         self.require(is_right, "commands", f"they ended with {codes}, for {found}", entry)
 
     def on_claim(self, entry, told):
         """What a shipped client said of a payment, which it made under a reference of its own."""
-        found = [state_of(it) for it in self.by_reference[entry["payer"], entry["reference"]]]
+        found = [it.state for it in self.by_reference[entry["payer"], entry["reference"]]]
         paid = found.count("credited")
         allowed = {"credited": [1], "unknown": [0, 1], "pending": [0, 1]}.get(told, [0])
         if told == "not_kept" and self.calls["retention"]:

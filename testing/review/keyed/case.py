@@ -6,11 +6,8 @@ from itertools import accumulate, pairwise
 from math import inf
 from typing import Any
 
-from ..books import Books, Fact, Step
+from ..books import RULES, Books, Fact, Step
 from .tellers import Json
-
-#: The promises that the books' own rules stand for.
-BOOK_RULES = {"P4": "B1", "P5": "B8", "P6": "B10", "P10": "B15", "feed": "D16", "decline": "D5"}
 
 
 class Case:
@@ -39,7 +36,7 @@ class Case:
         feeds = {it["shard"]: it["records"] for it in self.calls["feed"]}
 
         def require(holds: object, rule: str, what: str, got: Any) -> bool:
-            return self.need(BOOK_RULES[rule], holds, what, got)
+            return self.need(RULES[rule][1], holds, what, got)
 
         self.books = Books(feeds, closed["supply"], closed["first_shards"], require)
         #: The debits that have each reference.

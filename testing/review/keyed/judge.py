@@ -60,13 +60,7 @@ def leg_of(fact: Fact) -> Leg:
 
 def end_of(debit: Fact) -> tuple[Fact | None, str]:
     """The fact with which a debit's money came to rest, and the leg's status from then on."""
-    if debit.record["kind"] == "paid":
-        return debit, "credited"
-    if not debit.delivery:
-        return None, "in_flight"
-    record = debit.delivery.record
-    is_back = record["is_return"] or record["delivery"] == "refunded"
-    return debit.delivery, "returned" if is_back else "credited"
+    return debit if debit.record["kind"] == "paid" else debit.delivery, debit.state
 
 
 def status_of(legs: list[str]) -> str:

@@ -5,8 +5,8 @@ from collections import Counter, defaultdict
 from math import inf
 
 from ..api import UNDECIDED, payments, unrefused
-from ..books import place
-from .books import Books, digest
+from ..books import order_of, place
+from .case import Case, digest
 from .cast import CROWD, EVERYONE
 
 #: What a valid call may be told while there are faults.
@@ -34,7 +34,7 @@ def signed(order):
     )
 
 
-class Judge(Books):
+class Judge(Case):
     def run(self):
         for it in self.calls["expect"]:
             self.need(it["ids"], it["holds"], it["what"], it, it.get("got"))
@@ -42,7 +42,7 @@ class Judge(Books):
             self.was_due_for_pruning(it)
         if self.calls["closed"]:
             self.supply = self.calls["closed"][0]["supply"]
-            self.replay()
+            self.open_books()
             self.learn()
             for check in (self.orders_were_sent, self.outages, self.refusals, self.beliefs,
                           self.salts, self.openings, self.lags, self.the_end):  # fmt: skip
@@ -60,10 +60,12 @@ class Judge(Books):
             for it in map(signed, unrefused(entry, entry["orders"]) if "orders" in entry else ()):
                 first[it] = min(first.get(it, inf), entry["began"])
         payers = {it[0] for it in first}
-        for fact in self.orders.values():
-            if fact.order["payer"] in payers:
-                fact.sent = first.get(signed(fact.order), inf)
-                self.need("D1 B16", fact.sent < inf and fact.sent < fact.known,
+        #: When the order of each fact was first sent.
+        self.sent = defaultdict(lambda: inf)
+        for (payer, _), fact in self.orders.items():
+            if payer in payers:
+                self.sent[fact] = first.get(signed(order_of(fact.record)), inf)
+                self.need("D1 B16", self.sent[fact] < fact.known,
                           "only refused or never sent, yet applied", {"ended": fact.known}, fact.record)  # fmt: skip
 
     def outages(self):
@@ -71,7 +73,7 @@ class Judge(Books):
         for outage in self.calls["outage"]:
             began, ended, committee = outage["began"], outage["ended"], outage["committee"]
             for fact in self.orders.values():
-                if began < fact.sent < ended:
+                if began < self.sent[fact] < ended:
                     if committee == "main":
                         is_early = fact.height <= self.final_height(ended)
                         self.right(
@@ -122,7 +124,7 @@ class Judge(Books):
         retention = next(
             (it for it in self.calls["retention"] if it["ended"] < entry["ended"]), None
         )
-        is_old = fact and retention and fact.sent < entry["ended"] - 0.24 * retention["blocks"]
+        is_old = fact and retention and self.sent[fact] < entry["ended"] - 0.24 * retention["blocks"]
         self.right("D17 B19", is_old, "an outcome was given up too soon", entry)
 
     def beliefs(self):
@@ -171,16 +173,16 @@ class Judge(Books):
     def openings(self):
         for it in self.calls["opening"]:
             steps = self.steps.get(it["account"])
-            is_right = steps and (steps[0][0].record["owner"] == it["owner"]) == it["is_open"]
+            is_right = steps and (steps[0].fact.record["owner"] == it["owner"]) == it["is_open"]
             self.right("D56 D65", is_right, "`kedge open` misreported who got an account", it)
 
     def lags(self):
         """By the records' own times, and only for payments that arrived while proofs were dear."""
         for lag in self.calls["lag"]:
             longest = [0, 0, 0]
-            for fact in self.feeds[lag["shard"]]:
-                if fact.end and 0 <= (ago := lag["wall_us"] - fact.end[0].record["time_us"]) < 45e6:
-                    delay = (fact.end[0].record["time_us"] - fact.record["time_us"]) / 1e6
+            for fact in self.feeds.get(lag["shard"], []):
+                if fact.delivery and 0 <= (ago := lag["wall_us"] - fact.delivery.record["time_us"]) < 45e6:
+                    delay = (fact.delivery.record["time_us"] - fact.record["time_us"]) / 1e6
                     longest[2 - int(ago // 15e6)] = max(longest[2 - int(ago // 15e6)], delay)
             self.delays = [round(it, 1) for it in longest]
             is_level = 0 < longest[2] < min(1.25 * max(longest[:2]) + 2, 25)
@@ -196,7 +198,7 @@ class Judge(Books):
             got = reply["ok"], in_flight, int(reply["balances"]) + in_flight
             self.right("B7 D19", got == (True, flying + moving, self.supply), "a false audit", it)
         for it in self.calls["export"]:
-            due = {account: list(steps[-1][1:3]) for account, steps in self.steps.items()}
+            due = {account: [it[-1].balance, it[-1].nonce] for account, it in self.steps.items()}
             got = {account: rest for account, *rest in it["rows"]}
             for account in due | got:
                 self.right("B1 B19 D19", due.get(account) == got.get(account), "a false balance", it,
@@ -206,7 +208,7 @@ class Judge(Books):
                 "B1", is_whole and set(CROWD) <= set(got), "the supply changed", it, "export"
             )
         for it in self.calls["copy"]:
-            due = [fact.record for fact in self.feeds[it["shard"]]]
+            due = [fact.record for fact in self.feeds.get(it["shard"], [])]
             start, end = (bisect_left(due, place(cursor)[1:], key=lambda it: place(it["place"])[1:])
                           for cursor in it["span"])  # fmt: skip
             is_same = digest(due[start:end]) == it["digest"]
@@ -237,7 +239,7 @@ class Judge(Books):
             elif state == "not_kept":
                 self.is_old(entry, order)
             elif state not in UNDECIDED:
-                is_own = fact and signed(fact.order) == signed(order)
+                is_own = fact and signed(order_of(fact.record)) == signed(order)
                 if is_own and state != "conflict" and not payment["replayed"]:
                     is_first = fact not in self.firsts and entry["began"] < fact.known
                     self.right("D4", is_first, "a replay was called the first", entry)
@@ -259,10 +261,10 @@ class Judge(Books):
                 else ["conflict"]
             )
             self.right(f"{ids} D5", payment["state"] in due, "a false state", entry)
-            if fact.end and payment["state"] in ("credited", "returned"):
+            if fact.delivery and payment["state"] in ("credited", "returned"):
                 self.right(
                     "B8",
-                    self.fact(payment.get("delivery")) is fact.end[0],
+                    self.fact(payment.get("delivery")) is fact.delivery,
                     "a false delivery",
                     entry,
                 )
@@ -273,7 +275,7 @@ class Judge(Books):
             self.is_old(entry, entry)
         elif state != "unused":
             self.outcome("D3", entry, reply, fact, True)
-        missed = {"unused": fact, "in_flight": fact and fact.end and fact.end[0]}.get(state)
+        missed = {"unused": fact, "in_flight": fact and fact.delivery}.get(state)
         self.right("B11 D7", not missed or missed.known > entry["began"], "a stale payment", entry)
 
     def on_order(self, entry, reply):
@@ -287,10 +289,10 @@ class Judge(Books):
 
     def on_account(self, entry, _):
         steps, indexes = self.steps[entry["account"]], self.moments_of(entry)
-        if "command" not in entry and (owner := steps[0][0].record.get("owner")):
+        if "command" not in entry and (owner := steps[0].fact.record.get("owner")):
             self.right("D56", entry["reply"].get("owner") == owner, "another owner", entry)
         if self.right("B11 D7", indexes, "an account never stood so", entry):
-            known = bisect_left(steps, entry["began"], key=lambda it: it[0].known)
+            known = bisect_left(steps, entry["began"], key=lambda it: it.fact.known)
             self.right("B11 D7", indexes[-1] >= known - 1, "a stale account", entry)
 
     def on_balances(self, entry, reply):
@@ -306,17 +308,18 @@ class Judge(Books):
 
     def on_statement(self, entry, reply):
         steps = self.steps[entry["account"]]
-        start, end = (bisect_left(steps, place(it), key=lambda step: step[3])
+        start, end = (bisect_left(steps, place(it), key=lambda step: step.cursor)
                       for it in (entry["cursor"], reply["next"]))  # fmt: skip
         got = [(self.fact(it["record"]), int(it["balance"])) for it in reply["lines"]]
-        self.right("D16", got == [it[:2] for it in steps[start:end]], "a false statement", entry)
+        due = [(it.fact, it.balance) for it in steps[start:end]]
+        self.right("D16", got == due, "a false statement", entry)
         if not reply["more"] and end < len(steps):
             self.right(
-                "B11 D7 D16", steps[end][0].known > entry["began"], "a statement ends early", entry
+                "B11 D7 D16", steps[end].fact.known > entry["began"], "a statement ends early", entry
             )
 
     def on_events(self, entry, reply):
-        feed = self.feeds[entry["shard"]]
+        feed = self.feeds.get(entry["shard"], [])
         start, end = (bisect_left(feed, place(it), key=lambda fact: place(fact.record["place"]))
                       for it in (entry["cursor"], reply["next"]))  # fmt: skip
         self.right(
@@ -344,5 +347,5 @@ class Judge(Books):
     def on_arrival(self, entry, reply):
         fact = self.orders.get((entry["payer"], entry["nonce"]))
         shown = self.facts.get((reply["shard"], f"{reply['block']}.{reply['index']}"))
-        is_right = fact and shown is (fact.end[0] if fact.end else fact)
+        is_right = fact and shown is (fact.delivery or fact)
         self.right("D18", is_right, "evidence of another arrival", entry)

@@ -3,7 +3,7 @@
 import threading
 
 from ..books import place
-from .books import digest
+from .case import digest
 from .cast import SHARDS
 from .timing import at_once
 
