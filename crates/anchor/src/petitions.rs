@@ -41,10 +41,6 @@ impl Petitions {
         if self.waiting.len() >= MAX_WAITING {
             return Err(FULL);
         }
-        // Audits, backups and statements know only the first currency.
-        if signed.body.clause.issue().is_some() {
-            return Err(Refusal::Unsupported);
-        }
         let (roster, amendment) = (&chain.newest().roster, signed.body.clone());
         match roster.amended(genesis, &signed) {
             Ok(_) => drop(propose(committee, &Entry::Amend(signed)).ok_or(Refusal::NoMajority)?),

@@ -6,7 +6,9 @@ use std::{
 };
 
 use kedge_committee::Moment;
-use kedge_ledger::{EditionEvidence, Enrolment, Genesis, NodeId, Roster, Seat, SecretKey, ShardId};
+use kedge_ledger::{
+    EditionEvidence, Enrolment, Genesis, NodeId, Roster, RosterEvidence, Seat, SecretKey, ShardId,
+};
 use kedge_service::{Counters, Failure, Reply, RequestId};
 use kedge_wire::{Detour, Errand, Message, Moving, ToMain, ToShard};
 
@@ -21,6 +23,8 @@ pub(crate) struct Context {
     pub(crate) enrolment: Option<Enrolment>,
     /// Of that roster, for a leader to log.
     pub(crate) edition: Option<EditionEvidence>,
+    /// Shows any of its amendments.
+    pub(crate) roster_evidence: Option<RosterEvidence>,
     pub(crate) shard: ShardId,
     pub(crate) seat: Seat,
     pub(crate) key: SecretKey,

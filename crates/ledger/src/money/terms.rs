@@ -208,4 +208,14 @@ pub enum Appointment {
     Dismiss(AccountId),
 }
 
+impl Appointment {
+    /// The account that it is about.
+    pub fn account(&self) -> AccountId {
+        match *self {
+            Self::Open { opening, .. } => opening.account,
+            Self::Dismiss(officer) => officer,
+        }
+    }
+}
+
 formats!(Appointments = "appointments");

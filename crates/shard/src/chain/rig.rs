@@ -79,6 +79,7 @@ impl Rig {
             roster: Arc::new(Roster::origin(&ledger.genesis)),
             enrolment: None,
             edition: None,
+            roster_evidence: None,
             shard,
             seat,
             key: ledger.keys.member(shard, seat),

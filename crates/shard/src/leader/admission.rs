@@ -10,14 +10,14 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kedge_committee::{LogIndex, Moment};
 use kedge_ledger::{
-    AccountId, Batch, Busy, Checked, Currency, Input, Invalid, Nonce, Opening, Order, OrderId,
-    Orders, Requests, Signed, Size,
+    AccountId, Appointment, Batch, Busy, Checked, Currency, Input, Invalid, Nonce, Opening, Order,
+    OrderId, Orders, Requests, Signed, Size,
 };
 use kedge_service::{Answer, Counter, Failure, Opened, Overload, Refusal, Reply, RequestId};
 use rustc_hash::FxHashMap;
 
 use super::{
-    Log, PIECE_BYTES,
+    Log, PIECE_BYTES, appointments,
     batches::{self, PendingBatches},
     early::{Early, Gap, Submission},
     room::Room,
@@ -43,6 +43,7 @@ type NextNonces = FxHashMap<AccountId, Nonce>;
 enum Asked {
     Orders(Vec<Order>, Foreseen),
     Openings(Vec<Opening>),
+    Appointments(Vec<Appointment>),
     Requests { signed: Arc<Signed<Requests>>, weight: usize },
 }
 
@@ -278,7 +279,12 @@ impl Admission {
                 let (signed, weight) = (batch.signed.clone(), batch.signed.body.weight());
                 (self.judge_batch(chain, batch)?, Asked::Requests { signed, weight })
             }
-            Input::Appointments(_) => return Err(Refusal::Unsupported),
+            Input::Appointments(signed) => {
+                let is_news = appointments::is_news(chain, &signed.body.0)?;
+                let novelty =
+                    if is_news { Novelty::New(NextNonces::default()) } else { Novelty::Applied };
+                (novelty, Asked::Appointments(signed.body.0.clone()))
+            }
             Input::Bundle(_) | Input::Move(_) | Input::Homes(_) | Input::Amended(_) => {
                 return Err(Refusal::WrongRole);
             }
@@ -430,6 +436,7 @@ impl Asked {
         match self {
             Self::Orders(orders, _) => orders.len(),
             Self::Openings(openings) => openings.len(),
+            Self::Appointments(appointments) => appointments.len(),
             Self::Requests { weight, .. } => *weight,
         }
     }
@@ -446,6 +453,9 @@ impl Waiter {
         let action = match self.asked {
             Asked::Orders(orders, it) => answer_orders(chain, self.id, orders, &it.repeats),
             Asked::Openings(openings) => answer_openings(chain, self.id, &openings),
+            Asked::Appointments(asked) => {
+                appointments::results(chain, &asked).map(|it| answer_opened(chain, self.id, it))
+            }
             Asked::Requests { signed, .. } => {
                 let answer =
                     batches::answer(chain, &signed, !self.reserved.is_empty()).map(Reply::Batch);
@@ -491,10 +501,13 @@ fn answer_openings(chain: &Chain, id: RequestId, openings: &[Opening]) -> Option
         let account = chain.account(opening.account).ok()??;
         Some(if account.owner == opening.owner { Opened::Open } else { Opened::Taken })
     };
-    let results = openings.iter().map(result).collect::<Option<_>>()?;
+    Some(answer_opened(chain, id, openings.iter().map(result).collect::<Option<_>>()?))
+}
+
+fn answer_opened(chain: &Chain, id: RequestId, results: Vec<Opened>) -> Action {
     let is_open = chain.open_size().operations > 0;
     let height = if is_open { chain.closed().next() } else { chain.closed() };
-    Some(Action::Answer(id, Ok(Reply::Openings { results, height })))
+    Action::Answer(id, Ok(Reply::Openings { results, height }))
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Batches of keyed requests, alone and among orders by nonce.
 
 use kedge_ledger::{
-    Appointment, Appointments, Digest, KeyedRequest, Leg, Step, Transfer, Unused,
+    Digest, KeyedRequest, Leg, Step, Transfer, Unused,
     testing::{account, key, leg, request, transfer},
 };
 use kedge_service::{BatchAnswer, Fate};
@@ -139,14 +139,12 @@ fn nothing_is_admitted_that_would_make_an_account_or_a_transfer_other_than_plain
     };
     let (ledger, leg) = (&rig.ledger, leg(PAYER, PAYEE, 1));
     let dealt = Batch { slots: vec![(0, 9)], ..of(Step::Pay(leg)).batch().unwrap().clone() };
-    let appointments = Appointments(vec![Appointment::Dismiss(account(0))]);
     for input in [
         of(Step::Rekey(account(PAYER), ledger.keys.operator().public())),
         of(Step::Hold { leg, expires: Default::default() }),
         of(Step::Pay(Leg { currency, ..leg })),
         Input::Requests(dealt),
         ledger.pay(Transfer { currency, ..transfer(PAYER, 0, PAYEE, 1) }),
-        Input::Appointments(ledger.sign(appointments, &ledger.keys.operator())),
     ] {
         let id = leader.submit(input);
         assert_eq!(leader.answer(id).unwrap().err(), Some(Refusal::Unsupported.into()));
