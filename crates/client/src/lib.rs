@@ -22,6 +22,7 @@ mod access;
 mod account_reads;
 mod allowance;
 mod anchored;
+mod catalog;
 mod client;
 mod cluster;
 mod detour;

@@ -25,6 +25,7 @@ pub fn host_budget(settings: &Settings, footprint: Footprint) -> u64 {
         TABLE_BYTES,
         footprint.accounts.saturating_mul(ACCOUNT_BYTES),
         footprint.operations.saturating_mul(OPERATION_BYTES),
+        footprint.index_bytes,
         settings.disk.checkpoint_log_bytes.saturating_mul(2),
     ])
 }
@@ -58,7 +59,8 @@ mod tests {
             settings.limits.unanchored_ms + settings.proof.cpu_ms + settings.block.interval_ms;
         // Three in ten of 3,125 payments a second are also credits.
         let operations = 3125 * 13 / 10 * u64::from(longest_ms) / 1000;
-        let budget = process_budget(&settings, Footprint { accounts: 625_000, operations });
+        let budget =
+            process_budget(&settings, Footprint { accounts: 625_000, operations, index_bytes: 0 });
         assert!(budget <= 400_000_000, "{budget}");
     }
 
@@ -74,7 +76,8 @@ mod tests {
         let peak_mb = peaks.map(|it| it.parse::<u64>().unwrap()).max().unwrap();
 
         // A block is in memory for its interval, its proof and its anchoring: 5.5 s at most.
-        let footprint = Footprint { accounts: 625_000, operations: 3125 * 13 / 10 * 55 / 10 };
+        let footprint =
+            Footprint { accounts: 625_000, operations: 3125 * 13 / 10 * 55 / 10, index_bytes: 0 };
         let budget_mb = process_budget(&Settings::default(), footprint) / 1_000_000;
         assert!(peak_mb <= budget_mb, "{peak_mb} MB were resident, of a budget of {budget_mb}");
     }

@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use kedge_ledger::BucketMap;
-use kedge_service::{Gauges, KeyLookup, KeyReport, Refusal, Reply, RequestId};
+use kedge_ledger::{BucketMap, Height, ShardId};
+use kedge_service::{DeepLookup, Gauges, KeyLookup, KeyReport, Refusal, Reply, RequestId};
 use kedge_shard::Chain;
 
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
 
 /// The most keys that wait for the lane. More are refused.
 const MAX_WAITING_KEYS: usize = 1 << 18;
-/// Status checks are refused once so many do.
+/// Status checks and deep lookups are refused once so many do.
 const MAX_KEYS_BEFORE_A_CHECK: usize = 1 << 16;
 /// What a lookup counts as at least, since even one key takes a job and may take a read.
 const LEAST_KEYS: usize = 16;
@@ -28,6 +28,13 @@ pub(crate) struct KeyLookups {
     first_homes: BucketMap,
     window_blocks: u64,
     waiting_keys: usize,
+}
+
+/// How far back a lookup searches.
+#[derive(Clone, Copy)]
+pub(crate) enum Depth {
+    Window,
+    Deep { since: Option<(ShardId, Height)> },
 }
 
 /// What the lane made of a lookup.
@@ -61,6 +68,7 @@ impl KeyLookups {
         chain: &Chain,
         id: RequestId,
         lookup: KeyLookup,
+        depth: Depth,
     ) {
         if self.window_blocks == 0 {
             return outlet.refuse(id, Refusal::Unsupported);
@@ -68,16 +76,22 @@ impl KeyLookups {
         if chain.is_in_doubt() {
             return outlet.refuse(id, Refusal::CatchingUp);
         }
-        let limit = if lookup.fresh { MAX_KEYS_BEFORE_A_CHECK } else { MAX_WAITING_KEYS };
+        let is_check = lookup.fresh || matches!(depth, Depth::Deep { .. });
+        let limit = if is_check { MAX_KEYS_BEFORE_A_CHECK } else { MAX_WAITING_KEYS };
         if self.waiting_keys >= limit {
             return outlet.refuse(id, Queries::REFUSAL);
         }
         let weight = lookup.keys.len().max(LEAST_KEYS);
         self.waiting_keys += weight;
-        let (search, history) =
-            (chain.search_keys(lookup, self.window_blocks), self.history.clone());
-        let first_homes = self.first_homes.clone();
-        outlet.run(Lane::Keys, move |_| {
+        let search = match depth {
+            Depth::Window => chain.search_keys(lookup, self.window_blocks),
+            Depth::Deep { since } => chain.search_keys_deeply(DeepLookup { lookup, since }),
+        };
+        // Rows from before the window may be slow to read, and must not hold payments up.
+        let first_needed = chain.first_block_with_keys(self.window_blocks);
+        let is_old = first_needed.is_some_and(|first| search.first_block() < first);
+        let (history, first_homes) = (self.history.clone(), self.first_homes.clone());
+        outlet.run(if is_old { Lane::Query } else { Lane::Keys }, move |_| {
             Outcome::LookedUp(LookedUp {
                 id,
                 weight,

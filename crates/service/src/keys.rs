@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Batch, Debit, Epoch, Height, Home, KeyUse, KeyedRequest, MAX_BATCH, MAX_STEPS, MainHeight,
-    Nonce, Outcome, Place, Record, ScopedKey, Screened, Seen, Stamp, Timestamp, Unused, at_most,
-    formats,
+    AccountId, Batch, Debit, Epoch, Height, Home, KeyUse, KeyedRequest, MAX_BATCH, MAX_STEPS,
+    MainHeight, Nonce, OrderId, Outcome, Place, Record, ScopedKey, Screened, Seen, ShardId, Side,
+    Stamp, Step, Timestamp, Unused, at_most, formats,
 };
 
 use crate::Finality;
@@ -30,6 +30,16 @@ pub struct KeyLookup {
     pub keys: Vec<(ScopedKey, Option<Epoch>)>,
     /// Whether the answer must show every acknowledged use. A signer does not need that.
     pub fresh: bool,
+}
+
+/// A [`KeyLookup`] in all of a shard's history. It names every earlier home, however old.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DeepLookup {
+    /// The keys.
+    pub lookup: KeyLookup,
+    /// A block before which none of the keys can have been used, such as the one that credited the
+    /// payment that they refund. What came before it is not searched, and may be pruned.
+    pub since: Option<(ShardId, Height)>,
 }
 
 /// A member's answer to a [`KeyLookup`].
@@ -96,9 +106,21 @@ pub enum Fate {
         /// Its payments after the first.
         #[borsh(deserialize_with = "at_most::<MAX_STEPS, _>")]
         later: Vec<Debit>,
+        /// What it did, if it was done and has any step that is no plain payment.
+        effects: Option<Box<Effects>>,
     },
     /// The request had no effect.
     Unused(Unused),
+}
+
+/// What a request did that its steps do not tell.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Effects {
+    /// The request's own records.
+    #[borsh(deserialize_with = "at_most::<{ 2 * MAX_STEPS }, _>")]
+    pub records: Vec<Record>,
+    /// The [id](crate::Hold::id) of the hold that it made, or the account that it opened with nonce 0.
+    pub made: Option<OrderId>,
 }
 
 /// A request that used its key, as its block has it.
@@ -113,6 +135,8 @@ pub struct Executed {
     /// The request's own records, which come just before that place.
     #[borsh(deserialize_with = "at_most::<{ 2 * MAX_STEPS }, _>")]
     pub records: Vec<Record>,
+    /// The [id](crate::Hold::id) of the hold that it made, or the account that it opened with nonce 0.
+    pub made: Option<OrderId>,
     /// When it ran, by the leader's clock.
     pub time: Timestamp,
     /// The main block that anchored it, once it is final.
@@ -120,12 +144,14 @@ pub struct Executed {
 }
 
 impl Executed {
-    /// The request that left each record at `indexes`, given what the block at `height` holds.
+    /// The request that left each record at `indexes`, given what the block at `height` holds, and the
+    /// nonce that an account had before that block.
     pub fn all<'a>(
         (height, indexes): (Height, &[u32]),
         (records, stamps): (&[Record], &[Stamp]),
         batches: impl Iterator<Item = &'a Batch>,
         anchored: Option<MainHeight>,
+        nonce_before: impl Fn(AccountId) -> Nonce,
     ) -> Vec<Option<Self>> {
         let end_of_request = |&first: &u32| {
             let later =
@@ -138,23 +164,57 @@ impl Executed {
 
         // Of the requests with one key that passed screening, only the last can have used it.
         let mut requests = BTreeMap::from_iter(ends.iter().flatten().map(|it| (it.1.id, None)));
-        let screened = batches.flat_map(|it| it.signed.body.requests.iter().zip(&it.screened));
-        for (request, _) in screened.filter(|(_, verdict)| **verdict == Screened::Passed) {
-            requests.entry(request.id).and_modify(|last| *last = Some(request));
+        for batch in batches {
+            let all = (0..).zip(&batch.signed.body.requests).zip(&batch.screened);
+            for ((position, request), _) in all.filter(|it| *it.1 == Screened::Passed) {
+                let found = || Some((request, batch.slot(position)));
+                requests.entry(request.id).and_modify(|last| *last = found());
+            }
         }
         let executed = ends.into_iter().map(|end| {
             let (index, requested, own) = end?;
+            let (request, slot) = requests[&requested.id]?;
+            let slot =
+                slot.filter(|_| !own.is_empty() && request.steps.iter().any(Step::needs_slot));
+            let account = slot.and_then(|slot| request.id.scope.bucket().account(slot).ok());
             Some(Self {
-                request: requests[&requested.id]?.clone(),
+                request: request.clone(),
                 outcome: requested.outcome,
                 place: Place { height, index },
                 records: own.to_vec(),
+                made: account.map(|payer| OrderId { payer, nonce: nonce_before(payer) }),
                 time: Stamp::time_of(stamps, index),
                 anchored,
             })
         });
-        executed.collect()
+        let mut executed = Vec::from_iter(executed);
+        count_earlier_holds(&mut executed, records);
+        executed
     }
 }
 
+/// One block can use a hold's account many times, and each release takes a nonce.
+fn count_earlier_holds(executed: &mut [Option<Executed>], records: &[Record]) {
+    let made = executed.iter().flatten().filter_map(|it| it.made);
+    let mut releases = BTreeMap::from_iter(made.map(|id| (id.payer, Vec::new())));
+    if releases.is_empty() {
+        return;
+    }
+    for (index, record) in (0u32..=u32::MAX).zip(records) {
+        let Record::Paid(transfer) = record else { continue };
+        releases.entry(transfer.payer).and_modify(|all| all.push(index));
+    }
+    for Executed { made, place, records: own, .. } in executed.iter_mut().flatten() {
+        let Some(id) = made else { continue };
+        let makes = |record: &Record| {
+            record.postings().any(|it| it.account == id.payer && it.side == Side::Credit)
+                || matches!(record, Record::Opened(_))
+        };
+        let from_end = own.len().saturating_sub(own.iter().position(makes).unwrap_or(0));
+        let index = place.index.saturating_sub(from_end as u32);
+        id.nonce = id.nonce.plus(releases[&id.payer].partition_point(|&it| it < index) as u64);
+    }
+}
+
+formats!(DeepLookup = "deep-lookup");
 formats!(KeyLookup = "key-lookup", KeyReport = "key-report", BatchAnswer = "batch-answer");

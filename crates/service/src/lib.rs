@@ -11,6 +11,7 @@
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 mod bulk;
+mod catalog;
 mod counters;
 mod cursor;
 mod failure;
@@ -23,11 +24,13 @@ mod status;
 mod waits;
 
 pub use bulk::{Arrival, Bulk, BulkReply, MAX_BULK, WATCH_TIMEOUT};
+pub use catalog::{Catalog, CatalogReply, Hold, HoldPage, HoldState, Holder, Naming};
 pub use counters::{Counter, Counters};
 pub use cursor::{Cursor, ForeignCursor, List, Mark};
 pub use failure::{Failure, Overload, Refusal};
 pub use keys::{
-    BatchAnswer, Executed, Fate, KeyLookup, KeyReport, KeyStatus, MAX_KEYS, MAX_PLACES, Ran,
+    BatchAnswer, DeepLookup, Effects, Executed, Fate, KeyLookup, KeyReport, KeyStatus, MAX_KEYS,
+    MAX_PLACES, Ran,
 };
 pub use outlook::Outlook;
 pub use reply::{Answer, Finality, Line, Opened, Page, Recorded, Reply};

@@ -9,6 +9,7 @@
 //! | `backlog` | committed entries, on their way through the signature check |
 //! | `flawless` | the entries that need no second check after a restart |
 //! | `chain` | the state, the blocks that are not yet archived, and the `outbox` |
+//! | `account_index` | accounts by name, and holds by payer and by expiry |
 //! | `departed` | the accounts of buckets that are handed over, until their adoption is final |
 //! | `sealing` | hashing each block once it is closed |
 //! | `endorsements` | the members' signatures over headers |
@@ -38,6 +39,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
+mod account_index;
 mod action;
 mod backlog;
 mod chain;

@@ -177,7 +177,7 @@ impl Teller {
                 self.lanes.keep(route, moved_on(next_nonce));
                 for (id, fate) in items.into_iter().zip(ran.fates) {
                     match fate {
-                        Fate::Used { row, later } => {
+                        Fate::Used { row, later, .. } => {
                             self.handle_executed(id, shard, (row, &later), ran.replayed)
                         }
                         Fate::Unused(why) => self.handle_unused(id, shard, why),

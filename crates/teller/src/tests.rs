@@ -126,7 +126,11 @@ fn honest(node: NodeId, request: &Request) -> Reaction {
 }
 
 fn execute(_: NodeId, batch: &Requests) -> Reaction {
-    let fates = batch.requests.iter().map(|it| Fate::Used { row: row_of(it), later: Vec::new() });
+    let fates = batch.requests.iter().map(|it| Fate::Used {
+        row: row_of(it),
+        later: Vec::new(),
+        effects: None,
+    });
     let ran = Some(Ran { time: Timestamp(0), replayed: false, fates: fates.collect() });
     Some(Ok(Reply::Batch(BatchAnswer { next_nonce: batch.lane.nonce.next(), ran })))
 }

@@ -7,9 +7,9 @@ use kedge_ledger::{
     formats,
 };
 use kedge_service::{
-    Answer, BatchAnswer, Build, Counters, Cursor, Executed, Gauge, Gauges, Histogram, KeyReport,
-    Line, MAX_ACCOUNTS, MAX_PAGE, MAX_PLACES, Opened, Page, Readiness, Recorded, Reply, Status,
-    Waits,
+    Answer, BatchAnswer, Build, CatalogReply, Counters, Cursor, Executed, Gauge, Gauges, Histogram,
+    KeyReport, Line, MAX_ACCOUNTS, MAX_PAGE, MAX_PLACES, Opened, Page, Readiness, Recorded, Reply,
+    Status, Waits,
 };
 
 use super::{Malformed, each, list, missing, number, optional, required};
@@ -40,6 +40,7 @@ impl TryFrom<Reply> for proto::Reply {
             Reply::Openings { results, height } => Kind::Openings((results, height).into()),
             Reply::Batch(answer) => Kind::Batch(answer.encode().into()),
             Reply::Keys(report) => Kind::Keys(report.encode().into()),
+            Reply::Catalog(reply) => Kind::Catalog(reply.encode().into()),
             Reply::Requests(all) => Kind::Requests(MaybeRequests(all).encode().into()),
             Reply::Account(it) => Kind::Account(MaybeAccount { account: it.map(Into::into) }),
             Reply::Record(it) => Kind::Record(proto::MaybeRecord { record: it.map(Into::into) }),
@@ -84,6 +85,7 @@ impl TryFrom<proto::Reply> for Reply {
             }
             Kind::Batch(bytes) => Self::Batch(BatchAnswer::decode(&bytes)?),
             Kind::Keys(bytes) => Self::Keys(KeyReport::decode(&bytes)?),
+            Kind::Catalog(bytes) => Self::Catalog(CatalogReply::decode(&bytes)?),
             Kind::Requests(bytes) => Self::Requests(MaybeRequests::decode(&bytes)?.0),
             Kind::Account(maybe) => Self::Account(optional(maybe.account)?),
             Kind::Record(maybe) => Self::Record(maybe.try_into()?),

@@ -9,6 +9,10 @@ use kedge_shard::{Adoption, KeyArchive};
 use super::History;
 
 impl KeyArchive for History {
+    fn pruned(&self) -> Height {
+        History::pruned(self)
+    }
+
     fn find_keys(
         &self,
         keys: &[ScopedKey],

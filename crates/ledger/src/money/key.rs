@@ -46,7 +46,7 @@ impl Digest {
     }
 }
 
-fn shortened<const N: usize>(tag: Tag, bytes: &[u8]) -> [u8; N] {
+pub(super) fn shortened<const N: usize>(tag: Tag, bytes: &[u8]) -> [u8; N] {
     *tag.hash(bytes).0.first_chunk().expect("a hash is longer")
 }
 
@@ -213,4 +213,7 @@ pub enum Unused {
     /// The leader gave no free slot for a new account or hold.
     #[error("there is no free slot for the new account")]
     NoSlot,
+    /// An account has the name already, or an earlier request in the same piece asked for it.
+    #[error("an account has that name already")]
+    NameTaken,
 }

@@ -206,6 +206,16 @@ impl Step {
         }
     }
 
+    /// Whether it makes an account or a hold, in a slot that the leader deals.
+    pub fn needs_slot(&self) -> bool {
+        matches!(self, Self::Hold { .. } | Self::Open { .. })
+    }
+
+    /// The name that it gives a new account.
+    pub fn name(&self) -> Option<AccountName> {
+        if let Self::Open { name, .. } = *self { name } else { None }
+    }
+
     /// The key that it makes an account's owner.
     pub(crate) fn new_owner(&self) -> Option<PublicKey> {
         match *self {
@@ -258,6 +268,19 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// The accounts in the slots that are dealt.
+    pub fn dealt(&self) -> impl Iterator<Item = AccountId> {
+        self.slots.iter().filter_map(|&(position, slot)| {
+            let request = self.signed.body.requests.get(usize::from(position))?;
+            request.id.scope.bucket().account(slot).ok()
+        })
+    }
+
+    /// The slot that is dealt to the request at `position`.
+    pub fn slot(&self, position: u16) -> Option<u32> {
+        Some(self.slots[self.slots.binary_search_by_key(&position, |it| it.0).ok()?].1)
+    }
+
     /// Whether its lists are within their bounds, so that it decodes again and screening cannot
     /// change its size.
     pub(crate) fn is_well_formed(&self) -> bool {
@@ -290,6 +313,11 @@ pub enum Screened {
     Repeated,
     /// It is skipped as [`Unused::Stale`].
     Stale,
+    /// It is skipped as [`Unused::NameTaken`].
+    NameTaken,
+    /// It names an account after another bucket than its scope's, and is skipped as
+    /// [`Unused::OtherBucket`].
+    NameElsewhere,
 }
 
 /// What came of a batch that took its lane's nonce. With the records, it answers the batch's sender.
@@ -301,6 +329,9 @@ pub struct BatchRun {
     pub lane_record: u32,
     /// The requests that left no record, by ascending position.
     pub unused: Vec<(u16, Unused)>,
+    /// The requests that took their slots, by ascending position, each with the number and nonce
+    /// that its account had then.
+    pub made: Vec<(u16, OrderId)>,
 }
 
 formats!(Requests = "requests");

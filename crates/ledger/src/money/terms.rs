@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
 
-use crate::{AccountId, Amount, MAX_BATCH, Opening, Timestamp, at_most, formats};
+use super::key::shortened;
+use crate::{AccountId, Amount, BucketId, MAX_BATCH, Opening, Tag, Timestamp, at_most, formats};
 
 /// A kind of money. An account has one for life.
 #[derive(
@@ -83,12 +84,33 @@ impl Issue {
     }
 }
 
-/// A hash of a custodian's own name for an account. No rule reads it.
+/// A hash of a custodian's own name for an account. No rule reads it: members keep it unique.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 #[debug("{}", hex::encode(_0))]
 pub struct AccountName(pub [u8; 16]);
+
+impl AccountName {
+    /// The name for a caller's string.
+    pub fn of(text: &[u8]) -> Self {
+        Self(shortened(const { Tag::new("kedge/account-name") }, text))
+    }
+
+    /// The only bucket in which an account can be found by this name.
+    pub fn bucket(self) -> BucketId {
+        let [low, high, ..] = self.0;
+        let number = u64::from(u16::from_le_bytes([low, high]));
+        AccountId::new(number).expect("16 bits make an account's number").bucket()
+    }
+
+    /// A name that is like this one, and belongs to `bucket`.
+    #[must_use]
+    pub fn in_bucket(mut self, bucket: BucketId) -> Self {
+        self.0[..2].copy_from_slice(&(bucket.get() as u16).to_le_bytes());
+        self
+    }
+}
 
 /// Everything about an account but its owner, balance and nonce. A plain account has the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -215,6 +237,12 @@ impl Appointment {
             Self::Open { opening, .. } => opening.account,
             Self::Dismiss(officer) => officer,
         }
+    }
+
+    /// The account that it opens and that account's name, if it has one.
+    pub fn named(&self) -> Option<(AccountId, AccountName)> {
+        let Self::Open { opening, name, .. } = *self else { return None };
+        Some((opening.account, name?))
     }
 }
 

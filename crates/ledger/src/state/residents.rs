@@ -58,6 +58,11 @@ impl Residents {
         self.slots.iter_from(first).map(|entry| self.whole(entry))
     }
 
+    /// Those that are not plain, in order. It takes no time for the others.
+    pub fn with_terms(&self) -> impl Iterator<Item = (u32, Account)> {
+        self.terms.iter_from(0).filter_map(|(slot, _)| Some((slot, self.get(slot)?)))
+    }
+
     /// All of them with their ids, given their bucket.
     pub fn of(&self, bucket: BucketId) -> impl Iterator<Item = (AccountId, Account)> {
         self.from(0).filter_map(move |(slot, account)| Some((bucket.account(slot).ok()?, account)))

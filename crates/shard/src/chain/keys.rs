@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use kedge_ledger::{BucketId, BucketMap, Epoch, Height, Home, KeyUse, Place, ScopedKey, ShardId};
-use kedge_service::{KeyLookup, KeyReport, KeyStatus, Refusal};
+use kedge_service::{DeepLookup, KeyLookup, KeyReport, KeyStatus, Refusal};
 
 use super::Chain;
 
@@ -15,6 +15,9 @@ pub type Adoption = (BucketId, Epoch, ShardId);
 
 /// What a lookup needs of the archived blocks. Each call must refuse if it lacks any of its blocks.
 pub trait KeyArchive {
+    /// The last block that a retention has dropped, or 0.
+    fn pruned(&self) -> Height;
+
     /// The use of each of `keys` in those blocks, if it has one.
     fn find_keys(
         &self,
@@ -36,11 +39,24 @@ pub struct KeySearch {
     /// The archived blocks of the window, and those of them that can have used a key.
     window: RangeInclusive<Height>,
     keyed: RangeInclusive<Height>,
+    /// A deep search may reach back to blocks that are pruned.
+    is_deep: bool,
 }
 
 impl Chain {
     /// Begins a lookup in the last `window_blocks` closed blocks, and the open one.
     pub fn search_keys(&self, lookup: KeyLookup, window_blocks: u64) -> KeySearch {
+        self.search_keys_from(lookup, self.window_start(window_blocks))
+    }
+
+    /// Begins a lookup in all the blocks that it asks for.
+    pub fn search_keys_deeply(&self, DeepLookup { lookup, since }: DeepLookup) -> KeySearch {
+        let since = since.filter(|(shard, _)| *shard == self.books().shard);
+        let start = since.map(|(_, height)| height).unwrap_or_default().max(Height(1));
+        KeySearch { is_deep: true, ..self.search_keys_from(lookup, start) }
+    }
+
+    fn search_keys_from(&self, lookup: KeyLookup, start: Height) -> KeySearch {
         let blocks = Vec::from_iter(self.in_memory());
         let status = |&(key, stay): &(ScopedKey, Option<Epoch>)| {
             let used = blocks.iter().find_map(|block| {
@@ -50,13 +66,14 @@ impl Chain {
             used.map_or_else(|| self.unless_used(key.scope.bucket(), stay), KeyStatus::Used)
         };
         let keys = lookup.keys.iter().map(status).collect();
-        let first_keyed = self.first_block_with_keys(window_blocks);
+        let first_keyed = self.recent_keys.first_keyed().map(|first| first.max(start));
         KeySearch {
             report: KeyReport { seen: self.seen(), finality: self.finality(), keys },
             keys: lookup.keys,
             adoptions: blocks.iter().flat_map(|it| &it.directory.adoptions).copied().collect(),
-            window: self.window_start(window_blocks)..=self.archived,
+            window: start..=self.archived,
             keyed: first_keyed.unwrap_or(self.archived.next())..=self.archived,
+            is_deep: false,
         }
     }
 
@@ -82,6 +99,11 @@ impl Chain {
 }
 
 impl KeySearch {
+    /// The first archived block whose keys it searches.
+    pub fn first_block(&self) -> Height {
+        *self.keyed.start()
+    }
+
     /// Searches the archive for the keys that were not in memory, and for their buckets' adoptions.
     /// `first_homes` is the map of the genesis.
     pub fn finish(
@@ -89,7 +111,10 @@ impl KeySearch {
         archive: &impl KeyArchive,
         first_homes: &BucketMap,
     ) -> Result<KeyReport, Refusal> {
-        let Self { keys, mut report, mut adoptions, window, keyed } = self;
+        let Self { keys, mut report, mut adoptions, window, keyed, is_deep } = self;
+        let first_kept = if is_deep { archive.pruned().next() } else { Height(0) };
+        let [lacks_adoptions, lacks_keys] = [&window, &keyed].map(|it| *it.start() < first_kept);
+        let [window, keyed] = [window, keyed].map(|it| first_kept.max(*it.start())..=*it.end());
         let all = keys.into_iter().map(|(key, _)| key).zip(&mut report.keys);
         let (keys, statuses): (Vec<_>, Vec<_>) =
             all.filter(|(_, status)| matches!(status, KeyStatus::Unused { .. })).unzip();
@@ -103,10 +128,11 @@ impl KeySearch {
         let has_moved = |(status, row): (&&mut KeyStatus, &Option<KeyUse>)| {
             row.is_none() && !matches!(status, KeyStatus::Unused { epoch: Epoch(0), .. })
         };
-        let mut knows_all_adoptions = true;
+        let mut knows_all_adoptions = !lacks_adoptions;
         if !window.is_empty() && statuses.iter().zip(&rows).any(has_moved) {
             match archive.adoptions(window) {
                 Ok(archived) => adoptions.extend(archived),
+                Err(refusal) if is_deep => return Err(refusal),
                 Err(_) => knows_all_adoptions = false,
             }
         }
@@ -116,17 +142,23 @@ impl KeySearch {
         let unused = |bucket, epoch: Epoch| {
             let source = match sources.get(&(bucket, epoch)) {
                 Some(&source) => Some(source),
+                // Only a bucket that came after the pruned blocks has no key in them.
+                None if lacks_keys => return Err(Refusal::NotKept),
                 None if knows_all_adoptions || epoch == Epoch(0) => None,
                 // It may have come in a block that is pruned. Only its first home is known without.
                 None if epoch == Epoch(1) => Some(first_homes.home(bucket).shard),
-                None => return KeyStatus::NotYet,
+                None if is_deep => return Err(Refusal::NotKept),
+                None => return Ok(KeyStatus::NotYet),
             };
             let earlier = source.map(|shard| Home { shard, epoch: Epoch(epoch.since(Epoch(1))) });
-            KeyStatus::Unused { epoch, earlier }
+            Ok(KeyStatus::Unused { epoch, earlier })
         };
         for ((key, status), row) in keys.iter().zip(statuses).zip(rows) {
             if let KeyStatus::Unused { epoch, .. } = *status {
-                *status = row.map_or_else(|| unused(key.scope.bucket(), epoch), KeyStatus::Used);
+                *status = match row {
+                    Some(row) => KeyStatus::Used(row),
+                    None => unused(key.scope.bucket(), epoch)?,
+                };
             }
         }
         Ok(report)

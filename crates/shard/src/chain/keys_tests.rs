@@ -217,7 +217,9 @@ fn a_request_is_read_back_by_any_of_its_records() {
     let (block, _) = rig.finish_block();
     let batches = block.pieces.iter().flat_map(|piece| piece.batches());
     let places = (Height(1), &[1, 2, 3, 4, 5, u32::MAX][..]);
-    let all = Executed::all(places, (&block.records, &block.stamps), batches, None);
+    let all = Executed::all(places, (&block.records, &block.stamps), batches, None, |_| {
+        Default::default()
+    });
     assert_eq!(
         Vec::from_iter(all.iter().map(Option::is_some)),
         [false, true, true, true, false, false]

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use kedge_ledger::{
-    Account, BatchRun, Debit, Height, KeyUse, MainHeight, OpenBlock, OrderId, Place, Record,
-    Requests, Signed, Stamp, Ticket,
+    Account, BatchRun, Debit, Height, KeyUse, KeyedRequest, MainHeight, OpenBlock, OrderId,
+    Outcome, Place, Record, Requests, Signed, Stamp, Step, Ticket,
 };
-use kedge_service::{Fate, Ran, Recorded};
+use kedge_service::{Effects, Fate, Ran, Recorded};
 use rustc_hash::FxHashMap;
 
 use super::{Adoption, Chain, Hashing};
@@ -98,17 +98,24 @@ impl Chain {
             return None;
         }
 
-        let mut used = (lane_record..block.records.len() as u32).filter_map(|index| {
-            let row = KeyUse::at(Place { height: block.height, index }, block.records)?;
-            let own = row.outcome.records(&block.records[..index as usize]);
-            Some(Fate::Used { row, later: own.iter().filter_map(Debit::of).skip(1).collect() })
-        });
-        let mut unused = run.unused.iter().peekable();
-        let fate = |position| match unused.next_if(|next| usize::from(next.0) == position) {
-            Some(&(_, why)) => Fate::Unused(why),
-            None => used.next().expect("every other request has left a record"),
+        let mut rows = (lane_record..block.records.len() as u32)
+            .filter_map(|index| KeyUse::at(Place { height: block.height, index }, block.records));
+        let (mut unused, mut made) = (run.unused.iter().peekable(), run.made.iter().peekable());
+        let fate = |(position, request): (u16, &KeyedRequest)| {
+            if let Some(&(_, why)) = unused.next_if(|next| next.0 == position) {
+                return Fate::Unused(why);
+            }
+            let row = rows.next().expect("every other request has left a record");
+            let own = row.outcome.records(&block.records[..row.place.index as usize]);
+            let has_effects = matches!(row.outcome, Outcome::Done { .. })
+                && !request.steps.iter().all(|step| matches!(step, Step::Pay(_)));
+            let effects = has_effects.then(|| {
+                let made = made.next_if(|next| next.0 == position).map(|it| it.1);
+                Box::new(Effects { records: own.to_vec(), made })
+            });
+            Fate::Used { row, later: own.iter().filter_map(Debit::of).skip(1).collect(), effects }
         };
-        let fates = (0..signed.body.requests.len()).map(fate).collect();
+        let fates = (0..=u16::MAX).zip(&signed.body.requests).map(fate).collect();
         Some(Ran { time: Stamp::time_of(block.stamps, lane_record), replayed: true, fates })
     }
 

@@ -44,6 +44,10 @@ impl Archive {
 }
 
 impl KeyArchive for Archive {
+    fn pruned(&self) -> Height {
+        Height(self.0.keys().next().map_or(0, |first| first.0 - 1))
+    }
+
     fn find_keys(
         &self,
         keys: &[ScopedKey],

@@ -113,7 +113,7 @@ fn each_request_of_a_batch_is_told_its_own_fate() {
     leader.commit();
 
     let debits = |fate: Fate| match fate {
-        Fate::Used { row, later } => {
+        Fate::Used { row, later, .. } => {
             let all = row.first.into_iter().chain(later);
             Ok(Vec::from_iter(all.map(|debit| (debit.nonce.0, debit.sent.is_some()))))
         }

@@ -42,7 +42,7 @@ fn held_after(length: Duration) -> Check<(Vec<u64>, u64)> {
         process.bytes_current.unsigned_abs()
     };
     // A payment is final within a proof and two blocks, which come once a second.
-    let footprint = Footprint { accounts: ACCOUNTS, operations: 6 * 1000 };
+    let footprint = Footprint { accounts: ACCOUNTS, operations: 6 * 1000, index_bytes: 0 };
     Ok((committee.members().into_iter().map(freed).collect(), host_budget(&settings, footprint)))
 }
 

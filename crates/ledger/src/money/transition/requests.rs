@@ -4,8 +4,8 @@ use derive_more::From;
 
 use super::{Execution, PriorState, Void};
 use crate::{
-    Account, AccountId, Batch, BatchRun, Decline, Home, KeyedRequest, Order, Outcome, PublicKey,
-    Receipt, Record, Rights, Screened, Timestamp, Unused,
+    Account, AccountId, Batch, BatchRun, Decline, Home, KeyedRequest, Order, OrderId, Outcome,
+    PublicKey, Receipt, Record, Rights, Screened, Timestamp, Unused,
 };
 
 /// Why a step could not be done. Only a decline uses the request's key.
@@ -23,6 +23,8 @@ pub(super) struct Running {
     pub(super) scope: AccountId,
     /// The slot that the leader has dealt, until a step takes it.
     pub(super) slot: Option<u32>,
+    /// The account in that slot, and its nonce, once a step has taken it.
+    pub(super) made: Option<OrderId>,
     /// Each account that a step may have changed, as it was before that step.
     pub(super) saved: Vec<(AccountId, Option<Account>)>,
 }
@@ -36,10 +38,17 @@ impl<A: PriorState> Execution<'_, A> {
 
         let lane = self.slot(body.lane.payer).after().expect("it has just given an order");
         let rights = lane.terms.role.rights();
-        let mut running =
-            Running { signer, rights, time, scope: body.lane.payer, slot: None, saved: Vec::new() };
+        let mut running = Running {
+            signer,
+            rights,
+            time,
+            scope: body.lane.payer,
+            slot: None,
+            made: None,
+            saved: Vec::new(),
+        };
         let mut slots = batch.slots.iter().peekable();
-        let mut unused = Vec::new();
+        let (mut unused, mut made) = (Vec::new(), Vec::new());
         for ((position, request), screened) in (0..).zip(&body.requests).zip(&batch.screened) {
             running.scope = request.id.scope;
             running.slot = slots.next_if(|dealt| dealt.0 == position).map(|dealt| dealt.1);
@@ -48,11 +57,14 @@ impl<A: PriorState> Execution<'_, A> {
                 Screened::Passed => self.request(&mut running, request),
                 Screened::Repeated => Err(Unused::Repeated),
                 Screened::Stale => Err(Unused::Stale),
+                Screened::NameTaken => Err(Unused::NameTaken),
+                Screened::NameElsewhere => Err(Unused::OtherBucket(request.id.scope)),
             };
             unused.extend(result.err().map(|why| (position, why)));
+            made.extend(running.made.take().map(|id| (position, id)));
         }
         let signature = batch.signed.signature;
-        self.block.batches.push(BatchRun { signature, lane_record, unused });
+        self.block.batches.push(BatchRun { signature, lane_record, unused, made });
         Ok(())
     }
 
@@ -88,6 +100,7 @@ impl<A: PriorState> Execution<'_, A> {
             for &(id, before) in running.saved.iter().rev() {
                 self.slot(id).set(before);
             }
+            running.made = None;
             self.block.records.truncate(first);
             self.block.books.balances = balances;
             return match stop {

@@ -190,7 +190,10 @@ impl<A: PriorState> Execution<'_, A> {
     ) -> Result<AccountId, Unused> {
         let slot = running.slot.take().ok_or(Unused::NoSlot)?;
         let id = running.scope.bucket().account(slot).map_err(|_| Unused::NoSlot)?;
-        require(is_free(&self.saved(running, id)), Unused::NoSlot)?;
+        let before = self.saved(running, id);
+        require(is_free(&before), Unused::NoSlot)?;
+        running.made =
+            Some(OrderId { payer: id, nonce: before.map(|it| it.nonce).unwrap_or_default() });
         Ok(id)
     }
 

@@ -1,0 +1,186 @@
+//! Finding accounts by name, and holds by payer and by expiry.
+//!
+//! It is derived from the accounts and is never written down. So it is as right after a restart, a
+//! fetched checkpoint, a move or a restore as the accounts are.
+
+#![allow(clippy::arithmetic_side_effects, reason = "it counts slots, and parts of one supply")]
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+};
+
+use hashbrown::HashTable;
+use kedge_ledger::{
+    Account, AccountId, AccountName, Accounts, Amount, BUCKETS, BucketId, Residents, Snapshot,
+    Terms, Timestamp,
+};
+use kedge_service::Hold;
+
+/// The most that a name takes here, just after its table has grown.
+const NAME_BYTES: u64 = 21;
+/// The most that a hold takes in its four trees, whose nodes can be half empty.
+const HOLD_BYTES: u64 = 176;
+/// An account's terms, and the copy that a checkpoint holds.
+const TERMS_BYTES: u64 = 2 * size_of::<Terms>() as u64;
+
+type Slot = u32;
+
+#[derive(Debug, Default)]
+pub(crate) struct AccountIndex {
+    /// Only those with a name or a hold.
+    buckets: BTreeMap<BucketId, Bucket>,
+    by_expiry: BTreeSet<(Timestamp, AccountId)>,
+    /// Officers choose names, so the hash function has a secret seed. Only speed depends on it.
+    hasher: ahash::RandomState,
+}
+
+#[derive(Debug, Default)]
+struct Bucket {
+    /// A fingerprint of each name, with its account. The name itself is in the account's terms.
+    names: HashTable<(u32, Slot)>,
+    live: BTreeMap<Slot, Live>,
+    /// A payer's slot, and then its hold's.
+    by_payer: BTreeSet<(Slot, Slot)>,
+    held: BTreeMap<Slot, Amount>,
+    ended: BTreeSet<Slot>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Live {
+    payer: Slot,
+    amount: Amount,
+    expires: Timestamp,
+}
+
+impl AccountIndex {
+    pub(crate) fn of(state: &Snapshot) -> Self {
+        let mut index = Self::default();
+        BucketId::first(BUCKETS).for_each(|id| index.add_bucket(id, &state.residents(id)));
+        index
+    }
+
+    pub(crate) fn add_bucket(&mut self, id: BucketId, accounts: &Residents) {
+        for (slot, account) in accounts.with_terms() {
+            self.update(at(id, slot), &account);
+        }
+    }
+
+    pub(crate) fn remove_bucket(&mut self, id: BucketId) {
+        for (slot, hold) in self.buckets.remove(&id).unwrap_or_default().live {
+            self.by_expiry.remove(&(hold.expires, at(id, slot)));
+        }
+    }
+
+    /// Takes in an account as it is now. A name never changes, and a hold's account stays one.
+    pub(crate) fn update(&mut self, id: AccountId, account: &Account) {
+        let slot = id.slot();
+        if let Some(name) = account.terms.name.filter(|name| name.bucket() == id.bucket()) {
+            let line = (self.fingerprint(name), slot);
+            let names = &mut self.buckets.entry(id.bucket()).or_default().names;
+            names.entry(spread(line.0), |it| *it == line, |it| spread(it.0)).or_insert(line);
+        }
+        if !account.terms.role.is_hold() {
+            return;
+        }
+        let bucket = self.buckets.entry(id.bucket()).or_default();
+        if let Some(before) = bucket.remove_hold(slot) {
+            self.by_expiry.remove(&(before.expires, id));
+        }
+        if let Some(Hold { payer, amount, expires, .. }) = Hold::kept_by(id, account) {
+            bucket.add_hold(slot, Live { payer: payer.slot(), amount, expires });
+            self.by_expiry.insert((expires, id));
+        }
+    }
+
+    /// Should an operator and a lying leader give two accounts one name, every member finds the same.
+    pub(crate) fn named(&self, name: AccountName, accounts: &impl Accounts) -> Option<AccountId> {
+        let (names, fingerprint) =
+            (&self.buckets.get(&name.bucket())?.names, self.fingerprint(name));
+        let alike = names.iter_hash(spread(fingerprint)).filter(|it| it.0 == fingerprint);
+        let has_it = |&id: &_| accounts.account(id).is_some_and(|it| it.terms.name == Some(name));
+        alike.map(|it| at(name.bucket(), it.1)).filter(has_it).min()
+    }
+
+    /// The sum of a payer's live holds.
+    pub(crate) fn held(&self, payer: AccountId) -> Amount {
+        let bucket = self.buckets.get(&payer.bucket());
+        bucket.and_then(|it| it.held.get(&payer.slot())).copied().unwrap_or_default()
+    }
+
+    /// The accounts of a payer's live holds, in order.
+    pub(crate) fn holds_of(
+        &self,
+        payer: AccountId,
+        after: Option<AccountId>,
+    ) -> impl Iterator<Item = AccountId> {
+        let range = (payer.slot(), after.map_or(0, |it| it.slot() + 1))..(payer.slot() + 1, 0);
+        let bucket = self.buckets.get(&payer.bucket()).into_iter();
+        let lines = bucket.flat_map(move |it| it.by_payer.range(range.clone()));
+        lines.map(move |&(_, hold)| at(payer.bucket(), hold))
+    }
+
+    /// The accounts of the live holds that expire before `now`, oldest first.
+    pub(crate) fn due(
+        &self,
+        now: Timestamp,
+        after: Option<(Timestamp, AccountId)>,
+    ) -> impl Iterator<Item = AccountId> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let lines = self.by_expiry.range((start, Bound::Unbounded));
+        lines.take_while(move |(expires, _)| *expires < now).map(|&(_, id)| id)
+    }
+
+    /// The first slot of an ended hold from `slot` on, going round.
+    pub(crate) fn ended_hold(&self, bucket: BucketId, slot: Slot) -> Option<Slot> {
+        let ended = &self.buckets.get(&bucket)?.ended;
+        ended.range(slot..).next().or(ended.first()).copied()
+    }
+
+    pub(crate) fn live_holds(&self) -> u64 {
+        self.by_expiry.len() as u64
+    }
+
+    /// The most memory that names and holds take, beyond what a plain account does.
+    pub(crate) fn bytes(&self) -> u64 {
+        let of = |it: &Bucket| {
+            let holds = (it.live.len() + it.ended.len()) as u64;
+            it.names.len() as u64 * (NAME_BYTES + TERMS_BYTES) + holds * (HOLD_BYTES + TERMS_BYTES)
+        };
+        self.buckets.values().map(of).sum()
+    }
+
+    fn fingerprint(&self, name: AccountName) -> u32 {
+        self.hasher.hash_one(name) as u32
+    }
+}
+
+impl Bucket {
+    fn add_hold(&mut self, slot: Slot, hold: Live) {
+        self.ended.remove(&slot);
+        self.live.insert(slot, hold);
+        self.by_payer.insert((hold.payer, slot));
+        let held = &mut self.held.entry(hold.payer).or_default().0;
+        *held = held.saturating_add(hold.amount.0);
+    }
+
+    fn remove_hold(&mut self, slot: Slot) -> Option<Live> {
+        self.ended.insert(slot);
+        let hold = self.live.remove(&slot)?;
+        self.by_payer.remove(&(hold.payer, slot));
+        let rest = self.held.remove(&hold.payer).unwrap_or_default().saturating_sub(hold.amount);
+        if rest != Amount::ZERO {
+            self.held.insert(hold.payer, rest);
+        }
+        Some(hold)
+    }
+}
+
+/// The table takes a position from a hash's low bits, and a tag from its high ones.
+fn spread(fingerprint: u32) -> u64 {
+    u64::from(fingerprint) << 32 | u64::from(fingerprint)
+}
+
+fn at(bucket: BucketId, slot: Slot) -> AccountId {
+    bucket.account(slot).expect("an account has that slot")
+}

@@ -1,0 +1,143 @@
+//! Keeping the index of names and holds in step with the accounts, and answering from it.
+
+use std::collections::BTreeSet;
+
+use kedge_ledger::{
+    AccountId, AccountName, Accounts, Appointment, Checked, Home, Input, OrderId, Piece, Record,
+    Screened, Step,
+};
+use kedge_service::{
+    Catalog, CatalogReply, Hold, HoldPage, HoldState, Holder, MAX_BULK, Naming, Refusal,
+};
+
+use super::Chain;
+use crate::account_index::AccountIndex;
+
+impl Chain {
+    /// Answers from the state as it stands. The caller sees to it that the read is linearizable.
+    pub fn catalog(&self, question: &Catalog) -> Result<CatalogReply, Refusal> {
+        Ok(match *question {
+            Catalog::Accounts(ref all) => {
+                CatalogReply::Accounts(all.iter().map(|&it| self.holder(it)).collect())
+            }
+            Catalog::Holds(ref all) => {
+                CatalogReply::Holds(all.iter().map(|&id| self.hold(id)).collect())
+            }
+            Catalog::HoldsOf { payer, after, limit } => {
+                let holder = self.holder(payer.into()).map_err(Refusal::Elsewhere)?;
+                let page = self.page(self.index.holds_of(payer, after), limit);
+                CatalogReply::Page(HoldPage { payer: holder, ..page })
+            }
+            Catalog::Due { now, after, limit } => {
+                CatalogReply::Page(self.page(self.index.due(now, after), limit))
+            }
+        })
+    }
+
+    /// The account of this shard that has `name`.
+    pub(crate) fn named(&self, name: AccountName) -> Option<AccountId> {
+        self.index.named(name, &self.executor)
+    }
+
+    pub(crate) fn index(&self) -> &AccountIndex {
+        &self.index
+    }
+
+    /// Skips each request that would give an account a name that is not free. Like the screening of
+    /// keys, this decides what executes, so it goes only by the accounts and the piece.
+    pub(super) fn screen_names(&self, piece: &mut Piece<Checked>) {
+        let mut in_piece = BTreeSet::from_iter(appointed(piece).map(|(_, name)| name));
+        piece.screen(|batch, verdicts| {
+            for (request, verdict) in batch.requests.iter().zip(verdicts) {
+                let Some(name) = request.steps.iter().find_map(Step::name) else { continue };
+                *verdict = match *verdict {
+                    Screened::Passed if name.bucket() != request.id.scope.bucket() => {
+                        Screened::NameElsewhere
+                    }
+                    // The piece may adopt the bucket, whose names are not known yet.
+                    Screened::Passed if !self.books().holds(name.bucket()) => Screened::Stale,
+                    Screened::Passed if self.named(name).is_some() || !in_piece.insert(name) => {
+                        Screened::NameTaken
+                    }
+                    verdict => verdict,
+                };
+            }
+        });
+    }
+
+    /// Takes in what a piece did, given the accounts that it [could change](indexed_accounts) and how
+    /// many records the open block had before.
+    pub(super) fn update_index(&mut self, accounts: &Indexed, known: usize) {
+        let Self { index, executor, .. } = self;
+        if accounts.moves_buckets {
+            for record in &executor.open().records()[known..] {
+                if let Record::Adopted(it, _) = record {
+                    index.add_bucket(it.bucket, &executor.residents(it.bucket));
+                } else if let Record::HandedOver(it, _) = record {
+                    index.remove_bucket(it.bucket);
+                }
+            }
+        }
+        for &id in &accounts.ids {
+            if let Some(account) = executor.account(id) {
+                index.update(id, &account);
+            }
+        }
+    }
+
+    fn holder(&self, naming: Naming) -> Result<Option<Holder>, Home> {
+        if !self.books().holds(naming.bucket()) {
+            return Err(self.map().home(naming.bucket()));
+        }
+        let id = match naming {
+            Naming::Number(id) => Some(id),
+            Naming::Name(name) => self.named(name),
+        };
+        let holder = |id| {
+            Some(Holder { id, account: self.executor.account(id)?, held: self.index.held(id) })
+        };
+        Ok(id.and_then(holder))
+    }
+
+    fn hold(&self, id: OrderId) -> Result<HoldState, Home> {
+        Ok(HoldState::of(id, self.holder(id.payer.into())?.map(|it| it.account)))
+    }
+
+    fn page(&self, mut accounts: impl Iterator<Item = AccountId>, limit: u32) -> HoldPage {
+        let hold = |id| Hold::kept_by(id, &self.executor.account(id)?);
+        let page = accounts.by_ref().take((limit as usize).clamp(1, MAX_BULK));
+        let holds = page.map(|id| hold(id).expect("the index follows the accounts")).collect();
+        HoldPage { payer: None, holds, more: accounts.next().is_some() }
+    }
+}
+
+/// The accounts and buckets whose lines in the index a piece may change.
+pub(super) struct Indexed {
+    ids: Vec<AccountId>,
+    moves_buckets: bool,
+}
+
+/// A name or a hold comes only with a dealt slot or an appointment, and a hold goes only by a release.
+pub(super) fn indexed_accounts(piece: &Piece<Checked>) -> Indexed {
+    let mut ids = Vec::from_iter(appointed(piece).map(|(id, _)| id));
+    for batch in piece.inputs.iter().filter_map(|input| input.as_ref().batch()) {
+        ids.extend(batch.dealt());
+        let released =
+            |step: &Step| if let Step::Release(it) = step { Some(it.payer) } else { None };
+        ids.extend(batch.signed.body.steps().filter_map(released));
+    }
+    Indexed { ids, moves_buckets: piece.moves_buckets() }
+}
+
+/// The named accounts that the operator opens in `piece`.
+fn appointed(piece: &Piece<Checked>) -> impl Iterator<Item = (AccountId, AccountName)> {
+    let all = piece.inputs.iter().filter_map(|input| match input.sound() {
+        Ok(Input::Appointments(signed)) => Some(&signed.body.0),
+        _ => None,
+    });
+    all.flatten().filter_map(Appointment::named)
+}
+
+#[cfg(test)]
+#[path = "catalog_tests.rs"]
+mod tests;
