@@ -56,7 +56,7 @@ impl Client {
                 _ => None,
             };
             let found = remaining().access.read(Committee::Shard(shard), request, accept).await?;
-            Ok::<_, Error>(positions.to_vec().into_iter().zip(found))
+            Ok::<_, Error>(Vec::from_iter(positions.iter().copied().zip(found)))
         };
         let mut answers = Vec::from_iter(items.iter().map(|_| None));
         loop {
@@ -74,7 +74,7 @@ impl Client {
             for (position, found) in try_join_all(questions).await?.into_iter().flatten() {
                 match found {
                     Ok(answer) => answers[position] = Some(answer),
-                    Err(home) => _ = network.learn(bucket(items[position]), home),
+                    Err(home) => network.learn(bucket(items[position]), home),
                 }
             }
             if answers.iter().all(Option::is_some) {

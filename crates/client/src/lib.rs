@@ -38,6 +38,7 @@ mod pipeline;
 mod probes;
 mod pruning;
 mod race;
+mod rekeyed;
 mod resolver;
 mod roster;
 mod statement_csv;

@@ -100,7 +100,7 @@ pub enum Refusal {
     #[error("this kind of node does not answer that")]
     WrongRole,
     /// The ledger's rules allow it, and this build does not offer it.
-    #[error("this version takes only payments and cancellations, in the ledger's first currency")]
+    #[error("this version, or these settings, do not offer that")]
     Unsupported,
 }
 

@@ -22,6 +22,7 @@
 //! | in the leader only | |
 //! |---|---|
 //! | `admission` | which orders go in, in nonce order, and who is waiting for them |
+//! | `dealer` | the slots of new accounts and holds |
 //! | `early` | submissions that wait for an earlier nonce |
 //! | `rounds` | when to write to the log |
 //! | `stagger` | sealing out of step with other shards |
@@ -80,6 +81,6 @@ pub use outbox::Outbox;
 pub use prover::{ProveJob, Proved};
 pub use recent_keys::RecentKeys;
 pub use sealing::{Hashed, SealJob};
-pub use settings::{BlockSettings, LimitSettings, Settings};
+pub use settings::{AccountSettings, BlockSettings, LimitSettings, Settings};
 pub use view::{AnchoredBlock, SealedBlock, View};
 pub use warrant::Warrant;

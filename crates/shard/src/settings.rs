@@ -14,6 +14,8 @@ pub struct Settings {
     pub proof: Cost,
     /// Where backpressure sets in.
     pub limits: LimitSettings,
+    /// The accounts and holds that requests make.
+    pub accounts: AccountSettings,
 }
 
 impl Settings {
@@ -44,6 +46,23 @@ pub struct BlockSettings {
 impl Default for BlockSettings {
     fn default() -> Self {
         Self { interval_ms: 500, group_commit_us: 2000, key_window_hours: 7 * 24 }
+    }
+}
+
+/// The accounts and holds that requests make.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AccountSettings {
+    /// Leaders number new accounts and holds from here upwards. Keep your own numbers below it, and
+    /// give every member the same.
+    pub first_dealt: u64,
+    /// With this many holds live on a shard, no more are made.
+    pub live_holds: u64,
+}
+
+impl Default for AccountSettings {
+    fn default() -> Self {
+        Self { first_dealt: 10_000_000_000, live_holds: 1 << 22 }
     }
 }
 

@@ -230,6 +230,7 @@ pub(super) fn settings(dice: &mut Dice) -> Settings {
             ..Cost::default()
         },
         limits: limits(dice),
+        accounts: Default::default(),
         verifier: VerifierSettings {
             threads: dice.pick(&[1, 2]),
             queue_bytes: dice.pick(&[0, 128 << 20]),

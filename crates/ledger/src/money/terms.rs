@@ -128,6 +128,11 @@ pub struct Terms {
 }
 
 impl Terms {
+    /// Whether an account that an [`Opening`] made can have come to have these terms.
+    pub fn fit_an_opening(&self) -> bool {
+        self.currency == Currency::FIRST && self.name.is_none() && !self.role.is_hold()
+    }
+
     /// Whether these are the default terms.
     #[inline]
     pub fn is_plain(&self) -> bool {

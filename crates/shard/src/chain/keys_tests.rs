@@ -239,3 +239,43 @@ fn the_window_lasts_seven_days_at_any_block_interval() {
         assert!((7 * 24..8 * 24).contains(&hours), "{hours} hours at {interval_ms} ms");
     }
 }
+
+fn deeply(rig: &Rig, text: &str, since: Option<u64>) -> Result<KeyStatus, Refusal> {
+    let lookup = KeyLookup { keys: vec![(key(PAYER, text), None)], fresh: false };
+    let since = since.map(|height| (shard(0), Height(height)));
+    let search = rig.chain.search_keys_deeply(DeepLookup { lookup, since });
+    Ok(search.finish(&rig.archive, &rig.ledger.genesis.map())?.keys[0])
+}
+
+#[test]
+fn a_deep_lookup_finds_what_the_window_has_forgotten_and_refuses_for_any_block_that_it_lacks() {
+    let mut rig = Rig::new(0);
+    for text in ["a", "b"] {
+        rig.pay(text);
+        rig.finish_blocks(2);
+    }
+    rig.finish_blocks(WINDOW_BLOCKS);
+    assert!(!rig.has_used("a") && matches!(deeply(&rig, "a", None), Ok(KeyStatus::Used(_))));
+    assert_eq!(deeply(&rig, "c", None), unused(0, None));
+
+    rig.archive.0.remove(&Height(1));
+    assert_eq!([None, Some(1)].map(|it| deeply(&rig, "a", it)), [Err(Refusal::NotKept); 2]);
+    assert!(matches!(deeply(&rig, "b", None), Ok(KeyStatus::Used(_))));
+    assert_eq!(deeply(&rig, "c", Some(2)), unused(0, None));
+    rig.archive.0.remove(&Height(3));
+    assert_eq!(deeply(&rig, "b", Some(2)), Err(Refusal::HistoryIncomplete));
+}
+
+#[test]
+fn a_deep_lookup_names_an_earlier_home_however_old_and_needs_nothing_from_before_the_adoption() {
+    let [mut first, mut second] = [0, 1].map(Rig::new);
+    assert_eq!(second.send(second.chain.seen(), request(key(1, "own"), [])), None);
+    second.finish_block();
+    first.hand_payer_to(&mut second);
+    second.finish_blocks(WINDOW_BLOCKS + 1);
+    assert_eq!(second.look_up(key(PAYER, "a"), None), unused(1, None));
+    second.archive.0.remove(&Height(1));
+    assert_eq!(deeply(&second, "a", Some(1)), unused(1, Some(0)));
+    second.archive.0.remove(&Height(2));
+    assert_eq!(deeply(&second, "a", Some(1)), Err(Refusal::NotKept));
+}

@@ -8,8 +8,9 @@ use std::{
 
 use kedge_committee::{Moment, Position, Term};
 use kedge_ledger::{
-    Account, Anchor, Block, Checked, Epoch, Height, Input, KeyUse, KeyedRequest, Limits, OrderId,
-    Parcel, Record, Requests, Roster, ScopedKey, Seat, Seen, State, ThisThread, Unused,
+    Account, AccountName, Anchor, Block, Checked, Currency, Digest, Epoch, Height, Input, KeyUse,
+    KeyedRequest, Limits, OrderId, Parcel, Record, Requests, Rights, Role, Roster, ScopedKey, Seat,
+    Seen, State, Step, Terms, ThisThread, Timestamp, Unused,
     testing::{Fixture, Setup, account, key, leg, request, shard},
 };
 use kedge_service::{Fate, KeyLookup, KeyStatus, Refusal};
@@ -73,8 +74,40 @@ pub(crate) fn payment(text: &str) -> KeyedRequest {
     request(key(PAYER, text), [leg(PAYER, PAYEE, 1)])
 }
 
+pub(crate) fn doing(text: &str, steps: impl IntoIterator<Item = Step>) -> KeyedRequest {
+    KeyedRequest::new(key(PAYER, text), Digest::default(), steps)
+}
+
+pub(crate) fn hold(text: &str, amount: u64, expires: u64) -> KeyedRequest {
+    doing(text, [Step::Hold { leg: leg(PAYER, PAYEE, amount), expires: Timestamp(expires) }])
+}
+
+/// A name in the payer's bucket.
+pub(crate) fn name(text: &str) -> AccountName {
+    AccountName::of(text.as_bytes()).in_bucket(account(PAYER).bucket())
+}
+
+pub(crate) fn made(fate: &Fate) -> Option<OrderId> {
+    let Fate::Used { effects, .. } = fate else { return None };
+    effects.as_ref()?.made
+}
+
 impl Rig {
     pub(crate) fn new(number: u64) -> Self {
+        Self::with_lanes(number, Role::Plain)
+    }
+
+    /// One whose lane has every right.
+    pub(crate) fn with_officers(number: u64) -> Self {
+        Self::with_lanes(number, Role::Officer(Rights { open: true, freeze: true, recover: true }))
+    }
+
+    pub(crate) fn opening(&self, text: &str, name: Option<AccountName>) -> KeyedRequest {
+        let owner = self.ledger.keys.owner(account(PAYER)).public();
+        doing(text, [Step::Open { owner, currency: Currency::FIRST, name }])
+    }
+
+    fn with_lanes(number: u64, role: Role) -> Self {
         let limits = Limits { block_operations: 16, bundle_receipts: 2, ..Limits::MAX };
         let ledger = Setup { limits, ..Setup::new(3, [100; 7]) }.build();
         let (shard, seat) = (shard(number), Seat::ALL[0]);
@@ -102,7 +135,9 @@ impl Rig {
         let (origin, custodian) =
             (ledger.origin(shard), ledger.keys.owner(account(PAYER)).public());
         let accounts = origin.sealed().accounts().map(|(id, account)| {
-            (id, if id.get() == number { Account { owner: custodian, ..account } } else { account })
+            let lane =
+                Account { owner: custodian, terms: Terms { role, ..account.terms }, ..account };
+            (id, if id.get() == number { lane } else { account })
         });
         let chain = Chain::origin(State::origin(shard, ledger.genesis.map(), accounts).unwrap());
         Self { ledger, chain, context, archive: Archive::default() }

@@ -10,19 +10,22 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kedge_committee::{LogIndex, Moment};
 use kedge_ledger::{
-    AccountId, Appointment, Batch, Busy, Checked, Currency, Input, Invalid, Nonce, Opening, Order,
-    OrderId, Orders, Requests, Signed, Size,
+    AccountId, Appointment, Batch, Busy, Checked, Input, Invalid, Nonce, Opening, Order, OrderId,
+    Orders, Requests, Signed, Size,
 };
-use kedge_service::{Answer, Counter, Failure, Opened, Overload, Refusal, Reply, RequestId};
+use kedge_service::{Counter, Failure, Overload, Refusal, Reply, RequestId};
 use rustc_hash::FxHashMap;
 
 use super::{
-    Log, PIECE_BYTES, appointments,
+    Log, PIECE_BYTES,
+    answers::{answer_opened, answer_openings, answer_orders},
+    appointments,
     batches::{self, PendingBatches},
+    dealer::Dealer,
     early::{Early, Gap, Submission},
     room::Room,
 };
-use crate::{Action, Chain, Recall, chain::Lookup, context::Context, settings::millis};
+use crate::{Action, Chain, context::Context, settings::millis};
 
 /// When to try again if too many orders are pending. They are usually gone in milliseconds.
 const QUEUE_RETRY: Duration = millis(50);
@@ -36,6 +39,8 @@ struct Waiter {
     asked: Asked,
     /// What this submission put in `next_nonces`, which is all that it may take out again.
     reserved: NextNonces,
+    /// The slots that its requests were dealt.
+    dealt: Vec<AccountId>,
 }
 
 type NextNonces = FxHashMap<AccountId, Nonce>;
@@ -85,6 +90,7 @@ pub(crate) struct Admission {
     /// The next nonce of each payer who has orders that are drafted or proposed.
     next_nonces: NextNonces,
     batches: PendingBatches,
+    dealer: Dealer,
     /// The last entry that adopts a bucket.
     last_adoption: LogIndex,
     /// What waits for that entry because it has strangers, or for a keyed request of its payer.
@@ -177,6 +183,7 @@ impl Admission {
             for waiter in waiters {
                 self.pending -= waiter.asked.len();
                 self.release(&waiter.reserved);
+                waiter.dealt.iter().for_each(|&it| self.dealer.take_back(chain, it));
                 if let Asked::Requests { signed, .. } = &waiter.asked
                     && !waiter.reserved.is_empty()
                 {
@@ -245,10 +252,13 @@ impl Admission {
                         .extend(reserved.iter().map(|(&payer, &nonce)| OrderId { payer, nonce }));
                 }
                 if let Asked::Requests { signed, .. } = &asked {
-                    self.batches.add(signed);
+                    self.batches.add(chain, signed);
                 }
-                self.draft(submission.input);
-                self.wait(Waiter { id, asked, reserved });
+                let mut input = submission.input;
+                input.deal(|batch| self.dealer.deal(&context.settings.accounts, chain, batch));
+                let dealt = input.as_ref().batch().into_iter().flat_map(Batch::dealt).collect();
+                self.draft(input);
+                self.wait(Waiter { id, asked, reserved, dealt });
             }
         }
         awaited
@@ -296,7 +306,7 @@ impl Admission {
                 Err(Refusal::Overloaded { cause: Overload::Queue, retry_after: QUEUE_RETRY })
             }
             Novelty::Pending => Ok(()),
-            _ => room.admits(context, self.drafted(), input.as_ref().size()),
+            _ => room.admits(context, self.drafted(), batches::size_when_dealt(input.as_ref())),
         };
         if let Err(Refusal::Overloaded { cause, .. }) = verdict {
             context.counters.count(refusal_counter(cause));
@@ -322,15 +332,17 @@ impl Admission {
             return Err(Refusal::Elsewhere(home));
         }
         for (index, order) in signed.body.0.iter().enumerate() {
-            if matches!(order, Order::Pay(transfer) if transfer.currency != Currency::FIRST) {
-                return Err(Refusal::Unsupported);
-            }
             let id = order.id();
             let find = |payer| chain.account(payer).map_err(|_| Invalid::Elsewhere);
             let payer = match order.authorize(signed.signer, find) {
                 Ok(payer) => payer,
                 Err(Invalid::ZeroAmount) => return Err(Refusal::ZeroAmount),
                 Err(Invalid::NoSuchPayer) => return Err(Refusal::NoSuchAccount(id.payer)),
+                // An order that was paid is not refused because its payer has a new owner since.
+                Err(Invalid::NotOwner) if is_taken(chain, id) => {
+                    repeats.push(index);
+                    continue;
+                }
                 Err(Invalid::NotOwner) => return Err(Refusal::NotOwner(id.payer)),
                 Err(Invalid::Elsewhere) => {
                     repeats.push(index);
@@ -360,12 +372,13 @@ impl Admission {
     /// A batch counts as a cancellation of its lane's nonce. Its signer keeps one at a time on a
     /// lane, so a nonce that is too high is a mistake, and has nothing to wait for.
     fn judge_batch(&self, chain: &Chain, batch: &Batch) -> Result<Novelty, Refusal> {
-        if !batches::is_supported(batch) {
+        // Slots are for a leader to deal, and never for a client.
+        if !batch.slots.is_empty() {
             return Err(Refusal::Unsupported);
         }
         let OrderId { payer, nonce } = batch.signed.body.lane;
         let lane = chain.account(payer)?.ok_or(Refusal::NoSuchAccount(payer))?;
-        if !lane.obeys(batch.signed.signer) {
+        if nonce >= lane.nonce && !lane.obeys(batch.signed.signer) {
             return Err(Refusal::NotOwner(payer));
         }
         let next = self.next_nonces.get(&payer).map_or(lane.nonce, |&next| next.max(lane.nonce));
@@ -410,6 +423,10 @@ impl Admission {
     }
 }
 
+fn is_taken(chain: &Chain, id: OrderId) -> bool {
+    matches!(chain.account(id.payer), Ok(Some(payer)) if id.nonce < payer.nonce)
+}
+
 fn judge_openings(chain: &Chain, openings: &[Opening]) -> Result<Novelty, Refusal> {
     let mut all_open = true;
     for opening in openings {
@@ -445,7 +462,7 @@ impl Asked {
 impl Waiter {
     /// One that adds nothing to the log.
     fn new(id: RequestId, asked: Asked) -> Self {
-        Self { id, asked, reserved: NextNonces::default() }
+        Self { id, asked, reserved: NextNonces::default(), dealt: Vec::new() }
     }
 
     /// Answers from the state alone, so the first answer and every later one show the same record.
@@ -465,49 +482,6 @@ impl Waiter {
         // Admission foresees what execution will do. Were it ever wrong, no definite answer is safe.
         context.act(action.unwrap_or(Action::Answer(self.id, Err(Failure::Unknown))));
     }
-}
-
-/// Gives nothing unless every nonce is taken, or its payer lives elsewhere. Outcomes that have left
-/// memory are recalled from the archive.
-fn answer_orders(
-    chain: &Chain,
-    id: RequestId,
-    orders: Vec<Order>,
-    repeats: &[usize],
-) -> Option<Action> {
-    let mut answers = Vec::with_capacity(orders.len());
-    for (index, order) in orders.iter().enumerate() {
-        let to = if repeats.binary_search(&index).is_ok() { Answer::to_repeat } else { Answer::to };
-        let answer = match chain.account(order.id().payer) {
-            Err(Refusal::Elsewhere(home)) => Some(Answer::Elsewhere(home)),
-            payer => match chain.order(order.id(), &payer.ok()??) {
-                Lookup::NotYet => return None,
-                Lookup::Found(recorded) => Some(to(order, recorded)),
-                Lookup::Archived => None,
-            },
-        };
-        answers.push(answer);
-    }
-    Some(if answers.iter().all(Option::is_some) {
-        Action::Answer(id, Ok(Reply::Orders(answers.into_iter().collect::<Option<_>>()?)))
-    } else {
-        Action::Recall(id, Recall::Orders(orders.into_iter().zip(answers).collect()))
-    })
-}
-
-/// Gives nothing unless every account is open here.
-fn answer_openings(chain: &Chain, id: RequestId, openings: &[Opening]) -> Option<Action> {
-    let result = |opening: &Opening| {
-        let account = chain.account(opening.account).ok()??;
-        Some(if account.owner == opening.owner { Opened::Open } else { Opened::Taken })
-    };
-    Some(answer_opened(chain, id, openings.iter().map(result).collect::<Option<_>>()?))
-}
-
-fn answer_opened(chain: &Chain, id: RequestId, results: Vec<Opened>) -> Action {
-    let is_open = chain.open_size().operations > 0;
-    let height = if is_open { chain.closed().next() } else { chain.closed() };
-    Action::Answer(id, Ok(Reply::Openings { results, height }))
 }
 
 #[cfg(test)]

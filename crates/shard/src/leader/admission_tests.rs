@@ -1,10 +1,10 @@
 //! Batches of keyed requests, alone and among orders by nonce.
 
 use kedge_ledger::{
-    Digest, KeyedRequest, Leg, Step, Transfer, Unused,
+    Appointments, Currency, Digest, KeyedRequest, Openings, Rights, Step, Unused,
     testing::{account, key, leg, request, transfer},
 };
-use kedge_service::{BatchAnswer, Fate};
+use kedge_service::{Answer, BatchAnswer, Fate, Opened};
 
 use super::*;
 use crate::{Entry, chain::rig::*};
@@ -130,23 +130,108 @@ fn each_request_of_a_batch_is_told_its_own_fate() {
 }
 
 #[test]
-fn nothing_is_admitted_that_would_make_an_account_or_a_transfer_other_than_plain() {
+fn a_client_deals_no_slots_and_an_appointment_gives_no_name() {
     let mut leader = Leader::new();
-    let (rig, currency) = (&leader.rig, Currency(1));
-    let of = |step| {
-        let request = KeyedRequest::new(key(PAYER, "a"), Digest::default(), [step]);
-        rig.batch(0, rig.chain.seen(), &[request])
-    };
-    let (ledger, leg) = (&rig.ledger, leg(PAYER, PAYEE, 1));
-    let dealt = Batch { slots: vec![(0, 9)], ..of(Step::Pay(leg)).batch().unwrap().clone() };
-    for input in [
-        of(Step::Rekey(account(PAYER), ledger.keys.operator().public())),
-        of(Step::Hold { leg, expires: Default::default() }),
-        of(Step::Pay(Leg { currency, ..leg })),
-        Input::Requests(dealt),
-        ledger.pay(Transfer { currency, ..transfer(PAYER, 0, PAYEE, 1) }),
-    ] {
+    let (rig, ledger) = (&leader.rig, &leader.rig.ledger);
+    let batch = rig.batch(0, rig.chain.seen(), &[payment("a")]);
+    let dealt = Batch { slots: vec![(0, 9)], ..batch.batch().unwrap().clone() };
+    let opening = Opening { account: account(9), owner: ledger.keys.operator().public() };
+    let (name, rights) = (Some(name("a")), Rights::default());
+    let named = Appointment::Open { opening, currency: Currency::FIRST, name, rights };
+    let named = ledger.sign(Appointments(vec![named]), &ledger.keys.operator());
+    for input in [Input::Requests(dealt), Input::Appointments(named)] {
         let id = leader.submit(input);
         assert_eq!(leader.answer(id).unwrap().err(), Some(Refusal::Unsupported.into()));
     }
+}
+
+#[test]
+fn an_order_that_was_paid_gets_its_first_answer_after_a_rekey_and_a_new_one_is_refused() {
+    let mut leader = Leader::new();
+    let [paid, later] = [0, 1].map(|it| leader.rig.ledger.pay(transfer(PAYER, it, PAYEE, 1)));
+    leader.submit(paid.clone());
+    let rekey = Step::Rekey(account(PAYER), leader.rig.ledger.keys.operator().public());
+    leader.submit_batch(0, &[doing("rekey", [rekey])]);
+    let behind = leader.submit(later);
+    assert_eq!(leader.commit(), 2);
+    assert_eq!(
+        leader.answer(behind).unwrap().err(),
+        Some(Refusal::NotOwner(account(PAYER)).into())
+    );
+
+    let again = leader.submit(paid);
+    let Some(Ok(Reply::Orders(answers))) = leader.answer(again) else { panic!("no answer") };
+    assert!(matches!(answers[..], [Answer::Replayed(_)]), "{answers:?}");
+}
+
+#[test]
+fn an_order_waits_for_an_officer_who_may_take_its_payer_away() {
+    let mut leader = Leader::new();
+    let rekey = Step::Rekey(account(PAYEE), leader.rig.ledger.keys.operator().public());
+    let rekey = KeyedRequest::new(key(PAYEE, "rekey"), Digest::default(), [rekey]);
+    leader.submit_batch(0, &[rekey]);
+    let order = leader.submit(leader.rig.ledger.pay(transfer(PAYEE, 0, PAYER, 1)));
+    assert_eq!(leader.commit(), 2, "a lane without the right holds nobody up");
+    assert!(leader.answer(order).unwrap().is_ok());
+
+    leader.rig = Rig::with_officers(0);
+    let rekey = Step::Rekey(account(PAYEE), leader.rig.ledger.keys.operator().public());
+    leader.submit_batch(0, &[KeyedRequest::new(key(PAYEE, "b"), Digest::default(), [rekey])]);
+    let order = leader.submit(leader.rig.ledger.pay(transfer(PAYEE, 0, PAYER, 1)));
+    assert_eq!(leader.commit(), 1);
+    assert_eq!(leader.answer(order).unwrap().err(), Some(Refusal::NotOwner(account(PAYEE)).into()));
+}
+
+impl Leader {
+    /// The accounts that these batches make, if all are admitted before any is applied.
+    fn make(&mut self, batches: &[&[KeyedRequest]]) -> Vec<Option<u32>> {
+        let ids = Vec::from_iter((0..).zip(batches).map(|(at, it)| self.submit_batch(at, it)));
+        self.commit();
+        let fates = ids.into_iter().flat_map(|id| self.batch_answer(id).ran.unwrap().fates);
+        let slots = Vec::from_iter(fates.map(|fate| Some(made(&fate)?.payer.slot() - FIRST_SLOT)));
+        self.rig.finish_block();
+        slots
+    }
+}
+
+/// The first slot of the payer's bucket that is dealt by default.
+const FIRST_SLOT: u32 = 2_441_407;
+
+#[test]
+fn pending_requests_get_slots_of_their_own_and_a_new_leader_goes_on_where_the_last_stopped() {
+    let mut leader = Leader { rig: Rig::with_officers(0), ..Leader::new() };
+    let [a, b, c, d, e] = ["a", "b", "c", "d", "e"].map(|it| leader.rig.opening(it, None));
+    let declined = hold("declined", 101, 0);
+    assert_eq!(leader.make(&[&[a, declined], &[b]]), [Some(0), None, Some(2)]);
+    assert_eq!(leader.make(&[&[c, d]]), [Some(1), Some(3)]);
+    leader.admission = Admission::default();
+    assert_eq!(leader.make(&[&[e]]), [Some(4)]);
+}
+
+#[test]
+fn the_slots_of_ended_holds_are_dealt_again_each_to_one_request_and_holds_have_a_limit() {
+    let mut leader = Leader::new();
+    let [a, b, c, d, e, f] = ["a", "b", "c", "d", "e", "f"].map(|it| hold(it, 1, 0));
+    assert_eq!(leader.make(&[&[a, b]]), [Some(0), Some(1)]);
+    let release = |slot| {
+        let payer = account(PAYER).bucket().account(FIRST_SLOT + slot).unwrap();
+        Step::Release(OrderId { payer, nonce: Nonce(0) })
+    };
+    leader.make(&[&[doing("release", [release(0), release(1)])]]);
+    assert_eq!(leader.make(&[&[c], &[d, e]]), [Some(0), Some(1), Some(2)]);
+
+    leader.rig.context.settings.accounts.live_holds = 3;
+    assert_eq!(leader.make(&[&[f]]), [None]);
+}
+
+#[test]
+fn an_opening_is_not_told_that_a_hold_with_its_number_and_owner_is_its_account() {
+    let mut leader = Leader::new();
+    leader.make(&[&[hold("a", 1, 0)]]);
+    let (ledger, bucket) = (&leader.rig.ledger, account(PAYER).bucket());
+    let owner = ledger.keys.owner(account(PAYER)).public();
+    let openings = Openings(vec![Opening { account: bucket.account(FIRST_SLOT).unwrap(), owner }]);
+    let id = leader.submit(Input::Openings(ledger.sign(openings, &ledger.keys.operator())));
+    let Some(Ok(Reply::Openings { results, .. })) = leader.answer(id) else { panic!("no answer") };
+    assert_eq!(results, [Opened::Taken]);
 }

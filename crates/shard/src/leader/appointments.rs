@@ -7,6 +7,10 @@ use crate::Chain;
 
 /// Whether any of them would have an effect.
 pub(super) fn is_news(chain: &Chain, appointments: &[Appointment]) -> Result<bool, Refusal> {
+    // Members can skip a request whose name is taken, but not an appointment.
+    if appointments.iter().any(|it| it.named().is_some()) {
+        return Err(Refusal::Unsupported);
+    }
     let mut is_news = false;
     for appointment in appointments {
         is_news |= result(appointment, chain.account(appointment.account())?).is_none();

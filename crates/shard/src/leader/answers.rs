@@ -1,0 +1,54 @@
+//! What orders and openings are answered, once the log has had its say.
+
+use kedge_ledger::{Opening, Order};
+use kedge_service::{Answer, Opened, Refusal, Reply, RequestId};
+
+use crate::{Action, Chain, Recall, chain::Lookup};
+
+/// Gives nothing unless every nonce is taken, or its payer lives elsewhere. Outcomes that have left
+/// memory are recalled from the archive.
+pub(super) fn answer_orders(
+    chain: &Chain,
+    id: RequestId,
+    orders: Vec<Order>,
+    repeats: &[usize],
+) -> Option<Action> {
+    let mut answers = Vec::with_capacity(orders.len());
+    for (index, order) in orders.iter().enumerate() {
+        let to = if repeats.binary_search(&index).is_ok() { Answer::to_repeat } else { Answer::to };
+        let answer = match chain.account(order.id().payer) {
+            Err(Refusal::Elsewhere(home)) => Some(Answer::Elsewhere(home)),
+            payer => match chain.order(order.id(), &payer.ok()??) {
+                Lookup::NotYet => return None,
+                Lookup::Found(recorded) => Some(to(order, recorded)),
+                Lookup::Archived => None,
+            },
+        };
+        answers.push(answer);
+    }
+    Some(if answers.iter().all(Option::is_some) {
+        Action::Answer(id, Ok(Reply::Orders(answers.into_iter().collect::<Option<_>>()?)))
+    } else {
+        Action::Recall(id, Recall::Orders(orders.into_iter().zip(answers).collect()))
+    })
+}
+
+/// Gives nothing unless every account is open here.
+pub(super) fn answer_openings(
+    chain: &Chain,
+    id: RequestId,
+    openings: &[Opening],
+) -> Option<Action> {
+    let result = |opening: &Opening| {
+        let account = chain.account(opening.account).ok()??;
+        let is_as_asked = account.owner == opening.owner && account.terms.fit_an_opening();
+        Some(if is_as_asked { Opened::Open } else { Opened::Taken })
+    };
+    Some(answer_opened(chain, id, openings.iter().map(result).collect::<Option<_>>()?))
+}
+
+pub(super) fn answer_opened(chain: &Chain, id: RequestId, results: Vec<Opened>) -> Action {
+    let is_open = chain.open_size().operations > 0;
+    let height = if is_open { chain.closed().next() } else { chain.closed() };
+    Action::Answer(id, Ok(Reply::Openings { results, height }))
+}

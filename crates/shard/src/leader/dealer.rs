@@ -1,0 +1,98 @@
+//! Choosing the slots of new accounts and holds.
+//!
+//! The transition function checks each slot, so a wrong one costs its request a retry and nothing
+//! more. A new leader therefore needs nothing from the last: it looks at the accounts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kedge_ledger::{AccountId, BUCKETS, BucketId, KeyedRequest, Requests, Step};
+
+use crate::{AccountSettings, Chain};
+
+#[derive(Default)]
+pub(super) struct Dealer {
+    /// The slots of requests that are not yet applied.
+    dealt: BTreeSet<AccountId>,
+    cursors: BTreeMap<BucketId, Cursors>,
+}
+
+/// Where the next searches begin.
+struct Cursors {
+    empty: u32,
+    ended: u32,
+}
+
+impl Dealer {
+    /// A slot for each request that needs one, by position. The slots stay apart until [`take_back`](Self::take_back).
+    pub(super) fn deal(
+        &mut self,
+        settings: &AccountSettings,
+        chain: &Chain,
+        batch: &Requests,
+    ) -> Vec<(u16, u32)> {
+        let deal = |(position, request): (u16, &KeyedRequest)| {
+            let step = request.steps.iter().find(|step| step.needs_slot())?;
+            let account = self.choose(settings, chain, request.id.scope.bucket(), step)?;
+            self.dealt.insert(account);
+            Some((position, account.slot()))
+        };
+        (0..=u16::MAX).zip(&batch.requests).filter_map(deal).collect()
+    }
+
+    /// The request that was dealt `account` has been applied. If it left the slot empty, another gets it.
+    pub(super) fn take_back(&mut self, chain: &Chain, account: AccountId) {
+        self.dealt.remove(&account);
+        if let (Ok(None), Some(it)) =
+            (chain.account(account), self.cursors.get_mut(&account.bucket()))
+        {
+            it.empty = it.empty.min(account.slot());
+        }
+    }
+
+    fn choose(
+        &mut self,
+        settings: &AccountSettings,
+        chain: &Chain,
+        bucket: BucketId,
+        step: &Step,
+    ) -> Option<AccountId> {
+        if !chain.books().holds(bucket) {
+            return None;
+        }
+        let first = settings.first_dealt.saturating_sub(bucket.get()).div_ceil(BUCKETS as u64);
+        let start = Cursors { empty: first.try_into().ok()?, ended: 0 };
+        let cursors = self.cursors.entry(bucket).or_insert(start);
+        if matches!(step, Step::Hold { .. }) {
+            if chain.index().live_holds() >= settings.live_holds {
+                return None;
+            }
+            // The search goes round, so it meets a dealt slot only once it has dealt all the others.
+            let ended = chain.index().ended_hold(bucket, cursors.ended);
+            let ended = ended.and_then(|slot| bucket.account(slot).ok());
+            if let Some(account) = ended.filter(|it| !self.dealt.contains(it)) {
+                cursors.ended = account.slot().saturating_add(1);
+                return Some(account);
+            }
+        }
+        let is_taken = |slot| {
+            let account = bucket.account(slot);
+            account.is_ok_and(|it| self.dealt.contains(&it) || chain.account(it) != Ok(None))
+        };
+        cursors.empty = end_of_run(cursors.empty, is_taken);
+        bucket.account(cursors.empty).ok()
+    }
+}
+
+/// A free slot from `start` on, which is `start` or follows a taken one. It looks at a number of slots
+/// that is logarithmic in the distance, so it may pass a small gap.
+fn end_of_run(start: u32, is_taken: impl Fn(u32) -> bool) -> u32 {
+    let (mut taken, mut free, mut stride) = (start, start, 1u32);
+    while is_taken(free) {
+        (taken, free, stride) = (free, free.saturating_add(stride), stride.saturating_mul(2));
+    }
+    while free.abs_diff(taken) > 1 {
+        let middle = taken.midpoint(free);
+        *if is_taken(middle) { &mut taken } else { &mut free } = middle;
+    }
+    free
+}
