@@ -77,8 +77,13 @@ impl SecretKey {
 
     /// The key of `account` in a ledger for trials, whose keys all follow from one seed.
     pub fn derive(seed: &[u8; 32], account: AccountId) -> Self {
+        Self::from_seed(Self::derive_seed(seed, account))
+    }
+
+    /// The seed of the key that [`Self::derive`] gives.
+    pub fn derive_seed(seed: &[u8; 32], account: AccountId) -> [u8; 32] {
         const TAG: Tag = Tag::new("kedge/derived-key");
-        Self::from_seed(TAG.hash(&[&seed[..], &account.get().to_le_bytes()].concat()).0)
+        TAG.hash(&[&seed[..], &account.get().to_le_bytes()].concat()).0
     }
 
     /// The key that checks this one's signatures.

@@ -3,7 +3,7 @@
 use std::{iter::Sum, num::ParseIntError, ops::Add, str::FromStr};
 
 use derive_more::Display;
-use kedge_ledger::{AccountId, Standing};
+use kedge_ledger::{Account, AccountId, Nonce, Role, Standing};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::{Outcome, Row};
@@ -24,6 +24,14 @@ impl Fingerprint {
     pub fn of_account(account: AccountId, Standing { balance, nonce }: Standing) -> Self {
         Self(weight(account, 0) * u128::from(balance))
             + Self(weight(account, 1) * u128::from(nonce.0))
+    }
+
+    /// The same, but without the nonce of an officer: tellers' batches take those, and no outcome
+    /// shows how many there were.
+    pub fn of_resident(id: AccountId, account: &Account) -> Self {
+        let is_officer = matches!(account.terms.role, Role::Officer(_));
+        let nonce = if is_officer { Nonce(0) } else { account.nonce };
+        Self::of_account(id, Standing { nonce, ..account.standing() })
     }
 
     /// What one payment adds. One whose end is unknown is taken to add nothing.
@@ -71,7 +79,7 @@ impl FromStr for Fingerprint {
 
 #[cfg(test)]
 mod tests {
-    use kedge_ledger::{Amount, Nonce, testing::account};
+    use kedge_ledger::{Amount, testing::account};
 
     use super::*;
     use crate::Payment;

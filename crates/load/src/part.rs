@@ -56,6 +56,11 @@ impl Part {
             && (count <= shards || payer.index() / shards % sharers() == index / shards)
     }
 
+    /// Whether this is the one part that reads the accounts of `shard`.
+    pub fn reads(self, shard: ShardId) -> bool {
+        shard.index() % usize::from(self.count) == usize::from(self.number - 1)
+    }
+
     /// Whether any payer of `shard` is this part's.
     pub fn serves(self, shard: ShardId, shards: usize) -> bool {
         let dealt = usize::from(self.count).min(shards);

@@ -1,5 +1,6 @@
 //! `kedge bench`, and `kedge bench-merge` for a run that was split.
 
+pub(crate) mod census;
 mod keyed;
 mod record;
 mod summary;

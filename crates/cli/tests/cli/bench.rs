@@ -232,6 +232,21 @@ fn a_record_keeps_the_audits_the_ledger_and_the_build_even_if_the_check_fails() 
 }
 
 #[test]
+fn the_parts_of_a_census_add_up_to_the_audit() {
+    let dev = Dev::start(&["--shards", "2", "--accounts", "100"]);
+    let audit = ask(&dev, "audit");
+    let parts = [1, 2, 3].map(|part| ask(&dev, &format!("bench-census --part {part}/3")));
+    let number = |json: &Value, field: &str, radix| {
+        u128::from_str_radix(json[field].to_string().trim_matches('"'), radix).unwrap()
+    };
+    for (field, radix) in [("accounts", 10), ("balances", 10), ("fingerprint", 16)] {
+        let sum = parts.iter().map(|part| number(part, field, radix)).fold(0, u128::wrapping_add);
+        assert_eq!(sum, number(&audit, field, radix), "{field}");
+    }
+    assert_eq!(parts[2]["accounts"], 0, "there is no third shard");
+}
+
+#[test]
 fn the_parts_of_a_split_run_send_the_whole_plan_between_them() {
     let dev = Dev::start(&[]);
     let plan = "--workload scatter --rate 300 --seconds 1 --seed 7";

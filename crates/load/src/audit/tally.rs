@@ -53,8 +53,7 @@ impl BucketSink for Census {
     fn take(&mut self, bucket: BucketId, accounts: &Residents, _: BucketSummary) {
         for (id, account) in accounts.of(bucket) {
             let total = Total { count: 1, amount: account.total().into() };
-            *self = *self
-                + Self { total, fingerprint: Fingerprint::of_account(id, account.standing()) };
+            *self = *self + Self { total, fingerprint: Fingerprint::of_resident(id, &account) };
         }
     }
 }
