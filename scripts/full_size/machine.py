@@ -1,0 +1,102 @@
+"""What one machine runs for as long as the ledger is up."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import time
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+
+from .plan import Plan
+
+SAMPLE_EVERY_S = 2
+
+
+@dataclass(frozen=True)
+class Machine:
+    """`folder` is this machine's own copy. Logs and results go to `out`."""
+
+    kedge: str
+    folder: Path
+    host: str
+    out: Path
+
+    @property
+    def plan(self) -> Plan:
+        return Plan.load(self.folder)
+
+    @property
+    def cluster(self) -> str:
+        return f"--cluster {self.folder}/ledger/cluster.toml"
+
+    def ask(self, line: str) -> str:
+        return subprocess.check_output([self.kedge, *line.split()], text=True)
+
+    def run_nodes(self, settings: list[str]) -> None:
+        nodes = self.plan.nodes_on(self.host)
+        for shard in {it.split("-")[1] for it in nodes if it.startswith("shard-")}:
+            self.ask(f"seed --dir {self.folder}/ledger --shard {shard}")
+        flags = "".join(f" --set {it}" for it in settings)
+        self.serve({it: f"node --config {self.folder}/ledger/nodes/{it}{flags}" for it in nodes})
+
+    def bootstrap(self) -> None:
+        self.ask(f"bootstrap --dir {self.folder}/ledger --never-started --timeout 300")
+        self.make_teller_folder()
+
+    def make_teller_folder(self) -> Path:
+        """Only the first call for a ledger opens lanes."""
+        plan, teller = self.plan, self.folder / "teller"
+        rows, key = len(plan.fronts) * plan.tellers_per_front, "ledger/operator/custodian.key"
+        self.ask(f"teller init {teller} {self.cluster} --key {self.folder}/{key} --rows {rows}")
+        shutil.copytree(self.folder / "tellers", teller, dirs_exist_ok=True)
+        return teller
+
+    def run_tellers(self) -> None:
+        plan, teller = self.plan, self.make_teller_folder()
+        token = self.ask(f"teller token read,pay --config {teller}").strip()
+        for front in plan.fronts:
+            for port in plan.ports:
+                address = {"url": f"https://{front}:{port}", "token": token}
+                address["authority"] = "teller.pem"
+                (teller / f"{front}-{port}.json").write_text(json.dumps(address))
+        # The generator needs the other half.
+        threads = max(1, len(os.sched_getaffinity(0)) // 2 // len(plan.ports))
+        line = f"teller --config {teller} --threads {threads} --listen 0.0.0.0"
+        self.serve({f"teller-{self.host}-{port}": f"{line}:{port}" for port in plan.ports})
+
+    def serve(self, lines: dict[str, str]) -> None:
+        """Runs these commands until it is stopped, and notes what each of them uses."""
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+        with ExitStack() as stack:
+            running = {}
+            for name, line in lines.items():
+                log = stack.enter_context((self.out / f"{name}.log").open("ab"))
+                process = subprocess.Popen([self.kedge, *line.split()], stdout=log, stderr=log)
+                stack.enter_context(process)
+                stack.callback(process.terminate)
+                running[name] = process
+            while any(it.poll() is None for it in running.values()):
+                for name, process in running.items():
+                    if process.poll() is None:
+                        with (self.out / f"{name}.usage").open("a") as file:
+                            print(json.dumps(usage(process.pid)), file=file)
+                time.sleep(SAMPLE_EVERY_S)
+        sys.exit(f"{', '.join(lines)} stopped; see the logs in {self.out}")
+
+
+def usage(pid: int) -> dict[str, float]:
+    """A process's CPU time and memory, and its machine's cores and their idle time."""
+    ticks = os.sysconf("SC_CLK_TCK")
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    idle = Path("/proc/stat").read_text().split()[4:6]
+    return {
+        "at": round(time.time(), 2),
+        "cpu_s": (int(fields[11]) + int(fields[12])) / ticks,
+        "mb": int(fields[21]) * os.sysconf("SC_PAGE_SIZE") >> 20,
+        "cores": os.cpu_count() or 1,
+        "idle_s": sum(map(int, idle)) / ticks,
+    }

@@ -1,0 +1,75 @@
+"""The runs, and one front's share of each."""
+
+import subprocess
+from dataclasses import dataclass
+
+from .machine import Machine
+from .plan import FULL_SHARDS
+
+#: Stateless backends, with a balance read and a status check for each payment, and a statement
+#: page for one in a hundred.
+BACKENDS = "--keyed --workload scatter --reads 1,1,0.01"
+
+
+@dataclass(frozen=True)
+class Run:
+    """`rate` is for 64 shards, and is scaled for fewer. The loads `beside` it are not."""
+
+    flags: str
+    rate: int
+    seconds: int
+    beside: tuple[str, ...] = ()
+
+
+RUNS = {
+    "all-day": Run(BACKENDS, 50_000, 30),
+    "busy-hour": Run(BACKENDS, 300_000, 300),
+    "burst": Run(BACKENDS, 600_000, 120),
+    "stretch": Run(BACKENDS, 1_000_000, 60),
+    # Make the fault with a tool of your own, from the 15th second to the 45th.
+    "fault": Run(BACKENDS, 300_000, 75),
+    "hot-accounts": Run(
+        BACKENDS,
+        200_000,
+        60,
+        (
+            "--keyed --workload hot-payer --batch 32 --rate 50000",
+            "--keyed --workload hot-merchant --cross-share 1 --rate 50000",
+        ),
+    ),
+    "signed": Run("--workload peak", 200_000, 60),
+}
+
+
+def send(machine: Machine, run: Run, start: int) -> None:
+    """Sends this front's payments to all tellers in turn, and then counts its shards' accounts."""
+    plan, out = machine.plan, machine.out / str(start)
+    out.mkdir()
+    number = plan.fronts.index(machine.host) + 1
+    common = f"{machine.cluster} --part {number}/{len(plan.fronts)}"
+    tellers = "".join(f" --teller {it}" for it in sorted(machine.folder.glob("teller/*.json")))
+    loads = [f"{run.flags} --rate {run.rate * len(plan.shards) / FULL_SHARDS}", *run.beside]
+    benches = []
+    for index, flags in enumerate(loads):
+        line = f"bench {common} {flags}{tellers * ('--keyed' in flags)} --seconds {run.seconds}"
+        line += f" --start-at {start} --seed {start + index}"
+        line += f" --histograms {out}/load-{index}-part-{number}.json"
+        benches.append(subprocess.Popen([machine.kedge, *line.split()], stdout=subprocess.DEVNULL))
+    failures = [it.args for it in benches if it.wait()]
+    if number == 1:
+        # It exits 1 if a node is unwell, and that is worth keeping too.
+        with (out / "status.json").open("wb") as file:
+            status = f"{machine.kedge} status --json {machine.cluster}"
+            subprocess.run(status.split(), stdout=file, check=False)
+    if failures:
+        raise RuntimeError(f"a generator failed: {failures}")
+    count(machine, start)
+
+
+def count(machine: Machine, start: int) -> None:
+    """Saves the census of this front's shards, as of the end of the run that began at `start`."""
+    fronts, out = machine.plan.fronts, machine.out / str(start)
+    out.mkdir(exist_ok=True)
+    number = fronts.index(machine.host) + 1
+    census = machine.ask(f"bench-census {machine.cluster} --part {number}/{len(fronts)}")
+    (out / f"census-{number}.json").write_text(census)
