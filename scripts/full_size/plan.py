@@ -40,7 +40,9 @@ class Plan:
 
     def nodes_on(self, host: str) -> list[str]:
         committees = {f"shard-{number}": seats for number, seats in enumerate(self.shards)}
-        committees |= {"main": self.main, "verifier": self.verifiers}
+        committees |= {"main": self.main}
+        # The main members are the first five verifiers.
+        committees["verifier"] = [""] * SEATS + self.verifiers
         return [
             f"{committee}-{seat}"
             for committee, seats in committees.items()
