@@ -39,6 +39,8 @@ pub enum Reply {
     Statement(Page<Line, Cursor>),
     /// Part of the feed.
     Feed(Page<Recorded>),
+    /// What some final blocks did.
+    Events(crate::Sections),
     /// One for each account, in order, with `None` if it did not exist.
     Standings(Vec<Option<Standing>>),
     /// A shard's whole state.

@@ -80,6 +80,7 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::of::<ledger::Requests>(),
     Decoder::of::<ledger::Appointments>(),
     Decoder::bare::<kedge_shard::RecentKeys>("recent-keys"),
+    Decoder::of::<kedge_service::Sections>(),
     Decoder::of::<kedge_service::KeyLookup>(),
     Decoder::of::<kedge_service::KeyReport>(),
     Decoder::of::<kedge_service::BatchAnswer>(),

@@ -46,6 +46,7 @@ impl TryFrom<Reply> for proto::Reply {
             Reply::Record(it) => Kind::Record(proto::MaybeRecord { record: it.map(Into::into) }),
             Reply::Statement(page) => Kind::Statement(page.into()),
             Reply::Feed(page) => Kind::Feed(page.into()),
+            Reply::Events(sections) => Kind::Events(sections.encode().into()),
             Reply::Standings(them) => Kind::Standings(Standings { standings: each(them) }),
             Reply::Snapshot(_) | Reply::Bundles(_) | Reply::LaterBundles { .. } => {
                 return Err(Malformed("that reply may be large; use Download".into()));
@@ -91,6 +92,7 @@ impl TryFrom<proto::Reply> for Reply {
             Kind::Record(maybe) => Self::Record(maybe.try_into()?),
             Kind::Statement(page) => Self::Statement(page.try_into()?),
             Kind::Feed(page) => Self::Feed(page.try_into()?),
+            Kind::Events(bytes) => Self::Events(kedge_service::Sections::decode(&bytes)?),
             Kind::Standings(Standings { standings }) => {
                 Self::Standings(list(standings, ("standings", MAX_ACCOUNTS), |it| Ok(it.into()))?)
             }

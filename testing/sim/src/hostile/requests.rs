@@ -459,7 +459,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::Query(Query::Requests { .. }) => "requests",
         Request::Bulk(_) => "bulk",
         Request::Query(Query::Statement { .. } | Query::FirstSince(_)) => "statement",
-        Request::Query(Query::Feed { .. }) => "feed",
+        Request::Query(Query::Feed { .. } | Query::Events(_)) => "feed",
         Request::Query(Query::AccountsAt { .. }) => "accounts_at",
         Request::Query(Query::SnapshotAt(_)) => "snapshot_at",
         Request::Query(Query::InFlightAt { .. }) => "in_flight_at",

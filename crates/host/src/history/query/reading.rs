@@ -59,6 +59,7 @@ impl Reading {
             Query::Departure(bucket, epoch) => {
                 Some(Reply::Departure(history.steadily(|| past.stay(bucket, epoch))?.end))
             }
+            Query::Events(from) => Some(Reply::Events(history.steadily(|| past.sections(from))?)),
             Query::FirstSince(time) => {
                 Some(Reply::Record(history.steadily(|| past.first_since(time))?))
             }

@@ -1,0 +1,147 @@
+//! What a final block did to accounts, in the terms of those who asked for it.
+//!
+//! A record alone does not say whether a payment placed a hold, or what its request's metadata was.
+//! A member reads those from the block's inputs, so that no reader needs the inputs.
+
+mod reading;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::{
+    AccountId, Amount, Currency, Decline, Key, Leg, MAX_METADATA_BYTES, MainHeight, Opening,
+    OrderId, Place, PublicKey, ScopedKey, Timestamp, Transfer, at_most, formats,
+};
+
+/// A section ends once its entries take up this much memory.
+const SECTION_BYTES: usize = 8 << 20;
+/// The most sections in one reply.
+pub const MAX_SECTIONS: usize = 64;
+/// The most entries in one section.
+const MAX_ENTRIES: usize = SECTION_BYTES / size_of::<Entry>() + 1;
+
+/// Consecutive sections of one shard. There is at least one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sections(#[borsh(deserialize_with = "at_most::<MAX_SECTIONS, _>")] pub Vec<Section>);
+
+/// A final block, or a part of a very large one. Every member divides a block in the same way.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Section {
+    /// The main block that anchored the block.
+    pub anchored: MainHeight,
+    /// The first record that the section covers.
+    pub start: Place,
+    /// Where the next section starts: later in this block, or at the start of the next.
+    pub next: Place,
+    /// In the order of their records. A record that concerns no account has none.
+    #[borsh(deserialize_with = "at_most::<MAX_ENTRIES, _>")]
+    pub entries: Vec<Entry>,
+}
+
+/// One record, with the request that left it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    /// The record's position in its block.
+    pub index: u32,
+    /// When it happened, by the leader's clock.
+    pub time: Timestamp,
+    /// What happened.
+    pub fact: Fact,
+    /// The keyed request that did it. An arrival has none, since its request ran on another shard.
+    pub cause: Option<Arc<Cause>>,
+    /// Which of that request's legs it is.
+    pub leg: u8,
+}
+
+/// A keyed request.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cause {
+    /// The request's key.
+    pub key: ScopedKey,
+    /// The other key that the request used. A refund has one, which names the refunded leg.
+    pub second_key: Option<Key>,
+    /// The first leg that the request paid, which gives the transfer its id.
+    pub first: Option<OrderId>,
+    /// The hold that the request released: its payer, its account and that account's nonce.
+    pub released: Option<(AccountId, OrderId)>,
+    /// The caller's own bytes.
+    #[borsh(deserialize_with = "at_most::<MAX_METADATA_BYTES, _>")]
+    pub metadata: Vec<u8>,
+}
+
+/// What a record did.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Fact {
+    /// The payer was debited and the payee credited, on one shard.
+    Paid(Transfer),
+    /// The payer was debited, and the money left for another shard.
+    Sent(Transfer),
+    /// The money of a transfer that was sent reached its payee.
+    Credited(Transfer),
+    /// The money of a transfer that was sent came back to its payer.
+    Returned(Transfer),
+    /// A transfer took its nonce and moved no money.
+    Declined(Transfer, Decline),
+    /// A nonce was cancelled.
+    Cancelled(OrderId),
+    /// A request used its key and did nothing. It has the leg that failed, if a leg did.
+    RequestDeclined(AccountId, Option<Leg>, Decline),
+    /// A key of this account was cancelled.
+    KeyCancelled(AccountId),
+    /// Money went into a hold.
+    Held(Box<Held>),
+    /// A hold's account paid all that it had back.
+    Released(Transfer),
+    /// Money moved between a borrower and its till, because a credit line changed.
+    Lent(Transfer),
+    /// An account was opened.
+    Opened(Opening, Currency),
+    /// An account's owner or terms were changed.
+    Changed(AccountId, Alteration),
+    /// An issuer was given the whole supply of its currency.
+    Issued(AccountId, Currency),
+}
+
+/// A new hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Held {
+    /// The payment that is authorised.
+    pub leg: Leg,
+    /// The hold's account, and that account's nonce.
+    pub hold: OrderId,
+    /// After this time anybody may release the hold.
+    pub expires: Timestamp,
+}
+
+/// How an account was changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Alteration {
+    /// It was frozen, or with `false`, thawed.
+    Frozen(bool),
+    /// It was closed, or with `false`, reopened.
+    Closed(bool),
+    /// It was given to this owner.
+    Owner(PublicKey),
+    /// It may overdraw by so much from now on.
+    Limit(Amount),
+    /// It was an officer, and has lost its rights.
+    Dismissed,
+}
+
+impl Entry {
+    /// The memory that it takes, which is more than its encoding does.
+    pub fn size_bytes(&self) -> usize {
+        let of_cause = |cause: &Arc<Cause>| size_of::<Cause>().saturating_add(cause.metadata.len());
+        let of_hold = if let Fact::Held(_) = self.fact { size_of::<Held>() } else { 0 };
+        [size_of::<Self>(), self.cause.as_ref().map_or(0, of_cause), of_hold].into_iter().sum()
+    }
+}
+
+impl Section {
+    /// The memory that it takes.
+    pub fn size_bytes(&self) -> usize {
+        self.entries.iter().map(Entry::size_bytes).chain([size_of::<Self>()]).sum()
+    }
+}
+
+formats!(Sections = "event-sections");
