@@ -1,0 +1,200 @@
+//! An event as JSON. Pages, server-sent events, webhooks and the command all give these bytes.
+
+use std::{collections::BTreeMap, fmt};
+
+use kedge_ledger::{AccountId, Currency, Genesis, Issue, LedgerId, Leg, OrderId, Transfer};
+use kedge_service::{Alteration, Fact, Mark};
+use kedge_teller::TransferId;
+use serde::{Serialize, Serializer};
+use serde_json::Value;
+
+use crate::{Event, Position};
+
+/// What it takes to write one ledger's events.
+#[derive(Clone, Debug)]
+pub struct Wording {
+    ledger: LedgerId,
+    mark: Option<Mark>,
+    codes: BTreeMap<Currency, String>,
+}
+
+/// The layout that Standard Webhooks recommends, with an id.
+#[derive(Serialize)]
+struct Envelope<'a> {
+    id: String,
+    r#type: &'static str,
+    timestamp: Text<jiff::Timestamp>,
+    data: Data<'a>,
+}
+
+#[serde_with::skip_serializing_none]
+#[derive(Default, Serialize)]
+struct Data<'a> {
+    account: Option<Number<u64>>,
+    change: Option<Number<i128>>,
+    currency: Option<&'a str>,
+    transfer: Option<Text<Marked<TransferId>>>,
+    leg: Option<u8>,
+    from: Option<Number<u64>>,
+    to: Option<Number<u64>>,
+    amount: Option<Number<u64>>,
+    reference: Option<String>,
+    reason: Option<String>,
+    hold: Option<Text<Marked<String>>>,
+    expires_at: Option<Text<jiff::Timestamp>>,
+    owner: Option<String>,
+    limit: Option<Number<u64>>,
+    metadata: Option<Value>,
+}
+
+/// A value that is a string in JSON.
+struct Text<T>(T);
+
+/// A whole number as a string, since JavaScript would round it.
+struct Number<T>(T);
+
+/// An id. On a restored ledger, it ends with that ledger's mark.
+struct Marked<T>(T, Option<Mark>);
+
+impl Wording {
+    /// For the ledger that begins with `genesis`, and has these currencies.
+    pub fn new<'a>(genesis: &Genesis, currencies: impl IntoIterator<Item = &'a Issue>) -> Self {
+        let code = |issue: &Issue| Some((issue.currency, issue.code()?.to_owned()));
+        let codes = currencies.into_iter().filter_map(code).collect();
+        Self { ledger: genesis.id(), mark: TransferId::mark_on(genesis), codes }
+    }
+
+    /// An event's id, or a cursor.
+    pub fn cursor(&self, position: Position) -> String {
+        position.text(self.ledger)
+    }
+
+    /// Appends an event, with no line break in it or after it.
+    pub fn write(&self, event: &Event, out: &mut Vec<u8>) {
+        let envelope = Envelope {
+            id: self.cursor(event.position),
+            r#type: event.kind().into(),
+            timestamp: time(event.time),
+            data: Data {
+                account: Some(Number(event.account.get())),
+                change: event.change().map(Number),
+                metadata: event.cause.as_ref().and_then(|it| metadata_as_json(&it.metadata)),
+                ..self.particulars(event)
+            },
+        };
+        serde_json::to_writer(out, &envelope).expect("every key is a string");
+    }
+
+    fn particulars(&self, event: &Event) -> Data<'_> {
+        let cause = event.cause.as_deref();
+        let id = |id| Some(Text(Marked(id, self.mark)));
+        let first = cause.and_then(|cause| cause.first).map(TransferId::Nonce);
+        let key = || cause.and_then(|cause| id(TransferId::Key(cause.key)));
+        let reason = |why: kedge_ledger::Decline| Some(why.to_string().replace(' ', "_"));
+        match event.fact {
+            Fact::Paid(it) | Fact::Sent(it) | Fact::Credited(it) | Fact::Returned(it) => Data {
+                transfer: id(first.unwrap_or(TransferId::Nonce(it.id()))),
+                leg: Some(event.leg),
+                hold: cause
+                    .and_then(|cause| cause.released)
+                    .map(|(payer, it)| self.hold(payer, it)),
+                ..self.payment(leg_of(it))
+            },
+            Fact::Declined(it, why) => Data {
+                transfer: id(TransferId::Nonce(it.id())),
+                leg: Some(0),
+                reason: reason(why),
+                ..self.payment(leg_of(it))
+            },
+            Fact::RequestDeclined(_, leg, why) => Data {
+                transfer: key(),
+                leg: Some(event.leg),
+                reason: reason(why),
+                ..leg.map(|leg| self.payment(leg)).unwrap_or_default()
+            },
+            Fact::Cancelled(it) => Data { transfer: id(TransferId::Nonce(it)), ..Data::default() },
+            Fact::KeyCancelled(_) => Data { transfer: key(), ..Data::default() },
+            Fact::Held(ref held) => Data {
+                hold: Some(self.hold(held.leg.payer, held.hold)),
+                expires_at: Some(time(held.expires)),
+                ..self.payment(held.leg)
+            },
+            Fact::Released(it) => Data {
+                currency: self.code(it.currency),
+                transfer: first.and_then(id),
+                amount: Some(Number(it.amount.0)),
+                hold: Some(self.hold(it.payee, it.id())),
+                ..Data::default()
+            },
+            Fact::Lent(it) => self.payment(leg_of(it)),
+            Fact::Opened(opening, currency) => {
+                let owner = Some(opening.owner.to_string());
+                Data { currency: self.code(currency), owner, ..Data::default() }
+            }
+            Fact::Changed(_, Alteration::Owner(owner)) => {
+                Data { owner: Some(owner.to_string()), ..Data::default() }
+            }
+            Fact::Changed(_, Alteration::Limit(limit)) => {
+                Data { limit: Some(Number(limit.0)), ..Data::default() }
+            }
+            Fact::Changed(..) => Data::default(),
+            Fact::Issued(_, currency) => Data { currency: self.code(currency), ..Data::default() },
+        }
+    }
+
+    fn payment(&self, leg: Leg) -> Data<'_> {
+        Data {
+            currency: self.code(leg.currency),
+            from: Some(Number(leg.payer.get())),
+            to: Some(Number(leg.payee.get())),
+            amount: Some(Number(leg.amount.0)),
+            reference: leg.reference.note(),
+            ..Data::default()
+        }
+    }
+
+    /// Only the first currency can be without a code. A signer can put any number in a request that
+    /// is declined, or open an account with it, and that must not pass for the first.
+    fn code(&self, currency: Currency) -> Option<&str> {
+        let unknown = (currency != Currency::FIRST).then_some("?");
+        self.codes.get(&currency).map(String::as_str).or(unknown)
+    }
+
+    fn hold(&self, payer: AccountId, hold: OrderId) -> Text<Marked<String>> {
+        Text(Marked(format!("{payer}-{}-{}", hold.payer, hold.nonce), self.mark))
+    }
+}
+
+/// A program that signs its own requests can put any bytes there. Those are shown as text.
+fn metadata_as_json(bytes: &[u8]) -> Option<Value> {
+    let as_text = |_| String::from_utf8_lossy(bytes).into_owned().into();
+    (!bytes.is_empty()).then(|| serde_json::from_slice(bytes).unwrap_or_else(as_text))
+}
+
+fn leg_of(Transfer { payer, payee, currency, amount, reference, .. }: Transfer) -> Leg {
+    Leg { payer, payee, currency, amount, reference }
+}
+
+fn time(time: kedge_ledger::Timestamp) -> Text<jiff::Timestamp> {
+    let known = jiff::Timestamp::from_microsecond(time.0.try_into().unwrap_or(i64::MAX));
+    Text(known.unwrap_or(jiff::Timestamp::MAX))
+}
+
+impl<T: fmt::Display> Serialize for Text<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&self.0)
+    }
+}
+
+impl<T: itoa::Integer> Serialize for Number<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(itoa::Buffer::new().format(self.0))
+    }
+}
+
+impl<T: fmt::Display> fmt::Display for Marked<T> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(out)?;
+        self.1.map_or(Ok(()), |Mark(mark)| write!(out, "-r{mark:016x}"))
+    }
+}
