@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_ledger::{
-    Finding, Format, Genesis, Hash, NodeId, Seat, SecretKey, ShardId, Verdict, VerifierId,
+    Finding, Format, Genesis, Hash, Height, NodeId, Seat, SecretKey, ShardId, Verdict, VerifierId,
 };
 use kedge_proof::{Cpu, Proof, verify_on};
 use kedge_wire::{ToShard, ToVerifier};
@@ -22,10 +22,11 @@ pub struct Verifier {
 /// What came of judging a proof.
 #[derive(Debug)]
 pub struct Judged {
-    /// The verdict, for each node that should hear it.
-    pub messages: Vec<(NodeId, ToShard)>,
-    /// Why it was rejected, if it was.
-    pub rejection: Option<String>,
+    /// The verdict.
+    pub message: ToShard,
+    /// The block that was proved, which need not be the one that the request named. Or else why the
+    /// proof was rejected.
+    pub proved: Result<(ShardId, Height), String>,
 }
 
 impl Verifier {
@@ -42,26 +43,19 @@ impl Verifier {
         let (header, result) = match Proof::decode(&request.proof.joined()) {
             Err(error) => (Hash::EMPTY, Err(error.to_string())),
             Ok(proof) => {
-                let (hash, prior_root) = (proof.header.hash(), proof.header.prior_root);
-                (
-                    hash,
-                    verify_on(cpu, &self.genesis, prior_root, proof).map_err(|it| it.to_string()),
-                )
+                let header = proof.header;
+                let result = verify_on(cpu, &self.genesis, header.prior_root, proof);
+                let block = (header.shard(), header.height());
+                (header.hash(), result.map(|_| block).map_err(|it| it.to_string()))
             }
         };
         let finding = Finding { header, accepted: result.is_ok() };
         let verdict = Verdict::new(self.genesis.id(), finding, self.id, &self.key);
         let (height, sender) = (request.height, NodeId::Shard(shard, prover));
-
-        // A prover that cheats would not pass a rejection on, so its colleagues hear it too.
-        let hearers = Seat::ALL.into_iter().filter(|&seat| seat == prover || result.is_err());
-        let message =
-            |seat| (NodeId::Shard(shard, seat), ToShard::Verdict { height, prover, verdict });
         Judged {
-            messages: hearers.map(message).collect(),
-            rejection: result
-                .err()
-                .map(|why| format!("rejected {sender}'s proof of block {height}: {why}")),
+            message: ToShard::Verdict { height, prover, verdict },
+            proved: result
+                .map_err(|why| format!("rejected {sender}'s proof of block {height}: {why}")),
         }
     }
 }

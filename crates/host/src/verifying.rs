@@ -56,22 +56,46 @@ impl Verifying {
     }
 
     pub(crate) fn handle_judged(&mut self, outlet: &mut Outlet, thread: u8, judged: Judged) {
-        if let Some((_, height, arrived)) = self.threads[usize::from(thread)].take() {
-            let took_us = outlet.now.moment.since(arrived).as_micros() as u64;
-            tracing::debug!(%height, took_us, "{}", Counter::JudgingUs);
-            outlet.counters.add(Counter::JudgingUs, took_us);
-        }
+        let Some(((shard, prover), height, arrived)) = self.threads[usize::from(thread)].take()
+        else {
+            return;
+        };
+        let took = outlet.now.moment.since(arrived);
+        let took_us = took.as_micros() as u64;
+        tracing::debug!(%height, took_us, "{}", Counter::JudgingUs);
+        outlet.counters.add(Counter::JudgingUs, took_us);
         outlet.counters.count(Counter::ProofsJudged);
-        if let Some(rejection) = judged.rejection {
-            tracing::error!("{rejection}");
-            self.last_rejection = Some((outlet.now.moment, rejection));
+        let is_for_all = match judged.proved {
+            // Once verdicts are slow, colleagues may prove the block again, and need not wait again.
+            Ok(block) => {
+                block == (shard, height) && (self.drop_copies(block) || took > Hearing::PATIENCE)
+            }
+            // A prover that cheats would not pass a rejection on.
+            Err(rejection) => {
+                tracing::error!("{rejection}");
+                self.last_rejection = Some((outlet.now.moment, rejection));
+                true
+            }
+        };
+        for seat in Seat::ALL.into_iter().filter(|&seat| is_for_all || seat == prover) {
+            outlet.send(NodeId::Shard(shard, seat), judged.message.clone());
         }
-        judged.messages.into_iter().for_each(|(to, message)| outlet.send(to, message));
         self.start(outlet);
     }
 
     pub(crate) fn gauge(&self, gauges: &mut Gauges) {
         gauges.set("verifier.queue_bytes", self.queued_bytes as u64, self.max_queued_bytes);
+    }
+
+    /// Drops the proofs of an accepted block that still wait, and tells whether there were any.
+    fn drop_copies(&mut self, block: (ShardId, Height)) -> bool {
+        let before = self.queue.len();
+        self.queue.retain(|(_, (shard, _), request)| {
+            let is_copy = (*shard, request.height) == block;
+            self.queued_bytes -= if is_copy { request.proof.len() } else { 0 };
+            !is_copy
+        });
+        self.queue.len() < before
     }
 
     fn start(&mut self, outlet: &mut Outlet) {

@@ -32,7 +32,7 @@ pub enum ToShard {
     Prove(ProofTask),
     /// From a colleague to the leader, or to all while it hears no leader.
     Pulse(Pulse),
-    /// From a verifier. An acceptance goes to the prover, and a rejection to the whole committee.
+    /// From a verifier. A prompt acceptance goes to the prover, and any other verdict to the whole committee.
     Verdict {
         /// The block.
         height: Height,

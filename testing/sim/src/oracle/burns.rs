@@ -117,9 +117,10 @@ impl Burns {
             }
             (_, &Message::Shard(ToShard::Verdict { height, prover, verdict })) => require!(
                 !verdict.finding.accepted
-                    || (to.seat() == Some(prover) && self.submitted.contains(&(to, height, from))),
+                    || (to.colleague(prover))
+                        .is_some_and(|prover| self.submitted.contains(&(prover, height, from))),
                 "P9",
-                "{from} accepts a forged proof of block {height} from {to}"
+                "{from} tells {to} that it accepts seat {prover}'s forged proof of block {height}"
             ),
             _ => {}
         }

@@ -107,8 +107,6 @@ impl World {
         if how == Stop::PowerLoss {
             machine.has_power = false;
             machine.disk.power_loss(self.dice.any());
-            // The seeds that tests name were chosen with two draws here.
-            self.dice.any();
         }
         self.agenda.retain(|due| match *due {
             Due::Wake(at) | Due::Restart(at) => at != node,
