@@ -145,21 +145,21 @@ impl Form {
         self.detours[seat.index()] = Duration::ZERO;
     }
 
-    /// One of the `idle` followers that has sat out long enough to be tried on this block.
+    /// Whether `seat` has sat out long enough to be tried on a task of this cost.
+    pub(super) fn needs_audition(&self, now: Moment, seat: Seat, cost: Duration) -> bool {
+        now.since(self.tried_at[seat.index()]) >= AUDITION_AFTER.max(10 * cost)
+            && self.delay(seat, cost) > cost / GRAIN
+    }
+
     pub(super) fn start_audition(
         &mut self,
         now: Moment,
-        idle: &[Seat],
+        seat: Seat,
         height: Height,
         cost: Duration,
-    ) -> Option<Seat> {
-        let seat = idle.iter().copied().find(|seat| {
-            now.since(self.tried_at[seat.index()]) >= AUDITION_AFTER.max(10 * cost)
-                && self.delay(*seat, cost) > cost / GRAIN
-        })?;
+    ) {
         self.note_turn(now, seat);
         self.auditions[seat.index()] = Some((height, cost));
-        Some(seat)
     }
 
     /// Whether `seat` is busy with an audition on one of the blocks that are still unproved.
