@@ -19,6 +19,12 @@ pub(super) enum Goal {
     CreditNearCalm(u32),
     /// Credit p99 is at most this.
     Credit { whole_ms: u32, segments_ms: u32 },
+    /// Acknowledgement p99 is at most so many milliseconds.
+    Ack(u32),
+    /// From one second of the trouble to another, credit p99 is at most so many milliseconds.
+    CreditDuring(u32, u32, u32),
+    /// Credit p99 is at most so many milliseconds for the payers of every shard.
+    WorstShard(u32),
     /// Credit p99.9 is within so many percent of p99.
     CreditTail(u32),
     /// No credit of the whole run takes longer than so many milliseconds.
@@ -66,6 +72,19 @@ impl Goal {
                 let what = format!("credit p99 from {from} s on");
                 report.at_most(what, payments.credit().p99(), bound.into(), "ms");
             }
+            Self::Ack(ms) => {
+                report.at_most("acknowledgement p99", payments.ack().p99(), ms.into(), "ms");
+            }
+            Self::CreditDuring(from, to, ms) => {
+                let [from, to] = [from, to].map(|it| WARM_UP + f64::from(it));
+                let p99 = run.payments().due(from..to).credit().p99();
+                report.at_most(format!("credit p99 from {from} to {to} s"), p99, ms.into(), "ms");
+            }
+            Self::WorstShard(ms) => {
+                let p99 = |shard| payments.between(|source, _| source == shard).credit().p99();
+                let worst = size.shards().map(p99).fold(f64::NAN, f64::max);
+                report.at_most("the worst shard's credit p99", worst, ms.into(), "ms");
+            }
             Self::CreditTail(percent) => {
                 let credit = payments.credit();
                 let what =
@@ -110,6 +129,12 @@ impl Measured<'_> {
             ));
         }
         report.note(format!("whole run: {payments}"));
+        let each = |longest: fn(&Payments) -> f64| {
+            let of = |second: u32| longest(&payments.due(second.into()..(second + 1).into()));
+            Vec::from_iter((0..end as u32).map(of))
+        };
+        report.note(format!("longest credit of each second: {:.0?}", each(|it| it.credit().max())));
+        report.note(format!("longest acknowledgement of each: {:.0?}", each(|it| it.ack().max())));
         let (all, later) =
             (self.run.samples.elections(), self.run.samples.elections_since(WARM_UP));
         let early = all.saturating_sub(later);

@@ -9,10 +9,11 @@ mod trouble;
 
 use anyhow::Result;
 use kedge_ledger::ShardId;
+use kedge_load::Workload;
 
 use self::{
     goal::{Goal, Measured},
-    trouble::{Part, Script, Slowness, Trouble},
+    trouble::{AWAY, Loss, Part, Script, Slowness, Trouble},
 };
 use super::{Calm, Flags, Load, Plot, Report, Run, Size};
 
@@ -39,7 +40,9 @@ pub(super) enum Drill {
     MainLeaderDelay,
     /// A shard's leader runs for only 25 ms in every 100.
     LeaderCpu,
-    /// The same for a follower, which proves.
+    /// A shard's leader runs for only a sixth of the time.
+    LeaderThrottled,
+    /// A follower, which proves, runs for only 25 ms in every 100.
     ProverCpu,
     /// The same for a main follower, which verifies.
     VerifierCpu,
@@ -49,6 +52,14 @@ pub(super) enum Drill {
     ZoneLostRestart,
     /// The round trips between the zones are 30, 40 and 60 ms.
     DistantZones,
+    /// Three regions with round trips of 20, 60 and 70 ms, and 4,700 payments a second on each shard.
+    Regions,
+    /// The same, and the leaders' region is frozen for 25 s.
+    RegionLost,
+    /// The same, and a survivor is killed and started after 10 s of that.
+    RegionSecondFault,
+    /// The followers of every shard are restarted cleanly, one after another.
+    FollowerRestarts,
     /// Every node is restarted cleanly, one after another.
     RollingRestart,
     /// A shard is cut off from the main shard for 8 s.
@@ -88,6 +99,9 @@ impl Drill {
             Self::LeaderLoss => slow(Part::Leader, Slowness::Loss),
             Self::MainLeaderDelay => slow(Part::MainLeader, Slowness::Delay),
             Self::LeaderCpu => slow(Part::Leader, Slowness::Cpu),
+            Self::LeaderThrottled => {
+                row(Trouble::Slow(Part::Leader, Slowness::Throttled), 20.0, 4.0, &[AckNearCalm(25)])
+            }
             Self::ProverCpu => slow(Part::Prover, Slowness::Cpu),
             Self::VerifierCpu => slow(Part::Verifier, Slowness::Cpu),
             Self::ZoneLost => {
@@ -99,6 +113,24 @@ impl Drill {
             Self::DistantZones => {
                 let goals = &[Credit { whole_ms: 1750, segments_ms: 1750 }, Elections(0)];
                 row(Trouble::Distance, 30.0, 0.0, goals)
+            }
+            Self::Regions => {
+                let goals = &[Ack(50), CreditDuring(0, 20, 1200), WorstShard(1300), Elections(0)];
+                row(Trouble::Regions(Loss::None), 20.0, 0.0, goals)
+            }
+            Self::RegionLost => {
+                let goals = &[
+                    LongestCredit(5000),
+                    CreditDuring(10, AWAY, 1700),
+                    CreditDuring(AWAY, 2 * AWAY, 1700),
+                ];
+                row(Trouble::Regions(Loss::Leaders), f64::from(2 * AWAY), 10.0, goals)
+            }
+            Self::RegionSecondFault => {
+                row(Trouble::Regions(Loss::AndSurvivor), AWAY.into(), 10.0, &[WritesResume(2000)])
+            }
+            Self::FollowerRestarts => {
+                row(Trouble::FollowerRestarts, 32.0, -IN_FLIGHT, &[CreditNearCalm(5)])
             }
             Self::RollingRestart => {
                 row(Trouble::RollingRestart, 75.0, -IN_FLIGHT, &[CreditNearCalm(5)])
@@ -125,7 +157,9 @@ impl Drill {
         let row = self.row();
         let size = row.size(flags);
         let end = WARM_UP + size.seconds;
-        let load = Load::peak(&size, end)?;
+        let is_wide = matches!(row.trouble, Trouble::Regions(_));
+        let workload = if is_wide { Workload::Scatter } else { Workload::Peak };
+        let load = Load::workload(&size, workload, size.rate, None, 0.0..end)?;
         let calm = match row.goals.iter().any(|goal| goal.needs_calm()) {
             true => Some(Calm::new(flags, &size, &load).await?),
             false => None,
@@ -157,10 +191,17 @@ impl Row {
     fn size(&self, flags: &Flags) -> Size {
         let relayed = self.trouble.needs_relays();
         let fit = |size| Size { zoned: true, relayed, clients_relayed: relayed, ..size };
-        let (mut full, quick) = (Size::peak(self.seconds), Size::small(self.seconds.min(30.0)));
+        let (mut full, mut quick) = (Size::peak(self.seconds), Size::small(self.seconds.min(30.0)));
         if matches!(self.trouble, Trouble::RepeatedRestarts | Trouble::CommitteeRestart) {
             // What there is to replay follows from the load on one shard.
             (full.shards, full.accounts, full.rate) = (1, full.accounts / 4, 8000.0);
+        }
+        if matches!(self.trouble, Trouble::Regions(_)) {
+            full.rate = 4700.0 * f64::from(full.shards);
+            quick.seconds = self.seconds;
+            for size in [&mut full, &mut quick] {
+                size.settings.push("links.added_round_trips_ms=[20,60,70]".into());
+            }
         }
         flags.size(fit(full), fit(quick))
     }

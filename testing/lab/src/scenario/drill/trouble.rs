@@ -27,7 +27,9 @@ const PACKET_DELAY: Duration = Duration::from_millis(100);
 const PACKET_LOSS: f64 = 0.05;
 /// A starved process runs and is stopped in turn, as one is that has used up a quota.
 const RUNS_FOR: Duration = Duration::from_millis(25);
-const STOPPED_FOR: Duration = Duration::from_millis(75);
+/// For how many seconds a lost region is away, and after how many a survivor crashes.
+pub(super) const AWAY: u32 = 25;
+const SECOND_FAULT: f64 = 10.0;
 /// The round trips between zones. The clients are in the first.
 const ROUND_TRIPS_MS: [[u64; 3]; 3] = [[0, 30, 40], [30, 0, 60], [40, 60, 0]];
 const CUT_OFF: f64 = 8.0;
@@ -47,11 +49,21 @@ pub(super) enum Trouble {
     ZoneLost,
     ZoneLostRestart,
     Distance,
+    Regions(Loss),
+    FollowerRestarts,
     RollingRestart,
     CutOffFromMain,
     SilentDeaths,
     RepeatedRestarts,
     CommitteeRestart,
+}
+
+/// What a ledger in three regions loses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Loss {
+    None,
+    Leaders,
+    AndSurvivor,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -74,6 +86,8 @@ pub(super) enum Slowness {
     Loss,
     #[display("starved of CPU")]
     Cpu,
+    #[display("throttled")]
+    Throttled,
 }
 
 pub(super) struct Script<'a> {
@@ -102,10 +116,12 @@ impl Script<'_> {
             self.stage.at(WARM_UP).await;
         }
         match trouble {
-            Trouble::None => {}
+            Trouble::None | Trouble::Regions(Loss::None) => {}
+            Trouble::Regions(loss) => return self.lose_region(loss).await,
+            Trouble::FollowerRestarts => self.follower_restarts().await?,
             Trouble::Slow(part, slowness) => self.slow(part, slowness).await?,
             Trouble::Distance => self.stage.ledger.shape_links(distance)?,
-            Trouble::RollingRestart => self.rolling_restart().await?,
+            Trouble::RollingRestart => self.restart_in_turn(self.stage.ledger.nodes()).await?,
             Trouble::SilentDeaths => self.silent_deaths().await?,
             Trouble::RepeatedRestarts => self.repeated_restarts().await?,
             Trouble::ZoneLost => return self.lose_zone(false).await,
@@ -131,7 +147,10 @@ impl Script<'_> {
                 Slowness::Disk => (slow_disk(stage, node, until).await?, "syncs were held up"),
                 Slowness::Delay => (delay(stage, node, until).await?, "ms went on one answer"),
                 Slowness::Loss => (lose(stage, node, until).await?, "packets were dropped"),
-                Slowness::Cpu => (starve(stage, node, until).await?, "times it was stopped"),
+                Slowness::Cpu => (starve(stage, node, 3, until).await?, "times it was stopped"),
+                Slowness::Throttled => {
+                    (starve(stage, node, 5, until).await?, "times it was stopped")
+                }
             };
             ensure!(count > 0, "the fault did not take hold at {node}: no {what}");
             Ok(format!("{node}: {count} {what}"))
@@ -171,9 +190,40 @@ impl Script<'_> {
         Ok(started_s)
     }
 
+    async fn lose_region(&mut self, loss: Loss) -> Result<Option<f64>> {
+        let (stage, ledger) = (self.stage, &self.stage.ledger);
+        let is_lost = |node: &NodeId| node.seat().is_some_and(|seat| zone(seat) == 0);
+        let lost = Vec::from_iter(ledger.nodes().into_iter().filter(is_lost));
+        stage.mark("region lost");
+        lost.iter().try_for_each(|&node| ledger.strike(Fault::Paused, node))?;
+        let mut started_s = None;
+        if loss == Loss::AndSurvivor {
+            stage.at(WARM_UP + SECOND_FAULT - 1.0).await;
+            let leader = stage.leader(Some(self.shard)).await?;
+            let mut members = Stage::members(Some(self.shard)).into_iter();
+            let node = members.find(|it| !is_lost(it) && *it != leader).context("none survives")?;
+            stage.at(WARM_UP + SECOND_FAULT).await;
+            ledger.strike(Fault::Killed, node)?;
+            started_s = Some(stage.mark(format!("{node} killed and started")));
+            ledger.revive(node)?;
+        }
+        stage.at(WARM_UP + f64::from(AWAY)).await;
+        stage.mark("region back");
+        lost.iter().try_for_each(|&node| ledger.revive(node)).map(|()| started_s)
+    }
+
+    async fn follower_restarts(&mut self) -> Result<()> {
+        let (stage, mut followers) = (self.stage, Vec::new());
+        for shard in self.size.shards().map(Some) {
+            let leader = stage.leader(shard).await?;
+            followers.extend(Stage::members(shard).into_iter().filter(|&it| it != leader));
+        }
+        self.restart_in_turn(followers).await
+    }
+
     /// The restarts are spread over the load, and each waits until the one before is healthy.
-    async fn rolling_restart(&mut self) -> Result<()> {
-        let (stage, nodes) = (self.stage, self.stage.ledger.nodes());
+    async fn restart_in_turn(&mut self, nodes: Vec<NodeId>) -> Result<()> {
+        let stage = self.stage;
         let (period, mut in_time) = (self.size.seconds / nodes.len() as f64, 0.0);
         for (nth, &node) in nodes.iter().enumerate() {
             stage.at(WARM_UP + nth as f64 * period).await;
@@ -286,11 +336,12 @@ async fn delay(stage: &Stage, node: NodeId, until: f64) -> Result<u64> {
     stage.ledger.shape_links(|_, _| Condition::Whole).map(|()| took.as_millis() as u64)
 }
 
-async fn starve(stage: &Stage, node: NodeId, until: f64) -> Result<u64> {
+/// It is stopped for `rests` times as long as it runs.
+async fn starve(stage: &Stage, node: NodeId, rests: u32, until: f64) -> Result<u64> {
     let mut stops = 0;
     while stage.now() < until {
         stage.ledger.strike(Fault::Paused, node)?;
-        sleep(STOPPED_FOR).await;
+        sleep(rests * RUNS_FOR).await;
         stage.ledger.revive(node)?;
         sleep(RUNS_FOR).await;
         stops += 1;
