@@ -1,19 +1,10 @@
-//! `kedge audit` and `kedge export`: a whole ledger at an anchored height.
+//! `kedge audit`: a whole ledger at an anchored height, added up.
 
-use std::{
-    cell::RefCell,
-    env,
-    io::{self, BufWriter},
-};
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use kedge_client::{Client, Cut};
 use kedge_ledger::{AccountId, Amount, MainHeight, Nonce, Standing};
-use kedge_load::{Audit, Source, Spool, Spooled, Standings};
-use serde::{
-    Serialize, Serializer,
-    ser::{Error, SerializeSeq},
-};
+use kedge_load::{Audit, CurrencyAudit, Source, Standings};
+use serde::Serialize;
 use serde_with::{As, DisplayFromStr};
 
 use crate::{
@@ -25,10 +16,10 @@ use crate::{
 #[derive(clap::Args)]
 pub(crate) struct Args {
     #[command(flatten)]
-    target: Target,
+    pub(crate) target: Target,
     /// The anchored height to read at [default: the newest]
     #[arg(long, value_name = "H")]
-    at: Option<MainHeight>,
+    pub(crate) at: Option<MainHeight>,
 }
 
 /// Accounts as `balance` prints them in JSON.
@@ -37,31 +28,6 @@ pub(crate) struct Listing {
     /// The anchored height, unless the accounts were read as they stand.
     pub(crate) height: Option<MainHeight>,
     pub(crate) accounts: Vec<Holding>,
-}
-
-/// What `export` prints in JSON.
-#[derive(Serialize)]
-struct Export<'a> {
-    #[serde(with = "As::<DisplayFromStr>")]
-    supply: Amount,
-    /// The money that has left its payers and is in no account yet.
-    #[serde(with = "As::<DisplayFromStr>")]
-    in_flight: u128,
-    height: MainHeight,
-    accounts: Streamed<'a>,
-}
-
-/// A list that is read as it is printed.
-struct Streamed<'a>(RefCell<&'a mut dyn Iterator<Item = io::Result<(AccountId, Standing)>>>);
-
-impl Serialize for Streamed<'_> {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut list = serializer.serialize_seq(None)?;
-        for row in &mut *self.0.borrow_mut() {
-            list.serialize_element(&Holding::from(row.map_err(S::Error::custom)?))?;
-        }
-        list.end()
-    }
 }
 
 #[derive(Serialize)]
@@ -87,39 +53,6 @@ pub(crate) fn run(args: Args) -> Result<()> {
     })
 }
 
-pub(crate) fn export(args: Args) -> Result<()> {
-    args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
-        let cut = connection.cut(args.at).await?;
-        let spool = Spool::new(tempfile::tempfile().with_context(no_room)?);
-        let ledger = Watched::new(&connection.client);
-        let parts = kedge_load::read_accounts(&ledger, &cut, move || spool.sink()).await?;
-        drop(ledger);
-        // The main shard anchors no height at which accounts and receipts do not make the supply.
-        let supply = connection.client.genesis().supply;
-        let in_flight = u128::from(supply).checked_sub(parts.iter().map(Spooled::total).sum());
-        let in_flight = in_flight.context("the accounts hold more than the supply; run `kedge audit`")?;
-        let mut rows = Spool::merge(parts).with_context(no_room)?;
-        if args.target.json {
-            let accounts = Streamed(RefCell::new(&mut rows));
-            let export = Export { supply, in_flight, height: cut.height, accounts };
-return output::print_json(&export);
-        }
-        Standings::write(rows, &mut BufWriter::with_capacity(1 << 16, io::stdout().lock()))?;
-        output::remark!(
-            "at anchored height {}, these accounts and {} in flight between shards make the supply of {}",
-            cut.height,
-            grouped(in_flight),
-            grouped(supply)
-        );
-        Ok(())
-    })
-}
-
-fn no_room() -> String {
-    let folder = env::temp_dir();
-    format!("cannot sort the accounts in {}; set TMPDIR to a folder with room", folder.display())
-}
-
 pub(crate) async fn audit(
     source: &impl Source<Error: Into<anyhow::Error>>,
     cut: &Cut,
@@ -137,6 +70,14 @@ pub(crate) fn summary(audit: &Audit) -> String {
         ["receipts in flight".into(), grouped(audit.receipts), grouped(audit.in_flight)],
         ["supply".into(), String::new(), grouped(audit.supply)],
     ];
+    let later = audit.currencies.iter().flat_map(|it @ CurrencyAudit { code, .. }| {
+        [
+            [format!("{code} accounts"), grouped(it.accounts), grouped(it.balances)],
+            [format!("{code} receipts in flight"), grouped(it.receipts), grouped(it.in_flight)],
+            [format!("{code} supply"), String::new(), grouped(it.supply)],
+            [format!("{code} issued"), String::new(), grouped(it.issued)],
+        ]
+    });
     let verdict = if audit.ok {
         "ok: every account and receipt is under an anchored root, and they add up to the supply"
     } else {
@@ -150,5 +91,5 @@ pub(crate) fn summary(audit: &Audit) -> String {
         ),
     };
     let title = format!("anchored height {}", audit.height);
-    format!("{}\n{verdict}", table([&title, ">count", ">money"], rows))
+    format!("{}\n{verdict}", table([&title, ">count", ">money"], rows.into_iter().chain(later)))
 }

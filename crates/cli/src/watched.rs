@@ -3,8 +3,8 @@
 use indicatif::ProgressBar;
 use kedge_client::Cut;
 use kedge_ledger::{
-    BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Evidence, Genesis, Residents,
-    Scanned, Sequence, ShardId,
+    BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Evidence, Genesis, Issue,
+    Residents, Scanned, Sequence, ShardId,
 };
 use kedge_load::Source;
 
@@ -28,6 +28,10 @@ impl<L: Source> Source for Watched<L> {
 
     fn genesis(&self) -> &Genesis {
         self.ledger.genesis()
+    }
+
+    async fn currencies(&self) -> Result<Vec<Issue>, L::Error> {
+        self.ledger.currencies().await
     }
 
     async fn scan<S: BucketSink>(

@@ -17,18 +17,19 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_ledger::{AccountId, BucketId, BucketSink, BucketSummary, Residents, Standing};
+use kedge_ledger::{Account, AccountId, BucketId, BucketSink, BucketSummary, Residents};
 
 const BUFFER_BYTES: usize = 16 << 10;
 
-/// A file that takes 24 bytes for each account, and that several shards can fill at once.
+/// A file with a row for each account, which several shards can fill at once.
 #[derive(Clone, Debug)]
 pub struct Spool(Arc<(File, AtomicU64)>);
 
 /// The buckets that one scan has put in a [`Spool`].
 #[derive(Debug)]
-pub struct Spooled {
+pub struct Spooled<T> {
     spool: Spool,
+    pick: fn(Account) -> Option<T>,
     /// Where each bucket is in the file, and how many accounts it has.
     buckets: io::Result<Vec<(Range<u64>, u32)>>,
     total: u128,
@@ -40,15 +41,15 @@ impl Spool {
         Self(Arc::new((file, AtomicU64::new(0))))
     }
 
-    /// A sink for one scan.
-    pub fn sink(&self) -> Spooled {
-        Spooled { spool: self.clone(), buckets: Ok(Vec::new()), total: 0 }
+    /// A sink for one scan. It keeps what `pick` gives of each account.
+    pub fn sink<T>(&self, pick: fn(Account) -> Option<T>) -> Spooled<T> {
+        Spooled { spool: self.clone(), pick, buckets: Ok(Vec::new()), total: 0 }
     }
 
     /// Every account of `parts`, in order of number.
-    pub fn merge(
-        parts: Vec<Spooled>,
-    ) -> io::Result<impl Iterator<Item = io::Result<(AccountId, Standing)>>> {
+    pub fn merge<T: BorshDeserialize>(
+        parts: Vec<Spooled<T>>,
+    ) -> io::Result<impl Iterator<Item = io::Result<(AccountId, T)>>> {
         let (mut cursors, mut next) = (Vec::new(), BinaryHeap::new());
         for Spooled { spool, buckets, .. } in parts {
             for (range, count) in buckets? {
@@ -61,40 +62,42 @@ impl Spool {
             let Some(mut first) = next.peek_mut() else { return Ok(None) };
             let Reverse((id, index)) = *first;
             let (rows, left) = &mut cursors[index];
-            let standing = Standing::deserialize_reader(rows)?;
+            let row = T::deserialize_reader(rows)?;
             *left -= 1;
             if *left == 0 {
                 PeekMut::pop(first);
             } else {
                 *first = Reverse((AccountId::deserialize_reader(rows)?, index));
             }
-            Ok(Some((id, standing)))
+            Ok(Some((id, row)))
         };
         Ok(std::iter::from_fn(move || step().transpose()))
     }
 
-    fn append(&self, bucket: BucketId, accounts: &Residents) -> io::Result<Range<u64>> {
-        let ((file, end), mut rows) = (&*self.0, Vec::new());
-        accounts.of(bucket).try_for_each(|(id, it)| (id, it.standing()).serialize(&mut rows))?;
+    fn append(&self, picked: impl Iterator<Item: BorshSerialize>) -> io::Result<(Range<u64>, u32)> {
+        let ((file, end), mut rows, mut count) = (&*self.0, Vec::new(), 0);
+        picked.inspect(|_| count += 1).try_for_each(|row| row.serialize(&mut rows))?;
         let start = end.fetch_add(rows.len() as u64, Ordering::Relaxed);
         file.write_all_at(&rows, start)?;
-        Ok(start..start + rows.len() as u64)
+        Ok((start..start + rows.len() as u64, count))
     }
 }
 
-impl Spooled {
+impl<T> Spooled<T> {
     /// The sum of its buckets' totals.
     pub fn total(&self) -> u128 {
         self.total
     }
 }
 
-impl BucketSink for Spooled {
+impl<T: BorshSerialize + 'static> BucketSink for Spooled<T> {
     fn take(&mut self, bucket: BucketId, accounts: &Residents, summary: BucketSummary) {
         self.total += u128::from(summary.total);
         let Ok(buckets) = &mut self.buckets else { return };
-        match self.spool.append(bucket, accounts) {
-            Ok(range) => buckets.push((range, accounts.count())),
+        let picked = accounts.of(bucket).filter_map(|(id, it)| Some((id, (self.pick)(it)?)));
+        match self.spool.append(picked) {
+            Ok((_, 0)) => {}
+            Ok(extent) => buckets.push(extent),
             Err(error) => self.buckets = Err(error),
         }
     }
@@ -117,12 +120,12 @@ impl Read for Extent {
 mod tests {
     use std::collections::BTreeMap;
 
-    use kedge_ledger::{Account, Amount, BucketMap, PublicKey, Scan, ShardId, State};
+    use kedge_ledger::{Amount, BucketMap, PublicKey, Scan, ShardId, Standing, State};
 
     use super::*;
 
     /// Dense numbers and far ones, on three shards.
-    fn spooled(spool: &Spool) -> (BTreeMap<AccountId, Account>, Vec<Spooled>) {
+    fn spooled(spool: &Spool) -> (BTreeMap<AccountId, Account>, Vec<Spooled<Standing>>) {
         let numbers = (0..20_000).chain((0..2000).map(|nth| nth * 4096 * 100_003));
         let entry =
             |it| (AccountId::new(it).unwrap(), Account::new(PublicKey([1; 32]), Amount(it)));
@@ -131,7 +134,8 @@ mod tests {
             let own = accounts.clone().into_iter().filter(|it| map.shard_of(it.0) == shard);
             let state = State::origin(shard, map.clone(), own).unwrap();
             let bytes = borsh::to_vec(state.sealed()).unwrap();
-            let (scanned, part) = Scan::read(&mut &bytes[..], |_| spool.sink()).unwrap();
+            let (scanned, part) =
+                Scan::read(&mut &bytes[..], |_| spool.sink(|it| Some(it.standing()))).unwrap();
             assert!(scanned.has_root(state.summary().root()));
             part
         };

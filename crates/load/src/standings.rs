@@ -5,7 +5,7 @@ use std::{
     path::Path,
 };
 
-use kedge_ledger::{AccountId, BucketId, BucketSink, BucketSummary, Residents, Standing};
+use kedge_ledger::{AccountId, BucketId, BucketSink, BucketSummary, Currency, Residents, Standing};
 
 use crate::{
     BadLine, FileError,
@@ -14,7 +14,7 @@ use crate::{
 
 const HEADER: &str = "account,balance,nonce";
 
-/// A whole ledger at one anchored height, in 24 bytes an account.
+/// The accounts of the first currency at one anchored height, in 24 bytes an account.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Standings(Vec<(AccountId, Standing)>);
 
@@ -24,7 +24,8 @@ pub(crate) struct Unsorted(pub(crate) Vec<(AccountId, Standing)>);
 
 impl BucketSink for Unsorted {
     fn take(&mut self, bucket: BucketId, accounts: &Residents, _: BucketSummary) {
-        self.0.extend(accounts.of(bucket).map(|(id, account)| (id, account.standing())));
+        let first = accounts.of(bucket).filter(|(_, it)| it.terms.currency == Currency::FIRST);
+        self.0.extend(first.map(|(id, account)| (id, account.standing())));
     }
 }
 

@@ -19,6 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::TokenSecret;
 
+/// On a trial ledger, accounts from this number on are the custodian's. Tellers open theirs there.
+const TRIAL_KEYS_END: u64 = 1 << 32;
+
 /// The file as it is written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -57,6 +60,9 @@ pub struct KeysFile {
     pub first_lane: u64,
     /// How many lanes there are, with consecutive numbers.
     pub lanes: u32,
+    /// Whether the lanes were given the right to replace any account's owner.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub recover: bool,
 }
 
 /// The `[tls]` of a [`ConfigFile`].
@@ -132,15 +138,21 @@ impl Config {
 
     /// Reads the signing keys.
     pub fn keyring(&self) -> Result<Keyring, ConfigError> {
-        let KeysFile { custodian, first_lane, lanes } = &self.file.keys;
+        let KeysFile { custodian, first_lane, lanes, .. } = &self.file.keys;
         let lanes = *first_lane..first_lane.saturating_add((*lanes).into());
         if let Some(file) = custodian {
             let key = SecretKey::from_seed(read_seed(&self.folder.join(file))?);
             return Ok(Custodian { key, lanes }.into());
         }
         let trial: Trial = self.cluster.trial.ok_or(ConfigError::NoKeys)?;
-        let holder = AccountId::new(1).ok().filter(|_| trial.custodial);
-        let has_own_key = move |account| Some(trial.key_holder(account)) != holder;
+        let holder = AccountId::new(if trial.custodial { 1 } else { TRIAL_KEYS_END }).ok();
+        let holder = holder.filter(|_| trial.custodial || !lanes.is_empty());
+        let custodians = lanes.clone();
+        let has_own_key = move |it: AccountId| {
+            it.get() < TRIAL_KEYS_END
+                && !custodians.contains(&it.get())
+                && Some(trial.key_holder(it)) != holder
+        };
         Ok(Keyring {
             custodian: holder.map(|holder| Custodian { key: trial.key(holder), lanes }),
             own_key: Box::new(move |account| has_own_key(account).then(|| trial.key(account))),

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cut.bin            every shard's header in one certified main block
+//! roster.bin         a roster from after that block, for its currencies; the first release wrote none
 //! accounts-N.bin     shard N's books and accounts after that block
 //! receipts-N.bin     the bundles that it had sent and that had not arrived, with their evidence
 //! moving-N.bin       the accounts of the buckets that those bundles hand over
@@ -27,6 +28,8 @@ pub(super) const BUFFER_BYTES: usize = 1 << 16;
 pub(super) enum Part {
     #[display("cut.bin")]
     Cut,
+    #[display("roster.bin")]
+    Roster,
     #[display("accounts-{_0}.bin")]
     Accounts(ShardId),
     #[display("receipts-{_0}.bin")]

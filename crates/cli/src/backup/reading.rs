@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use kedge_client::Cut;
 use kedge_ledger::{
     Account, AccountId, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Evidence,
-    Genesis, Receipt, Residents, Scan, Scanned, Sequence, ShardId,
+    Genesis, Issue, Receipt, Residents, RosterEvidence, Scan, Scanned, Sequence, ShardId,
 };
 use kedge_load::{Audit, Source};
 
@@ -23,9 +23,10 @@ use crate::audit;
 /// What is kept of a backup that has passed its audit.
 #[derive(Default)]
 pub(super) struct Contents {
-    /// The accounts that a restore may change: the treasury, and the parties to the receipts.
+    /// The accounts that a restore may change: the issuers, and the parties to the receipts.
     pub(super) accounts: BTreeMap<AccountId, Account>,
     pub(super) receipts: Vec<Receipt>,
+    pub(super) currencies: Vec<Issue>,
     stored: BTreeMap<BucketId, Stored>,
     moving: BTreeMap<BucketId, Residents>,
     /// The first empty slot of each bucket that has accounts.
@@ -66,13 +67,30 @@ pub(super) async fn check(genesis: &Arc<Genesis>, folder: Folder) -> Result<(Aud
     let receipts =
         Vec::from_iter(bundles.iter().flatten().flat_map(|it| &it.claim.receipts).copied());
     let parties = receipts.iter().map(Receipt::transfer).flat_map(|it| [it.payer, it.payee]);
-    let wanted = parties.chain([AccountId::TREASURY]).map(|id| (id.bucket(), id.slot())).collect();
+    let currencies = read_currencies(genesis, &folder)?;
+    let issuers = currencies.iter().map(|it| it.issuer.account).chain([AccountId::TREASURY]);
+    let wanted = parties.chain(issuers).map(|id| (id.bucket(), id.slot())).collect();
     let keeper = Keeper { wanted: Arc::new(wanted), contents: Arc::default() };
 
-    let reading = Reading { genesis: genesis.clone(), folder, bundles, keeper };
+    let reading = Reading { genesis: genesis.clone(), folder, bundles, currencies, keeper };
     let found = audit::audit(&reading, &cut).await?;
     ensure!(found.ok, "the backup is damaged; use another:\n{}", audit::summary(&found));
-    Ok((found, Contents { receipts, ..reading.keeper.contents(mem::take) }))
+    Ok((
+        found,
+        Contents { receipts, currencies: reading.currencies, ..reading.keeper.contents(mem::take) },
+    ))
+}
+
+/// If the file is missing, the audit finds any money that it should have defined.
+fn read_currencies(genesis: &Genesis, folder: &Folder) -> Result<Vec<Issue>> {
+    if !folder.path(Part::Roster).try_exists()? {
+        return Ok(Vec::new());
+    }
+    let evidence: RosterEvidence = folder.read(Part::Roster)?;
+    evidence
+        .check(genesis)
+        .context("the backup is damaged: that genesis did not make its roster")?;
+    Ok(evidence.roster.currencies().copied().collect())
 }
 
 #[derive(Clone)]
@@ -81,6 +99,7 @@ struct Reading {
     folder: Folder,
     /// By shard.
     bundles: Arc<[Vec<Evidence<Bundle>>]>,
+    currencies: Vec<Issue>,
     keeper: Keeper,
 }
 
@@ -115,6 +134,10 @@ impl Source for Reading {
 
     fn genesis(&self) -> &Genesis {
         &self.genesis
+    }
+
+    async fn currencies(&self) -> Result<Vec<Issue>> {
+        Ok(self.currencies.clone())
     }
 
     async fn scan<S: BucketSink>(

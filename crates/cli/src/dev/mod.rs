@@ -78,7 +78,7 @@ pub(crate) struct Args {
     /// Change a setting of every node, for this run and later ones
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Assignment>,
-    /// Start no teller, and open no lanes for one
+    /// Start no teller, open no lanes for one, and add no currency
     #[arg(long)]
     no_teller: bool,
 }
@@ -209,6 +209,7 @@ async fn supervise(
     let ledger = Ledger::open(folder)?;
     // An earlier run may have left one.
     _ = fs::remove_file(teller::listing_file(folder));
+    let is_new = ledger.bootstrapped()?.is_empty() && !ledger.genesis.is_restored();
     fleet.start(&ledger)?;
     let cluster = Cluster::load(&ledger.cluster_file())?;
     let client = Client::connect(&cluster)?;
@@ -229,11 +230,12 @@ async fn supervise(
             bail!("{node} did not start ({status}); its log ends:\n{tail}");
         }
     }
+    ledger.inherit(&client, ROSTER_TIMEOUT).await?;
     crate::retention::sign_first(&cluster, &client, &ledger.topology.settings).await?;
     let proofs = Sharing::choose(&ledger.topology)?.explanation;
     let mut teller = None;
     if with_teller {
-        match Teller::start(folder, &ledger, &client, fleet).await {
+        match Teller::start(folder, &ledger, &client, fleet, is_new).await {
             Ok(started) => teller = Some(started),
             Err(error) => output::remark!("warning: the ledger runs without a teller: {error:#}"),
         }

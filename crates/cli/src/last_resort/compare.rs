@@ -11,7 +11,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use kedge_committee::{Entry, LogIndex, Seating};
-use kedge_ledger::{Format, Input, KeyedRequest, NodeId, Order, OrderId, Requests, Signed, Step};
+use kedge_ledger::{
+    Amount, Currency, Format, Input, KeyedRequest, NodeId, Order, OrderId, Requests, Signed, Step,
+};
 use kedge_store::StoppedLog;
 use serde::Serialize;
 
@@ -209,17 +211,33 @@ fn orders_in(entry: &Entry) -> Vec<(OrderId, String)> {
 
 fn describe_request(request: &KeyedRequest) -> String {
     let steps = Vec::from_iter(request.steps.iter().map(|step| match step {
-        Step::Pay(leg) => format!("pays {} from {} to {}", leg.amount, leg.payer, leg.payee),
+        Step::Pay(leg) => {
+            format!("pays {} from {} to {}", money(leg.amount, leg.currency), leg.payer, leg.payee)
+        }
         other => format!("does {other:?}"),
     }));
     let what = if steps.is_empty() { "is cancelled".to_owned() } else { steps.join(", and ") };
     format!("key {} {what}", request.id)
 }
 
+/// The nodes are stopped, so no code can be looked up.
+fn money(amount: Amount, currency: Currency) -> String {
+    if currency == Currency::FIRST {
+        amount.to_string()
+    } else {
+        format!("{amount} of currency {currency}")
+    }
+}
+
 fn describe_order(order: Order) -> String {
     match order {
         Order::Pay(transfer) => {
-            format!("{} pays {} to {}", transfer.id(), transfer.amount, transfer.payee)
+            format!(
+                "{} pays {} to {}",
+                transfer.id(),
+                money(transfer.amount, transfer.currency),
+                transfer.payee
+            )
         }
         Order::Cancel(id) => format!("{id} is cancelled"),
     }

@@ -11,12 +11,12 @@ use kedge_client::{
     Client, Cluster, ClusterFile, Grant, Scope, Token, new_seed, read_seed, write_seed,
 };
 use kedge_files::{PUBLIC, SECRET, create_file, create_folder, write_file};
-use kedge_ledger::{AccountId, BUCKETS, Charter, Format, Opening, SecretKey};
-use kedge_service::Opened;
+use kedge_ledger::{Account, AccountId, BUCKETS, Charter, Format, Rights, SecretKey};
 use kedge_teller::Custodian;
 use kedge_teller_server::{ConfigFile, KeysFile, TlsFile};
 use serde_json::json;
 
+use super::officers;
 use crate::{
     output::{self, grouped},
     owner,
@@ -27,7 +27,10 @@ use crate::{
 pub(crate) const ROW: u32 = BUCKETS as u32;
 const DEFAULT_ROWS: u32 = 4;
 /// It leaves four billion numbers below it for the operator's own accounts.
-const DEFAULT_FIRST_LANE: u64 = 1 << 32;
+pub(crate) const DEFAULT_FIRST_LANE: u64 = 1 << 32;
+const MAX_ROWS: u32 = 256;
+/// Where a recovery officer's lanes begin, beyond all the rows that tellers can have.
+const RECOVERY_FIRST_LANE: u64 = DEFAULT_FIRST_LANE + (MAX_ROWS * ROW) as u64;
 const DEFAULT_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7200);
 
 const CLUSTER: &str = "cluster.toml";
@@ -44,7 +47,7 @@ pub(super) struct Args {
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
     /// Rows of 4,096 lanes to open: one for each teller that will run at once [default: 4]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=256))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_ROWS)))]
     rows: Option<u32>,
     /// The number of the first lane. Lanes are accounts, with consecutive numbers [default: 4294967296]
     #[arg(long, value_name = "ACCOUNT")]
@@ -53,12 +56,18 @@ pub(super) struct Args {
     /// [default: localhost and 127.0.0.1]
     #[arg(long, value_name = "NAME")]
     host: Vec<String>,
+    /// Make the folder of a recovery officer, who can give any account to another owner. Give it a key
+    /// of its own, and keep it offline
+    // It recovers an account whose key is lost or stolen. Off by default, because whoever has the
+    // folder can take any money. See journal/decisions/166-authority.md.
+    #[arg(long)]
+    recover: bool,
 }
 
 pub(super) fn run(args: Args) -> Result<()> {
     let (seed, path) = (owner::read_secret(&args.key)?, args.dir.join(ConfigFile::NAME));
     let config = args.config(&path, seed)?;
-    let KeysFile { first_lane, lanes, .. } = config.keys;
+    let KeysFile { first_lane, lanes, recover, .. } = config.keys;
     let last_lane = first_lane + u64::from(lanes) - 1;
     let custodian = Custodian { key: SecretKey::from_seed(seed), lanes: first_lane..last_lane + 1 };
     args.target.run_with_timeout(LONG_TIMEOUT, async |Connection { cluster, client, .. }| {
@@ -67,7 +76,13 @@ pub(super) fn run(args: Args) -> Result<()> {
             operator.public() != custodian.key.public(),
             "that is the operator's key, which must stay out of tellers; make one with `kedge key new`"
         );
-        open_lanes(&client, operator, &custodian).await?;
+        let tellers = client.account(AccountId::new(DEFAULT_FIRST_LANE)?).await?;
+        let is_tellers = |it: Account| it.owner == custodian.key.public() && !it.terms.role.rights().recover;
+        ensure!(
+            !recover || !tellers.is_some_and(is_tellers),
+            "that is the tellers' key; make one for the recovery officer with `kedge key new`"
+        );
+        open_lanes(&client, operator, &custodian, recover).await?;
         args.write_folder(&config, seed, &cluster)
     })?;
 
@@ -95,12 +110,17 @@ impl Args {
             ensure!(is_empty, "{folder} holds files, and is not a teller's; choose another folder");
             let keys = KeysFile {
                 custodian: Some(CUSTODIAN_KEY.into()),
-                first_lane: DEFAULT_FIRST_LANE,
-                lanes: DEFAULT_ROWS * ROW,
+                first_lane: if self.recover { RECOVERY_FIRST_LANE } else { DEFAULT_FIRST_LANE },
+                lanes: if self.recover { ROW } else { DEFAULT_ROWS * ROW },
+                recover: self.recover,
             };
             let tls = Some(TlsFile { certificate: "teller.pem".into(), key: "tls.key".into() });
             ConfigFile { tls, ..plain_config(DEFAULT_LISTEN, CLUSTER.into(), keys) }
         };
+        ensure!(
+            config.keys.recover || !self.recover,
+            "{folder} is a teller's; choose another folder for --recover"
+        );
         let key = config.keys.custodian.as_ref().map(|name| self.dir.join(name));
         let key =
             key.with_context(|| format!("{folder} is that of `kedge dev`; choose another"))?;
@@ -170,22 +190,23 @@ pub(crate) fn ensure_seed(path: &Path, seed: [u8; 32]) -> Result<()> {
     Ok(())
 }
 
-pub(crate) async fn open_lanes(
+/// Looks at every lane before it opens any, so that a refusal leaves no officer behind.
+async fn open_lanes(
     client: &Client,
     operator: &SecretKey,
     of: &Custodian,
+    recover: bool,
 ) -> Result<()> {
-    let owner = of.key.public();
-    let opening = |number| AccountId::new(number).map(|account| Opening { account, owner });
-    let openings: Vec<_> = of.lanes.clone().map(opening).collect::<Result<_, _>>()?;
-    let results = client.open_accounts(operator, &openings).await?;
-    if let Some(at) = results.iter().position(|&result| result == Opened::Taken) {
-        bail!(
-            "account {} belongs to someone else; choose another --first-lane",
-            openings[at].account
-        );
+    let rights = Rights { recover, ..officers::RIGHTS };
+    match officers::obstacle(client, of, rights).await? {
+        None => officers::appoint(client, operator, of, rights).await,
+        Some((lane, it)) if it.owner == of.key.public() => bail!(
+            "account {lane} is open with other rights, or was dismissed; choose another --first-lane"
+        ),
+        Some((lane, _)) => {
+            bail!("account {lane} belongs to someone else; choose another --first-lane")
+        }
     }
-    Ok(())
 }
 
 /// A cluster file that can pay and no more, with a token of its own.

@@ -1,6 +1,7 @@
 //! `kedge teller`: running one, and setting up what tellers share.
 
 pub(crate) mod init;
+pub(crate) mod officers;
 mod token;
 
 use std::{
@@ -29,8 +30,10 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Open a custodian's lanes, and make the folder that its tellers run from, as the operator
+    /// Open a custodian's lanes as officers, and make the folder that its tellers run from, as the operator
     Init(init::Args),
+    /// Take the rights of a custodian's lanes away for good, as the operator
+    Dismiss(officers::DismissArgs),
     /// Make a token for a caller
     Token(token::Args),
     /// Let tellers take keys on a restored ledger, once no caller will send an old key again
@@ -64,6 +67,7 @@ struct RunArgs {
 pub(crate) fn run(Args { action, run }: Args) -> Result<()> {
     match action {
         Some(Action::Init(args)) => init::run(args),
+        Some(Action::Dismiss(args)) => officers::dismiss(args),
         Some(Action::Token(args)) => token::run(args),
         Some(Action::AcceptRestore(location)) => accept_restore(&location.file()?),
         None => {

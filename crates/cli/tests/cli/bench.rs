@@ -374,7 +374,7 @@ fn a_ledger_grows_under_load_and_every_balance_is_right_at_every_height() {
 
 #[test]
 fn each_payment_brings_its_share_of_reads_and_all_are_answered() {
-    let dev = Dev::start(&["--custodial"]);
+    let dev = Dev::with_teller(&["--custodial"]);
     for way in ["", " --keyed"] {
         let flags = "--workload peak --rate 100 --seconds 1 --reads 2,1,0.1 --check";
         let report = ask(&dev, &format!("bench {flags}{way}"));

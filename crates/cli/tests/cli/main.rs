@@ -7,6 +7,7 @@ mod commands;
 mod common;
 mod comparing;
 mod credentials;
+mod currencies;
 mod dev;
 mod edges;
 mod false_seating;

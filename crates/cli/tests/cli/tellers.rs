@@ -96,7 +96,7 @@ fn kill_leader(dev: &Dev, shard: usize) {
 fn keys_sent_to_two_tellers_are_paid_once_through_a_move_and_the_deaths_of_a_leader_and_a_teller() {
     const CALLERS: u64 = 8;
     const ROUNDS: u64 = 12;
-    let dev = Dev::start(&["--custodial"]);
+    let dev = Dev::with_teller(&["--custodial"]);
     let tellers = &[(); 2].map(|()| Teller::start(&dev.path().join("teller")));
     let insist = |key: u64, mut turn: usize| {
         eventually("a key has its outcome", || {
@@ -130,7 +130,7 @@ fn keys_sent_to_two_tellers_are_paid_once_through_a_move_and_the_deaths_of_a_lea
 
 #[test]
 fn a_keyed_bench_leaves_every_balance_right_though_a_leader_and_a_teller_die() {
-    let dev = Dev::start(&["--custodial"]);
+    let dev = Dev::with_teller(&["--custodial"]);
     let second = Teller::start(&dev.path().join("teller"));
     let address = json!({ "url": second.url, "token": second.token });
     fs::write(dev.path().join("second.json"), address.to_string()).unwrap();
@@ -148,7 +148,7 @@ fn a_keyed_bench_leaves_every_balance_right_though_a_leader_and_a_teller_die() {
 
 #[test]
 fn a_teller_that_is_told_to_stop_first_answers_the_calls_that_it_has_taken() {
-    let dev = Dev::start(&[]);
+    let dev = Dev::with_teller(&[]);
     let mut teller = Teller::start(&dev.path().join("teller"));
     let main = Vec::from_iter(dev.nodes().into_iter().filter(|node| node.shard == "main"));
     main.iter().for_each(|node| node.signal(Signal::STOP));
@@ -185,7 +185,7 @@ fn the_line_that_dev_prints_pays_once_even_after_a_restart() {
 
 #[test]
 fn init_takes_no_public_key_overwrites_no_key_and_its_files_can_be_saved_by_windows() {
-    let dev = Dev::start(&["--shards", "1"]);
+    let dev = Dev::with_teller(&["--shards", "1"]);
     let (folder, init) = (dev.path().join("custody"), "teller init custody --rows 1 --key");
     let public = succeed(kedge(["key", "new", "bank.key"]).current_dir(dev.path()));
     fs::write(dev.path().join("bank.pub"), public).unwrap();
@@ -272,7 +272,7 @@ fn pruning_stops_at_the_key_window_and_each_key_in_it_is_paid_once() {
         "store.archive_segment_heights=4",
     ];
     let settings = settings.into_iter().flat_map(|it| ["--set", it]);
-    let dev = Dev::start(&Vec::from_iter(settings.chain(["--shards", "1"])));
+    let dev = Dev::with_teller(&Vec::from_iter(settings.chain(["--shards", "1"])));
     let teller = Teller::start(&dev.path().join("teller"));
     let pay = |key| eventually("a key has its outcome", || teller.pay(key));
     let ids = Vec::from_iter((0..48).map(pay));

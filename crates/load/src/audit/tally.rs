@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    Anchor, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Channel, Evidence,
-    EvidenceError, Genesis, HandOver, MainHeight, Residents, Scanned, Sequence, ShardId,
+    Anchor, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Channel, Currency,
+    Evidence, EvidenceError, Genesis, HandOver, MainHeight, Residents, Scanned, Sequence, ShardId,
 };
 
 use crate::Fingerprint;
@@ -33,6 +33,12 @@ pub enum Finding {
     /// Money was made or lost.
     #[error("balances and receipts in flight add up to {0}, which is not the supply")]
     Supply(u128),
+    /// Money of a later currency was made or lost.
+    #[error("balances and receipts in flight of {0} add up to {1}, which is not its supply")]
+    CurrencySupply(String, u128),
+    /// There is money of a currency that the roster lacks.
+    #[error("there is money of currency {0}, which is not defined")]
+    UnknownCurrency(Currency),
 }
 
 /// A count of things, and the money in them.
@@ -42,7 +48,7 @@ pub(crate) struct Total {
     pub(crate) amount: u128,
 }
 
-/// Some accounts, added up.
+/// Some accounts of the first currency, added up.
 #[derive(Clone, Copy, Debug, Default, derive_more::Add, derive_more::Sum)]
 pub(crate) struct Census {
     pub(crate) total: Total,
@@ -51,7 +57,8 @@ pub(crate) struct Census {
 
 impl BucketSink for Census {
     fn take(&mut self, bucket: BucketId, accounts: &Residents, _: BucketSummary) {
-        for (id, account) in accounts.of(bucket) {
+        for (id, account) in accounts.of(bucket).filter(|it| it.1.terms.currency == Currency::FIRST)
+        {
             let total = Total { count: 1, amount: account.total().into() };
             *self = *self + Self { total, fingerprint: Fingerprint::of_resident(id, &account) };
         }
@@ -110,6 +117,7 @@ pub(crate) fn add_receipts(
         let each = bundle
             .receipts
             .iter()
+            .filter(|it| it.transfer().currency == Currency::FIRST)
             .map(|it| Total { count: 1, amount: it.transfer().total().into() });
         total = total + each.sum();
     }

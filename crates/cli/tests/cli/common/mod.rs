@@ -29,6 +29,8 @@ pub(crate) const ACCOUNTS: u64 = 100;
 /// What each of them holds at first.
 pub(crate) const BALANCE: u64 = 1_000_000;
 
+const NO_TELLER: &str = "--no-teller";
+
 /// The binary, with these arguments.
 pub(crate) fn kedge<S: AsRef<OsStr>>(args: impl IntoIterator<Item = S>) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_kedge"));
@@ -161,14 +163,26 @@ impl Lines {
 pub(crate) struct Dev {
     process: Option<Process>,
     folder: TempDir,
+    has_teller: bool,
     /// While `kedge dev` is stopped, these keep the ledgers of other tests out of its ports.
     port_markers: Mutex<Vec<TcpListener>>,
 }
 
 impl Dev {
-    /// Makes a ledger with these flags added, and waits until it is ready.
+    /// Makes a ledger with these flags added, and waits until it is ready. It has no teller, and so
+    /// no lanes and one currency, also when it is resumed.
     pub(crate) fn start(flags: &[&str]) -> Self {
+        Self::make(false, flags)
+    }
+
+    /// The same with a teller, its officers, and the currencies USD and EUR.
+    pub(crate) fn with_teller(flags: &[&str]) -> Self {
+        Self::make(true, flags)
+    }
+
+    fn make(has_teller: bool, flags: &[&str]) -> Self {
         let mut dev = Self::empty();
+        dev.has_teller = has_teller;
         let accounts = ACCOUNTS.to_string();
         let cheap = [["--accounts", &accounts], ["--proof-ms", "5"]];
         let cheap = cheap.iter().filter(|[flag, _]| !flags.contains(flag)).flatten().copied();
@@ -179,12 +193,18 @@ impl Dev {
 
     /// A folder with nothing in it yet.
     pub(crate) fn empty() -> Self {
-        Self { process: None, folder: TempDir::new().unwrap(), port_markers: Mutex::default() }
+        Self {
+            process: None,
+            has_teller: false,
+            folder: TempDir::new().unwrap(),
+            port_markers: Mutex::default(),
+        }
     }
 
     /// Runs `kedge dev` on the folder, and waits until it is ready.
     pub(crate) fn resume(&mut self, flags: &[&str]) {
-        self.run(self.command().args(flags));
+        let flags = flags.iter().copied().filter(|&flag| flag != NO_TELLER);
+        self.run(self.command().args(flags).args((!self.has_teller).then_some(NO_TELLER)));
     }
 
     /// Runs any `kedge dev` until it is ready, and gives the rest of its stdout.

@@ -1,0 +1,87 @@
+//! All that there is to say of an account, as CSV and as JSON.
+
+use std::fmt::{self, Display};
+
+use kedge_ledger::{Account, AccountId, Amount, Nonce, PublicKey, Rights, Role};
+use serde::Serialize;
+use serde_with::{As, DisplayFromStr};
+
+use crate::currency::Currencies;
+
+#[derive(Serialize)]
+pub(crate) struct Particulars<'a> {
+    account: AccountId,
+    /// What it can spend, with the money that it has on credit.
+    #[serde(with = "As::<DisplayFromStr>")]
+    balance: Amount,
+    nonce: Nonce,
+    currency: &'a str,
+    #[serde(with = "As::<DisplayFromStr>")]
+    owner: PublicKey,
+    /// The ledger keeps only this hash of a name.
+    name_hash: Option<String>,
+    frozen: bool,
+    closed: bool,
+    role: &'static str,
+    #[serde(with = "As::<DisplayFromStr>")]
+    lent: Amount,
+    #[serde(with = "As::<DisplayFromStr>")]
+    limit: Amount,
+    hold_payer: Option<AccountId>,
+    hold_payee: Option<AccountId>,
+    hold_expires_us: Option<u64>,
+}
+
+impl<'a> Particulars<'a> {
+    pub(crate) const HEADER: &'static str = "account,balance,nonce,currency,owner,name_hash,frozen,\
+        closed,role,lent,limit,hold_payer,hold_payee,hold_expires_us";
+
+    pub(crate) fn new(id: AccountId, account: &Account, currencies: &'a Currencies) -> Self {
+        let Account { owner, balance, nonce, terms } = *account;
+        let plain = Self {
+            account: id,
+            balance,
+            nonce,
+            currency: currencies.code(terms.currency),
+            owner,
+            name_hash: terms.name.map(|name| hex::encode(name.0)),
+            frozen: terms.is_frozen,
+            closed: terms.is_closed,
+            role: "plain",
+            lent: Amount::ZERO,
+            limit: Amount::ZERO,
+            hold_payer: None,
+            hold_payee: None,
+            hold_expires_us: None,
+        };
+        match terms.role {
+            Role::Plain => plain,
+            Role::Officer(Rights { recover: true, .. }) => {
+                Self { role: "recovery_officer", ..plain }
+            }
+            Role::Officer(_) => Self { role: "officer", ..plain },
+            Role::Borrower { lent, limit } => Self { role: "borrower", lent, limit, ..plain },
+            Role::Hold { payer_slot, payee, expires } => Self {
+                role: "hold",
+                hold_payer: id.bucket().account(payer_slot).ok(),
+                hold_payee: Some(payee),
+                hold_expires_us: Some(expires.0),
+                ..plain
+            },
+        }
+    }
+}
+
+/// A line under [`Particulars::HEADER`].
+impl Display for Particulars<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        fn cell(value: &Option<impl Display>) -> String {
+            value.as_ref().map(ToString::to_string).unwrap_or_default()
+        }
+        let Self { account, balance, nonce, currency, owner, frozen, closed, .. } = self;
+        let Self { role, lent, limit, hold_payer, hold_payee, hold_expires_us, .. } = self;
+        write!(out, "{account},{balance},{nonce},{currency},{owner},{},", cell(&self.name_hash))?;
+        write!(out, "{frozen},{closed},{role},{lent},{limit},")?;
+        write!(out, "{},{},{}", cell(hold_payer), cell(hold_payee), cell(hold_expires_us))
+    }
+}

@@ -1,0 +1,103 @@
+//! Currencies and officers, from the operator's side.
+
+use std::fs;
+
+use kedge_client::Client;
+use kedge_ledger::{AccountId, Amendment, Clause, Currency, Issue, Opening, Rights, Signed};
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::{
+    common::{Dev, PATIENCE, kedge, refuse, succeed},
+    treasury::restored,
+};
+
+const SUPPLY: &str = "9223372036854775807";
+
+fn rights(dev: &Dev, lane: u64) -> Option<Rights> {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let read = async {
+        Client::connect(&dev.cluster()).unwrap().account(AccountId::new(lane).unwrap()).await
+    };
+    runtime.block_on(read).unwrap().map(|account| account.terms.role.rights())
+}
+
+#[test]
+fn a_currency_is_issued_once_though_its_shard_was_stopped_and_the_ledger_is_restored() {
+    let dev = Dev::start(&[]);
+    refuse(&mut dev.command_line("currency add EUR --decimals 2 --issuer 7"), "account 7 is open");
+    refuse(&mut dev.command_line("currency add eur --decimals 2"), "capital letters");
+    dev.ask("currency add EUR --decimals 2");
+    dev.ask("currency name USD --decimals 2");
+    refuse(&mut dev.command_line("currency add EUR --decimals 3"), "never changes");
+    refuse(&mut dev.command_line("currency add USD --decimals 2"), "never changes");
+    refuse(&mut dev.command_line("currency name CHF --decimals 2"), "never changes");
+
+    // The issuer's shard hears of yen only behind a later amendment.
+    let members = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-1-{seat}")));
+    members.iter().for_each(|member| member.signal(Signal::STOP));
+    let cluster = dev.cluster();
+    let (code, account) = (*b"JPY\0\0\0\0\0", AccountId::new(1001).unwrap());
+    let issuer = Opening { account, owner: cluster.trial.unwrap().key(account).public() };
+    let yen = Issue { currency: Currency(2), code, decimals: 0, issuer };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&cluster).unwrap().with_timeout(PATIENCE);
+        let edition = client.roster().await.unwrap().roster.edition().next();
+        let amendment = Amendment { edition, clause: Clause::Currency(yen) };
+        let operator = cluster.operator.as_ref().unwrap();
+        client.amend(&Signed::new(cluster.genesis.id(), amendment, operator)).await.unwrap();
+    });
+    dev.ask("retention 1000000");
+    members.iter().for_each(|member| member.signal(Signal::CONT));
+    let listed = dev.ask("currency add JPY --decimals 0");
+    assert_eq!(
+        listed["currencies"][2],
+        json!({ "code": "JPY", "decimals": 0, "issuer": 1001, "issued": "0" })
+    );
+
+    let backup = dev.ask("backup backup");
+    let supplies =
+        |audit: &serde_json::Value| [0, 1].map(|at| audit["currencies"][at]["balances"].clone());
+    assert_eq!(supplies(&backup), [SUPPLY; 2]);
+    let [first, all] = ["export", "export --all"].map(|it| succeed(&mut dev.command_line(it)));
+    assert!(!first.contains(SUPPLY) && all.contains(&format!("\n1001,{SUPPLY},0,JPY,")), "{all}");
+
+    let folder = dev.into_folder();
+    let dev =
+        restored(&folder, "--genesis operator/genesis.bin --accounts-seed operator/accounts.seed");
+    assert_eq!(dev.ask("currency"), listed);
+    assert_eq!(dev.ask("currency add GBP --decimals 2")["currencies"][3]["code"], "GBP");
+    assert_eq!(supplies(&dev.ask("backup again")), [SUPPLY; 2]);
+
+    fs::remove_file(folder.path().join("backup/roster.bin")).unwrap();
+    let mut restore = kedge(
+        "restore backup operator/topology.toml --genesis operator/genesis.bin --dir new".split(' '),
+    );
+    refuse(restore.current_dir(folder.path()), "currency 1, which is not defined");
+}
+
+#[test]
+fn tellers_can_open_and_freeze_until_they_are_dismissed_and_only_another_key_can_recover() {
+    const FIRST: u64 = 1 << 32;
+    let dev = Dev::start(&[]);
+    for key in ["bank.key", "recovery.key"] {
+        succeed(kedge(["key", "new", key]).current_dir(dev.path()));
+    }
+    dev.ask("teller init custody --rows 2 --key bank.key");
+    let tellers = Rights { open: true, freeze: true, recover: false };
+    assert_eq!([FIRST, FIRST + 8191].map(|lane| rights(&dev, lane)), [Some(tellers); 2]);
+
+    refuse(&mut dev.command_line("teller init custody --recover --key bank.key"), "is a teller's");
+    refuse(&mut dev.command_line("teller init safe --recover --key bank.key"), "tellers' key");
+    let overlap =
+        format!("teller init safe --recover --key recovery.key --first-lane {}", FIRST - 9);
+    refuse(&mut dev.command_line(&overlap), "someone else");
+    assert_eq!(rights(&dev, FIRST - 9), None);
+    let recovery =
+        dev.ask("teller init safe --recover --key recovery.key")["first_lane"].as_u64().unwrap();
+
+    assert_eq!(dev.ask(&format!("teller dismiss {FIRST}"))["dismissed"], 8192);
+    assert_eq!(rights(&dev, FIRST + 8191), Some(Rights::default()));
+    assert_eq!(rights(&dev, recovery), Some(Rights { recover: true, ..tellers }));
+    refuse(&mut dev.command_line("teller init custody --key bank.key"), "was dismissed");
+}
