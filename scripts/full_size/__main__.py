@@ -34,10 +34,11 @@ def parse() -> argparse.Namespace:
     add("--set", action="append", default=[], metavar="KEY=VALUE")
     steps.add_parser("bootstrap", parents=[machine], help="on one front: start the ledger")
     steps.add_parser("tellers", parents=[machine], help="run its tellers")
-    steps.add_parser("count", parents=[machine], help="on all fronts, before the first run")
+    steps.add_parser("count", parents=[machine], help="on all fronts, before and after each run")
     add = steps.add_parser("run", parents=[machine], help="on all fronts at once").add_argument
     add("run", choices=RUNS)
     add("--start", type=int, required=True, metavar="UNIX_TIME")
+    add("--routed", action="store_true", help="call only this front's tellers")
     add("--seconds", type=int)
     add("--rate", type=int, help="as for 64 shards")
     add("--flags", help="for `kedge bench`, in place of the run's own")
@@ -68,11 +69,11 @@ def main() -> None:
         case "tellers":
             machine.run_tellers()
         case "count":
-            count(machine, 0)
+            count(machine)
         case "run":
             given = {name: getattr(it, name) for name in ("seconds", "rate", "flags")}
             changes = {name: value for name, value in given.items() if value}
-            send(machine, replace(RUNS[it.run], **changes), it.start)
+            send(machine, replace(RUNS[it.run], **changes), it.start, is_routed=it.routed)
     return None
 
 

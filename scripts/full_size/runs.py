@@ -41,13 +41,16 @@ RUNS = {
 }
 
 
-def send(machine: Machine, run: Run, start: int) -> None:
-    """Sends this front's payments to all tellers in turn, and then counts its shards' accounts."""
+def send(machine: Machine, run: Run, start: int, *, is_routed: bool) -> None:
+    """Sends this front's payments, which are those of a few shards' payers. They go to all tellers
+    in turn, or to its own, as if a balancer routed by payer."""
     plan, out = machine.plan, machine.out / str(start)
     out.mkdir()
     number = plan.fronts.index(machine.host) + 1
     common = f"{machine.cluster} --part {number}/{len(plan.fronts)}"
-    tellers = "".join(f" --teller {it}" for it in sorted(machine.folder.glob("teller/*.json")))
+    fronts = [machine.host] if is_routed else plan.fronts
+    files = [f"teller/{front}-{port}.json" for front in fronts for port in plan.ports]
+    tellers = "".join(f" --teller {machine.folder / it}" for it in files)
     loads = [f"{run.flags} --rate {run.rate * len(plan.shards) / FULL_SHARDS}", *run.beside]
     benches = []
     for index, flags in enumerate(loads):
@@ -63,11 +66,11 @@ def send(machine: Machine, run: Run, start: int) -> None:
             subprocess.run(status.split(), stdout=file, check=False)
     if failures:
         raise RuntimeError(f"a generator failed: {failures}")
-    count(machine, start)
 
 
-def count(machine: Machine, start: int) -> None:
-    """Saves the census of this front's shards, as of the end of the run that began at `start`."""
+def count(machine: Machine) -> None:
+    """Saves the census of this front's shards beside its last run, which all must have ended."""
+    start = max((int(it.name) for it in machine.out.iterdir() if it.name.isdigit()), default=0)
     fronts, out = machine.plan.fronts, machine.out / str(start)
     out.mkdir(exist_ok=True)
     number = fronts.index(machine.host) + 1
