@@ -39,3 +39,6 @@ pub const MODEST_WINDOW: usize = 2048;
 pub const MAX_REPLY_BYTES: usize = 16 << 20;
 /// How often a node that owes something on a stream shows that it is alive.
 pub const HEARTBEAT: std::time::Duration = std::time::Duration::from_millis(100);
+
+/// With 2 as its value, this gRPC metadata says that the caller knows more than one currency.
+pub const LEVEL_HEADER: &str = "kedge-level";

@@ -60,7 +60,7 @@ pub use payouts::LegFate;
 pub use pipeline::{Event, EventKind, Events, Pipeline, Submission};
 pub use race::Race;
 pub use resolver::Resolver;
-pub use statement_csv::{CSV_HEADER, csv_rows};
+pub use statement_csv::{csv_header, csv_rows};
 pub use survey::Survey;
 pub use times::{format_time, parse_time};
 pub use trust::{REVOKED, certified_generation};

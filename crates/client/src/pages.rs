@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use futures_util::FutureExt;
-use kedge_api::{Error, Malformed};
+use kedge_api::{Error, Malformed, proto::question::Feed};
 use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Place, Record, ShardId};
 use kedge_service::{
     Cursor, Line, List, Page, Query, Recorded, Refusal, Reply, Request, Section, Sections,
@@ -112,16 +112,35 @@ impl Client {
         }
     }
 
-    /// Up to `limit` of a shard's records, from `from` on.
+    /// Up to `limit` of a shard's records, from `from` on. It has only the [plain](Record::is_plain) ones.
     pub async fn feed(
         &self,
         shard: ShardId,
         from: impl Into<Cursor>,
         limit: u32,
     ) -> Result<Page<Recorded, Cursor>, Error> {
-        let from: Cursor = from.into();
+        self.feed_at(0, shard, from.into(), limit).await
+    }
+
+    /// As [`feed`](Self::feed), with every kind of record and every currency.
+    pub async fn whole_feed(
+        &self,
+        shard: ShardId,
+        from: impl Into<Cursor>,
+        limit: u32,
+    ) -> Result<Page<Recorded, Cursor>, Error> {
+        self.feed_at(Feed::WHOLE, shard, from.into(), limit).await
+    }
+
+    async fn feed_at(
+        &self,
+        level: u32,
+        shard: ShardId,
+        from: Cursor,
+        limit: u32,
+    ) -> Result<Page<Recorded, Cursor>, Error> {
         from.check(self.genesis(), List::Feed(shard))?;
-        let attempt = |member: Member| async move { member.feed(from, limit).await };
+        let attempt = |member: Member| async move { member.feed_at(level, from, limit).await };
         let read = self.access.persist(self.committee(shard).await?, Errand::Search, attempt).await;
         mark(read, |it| self.cursor(shard, it.place))
     }

@@ -1,17 +1,21 @@
 //! A statement as CSV, for spreadsheets and for accounting programs.
 
-use kedge_ledger::{AccountId, Record, Reference, Transfer};
+use kedge_ledger::{AccountId, Currency, Record, Reference, Transfer};
 use kedge_service::Line;
 
 use crate::format_time;
 
 /// The first row of a statement in CSV.
-pub const CSV_HEADER: &str =
-    "time,shard,place,final,kind,payer,nonce,payee,reference,reference_hex,change,balance\n";
+pub fn csv_header(has_currency: bool) -> String {
+    let currency = if has_currency { ",currency" } else { "" };
+    format!(
+        "time,shard,place,final,kind,payer,nonce,payee,reference,reference_hex,change,balance{currency}\n"
+    )
+}
 
-/// One row for each of `account`'s `lines`.
-pub fn csv_rows(account: AccountId, lines: &[Line]) -> Vec<u8> {
-    let mut writer = csv::Writer::from_writer(Vec::new());
+/// One row for each of `account`'s `lines`. Each ends in the number of its `currency`, if that is given.
+pub fn csv_rows(account: AccountId, currency: Option<Currency>, lines: &[Line]) -> Vec<u8> {
+    let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
     for Line { recorded, balance } in lines {
         let (kind, transfer) = describe(&recorded.record, account);
         let order = transfer.map(|it| it.id()).or(recorded.record.order().map(|it| it.id()));
@@ -31,7 +35,11 @@ pub fn csv_rows(account: AccountId, lines: &[Line]) -> Vec<u8> {
             recorded.record.change_to(account),
             balance.0,
         );
-        writer.serialize(row).expect("writing to memory cannot fail");
+        let written = match currency {
+            Some(Currency(number)) => writer.serialize((row, number)),
+            None => writer.serialize(row),
+        };
+        written.expect("writing to memory cannot fail");
     }
     writer.into_inner().expect("writing to memory cannot fail")
 }

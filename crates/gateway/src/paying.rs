@@ -16,7 +16,7 @@ use kedge_api::{
     required,
 };
 use kedge_client::{Client, Fate, Progress};
-use kedge_ledger::{Flaw, Order, Orders, ShardId, Signed};
+use kedge_ledger::{Currency, Flaw, Order, Orders, ShardId, Signed};
 use kedge_service::Refusal;
 
 use crate::{
@@ -125,6 +125,10 @@ fn awaited(fate: &Fate, home: ShardId, stage: Stage) -> Option<Awaited> {
 fn payment(fate: Fate) -> proto::Payment {
     match fate {
         Fate::Acknowledged(progress) => progress.into(),
+        // An order that comes through this door is in the first currency, and so is all that it is shown.
+        Fate::Conflict(other) if other.record.currency() != Currency::FIRST => {
+            bare(State::Conflict)
+        }
         Fate::Conflict(other) => {
             proto::Payment { state: State::Conflict.into(), ..Progress::new(other).into() }
         }

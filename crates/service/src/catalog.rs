@@ -27,7 +27,7 @@ pub enum Catalog {
     },
     /// The shard's live holds that have expired, oldest first. Gives [`CatalogReply::Page`].
     Due {
-        /// The asker's time. A hold has expired if its time is earlier.
+        /// The asker's time. A hold has expired if its time is before this and the member's own.
         now: Timestamp,
         /// The time and the account of the last hold on the page before.
         after: Option<(Timestamp, AccountId)>,

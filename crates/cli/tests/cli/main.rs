@@ -38,6 +38,7 @@ mod resends;
 mod retention;
 mod seats;
 mod side_by_side;
+mod sight;
 mod statements;
 mod strays;
 mod switched_off;

@@ -300,3 +300,12 @@ pub(super) struct Start {
     /// A cursor. The default is the beginning, and the header `Last-Event-ID` overrides it.
     pub(super) from: Option<Place>,
 }
+
+/// What the caller knows.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Level {
+    /// With 2, every kind of record and every currency is shown. Without it, the newer kinds are left
+    /// out, and a question about another currency than the first is refused.
+    pub(super) level: Option<u32>,
+}

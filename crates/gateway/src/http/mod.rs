@@ -21,14 +21,14 @@ use std::{
 use axum::{
     Router,
     body::{Body, Bytes, HttpBody},
-    extract::{Request, State},
+    extract::{Query, Request, State},
     http::{Method, StatusCode, header::CONTENT_TYPE},
     middleware::{Next, from_fn, from_fn_with_state, map_response},
     response::Response,
     routing::get,
 };
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use kedge_api::{Error, Malformed, TokenError};
+use kedge_api::{Error, LEVEL_HEADER, Malformed, TokenError, proto::question::Feed};
 use kedge_service::Refusal;
 use tokio::time::timeout;
 use tonic::Status;
@@ -42,6 +42,7 @@ pub(crate) use self::problem::Problem;
 use crate::{
     Gateway, ledger,
     meter::OpenCall,
+    sight::Sight,
     tokens::{Caller, Tokens},
 };
 
@@ -97,6 +98,7 @@ struct Guest {
     gateway: Arc<Gateway>,
     caller: Arc<Caller>,
     call: Arc<OpenCall>,
+    sight: Sight,
 }
 
 /// Reads no body before the token is known to be good, and makes the token pay for large ones.
@@ -110,7 +112,9 @@ async fn guard(
     let caller = tokens.identify(&head.headers).map_err(Error::from)?;
     caller.ensure_not_revoked()?;
     let call = head.extensions.remove().ok_or(Error::from(TokenError::Missing))?;
-    let guest = Guest { gateway: gateway.clone(), caller, call };
+    let level =
+        Query::<json::Level>::try_from_uri(&head.uri).map_err(|it| Malformed(it.body_text()))?;
+    let guest = Guest { gateway: gateway.clone(), caller, call, sight: Sight::at(level.0.level) };
     let body = guest.read(body).await?;
     head.extensions.insert(guest.clone());
     let is_read = guest.caller.is_reader() || head.method == Method::GET;
@@ -131,6 +135,9 @@ impl Guest {
         let mut request = tonic::Request::new(message.into());
         request.extensions_mut().insert(self.caller.clone());
         request.extensions_mut().insert(self.call.clone());
+        if self.sight == Sight::Whole {
+            request.metadata_mut().insert(LEVEL_HEADER, Feed::WHOLE.into());
+        }
         request
     }
 

@@ -1,6 +1,7 @@
 //! What callers are told. Each is the message of the same name in the gRPC schema.
 
 use kedge_api::proto::{self, record};
+use kedge_ledger::{self as ledger, Currency, Format, Outcome, Receipt, Role};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -18,6 +19,10 @@ pub(super) fn each<M, T: From<M>>(items: Vec<M>) -> Vec<T> {
 /// A field that the service always fills.
 pub(super) fn given<M: Default, T: From<M>>(field: Option<M>) -> T {
     field.unwrap_or_default().into()
+}
+
+fn unless_first(currency: u32) -> Option<u32> {
+    (currency != 0).then_some(currency)
 }
 
 /// What is known of one nonce.
@@ -73,6 +78,9 @@ pub(super) struct Record {
     /// Set if the answering node knows that the record is final.
     #[serde(skip_serializing_if = "Option::is_none")]
     anchored_height: Option<u64>,
+    /// The number of the currency of its amount, unless that is the first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    currency: Option<u32>,
     #[serde(flatten)]
     event: Option<Event>,
 }
@@ -80,13 +88,14 @@ pub(super) struct Record {
 impl From<proto::Record> for Record {
     fn from(record: proto::Record) -> Self {
         let proto::Record { shard, place, time_us, anchored_height, kind } = record;
-        Self {
-            shard,
-            place: given(place),
-            time_us,
-            anchored_height,
-            event: kind.and_then(Event::of),
-        }
+        let (currency, event) = match kind {
+            Some(record::Kind::Encoded(bytes)) => match ledger::Record::decode(&bytes) {
+                Ok(record) => (unless_first(record.currency().0.into()), Event::of_whole(record)),
+                Err(_) => (None, None),
+            },
+            kind => (None, kind.and_then(Event::of)),
+        };
+        Self { shard, place: given(place), time_us, anchored_height, currency, event }
     }
 }
 
@@ -101,7 +110,7 @@ enum Event {
     /// A transfer took its nonce and moved no money.
     Declined {
         transfer: Transfer,
-        /// `insufficient_funds`, `no_such_payee` or `destination_busy`.
+        /// `insufficient_funds`, `no_such_payee`, `destination_busy`, `wrong_currency` or `frozen`.
         reason: String,
     },
     /// A transfer was debited and credited in one step, within one shard.
@@ -127,6 +136,21 @@ enum Event {
     HandedOver(HandOver),
     /// A bucket arrived.
     Adopted(HandOver),
+    /// A request used an idempotency key of this account. Only at level 2, as are the kinds below.
+    Requested {
+        account: u64,
+        /// A hash of the key.
+        key: Hex,
+        /// How many of the records just before this one are the request's.
+        records: u8,
+        /// Why the request did nothing, if it was declined.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        reason: Option<String>,
+    },
+    /// An account's owner or terms were changed.
+    Changed { account: u64 },
+    /// An issuer's account was given the whole supply of its currency.
+    Issued { account: u64, amount: Amount },
 }
 
 /// A whole bucket on its way between two shards.
@@ -149,6 +173,34 @@ impl From<record::HandOver> for HandOver {
 }
 
 impl Event {
+    /// A record that gRPC has only in the ledger's encoding. Its currency is shown beside it.
+    fn of_whole(mut record: ledger::Record) -> Option<Self> {
+        use ledger::Record::{Changed, Declined, Issued, Paid, Received, Requested, Sent};
+        match &mut record {
+            &mut Requested(ledger::Requested { id, outcome, .. }) => {
+                let (records, reason) = match outcome {
+                    Outcome::Done { records } => (records, None),
+                    Outcome::Declined { why, .. } => (0, Some(why.to_string().replace(' ', "_"))),
+                };
+                let (account, key) = (id.scope.get(), Hex(id.key.0.to_vec().into()));
+                return Some(Self::Requested { account, key, records, reason });
+            }
+            Changed(account) => return Some(Self::Changed { account: account.get() }),
+            Issued(account, _) => {
+                let amount = Amount(Currency::SUPPLY.0);
+                return Some(Self::Issued { account: account.get(), amount });
+            }
+            Declined(transfer, _)
+            | Paid(transfer)
+            | Sent(transfer, _)
+            | Received(Receipt::Credit(transfer) | Receipt::Return(transfer), ..) => {
+                transfer.currency = Currency::FIRST;
+            }
+            _ => {}
+        }
+        Self::of(record.into())
+    }
+
     fn of(kind: record::Kind) -> Option<Self> {
         use record::Kind;
         Some(match kind {
@@ -219,11 +271,42 @@ pub(super) struct Account {
     balance: Amount,
     /// The nonce that its next order must have.
     nonce: u64,
+    /// Absent if the account is plain.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    terms: Option<Terms>,
 }
 
 impl From<proto::Account> for Account {
-    fn from(proto::Account { owner, balance, nonce, .. }: proto::Account) -> Self {
-        Self { owner: Hex(owner), balance: Amount(balance), nonce }
+    fn from(proto::Account { owner, balance, nonce, encoded }: proto::Account) -> Self {
+        let whole = encoded.and_then(|bytes| ledger::Account::decode(&bytes).ok());
+        let balance = Amount(whole.map_or(balance, |it| it.balance.0));
+        Self { owner: Hex(owner), balance, nonce, terms: whole.map(|it| it.terms.into()) }
+    }
+}
+
+/// What sets an account apart from a plain one.
+#[derive(Serialize, ToSchema)]
+struct Terms {
+    /// The number of its currency. The first is 0.
+    currency: u16,
+    frozen: bool,
+    closed: bool,
+    /// `plain`, `officer`, `hold` or `borrower`.
+    role: &'static str,
+    /// The part of the balance that the account was given on credit.
+    lent: Amount,
+}
+
+impl From<ledger::Terms> for Terms {
+    fn from(ledger::Terms { currency, is_frozen, is_closed, role, .. }: ledger::Terms) -> Self {
+        let name = match role {
+            Role::Plain => "plain",
+            Role::Officer(_) => "officer",
+            Role::Hold { .. } => "hold",
+            Role::Borrower { .. } => "borrower",
+        };
+        let lent = Amount(role.lent().0);
+        Self { currency: currency.0, frozen: is_frozen, closed: is_closed, role: name, lent }
     }
 }
 
@@ -234,11 +317,14 @@ pub(super) struct Standing {
     exists: bool,
     balance: Amount,
     nonce: u64,
+    /// The number of the account's currency, unless that is the first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    currency: Option<u32>,
 }
 
 impl From<proto::Standing> for Standing {
-    fn from(proto::Standing { exists, balance, nonce }: proto::Standing) -> Self {
-        Self { exists, balance: Amount(balance), nonce }
+    fn from(proto::Standing { exists, balance, nonce, currency }: proto::Standing) -> Self {
+        Self { exists, balance: Amount(balance), nonce, currency: unless_first(currency) }
     }
 }
 
@@ -252,6 +338,9 @@ pub(super) struct StatementPage {
     /// Whether this page begins a statement in a restored ledger. Whatever lines came before the
     /// restore are in the old ledger.
     begins_at_restore: bool,
+    /// The number of the account's currency, unless that is the first.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    currency: Option<u32>,
     lines: Vec<Line>,
     /// Where to go on from, now or at any later time.
     next: Place,
@@ -279,6 +368,7 @@ impl From<proto::StatementPage> for StatementPage {
         Self {
             brought_forward: page.brought_forward.map(Amount),
             begins_at_restore: page.begins_at_restore,
+            currency: unless_first(page.currency),
             lines: page.lines.into_iter().map(line).collect(),
             next: given(page.next),
             more: page.more,

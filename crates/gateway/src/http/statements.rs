@@ -12,16 +12,17 @@ use kedge_api::{
     number,
     proto::{self, ledger_server::Ledger},
 };
-use kedge_client::{CSV_HEADER, csv_rows};
+use kedge_client::{csv_header, csv_rows};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use super::{
     Guest, Problem,
-    json::{Paging, Time},
+    json::{Level, Paging, Time},
     records::StatementPage,
 };
+use crate::sight::Sight;
 
 /// How many lines of CSV are read and sent at a time.
 const CSV_PAGE_LINES: u32 = 1024;
@@ -68,7 +69,7 @@ impl Selection {
 ///
 /// Ask for the next page with the same `order`, `since` and `before`.
 #[utoipa::path(get, path = "/v1/accounts/{account}/statement", tag = "accounts",
-    params(("account" = u64, Path, example = 1), Paging, Selection),
+    params(("account" = u64, Path, example = 1), Paging, Selection, Level),
     responses((status = OK, description = "The page.", body = StatementPage), Problem))]
 async fn get_statement(
     guest: Extension<Guest>,
@@ -85,7 +86,7 @@ async fn get_statement(
 ///
 /// If a later part cannot be read, the connection is cut. A body that ends normally is whole.
 #[utoipa::path(get, path = "/v1/accounts/{account}/statement.csv", tag = "accounts",
-    params(("account" = u64, Path, example = 1), Selection),
+    params(("account" = u64, Path, example = 1), Selection, Level),
     responses((status = OK, description = "A header, and a row for each line.", content_type = "text/csv"), Problem))]
 async fn get_statement_csv(
     Extension(guest): Extension<Guest>,
@@ -94,7 +95,8 @@ async fn get_statement_csv(
 ) -> Result<impl IntoResponse, Problem> {
     // Once the body has begun, an error can no longer have a status of its own.
     let (rows, next) = csv_page(&guest, selection.first_page(account, CSV_PAGE_LINES)).await?;
-    let first = stream::iter([Ok([CSV_HEADER.as_bytes(), &rows].concat())]);
+    let first =
+        stream::iter([Ok([csv_header(guest.sight == Sight::Whole).as_bytes(), &rows].concat())]);
     let rest = stream::try_unfold((guest, next), async |(guest, request)| {
         let Some(request) = request else { return Ok(None) };
         let (rows, next) = csv_page(&guest, request).await?;
@@ -114,10 +116,12 @@ async fn csv_page(
 ) -> tonic::Result<(Vec<u8>, Option<proto::StatementRequest>)> {
     let (caller, (), lease) = guest.ledger().admit(guest.sends(())).await?;
     let (client, account) = (caller.client_for(&lease), number(request.account)?);
-    let page = client
+    let mut page = client
         .selected_statement(account, request.selection(), request.start(), request.limit)
         .await?;
-    let rows = csv_rows(account, &page.items);
+    let currency = guest.sight.statement_currency(&client, account, &page.items).await?;
+    guest.sight.filter(&mut page.items);
+    let rows = csv_rows(account, (guest.sight == Sight::Whole).then_some(currency), &page.items);
     guest.pay_for_reply(rows.len()).await?;
     let next = proto::StatementRequest { from: Some(page.next.into()), ..request };
     Ok((rows, page.more.then_some(next)))

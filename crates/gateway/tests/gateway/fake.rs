@@ -290,6 +290,9 @@ impl World {
                     _ => Reply::LaterBundles { bundles, after: Height(height.0 - 1) },
                 }
             }
+            Query::Statement { from, .. } => {
+                Reply::Statement(Page { items: Vec::new(), next: from, more: false })
+            }
             Query::Feed { from, .. } => {
                 Reply::Feed(Page { items: Vec::new(), next: from, more: false })
             }

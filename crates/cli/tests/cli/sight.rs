@@ -1,0 +1,166 @@
+//! What readers that know one currency are shown of a ledger that has more, and what others are.
+
+use std::{fs, process::Command};
+
+use kedge_client::{Client, ClusterFile, Fate, Stage};
+use kedge_ledger::{
+    Amount, Appointment, Currency, Digest, KeyedRequest, NodeId, Opening, Order, OrderId, Orders,
+    Requests, Rights, Seat, SecretKey, Signed, Step, Timestamp, Transfer,
+    testing::{account, key, leg, shard, transfer},
+};
+use kedge_service::{HoldState, KeyLookup, Opened, Reply, Request};
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use crate::common::{ACCOUNTS, BALANCE, Dev, PATIENCE, eventually, succeed};
+
+/// All three live on shard 0.
+const ISSUER: u64 = 2 * ACCOUNTS;
+const SAVER: u64 = ISSUER + 2;
+const OFFICER: u64 = ISSUER + 4;
+
+struct Ledger {
+    dev: Dev,
+    runtime: Runtime,
+    client: Client,
+}
+
+impl Ledger {
+    fn start() -> Self {
+        let (dev, runtime) = (Dev::start(&[]), Runtime::new().unwrap());
+        let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
+        let ledger = Self { dev, runtime, client: client.with_timeout(PATIENCE) };
+        let owner = ledger.owner(ISSUER).public();
+        ledger.dev.ask(&format!("currency add EUR --decimals 2 --issuer {ISSUER} --owner {owner}"));
+        let rights = Rights { open: true, freeze: true, recover: true };
+        let all = [(SAVER, Currency(1), Rights::default()), (OFFICER, Currency::FIRST, rights)];
+        let all = all.map(|(number, currency, rights)| {
+            let opening =
+                Opening { account: account(number), owner: ledger.owner(number).public() };
+            Appointment::Open { opening, currency, name: None, rights }
+        });
+        let operator = ledger.dev.cluster().operator.unwrap();
+        ledger.runtime.block_on(ledger.client.appoint(&operator, &all)).unwrap();
+        ledger
+    }
+
+    fn owner(&self, number: u64) -> SecretKey {
+        self.dev.cluster().for_trials().unwrap().key(account(number))
+    }
+
+    /// Has the request done in a batch on `lane`, and gives the hold that it made.
+    fn request(&self, lane: u64, scope: u64, text: &str, step: Step) -> Option<OrderId> {
+        let members = Seat::ALL.map(|seat| self.client.node(NodeId::Shard(shard(0), seat)));
+        let attempt = async || {
+            let lookup = Request::Keys(KeyLookup { keys: Vec::new(), fresh: true });
+            let Ok(Reply::Keys(report)) = members[0].ask(lookup).await else { return None };
+            let nonce = self.client.account(account(lane)).await.ok()??.nonce;
+            let requests = vec![KeyedRequest::new(key(scope, text), Digest::default(), [step])];
+            let id = OrderId { payer: account(lane), nonce };
+            let body = Requests { lane: id, seen: report.seen, requests };
+            let input = Signed::new(self.client.genesis().id(), body, &self.owner(lane)).into();
+            for member in &members {
+                if let Ok(Reply::Batch(answer)) = member.submit(&input).await
+                    && let kedge_service::Fate::Used { effects, .. } = &answer.ran?.fates[0]
+                {
+                    return Some(effects.as_ref().expect("it is done").made);
+                }
+            }
+            None
+        };
+        eventually("the request is done", || self.runtime.block_on(attempt()))
+    }
+
+    fn text(&self, path: &str, body: Option<Value>) -> String {
+        let file = fs::read_to_string(self.dev.cluster_file()).unwrap();
+        let file: ClusterFile = toml::from_str(&file).unwrap();
+        let node = NodeId::Main(Seat::ALL[0]);
+        let address = self.client.node(node).address().unwrap();
+        let mut curl = Command::new("curl");
+        curl.args(["-s", "--connect-to", &format!("::{address}"), "--cacert"])
+            .arg(self.dev.path().join(file.authority));
+        curl.args(["-H", &format!("Authorization: Bearer {}", self.dev.cluster().token)]);
+        curl.args(body.iter().flat_map(|body| ["--json".into(), body.to_string()]));
+        succeed(curl.arg(format!("https://{node}/v1/{path}")))
+    }
+
+    fn get(&self, path: &str) -> Value {
+        serde_json::from_str(&self.text(path, None)).unwrap()
+    }
+}
+
+fn kinds(records: &Value, pointer: &str) -> Vec<String> {
+    let kind = |it: &Value| it.pointer(pointer).unwrap().as_str().unwrap().to_owned();
+    records.as_array().unwrap().iter().map(kind).collect()
+}
+
+#[test]
+fn another_currency_is_refused_to_a_reader_that_knows_one_and_shown_at_level_2() {
+    let ledger = Ledger::start();
+    let euros = Transfer { currency: Currency(1), ..transfer(ISSUER, 0, SAVER, 250) };
+    let orders = Orders(vec![Order::Pay(euros)]);
+    let orders = Signed::new(ledger.client.genesis().id(), orders, &ledger.owner(ISSUER));
+    let fates = ledger.runtime.block_on(async { ledger.client.submit(orders, Stage::Final).await });
+    assert!(matches!(fates[..], [Fate::Acknowledged(_)]), "{fates:?}");
+
+    let payment = format!("payments/{ISSUER}/0");
+    let saver = format!("accounts/{SAVER}");
+    let balances = Some(json!({ "accounts": [1, SAVER] }));
+    for (path, body, currency) in [
+        (payment.clone(), None, "/record/currency"),
+        (format!("{payment}/record"), None, "/currency"),
+        (format!("{payment}/evidence"), None, "/record/currency"),
+        (format!("{payment}/arrival/evidence"), None, "/record/currency"),
+        (saver.clone(), None, "/terms/currency"),
+        (format!("{saver}/evidence"), None, "/account/terms/currency"),
+        (format!("{saver}/statement"), None, "/currency"),
+        ("balances".into(), balances, "/standings/1/currency"),
+    ] {
+        let refused = ledger.text(&path, body.clone());
+        assert!(refused.contains("`level=2`") && !refused.contains("\"250\""), "{path}: {refused}");
+        let shown = ledger.text(&format!("{path}?level=2"), body);
+        let value: Value = serde_json::from_str(&shown).unwrap();
+        assert!(value.pointer(currency) == Some(&json!(1)) && shown.contains("\"250\""), "{shown}");
+    }
+    assert!(ledger.text(&format!("{saver}/statement?limit=1"), None).contains("`level=2`"));
+    assert!(ledger.text(&format!("{saver}/statement.csv"), None).contains("`level=2`"));
+    let csv = ledger.text(&format!("{saver}/statement.csv?level=2"), None);
+    assert!(csv.contains(",balance,currency\n") && csv.ends_with(",250,250,1\n"), "{csv}");
+    assert_eq!(succeed(&mut ledger.dev.command_line(&format!("statement {SAVER} --csv"))), csv);
+    assert_eq!(kinds(&ledger.get("shards/0/feed")["records"], "/kind"), ["opened"; 3]);
+    let feed = kinds(&ledger.get("shards/0/feed?level=2")["records"], "/kind");
+    assert_eq!(feed, ["opened", "issued", "opened", "opened", "paid"]);
+
+    for subject in [format!("payment {ISSUER} 0"), format!("balance {SAVER}")] {
+        assert_eq!(ledger.dev.ask(&format!("evidence {subject} -o shown"))["claim"]["currency"], 1);
+    }
+}
+
+#[test]
+fn an_account_with_a_new_owner_keeps_its_opening_its_statement_and_its_holds_through_a_move() {
+    let ledger = Ledger::start();
+    let (client, operator) = (&ledger.client, ledger.dev.cluster().operator.unwrap());
+    let [first, other] = [1, 2].map(|owner| {
+        [Opening { account: account(OFFICER + 2), owner: ledger.owner(owner).public() }]
+    });
+    let open = |it: &[_]| ledger.runtime.block_on(client.open_accounts(&operator, it)).unwrap();
+    assert_eq!(open(&first), [Opened::Open]);
+    let hold = Step::Hold { leg: leg(2, 1, 40), expires: Timestamp(u64::MAX) };
+    let hold = ledger.request(2, 2, "hold", hold).unwrap();
+    for number in [2, OFFICER + 2] {
+        ledger.request(OFFICER, number, "rekey", Step::Rekey(account(number), operator.public()));
+    }
+    for bucket in [2, OFFICER + 2] {
+        ledger.dev.ask(&format!("move {bucket} --to 1"));
+    }
+
+    assert_eq!([open(&first), open(&other)], [[Opened::Open], [Opened::Taken]]);
+    let lines = |path| kinds(&ledger.get(path)["lines"], "/record/kind");
+    assert_eq!(lines("accounts/2/statement"), ["cancelled", "paid"]);
+    assert_eq!(lines("accounts/2/statement?level=2"), ["cancelled", "paid", "changed"]);
+    let page = ledger.runtime.block_on(client.holds_of(account(2), None, 9)).unwrap();
+    let payer = page.payer.unwrap();
+    assert_eq!((payer.account.balance, payer.held), (Amount(BALANCE - 40), Amount(40)));
+    let states = ledger.runtime.block_on(client.holds(&[hold])).unwrap();
+    assert_eq!(states, [HoldState::Live(page.holds[0])]);
+}
