@@ -118,7 +118,8 @@ def test_lintian_has_no_warning(package):
 
 def test_systemd_accepts_the_units_and_their_users_exist(root, tmp_path):
     units = sorted((root / "lib/systemd/system").iterdir())
-    assert [unit.name for unit in units] == ["kedge-teller@.service", "kedge@.service"]
+    names = ["kedge-teller@.service", "kedge-webhooks@.service", "kedge@.service"]
+    assert [unit.name for unit in units] == names
     users = [line.split(":")[0] for line in (root / "etc/passwd").read_text().splitlines()]
     for unit in units:
         text = unit.read_text()

@@ -52,6 +52,7 @@ pub(crate) const STEPS: &[Step] = &[
     live("review", review).after("build"),
     live("promises", promises).after("build"),
     live("keyed", keyed).after("build"),
+    live("books", |shell| pytest(shell, "testing/books")).after("build"),
 ];
 
 const fn busy(name: &'static str, check: Check) -> Step {

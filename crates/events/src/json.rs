@@ -31,6 +31,7 @@ struct Envelope<'a> {
 #[derive(Default, Serialize)]
 struct Data<'a> {
     account: Option<Number<u64>>,
+    anchored_height: u64,
     change: Option<Number<i128>>,
     currency: Option<&'a str>,
     transfer: Option<Text<Marked<TransferId>>>,
@@ -77,6 +78,7 @@ impl Wording {
             timestamp: time(event.time),
             data: Data {
                 account: Some(Number(event.account.get())),
+                anchored_height: event.position.anchored().0,
                 change: event.change().map(Number),
                 metadata: event.cause.as_ref().and_then(|it| metadata_as_json(&it.metadata)),
                 ..self.particulars(event)

@@ -28,7 +28,7 @@ use tower::Service;
 
 use crate::{
     Config, ConfigError, Handle,
-    http::{self, App, MAX_TIMEOUT},
+    http::{self, App, Events, MAX_TIMEOUT},
 };
 
 /// The most connections. A further one waits in the system's queue.
@@ -78,7 +78,8 @@ impl Server {
         let listener = listen(address).map_err(|error| ConfigError::Listen(address, error))?;
         let client = Client::connect(&config.cluster)?;
         let teller = Handle::start(&client, keyring, config.accepts_restore()).await;
-        let app = App::new(client, teller, config.token_secret, config.file.revoked_tokens);
+        let events = Events::start(&config.cluster)?;
+        let app = App::new(client, teller, events, config.token_secret, config.file.revoked_tokens);
         Ok(Self { listener, tls, app: Arc::new(app) })
     }
 
@@ -98,6 +99,7 @@ impl Server {
             () = stop => {}
             () = app.teller.failure() => panic!("the teller's loop has stopped"),
         }
+        app.events.stop();
         stopper.send_replace(());
         _ = timeout(MAX_TIMEOUT + LINGER, stopper.closed()).await;
     }

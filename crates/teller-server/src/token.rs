@@ -32,6 +32,8 @@ pub enum Action {
     Cancel,
     /// Reading the teller's metrics.
     Metrics,
+    /// Reading the stream of events.
+    Events,
 }
 
 /// What a token allows.

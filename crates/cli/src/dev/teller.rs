@@ -67,7 +67,13 @@ impl Teller {
         let token = config.token_secret.issue(&Permit {
             id: rand::random(),
             expires_s: (Timestamp::now() + TOKEN_LIFETIME).as_second(),
-            actions: vec![Action::Read, Action::Pay, Action::Cancel, Action::Metrics],
+            actions: vec![
+                Action::Read,
+                Action::Pay,
+                Action::Cancel,
+                Action::Metrics,
+                Action::Events,
+            ],
             accounts: None,
         });
         let url = format!("http://{listen}");

@@ -20,9 +20,9 @@ type Ranges = Vec<RangeInclusive<AccountId>>;
 pub(super) struct Args {
     #[command(flatten)]
     location: Location,
-    /// What it allows, with commas between: read, pay, cancel, metrics
+    /// What it allows, with commas between: read, pay, cancel, metrics, events
     #[arg(required = true, value_delimiter = ',')]
-    #[arg(value_parser = |text: &str| text.parse::<Action>().or(Err("give read, pay, cancel or metrics")))]
+    #[arg(value_parser = |text: &str| text.parse::<Action>().or(Err("give read, pay, cancel, metrics or events")))]
     actions: Vec<Action>,
     /// The accounts that it covers, such as 17,1000-1999 [default: all]
     #[arg(long, value_name = "LIST", value_parser = ranges)]

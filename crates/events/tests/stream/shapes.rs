@@ -22,9 +22,11 @@ async fn told(story: impl FnOnce(&mut History)) -> Vec<(String, Value)> {
         let mut bytes = Vec::new();
         wording.write(event, &mut bytes);
         assert!(!bytes.contains(&b'\n') && !bytes.contains(&b'\r'));
-        let told: Value = serde_json::from_slice(&bytes).unwrap();
+        let mut told: Value = serde_json::from_slice(&bytes).unwrap();
         assert_eq!(told["id"], wording.cursor(event.position));
         assert_eq!(told["timestamp"], "1970-01-01T00:00:00.000005Z");
+        let height = told["data"].as_object_mut().unwrap().remove("anchored_height");
+        assert_eq!(height, Some(event.position.anchored().0.into()));
         (told["type"].as_str().unwrap().to_owned(), told["data"].clone())
     };
     events.iter().map(tell).collect()

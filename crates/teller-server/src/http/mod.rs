@@ -1,5 +1,6 @@
 //! The routes, and what every call passes through: its token, and the limits on its body.
 
+mod events;
 mod fields;
 mod problem;
 mod reads;
@@ -27,6 +28,7 @@ use kedge_teller::{Failure, limits::Limit};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{sync::Semaphore, time::timeout};
 
+pub(crate) use self::events::Events;
 use self::problem::{Problem, Reason};
 pub use self::transfers::MAX_BATCH_TRANSFERS;
 use crate::{Action, Handle, Permit, TokenError, TokenSecret, metrics::Metrics};
@@ -48,6 +50,7 @@ const OPENAPI: &str = include_str!("../../openapi.json");
 pub(crate) struct App {
     client: Client,
     pub(crate) teller: Handle,
+    pub(crate) events: Events,
     pub(crate) metrics: Metrics,
     token_secret: TokenSecret,
     revoked_tokens: BTreeSet<u32>,
@@ -75,6 +78,8 @@ pub(crate) fn routes(app: Arc<App>) -> Router {
             "/v1/accounts/{id}/keys/{key}/cancel",
             guarded("cancelKey", Cancel, transfers::cancel),
         )
+        .route("/v1/events", guarded("listEvents", Action::Events, events::page))
+        .route("/v1/events/stream", guarded("streamEvents", Action::Events, events::follow))
         .route("/metrics", guarded("metrics", Metrics, scrape))
         .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, JSON)], OPENAPI)))
         .route("/livez", get("alive\n"))
@@ -131,12 +136,13 @@ impl App {
     pub(crate) fn new(
         client: Client,
         teller: Handle,
+        events: Events,
         token_secret: TokenSecret,
         revoked_tokens: BTreeSet<u32>,
     ) -> Self {
         let metrics = Metrics::new(teller.vitals.clone());
         let reading_bytes = Semaphore::new(MAX_READING_BYTES);
-        Self { client, teller, metrics, token_secret, revoked_tokens, reading_bytes }
+        Self { client, teller, events, metrics, token_secret, revoked_tokens, reading_bytes }
     }
 
     pub(crate) fn permit(&self, headers: &HeaderMap) -> Result<Permit, TokenError> {
@@ -162,7 +168,8 @@ impl App {
             return Err(Failure::Full(Limit::Reads).into());
         }
         // One that was ignored would get the answer to another question than the caller asked.
-        if operation != reads::STATEMENT && head.uri.query().is_some_and(|it| !it.is_empty()) {
+        let has_parameters = operation == reads::STATEMENT || action == Action::Events;
+        if !has_parameters && head.uri.query().is_some_and(|it| !it.is_empty()) {
             return Err(Problem::malformed("this call takes no query parameters"));
         }
         Ok(permit)

@@ -1,0 +1,75 @@
+//! `kedge events`
+
+use std::{
+    io::{self, Write},
+    time::Duration,
+};
+
+use anyhow::Result;
+use kedge_events::{Buckets, Filter, Start, Stream};
+use kedge_ledger::AccountId;
+
+use crate::{output, target::Target};
+
+const CHUNK_EVENTS: usize = 1024;
+/// The rest after the ledger has failed a read.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Where to start: `beginning`, `now`, a date or time, or after the event with this id
+    #[arg(long, value_name = "START", default_value = "beginning")]
+    from: String,
+    /// Keep printing events as they become final, and wait out a shard that is down
+    #[arg(long)]
+    follow: bool,
+    /// Only the accounts in these buckets, such as 0-1023
+    #[arg(long, value_name = "RANGE")]
+    buckets: Option<Buckets>,
+    /// Only this account. It can be given many times
+    #[arg(long)]
+    account: Option<Vec<AccountId>>,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub(crate) fn run(Args { from, follow, buckets, account, target }: Args) -> Result<()> {
+    let accounts = account.map(|accounts| accounts.into_iter().map(|it| it..=it).collect());
+    target.run(async |connection| {
+        let start = Start::parse(&from, connection.cluster.genesis.id())?;
+        let stream = Stream::of(connection.client);
+        let mut reader = stream.open(start, Filter { buckets, accounts }).await?;
+        let mut lines = Vec::new();
+        loop {
+            let read = if follow {
+                reader.follow(CHUNK_EVENTS).await.map(Some)
+            } else {
+                reader.read(CHUNK_EVENTS).await
+            };
+            let events = match read {
+                Ok(Some(events)) => events,
+                Ok(None) => break,
+                Err(error) if follow && error.is_transient() => {
+                    output::remark!("Waiting: {error}");
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                    continue;
+                }
+                Err(error) => return Err(error.into()),
+            };
+            let wording = stream.wording();
+            lines.clear();
+            for event in &events {
+                wording.write(event, &mut lines);
+                lines.push(b'\n');
+            }
+            io::stdout().write_all(&lines)?;
+        }
+        let (position, wording) = (reader.position(), stream.wording());
+        output::remark!(
+            "That is all up to anchored height {}. Go on with --from {}",
+            position.anchored(),
+            wording.cursor(position)
+        );
+        Ok(())
+    })
+}

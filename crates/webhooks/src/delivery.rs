@@ -1,0 +1,125 @@
+//! Getting one event to one receiver.
+
+use std::{
+    error::Error,
+    iter,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use reqwest::{StatusCode, Url, header};
+use tokio::time::{Instant, sleep};
+
+use crate::{metrics::Vitals, secret::Secret};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+/// The pause doubles up to this. All of an endpoint's later events wait, so it is not hours.
+const LONGEST_PAUSE: Duration = Duration::from_secs(5 * 60);
+/// The longest `Retry-After` that is obeyed.
+const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(60 * 60);
+/// So much of an answer is read, so that its connection can be used again.
+const ANSWER_BYTES: usize = 64 << 10;
+
+pub(crate) struct Receiver {
+    pub(crate) client: reqwest::Client,
+    pub(crate) url: Url,
+    /// Each signs every message, so that a receiver can change its secret at any time.
+    pub(crate) secrets: Vec<Secret>,
+}
+
+/// An event as it is sent. Every attempt has the same id and body.
+pub(crate) struct Message {
+    pub(crate) id: String,
+    pub(crate) body: Bytes,
+}
+
+enum Failure {
+    /// The receiver wants no more webhooks.
+    Gone,
+    /// Why, and how long the receiver asks to be left alone.
+    Transient(String, Duration),
+}
+
+impl Receiver {
+    /// Tries until the receiver accepts `message`. Gives up with the reason after `patience`.
+    pub(crate) async fn deliver(
+        &self,
+        message: &Message,
+        patience: Duration,
+        vitals: &Vitals,
+    ) -> Result<(), String> {
+        let (start, mut pause) = (Instant::now(), FIRST_PAUSE);
+        loop {
+            let Err(failure) = self.attempt(message).await else {
+                vitals.delivered.inc();
+                return Ok(());
+            };
+            vitals.failed_attempts.inc();
+            let Failure::Transient(why, retry_after) = failure else {
+                return Err(format!("it answered event {} with 410 Gone", message.id));
+            };
+            let left = patience.saturating_sub(start.elapsed());
+            if left.is_zero() {
+                return Err(format!("event {} has failed for {patience:?}: {why}", message.id));
+            }
+            let wait = pause.mul_f64(rand::random_range(0.75..1.25)).min(left).max(retry_after);
+            tracing::warn!("event {} is sent again in {wait:.1?}: {why}", message.id);
+            sleep(wait).await;
+            pause = (2 * pause).min(LONGEST_PAUSE);
+        }
+    }
+
+    async fn attempt(&self, Message { id, body }: &Message) -> Result<(), Failure> {
+        let now_s = jiff::Timestamp::now().as_second();
+        let sign = |secret: &Secret| secret.sign(id, now_s, body);
+        let request = (self.client.post(self.url.clone()))
+            .header(header::CONTENT_TYPE, "application/json")
+            .header("webhook-id", id)
+            .header("webhook-timestamp", now_s)
+            .header("webhook-signature", Vec::from_iter(self.secrets.iter().map(sign)).join(" "))
+            .body(body.clone());
+        // A URL may have a password or a token in it.
+        let unreached =
+            |it: reqwest::Error| Failure::Transient(explain(&it.without_url()), Duration::ZERO);
+        let mut answer = request.send().await.map_err(unreached)?;
+        let mut read_bytes = 0;
+        while let (..ANSWER_BYTES, Ok(Some(chunk))) = (read_bytes, answer.chunk().await) {
+            read_bytes += chunk.len();
+        }
+        let asked = answer.headers().get(header::RETRY_AFTER).and_then(|it| it.to_str().ok());
+        match answer.status() {
+            status if status.is_success() => Ok(()),
+            StatusCode::GONE => Err(Failure::Gone),
+            status => {
+                let asked = asked.and_then(|text| retry_after(text, SystemTime::now()));
+                Err(Failure::Transient(format!("it answered {status}"), asked.unwrap_or_default()))
+            }
+        }
+    }
+}
+
+/// The header has seconds, or a date.
+fn retry_after(text: &str, now: SystemTime) -> Option<Duration> {
+    let until_date = || httpdate::parse_http_date(text).ok()?.duration_since(now).ok();
+    Some(text.parse().ok().map(Duration::from_secs).or_else(until_date)?.min(LONGEST_RETRY_AFTER))
+}
+
+/// An error with all its causes.
+pub(crate) fn explain(error: &dyn Error) -> String {
+    let causes = iter::successors(Some(error), |&error| error.source());
+    Vec::from_iter(causes.map(ToString::to_string)).join(": ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn retry_after_is_read_in_both_its_forms_and_is_bounded() {
+        let read = |text| retry_after(text, SystemTime::UNIX_EPOCH).map(|it| it.as_secs());
+        assert_eq!(read("7"), Some(7));
+        assert_eq!(read("Thu, 01 Jan 1970 00:01:30 GMT"), Some(90));
+        assert_eq!(read("18446744073709551615"), Some(3600));
+        assert_eq!(read("soon"), None);
+    }
+}

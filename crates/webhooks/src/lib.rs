@@ -1,0 +1,98 @@
+//! Delivers the stream of events to webhooks, as [Standard Webhooks](https://www.standardwebhooks.com)
+//! has them, at least once.
+//!
+//! The ledger's history is the only queue. Each endpoint has a reader and a cursor of its own, and
+//! the cursor passes an event only once the endpoint has accepted it. So a dead endpoint costs one
+//! batch of memory, and holds up nothing but itself.
+
+mod config;
+mod cursor;
+mod delivery;
+mod endpoint;
+mod metrics;
+mod secret;
+
+use std::{
+    fs::File,
+    io,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use futures_util::future::join_all;
+use kedge_client::{Client, ConnectError};
+use kedge_events::Stream;
+use tokio::net::TcpListener;
+
+pub use self::config::Config;
+use self::{cursor::CursorFile, endpoint::Endpoint, metrics::Metrics};
+
+/// Why a relay cannot start, or could not save its cursors at the end.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// A file is missing, or makes no sense.
+    #[error("{}: {why}", path.display())]
+    File {
+        /// Which file.
+        path: PathBuf,
+        /// What is wrong with it.
+        why: String,
+    },
+    /// The cluster file cannot be read.
+    #[error(transparent)]
+    Cluster(#[from] kedge_client::FileError),
+    /// The cluster file makes no client.
+    #[error(transparent)]
+    Connect(#[from] ConnectError),
+    /// The state cannot be written.
+    #[error(transparent)]
+    Write(#[from] kedge_files::WriteError),
+    /// The address for metrics is taken.
+    #[error("cannot serve metrics at {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+}
+
+impl Error {
+    fn of_file(path: &Path, why: impl ToString) -> Self {
+        Self::File { path: path.to_owned(), why: why.to_string() }
+    }
+}
+
+/// Delivers events until `stop`. The ledger need not be up at first.
+pub async fn relay(
+    config: Config,
+    state: &Path,
+    stop: impl Future<Output = ()>,
+) -> Result<(), Error> {
+    kedge_files::create_folder(state, 0o700)?;
+    let _lock = lock(state)?;
+    let (ledger, stream) =
+        (config.cluster.genesis.id(), Stream::of(Client::connect(&config.cluster)?));
+    let (mut metrics, mut endpoints) = (Metrics::new(), Vec::new());
+    for settings in config.endpoints {
+        let cursor = CursorFile::open(state, &settings.name, ledger)?;
+        let vitals = metrics.add(&settings.name);
+        endpoints.push(Endpoint { settings, cursor, vitals, stream: stream.clone() });
+    }
+    if let Some(address) = config.metrics {
+        let listener = TcpListener::bind(address).await.map_err(|it| Error::Listen(address, it))?;
+        tracing::info!("serves metrics at {}", listener.local_addr().unwrap_or(address));
+        tokio::spawn(metrics.serve(listener));
+    }
+
+    // An endpoint that is disabled leaves the process running, so that its metrics can say so.
+    let deliver = join_all(endpoints.iter().map(Endpoint::run));
+    let save = join_all(endpoints.iter().map(|it| it.cursor.keep_saving(&it.vitals)));
+    tokio::select! {
+        _ = async { tokio::join!(deliver, save) } => {}
+        () = stop => {}
+    }
+    join_all(endpoints.iter().map(|it| it.cursor.save())).await.into_iter().collect()
+}
+
+/// Two relays with one folder would deliver everything twice.
+fn lock(state: &Path) -> Result<File, Error> {
+    let folder = File::open(state).map_err(|error| Error::of_file(state, error))?;
+    folder.try_lock().map_err(|_| Error::of_file(state, "another relay is using this folder"))?;
+    Ok(folder)
+}

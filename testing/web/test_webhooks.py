@@ -1,0 +1,159 @@
+"""`kedge webhooks`, against receivers on loopback that use the convention's reference library."""
+
+import base64
+import json
+import os
+import re
+import socket
+import subprocess
+import threading
+import time
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+import requests
+from ledger import KEDGE, PATIENCE, eventually
+from standardwebhooks import Webhook, WebhookVerificationError
+from test_events import now, read_some
+
+OLD, NEW, OTHER = ("whsec_" + base64.b64encode(os.urandom(32)).decode() for _ in range(3))
+
+
+class Receiver(BaseHTTPRequestHandler):
+    def do_POST(self):
+        body, headers = self.rfile.read(int(self.headers["Content-Length"])), dict(self.headers)
+        event = Webhook(OLD).verify(body, headers)
+        assert (event, event["id"]) == (Webhook(NEW).verify(body, headers), headers["webhook-id"])
+        with pytest.raises(WebhookVerificationError):
+            Webhook(OTHER).verify(body, headers)
+        self.server.attempts.append((time.monotonic(), self.path, event))
+        status, extra = self.server.answer(event)
+        if status == 204:
+            self.server.accepted.append(event)
+        self.send_response(status)
+        for name, value in extra.items():
+            self.send_header(name, value)
+        self.end_headers()
+
+    def log_message(self, *_):
+        pass
+
+
+@contextmanager
+def receiver(answer=lambda _: (204, {})):
+    with ThreadingHTTPServer(("127.0.0.1", 0), Receiver) as server:
+        server.answer, server.attempts, server.accepted = answer, [], []
+        server.url = f"http://127.0.0.1:{server.server_port}/hook"
+        threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
+        try:
+            yield server
+        finally:
+            server.shutdown()
+
+
+def configure(folder, ledger, **endpoints):
+    (folder / "old").write_text(OLD + "\n")
+    (folder / "new").write_text(NEW + "\r\n")
+    text = f'cluster = "{ledger.folder}/cluster.toml"\nmetrics = "127.0.0.1:0"\n'
+    for name, settings in endpoints.items():
+        settings = {"name": name, "secrets": ["old", "new"], **settings}
+        text += "[[endpoint]]\n" + "".join(f"{k} = {json.dumps(v)}\n" for k, v in settings.items())
+    (folder / "webhooks.toml").write_text(text)
+    return [KEDGE, "webhooks", "--config", folder / "webhooks.toml", "--state", folder / "state"]
+
+
+@contextmanager
+def relay(command):
+    """Gives a way to read one endpoint's metric. The relay ends as in a crash."""
+    log = command[-1].with_name("log")
+    with log.open("w") as file, subprocess.Popen(command, stderr=file) as process:
+        try:
+            address = eventually(lambda: re.search(r"metrics at (\S+)\n", log.read_text()))[1]
+
+            def metric(name, endpoint):
+                text = requests.get(f"http://{address}/metrics", timeout=PATIENCE).text
+                return int(re.search(f'webhooks_{name}{{endpoint="{endpoint}"}} (.*)', text)[1])
+
+            yield metric
+        finally:
+            process.kill()
+
+
+def pay(teller, count):
+    start = now(teller)
+    for index in range(count):
+        assert teller.pay(1 + index % 3, 4 + index % 4, 1, wait_for="acknowledged").ok
+    return start, read_some(teller, start, 2 * count)
+
+
+def test_a_crash_and_a_failing_receiver_lose_no_event_and_keep_each_accounts_order(
+    ledger, teller, tmp_path
+):
+    with receiver(lambda _: (204, {}) if len(shop.accepted) < 15 else (500, {})) as shop:
+        start = now(teller)
+        command = configure(tmp_path, ledger, shop={"url": shop.url})
+        cursor = tmp_path / "state/shop.cursor"
+        with relay(command):
+            eventually(cursor.exists)
+            second = subprocess.run(command, capture_output=True, text=True, check=False)
+            assert (second.returncode, "another relay" in second.stderr) == (1, True)
+        # The default start, `now`, is that of the first run.
+        pay(teller, 20)
+        events = read_some(teller, start, 42)
+        with relay(command) as metric:
+            eventually(lambda: metric("failed_attempts_total", "shop") > 10)
+            assert metric("oldest_timestamp_seconds", "shop") > 0
+        shop.answer = lambda _: (204, {})
+        with relay(command) as metric:
+            eventually(lambda: cursor.read_text() > events[-1]["id"])
+            assert metric("oldest_timestamp_seconds", "shop") == 0
+        firsts = list({it["id"]: it for it in shop.accepted}.values())
+        by_account = sorted(firsts, key=lambda it: it["data"]["account"])
+        assert by_account == sorted(events, key=lambda it: it["data"]["account"])
+
+        shop.accepted.clear()
+        with relay(command):
+            now(teller)
+            eventually(lambda: len(shop.accepted) >= 2)
+        assert all(it["id"] > events[-1]["id"] for it in shop.accepted)
+
+    cursor.write_text(cursor.read_text()[:20])
+    damaged = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert (damaged.returncode, "shop.cursor" in damaged.stderr) == (1, True)
+
+
+def test_dead_endpoints_are_disabled_at_their_place_and_hold_up_no_other(ledger, teller, tmp_path):
+    start, events = pay(teller, 6)
+    with (
+        receiver() as live,
+        receiver(lambda it: (410 if it == events[2] else 204, {})) as gone,
+        receiver(lambda _: (307, {"Location": "/elsewhere"})) as moved,
+        receiver(lambda _: (429, {"Retry-After": "2"})) as busy,
+        socket.create_server(("127.0.0.1", 0)) as silent,
+    ):
+        common = {"from": start, "concurrency": 1}
+        command = configure(
+            tmp_path,
+            ledger,
+            live={"url": live.url, "types": ["transfer.credited"], "accounts": ["4-5"], **common},
+            gone={"url": gone.url, **common},
+            moved={"url": moved.url, "give_up_seconds": 3, **common},
+            busy={"url": busy.url, **common},
+            silent={"url": f"http://127.0.0.1:{silent.getsockname()[1]}/", **common},
+        )
+        with relay(command) as metric:
+            wanted = [it for it in events if it["data"]["account"] in ("4", "5")]
+            eventually(lambda: metric("delivered_total", "live") == len(wanted))
+            assert live.accepted == wanted
+            eventually(lambda: moved.attempts and metric("enabled", "moved") == 0)
+            eventually(lambda: len(busy.attempts) >= 2 and metric("enabled", "gone") == 0)
+            cursors = {it: tmp_path / f"state/{it}.cursor" for it in ("gone", "moved", "silent")}
+            eventually(lambda: cursors["gone"].read_text().strip() == events[1]["id"])
+            assert cursors["moved"].read_text() == cursors["silent"].read_text() == start + "\n"
+            assert metric("enabled", "busy") == metric("enabled", "silent") == 1
+            assert teller.pay(1, 2, 1).json()["status"] == "credited"
+        assert [event for _, _, event in gone.attempts] == events[:3]
+        assert 2 <= len(moved.attempts) <= 5
+        assert all((path, event) == ("/hook", events[0]) for _, path, event in moved.attempts)
+        assert busy.attempts[1][0] - busy.attempts[0][0] >= 2
