@@ -5,7 +5,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use kedge_ledger::{
-    Account, AccountId, Amount, Format, Hash, Input, Order, Orders, Record, State, ThisThread,
+    Account, AccountId, AccountName, Amount, Format, Hash, Input, Order, Orders, Record, State,
+    Terms, ThisThread,
     testing::{Setup, account, shard, transfer},
 };
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
@@ -18,13 +19,21 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BLOCKS: usize = 11;
 const BATCH: usize = 250;
+const FIRST_DEALT: u64 = 1_000_000_000_000;
+
+enum Numbering {
+    FromZero,
+    /// A tenth from zero, and the rest from 10^12 on with names, as tellers open them.
+    Dealt,
+    Random,
+}
 
 struct Case {
     name: &'static str,
     accounts: usize,
     /// How many shards the ledger has, and so how few buckets hold the accounts.
     shards: u64,
-    is_sparse: bool,
+    numbering: Numbering,
     payments: usize,
     /// Zipf's exponent. With 0 the traffic is even.
     skew: f64,
@@ -34,17 +43,19 @@ const PEAK: Case = Case {
     name: "peak",
     accounts: 625_000,
     shards: 1,
-    is_sparse: false,
+    numbering: Numbering::FromZero,
     payments: 8000,
     skew: 0.99,
 };
 const LARGE: Case = Case { name: "large", accounts: 16_000_000, ..PEAK };
-const CASES: [Case; 8] = [
+const CASES: [Case; 10] = [
     PEAK,
     Case { name: "peak-even", skew: 0.0, ..PEAK },
     Case { name: "bulk", payments: 125_000, ..PEAK },
     Case { name: "bulk-even", payments: 125_000, skew: 0.0, ..PEAK },
-    Case { name: "sparse", is_sparse: true, shards: 64, ..PEAK },
+    Case { name: "dealt", numbering: Numbering::Dealt, ..PEAK },
+    Case { name: "bulk-dealt", numbering: Numbering::Dealt, payments: 125_000, ..PEAK },
+    Case { name: "sparse", numbering: Numbering::Random, shards: 64, ..PEAK },
     LARGE,
     Case { name: "large-even", skew: 0.0, ..LARGE },
     Case { name: "large-of-64", shards: 64, skew: 0.0, ..LARGE },
@@ -65,7 +76,11 @@ fn measure(case: &Case) {
     let ledger = Setup::new(case.shards as usize, [1 << 60]).build();
     let (genesis, key) = (&ledger.genesis, ledger.keys.owner(AccountId::TREASURY));
     let holding = Account::new(key.public(), Amount(1 << 30));
-    let accounts = numbers.iter().map(|&number| (account(number), holding));
+    let accounts = numbers.iter().map(|&number| {
+        let is_named = matches!(case.numbering, Numbering::Dealt) && number >= FIRST_DEALT;
+        let name = is_named.then_some(AccountName(u128::from(number).to_le_bytes()));
+        (account(number), Account { terms: Terms { name, ..Terms::default() }, ..holding })
+    });
     let (build, state) = timed(|| State::origin(shard(0), genesis.map(), accounts).unwrap());
     let (mut executor, mut trees) = state.split();
 
@@ -105,8 +120,12 @@ fn measure(case: &Case) {
 }
 
 fn numbers(case: &Case, random: &mut ChaCha8Rng) -> Vec<u64> {
-    if !case.is_sparse {
-        return (0..case.accounts as u64).map(|nth| nth * case.shards).collect();
+    let (all, tenth) = (0..case.accounts as u64, case.accounts as u64 / 10);
+    let dealt = |nth: u64| nth.checked_sub(tenth).map_or(nth, |later| FIRST_DEALT + later);
+    match case.numbering {
+        Numbering::FromZero => return all.map(|nth| nth * case.shards).collect(),
+        Numbering::Dealt => return all.map(dealt).collect(),
+        Numbering::Random => {}
     }
     let mut numbers = BTreeSet::new();
     while numbers.len() < case.accounts {

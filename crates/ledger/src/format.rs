@@ -70,7 +70,12 @@ pub trait Format: BorshSerialize + BorshDeserialize {
         let mut leaves = Leaves::new(const { Tag::new(Self::NAME) }, values.size_hint().0);
         for value in values {
             match value {
-                Some(value) => with_encoding(value.borrow(), |bytes| leaves.push(bytes)),
+                Some(value) => {
+                    let value = value.borrow();
+                    if !leaves.push_short(|room| (Self::VERSION, value).serialize(room)) {
+                        with_encoding(value, |bytes| leaves.push(bytes));
+                    }
+                }
                 None => leaves.push_absent(),
             }
         }
@@ -85,7 +90,10 @@ fn with_encoding<T: Format, R>(value: &T, then: impl FnOnce(&[u8]) -> R) -> R {
     let mut room = &mut short[..];
     match (T::VERSION, value).serialize(&mut room).map(|()| SHORT_BYTES - room.len()) {
         Ok(length) => then(&short[..length]),
-        Err(_) => then(&value.encode()),
+        Err(_) => {
+            let length = encoded_length(&(T::VERSION, value)) as usize;
+            then(&write(Vec::with_capacity(length), value))
+        }
     }
 }
 

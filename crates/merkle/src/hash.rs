@@ -1,5 +1,7 @@
 //! Tagged BLAKE3 hashes.
 
+use std::io::{self, Write};
+
 use blake3::{
     IncrementCounter,
     platform::{Platform, words_from_le_bytes_32},
@@ -40,6 +42,11 @@ impl Hash {
     /// A leaf or subtree with nothing in it.
     pub const EMPTY: Self = Self([0; 32]);
 
+    #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        is_zero(&self.0)
+    }
+
     pub(crate) fn node(left: Self, right: Self) -> Self {
         if left == Self::EMPTY && right == Self::EMPTY {
             return Self::EMPTY;
@@ -74,6 +81,7 @@ impl Family {
     }
 
     /// The child at `index`.
+    #[inline]
     pub(crate) fn child(&self, index: u32) -> Hash {
         Hash(self.0.as_chunks().0[index as usize % 2])
     }
@@ -83,13 +91,25 @@ impl Family {
         parents.clear();
         for run in families.chunks(LANES) {
             let hashes = NODE.hash_each(run.iter().map(|family| &family.0));
-            let parent = |(family, hash): (&Self, _)| match family.0 == [0; 64] {
+            let parent = |(family, hash): (&Self, _)| match is_zero(&family.0) {
                 true => Hash::EMPTY,
                 false => Hash(hash),
             };
             parents.extend(run.iter().zip(hashes).map(parent));
         }
     }
+
+    /// Replaces the first nodes of a level with those of the level above.
+    pub(crate) fn halve(nodes: &mut Vec<Hash>) {
+        let family = |pair: &[Hash]| Self::of(0, pair[0], *pair.get(1).unwrap_or(&Hash::EMPTY));
+        Self::parents(&Vec::from_iter(nodes.chunks(2).map(family)), nodes);
+    }
+}
+
+/// It nearly always ends at the first word.
+#[inline]
+fn is_zero(bytes: &[u8]) -> bool {
+    bytes.as_chunks().0.iter().all(|&word| u64::from_ne_bytes(word) == 0)
 }
 
 /// Keeps one kind of hash apart from every other. It is the name, zero-padded, as a BLAKE3 key.
@@ -107,6 +127,17 @@ impl Tag {
     /// Hashes `bytes` under this tag.
     pub fn hash(&self, bytes: &[u8]) -> Hash {
         Hash(blake3::keyed_hash(&self.0, bytes).into())
+    }
+
+    /// Hashes the encoding of `value`, which never lies in memory whole.
+    pub fn hash_encoding(&self, value: &impl BorshSerialize) -> Hash {
+        /// BLAKE3 is at its fastest from 16 KiB on, and this still stays in the cache.
+        const BUFFER_BYTES: usize = 64 << 10;
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        let mut buffer = io::BufWriter::with_capacity(BUFFER_BYTES, &mut hasher);
+        value.serialize(&mut buffer).and_then(|()| buffer.flush()).expect("hashing cannot fail");
+        drop(buffer);
+        Hash(hasher.finalize().into())
     }
 
     /// The leaf that holds `bytes`.
@@ -166,13 +197,29 @@ impl Leaves {
 
     /// Adds the leaf that holds `bytes`.
     pub fn push(&mut self, bytes: &[u8]) {
-        let Some(block) = filled_out(bytes) else { return self.leaves.push(self.tag.leaf(bytes)) };
-        (self.blocks[self.waiting], self.places[self.waiting]) = (block, self.leaves.len());
+        if !self.push_short(|room| room.write_all(bytes)) {
+            self.leaves.push(self.tag.leaf(bytes));
+        }
+    }
+
+    /// Adds the leaf that holds what `write` writes, unless that is 64 bytes or more. Tells whether it did.
+    #[inline(always)]
+    pub fn push_short(&mut self, write: impl FnOnce(&mut &mut [u8]) -> io::Result<()>) -> bool {
+        let block = &mut self.blocks[self.waiting];
+        *block = [0; 64];
+        let [room @ .., count] = block;
+        let (length, mut unused) = (room.len(), &mut room[..]);
+        if write(&mut unused).is_err() {
+            return false;
+        }
+        *count = (length - unused.len()) as u8;
+        self.places[self.waiting] = self.leaves.len();
         self.leaves.push(Leaf::ABSENT);
         self.waiting += 1;
         if self.waiting == LANES {
             self.hash_waiting();
         }
+        true
     }
 
     /// Adds [`Leaf::ABSENT`].
@@ -195,9 +242,44 @@ impl Leaves {
     }
 }
 
+/// The top of some consecutive leaves of a long list, so that the list can be hashed a part at a time.
+#[derive(Clone, Copy, Debug)]
+pub struct Branch(Hash);
+
+impl Branch {
+    /// How many leaves each has, but the last of a list.
+    pub const LEAVES: usize = 1 << Self::DEPTH;
+    const DEPTH: u8 = 11;
+
+    /// The branch over at most [`LEAVES`](Self::LEAVES).
+    pub fn over(leaves: Vec<Leaf>) -> Self {
+        assert!((1..=Self::LEAVES).contains(&leaves.len()), "a branch has its share of leaves");
+        let mut nodes = Vec::from_iter(leaves.into_iter().map(|leaf| leaf.0));
+        (0..Self::DEPTH).for_each(|_| Family::halve(&mut nodes));
+        Self(nodes[0])
+    }
+
+    /// The root of the list that has two or more `branches`, and whose last leaf is not absent.
+    pub fn root(branches: Vec<Self>) -> Hash {
+        assert!(branches.len() > 1, "a shorter list is not as deep as a branch");
+        let (mut nodes, mut depth) = (Vec::from_iter(branches.iter().map(|it| it.0)), Self::DEPTH);
+        while nodes.len() > 1 {
+            Family::halve(&mut nodes);
+            depth += 1;
+        }
+        Hash::root(depth, nodes[0])
+    }
+}
+
 /// The hash of some content, or [`Leaf::ABSENT`]. It cannot be decoded, only computed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Leaf(pub(crate) Hash);
+
+impl From<Leaf> for Hash {
+    fn from(leaf: Leaf) -> Self {
+        leaf.0
+    }
+}
 
 impl Leaf {
     /// Nothing is at this position.

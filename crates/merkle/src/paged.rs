@@ -1,6 +1,8 @@
 //! A map from positions that is an array where they are dense, and takes no room for the gaps.
 
-use std::{collections::BTreeMap, hint::black_box, iter, mem, sync::Arc};
+use std::{collections::BTreeMap, iter, mem, sync::Arc};
+
+use kedge_locality::{prefetch, prefetch_address};
 
 use crate::Position;
 
@@ -44,13 +46,24 @@ impl<T: Copy> Paged<T> {
         Arc::make_mut(&mut page.values).get_mut(index)
     }
 
-    /// Starts to bring the value at `position` into the processor's cache. Many such loads overlap,
-    /// where the work that needs them would wait for each in turn.
+    /// Starts to bring into the cache what [`prefetch`](Self::prefetch) needs.
+    #[inline]
+    pub fn prefetch_page(&self, position: Position) {
+        self.page(position / PAGE_LENGTH).map(prefetch);
+    }
+
+    /// Starts to bring the value at `position` into the cache.
     #[inline]
     pub fn prefetch(&self, position: Position) {
-        if let Some(page) = self.near.get((position / PAGE_LENGTH) as usize) {
-            black_box(Arc::strong_count(&page.values));
-            black_box(page.values.get((position % PAGE_LENGTH) as usize).copied());
+        self.get(position).map(prefetch);
+    }
+
+    /// Starts to bring into the cache what tells whether a clone shares the value at `position`.
+    #[inline]
+    pub fn prefetch_sharers(&self, position: Position) {
+        if let Some(page) = self.page(position / PAGE_LENGTH) {
+            // An `Arc` has its counts just before its value.
+            prefetch_address(page.values.as_ptr().cast::<u8>().wrapping_sub(size_of::<usize>()));
         }
     }
 
@@ -140,7 +153,7 @@ impl<T: Copy> Page<T> {
     /// Where the value for `position` is, or would go.
     #[inline]
     fn find(&self, position: Position) -> Result<usize, usize> {
-        if self.present == u128::MAX {
+        if position % PAGE_LENGTH < self.present.trailing_ones() {
             return Ok((position % PAGE_LENGTH) as usize);
         }
         let index = (self.present & (bit(position) - 1)).count_ones() as usize;

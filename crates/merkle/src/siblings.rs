@@ -23,14 +23,20 @@ impl Siblings {
     /// Adds one at the end.
     #[inline]
     pub fn push(&mut self, hash: Hash) {
-        if self.count.is_multiple_of(u8::BITS) {
-            self.marks.push(0);
-        }
-        if hash != Hash::EMPTY {
-            self.marks[(self.count / u8::BITS) as usize] |= 1 << (self.count % u8::BITS);
-            self.hashes.push(hash.0);
-        }
-        self.count += 1;
+        self.push_if(true, hash);
+    }
+
+    /// Adds one if it `is_wanted`, without a branch on that.
+    #[inline]
+    pub(crate) fn push_if(&mut self, is_wanted: bool, hash: Hash) {
+        let (is_kept, byte) = (is_wanted & !hash.is_empty(), (self.count / u8::BITS) as usize);
+        self.marks.push(0);
+        self.marks[byte] |= u8::from(is_kept) << (self.count % u8::BITS);
+        self.count += u32::from(is_wanted);
+        self.marks.truncate(self.count.div_ceil(u8::BITS) as usize);
+        let length = self.hashes.len() + usize::from(is_kept);
+        self.hashes.push(hash.0);
+        self.hashes.truncate(length);
     }
 
     /// All of them, the empty ones too.
@@ -40,7 +46,8 @@ impl Siblings {
 
     /// None yet, with room for `capacity` that are not empty.
     pub(crate) fn with_capacity(capacity: usize) -> Self {
-        Self { hashes: Vec::with_capacity(capacity), ..Self::default() }
+        let marks = Vec::with_capacity(capacity / 8 + 2);
+        Self { count: 0, marks, hashes: Vec::with_capacity(capacity + 1) }
     }
 
     /// Gives up the room for more. A witness is kept until its block is anchored.
@@ -74,7 +81,7 @@ impl BorshDeserialize for Siblings {
         let is_sound = marks.len() == count.div_ceil(u8::BITS) as usize
             && (in_last == 0 || marks.last().is_some_and(|last| last >> in_last == 0))
             && marks.iter().map(|it| it.count_ones() as usize).sum::<usize>() == hashes.len()
-            && !hashes.contains(&Hash::EMPTY.0);
+            && !hashes.iter().any(|&it| Hash(it).is_empty());
         let error = || io::Error::new(io::ErrorKind::InvalidData, "hashes and their marks differ");
         is_sound.then_some(Self { count, marks, hashes }).ok_or_else(error)
     }

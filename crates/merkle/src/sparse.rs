@@ -1,6 +1,6 @@
 //! The part of a tree whose leaves are far apart.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use crate::{Hash, Position, depth_for, hash::Family};
 
@@ -48,9 +48,17 @@ impl Sparse {
         before.unwrap_or(Hash::EMPTY)
     }
 
-    /// Removes the first leaf, unless it comes after `last`. It must then be rehashed too.
-    pub(crate) fn pop_up_to(&mut self, last: Position) -> Option<(Position, Hash)> {
-        Some(self.leaves.first_entry().filter(|first| *first.key() <= last)?.remove_entry())
+    /// Whether it has a leaf at `position`.
+    pub(crate) fn has(&self, position: Position) -> bool {
+        self.leaves.contains_key(&position)
+    }
+
+    /// Removes the first leaf at any of `positions`. It must then be rehashed too.
+    pub(crate) fn pop_within(
+        &mut self,
+        positions: RangeInclusive<Position>,
+    ) -> Option<(Position, Hash)> {
+        self.leaves.extract_if(positions, |_, _| true).next()
     }
 
     /// Brings the forks above the `changed` leaves up to date, in a tree that is now `depth` deep.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_merkle::{Hash, Leaf, Leaves, Paged, Position, Tag, Tree};
+use kedge_merkle::{Branch, Hash, Leaf, Leaves, Paged, Position, Tag, Tree};
 use proptest::{collection, option, prelude::*};
 
 const TAG: Tag = Tag::new("test");
@@ -81,6 +81,14 @@ fn crowd() -> impl Strategy<Value = Vec<(Position, Content)>> {
     collection::vec((position, content()), 0..120)
 }
 
+/// Rows of leaves, which become stretches wherever they lie, and meet or swallow other leaves.
+fn rows() -> impl Strategy<Value = Vec<(Position, Content)>> {
+    let first = prop_oneof![position(), 1000..1100u32, 244_140_600..244_140_700u32];
+    let row = (first, collection::vec(option::weighted(0.9, any::<u8>()), 0..20));
+    let placed = |(first, row): (Position, Vec<Content>)| (first..=Position::MAX).zip(row);
+    collection::vec(row, 0..6).prop_map(move |rows| rows.into_iter().flat_map(placed).collect())
+}
+
 fn apply(tree: &mut Tree, naive: &mut Naive, writes: &[(Position, Content)]) {
     tree.update(writes.iter().map(|&(at, content)| (at, leaf(content))));
     writes.iter().for_each(|&(at, content)| naive.set(at, content));
@@ -119,6 +127,50 @@ fn narrowing_agrees_with_the_tree_in_every_small_case() {
             let narrowed =
                 before.multiproof(leaves.iter().map(|it| it.0)).narrow(&leaves, wanted());
             assert_eq!(narrowed, Ok((after.multiproof(wanted()), after.root())), "{proved:?}");
+        }
+    }
+}
+
+#[test]
+fn a_far_leaf_that_is_removed_just_before_a_stretch_grows_over_it_leaves_no_trace() {
+    let (mut tree, mut naive) = both(0, &[101, 15, 30, 45, 60].map(|at| (at, Some(0))));
+    apply(&mut tree, &mut naive, &Vec::from_iter((0..21).chain([100]).map(|at| (at, Some(0)))));
+    apply(&mut tree, &mut naive, &[(101, None), (102, Some(0))]);
+    assert_eq!(tree.root(), naive.root());
+}
+
+#[test]
+fn a_list_that_is_hashed_in_branches_has_the_root_of_its_tree() {
+    for branches in [1, 2, 4] {
+        for rest in [1, 2, 77, Branch::LEAVES] {
+            let count = branches * Branch::LEAVES + rest;
+            let leaves = Vec::from_iter((0..count).map(|at| TAG.leaf(&at.to_le_bytes())));
+            let parts = leaves.chunks(Branch::LEAVES).map(|it| Branch::over(it.to_vec()));
+            assert_eq!(Branch::root(parts.collect()), Tree::from_iter(leaves.clone()).root());
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(300))]
+
+    /// Each round's rows are then written again, so that they are proved from within the stretches.
+    #[test]
+    fn a_tree_with_several_stretches_proves_what_the_naive_one_holds(
+        rounds in collection::vec(rows(), 1..5),
+    ) {
+        let (mut tree, mut naive) = both(0, &[]);
+        for writes in rounds {
+            apply(&mut tree, &mut naive, &writes);
+            prop_assert_eq!(tree.root(), naive.root());
+
+            let positions = BTreeSet::from_iter(writes.iter().step_by(3).map(|it| it.0));
+            let (before, root) = (naive.leaves(positions.clone()), naive.root());
+            positions.iter().for_each(|&at| naive.set(at, Some(at as u8)));
+            let after = Vec::from_iter(positions.iter().map(|&at| (at, Some(leaf(Some(at as u8))))));
+            let proofs = Tree::prove_and_update_each([(&mut tree, &after[..])]);
+            prop_assert_eq!(proofs[0].root(&before), Ok(root));
+            prop_assert_eq!(tree.root(), naive.root());
         }
     }
 }

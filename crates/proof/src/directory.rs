@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use kedge_ledger::{AccountId, BUCKETS, Witness};
+use kedge_locality::prefetch;
 
 /// Where each of a witness's accounts is. It is small enough to stay in the processor's cache,
 /// which the accounts themselves are not.
@@ -25,6 +26,15 @@ impl Directory {
             start = end;
         }
         Self { slots, ranges }
+    }
+
+    /// Starts to bring the entries of `ids` into the cache, from a list with one for each account.
+    pub(crate) fn prefetch<T>(&self, ids: &[AccountId], list: &[T]) {
+        for id in ids {
+            let Range { start, end } = self.ranges[id.bucket().index()];
+            self.slots.get(start.midpoint(end) as usize).map(prefetch);
+        }
+        ids.iter().filter_map(|&id| self.find(id)).for_each(|index| prefetch(&list[index]));
     }
 
     /// The account's index in the witness.

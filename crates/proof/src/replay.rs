@@ -1,11 +1,10 @@
 //! The state at a point within a block, from the block's own witness.
 
-use std::hint::black_box;
-
 use kedge_ledger::{
     Account, AccountId, Accounts, Books, BucketId, BucketSummary, BucketWitness, Format, Hash,
     PriorState, Threads, Touched, Witness, runs_of_buckets,
 };
+use kedge_locality::WINDOW;
 use kedge_merkle::{Multiproof, Narrowing};
 
 use crate::directory::{Directory, by_bucket};
@@ -37,9 +36,12 @@ impl<'a> Replayed<'a> {
     }
 
     pub(crate) fn apply(&mut self, changes: Vec<Touched>) {
-        for change in changes {
-            let index = self.index_of(change.id);
-            self.accounts[index].set(change.after());
+        for window in changes.chunks(WINDOW) {
+            self.prefetch(&Vec::from_iter(window.iter().map(|it| it.id)));
+            for change in window {
+                let index = self.index_of(change.id);
+                self.accounts[index].set(change.after());
+            }
         }
     }
 
@@ -127,11 +129,8 @@ impl Accounts for Replayed<'_> {
 }
 
 impl PriorState for Replayed<'_> {
-    #[inline]
-    fn prefetch(&self, id: AccountId) {
-        if let Some(index) = self.directory.find(id) {
-            black_box((self.accounts[index].id, self.accounts[index].is_changed()));
-        }
+    fn prefetch(&self, ids: &[AccountId]) {
+        self.directory.prefetch(ids, &self.accounts);
     }
 
     fn bucket(&self, _: BucketId) -> BucketSummary {

@@ -1,7 +1,5 @@
 //! A witness in the role of the prior state.
 
-use std::hint::black_box;
-
 use kedge_ledger::{
     Account, AccountId, Accounts, Amount, Books, BucketId, BucketSummary, BucketWitness, Channel,
     Format, Genesis, Hash, PriorState, Surplus, Tally, Threads, Touched, Witness, runs_of_buckets,
@@ -77,10 +75,10 @@ impl<'a> Prior<'a> {
         &self,
         threads: &dyn Threads,
         books: &Books,
-        mut touched: Vec<Touched>,
+        touched: Vec<Touched>,
         surplus: &mut Surplus,
     ) -> Result<Hash, Rejection> {
-        touched.sort_by_cached_key(|it| it.id.tree_order());
+        let touched = Touched::in_tree_order(&touched);
         if !touched.iter().map(|it| it.id).eq(self.witness.accounts.iter().map(|it| it.0)) {
             let missing = touched.iter().find(|account| self.directory.find(account.id).is_none());
             return Err(
@@ -112,11 +110,8 @@ impl Accounts for Prior<'_> {
 
 /// So is a bucket that it leaves out.
 impl PriorState for Prior<'_> {
-    #[inline]
-    fn prefetch(&self, id: AccountId) {
-        if let Some(index) = self.directory.find(id) {
-            black_box(self.witness.accounts[index]);
-        }
+    fn prefetch(&self, ids: &[AccountId]) {
+        self.directory.prefetch(ids, &self.witness.accounts);
     }
 
     fn bucket(&self, id: BucketId) -> BucketSummary {

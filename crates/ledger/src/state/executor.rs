@@ -82,6 +82,11 @@ impl Executor {
         Ok(self.open.execute(genesis, &prior, piece)?)
     }
 
+    /// Starts to bring a window's accounts into the cache. They may be of any shard, or of none.
+    pub fn prefetch(&self, ids: impl Iterator<Item = AccountId>) {
+        self.open.overlay.prefetch(&self.before(), ids);
+    }
+
     /// Takes in some accounts of a bucket that is yet to be adopted.
     pub fn stage(&mut self, parcel: &Parcel) -> Result<(), Spoiled> {
         if self.awaits(&parcel.hand_over) { self.staging.add(parcel) } else { Ok(()) }
@@ -134,7 +139,8 @@ impl Executor {
             return None;
         }
         let mut next = OpenBlock::after(&self.open.books);
-        next.reserve(self.open.overlay.touched.len(), self.open.records.len());
+        let records = self.open.records.len();
+        next.reserve(self.open.overlay.touched.len(), records.saturating_add(records / 8));
         let mut block = std::mem::replace(&mut self.open, next);
         block.overlay.close();
         let mut adopted = Vec::new();
@@ -230,6 +236,7 @@ struct Before<'a> {
 }
 
 impl<'a> Before<'a> {
+    #[inline]
     fn residents(&self, id: BucketId) -> Option<&'a Residents> {
         if self.closed.books.holds(id) {
             self.closed.bucket(id).map(|bucket| &bucket.accounts)
@@ -240,15 +247,15 @@ impl<'a> Before<'a> {
 }
 
 impl Accounts for Before<'_> {
+    #[inline]
     fn account(&self, id: AccountId) -> Option<Account> {
         self.residents(id.bucket())?.get(id.slot())
     }
 }
 
 impl PriorState for Before<'_> {
-    #[inline]
-    fn prefetch(&self, id: AccountId) {
-        self.closed.prefetch(id);
+    fn prefetch(&self, ids: &[AccountId]) {
+        self.closed.prefetch(ids.iter().copied());
     }
 
     fn bucket(&self, id: BucketId) -> BucketSummary {

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashMap;
+use kedge_locality::{HashIndex, WINDOW, ahead, prefetch, spread};
+use smallvec::SmallVec;
 
 use crate::{
-    Account, AccountId, Accounts, Amount, Change, Currency, Nonce, PublicKey, Residents, Standing,
+    Account, AccountId, Accounts, Amount, BucketId, Change, Currency, Nonce, PriorState, PublicKey,
+    Residents, Standing,
 };
 
 /// An account that a block has looked at, which its witness must therefore hold.
@@ -132,6 +134,22 @@ impl Touched {
         }
     }
 
+    /// Copies of a block's accounts, in tree order.
+    pub fn in_tree_order(all: &[Self]) -> Vec<Self> {
+        /// An account's number has 40 bits, which leaves these for its place.
+        const PLACE_BITS: u32 = 24;
+        const _: () = assert!(crate::MAX_TOUCHED <= 1 << PLACE_BITS);
+
+        let key = |(it, place): (&Self, u64)| {
+            let bucket = it.id.bucket().get() << BucketId::SLOTS.ilog2();
+            (bucket | u64::from(it.id.slot())) << PLACE_BITS | place
+        };
+        let mut keys = Vec::from_iter(all.iter().zip(0..all.len() as u64).map(key));
+        keys.sort_unstable();
+        let account = |key: &u64| &all[(key & !(u64::MAX << PLACE_BITS)) as usize];
+        ahead(&keys, |key| prefetch(account(key))).map(account).cloned().collect()
+    }
+
     /// Those of each bucket in turn, given all in tree order.
     pub fn by_bucket(all: &[Self]) -> impl Iterator<Item = &[Self]> {
         all.chunk_by(|left, right| left.id.bucket() == right.id.bucket())
@@ -151,39 +169,38 @@ pub(crate) struct Overlay {
     /// In the order in which they were first looked at.
     pub(crate) touched: Vec<Touched>,
     /// The operator chose these numbers, so a fast hash will do.
-    existing: FxHashMap<AccountId, u32>,
+    existing: HashIndex,
     /// A payer can name any missing payees that it likes, and could make them collide.
     absent: BTreeMap<AccountId, u32>,
 }
 
 impl Overlay {
     pub(crate) fn reserve(&mut self, accounts: usize) {
-        self.touched.reserve(accounts);
+        self.touched.reserve(accounts.saturating_add(accounts / 8));
         self.existing.reserve(accounts);
     }
 
+    #[inline]
     pub(crate) fn get(&self, id: AccountId) -> Option<&Touched> {
         Some(&self.touched[self.find(id)? as usize])
     }
 
     /// The account as the block has it, taken from `prior` if this is the first look.
+    #[inline]
     pub(crate) fn touch(&mut self, prior: &impl Accounts, id: AccountId) -> &mut Touched {
-        let index = self.find(id).unwrap_or_else(|| {
-            let (index, before) = (self.touched.len() as u32, prior.account(id));
-            self.touched.push(Touched::new(id, before));
-            match before {
-                Some(_) => self.existing.insert(id, index),
-                None => self.absent.insert(id, index),
-            };
-            index
-        });
+        let index = self.find(id).unwrap_or_else(|| self.add(id, prior.account(id)));
         &mut self.touched[index as usize]
     }
 
-    pub(crate) fn in_tree_order(&self) -> Vec<Touched> {
-        let mut order: Vec<_> = self.touched.iter().map(|it| (it.id.tree_order(), it)).collect();
-        order.sort_unstable_by_key(|&(key, _)| key);
-        order.into_iter().map(|(_, touched)| touched.clone()).collect()
+    /// Starts to bring a window's accounts into the cache, from here or else from `prior`.
+    pub(crate) fn prefetch(&self, prior: &impl PriorState, ids: impl Iterator<Item = AccountId>) {
+        let mut ids = SmallVec::<[AccountId; 2 * WINDOW]>::from_iter(ids);
+        ids.iter().for_each(|id| self.existing.prefetch(spread(id.get())));
+        ids.retain(|id| {
+            let likely = self.existing.find(spread(id.get()), |_| true);
+            likely.map(|index| prefetch(&self.touched[index as usize])).is_none()
+        });
+        prior.prefetch(&ids);
     }
 
     /// Frees what only finds an account by its number. No account can be looked at afterwards.
@@ -191,7 +208,20 @@ impl Overlay {
         (self.existing, self.absent) = Default::default();
     }
 
+    #[inline]
     fn find(&self, id: AccountId) -> Option<u32> {
-        self.existing.get(&id).or_else(|| self.absent.get(&id)).copied()
+        let is_it = |index| self.touched[index as usize].id == id;
+        self.existing.find(spread(id.get()), is_it).or_else(|| self.absent.get(&id).copied())
+    }
+
+    #[inline]
+    fn add(&mut self, id: AccountId, before: Option<Account>) -> u32 {
+        let index = self.touched.len() as u32;
+        self.touched.push(Touched::new(id, before));
+        match before {
+            Some(_) => self.existing.insert(spread(id.get()), index),
+            None => drop(self.absent.insert(id, index)),
+        }
+        index
     }
 }

@@ -113,9 +113,20 @@ impl Residents {
     }
 
     #[inline]
+    pub(crate) fn prefetch_pages(&self, slot: u32) {
+        self.slots.prefetch_page(slot);
+        self.terms.prefetch_page(slot);
+    }
+
+    #[inline]
     pub(crate) fn prefetch(&self, slot: u32) {
         self.slots.prefetch(slot);
         self.terms.prefetch(slot);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_sharers(&self, slot: u32) {
+        self.slots.prefetch_sharers(slot);
     }
 
     /// Changes the balance and nonce of the account at `slot`, if there is one.

@@ -3,6 +3,7 @@
 use std::{io, sync::Arc};
 
 use borsh::BorshSerialize;
+use kedge_locality::{WINDOW, prefetch};
 use kedge_merkle::Tree;
 
 use crate::{
@@ -121,14 +122,21 @@ impl Snapshot {
         Some(Inclusion { claim, path: self.bucket_tree().path(id.bucket().position()) })
     }
 
-    /// Starts to bring an account into the processor's cache.
+    /// Starts to bring some accounts into the cache. Each step needs what the one before has brought.
+    pub(crate) fn prefetch(&self, ids: impl Iterator<Item = AccountId> + Clone) {
+        ids.clone().for_each(|id| prefetch(&self.buckets[id.bucket().index()]));
+        self.visit(ids.clone(), Residents::prefetch_pages);
+        self.visit(ids, Residents::prefetch);
+    }
+
     #[inline]
-    pub(crate) fn prefetch(&self, id: AccountId) {
-        if let Some(bucket) = self.bucket(id.bucket()) {
-            bucket.accounts.prefetch(id.slot());
+    fn visit(&self, ids: impl Iterator<Item = AccountId>, visit: impl Fn(&Residents, u32)) {
+        for id in ids {
+            self.bucket(id.bucket()).inspect(|bucket| visit(&bucket.accounts, id.slot()));
         }
     }
 
+    #[inline]
     pub(crate) fn bucket(&self, id: BucketId) -> Option<&Bucket> {
         self.buckets[id.index()].as_ref()
     }
@@ -139,9 +147,10 @@ impl Snapshot {
 
     /// Writes the accounts that a block has changed.
     pub(crate) fn store(&mut self, touched: &[Touched]) {
-        const BATCH: usize = 64;
-        for batch in touched.chunks(BATCH) {
-            batch.iter().for_each(|account| self.prefetch(account.id));
+        for batch in touched.chunks(WINDOW) {
+            let ids = batch.iter().map(|account| account.id);
+            self.prefetch(ids.clone());
+            self.visit(ids, Residents::prefetch_sharers);
             let buckets = Arc::make_mut(&mut self.buckets);
             for account in batch.iter().filter(|it| it.is_changed()) {
                 let bucket = buckets[account.id.bucket().index()].get_or_insert_default();

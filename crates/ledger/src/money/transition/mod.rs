@@ -38,8 +38,8 @@ pub trait PriorState: Accounts {
     /// The root and total of the bucket's accounts.
     fn bucket(&self, id: BucketId) -> BucketSummary;
 
-    /// Starts to bring the account into the processor's cache. It may be of any shard, or of none.
-    fn prefetch(&self, _id: AccountId) {}
+    /// Starts to bring some accounts into the processor's cache. They may be of any shard, or of none.
+    fn prefetch(&self, _ids: &[AccountId]) {}
 }
 
 /// Why an input, or one order or opening in it, had no effect and used no nonce.
@@ -157,21 +157,23 @@ impl OpenBlock {
             return Err(BlockFull);
         }
         self.size = size;
-        prefetch::prefetch(prior, &piece);
         let Piece { time, busy, inputs } = piece;
         self.stamps.push(Stamp { first: self.records.len() as u32, time });
 
         let mut execution = Execution { block: self, prior, busy: &busy, supply: genesis.supply };
         let mut voids = Vec::new();
         for (index, input) in inputs.iter().enumerate() {
+            execution.look_ahead(&inputs, index);
             match input.sound() {
                 Err(flaw) => {
                     execution.block.flaws.0.insert((execution.block.pieces.len(), index), flaw);
                     voids.push(flaw.into());
                 }
                 Ok(Input::Orders(signed)) => {
-                    let orders = signed.body.0.iter();
-                    voids.extend(orders.filter_map(|it| execution.order(signed.signer, it).err()));
+                    for (nth, order) in signed.body.0.iter().enumerate() {
+                        execution.look_ahead(&signed.body.0, nth);
+                        voids.extend(execution.order(signed.signer, order).err());
+                    }
                 }
                 Ok(Input::Openings(signed)) => {
                     voids.extend(
@@ -248,7 +250,7 @@ impl OpenBlock {
 
     /// Every account that was looked at, in tree order.
     pub fn touched(&self) -> Vec<Touched> {
-        self.overlay.in_tree_order()
+        Touched::in_tree_order(&self.overlay.touched)
     }
 }
 
@@ -334,7 +336,8 @@ impl<A: PriorState> Execution<'_, A> {
             return Err(Void::Impossible);
         }
 
-        for &receipt in &bundle.receipts {
+        for (nth, &receipt) in bundle.receipts.iter().enumerate() {
+            self.look_ahead(&bundle.receipts, nth);
             let channel = self.block.books.channel_mut(source);
             let sequence = channel.received.add(receipt.transfer().total());
             let delivery = self.deliver(receipt);

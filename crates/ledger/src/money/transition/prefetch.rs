@@ -1,31 +1,53 @@
-//! Loading a piece's accounts before it is executed. The loads then overlap, where execution would
-//! wait for each in turn.
+//! Loading accounts a window at a time, just before they are needed. The loads then overlap, where
+//! execution would wait for each in turn.
 
-use crate::{Checked, Input, Order, Parties, Piece, PriorState, Receipt};
+use kedge_locality::WINDOW;
 
-pub(super) fn prefetch(prior: &impl PriorState, piece: &Piece<Checked>) {
-    let prefetch = |id| prior.prefetch(id);
-    for input in piece.inputs.iter().flat_map(Checked::sound) {
-        match input {
-            Input::Orders(signed) => {
-                for Parties { payer, payee } in signed.body.0.iter().map(Order::accounts) {
-                    prefetch(payer);
-                    payee.map(prefetch);
-                }
-            }
-            Input::Bundle(it) => {
-                it.claim.receipts.iter().map(Receipt::beneficiary).for_each(prefetch)
-            }
-            Input::Requests(batch) => {
-                for step in batch.signed.body.requests.iter().flat_map(|it| &it.steps) {
-                    step.payers().chain(step.payee()).for_each(prefetch);
-                }
-            }
-            Input::Openings(_)
-            | Input::Move(_)
-            | Input::Homes(_)
-            | Input::Appointments(_)
-            | Input::Amended(_) => {}
+use super::{Execution, PriorState};
+use crate::{AccountId, Checked, Input, KeyedRequest, Order, Parties, Receipt, Step};
+
+/// An item of a list that is executed in order.
+pub(super) trait Foreseeable {
+    /// The accounts that executing it begins with.
+    fn first_accounts(&self) -> [Option<AccountId>; 2];
+}
+
+impl<A: PriorState> Execution<'_, A> {
+    /// To be called before the `nth` of `items` is executed.
+    #[inline]
+    pub(super) fn look_ahead(&self, items: &[impl Foreseeable], nth: usize) {
+        if nth.is_multiple_of(WINDOW) && items.len() > 1 {
+            let ids = items[nth..].iter().take(WINDOW).flat_map(Foreseeable::first_accounts);
+            self.block.overlay.prefetch(self.prior, ids.flatten());
         }
+    }
+}
+
+impl Foreseeable for Checked {
+    fn first_accounts(&self) -> [Option<AccountId>; 2] {
+        let orders = self.sound().ok().and_then(Input::orders);
+        orders.and_then(|it| it.body.0.first()).map_or([None; 2], Order::first_accounts)
+    }
+}
+
+impl Foreseeable for Order {
+    #[inline]
+    fn first_accounts(&self) -> [Option<AccountId>; 2] {
+        let Parties { payer, payee } = self.accounts();
+        [Some(payer), payee]
+    }
+}
+
+impl Foreseeable for Receipt {
+    #[inline]
+    fn first_accounts(&self) -> [Option<AccountId>; 2] {
+        [Some(self.beneficiary()), None]
+    }
+}
+
+impl Foreseeable for KeyedRequest {
+    #[inline]
+    fn first_accounts(&self) -> [Option<AccountId>; 2] {
+        [Some(self.id.scope), self.steps.first().and_then(Step::payee)]
     }
 }

@@ -49,7 +49,8 @@ impl<A: PriorState> Execution<'_, A> {
         };
         let mut slots = batch.slots.iter().peekable();
         let (mut unused, mut made) = (Vec::new(), Vec::new());
-        for ((position, request), screened) in (0..).zip(&body.requests).zip(&batch.screened) {
+        for ((position, request), screened) in (0u16..).zip(&body.requests).zip(&batch.screened) {
+            self.look_ahead(&body.requests, position.into());
             running.scope = request.id.scope;
             running.slot = slots.next_if(|dealt| dealt.0 == position).map(|dealt| dealt.1);
             running.saved.clear();
