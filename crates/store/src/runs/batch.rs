@@ -1,17 +1,14 @@
 //! The rows that one block gives.
 
-use std::hint::black_box;
-use std::ops::BitXor;
 use std::{io, mem};
+
+use kedge_locality::{ahead, prefetch};
 
 use super::builder::Builder;
 use super::filter::{Census, hash_of, line_of};
 use super::page::Segment;
 use super::run::{Label, Run};
 use super::{MAX_VALUE_BYTES, Row, RowId};
-
-/// So many rows are fetched from memory together.
-const GATHER_ROWS: usize = 64;
 
 /// The hash of a row's group, and where the row begins and ends.
 type Place = (u64, u32, u32);
@@ -40,6 +37,7 @@ impl Batch {
 
     /// Adds a row. No row may have a lower `index` than the one before it, or a `value` that is
     /// longer than [`MAX_VALUE_BYTES`].
+    #[inline]
     pub fn push(&mut self, group: u64, index: u32, value: &[u8]) {
         assert!(index >= self.last_index, "rows come in the order of their block");
         assert!(value.len() <= MAX_VALUE_BYTES, "a row's value is limited");
@@ -60,16 +58,10 @@ impl Batch {
         let mut census = Census::of(rows.iter().map(|&(hash, ..)| hash));
         census.earliest = self.earliest;
         let mut builder = Builder::new(label, page_bytes, census);
-        builder.reserve(self.bytes.len() + self.bytes.len() / 4);
-        for run in rows.chunks(GATHER_ROWS) {
-            // The rows lie far apart. Touched in a tight loop first, their cache misses overlap.
-            let ends = |&(_, start, end): &Place| {
-                self.bytes[start as usize] ^ self.bytes[end as usize - 1]
-            };
-            black_box(run.iter().map(ends).fold(0, BitXor::bitxor));
-            for &(hash, start, end) in run {
-                builder.push(Segment { hash, rows: &self.bytes[start as usize..end as usize] })?;
-            }
+        builder.keep_in_memory(self.bytes.len() + self.bytes.len() / 2);
+        let bytes_of = |&(_, start, end): &Place| &self.bytes[start as usize..end as usize];
+        for row in ahead(&rows, |row| prefetch(bytes_of(row))) {
+            builder.push(Segment { hash: row.0, rows: bytes_of(row) })?;
         }
         drop(self.bytes);
         builder.into_run()
@@ -79,21 +71,52 @@ impl Batch {
 /// Keeps the order within each group. Hashes are spread evenly, so dealing the rows out by the top
 /// bits leaves little to sort.
 fn sort_by_hash(rows: Vec<Place>) -> Vec<Place> {
-    const ROWS_PER_PILE: usize = 4;
-    let piles = rows.len() / ROWS_PER_PILE + 1;
-    let pile_of = |&(hash, ..): &Place| line_of(hash, piles as u64) as usize;
-    let mut next = vec![0_u32; piles];
-    rows.iter().for_each(|row| next[pile_of(row)] += 1);
-    next.iter_mut().fold(0, |start, count| start + mem::replace(count, start));
-    let mut sorted = vec![(0, 0, 0); rows.len()];
-    for row in rows {
-        let place = &mut next[pile_of(&row)];
-        sorted[*place as usize] = row;
-        *place += 1;
-    }
+    let mut dealt = vec![(0, 0, 0); rows.len()];
+    let (mut sorted, mut ends) = (rows, Vec::new());
+    // The first deal has few enough piles to write them all in the cache, and each then fits there.
+    let piles = sorted.len() / 2048 + 1;
+    deal(&sorted, &mut dealt, &mut ends, (1, piles));
     let mut start = 0;
-    for end in next {
-        sorted[mem::replace(&mut start, end as usize)..end as usize].sort_by_key(|row| row.0);
+    for end in mem::take(&mut ends) {
+        let pile = mem::replace(&mut start, end as usize)..end as usize;
+        let (from, into) = (&dealt[pile.clone()], &mut sorted[pile]);
+        deal(from, into, &mut ends, (piles as u64, from.len() + 1));
+        ends.iter().fold(0, |start, &end| {
+            if end > start + 1 {
+                into[start as usize..end as usize].sort_by_key(|row| row.0);
+            }
+            end
+        });
     }
     sorted
+}
+
+/// Deals rows that lay in one of `earlier` piles into `piles` more, and notes where each ends.
+fn deal(rows: &[Place], into: &mut [Place], ends: &mut Vec<u32>, (earlier, piles): (u64, usize)) {
+    let pile_of = |&(hash, ..): &Place| line_of(hash.wrapping_mul(earlier), piles as u64) as usize;
+    ends.clear();
+    ends.resize(piles, 0);
+    rows.iter().for_each(|row| ends[pile_of(row)] += 1);
+    ends.iter_mut().fold(0, |start, count| start + mem::replace(count, start));
+    for row in rows {
+        let place = &mut ends[pile_of(row)];
+        into[*place as usize] = *row;
+        *place += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_are_sorted_by_hash_and_keep_their_order_within_a_group() {
+        for (count, groups) in [(0, 1), (5, 3), (9000, 1), (9000, 40), (30_000, 20_000)] {
+            let row = |nth: u32| (hash_of(hash_of(nth.into()) % groups), nth, nth);
+            let mut rows = Vec::from_iter((0..count).map(row));
+            let sorted = sort_by_hash(rows.clone());
+            rows.sort_unstable();
+            assert!(sorted == rows, "{count} rows of {groups} groups");
+        }
+    }
 }

@@ -33,17 +33,24 @@ impl Builder {
         Self { label, paging, census, levels: vec![OpenPage::new(0, paging)], tree, filter }
     }
 
-    /// Makes room for this much of the tree.
-    pub(super) fn reserve(&mut self, bytes: usize) {
-        self.tree.pending.reserve(bytes);
+    /// Makes room for the filter and this much of the tree, ahead of [`into_run`](Self::into_run).
+    pub(super) fn keep_in_memory(&mut self, tree_bytes: usize) {
+        let filter_bytes = self.tree.pending_offset as usize;
+        self.tree.pending.reserve(filter_bytes + tree_bytes);
+        self.tree.pending.resize(filter_bytes, 0);
     }
 
     /// Adds rows, which must not sort before any that were added earlier.
+    #[inline]
     pub(super) fn push(&mut self, segment: Segment) -> io::Result<()> {
         self.filter.insert(segment.hash);
         if self.levels[0].try_push(segment) {
             return Ok(());
         }
+        self.push_row_by_row(segment)
+    }
+
+    fn push_row_by_row(&mut self, segment: Segment) -> io::Result<()> {
         let mut rest = segment.rows;
         while !rest.is_empty() {
             let rows = rest;
@@ -79,10 +86,11 @@ impl Builder {
         Ok(())
     }
 
-    /// The run, in memory. Nothing may have been drained.
+    /// The run, which must have been [kept in memory](Self::keep_in_memory).
     pub(super) fn into_run(mut self) -> io::Result<Run> {
         self.finish()?;
-        let bytes = [self.filter.pages.pending, self.tree.pending].concat();
+        let (filter, mut bytes) = (self.filter.pages.pending, self.tree.pending);
+        bytes[..self.tree.pending_offset as usize].copy_from_slice(&filter);
         let size_bytes = bytes.len() as u64;
         Run::open(self.label, Source::Memory(Arc::new(bytes)), size_bytes)
     }
@@ -122,8 +130,12 @@ struct FilterBuilder {
 }
 
 impl FilterBuilder {
+    #[inline]
     fn insert(&mut self, hash: u64) {
-        self.close_lines_before(line_of(hash, self.lines));
+        let line = line_of(hash, self.lines);
+        if self.closed_lines < line {
+            self.close_lines_before(line);
+        }
         self.line.insert(&Line::of(hash));
     }
 

@@ -5,20 +5,14 @@
 //! written from front to back with one line in memory, and a probe reads one line or one page.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+/// It gives no two groups the same hash.
+pub(super) use kedge_locality::spread as hash_of;
 
 pub(super) const LINE_BYTES: usize = 64;
 /// That is 16 bits for each group, and about one false match in a thousand.
 const GROUPS_PER_LINE: u64 = 32;
 /// A count of groups that is estimated from so many is off by about 6%.
 const SKETCH_HASHES: usize = 256;
-
-/// Spreads groups evenly. It is SplitMix64, which gives no two groups the same hash.
-pub(super) fn hash_of(group: u64) -> u64 {
-    let mixed = group.wrapping_add(0x9e37_79b9_7f4a_7c15);
-    let mixed = (mixed ^ mixed >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let mixed = (mixed ^ mixed >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    mixed ^ mixed >> 31
-}
 
 /// Which of a filter's `lines` has the bits of `hash`.
 pub(super) fn line_of(hash: u64, lines: u64) -> u64 {

@@ -64,6 +64,7 @@ pub(super) struct Segment<'a> {
 
 impl<'a> Segment<'a> {
     /// Takes a segment off the front of `bytes`.
+    #[inline]
     pub(super) fn take(bytes: &mut &'a [u8]) -> io::Result<Self> {
         let (hash, rest) = bytes.split_first_chunk().ok_or_else(damage)?;
         let (length, mut rest) = rest.split_first_chunk().ok_or_else(damage)?;
@@ -92,9 +93,11 @@ impl<'a> Row<'a> {
         Ok(rows)
     }
 
+    #[inline]
     pub(super) fn write(self, out: &mut Vec<u8>) {
         for number in [self.id.height, self.id.index.into(), self.value.len() as u64] {
-            out.extend_from_slice(encode::u64(number, &mut encode::u64_buffer()));
+            // For a byte or three, this is quicker than a call to copy them.
+            encode::u64(number, &mut encode::u64_buffer()).iter().for_each(|&byte| out.push(byte));
         }
         out.extend_from_slice(self.value);
     }
@@ -123,6 +126,7 @@ impl OpenPage {
     }
 
     /// Adds the whole of `segment` if it fits, and tells whether it did.
+    #[inline]
     pub(super) fn try_push(&mut self, Segment { hash, rows }: Segment) -> bool {
         let continued = self.last.filter(|(last, _)| *last == hash);
         let head_bytes = if continued.is_some() { 0 } else { SEGMENT_HEAD_BYTES };

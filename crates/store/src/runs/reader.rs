@@ -6,6 +6,8 @@ use std::io;
 use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::sync::Arc;
 
+use kedge_locality::{ahead, prefetch};
+
 use super::catalog::{Catalog, Entry};
 use super::filter::{Line, hash_of, line_of};
 use super::run::Walk;
@@ -39,6 +41,10 @@ impl Probe {
     fn of(group: u64) -> Self {
         let hash = hash_of(group);
         Self { hash, bits: Line::of(hash) }
+    }
+
+    fn line_in<'a>(&self, lines: &'a [Line]) -> &'a Line {
+        &lines[line_of(self.hash, lines.len() as u64) as usize]
     }
 }
 
@@ -139,7 +145,12 @@ impl<'a> Reader<'a> {
         let probes = Vec::from_iter(groups.iter().copied().map(Probe::of));
         let is_before = &|row: Row| row.id.height < heights.start;
         for entry in self.catalog.overlapping(&heights) {
-            for (nth, probe) in probes.iter().enumerate() {
+            let ask = |probe: &Probe| {
+                if let Some(lines) = &entry.filter {
+                    prefetch(probe.line_in(lines));
+                }
+            };
+            for (nth, probe) in ahead(&probes, ask).enumerate() {
                 if !self.may_have(entry, probe)? {
                     continue;
                 }
@@ -174,9 +185,7 @@ impl<'a> Reader<'a> {
     #[inline]
     fn may_have(&self, entry: &Entry, probe: &Probe) -> Result<bool, ReadError> {
         match &entry.filter {
-            Some(lines) => {
-                Ok(lines[line_of(probe.hash, lines.len() as u64) as usize].contains(&probe.bits))
-            }
+            Some(lines) => Ok(probe.line_in(lines).contains(&probe.bits)),
             None => {
                 let line = entry.run.read_filter_line(probe.hash);
                 Ok(line.map_err(|error| self.failure(entry, error))?.contains(&probe.bits))

@@ -4,7 +4,12 @@
 
 use std::ops::RangeInclusive;
 
-use kedge_ledger::{Height, KeyUse, Place, Record, ScopedKey, Tag};
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::{
+    Debit, Digest, Hash, Height, KeyUse, Leaves, Nonce, Outcome, Piece, Place, Record, ScopedKey,
+    Sequence, ShardId, Tag,
+};
+use kedge_locality::WINDOW;
 use kedge_shard::{Adoption, AnchoredBlock};
 use kedge_store::runs::{Batch, Reader};
 
@@ -13,14 +18,43 @@ use super::{Index, Miss, lookups::read, packing::pack};
 /// No key's group has the top bit.
 const ADOPTIONS: u64 = 1 << 63;
 
-/// The part of a key's hash that is its group, and the part that its rows hold.
-fn fingerprint(ScopedKey { scope, key }: &ScopedKey) -> (u64, u64) {
-    let mut bytes = [0; 24];
-    bytes[..8].copy_from_slice(&scope.get().to_le_bytes());
-    bytes[8..].copy_from_slice(&key.0);
-    let hash = const { Tag::new("kedge/key-row") }.hash(&bytes);
-    let (words, _) = hash.0.as_chunks();
-    (u64::from_le_bytes(words[0]) & !ADOPTIONS, u64::from_le_bytes(words[1]))
+/// A row with no receipt takes a little less.
+const USUAL_ROW_BYTES: usize = 40;
+
+/// A [`KeyUse`] without its place, which the row's id has. The fields are in the order that packs best.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct KeyRow {
+    check: u64,
+    digest: Digest,
+    nonce: Nonce,
+    outcome: Outcome,
+    /// If the request made a payment, where that was sent.
+    first: Option<Option<(ShardId, Sequence)>>,
+}
+
+impl KeyRow {
+    fn new(check: u64, KeyUse { digest, outcome, first, place: _ }: KeyUse) -> Self {
+        let nonce = first.map(|it| it.nonce).unwrap_or_default();
+        Self { check, digest, nonce, outcome, first: first.map(|it| it.sent) }
+    }
+
+    fn at(self, place: Place) -> KeyUse {
+        let Self { digest, nonce, outcome, first, check: _ } = self;
+        KeyUse { digest, outcome, place, first: first.map(|sent| Debit { nonce, sent }) }
+    }
+}
+
+/// For each key, the part of its hash that is its group, and the part that its rows hold.
+fn fingerprints(
+    keys: impl ExactSizeIterator<Item = ScopedKey>,
+) -> impl Iterator<Item = (u64, u64)> {
+    let mut hashes = Leaves::new(const { Tag::new("kedge/key-row") }, keys.len());
+    keys.for_each(|key| assert!(hashes.push_short(|room| key.serialize(room)), "a key is short"));
+    hashes.finish().into_iter().map(|leaf| {
+        let hash = Hash::from(leaf);
+        let (words, _) = hash.0.as_chunks();
+        (u64::from_le_bytes(words[0]) & !ADOPTIONS, u64::from_le_bytes(words[1]))
+    })
 }
 
 /// A block's rows in the table of keys.
@@ -33,10 +67,18 @@ pub(super) fn rows(AnchoredBlock { block, .. }: &AnchoredBlock) -> Batch {
             batch.push(ADOPTIONS, 0, pack(&adoption, buffer));
         }
     }
-    for (key, used) in KeyUse::all(height, &block.records) {
-        // The row's id has the place, and zeros take no room.
-        let ((group, check), row) = (fingerprint(&key), KeyUse { place: Place::default(), ..used });
-        batch.push(group, used.place.index, pack(&(check, row), buffer));
+    let (mut all, mut window) = (KeyUse::all(height, &block.records), Vec::new());
+    let batches = block.pieces.iter().flat_map(Piece::batches);
+    batch.reserve(batches.map(|it| it.screened.len()).sum(), USUAL_ROW_BYTES);
+    loop {
+        window.clear();
+        window.extend(all.by_ref().take(4 * WINDOW));
+        if window.is_empty() {
+            break;
+        }
+        for ((group, check), (_, used)) in fingerprints(window.iter().map(|it| it.0)).zip(&window) {
+            batch.push(group, used.place.index, pack(&KeyRow::new(check, *used), buffer));
+        }
     }
     batch
 }
@@ -48,11 +90,11 @@ impl Index {
         keys: &[ScopedKey],
         blocks: RangeInclusive<Height>,
     ) -> Result<Vec<Option<KeyUse>>, Miss> {
-        let (groups, checks): (Vec<_>, Vec<_>) = keys.iter().map(fingerprint).unzip();
+        let (groups, checks): (Vec<_>, Vec<_>) = fingerprints(keys.iter().copied()).unzip();
         let mut found = vec![None; keys.len()];
-        self.visit_keys(&groups, blocks, |nth, place, (check, row): (u64, KeyUse)| {
-            if check == checks[nth] {
-                found[nth] = Some(KeyUse { place, ..row });
+        self.visit_keys(&groups, blocks, |nth, place, row: KeyRow| {
+            if row.check == checks[nth] {
+                found[nth] = Some(row.at(place));
             }
         })?;
         Ok(found)
@@ -68,7 +110,7 @@ impl Index {
         Ok(adoptions)
     }
 
-    fn visit_keys<T: borsh::BorshDeserialize>(
+    fn visit_keys<T: BorshDeserialize>(
         &self,
         groups: &[u64],
         blocks: RangeInclusive<Height>,

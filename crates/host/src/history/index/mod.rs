@@ -5,6 +5,7 @@
 //! payment probes, share no memory with those of accounts.
 
 mod keys;
+mod line;
 mod lookups;
 mod packing;
 mod rows;

@@ -1,14 +1,16 @@
-//! The bytes of a row: its Borsh encoding, without the zeros.
+//! The bytes of a row: its Borsh encoding, without the leading zeros of its numbers.
 //!
-//! Most of a record is small numbers in wide fields. As in Cap'n Proto, each eight bytes become a byte
-//! that says which of them are not zero, and then those. That needs no knowledge of the record's kind.
+//! The encoding is taken as little-endian words of eight bytes, in pairs. A pair becomes a byte with
+//! the length of each, and then their low bytes. Pairs of zeros at the end are left out. Any row can be
+//! packed so, and one whose numbers each fill a word shrinks the most.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_store::runs::MAX_VALUE_BYTES;
 
 const WORD_BYTES: usize = 8;
+const PAIR_BYTES: usize = 2 * WORD_BYTES;
 /// The longest encoding that fits in a row even if it has no zero.
-pub(super) const MAX_PLAIN_BYTES: usize = MAX_VALUE_BYTES / (WORD_BYTES + 1) * WORD_BYTES;
+pub(super) const MAX_PLAIN_BYTES: usize = MAX_VALUE_BYTES / (PAIR_BYTES + 1) * PAIR_BYTES;
 
 /// Packs `row` into `buffer`, and gives the part that it used.
 #[allow(clippy::arithmetic_side_effects, reason = "each number is a position in a small array")]
@@ -16,45 +18,29 @@ pub(super) fn pack<'a>(row: &impl BorshSerialize, buffer: &'a mut [u8; 256]) -> 
     let mut plain = [0; MAX_PLAIN_BYTES];
     let mut unused = &mut plain[..];
     row.serialize(&mut unused).expect("no kind of row is longer");
-    let words = (MAX_PLAIN_BYTES - unused.len()).div_ceil(WORD_BYTES);
+    let pairs = (MAX_PLAIN_BYTES - unused.len()).div_ceil(PAIR_BYTES);
 
-    let mut end = 0;
-    for word in &plain.as_chunks::<WORD_BYTES>().0[..words] {
-        let (mask, kept, count) = squeeze(u64::from_le_bytes(*word));
-        buffer[end] = mask;
-        buffer[end + 1..][..WORD_BYTES].copy_from_slice(&kept.to_le_bytes());
-        end += 1 + count;
+    let (mut end, mut needed) = (0, 0);
+    for pair in &plain.as_chunks::<WORD_BYTES>().0.as_chunks::<2>().0[..pairs] {
+        let [first, second] =
+            pair.map(|word| WORD_BYTES - u64::from_le_bytes(word).leading_zeros() as usize / 8);
+        let room = &mut buffer[end..][..1 + PAIR_BYTES];
+        room[0] = (first << 4 | second) as u8;
+        room[1..][..WORD_BYTES].copy_from_slice(&pair[0]);
+        room[1 + first..][..WORD_BYTES].copy_from_slice(&pair[1]);
+        end += 1 + first + second;
+        needed = if first + second > 0 { end } else { needed };
     }
-    &buffer[..end]
-}
-
-/// Which bytes of `word` are not zero, those bytes side by side, and how many they are.
-#[allow(clippy::arithmetic_side_effects, reason = "no sum leaves its byte")]
-fn squeeze(word: u64) -> (u8, u64, usize) {
-    const ONES: u64 = u64::from_le_bytes([1; WORD_BYTES]);
-    const LOW_BITS: u64 = 0x7F * ONES;
-    const GATHER: u64 = u64::from_be_bytes([1, 2, 4, 8, 16, 32, 64, 128]);
-
-    let flags = (((word & LOW_BITS) + LOW_BITS) | word) >> 7 & ONES;
-    let [mask, count] = [GATHER, ONES].map(|factor| (flags.wrapping_mul(factor) >> 56) as u8);
-    let first = mask.trailing_zeros() % u8::BITS;
-    // They are usually one number's, and so side by side already.
-    if (u32::from(mask >> first) + 1).is_power_of_two() {
-        return (mask, word >> (8 * first), count.into());
-    }
-    let kept = word.to_be_bytes().into_iter().filter(|&byte| byte != 0);
-    (mask, kept.fold(0, |kept, byte| kept << 8 | u64::from(byte)), count.into())
+    &buffer[..needed]
 }
 
 /// Reads a row back, unless the bytes are not one of this kind.
-pub(super) fn unpack<T: BorshDeserialize>(packed: &[u8]) -> Option<T> {
-    let (mut plain, mut packed) = ([0; MAX_PLAIN_BYTES], packed.iter().copied());
-    for word in plain.as_chunks_mut::<WORD_BYTES>().0 {
-        let Some(mask) = packed.next() else { break };
-        for (nth, byte) in word.iter_mut().enumerate() {
-            if mask >> nth & 1 == 1 {
-                *byte = packed.next()?;
-            }
+pub(super) fn unpack<T: BorshDeserialize>(mut packed: &[u8]) -> Option<T> {
+    let mut plain = [0; MAX_PLAIN_BYTES];
+    for pair in plain.as_chunks_mut::<WORD_BYTES>().0.as_chunks_mut::<2>().0 {
+        let Some(lengths) = packed.split_off_first() else { break };
+        for (word, length) in pair.iter_mut().zip([lengths >> 4, lengths & 15].map(usize::from)) {
+            word.get_mut(..length)?.copy_from_slice(packed.split_off(..length)?);
         }
     }
     T::deserialize(&mut &plain[..]).ok()
@@ -69,7 +55,8 @@ mod tests {
         for mask in 0..=u8::MAX {
             let row: [u8; MAX_PLAIN_BYTES] = std::array::from_fn(|nth| mask & 1 << (nth % 8));
             let packed = pack(&row, &mut [7; 256]).to_vec();
-            assert_eq!(packed.len(), MAX_PLAIN_BYTES / 8 * (1 + mask.count_ones() as usize));
+            let pair_bytes = mask.checked_ilog2().map_or(0, |top| 1 + 2 * (top as usize + 1));
+            assert_eq!(packed.len(), MAX_PLAIN_BYTES / PAIR_BYTES * pair_bytes);
             assert_eq!(unpack(&packed), Some(row));
         }
     }
