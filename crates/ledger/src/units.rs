@@ -34,13 +34,34 @@ pub enum BadNumber {
     Unreadable(#[from] ParseIntError),
 }
 
+/// What deriving gives, but never left as a call, which would cost more than the number's few bytes.
+macro_rules! written_inline {
+    ($name:ident) => {
+        impl BorshSerialize for $name {
+            #[inline(always)]
+            fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+                writer.write_all(&self.0.to_le_bytes())
+            }
+        }
+    };
+}
+
 /// A number of which every value is valid.
 macro_rules! quantity {
     ($(#[$doc:meta])* $name:ident) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Default, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, derive_more::FromStr)]
+        #[derive(Serialize, Deserialize, derive_more::FromStr)]
         pub struct $name(pub u64);
+
+        written_inline!($name);
+
+        impl BorshDeserialize for $name {
+            #[inline(always)]
+            fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+                u64::deserialize_reader(reader).map(Self)
+            }
+        }
     };
 }
 
@@ -78,9 +99,11 @@ macro_rules! identifier {
     ($(#[$doc:meta])* $name:ident($raw:ty) < $end:expr, $what:literal) => {
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(BorshSerialize, Serialize, Deserialize)]
+        #[derive(Serialize, Deserialize)]
         #[serde(try_from = "u64")]
         pub struct $name($raw);
+
+        written_inline!($name);
 
         impl $name {
             /// Checks that `raw` is in range.
@@ -125,6 +148,7 @@ macro_rules! identifier {
         }
 
         impl BorshDeserialize for $name {
+            #[inline]
             fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
                 Self::new(<$raw>::deserialize_reader(reader)?.into()).map_err(io::Error::other)
             }

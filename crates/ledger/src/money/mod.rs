@@ -8,6 +8,7 @@ mod receipt;
 mod record;
 mod reference;
 mod request;
+mod request_bytes;
 mod terms;
 mod transition;
 

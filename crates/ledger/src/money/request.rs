@@ -1,6 +1,6 @@
 //! Keyed requests: several steps on the accounts of one bucket, of which all happen or none.
 
-use std::{io, sync::Arc};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -54,7 +54,7 @@ pub struct Seen {
 }
 
 /// One caller's request.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KeyedRequest {
     /// Its idempotency key.
     pub id: ScopedKey,
@@ -67,10 +67,8 @@ pub struct KeyedRequest {
     /// The request is declined in a piece whose time is later than this.
     pub deadline: Option<Timestamp>,
     /// Whatever the caller likes. It stays in the block's inputs for good.
-    #[borsh(deserialize_with = "at_most::<MAX_METADATA_BYTES, _>")]
     pub metadata: Vec<u8>,
     /// What it does. A request with no steps only uses its key, so that no other request can.
-    #[borsh(serialize_with = "write_steps", deserialize_with = "read_steps")]
     pub steps: Steps,
 }
 
@@ -108,22 +106,6 @@ impl KeyedRequest {
             matches!(self.steps.first(), Some(Step::Pay(leg)) if leg.payer == self.id.scope);
         self.steps.len() + usize::from(!pays_from_scope)
     }
-}
-
-fn write_steps(steps: &Steps, writer: &mut impl io::Write) -> io::Result<()> {
-    steps.as_slice().serialize(writer)
-}
-
-fn read_steps(reader: &mut impl io::Read) -> io::Result<Steps> {
-    let count = u32::deserialize_reader(reader)? as usize;
-    if count > MAX_STEPS {
-        return Err(io::Error::other("more steps than a request can have"));
-    }
-    let mut steps = Steps::new();
-    for _ in 0..count {
-        steps.push(Step::deserialize_reader(reader)?);
-    }
-    Ok(steps)
 }
 
 /// One part of a request. Every account that it names, but a payee, is in the scope's bucket.
