@@ -43,6 +43,7 @@
 mod account_index;
 mod action;
 mod backlog;
+mod block_keys;
 mod chain;
 mod checkpoint;
 mod context;

@@ -7,17 +7,15 @@
 use std::{collections::VecDeque, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use indexmap::{IndexMap, IndexSet};
 use kedge_ledger::{
     Checked, Hash, Height, MAX_RECORDS, Piece, ScopedKey, Screened, Seen, ShardId, Tag, at_most,
 };
+use kedge_locality::{WINDOW, prefetch};
+
+use crate::block_keys::{BlockKeys, Sought};
 
 /// A lookup can be so many closed blocks behind. It is one of the rules.
 pub(crate) const RECENT_BLOCKS: u64 = 8;
-
-/// The keys that one block used, in order, each with the index of its record. Signers choose the
-/// keys, so the hash function has a secret seed. Nothing but speed depends on that seed.
-pub(crate) type BlockKeys = IndexMap<ScopedKey, u32, ahash::RandomState>;
 
 /// What screening needs to know about the closed blocks. A clone shares their keys.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -51,7 +49,9 @@ impl RecentKeys {
     /// Decides which requests of `piece` may run in the block after `closed`, which has used the
     /// `open` keys so far.
     pub(crate) fn screen(&self, closed: Seen, open: &BlockKeys, piece: &mut Piece<Checked>) {
-        let mut in_piece = IndexSet::<ScopedKey, _>::with_hasher(open.hasher().clone());
+        let mut in_piece = BlockKeys::default();
+        let batches = piece.inputs.iter().filter_map(|input| input.as_ref().batch());
+        in_piece.reserve(batches.map(|batch| batch.screened.len()).sum());
         piece.screen(|batch, verdicts| {
             let seen = batch.seen;
             let is_covered = seen == Seen { height: seen.height, ..closed }
@@ -62,12 +62,20 @@ impl RecentKeys {
             }
             let later = self.blocks.iter().filter(|block| block.height > seen.height);
             let unseen = Vec::from_iter(later.map(|block| &*block.keys).chain([open]));
-            in_piece.reserve(verdicts.len());
-            for (request, verdict) in batch.requests.iter().zip(verdicts) {
-                let is_free = request.keys().all(|key| {
-                    !unseen.iter().any(|keys| keys.contains_key(&key)) && in_piece.insert(key)
-                });
-                *verdict = if is_free { Screened::Passed } else { Screened::Repeated };
+            let mut is_free = |key: &Sought| {
+                unseen.iter().all(|keys| keys.get(key).is_none()) && in_piece.insert(key)
+            };
+            let mut windows =
+                batch.requests.chunks(WINDOW).zip(verdicts.chunks_mut(WINDOW)).peekable();
+            while let Some((requests, verdicts)) = windows.next() {
+                let firsts = Vec::from_iter(requests.iter().map(|it| Sought::from(it.id)));
+                unseen.iter().for_each(|keys| firsts.iter().for_each(|key| keys.prefetch(key)));
+                windows.peek().inspect(|(next, _)| prefetch(*next));
+                for ((request, first), verdict) in requests.iter().zip(&firsts).zip(verdicts) {
+                    let are_free =
+                        is_free(first) && request.keys().skip(1).all(|it| is_free(&it.into()));
+                    *verdict = if are_free { Screened::Passed } else { Screened::Repeated };
+                }
             }
         });
     }
@@ -87,7 +95,7 @@ impl RecentKeys {
         let Self { rebuilds, first_keyed, blocks } = self;
         let hashes = Vec::from_iter(blocks.iter().map(|block| block.hash));
         (*rebuilds > 0 || first_keyed.is_some() || !blocks.is_empty()).then(|| {
-            hash(const { Tag::new("kedge/recent-keys") }, &(rebuilds, first_keyed, hashes))
+            const { Tag::new("kedge/recent-keys") }.hash_encoding(&(rebuilds, first_keyed, hashes))
         })
     }
 }
@@ -95,12 +103,8 @@ impl RecentKeys {
 impl KeyedBlock {
     fn new(height: Height, keys: Arc<BlockKeys>) -> Self {
         let unhashed = Self { height, keys, hash: Hash::EMPTY };
-        Self { hash: hash(const { Tag::new("kedge/block-keys") }, &unhashed), ..unhashed }
+        Self { hash: const { Tag::new("kedge/block-keys") }.hash_encoding(&unhashed), ..unhashed }
     }
-}
-
-fn hash(tag: Tag, value: &impl BorshSerialize) -> Hash {
-    tag.hash(&borsh::to_vec(value).expect("writing to memory cannot fail"))
 }
 
 /// The indexes are left out. A checkpoint's blocks are in the archive, and lookups search them there.
@@ -116,8 +120,9 @@ fn read_blocks(reader: &mut impl io::Read) -> io::Result<VecDeque<KeyedBlock>> {
     struct Written(Height, #[borsh(deserialize_with = "at_most::<MAX_RECORDS, _>")] Vec<ScopedKey>);
 
     let restore = |Written(height, list)| {
-        let keys = BlockKeys::from_iter(list.iter().map(|&key| (key, 0)));
-        if keys.len() < list.len() {
+        let mut keys = BlockKeys::default();
+        keys.reserve(list.len());
+        if !list.into_iter().all(|key| keys.insert(&key.into())) {
             return Err(io::Error::other("a block has used a key twice"));
         }
         Ok(KeyedBlock::new(height, Arc::new(keys)))

@@ -23,7 +23,12 @@ formats!(AnchoredBlock = "anchored-block");
 impl AnchoredBlock {
     /// The whole record.
     pub fn parts(&self) -> impl Iterator<Item = Vec<u8>> {
-        iter::once(self.encode()).chain(self.block.parts())
+        /// More than a record and its input usually take, and than a change does.
+        const ITEM_BYTES: usize = 64;
+        let items = self.block.records.len().saturating_add(self.block.changes.len());
+        let mut first = Vec::with_capacity(items.saturating_mul(ITEM_BYTES));
+        (Self::VERSION, self).serialize(&mut first).expect("writing to memory cannot fail");
+        iter::once(first).chain(self.block.parts())
     }
 
     /// Reads a whole record back, unless it is malformed.

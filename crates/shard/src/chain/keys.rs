@@ -6,9 +6,11 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use kedge_ledger::{BucketId, BucketMap, Epoch, Height, Home, KeyUse, Place, ScopedKey, ShardId};
+use kedge_locality::ahead;
 use kedge_service::{DeepLookup, KeyLookup, KeyReport, KeyStatus, Refusal};
 
 use super::Chain;
+use crate::block_keys::Sought;
 
 /// A bucket came to this shard: the epoch that began then, and the shard that it came from.
 pub type Adoption = (BucketId, Epoch, ShardId);
@@ -58,14 +60,16 @@ impl Chain {
 
     fn search_keys_from(&self, lookup: KeyLookup, start: Height) -> KeySearch {
         let blocks = Vec::from_iter(self.in_memory());
-        let status = |&(key, stay): &(ScopedKey, Option<Epoch>)| {
+        let sought = Vec::from_iter(lookup.keys.iter().map(|&(key, _)| Sought::from(key)));
+        let ask = |key: &Sought| blocks.iter().for_each(|block| block.directory.keys.prefetch(key));
+        let status = |(&(key, stay), sought): (&(ScopedKey, Option<Epoch>), &Sought)| {
             let used = blocks.iter().find_map(|block| {
-                let index = *block.directory.keys.get(&key)?;
+                let index = block.directory.keys.get(sought)?;
                 KeyUse::at(Place { height: block.height, index }, block.records)
             });
             used.map_or_else(|| self.unless_used(key.scope.bucket(), stay), KeyStatus::Used)
         };
-        let keys = lookup.keys.iter().map(status).collect();
+        let keys = lookup.keys.iter().zip(ahead(&sought, ask)).map(status).collect();
         let first_keyed = self.recent_keys.first_keyed().map(|first| first.max(start));
         KeySearch {
             report: KeyReport { seen: self.seen(), finality: self.finality(), keys },

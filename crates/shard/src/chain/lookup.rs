@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use kedge_ledger::{
-    Account, BatchRun, Debit, Height, KeyUse, KeyedRequest, MainHeight, OpenBlock, OrderId,
+    Account, BatchRun, Debit, Height, KeyUse, KeyedRequest, MainHeight, OpenBlock, Order, OrderId,
     Outcome, Place, Record, Requests, Signed, Stamp, Step, Ticket,
 };
+use kedge_locality::{HashIndex, WINDOW, spread};
 use kedge_service::{Effects, Fate, Ran, Recorded};
-use rustc_hash::FxHashMap;
 
 use super::{Adoption, Chain, Hashing};
-use crate::recent_keys::BlockKeys;
+use crate::block_keys::BlockKeys;
 
 /// What is known of a nonce or a receipt.
 pub(crate) enum Lookup {
@@ -23,8 +23,8 @@ pub(crate) enum Lookup {
 #[derive(Debug, Default)]
 pub(super) struct Directory {
     /// No client chooses nonces or tickets freely, so a fast hash will do.
-    orders: FxHashMap<OrderId, u32>,
-    arrivals: FxHashMap<Ticket, u32>,
+    orders: HashIndex,
+    arrivals: HashIndex,
     /// It is shared only once the block is closed.
     pub(super) keys: Arc<BlockKeys>,
     pub(super) adoptions: Vec<Adoption>,
@@ -35,15 +35,19 @@ impl Directory {
     /// Takes in what `block` has done since it had `known` records.
     pub(super) fn extend(&mut self, block: &OpenBlock, known: usize) {
         let keys = Arc::make_mut(&mut self.keys);
-        for (index, record) in (known as u32..).zip(&block.records()[known..]) {
-            if let Some(order) = record.order() {
-                self.orders.insert(order.id(), index);
-            } else if let Some(requested) = record.requested() {
-                requested.keys().for_each(|key| _ = keys.insert(key, index));
-            } else if let Some(ticket) = record.arrival() {
-                self.arrivals.insert(ticket, index);
+        const RUN_RECORDS: usize = 8 * WINDOW;
+        let runs = block.records()[known..].chunks(RUN_RECORDS);
+        for (run, first) in runs.zip((known as u32..).step_by(RUN_RECORDS)) {
+            let all = || run.iter().zip(first..);
+            self.orders
+                .extend(all().filter_map(|(it, at)| Some((hash_of_order(it.order()?.id()), at))));
+            self.arrivals
+                .extend(all().filter_map(|(it, at)| Some((hash_of_ticket(it.arrival()?), at))));
+            let requested = all().filter_map(|(it, at)| Some((it.requested()?, at)));
+            keys.extend(requested.flat_map(|(it, at)| it.keys().map(move |key| (key, at))));
+            for record in run {
                 // The map's old line for the bucket was only this shard's guess at the source.
-                if let Record::Adopted(hand_over, _) = record {
+                if let Record::Adopted(hand_over, ticket) = record {
                     self.adoptions.push((hand_over.bucket, hand_over.epoch, ticket.source));
                 }
             }
@@ -54,10 +58,19 @@ impl Directory {
     /// Leaves an empty one, with room for a block of the same size.
     pub(super) fn take(&mut self) -> Self {
         let mut next = Self::default();
-        next.orders.reserve(self.orders.len());
+        next.orders.reserve(self.orders.count());
+        next.arrivals.reserve(self.arrivals.count());
         Arc::make_mut(&mut next.keys).reserve(self.keys.len());
         std::mem::replace(self, next)
     }
+}
+
+fn hash_of_order(id: OrderId) -> u64 {
+    spread(spread(id.payer.get()) ^ id.nonce.0)
+}
+
+fn hash_of_ticket(ticket: Ticket) -> u64 {
+    spread(spread(ticket.source.get()) ^ ticket.sequence.0)
 }
 
 /// A block that is open, being hashed, or sealed and not yet left to the archive.
@@ -69,13 +82,33 @@ pub(super) struct InMemory<'a> {
     anchored: Option<MainHeight>,
 }
 
+impl InMemory<'_> {
+    fn order(&self, id: OrderId) -> Option<u32> {
+        let is_it = |at| self.records[at as usize].order().is_some_and(|order| order.id() == id);
+        self.directory.orders.find(hash_of_order(id), is_it)
+    }
+
+    fn arrival(&self, ticket: Ticket) -> Option<u32> {
+        let is_it = |at| self.records[at as usize].arrival() == Some(ticket);
+        self.directory.arrivals.find(hash_of_ticket(ticket), is_it)
+    }
+}
+
 impl Chain {
+    /// To be called before the `nth` of `orders` is judged or answered, so that cache misses overlap.
+    #[inline]
+    pub(crate) fn look_ahead(&self, orders: &[Order], nth: usize) {
+        if nth.is_multiple_of(WINDOW) && orders.len() > 1 {
+            self.executor.prefetch(orders[nth..].iter().take(WINDOW).map(|it| it.id().payer));
+        }
+    }
+
     /// What took a nonce of `payer`, the account that the order names.
     pub(crate) fn order(&self, id: OrderId, payer: &Account) -> Lookup {
         if id.nonce >= payer.nonce {
             return Lookup::NotYet;
         }
-        self.find(|directory| directory.orders.get(&id))
+        self.find(|block| block.order(id))
     }
 
     /// What became of a receipt for this shard.
@@ -83,15 +116,13 @@ impl Chain {
         if ticket.sequence >= self.books().channel(ticket.source).received.count {
             return Lookup::NotYet;
         }
-        self.find(|directory| directory.arrivals.get(&ticket))
+        self.find(|block| block.arrival(ticket))
     }
 
     /// What came of this very batch, if it took its lane's nonce in a block that is in memory.
     pub(crate) fn batch(&self, signed: &Signed<Requests>) -> Option<Ran> {
-        let (block, &lane_record) = self.in_memory().find_map(|block| {
-            let index = block.directory.orders.get(&signed.body.lane)?;
-            Some((block, index))
-        })?;
+        let (lane_record, block) =
+            self.in_memory().find_map(|block| Some((block.order(signed.body.lane)?, block)))?;
         let runs = &block.directory.batches;
         let run = &runs[runs.binary_search_by_key(&lane_record, |run| run.lane_record).ok()?];
         if run.signature != signed.signature {
@@ -142,9 +173,9 @@ impl Chain {
         }))
     }
 
-    fn find<'a>(&'a self, look: impl Fn(&'a Directory) -> Option<&'a u32>) -> Lookup {
-        for InMemory { height, records, directory, stamps, anchored } in self.in_memory() {
-            if let Some(&index) = look(directory) {
+    fn find(&self, look: impl Fn(&InMemory) -> Option<u32>) -> Lookup {
+        for block @ InMemory { height, records, stamps, anchored, .. } in self.in_memory() {
+            if let Some(index) = look(&block) {
                 let place = Place { height, index };
                 let found = Recorded::at(self.books().shard, place, (records, stamps), anchored);
                 return Lookup::Found(found.expect("a directory names its own block's records"));

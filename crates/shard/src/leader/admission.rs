@@ -332,6 +332,7 @@ impl Admission {
             return Err(Refusal::Elsewhere(home));
         }
         for (index, order) in signed.body.0.iter().enumerate() {
+            chain.look_ahead(&signed.body.0, index);
             let id = order.id();
             let find = |payer| chain.account(payer).map_err(|_| Invalid::Elsewhere);
             let payer = match order.authorize(signed.signer, find) {

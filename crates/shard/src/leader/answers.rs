@@ -15,6 +15,7 @@ pub(super) fn answer_orders(
 ) -> Option<Action> {
     let mut answers = Vec::with_capacity(orders.len());
     for (index, order) in orders.iter().enumerate() {
+        chain.look_ahead(&orders, index);
         let to = if repeats.binary_search(&index).is_ok() { Answer::to_repeat } else { Answer::to };
         let answer = match chain.account(order.id().payer) {
             Err(Refusal::Elsewhere(home)) => Some(Answer::Elsewhere(home)),
