@@ -130,9 +130,10 @@ impl Dense {
         [self.first, self.last].map(|it| (u64::from(it) >> level) as usize)
     }
 
-    /// A level has half as many nodes as the one below, and at most one more at either end.
+    /// A level has half as many nodes as the one below, and at most one more at each ragged end.
     #[inline]
     fn start(&self, level: u8) -> usize {
-        2 * self.room - ((2 * self.room as u64) >> level) as usize + 2 * usize::from(level)
+        let (twice, ends) = (2 * (self.room as u64 - 1), 1 + usize::from(self.first > 0));
+        (twice - (twice >> level)) as usize + ends * usize::from(level)
     }
 }
