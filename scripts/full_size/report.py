@@ -62,25 +62,36 @@ def merged(kedge: str, files: list[Path]) -> list[Json]:
     return [json.loads(it.stdout) if it.returncode == 0 else {"error": it.stderr} for it in ran]
 
 
+def costs(results: Path, start: int, loads: list[Json]) -> Json:
+    """Generators are left out. Provers, verifiers and tellers are counted."""
+    used = machines(results, start, start + loads[0]["run"]["recipe"]["seconds"])
+    cores, rate = (
+        sum(it["cores_used"] for it in used.values()),
+        sum(it["final_per_s"] for it in loads),
+    )
+    return {"machines": used, "final_per_s_per_core_used": round(rate / cores) if cores else None}
+
+
 def report(kedge: str, results: Path) -> bool:
-    """Prints a line of JSON for each run, and tells whether every balance was right."""
+    """Prints a line of JSON for each run, and tells whether every balance was right.
+
+    `balances_right` is null for a run with no census after it. The next census covers it too.
+    """
     starts = {int(it.parent.name) for it in results.rglob("*.json") if it.parent.name.isdigit()}
-    before, is_right = None, True
+    expected: int | None = None
+    verdicts = []
     for start in sorted(starts):
-        censuses = results.rglob(f"{start}/census-*.json")
-        after = fingerprint([json.loads(it.read_text()) for it in censuses])
+        parts = [json.loads(it.read_text()) for it in results.rglob(f"{start}/census-*.json")]
+        found = fingerprint(parts)
         if loads := merged(kedge, list(results.rglob(f"{start}/load-*.json"))):
-            line: Json = {"start": start, "balances_right": False, "loads": loads}
-            if not any("error" in it for it in loads):
-                effect = sum(int(it["effect"], 16) for it in loads)
-                line["balances_right"] = before is not None and (before + effect) % MODULUS == after
-                line["machines"] = machines(
-                    results, start, start + loads[0]["run"]["recipe"]["seconds"]
-                )
-                cores = sum(it["cores_used"] for it in line["machines"].values())
-                rate = sum(it["final_per_s"] for it in loads)
-                line["final_per_s_per_core_used"] = round(rate / cores) if cores else None
-            print(json.dumps(line))
-            is_right &= line["balances_right"]
-        before = after
-    return is_right
+            line: Json = {"start": start, "loads": loads}
+            if any("error" in it for it in loads):
+                expected = None
+            else:
+                if expected is not None:
+                    expected = (expected + sum(int(it["effect"], 16) for it in loads)) % MODULUS
+                line |= costs(results, start, loads)
+            verdicts.append(found is not None and found == expected if parts else None)
+            print(json.dumps(line | {"balances_right": verdicts[-1]}))
+        expected = found if parts else expected
+    return False not in verdicts and verdicts[-1:] == [True]

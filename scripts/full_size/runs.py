@@ -9,6 +9,8 @@ from .plan import FULL_SHARDS
 #: Stateless backends, with a balance read and a status check for each payment, and a statement
 #: page for one in a hundred.
 BACKENDS = "--keyed --workload scatter --reads 1,1,0.01"
+#: A run as long as this has a coarser timeline, which takes 20 KB a step on each front.
+LONG_S = 100
 
 
 @dataclass(frozen=True)
@@ -56,6 +58,7 @@ def send(machine: Machine, run: Run, start: int, *, is_routed: bool) -> None:
     for index, flags in enumerate(loads):
         line = f"bench {common} {flags}{tellers * ('--keyed' in flags)} --seconds {run.seconds}"
         line += f" --start-at {start} --seed {start + index}"
+        line += f" --timeline-ms {1000 if run.seconds < LONG_S else 10_000}"
         line += f" --histograms {out}/load-{index}-part-{number}.json"
         benches.append(subprocess.Popen([machine.kedge, *line.split()], stdout=subprocess.DEVNULL))
     failures = [it.args for it in benches if it.wait()]
