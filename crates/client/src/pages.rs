@@ -169,7 +169,7 @@ impl Client {
             }
             let read = async {
                 if from == Cursor::END {
-                    let request = wanted.request(from);
+                    let request = wanted.request(from.marked(self.genesis(), wanted.list()));
                     return remaining().access.read_at_home(bucket, request, as_statement).await;
                 }
                 let home = remaining().access.home_in(bucket, from.epoch, None).await?;
@@ -277,12 +277,16 @@ impl Client {
     }
 
     async fn lines_at(&self, home: ShardId, wanted: Wanted, from: Cursor) -> Lines {
-        let from = from.marked(self.genesis(), List::Statement(wanted.account));
+        let from = from.marked(self.genesis(), wanted.list());
         self.access.read(Committee::Shard(home), wanted.request(from), as_statement).await
     }
 }
 
 impl Wanted {
+    fn list(self) -> List {
+        List::Statement(self.account)
+    }
+
     fn request(self, from: Cursor) -> Request {
         let Self { account, selection, limit } = self;
         Request::Query(Query::Statement { account, from, limit, selection })
@@ -312,7 +316,7 @@ fn begins_with_opening(page: &Page<Line, Cursor>) -> bool {
     page.items.first().is_some_and(|line| matches!(line.recorded.record, Record::Opened(_)))
 }
 
-/// Marks whichever cursor a read has ended with.
+/// Marks whichever cursor a read has ended with. The caller has checked the one that it began with.
 fn mark<T>(
     read: Result<Page<T, Cursor>, Error>,
     marked: impl Fn(Cursor) -> Cursor,
@@ -320,6 +324,11 @@ fn mark<T>(
     match read {
         Ok(page) => Ok(page.map_next(marked)),
         Err(Error::Refused(Refusal::Pruned(kept))) => Err(Refusal::Pruned(marked(kept)).into()),
+        Err(Error::OtherLedger) => Err(Error::BadReply(
+            "the nodes are of an earlier release, and cannot read this program's cursors; upgrade \
+             the nodes first"
+                .into(),
+        )),
         Err(error) => Err(error),
     }
 }

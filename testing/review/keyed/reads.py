@@ -60,13 +60,10 @@ def check_pages(case: Case) -> None:
     accounts = {it["account"] for it in case.calls["page"]}
     lines = {it: movements(case.books.histories[it]) for it in accounts}
     offsets = {(it, ""): 0 for it in accounts}
-    # A teller cannot read a statement from nodes that are not yet upgraded.
-    upgraded = max((it["ended"] for it in case.calls["old nodes stopped"]), default=-inf)
     for entry in case.calls["page"]:
         account, reply, when = entry["account"], entry["reply"], entry["ended"]
         if entry["code"] != 200:
-            may_fail = is_transient(entry["code"]) or entry["began"] < upgraded
-            case.need("D100", may_fail, "a page was refused", entry, when)
+            case.need("D100", is_transient(entry["code"]), "a page was refused", entry, when)
             continue
         start = offsets[account, entry["cursor"]]
         end = offsets[account, reply["next"]] = start + len(reply["lines"])

@@ -27,6 +27,10 @@ class Upgrade:
         self.path = f"/accounts/{MIXED}/statement?limit=30&from={cursor}"
         self.page = api.read(None, self.path)
         ledger.kedge = self.new
+        for words in (["statement", MIXED], ["statement", MIXED, "--newest-first"]):
+            said = ledger.cli(*words).stderr
+            holds = "upgrade the nodes first" in said
+            self.storm.record.expect(holds, "D100", "a new command is not told to wait", said)
 
     def __call__(self, storm: Storm) -> None:
         ledger, expect = storm.ledger, storm.record.expect
@@ -40,7 +44,6 @@ class Upgrade:
         for group in (nodes[:7], nodes[7:]):
             time.sleep(3)
             ledger.stop(*group, number=random.choice([signal.SIGTERM, signal.SIGKILL]))
-            storm.record.write("old nodes stopped")
             for node in group[::2]:
                 ledger.start(node)
                 time.sleep(random.uniform(0, 0.2))
