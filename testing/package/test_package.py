@@ -3,6 +3,7 @@
 It packages target/release/kedge, or the program that KEDGE names, such as dist/kedge.
 """
 
+import gzip
 import json
 import os
 import random
@@ -41,6 +42,9 @@ def run(*command, cwd=None, **variables):
 
 def build(folder, **variables):
     script = REPOSITORY / "deploy/build-deb"
+    # The licences are gathered by Cargo.
+    names = ["PATH", "HOME", "CARGO_HOME", "RUSTUP_HOME", "RUSTUP_TOOLCHAIN"]
+    variables |= {name: os.environ[name] for name in names if name in os.environ}
     return run(script, PROGRAM, folder, DPKG_DEB_COMPRESSOR_LEVEL="1", **variables)
 
 
@@ -114,6 +118,13 @@ def files(root):
 
 def test_lintian_has_no_warning(package):
     run("lintian", "--fail-on", "error,warning", package)
+
+
+def test_it_has_the_licences_of_its_libraries(root):
+    with gzip.open(root / "usr/share/doc/kedge/third-party-licences.yaml.gz", "rt") as file:
+        libraries = dict(it.split("\n", 1) for it in file.read().split("- package_name: "))
+    assert "Permission is hereby granted" in libraries["tokio"]
+    assert "Redistribution and use" in libraries["curve25519-dalek"]
 
 
 def test_systemd_accepts_the_units_and_their_users_exist(root, tmp_path):
