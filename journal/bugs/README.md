@@ -8,8 +8,8 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | not reached | No fix was built. The file may say what one would take. | 5 |
 | tried and failed | A fix was built and taken out. | 4 |
 | impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 5 |
-| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 30 |
-| fixed | The file says what the fix cost, and which tests defend it. | 365 |
+| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 26 |
+| fixed | The file says what the fix cost, and which tests defend it. | 369 |
 
 | Bug | What went wrong | End state |
 |---|---|---|
@@ -36,24 +36,20 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [LI76](li76-pruned-stays-beside-a-stopped-main-shard.md) | With a retention, a stopped main shard blocks reads of accounts that have moved | narrowed; the rest was not reached |
 | [PR16](pr16-a-warning-that-is-not-heard.md) | A move to full disks is not refused if the source does not hear the warning | narrowed; the rest was not reached |
 | [RE34](re34-an-unknown-end-took-the-funds.md) | After a restore, a payment of unknown end displaced payments that had been final | narrowed; the rest was not reached |
-| [RE58](re58-an-unreadable-certificate-counted-as-none.md) | A certificate that could not be read counted as generation 0 | narrowed; the rest was not reached |
 | [SE25](se25-one-frame-passes-the-budget.md) | One frame from a peer can be larger than a member's whole budget | narrowed; the rest was not reached |
 | [SE44](se44-an-authority-too-long-to-read.md) | After twenty to thirty nodes were replaced, no command could read `authority.pem` | narrowed; the rest was not reached |
-| [SE46](se46-a-replacement-that-is-in-no-roster.md) | A renewal shut out a replacement that the main shard had not been told of | narrowed; the rest was not reached |
 | [ST26](st26-a-short-hole-filled-falsely.md) | A liar can spoil a main member's oldest cuts | narrowed; the rest was not reached |
 | [ST67](st67-true-disks-copied-over-old-folders.md) | A halted committee stays halted if its true disks are copied over its old folders | narrowed; the rest was not reached |
 | [VA25](va25-a-leaders-bounds-are-large.md) | A lying leader can make its colleagues hold more than their settings allow | narrowed; the rest was not reached |
 | [ED2](ed2-one-wrong-clock.md) | One wrong clock kept a whole committee down | narrowed; the rest was tried and failed |
 | [LI34](li34-callers-pass-the-budget.md) | Callers with tokens take a member past its memory budget | narrowed; the rest was tried and failed |
-| [SE19](se19-certificates-cannot-be-revoked.md) | A node's certificate cannot be revoked | narrowed; the rest was tried and failed |
+| [SE19](se19-certificates-cannot-be-revoked.md) | A node's certificate cannot be revoked | narrowed; the rest is impossible |
 | [VA3, CO23](va3-co23-a-false-seating.md) | One false seating ended a committee | VA3 is fixed. CO23 is narrowed; the rest was tried and failed |
 | [CL16, ED6](cl16-bootstrap-from-a-backup.md) | A copy of the operator's folder started a used committee again | narrowed; the rest is impossible while `init` fixes the id |
 | [CO22, CO24](co22-co24-the-last-true-copy.md) | Past the limit, a true copy can be overwritten when it returns | CO24 is fixed. CO22 is narrowed; the rest is impossible |
 | [CO43](co43-a-false-commit-outlasts-the-liar.md) | A false commit or lineage outlasts the liar | narrowed; the rest is impossible |
 | [CO53](co53-a-main-block-that-no-shard-has-logged.md) | A client can read a main block that no shard has logged | narrowed; the rest is impossible |
 | [SE18](se18-revoked-token-at-a-lone-node.md) | A node that is cut off takes a revoked token | narrowed; the rest is impossible |
-| [SE42](se42-a-renewal-that-replace-cannot-see.md) | `kedge replace` did not revoke a renewal that it could not see | narrowed; the rest is impossible |
-| [SE47](se47-a-revocation-from-an-old-copy.md) | `kedge revoke NODE` from an old copy succeeded, and left a replaced machine's certificate good | narrowed; the rest is impossible |
 | [ST6](st6-false-log-entry.md) | A false log entry was answered from | narrowed; the rest is impossible |
 | [VA30](va30-a-disk-that-has-just-filled.md) | A bucket that is sent to a shard whose disks have just filled is frozen | narrowed; the rest is impossible |
 | [PR63](pr63-the-check-crashed-in-protobuf.md) | The check of the promises crashed in Python's protobuf library | narrowed; the cause of the crash was not found |
@@ -303,6 +299,7 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [RE50](re50-an-old-folder-takes-a-generation-back.md) | A folder from an old copy takes a replacement's generation back to 0 | fixed |
 | [RE54](re54-a-fresh-file-had-a-retention.md) | A `node.toml` that was made afresh had a retention that the operator had given up | fixed |
 | [RE57](re57-a-failed-read-reset-the-token.md) | A failed read of `cluster.toml` put token 0 back into it | fixed |
+| [RE58](re58-an-unreadable-certificate-counted-as-none.md) | A certificate that could not be read counted as generation 0 | fixed |
 | [SE1, SE16](se1-se16-memory-for-strangers.md) | A caller with no token could take all of a node's memory | fixed |
 | [SE2](se2-cancelled-calls-spend-the-pace.md) | Calls that one token gave up on kept every other token waiting | fixed |
 | [SE5, SE17](se5-se17-a-revoked-token-goes-on.md) | A revoked token went on acting, and on holding memory | fixed |
@@ -332,8 +329,11 @@ Those that are not fixed come first. Each of them is in the README's [known issu
 | [SE38](se38-a-gatherer-vouches-for-a-liar.md) | One stolen member could have an honest colleague bear out its long proof | fixed |
 | [SE39](se39-one-lease-takes-all-buffers.md) | One token could take all of the gateway's buffers | fixed |
 | [SE40](se40-two-large-leases-at-once.md) | Two large charges at once could take a token past its share | fixed |
+| [SE42](se42-a-renewal-that-replace-cannot-see.md) | `kedge replace` did not revoke a renewal that it could not see | fixed |
 | [SE43](se43-a-follower-reads-before-it-has-heard.md) | A follower that had been cut off answered reads before it heard of a revocation | fixed |
 | [SE45](se45-a-renewal-without-the-main-shard.md) | A renewal while the main shard was down shut a replacement out | fixed |
+| [SE46](se46-a-replacement-that-is-in-no-roster.md) | A renewal shut out a replacement that the main shard had not been told of | fixed |
+| [SE47](se47-a-revocation-from-an-old-copy.md) | `kedge revoke NODE` from an old copy succeeded, and left a replaced machine's certificate good | fixed |
 | [SI1](si1-a-leader-that-commits-nothing.md) | A leader that could commit nothing stayed in office | fixed |
 | [SI2](si2-stale-follower.md) | A destination pulled for ever from a follower that was behind | fixed |
 | [SI3](si3-unheard-fetch.md) | A moved bucket stayed frozen behind a lost link | fixed |

@@ -1,5 +1,7 @@
 # RE58. A certificate that could not be read counted as generation 0
 
+**Fixed since.** A certificate that cannot be parsed now fails the command too, which closes what this file calls left. Its test passes.
+
 ## How it showed
 
 **Found by** an independent tester, by reading. A test then showed that `kedge renew` succeeded, and overwrote the file.

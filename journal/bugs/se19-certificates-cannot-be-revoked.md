@@ -1,5 +1,7 @@
 # SE19. A node's certificate cannot be revoked
 
+**A new machine has since been given [a new key](../decisions/187-new-keys.md).** The two tests that were expected to fail pass. A reader who has only the genesis can still be fooled.
+
 ## How it showed
 
 **Found by** whom is not recorded. It was a known limit at 38db579.

@@ -1,5 +1,7 @@
 # SE42. `kedge replace` did not revoke a renewal that it could not see
 
+**Fixed since.** Generations now come [only from amendments](../decisions/187-new-keys.md), which closes what this file calls open. The tests that were expected to fail pass.
+
 ## How it showed
 
 **Found by** whom is not recorded.

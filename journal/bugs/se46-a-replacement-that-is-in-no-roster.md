@@ -1,6 +1,6 @@
 # SE46. A renewal shut out a replacement that the main shard had not been told of
 
-**A little of this bug is open.**
+**Fixed since.** Generations now come [only from amendments](../decisions/187-new-keys.md), which closes what this file calls open. The tests that were expected to fail pass.
 
 ## How it showed
 

@@ -1,5 +1,7 @@
 # SE47. `kedge revoke NODE` from an old copy succeeded, and left a replaced machine's certificate good
 
+**Fixed since.** Generations now come [only from amendments](../decisions/187-new-keys.md), which closes what this file calls open. The tests that were expected to fail pass.
+
 ## How it showed
 
 **Found by** an independent review of [SE46](se46-a-replacement-that-is-in-no-roster.md).

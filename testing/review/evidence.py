@@ -130,9 +130,16 @@ def shown(genesis, evidence, is_balance):
     require(main[:32] == ledger_id and reader.number(4) == 3)
     last = -1
     for _ in range(3):
-        require(last < (last := reader.number(1, 5)))
-        key = Ed25519PublicKey.from_public_bytes(genesis[65 + 32 * last :][:32])
-        key.verify(reader.take(64), b"\x10kedge/main-block" + ledger_id + VERSION + main)
+        has_mandate, seat = divmod(reader.number(1), 128)
+        require(last < (last := seat) < 5)
+        signature, key = reader.take(64), genesis[65 + 32 * seat :][:32]
+        if has_mandate:
+            edition, key = reader.take(8), reader.take(32)
+            succession = VERSION + bytes([0, seat]) + edition + key
+            operator = Ed25519PublicKey.from_public_bytes(genesis[33:65])
+            operator.verify(reader.take(64), b"\x10kedge/succession" + ledger_id + succession)
+        signed = b"\x10kedge/main-block" + ledger_id + VERSION + main
+        Ed25519PublicKey.from_public_bytes(key).verify(signature, signed)
     require(reader.offset == len(evidence))
     state = Reader(header[64:])
     return {

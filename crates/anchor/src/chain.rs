@@ -173,7 +173,8 @@ impl Chain {
         let newest = self.newest();
         let (height, mut tips) = (newest.height().next(), newest.tips.clone());
         let is_signed = |candidate: &Candidate| {
-            pool.vouches_for(candidate) || candidate.check(genesis.id(), &newest.roster).is_ok()
+            pool.vouches_for(candidate, &newest.roster)
+                || candidate.check(genesis.id(), &newest.roster).is_ok()
         };
         let anchored: Vec<_> = candidates
             .into_iter()
@@ -207,7 +208,14 @@ impl Chain {
         if Some(main.block.height) <= self.certified() {
             return Ok(None);
         }
-        let Certified { block, signatures } = main;
+        // Only the keys of its own roster count for a main block.
+        let round = self.uncertified().find(|round| round.height() == main.block.height);
+        let roster = &round.unwrap_or(self.newest()).roster;
+        if roster.certified(main.block, main.signatures.clone()) != main {
+            self.doubt();
+            return Ok(None);
+        }
+        let Certified { block, signatures, .. } = main;
         let mut uncertified = self.rounds.iter_mut().filter(|(_, slot)| slot.is_none()).enumerate();
         let made = uncertified.find(|(_, (round, _))| round.block == block);
         let (0, (round, slot)) = made.ok_or(Diverged(block.height))? else {

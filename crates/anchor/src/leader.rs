@@ -58,8 +58,8 @@ impl Leader {
         for round in chain.uncertified() {
             if round.height() == self.unsigned
                 && let Some(heard) = self.signatures.get_mut(&self.unsigned)
-                && let Some(quorum) =
-                    Quorum::gather_valid(genesis.id(), &genesis.main, &round.block, heard)
+                && let keys = round.roster.main_committee()
+                && let Some(quorum) = Quorum::gather_valid(genesis.id(), &keys, &round.block, heard)
                 && propose(committee, &Entry::Certify(round.certified(&quorum))).is_some()
             {
                 // A new shard waits for no anchor, and the links have yet to hear where it is.

@@ -73,13 +73,15 @@ struct Signing {
 impl Member {
     /// A member that starts from `chain`.
     pub fn new(genesis: Arc<Genesis>, seat: Seat, key: SecretKey, chain: Chain) -> Self {
+        let mut pool = Pool::default();
+        pool.prune(&genesis, chain.newest());
         Self {
             genesis,
             seat,
             key,
             now: Moment::default(),
             chain,
-            pool: Pool::default(),
+            pool,
             leader: None,
             may_lead: true,
             signing: Signing::default(),
@@ -105,7 +107,7 @@ impl Member {
         match Entry::decode(&entry.payload) {
             Ok(Entry::Anchor(candidates)) => {
                 self.chain.anchor(&self.genesis, &self.pool, candidates);
-                self.pool.prune(&self.chain.newest().tips);
+                self.pool.prune(&self.genesis, self.chain.newest());
             }
             Ok(Entry::Certify(main)) => match self.chain.certify(&self.genesis, main) {
                 Ok(None) => {}
@@ -116,7 +118,10 @@ impl Member {
                 }
                 Err(Diverged(height)) => self.actions.push_back(Action::Diverged(height)),
             },
-            Ok(Entry::Amend(signed)) => self.chain.amend(&self.genesis, signed),
+            Ok(Entry::Amend(signed)) => {
+                self.chain.amend(&self.genesis, signed);
+                self.pool.prune(&self.genesis, self.chain.newest());
+            }
             Err(_) if entry.payload.is_empty() || seating.is_some() => {}
             Err(_) => self.chain.doubt(),
         }
@@ -136,11 +141,16 @@ impl Member {
                 if self.leader.is_none() && self.pool.has(&it.header) {
                     self.actions.push_back(Action::Doubt(from));
                 }
+                let signers = it.signers();
                 match self.pool.offer(&self.genesis, self.chain.newest(), *it) {
                     Ok(()) => {}
                     // This member may not have applied the amendment yet. It is sent again.
                     Err(CandidateError::Unregistered) => {
                         self.counters.count(Counter::CandidatesEarly)
+                    }
+                    // The shard may not have heard of a new key yet. It then proves the block again.
+                    Err(CandidateError::Signature) if self.has_new_key(&signers) => {
+                        self.counters.count(Counter::CandidatesRefused)
                     }
                     Err(error) => self.raise(format!("{from} sent a bad candidate: {error}")),
                 }
@@ -195,7 +205,7 @@ impl Member {
     /// Replaces the state with a colleague's later one.
     pub fn install(&mut self, chain: Chain) {
         self.leader = None;
-        self.pool.prune(&chain.newest().tips);
+        self.pool.prune(&self.genesis, chain.newest());
         self.chain = chain;
     }
 
@@ -291,6 +301,11 @@ impl Member {
             self.actions.push_back(Action::Send(NodeId::Main(leader), message.into()));
         }
         self.signing.next = self.chain.newest().height().next();
+    }
+
+    fn has_new_key(&self, nodes: &[NodeId]) -> bool {
+        let replaced = self.chain.newest().roster.retirements();
+        nodes.iter().filter_map(|node| replaced.get(node)).any(|it| it.key_edition().0 > 0)
     }
 
     fn await_skipped(&mut self) {

@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    Amount, Candidate, CandidateError, Genesis, Header, Height, MainHeight, ShardId,
+    Amount, Candidate, CandidateError, Edition, Genesis, Header, Height, MainHeight, Roster,
+    ShardId,
 };
 use kedge_wire::ANCHORS_KEPT;
 
@@ -16,7 +17,11 @@ use crate::{
 
 /// Only candidates whose signatures have been checked.
 #[derive(Default)]
-pub(crate) struct Pool(BTreeMap<(ShardId, Height), Candidate>);
+pub(crate) struct Pool {
+    candidates: BTreeMap<(ShardId, Height), Candidate>,
+    /// The edition of the roster whose keys they were checked against.
+    edition: Edition,
+}
 
 impl Pool {
     /// Keeps `candidate`, unless it is known already or too far ahead.
@@ -29,30 +34,34 @@ impl Pool {
         let (shard, height) = key(&candidate.header);
         let tip = tips.height(shard).ok_or(CandidateError::Unregistered)?;
         let is_wanted = tip < height && height <= tip.plus(ANCHORS_KEPT);
-        if is_wanted && !self.0.contains_key(&(shard, height)) {
+        if is_wanted && !self.candidates.contains_key(&(shard, height)) {
             candidate.check(genesis.id(), roster)?;
-            self.0.insert((shard, height), candidate);
+            self.candidates.insert((shard, height), candidate);
         }
         Ok(())
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.candidates.is_empty()
     }
 
     /// Whether a candidate with this header is waiting, whoever has signed it.
     pub(crate) fn has(&self, header: &Header) -> bool {
-        self.0.get(&key(header)).is_some_and(|candidate| candidate.header == *header)
+        self.candidates.get(&key(header)).is_some_and(|candidate| candidate.header == *header)
     }
 
-    /// Whether exactly this candidate has been checked before.
-    pub(crate) fn vouches_for(&self, candidate: &Candidate) -> bool {
-        self.0.get(&key(&candidate.header)) == Some(candidate)
+    /// Whether exactly this candidate has been checked before, against this very roster.
+    pub(crate) fn vouches_for(&self, candidate: &Candidate, roster: &Roster) -> bool {
+        self.edition == roster.edition()
+            && self.candidates.get(&key(&candidate.header)) == Some(candidate)
     }
 
-    /// Forgets those that `tips` have passed.
-    pub(crate) fn prune(&mut self, tips: &Tips) {
-        self.0.retain(|&(shard, height), _| Some(height) > tips.height(shard));
+    /// Forgets those that `round` has passed, and those that a key has signed which it has replaced.
+    pub(crate) fn prune(&mut self, genesis: &Genesis, Round { tips, roster, .. }: &Round) {
+        if std::mem::replace(&mut self.edition, roster.edition()) != roster.edition() {
+            self.candidates.retain(|_, candidate| candidate.check(genesis.id(), roster).is_ok());
+        }
+        self.candidates.retain(|&(shard, height), _| Some(height) > tips.height(shard));
     }
 
     /// All that can be anchored now, in order. Those that never can be are dropped, and reported.
@@ -63,7 +72,7 @@ impl Pool {
         mut report: impl FnMut(&Header, Misfit),
     ) -> Vec<Candidate> {
         let (mut tips, mut ready) = (tips.clone(), Vec::new());
-        self.0.retain(|_, candidate| {
+        self.candidates.retain(|_, candidate| {
             if ready.len() == MAX_HEADERS {
                 return true;
             }

@@ -107,7 +107,7 @@ impl Round {
     }
 
     pub(crate) fn certified(&self, signatures: &Quorum) -> Certified {
-        Certified { block: self.block, signatures: signatures.clone() }
+        self.roster.certified(self.block, signatures.clone())
     }
 
     pub(crate) fn archived(&self, signatures: &Quorum) -> ArchivedRound {

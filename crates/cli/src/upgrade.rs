@@ -1,7 +1,10 @@
 //! `kedge upgrade`: switches a ledger to this build's level, once every node has that.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, bail, ensure};
-use kedge_ledger::{Amendment, Clause, Level, NodeId, Signed};
+use kedge_client::{Client, Cluster};
+use kedge_ledger::{Amendment, Clause, Level, MainHeight, NodeId, Roster, RosterEvidence, Signed};
 use serde_json::json;
 
 use crate::{
@@ -33,13 +36,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         ensure_all_have(level, &statuses, &args.without)?;
 
         if before < level {
-            let edition = evidence.roster.edition().next();
-            let amendment = Amendment { edition, clause: Clause::Level(level) };
-            let signed = Signed::new(cluster.genesis.id(), amendment, operator_key(cluster)?);
-            let made = client.amend(&signed).await;
-            evidence = made.context(
-                "the switch may have begun, so put no earlier build back; run this again",
-            )?;
+            evidence = switch(cluster, client, &evidence.roster).await?;
         }
         let edition = evidence.roster.edition();
         let unaware =
@@ -53,6 +50,35 @@ pub(crate) fn run(args: Args) -> Result<()> {
         ensure!(unaware.is_empty(), "{names} did not confirm it; run this again to check");
         Ok(())
     })
+}
+
+/// Takes a new ledger to this build's level, if its running nodes have that. One that has done
+/// nothing yet is new too, since the command that started it may have been interrupted.
+pub(crate) async fn raise_new(cluster: &Cluster, client: &Client, is_new: bool) -> Result<()> {
+    let (roster, level) = (client.roster().await?.roster.clone(), Level::highest());
+    if roster.level() >= level || !is_new && client.cut(None).await?.height > MainHeight(0) {
+        return Ok(());
+    }
+    let statuses = admitted_statuses(client, &[]).await?;
+    match ensure_all_have(level, &statuses, &Vec::from_iter(roster.nodes())) {
+        Ok(()) => drop(switch(cluster, client, &roster).await?),
+        Err(why) => {
+            output::remark!("WARNING: the ledger stays at level {}: {why}.", roster.level())
+        }
+    }
+    Ok(())
+}
+
+async fn switch(
+    cluster: &Cluster,
+    client: &Client,
+    roster: &Roster,
+) -> Result<Arc<RosterEvidence>> {
+    let amendment =
+        Amendment { edition: roster.edition().next(), clause: Clause::Level(Level::highest()) };
+    let signed = Signed::new(cluster.genesis.id(), amendment, operator_key(cluster)?);
+    let made = client.amend(&signed).await;
+    made.context("the switch may have begun, so put no earlier build back; run this again")
 }
 
 /// Fails unless every node has `level`, and some node has no later one.

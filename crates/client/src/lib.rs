@@ -40,6 +40,7 @@ mod pruning;
 mod race;
 mod rekeyed;
 mod resolver;
+mod retired;
 mod roster;
 mod statement_csv;
 mod survey;

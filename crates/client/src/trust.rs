@@ -1,12 +1,8 @@
 //! Which certificates a client believes: the authority's, unless they have expired or been revoked.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, OnceLock},
-};
+use std::sync::{Arc, OnceLock};
 
-use kedge_ledger::{Generation, NodeId};
-use parking_lot::Mutex;
+use kedge_ledger::Generation;
 use rustls::{
     CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
     client::{
@@ -20,8 +16,8 @@ use rustls::{
 use tokio::sync::watch;
 
 /// What is said of a certificate whose generation is too early.
-pub const REVOKED: &str = "its certificate was revoked when its machine was replaced. If that \
-                           machine should have the seat after all, run `kedge renew` for it";
+pub const REVOKED: &str = "its certificate was revoked when its machine was replaced. If this \
+                           is the new machine, run `kedge renew` for it";
 
 /// The latest generation that a certificate's holder may claim. It is in the serial number.
 pub fn certified_generation(certificate: &CertificateDer<'_>) -> Generation {
@@ -40,8 +36,6 @@ pub(crate) struct Trust {
     authority: Result<Arc<WebPkiServerVerifier>, Error>,
     /// What tells the time, if the machine's clock does not.
     pub(crate) clock: OnceLock<Arc<dyn TimeProvider>>,
-    /// The generation of the certificate that was last believed of each node.
-    pub(crate) shown: Mutex<BTreeMap<NodeId, Generation>>,
 }
 
 impl Trust {
@@ -55,7 +49,7 @@ impl Trust {
         let authority = WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build();
         let unusable = |_| Error::General("the authority's certificate is unusable".into());
         let authority = authority.map_err(unusable);
-        Arc::new(Self { authority, clock: OnceLock::new(), shown: Mutex::default() })
+        Arc::new(Self { authority, clock: OnceLock::new() })
     }
 
     fn authority(&self) -> Result<&WebPkiServerVerifier, Error> {
@@ -66,7 +60,6 @@ impl Trust {
 /// Checks the certificate of one node.
 #[derive(Debug)]
 pub(crate) struct Verifier {
-    pub(crate) node: NodeId,
     pub(crate) trust: Arc<Trust>,
     /// The node's certificates of earlier generations are revoked.
     pub(crate) least: watch::Receiver<Generation>,
@@ -88,9 +81,7 @@ impl ServerCertVerifier for Verifier {
         match authority.verify_server_cert(certificate, chain, name, ocsp, now) {
             Ok(_) if is_retired => Err(Error::General(REVOKED.into())),
             Err(error) if is_ruled_out(&error) => Err(Error::General(REVOKED.into())),
-            verdict => verdict.inspect(|_| {
-                self.trust.shown.lock().insert(self.node, generation);
-            }),
+            verdict => verdict,
         }
     }
 

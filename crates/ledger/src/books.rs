@@ -1,13 +1,16 @@
 //! Everything in a shard's state but the accounts, and the root over all of it.
 
-use std::sync::Arc;
+use std::{
+    io::{self, Read, Write},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_merkle::{Hash, Tree};
 
 use crate::{
     AccountId, Amount, BUCKETS, BucketId, Channel, Epoch, Format, Height, MAX_SHARDS, MapPage,
-    ShardId, Shift, Tally, at_most, formats,
+    ShardId, Shift, Strikes, Tally, at_most, formats,
 };
 
 /// Where a bucket lives.
@@ -87,7 +90,7 @@ impl BucketMap {
 }
 
 /// The small part of a shard's state, which every witness carries whole.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Books {
     /// Whose books these are.
     pub shard: ShardId,
@@ -96,10 +99,38 @@ pub struct Books {
     /// Where to send receipts.
     pub map: BucketMap,
     /// The channels that have ever been used, in order of peer.
-    #[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")]
     pub channels: Vec<Channel>,
     /// The sum of all balances on this shard.
     pub balances: Amount,
+    /// An input is void if a main key that these have struck helped to certify it.
+    pub struck: Strikes,
+}
+
+/// This bit of the shard's number says that [`Books::struck`] follows the rest.
+const HAS_STRUCK: u16 = 1 << 15;
+
+impl BorshSerialize for Books {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { shard, height, map, channels, balances, struck: _ } = self;
+        let tag = shard.get() as u16 | self.strike().map_or(0, |_| HAS_STRUCK);
+        (tag, height, map, channels, balances).serialize(writer)?;
+        self.strike().map_or(Ok(()), |struck| struck.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Books {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (tag, height, map) = <(u16, Height, BucketMap)>::deserialize_reader(reader)?;
+        let shard = ShardId::new((tag & !HAS_STRUCK).into()).map_err(io::Error::other)?;
+        let channels = at_most::<MAX_SHARDS, _>(reader)?;
+        let balances = Amount::deserialize_reader(reader)?;
+        let mut books = Self { height, channels, balances, ..Self::origin(shard, map) };
+        if tag & HAS_STRUCK != 0 {
+            books.struck = Strikes::deserialize_reader(reader)?;
+            books.strike().ok_or_else(|| io::Error::other("an empty strike is written out"))?;
+        }
+        Ok(books)
+    }
 }
 
 impl Books {
@@ -116,9 +147,9 @@ impl Books {
         }
     }
 
-    /// The tree whose root is [`Summary::channels`].
+    /// The tree whose root is [`Summary::channels`]. Any struck keys are one more leaf.
     pub fn channel_tree(&self) -> Tree {
-        self.channels.iter().map(Channel::leaf).collect()
+        self.channels.iter().map(Channel::leaf).chain(self.strike().map(Strikes::leaf)).collect()
     }
 
     /// The summary of these books together with the buckets under `buckets`.
@@ -145,6 +176,10 @@ impl Books {
             index
         });
         &mut self.channels[index]
+    }
+
+    fn strike(&self) -> Option<&Strikes> {
+        Some(&self.struck).filter(|struck| !struck.is_empty())
     }
 
     fn find_channel(&self, peer: ShardId) -> Result<usize, usize> {

@@ -28,18 +28,12 @@ impl Level {
     /// The level of a ledger that no amendment has raised. The first release is level 1, and a
     /// migration takes its ledgers to this.
     pub const BASE: Self = Self(2);
-    const HIGHEST: Self = Self(2);
+    /// A node's key can be replaced.
+    pub const NEW_KEYS: Self = Self(3);
 
     /// The highest level that this build has.
-    pub fn highest() -> Self {
-        // Lets one test binary play both the old build and the new. It is off unless the variable
-        // is set, and no release build has it, because a ledger that is raised so cannot go back.
-        // See journal/decisions/082-levels.md.
-        #[cfg(debug_assertions)]
-        if std::env::var_os("KEDGE_TEST_NEXT_LEVEL").is_some() {
-            return Self(Self::HIGHEST.0.saturating_add(1));
-        }
-        Self::HIGHEST
+    pub const fn highest() -> Self {
+        Self::NEW_KEYS
     }
 
     /// How far it is above [`BASE`](Self::BASE). The versions of a data folder and of the messages

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_merkle::{Hash, Leaf, Tree};
 
 use crate::{
-    Anchor, Dispatch, EvidenceError, Format, Genesis, Header, LedgerId, MainHeight, Quorum,
+    Anchor, Certified, Dispatch, Format, Genesis, Header, LedgerId, MainHeight, NodeId, Quorum,
     QuorumError, Registry, SecretKey, Signature, SignatureBatch, VerifierId, at_most, formats,
 };
 
@@ -78,6 +78,12 @@ pub enum CandidateError {
 }
 
 impl Candidate {
+    /// The members and verifiers that are said to have signed it.
+    pub fn signers(&self) -> Vec<NodeId> {
+        let members = self.endorsements.0.iter().map(|it| NodeId::Shard(self.header.shard(), it.0));
+        members.chain(self.verdicts.iter().map(|it| NodeId::of_verifier(it.verifier))).collect()
+    }
+
     /// Checks the endorsements and the verdicts.
     pub fn check(&self, ledger: LedgerId, registry: &Registry) -> Result<(), CandidateError> {
         if self.header.ledger != ledger {
@@ -117,33 +123,6 @@ pub struct MainBlock {
     pub registry: Hash,
     /// Commits to the position in the main log at which it was made, where its checkpoint belongs.
     pub checkpoint: Hash,
-}
-
-/// A main block that three main members say is committed.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Certified {
-    /// The main block.
-    pub block: MainBlock,
-    /// Their signatures over it.
-    pub signatures: Quorum,
-}
-
-impl Certified {
-    /// Checks the signatures against the genesis keys.
-    pub fn check(&self, genesis: &Genesis) -> Result<(), EvidenceError> {
-        EvidenceError::unless_signed(genesis, |batch| self.check_later(genesis, batch))
-    }
-
-    pub(crate) fn check_later(
-        &self,
-        genesis: &Genesis,
-        batch: &mut SignatureBatch,
-    ) -> Result<(), EvidenceError> {
-        if self.block.ledger != genesis.id() {
-            return Err(EvidenceError::WrongLedger);
-        }
-        Ok(self.signatures.check_later(&genesis.main, &self.block, batch)?)
-    }
 }
 
 /// A line of a [`Listing`].

@@ -20,12 +20,12 @@ use kedge_merkle::{Hash, Tag};
 
 use crate::{
     Account, AccountId, Amendment, Amount, Anchor, Block, BucketId, BucketMap, Bundle, Certified,
-    Charter, Checked, Clause, CommitteeKeys, Currency, Digest, Enrolment, Evidence, Finding,
-    Format, Genesis, Header, Input, Key, KeyedRequest, Leg, Limits, Listing, Location, MAJORITY,
-    MainBlock, MainHeight, Move, MoveOrder, NodeId, Nonce, Opening, Openings, Order, OrderId,
-    Orders, Parcel, Piece, Quorum, Reference, Registry, Requests, Roster, RosterEvidence, SEATS,
-    ScopedKey, Sealed, Seat, SecretKey, Seen, ShardId, Signed, State, Step, Timestamp, Transfer,
-    Verdict, VerifierId, check_inputs,
+    Charter, Checked, Clause, CommitteeKeys, Currency, Digest, Edition, Enrolment, Evidence,
+    Finding, Format, Genesis, Header, Input, Key, KeyedRequest, Leg, Limits, Listing, Location,
+    MAJORITY, MainBlock, MainHeight, Mandate, Move, MoveOrder, NodeId, Nonce, Opening, Openings,
+    Order, OrderId, Orders, Parcel, Piece, Quorum, Reference, Registry, Requests, Roster,
+    RosterEvidence, SEATS, ScopedKey, Sealed, Seat, SecretKey, Seen, ShardId, Signed, State, Step,
+    Succession, Timestamp, Transfer, Verdict, VerifierId, check_inputs,
 };
 
 /// The account with this number.
@@ -169,6 +169,16 @@ impl Keys {
         SecretKey::from_seed(self.secret("operator", 0))
     }
 
+    /// The key that `edition` brought `node`, or its first if that is 0.
+    pub fn node(&self, node: NodeId, edition: Edition) -> SecretKey {
+        match (node, edition) {
+            (NodeId::Main(seat), Edition(0)) => self.main(seat),
+            (NodeId::Shard(shard, seat), Edition(0)) => self.member(shard, seat),
+            (NodeId::Verifier(verifier), Edition(0)) => self.verifier(verifier),
+            _ => SecretKey::from_seed(self.secret(&node.to_string(), edition.0 as usize)),
+        }
+    }
+
     /// The key of a shard's member.
     pub fn member(&self, shard: ShardId, seat: Seat) -> SecretKey {
         SecretKey::from_seed(self.secret("member", shard.index() * SEATS + seat.index()))
@@ -302,9 +312,11 @@ impl Fixture {
         Verdict::new(self.genesis.id(), finding, verifier, &self.keys.verifier(verifier))
     }
 
-    /// `block`, signed by the first three main members.
+    /// `block`, signed by the first three main members with their present keys.
     pub fn certify(&self, block: MainBlock) -> Certified {
-        Certified { block, signatures: self.quorum(&block, |seat| self.keys.main(seat)) }
+        let editions = self.roster.main_keys().0;
+        let key = |seat: Seat| self.keys.node(NodeId::Main(seat), editions[seat.index()]);
+        self.roster.certified(block, self.quorum(&block, key))
     }
 
     /// Anchors `headers`, unchecked, in one new main block. The anchors are in the same order.
@@ -340,6 +352,12 @@ impl Fixture {
     /// The operator's amendment that would follow `roster`.
     pub fn amendment(&self, roster: &Roster, clause: Clause) -> Signed<Amendment> {
         self.sign(Amendment { edition: roster.edition().next(), clause }, &self.keys.operator())
+    }
+
+    /// The clause that gives `node` its key of `edition`.
+    pub fn new_key(&self, node: NodeId, edition: Edition) -> Clause {
+        let succession = Succession { node, edition, key: self.keys.node(node, edition).public() };
+        Clause::Key(node, Mandate::new(self.genesis.id(), succession, &self.keys.operator()))
     }
 
     /// Makes an amendment, in a new main block.

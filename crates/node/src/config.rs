@@ -9,11 +9,11 @@ use std::{
 };
 
 use kedge_client::{FileError, read_genesis, read_seed};
-use kedge_ledger::{Generation, Genesis, NodeId, SecretKey};
+use kedge_ledger::{Edition, Generation, Genesis, NodeId, SecretKey};
 use serde::{Deserialize, Serialize};
 use toml::Table;
 
-use crate::{Addresses, Assignment, Credentials, NodeError, Settings};
+use crate::{Addresses, Assignment, Credentials, NodeError, Settings, generation_in};
 
 /// The names of the files in a node's folder.
 pub mod file {
@@ -101,15 +101,18 @@ impl Config {
         let folder = path.parent().unwrap_or(Path::new("")).to_owned();
         let genesis = Arc::new(read_genesis(&folder.join(file::GENESIS))?);
         let key = SecretKey::from_seed(read_seed(&folder.join(file::KEY))?);
-        if genesis.registry.key(node).is_some_and(|listed| listed != key.public()) {
-            return Err(NodeError::WrongKey { node, path: folder.join(file::KEY) });
-        }
         let addresses = parse(&folder.join(file::PEERS), |text| toml::from_str(text))?;
         let credentials = Credentials {
             authority: read_text(&folder.join(file::AUTHORITY))?,
             certificate: read_text(&folder.join(file::CERTIFICATE))?,
             key: read_text(&folder.join(file::TLS_KEY))?,
         };
+        // Only the roster names a later key. A certificate that cannot be read is reported when it is used.
+        let has_first_key = generation_in(&credentials.certificate)
+            .is_ok_and(|generation| generation.key_edition() == Edition(0));
+        if has_first_key && genesis.registry.key(node).is_some_and(|it| it != key.public()) {
+            return Err(NodeError::WrongKey { node, path: folder.join(file::KEY) });
+        }
         Ok(Self {
             node,
             data: folder.join(data),

@@ -36,7 +36,7 @@ pub struct Proof {
     pub header: Header,
     /// Shows that the committee committed this block, and not merely that it could have.
     pub endorsements: Quorum,
-    /// The committee's keys, for a shard that was added after genesis.
+    /// The committee's keys, unless they are those in the genesis.
     pub enrolment: Option<Enrolment>,
     /// Show that the block is valid. They are sent side by side, since joining real proofs into one
     /// would take longer than proving the block whole.

@@ -19,7 +19,7 @@ pub(crate) struct Context {
     pub(crate) genesis: Arc<Genesis>,
     /// As far as this node has heard. Members differ in it, so execution must never read it.
     pub(crate) roster: Arc<Roster>,
-    /// For the proofs of a shard that the genesis does not name.
+    /// For the proofs of a shard whose keys are not those in the genesis.
     pub(crate) enrolment: Option<Enrolment>,
     /// Of that roster, for a leader to log.
     pub(crate) edition: Option<EditionEvidence>,

@@ -131,23 +131,23 @@ class Liars(Rollbacks):
         self.kill(sleeper)
         self.part(victims[:1], victims[1:])
         self.shut_out(victims)
-        self.tried(int(self.amend(self.api.operator_key(), 1, 7401) == "made"), "amendment was made")
+        self.tried(int(self.amend(self.api.operator_key(), 2, 7401) == "made"), "amendment was made")
         asked = self.rpc.read(None, "Node/Ask", {"roster": {}}, node=main[0])
         true, ledger_id = bytes.fromhex(asked["roster"]), bytes.fromhex(self.api.ledger_id)
         forgeries = forged_rosters(true, self.api.operator_key(), ledger_id)
         for node in victims:
             for what, roster in forgeries.items():
                 self.gossip(node, main[0] if node in shard else shard[0], roster)
-                if not self.expect("", not self.own_status(node)["edition"],
+                if not self.expect("", self.own_status(node)["edition"] == 1,
                                    f"a node took a roster with {what}", node):  # fmt: skip
                     break
             self.gossip(node, main[0] if node in shard else shard[0], true)
-            has_heard = self.within(10, lambda: self.own_status(node)["edition"])
+            has_heard = self.within(10, lambda: self.own_status(node)["edition"] == 2)
             self.tried(has_heard, "true roster was taken by the same way")
         self.mend(self.ledger.argv)
         with self.stopped(*main):
             self.start(sleeper)
-            has_heard = self.within(25, lambda: self.own_status(sleeper)["edition"])
+            has_heard = self.within(25, lambda: self.own_status(sleeper)["edition"] == 2)
             self.expect("", has_heard, "a node that was down did not learn the roster", sleeper)
 
     def make_a_past(self):

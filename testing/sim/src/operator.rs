@@ -100,6 +100,9 @@ impl Operator {
                 let Some(Signed { mut body, .. }) = self.pending.take() else { return Ok(()) };
                 world.paths.count(Path::AmendmentsOvertaken);
                 body.edition = body.edition.next();
+                if let Clause::Key(node, _) = body.clause {
+                    body.clause = world.fixture.new_key(node, body.edition);
+                }
                 self.pending = Some(self.sign(world, body));
             }
             Some(Err(Failure::Refused(Refusal::NotLeader(seat)))) => self.leader = *seat,
@@ -119,6 +122,12 @@ impl Operator {
             Growth::Verifier => keys.next_verifier(&roster),
             Growth::Relocation => self.relocation(&roster),
             Growth::Retention(blocks) => Clause::Retention(blocks),
+            #[cfg(test)]
+            Growth::Level => Clause::Level(kedge_ledger::Level::highest()),
+            #[cfg(test)]
+            Growth::Key(node) => world.fixture.new_key(node, roster.edition().next()),
+            #[cfg(test)]
+            Growth::Strike => Clause::Strike(roster.main_keys()),
         };
         for (node, _) in clause.locations() {
             let delay = self.dice.pick(&[20, 20, 1000]);
@@ -138,6 +147,8 @@ impl Operator {
             Growth::Verifier => world.faults.count(Injected::VerifierAdmitted),
             Growth::Relocation => world.faults.count(Injected::NodeRelocated),
             Growth::Retention(_) => {}
+            #[cfg(test)]
+            Growth::Level | Growth::Key(_) | Growth::Strike => {}
         }
         if let Clause::Relocation(node, _) = made.body.clause {
             world.machine(node).relocated_in = made.body.edition;

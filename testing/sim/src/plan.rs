@@ -61,6 +61,14 @@ pub(super) enum Growth {
     Relocation,
     /// The operator signs a retention of so many blocks.
     Retention(u64),
+    /// The ledger goes to the highest level.
+    #[cfg(test)]
+    Level,
+    #[cfg(test)]
+    Key(kedge_ledger::NodeId),
+    /// Every retired main key is struck.
+    #[cfg(test)]
+    Strike,
 }
 
 #[derive(Clone, Copy, Debug)]

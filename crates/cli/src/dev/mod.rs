@@ -209,7 +209,8 @@ async fn supervise(
     let ledger = Ledger::open(folder)?;
     // An earlier run may have left one.
     _ = fs::remove_file(teller::listing_file(folder));
-    let is_new = ledger.bootstrapped()?.is_empty() && !ledger.genesis.is_restored();
+    let is_first_start = ledger.bootstrapped()?.is_empty();
+    let is_new = is_first_start && !ledger.genesis.is_restored();
     fleet.start(&ledger)?;
     let cluster = Cluster::load(&ledger.cluster_file())?;
     let client = Client::connect(&cluster)?;
@@ -230,6 +231,7 @@ async fn supervise(
             bail!("{node} did not start ({status}); its log ends:\n{tail}");
         }
     }
+    crate::upgrade::raise_new(&cluster, &client, is_first_start).await?;
     ledger.inherit(&client, ROSTER_TIMEOUT).await?;
     crate::retention::sign_first(&cluster, &client, &ledger.topology.settings).await?;
     let proofs = Sharing::choose(&ledger.topology)?.explanation;

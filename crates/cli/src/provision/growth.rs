@@ -3,10 +3,9 @@
 use std::array;
 
 use anyhow::Result;
-use kedge_client::read_seed;
-use kedge_ledger::{Clause, NodeId, Roster, SEATS, ShardId, VerifierId};
+use kedge_ledger::{Clause, CommitteeKeys, NodeId, Roster, SEATS, Seat, ShardId, VerifierId};
 
-use super::{Address, Ledger, NODES_SEED, Topology, committee_keys, node_key};
+use super::{Address, Ledger, Topology};
 
 impl Ledger {
     /// Goes over to `topology`, and writes the folders of the nodes that are new in it.
@@ -38,10 +37,11 @@ impl Ledger {
 
     /// Admits the next committee or verifier that is prepared and not in `roster`, if there is one.
     pub(crate) fn next_admission(&self, roster: &Roster) -> Result<Option<Clause>> {
-        let seed = read_seed(&self.folder.join(NODES_SEED))?;
+        let key = |node| self.node_key(node, self.topology.least_generation(node).key_edition());
         if let Some(addresses) = self.topology.shards.get(roster.committees.len()) {
             let shard = ShardId::new(roster.committees.len() as u64)?;
-            let keys = committee_keys(&seed, shard);
+            let [a, b, c, d, e] = Seat::ALL.map(|seat| key(NodeId::Shard(shard, seat)));
+            let keys = CommitteeKeys([a?, b?, c?, d?, e?]);
             let locations = addresses.iter().map(|it| it.location()).collect::<Result<Vec<_>>>()?;
             let locations = locations.try_into().expect("there is one for each seat");
             return Ok(Some(Clause::Committee(shard, Box::new((keys, locations)))));
@@ -49,7 +49,7 @@ impl Ledger {
         let Ok(verifier) = VerifierId::new(roster.verifiers.len() as u64) else { return Ok(None) };
         let node = NodeId::Verifier(verifier);
         let Ok(address) = self.topology.address(node) else { return Ok(None) };
-        Ok(Some(Clause::Verifier(verifier, node_key(&seed, node), address.location()?)))
+        Ok(Some(Clause::Verifier(verifier, key(node)?, address.location()?)))
     }
 }
 

@@ -167,6 +167,14 @@ fn a_backup_removes_the_draft_of_one_that_was_killed_and_not_of_one_that_runs() 
             .filter(|it| it.path().join("cut.bin").exists())
             .count()
     };
+    // A main member shows a cut only once it has heard that a shard has logged it.
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&dev.cluster()).unwrap();
+        for seat in kedge_ledger::Seat::ALL {
+            let member = client.node(kedge_ledger::NodeId::Main(seat));
+            member.ask(kedge_service::Request::Cut(None)).await.unwrap();
+        }
+    });
     members.iter().for_each(|member| member.signal(Signal::STOP));
     let mut first = Process(dev.command_line("backup backups/first --at 0").spawn().unwrap());
     eventually("it has begun", || (drafts() == 1).then_some(()));

@@ -1,38 +1,20 @@
-//! Rolling a ledger to a build with a later level, and back, and switching it.
-//!
-//! With `KEDGE_TEST_NEXT_LEVEL` set, the test binary plays the later build.
-
-#![cfg(debug_assertions)]
+//! Rolling a ledger, and switching it to the next level. `testing/review/keyed/rolling.py` does that with two builds.
 
 use std::{
     collections::BTreeMap,
     fs,
     io::{BufRead, BufReader, Write},
-    process::{Command, Stdio},
+    process::Stdio,
     sync::atomic::{AtomicBool, Ordering},
     thread,
     time::Duration,
 };
 
+use kedge_client::Client;
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::common::{BALANCE, Dev, Process, eventually, glance, money, refuse, succeed};
-
-#[derive(Clone, Copy)]
-enum Build {
-    Old,
-    New,
-}
-
-impl Build {
-    fn runs(self, mut command: Command) -> Command {
-        if let Self::New = self {
-            command.env("KEDGE_TEST_NEXT_LEVEL", "1");
-        }
-        command
-    }
-}
+use crate::common::{BALANCE, Dev, Process, eventually, glance, kedge, money, refuse, succeed};
 
 /// Does for a ledger's nodes what systemd would.
 struct Fleet<'a> {
@@ -43,6 +25,27 @@ struct Fleet<'a> {
 impl<'a> Fleet<'a> {
     fn of(dev: &'a Dev) -> Self {
         Self { dev, restarted: BTreeMap::new() }
+    }
+
+    /// Begins the ledger again on empty disks, with no command to take it past level 2.
+    fn at_level_two(dev: &'a Dev) -> Self {
+        let (mut fleet, nodes) = (Self::of(dev), dev.nodes());
+        nodes.iter().for_each(|node| fleet.stop(&node.name, Signal::KILL));
+        for node in &nodes {
+            fs::remove_dir_all(&node.data_dir).unwrap();
+            _ = fs::remove_file(dev.path().join("nodes").join(&node.name).join("state/has-run"));
+            fleet.start(&node.name);
+        }
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
+        eventually("every committee has started", || {
+            for node in &nodes {
+                _ = runtime.block_on(client.node(node.name.parse().unwrap()).bootstrap());
+            }
+            let wait = dev.kedge(&["wait", "--timeout", "1"]).output().unwrap();
+            wait.status.success().then_some(())
+        });
+        fleet
     }
 
     fn stop(&mut self, name: &str, signal: Signal) {
@@ -56,15 +59,15 @@ impl<'a> Fleet<'a> {
         }
     }
 
-    fn start(&mut self, name: &str, build: Build) {
+    fn start(&mut self, name: &str) {
         let log = self.dev.path().join(format!("logs/{name}.log"));
         let log = fs::File::options().append(true).open(log).unwrap();
-        let process = build.runs(self.dev.node(name).command()).stderr(log).spawn().unwrap();
+        let process = self.dev.node(name).command().stderr(log).spawn().unwrap();
         self.restarted.insert(name.into(), Process(process));
     }
 
     /// Runs `kedge roll`, and restarts each node that it names. Gives all that it said if it fails.
-    fn roll(&mut self, build: Build, flags: &str) -> Result<Vec<String>, String> {
+    fn roll(&mut self, flags: &str) -> Result<Vec<String>, String> {
         let mut command =
             self.dev.kedge(&Vec::from_iter(["roll"].into_iter().chain(flags.split_whitespace())));
         command.args(["--", "echo", "please restart {node} on {host}"]);
@@ -74,7 +77,7 @@ impl<'a> Fleet<'a> {
             if let Some(rest) = line.strip_prefix("please restart ") {
                 let name = rest.strip_suffix(" on 127.0.0.1").unwrap();
                 self.stop(name, Signal::TERM);
-                self.start(name, build);
+                self.start(name);
                 names.push(name.to_owned());
             }
             said += &line;
@@ -126,17 +129,21 @@ fn under_load(dev: &Dev, work: impl FnOnce()) {
 }
 
 #[test]
-fn a_ledger_rolls_forward_back_and_forward_and_switches_through_crashes() {
+fn a_ledger_rolls_and_switches_through_crashes_and_only_then_gives_new_keys() {
     let dev = Dev::start(&["--verifiers", "1"]);
-    let mut fleet = Fleet::of(&dev);
-    let upgrade = || Build::New.runs(dev.command_line("upgrade"));
+    let mut fleet = Fleet::at_level_two(&dev);
+    let upgrade = || dev.command_line("upgrade");
+    let mut replace = kedge(["replace", "--node", "verifier-5", "--old-machine-is-off", "--dir"]);
+    replace.arg(dev.path());
     under_load(&dev, || {
-        refuse(&mut upgrade(), "has no level 3");
-        for build in [Build::New, Build::Old, Build::New] {
-            assert_eq!(fleet.roll(build, "").unwrap().len(), 16);
-        }
+        assert_eq!(fleet.roll("").unwrap().len(), 16);
         assert!(glance(&mut dev.command_line("status")).contains("ready for level 3"));
-        refuse(&mut dev.command_line("upgrade"), "run it with their build");
+        succeed(kedge(["bootstrap", "--dir"]).arg(dev.path()));
+        fleet.stop("verifier-5", Signal::TERM);
+        refuse(&mut replace, "needs level 3, and the ledger is at level 2");
+        refuse(&mut upgrade(), "--without verifier-5");
+        fleet.start("verifier-5");
+        dev.ask("wait");
         assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "7"));
 
         // Two members of each committee crash as soon as the first main member has raised itself.
@@ -147,51 +154,14 @@ fn a_ledger_rolls_forward_back_and_forward_and_switches_through_crashes() {
             .map(|committee| [first, (first + 1) % 5].map(|seat| format!("{committee}-{seat}")));
         victims.iter().flatten().for_each(|name| fleet.stop(name, Signal::KILL));
         drop(switch);
-        victims.iter().flatten().for_each(|name| fleet.start(name, Build::New));
+        victims.iter().flatten().for_each(|name| fleet.start(name));
         dev.ask("wait");
         assert!(succeed(&mut upgrade()).contains("level 3"));
     });
     assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "8"));
 
-    fleet.stop("shard-0-0", Signal::TERM);
-    refuse(&mut dev.node("shard-0-0").command(), "in format 8, which this build cannot read");
-}
-
-#[test]
-fn an_old_build_that_returns_after_the_switch_hears_nothing_until_it_is_upgraded() {
-    let dev = Dev::start(&[]);
-    let mut fleet = Fleet::of(&dev);
-    let (late, without) = (["main-4", "shard-0-4"], "--without main-4 --without shard-0-4");
-    let statuses = || {
-        let all: Value =
-            serde_json::from_str(&glance(&mut dev.command_line("status --json"))).unwrap();
-        [&all["main"], &all["shards"][0]].map(|it| it["members"][4]["status"].clone())
-    };
-    under_load(&dev, || {
-        late.iter().for_each(|name| fleet.stop(name, Signal::TERM));
-        assert!(fleet.roll(Build::New, "").unwrap_err().contains("--without main-4"));
-        assert_eq!(fleet.roll(Build::New, without).unwrap().len(), 13);
-        refuse(&mut Build::New.runs(dev.command_line("upgrade")), "--without main-4");
-        succeed(&mut Build::New.runs(dev.command_line(&format!("upgrade {without}"))));
-        let edition = dev.ask("status")["main"]["members"][0]["status"]["edition"].as_u64();
-
-        late.iter().for_each(|name| fleet.start(name, Build::Old));
-        let asks = |it: &Value| it["alarms"].to_string().contains("upgrade this node");
-        eventually("both ask to be upgraded", || statuses().iter().all(asks).then_some(()));
-        // This hands the roster to every node that lacks it.
-        refuse(&mut dev.kedge(&["revoke", "77", "--timeout", "5"]), "did not confirm it");
-        for status in statuses() {
-            assert!(status["edition"].as_u64().unwrap() < edition.unwrap());
-            assert_eq!(status["build"]["level"], 2);
-        }
-
-        for name in late {
-            fleet.stop(name, Signal::TERM);
-            fleet.start(name, Build::New);
-        }
-        dev.ask("wait");
-    });
-    assert_eq!(statuses().map(|it| it["build"]["level"].as_u64()), [Some(3); 2]);
+    fleet.stop("verifier-5", Signal::TERM);
+    succeed(&mut replace);
 }
 
 #[test]
@@ -203,13 +173,13 @@ fn a_roll_ends_at_the_first_failure_and_stops_nothing_that_is_needed() {
     let mut idle = dev.kedge(&["roll", "--timeout", "3"]);
     refuse(idle.args(["--", "true", "{node}"]), "main-0 has not been restarted");
 
-    assert!(fleet.roll(Build::Old, "--build 99.0.0").unwrap_err().contains("not 99.0.0"));
+    assert!(fleet.roll("--build 99.0.0").unwrap_err().contains("not 99.0.0"));
     assert_eq!(Vec::from_iter(fleet.restarted.keys()), ["main-0"]);
     let own = format!("--build {}", env!("CARGO_PKG_VERSION"));
-    assert_eq!(fleet.roll(Build::Old, &own), Ok(Vec::new()));
-    assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 2 already"));
+    assert_eq!(fleet.roll(&own), Ok(Vec::new()));
+    assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 3 already"));
 
     ["main-3", "main-4"].iter().for_each(|name| fleet.stop(name, Signal::KILL));
-    let said = fleet.roll(Build::Old, "--without main-3 --without main-4 --timeout 3").unwrap_err();
+    let said = fleet.roll("--without main-3 --without main-4 --timeout 3").unwrap_err();
     assert!(said.contains("main-0 is not safe to stop") && !said.contains("please"), "{said}");
 }

@@ -252,7 +252,6 @@ fn replacing_needs_silence_from_the_old_machine_and_the_operators_word() {
     start(&mut folder.node("shard-1-0"));
 }
 
-/// Only the old certificate may show that the clock which renewed it was ahead.
 #[test]
 fn a_certificate_that_cannot_be_read_is_not_taken_for_none() {
     let folder = Folder::initialised();
@@ -268,9 +267,7 @@ fn a_certificate_that_cannot_be_read_is_not_taken_for_none() {
     }
 }
 
-/// What is left of RE58.
 #[test]
-#[should_panic(expected = "it took the damaged certificate for none")]
 fn a_certificate_that_has_lost_a_line_is_not_taken_for_none() {
     let folder = Folder::initialised();
     let path = folder.path("ledger/nodes/shard-1-1/certificate.pem");

@@ -82,6 +82,7 @@ impl Snapshot {
         self.books.height.0 = self.books.height.0.checked_sub(1).ok_or(WrongBlock)?;
         self.books.channels.clone_from(&block.prior_channels);
         self.books.balances = block.prior_balances;
+        self.books.struck.rewind(self.books.height);
         for change in &block.changes {
             let before = self.account(change.id).and_then(|after| change.undo(after));
             self.bucket_mut(change.id.bucket()).accounts.set(change.id.slot(), before);
@@ -200,7 +201,8 @@ impl BorshSerialize for Snapshot {
 impl Books {
     /// The books that `shard` starts with, before its accounts are added up.
     pub fn origin(shard: ShardId, map: BucketMap) -> Self {
-        Self { shard, height: Height(0), map, channels: Vec::new(), balances: Amount::ZERO }
+        let (channels, struck) = Default::default();
+        Self { shard, height: Height(0), map, channels, balances: Amount::ZERO, struck }
     }
 
     /// Each channel that has been used, with its path to the header.

@@ -3,6 +3,7 @@
 
 mod evidence;
 mod genesis;
+mod new_keys;
 mod roster;
 mod signatures;
 mod state;

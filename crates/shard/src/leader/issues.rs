@@ -6,9 +6,8 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_committee::Moment;
-use kedge_ledger::{AccountId, Amendment, Checked, Currency, Edition, Input, Size, check_inputs};
+use kedge_ledger::{AccountId, Amendment, Checked, Currency, Edition, Input, check_inputs};
 
-use super::{Log, room::Room};
 use crate::{Chain, context::Context, settings::millis};
 
 /// How long an attempt has before the next is made.
@@ -23,25 +22,8 @@ pub(crate) struct Issues {
 }
 
 impl Issues {
-    pub(crate) fn propose(
-        &mut self,
-        context: &Context,
-        chain: &Chain,
-        (room, drafted): (&mut Room, Size),
-        log: &mut Log,
-    ) {
-        for input in self.due(context, chain) {
-            let size = input.as_ref().size();
-            if room.admits_credits(context, drafted, size)
-                && log.propose_piece(Vec::new(), vec![input]).is_ok()
-            {
-                room.add_credits(size);
-            }
-        }
-    }
-
     /// The evidence for each issuer that belongs here, is not open, and has not just been tried.
-    fn due(&mut self, context: &Context, chain: &Chain) -> Vec<Checked> {
+    pub(crate) fn due(&mut self, context: &Context, chain: &Chain) -> Vec<Checked> {
         let Some(evidence) = &context.roster_evidence else { return Vec::new() };
         let issuer = |Amendment { edition, clause }: &Amendment| {
             let issue = clause.issue().filter(|it| it.currency != Currency::FIRST)?;

@@ -143,7 +143,7 @@ fn anchor_by_source(forger: Forger) -> Option<Forgery> {
     under_own_main_block(forger, |forger, evidence, block| {
         let key = |seat| forger.ledger.keys.member(evidence.source, seat);
         let sign = |seat| (seat, key(seat).sign(block.ledger, &block));
-        Certified { block, signatures: Quorum(Seat::first(MAJORITY).map(sign).collect()) }
+        Certified::new(block, Quorum(Seat::first(MAJORITY).map(sign).collect()))
     })
 }
 
@@ -155,7 +155,7 @@ fn anchor_in_twin(forger: Forger) -> Option<Forgery> {
             block.ledger = twin;
         }
         let sign = |seat| (seat, forger.ledger.keys.main(seat).sign(twin, &block));
-        Certified { block, signatures: Quorum(Seat::first(MAJORITY).map(sign).collect()) }
+        Certified::new(block, Quorum(Seat::first(MAJORITY).map(sign).collect()))
     })
 }
 

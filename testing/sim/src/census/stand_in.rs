@@ -68,7 +68,7 @@ impl StandIn {
         let channels =
             others.map(|peer| Channel { peer, sent: unused, received: unused }).collect();
         let (height, balances) = (tip.height(), tip.state.balances);
-        let books = Books { shard, height, map: genesis.map(), channels, balances };
+        let books = Books { height, channels, balances, ..Books::origin(shard, genesis.map()) };
         let peers = (0..real).map(|_| Peer::default()).collect();
         let (open, unanchored, messages) = Default::default();
         Self { books, tip, open, unanchored, peers, next_seal, interval, messages }

@@ -358,7 +358,9 @@ impl<'a> Attacker<'a> {
                 *shard = if self.choices.one_in(2) { self.shard(world) } else { *shard };
                 false
             }
-            Clause::Verifier(..) | Clause::Currency(_) => false,
+            Clause::Verifier(..) | Clause::Currency(_) | Clause::Key(..) | Clause::Strike(_) => {
+                false
+            }
             Clause::Relocation(..)
             | Clause::Revocation(_)
             | Clause::Retirement(..)

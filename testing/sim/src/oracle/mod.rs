@@ -160,6 +160,11 @@ impl Oracle {
         self.rosters.signed(amendment);
     }
 
+    #[cfg(test)]
+    pub(super) fn key_edition(&self, node: NodeId) -> kedge_ledger::Edition {
+        self.rosters.key_edition(node)
+    }
+
     pub(super) fn goes_by(&mut self, node: NodeId, roster: &Arc<Roster>) -> Check {
         self.rosters.shown(node, roster)
     }

@@ -29,6 +29,13 @@ impl Rosters {
         self.signed.push(amendment);
     }
 
+    /// The last edition that any node has shown to bring `node` a key.
+    #[cfg(test)]
+    pub(super) fn key_edition(&self, node: NodeId) -> Edition {
+        let is_its = |it: &&Amendment| matches!(it.clause, Clause::Key(of, _) if of == node);
+        self.made.iter().rfind(is_its).map(|it| it.edition).unwrap_or_default()
+    }
+
     /// Takes a roster that some node goes by.
     pub(super) fn shown(&mut self, node: NodeId, roster: &Arc<Roster>) -> Check {
         for (index, amendment) in roster.since(Edition(0)).iter().enumerate() {
@@ -89,8 +96,16 @@ impl Rosters {
             match self.made.get(edition).map(|it| &it.clause) {
                 Some(Clause::Committee(_, members)) => registry.committees.push(members.0),
                 Some(Clause::Verifier(_, key, _)) => registry.verifiers.push(*key),
+                Some(Clause::Key(NodeId::Shard(shard, seat), mandate)) => {
+                    registry.committees[shard.index()].0[seat.index()] = mandate.key;
+                }
+                Some(Clause::Key(node, mandate)) => {
+                    registry.verifiers[node.verifier().expect("it is no member").index()] =
+                        mandate.key;
+                }
                 Some(
                     Clause::Relocation(..)
+                    | Clause::Strike(_)
                     | Clause::Revocation(_)
                     | Clause::Retirement(..)
                     | Clause::Retention(_)

@@ -19,6 +19,7 @@ mod links;
 mod liveness;
 mod memory;
 mod moves;
+mod new_keys;
 mod overload;
 mod placement;
 mod recovery;

@@ -23,6 +23,8 @@ const EPOCH_US: u64 = 1_700_000_000_000_000;
 
 pub(crate) struct Machine {
     pub(crate) generation: Generation,
+    /// The edition that brought its key.
+    pub(crate) key_edition: Edition,
     pub(crate) disk: MemoryDisk,
     pub(crate) clock: Clock,
     pub(crate) soundness: Soundness,
@@ -113,6 +115,7 @@ impl Machine {
         let origin = (Time::ZERO, dice.millis(0..100_000));
         Self {
             generation: Generation(0),
+            key_edition: Edition(0),
             disk: MemoryDisk::with_sector_bytes(dice.pick(&[64, 512])),
             clock: Clock { origin, rate_percent: 100, wall_offset_us: EPOCH_US },
             soundness: Soundness::Sound,

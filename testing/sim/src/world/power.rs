@@ -172,6 +172,9 @@ impl World {
                 );
                 self.paths.count(Path::HaltsOnDisk);
             }
+            Halt::Replaced(successor) => {
+                require!(successor.key_edition() > machine.key_edition, "roster", "{node}: {halt}");
+            }
             Halt::Diverged { .. } => {
                 require!(machine.soundness == Soundness::Misled, "P3", "{node} stops: {halt}");
                 machine.soundness = Soundness::Recovering;
@@ -189,8 +192,8 @@ impl World {
 
     fn open(&mut self, node: NodeId) -> Result<Host, OpenError> {
         let (keys, machine) = (self.fixture.keys, &self.machines[&node]);
-        let generation = machine.generation;
-        let identity = |key| Identity { genesis: self.genesis.clone(), node, generation, key };
+        let (generation, key) = (machine.generation, keys.node(node, machine.key_edition));
+        let identity = Identity { genesis: self.genesis.clone(), node, generation, key };
         let disk = machine.tap.on(&machine.disk);
         let (boot, now) = (BootId(self.dice.any().into()), machine.clock.read(self.now));
         let mut settings = self.settings.clone();
@@ -203,15 +206,10 @@ impl World {
             settings.disk.retention_blocks = 0;
         }
         match node {
-            NodeId::Main(seat) => {
-                Host::open_main(identity(keys.main(seat)), settings, disk, boot, now)
-            }
-            NodeId::Verifier(id) => {
-                Host::open_verifier(identity(keys.verifier(id)), &settings, disk, now)
-            }
-            NodeId::Shard(shard, seat) => {
-                let (identity, state) =
-                    (identity(keys.member(shard, seat)), self.fixture.origin(shard));
+            NodeId::Main(_) => Host::open_main(identity, settings, disk, boot, now),
+            NodeId::Verifier(_) => Host::open_verifier(identity, &settings, disk, now),
+            NodeId::Shard(shard, _) => {
+                let state = self.fixture.origin(shard);
                 let origin = Arc::new(move || Ok(state.sealed().table()));
                 let source = StateSource { origin, threads: Arc::new(ThisThread) };
                 Host::open_shard(identity, settings, disk, source, boot, now)

@@ -6,7 +6,7 @@ use std::{
 };
 
 use kedge_api::proto::{self, ledger_client::LedgerClient, node_client::NodeClient};
-use kedge_ledger::Generation;
+use kedge_ledger::{Amendment, Clause, Generation, Mandate, SecretKey, Signed, Succession};
 use kedge_service::Request;
 use rustix::process::Signal;
 
@@ -81,21 +81,38 @@ fn a_front_door_shows_no_token_to_a_replaced_member_or_verifier() {
 }
 
 #[test]
-fn a_machine_is_replaced_while_the_main_shard_is_down_and_revoked_once_that_is_back() {
+fn a_machine_gets_only_a_stand_in_while_the_main_shard_is_down_and_is_revoked_once_that_is_back() {
     let (dev, node) = (Dev::start(&["--shards", "1"]), "shard-0-4");
     let (before, main) = (dev.cluster(), ["main-0", "main-1", "main-2"].map(|it| dev.node(it)));
     refuse(&mut dev.kedge(&["revoke", node]), "run `kedge replace`");
     main.iter().for_each(|it| it.kill());
-    let replace = || assert!(replace_dead(&dev, node).contains("have not been told"));
-    let _thief = replace_and_steal(&dev, node, replace);
-    assert!(status(&dev, node).unwrap_err().to_string().contains("certificate was revoked"));
+    let mut restarted = None;
+    let _thief = replace_and_steal(&dev, node, || {
+        let attempt = |words: &str| {
+            let mut command = kedge(words.split(' '));
+            command.args(["--old-machine-is-off", "--node", node, "--dir"]).arg(dev.path());
+            String::from_utf8(command.output().unwrap().stderr).unwrap()
+        };
+        assert!(soon(|| attempt("replace").contains("only the main shard can give")));
+        assert!(attempt("last-resort stand-in --accept-data-loss").contains("is not revoked"));
+        restarted = Some(main.each_ref().map(|it| it.restart()));
+    });
 
     // This client's file is from before. It has a connection to the thief when it hears.
     let runtime = Runtime::new().unwrap();
     let client = runtime.block_on(async { Client::connect(&before) }).unwrap();
     let ask = || runtime.block_on(client.node(node.parse().unwrap()).status());
     eventually("the thief is believed", || ask().ok());
-    let _main = main.each_ref().map(|it| it.restart());
+    let (name, ledger) = (node.parse().unwrap(), dev.cluster());
+    let operator = ledger.operator.as_ref().unwrap();
+    let edition = eventually("the main shard is back", || runtime.block_on(client.roster()).ok());
+    // `kedge replace` refuses while the thief answers, so this makes its amendment.
+    let (edition, key) = (edition.roster.edition().next(), SecretKey::from_seed([9; 32]).public());
+    let succession = Succession { node: name, edition, key };
+    let clause = Clause::Key(name, Mandate::new(ledger.genesis.id(), succession, operator));
+    let signed = Signed::new(ledger.genesis.id(), Amendment { edition, clause }, operator);
+    as_holder(&dev, &ledger.token, async |it| it.amend(&signed).await.unwrap());
+    assert!(ask().is_ok());
     revoke_everywhere(&dev, node);
     eventually("it has the roster", || runtime.block_on(client.roster()).ok());
     assert!(ask().is_err());
@@ -122,13 +139,11 @@ fn a_client_with_plain_tls_does_not_believe_a_replaced_machine() {
     assert!(answer.is_err(), "plain TLS believes a machine that has been replaced");
 }
 
-/// A known issue. Evidence is checked against the genesis alone, so a seat keeps its key.
 #[test]
-#[should_panic(expected = "the old machine's key still signs for the seat")]
 fn the_signing_key_of_a_replaced_machine_is_good_for_nothing() {
     let (dev, node) = (Dev::start(&["--shards", "1"]), "shard-0-4");
     let seed = kedge_client::read_seed(&dev.path().join("nodes").join(node).join("node.key"));
-    let stolen = kedge_ledger::SecretKey::from_seed(seed.unwrap()).public();
+    let stolen = SecretKey::from_seed(seed.unwrap()).public();
     dev.node(node).kill();
     replace_with_fence(&dev, node);
     let evidence = as_holder(&dev, &dev.cluster().token, async |it| it.roster().await.unwrap());
@@ -181,45 +196,46 @@ fn a_replacement_revokes_what_another_copy_renewed_with_its_clock_ahead() {
     }
 }
 
-/// The nodes that answer have not heard of the replacement, and a verifier has no colleagues to name it.
+/// A verifier has no colleagues to name its generation.
 #[test]
 fn an_old_copy_that_renews_while_the_main_shard_is_down_shuts_no_replacement_out() {
     let (dev, node) = (Dev::start(&["--shards", "1", "--verifiers", "1"]), "verifier-5");
     let copy = dev.copy_of_operators_files();
-    ["main-0", "main-1", "main-2", node].iter().for_each(|it| dev.node(it).kill());
-    assert!(replace_dead(&dev, node).contains("have not been told"));
-    let least = dev.cluster().retired[&node.parse().unwrap()];
+    let least = replace_verifier(&dev);
+    ["main-0", "main-1", "main-2"].iter().for_each(|it| dev.node(it).kill());
     assert!(renew_ahead(&dev, copy.path(), node, 0) >= least, "it is revoked already");
 }
 
-/// Replaces the verifier without telling the main shard, as if that had been down at the time.
-/// It gives the least generation that is not revoked.
-fn replace_untold(dev: &Dev) -> Generation {
+/// Replaces the verifier, which cannot be done without telling the main shard. It gives the least
+/// generation that is not revoked.
+fn replace_verifier(dev: &Dev) -> Generation {
     dev.node("verifier-5").kill();
     let words = ["replace", "--old-machine-is-off", "--files-only", "--node", "verifier-5"];
-    succeed(kedge(words).arg("--dir").arg(dev.path()));
+    refuse(kedge(words).arg("--dir").arg(dev.path()), "only the main shard can give");
+    replace_dead(dev, "verifier-5");
     dev.cluster().retired[&"verifier-5".parse().unwrap()]
 }
 
 #[test]
-fn an_old_copy_that_renews_shuts_out_no_running_replacement_that_the_roster_lacks() {
+fn an_old_copy_that_renews_shuts_out_no_replacement_whether_that_is_stopped_or_runs() {
     let (dev, node) = (Dev::start(&["--shards", "1", "--verifiers", "1"]), "verifier-5");
-    let copy = dev.copy_of_operators_files();
-    let least = replace_untold(&dev);
+    let copies = [(); 2].map(|()| dev.copy_of_operators_files());
+    let least = replace_verifier(&dev);
+    assert_eq!(renew_ahead(&dev, copies[0].path(), node, 0), least);
     let _replacement = dev.node(node).restart();
     eventually("it answers", || status(&dev, node).ok());
-    assert!(renew_ahead(&dev, copy.path(), node, 0) >= least, "it is revoked already");
+    assert_eq!(renew_ahead(&dev, copies[1].path(), node, 0), least);
 }
 
 #[test]
 fn an_old_copy_that_revokes_a_node_revokes_the_machine_that_was_replaced_last() {
     let (dev, node) = (Dev::start(&["--shards", "1", "--verifiers", "1"]), "verifier-5");
-    dev.node(node).kill();
-    replace_dead(&dev, node);
+    let first = replace_verifier(&dev);
     let copy = dev.copy_of_operators_files();
-    let words = ["replace", "--old-machine-is-off", "--files-only", "--node", node, "--dir"];
-    succeed(kedge(words).arg(dev.path()));
+    let words = ["replace", "--old-machine-is-off", "--node", node, "--dir"];
+    succeed(kedge(words).arg(dev.path()).env("LD_PRELOAD", clock_ahead(&dev, 30)));
     let least = dev.cluster().retired[&node.parse().unwrap()];
+    assert_eq!(least, first.next(), "a clock has a part in the generation");
     let _replacement = dev.node(node).restart();
     eventually("it answers", || status(&dev, node).ok());
 
@@ -231,50 +247,20 @@ fn an_old_copy_that_revokes_a_node_revokes_the_machine_that_was_replaced_last() 
 }
 
 #[test]
-fn an_old_copy_that_revokes_a_node_fails_if_a_later_replacement_is_ahead_of_its_clock() {
-    let (dev, node) = (Dev::start(&["--shards", "1", "--verifiers", "1"]), "verifier-5");
-    dev.node(node).kill();
-    replace_dead(&dev, node);
-    let copy = dev.copy_of_operators_files();
-    let words = ["replace", "--old-machine-is-off", "--files-only", "--node", node, "--dir"];
-    succeed(kedge(words).arg(dev.path()).env("LD_PRELOAD", clock_ahead(&dev, 30)));
-    let _replacement = dev.node(node).restart();
-    eventually("it answers", || status(&dev, node).ok());
-
-    let mut revoke = kedge(["revoke", node, "--timeout", "100", "--cluster"]);
-    refuse(revoke.arg(copy.path().join("cluster.toml")), "shows a later certificate");
-}
-
-/// A known issue. This copy sees just what it would if there had been no second replacement.
-#[test]
-#[should_panic(expected = "it says that a good certificate is revoked")]
 fn an_old_copy_that_revokes_a_node_fails_while_the_machine_that_was_replaced_last_answers() {
     let (dev, node) = (Dev::start(&["--shards", "1", "--verifiers", "1"]), "verifier-5");
-    dev.node(node).kill();
-    replace_dead(&dev, node);
+    replace_verifier(&dev);
     let copy = dev.copy_of_operators_files();
     let folder = dev.path().join("nodes").join(node);
-    let files = ["certificate.pem", "tls.key", "generation"].map(|it| folder.join(it));
+    let files = ["certificate.pem", "tls.key", "generation", "node.key"].map(|it| folder.join(it));
     let second = files.map(|path| (fs::read(&path).unwrap(), path));
-    let words = ["replace", "--old-machine-is-off", "--files-only", "--node", node, "--dir"];
-    succeed(kedge(words).arg(dev.path()));
+    replace_dead(&dev, node);
     for (bytes, path) in second {
         fs::write(path, bytes).unwrap();
     }
     let _woken = dev.node(node).restart();
-    let mut revoke = kedge(["revoke", node, "--timeout", "100", "--cluster"]);
-    let status = revoke.arg(copy.path().join("cluster.toml")).output().unwrap().status;
-    assert!(!status.success(), "it says that a good certificate is revoked");
-}
-
-/// A known issue. Nothing that this copy can reach has heard of the replacement.
-#[test]
-#[should_panic(expected = "it is revoked already")]
-fn an_old_copy_that_renews_shuts_out_no_stopped_replacement_that_the_roster_lacks() {
-    let dev = Dev::start(&["--shards", "1", "--verifiers", "1"]);
-    let copy = dev.copy_of_operators_files();
-    let least = replace_untold(&dev);
-    assert!(renew_ahead(&dev, copy.path(), "verifier-5", 0) >= least, "it is revoked already");
+    let mut revoke = kedge(["revoke", node, "--timeout", "3", "--cluster"]);
+    refuse(revoke.arg(copy.path().join("cluster.toml")), "verifier-5 did not confirm it");
 }
 
 /// Three years on, every node's certificate seems to have expired, so no node answers.
@@ -286,9 +272,7 @@ fn a_replacement_revokes_what_was_renewed_with_the_clock_ahead_and_then_renewed_
     assert_replacement_revokes(&dev, node, renewed);
 }
 
-/// A known issue. It is just the certificate that this copy would rightly issue three years on.
 #[test]
-#[should_panic(expected = "is not revoked")]
 fn a_replacement_revokes_what_another_copy_renewed_with_its_clock_ahead_and_no_node_to_ask() {
     let (dev, node) = (Dev::start(&["--shards", "1"]), "shard-0-4");
     let copy = dev.copy_of_operators_files();

@@ -91,6 +91,9 @@ pub enum Void {
     /// The amendment changes the roster alone.
     #[error("the amendment changes nothing in a shard")]
     NotForShards,
+    /// A main key that has been struck helped to certify it.
+    #[error("a retired main key has signed its evidence")]
+    Struck,
 }
 
 impl From<Invalid> for Void {
@@ -169,6 +172,7 @@ impl OpenBlock {
                     execution.block.flaws.0.insert((execution.block.pieces.len(), index), flaw);
                     voids.push(flaw.into());
                 }
+                Ok(input) if execution.is_struck(input) => voids.push(Void::Struck),
                 Ok(Input::Orders(signed)) => {
                     for (nth, order) in signed.body.0.iter().enumerate() {
                         execution.look_ahead(&signed.body.0, nth);
@@ -264,6 +268,10 @@ struct Execution<'a, A> {
 }
 
 impl<A: PriorState> Execution<'_, A> {
+    fn is_struck(&self, input: &Input) -> bool {
+        input.main_block().is_some_and(|main| !self.block.books.struck.keys().admit(main))
+    }
+
     /// A decline still uses up the nonce, so that "no" is as final as "yes".
     fn order(&mut self, signer: PublicKey, order: &Order) -> Result<(), Void> {
         let id = order.id();

@@ -45,6 +45,10 @@ impl<A: PriorState> Execution<'_, A> {
 
     /// The roster gives a currency one issuer, whose account can be opened only once.
     pub(super) fn amend(&mut self, clause: &Clause) -> Result<(), Void> {
+        if let Clause::Strike(keys) = *clause {
+            let books = &mut self.block.books;
+            return books.struck.add(books.height, keys).then_some(()).ok_or(Void::NotForShards);
+        }
         let issue = clause.issue().filter(|issue| issue.currency != Currency::FIRST);
         let issue = issue.ok_or(Void::NotForShards)?;
         self.open(&issue.issuer, Terms { currency: issue.currency, ..Terms::default() })?;
