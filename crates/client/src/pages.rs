@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures_util::FutureExt;
 use kedge_api::{Error, Malformed, proto::question::Feed};
-use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Place, Record, SEATS, Seat, ShardId};
+use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Place, Record, ShardId};
 use kedge_service::{
     Cursor, Line, List, Page, Query, Recorded, Refusal, Reply, Request, Section, Sections,
     Selection,
@@ -153,10 +153,8 @@ impl Client {
                 && sections.is_sorted_by(|left, right| left.next == right.start);
             is_whole.then_some(sections)
         };
-        // Each member paces its readers, so consecutive blocks are asked of different ones.
-        let (committee, seat) = (self.committee(shard).await?, from.height.0 % SEATS as u64);
-        let access = self.access.starting_at(committee, Seat::ALL[seat as usize]);
-        access.read(committee, Request::Query(Query::Events(from)), accept).await
+        let request = Request::Query(Query::Events(from));
+        self.access.read(self.committee(shard).await?, request, accept).await
     }
 
     /// Goes back from home to home, past those that have no lines.

@@ -67,7 +67,9 @@ impl<S: Source> Reader<S> {
             let section = section?;
             let noted = self.merge.note(shard, &section);
             noted.inspect_err(|_| stream.cache.lock().remove((shard, section.start)))?;
-            stream.read_ahead(shard, &section, self.merge.horizon());
+            if self.merge.horizon().covers(shard, section.next) {
+                _ = stream.ask_for(shard, section.next);
+            }
         }
         Ok(())
     }

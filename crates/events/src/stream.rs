@@ -7,7 +7,7 @@ use futures_util::{
     future::{BoxFuture, Shared},
 };
 use kedge_ledger::{MainHeight, OrderId, Place, ShardId, Timestamp, Transfer};
-use kedge_service::{Fact, Refusal, Section, Sections};
+use kedge_service::{Fact, Refusal, Section};
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// The most questions that one shard has from this process at once.
-const FETCHES_PER_SHARD: usize = 4;
+const FETCHES_PER_SHARD: usize = 2;
 /// How long a question waits for its turn among those.
 const TURN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often the main shard is asked for its newest cut, while readers wait for one.
@@ -53,7 +53,6 @@ pub trait Source: Send + Sync + 'static {
 pub struct Stream<S> {
     source: S,
     started: Instant,
-    cache_bytes: usize,
     pub(crate) cache: Mutex<Cache>,
     fetches: Mutex<BTreeMap<(ShardId, Place), Fetch>>,
     turns: Mutex<BTreeMap<ShardId, Arc<Semaphore>>>,
@@ -66,15 +65,7 @@ impl<S: Source> Stream<S> {
     pub fn new(source: S, cache_bytes: usize) -> Arc<Self> {
         let (fetches, turns, newest) = Default::default();
         let cache = Mutex::new(Cache::new(cache_bytes));
-        Arc::new(Self {
-            source,
-            started: Instant::now(),
-            cache_bytes,
-            cache,
-            fetches,
-            turns,
-            newest,
-        })
+        Arc::new(Self { source, started: Instant::now(), cache, fetches, turns, newest })
     }
 
     /// What it reads.
@@ -150,31 +141,13 @@ impl<S: Source> Stream<S> {
         }
     }
 
-    /// Asks for what follows `section`. A block that fills a reply comes alone, and from a member
-    /// that paces it, so several are asked for at once while they fit a quarter of the cache.
-    pub(crate) fn read_ahead(
-        self: &Arc<Self>,
-        shard: ShardId,
-        section: &Section,
-        horizon: &Horizon,
-    ) {
-        let size_bytes = size_of_val(&section.entries[..]);
-        let depth = match size_bytes {
-            ..Sections::FULL_BYTES => 1,
-            _ => self.cache_bytes / 4 / horizon.heights.len() / size_bytes,
-        };
-        let block_after = |last: &Place| Some(Place { height: last.height.next(), index: 0 });
-        let starts = std::iter::successors(Some(section.next), block_after);
-        for start in starts.take(depth.clamp(1, FETCHES_PER_SHARD - 1)) {
-            if horizon.covers(shard, start) {
-                _ = self.ask_for(shard, start);
-            }
-        }
-    }
-
     /// Gives a section if it is here, and otherwise sees that it is on its way. A fetch goes on
     /// when nobody waits for it, so a reader that has little time still gets further with each call.
-    fn ask_for(self: &Arc<Self>, shard: ShardId, start: Place) -> Result<Arc<Section>, Fetch> {
+    pub(crate) fn ask_for(
+        self: &Arc<Self>,
+        shard: ShardId,
+        start: Place,
+    ) -> Result<Arc<Section>, Fetch> {
         let mut fetches = self.fetches.lock();
         if let Some(section) = self.cache.lock().section(shard, start) {
             return Ok(section.clone());

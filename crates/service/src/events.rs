@@ -128,11 +128,6 @@ pub enum Alteration {
     Dismissed,
 }
 
-impl Sections {
-    /// A reply takes no further section once it takes this much memory.
-    pub const FULL_BYTES: usize = 1 << 20;
-}
-
 impl Entry {
     /// The memory that it takes, which is more than its encoding does.
     pub fn size_bytes(&self) -> usize {

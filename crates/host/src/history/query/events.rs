@@ -5,6 +5,9 @@ use kedge_service::{MAX_SECTIONS, Refusal, Section, Sections};
 
 use super::{Past, Result};
 
+/// A reply takes no further section once it has this much.
+const REPLY_BYTES: usize = 1 << 20;
+
 impl Past<'_> {
     /// As many sections as one step allows. What comes before a block that cannot be given is
     /// given, and only the next question is refused.
@@ -13,9 +16,7 @@ impl Past<'_> {
         let mut size_bytes = 0;
         while let Some(last) = sections.last() {
             size_bytes += last.size_bytes();
-            if size_bytes >= Sections::FULL_BYTES
-                || sections.len() == MAX_SECTIONS
-                || self.budget.is_spent()
+            if size_bytes >= REPLY_BYTES || sections.len() == MAX_SECTIONS || self.budget.is_spent()
             {
                 break;
             }
