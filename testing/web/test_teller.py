@@ -136,7 +136,7 @@ def test_a_wait_that_does_not_end_is_no_success(ledger, teller):
         {"amount": "-5"},
         {"amount": "0"},
         {"to": "13"},
-        {"currency": "EUR"},
+        {"currency": "JPY"},
         {"legs": legs((14, 5))},
         {"reference": "seventeen bytes.."},
         {"metadata": "x" * 1023},

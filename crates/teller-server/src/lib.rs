@@ -5,21 +5,23 @@
 //!   specification.
 //!
 //! ```no_run
-//! # use kedge_ledger::{AccountId, Amount, Key, Reference, SecretKey};
+//! # use kedge_ledger::{AccountId, Amount, Currency, Key, Reference, SecretKey};
 //! # use kedge_teller::{Call, Custodian, Payment, Payout, Task, WaitFor};
 //! # async fn pay(client: kedge_client::Client, key: SecretKey, from: AccountId, to: AccountId) -> Result<(), Box<dyn std::error::Error>> {
 //! let keyring = Custodian { key, lanes: 0..0 }.into();
 //! let teller = kedge_teller_server::Handle::start(&client, keyring, false).await;
 //! let legs = [Payout { to, amount: Amount(250), reference: Reference::default() }];
-//! let key = Key::of(b"order-1041");
-//! let task = Task::pay(Payment { from, key, legs, deadline: None, metadata: Vec::new() })?;
+//! let (key, currency) = (Key::of(b"order-1041"), Currency::FIRST);
+//! let task = Task::pay(Payment { from, key, currency, legs, deadline: None, metadata: Vec::new() })?;
 //! let timeout = std::time::Duration::from_secs(10);
 //! let answers = teller.call(Call { tasks: vec![task], wait_for: WaitFor::Settled, timeout }).await;
 //! # Ok(()) }
 //! ```
 
 mod config;
+mod directory;
 mod driver;
+mod expiry;
 mod http;
 mod metrics;
 mod server;

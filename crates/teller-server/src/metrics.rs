@@ -42,7 +42,7 @@ impl Metrics {
         };
         let Self { registry, calls, writes, connections } = &mut this;
         registry.register("call_seconds", "How long calls took", calls.clone());
-        registry.register("writes", "Answers to transfers and cancellations", writes.clone());
+        registry.register("writes", "Answers to writes", writes.clone());
         registry.register("connections", "Open connections", connections.clone());
         registry.register_collector(Box::new(Loop(vitals)));
         this

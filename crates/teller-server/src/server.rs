@@ -27,7 +27,7 @@ use tokio_rustls::TlsAcceptor;
 use tower::Service;
 
 use crate::{
-    Config, ConfigError, Handle,
+    Config, ConfigError, Handle, expiry,
     http::{self, App, Events, MAX_TIMEOUT},
 };
 
@@ -97,6 +97,8 @@ impl Server {
         tokio::select! {
             () = accept(listener, door) => {}
             () = stop => {}
+            _ = app.directory.keep_fresh() => {}
+            _ = expiry::release_due_holds(&app.teller, &app.client) => {}
             () = app.teller.failure() => panic!("the teller's loop has stopped"),
         }
         app.events.stop();

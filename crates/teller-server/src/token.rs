@@ -26,7 +26,7 @@ const PREFIX: &str = "kedgeteller_01";
 pub enum Action {
     /// Reading accounts, statements, keys and transfers.
     Read,
-    /// Making transfers.
+    /// Making transfers, sweeps and exchanges.
     Pay,
     /// Cancelling keys.
     Cancel,
@@ -34,6 +34,23 @@ pub enum Action {
     Metrics,
     /// Reading the stream of events.
     Events,
+    /// Opening accounts. It takes a token for all accounts.
+    Open,
+    /// Freezing and closing accounts, and undoing either.
+    Freeze,
+    /// Giving accounts to other owners.
+    Rekey,
+    /// Making, capturing and releasing holds.
+    Hold,
+    /// Refunding what was paid to an account.
+    Refund,
+    /// Setting overdraft limits.
+    Lend,
+}
+
+impl Action {
+    /// Every one.
+    pub const ALL: &[Self] = <Self as strum::VariantArray>::VARIANTS;
 }
 
 /// What a token allows.

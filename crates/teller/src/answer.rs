@@ -2,11 +2,11 @@
 
 use std::{fmt, str::FromStr};
 
-use kedge_ledger::{Account, AccountId, Decline, Genesis, Key, Leg, OrderId, ScopedKey, Steps};
-use kedge_service::{Mark, Refusal};
+use kedge_ledger::{AccountId, Amount, Decline, Genesis, Key, OrderId, ScopedKey};
+use kedge_service::{HoldPage, Holder, Mark, Refusal};
 use smallvec::SmallVec;
 
-use crate::{limits::Limit, task::legs_of};
+use crate::{Content, FoundLeg, HoldReport, Refunds, limits::Limit};
 
 /// What came of one task.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -16,7 +16,22 @@ pub enum Answer {
     /// The transfer is acknowledged, and the timeout came before the end of the wait.
     Unfinished(Transfer),
     /// The account that was read.
-    Account(Box<Account>),
+    Account(Box<Holder>),
+    /// The account is opened or changed.
+    Changed {
+        /// The account as it stands, which may be after later changes.
+        holder: Box<Holder>,
+        /// Whether that had been done already.
+        replayed: bool,
+    },
+    /// The hold that was read.
+    Hold(Box<HoldReport>),
+    /// Some holds.
+    Holds(HoldPage),
+    /// The leg that was looked for.
+    Leg(Box<FoundLeg>),
+    /// A leg's refunds.
+    Refunds(Box<Refunds>),
     /// There is no outcome to give.
     Failed(Failure),
 }
@@ -41,21 +56,6 @@ pub struct Transfer {
     pub content: Option<Content>,
 }
 
-/// What a transfer's caller asked for.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Content {
-    pub(crate) steps: Steps,
-    /// The caller's own bytes.
-    pub metadata: Vec<u8>,
-}
-
-impl Content {
-    /// The legs, in the caller's order.
-    pub fn legs(&self) -> impl Iterator<Item = &Leg> {
-        legs_of(&self.steps)
-    }
-}
-
 /// Where a transfer's money is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Status {
@@ -63,12 +63,14 @@ pub enum Status {
     Credited,
     /// The payer is debited, and some leg is between shards.
     InFlight,
-    /// No payee exists, and the payer has it all again.
+    /// No payee takes the money, and the payer has it all again.
     Returned,
     /// Some legs are credited, and the payer has the others again.
     PartlyReturned,
     /// The key was cancelled before any payment used it.
     Cancelled,
+    /// It was a hold, a release or an update, and has been made.
+    Done,
     /// No money moved.
     Declined {
         /// The position of the leg that failed.
@@ -108,7 +110,7 @@ impl Status {
 pub enum TransferId {
     /// `PAYER-NONCE`, of the first leg.
     Nonce(OrderId),
-    /// `PAYER-kHASH`, for a decline or a cancellation, which takes no nonce.
+    /// `PAYER-kHASH`, for a request that has no leg, or was declined.
     Key(ScopedKey),
 }
 
@@ -167,9 +169,56 @@ pub enum Failure {
     /// The payer, or the account that was read, does not exist.
     #[error("account {0} does not exist")]
     NoSuchAccount(AccountId),
-    /// A payee of a split does not exist, so the split was not sent.
-    #[error("payee {0} does not exist, so no leg was paid")]
+    /// No account has the name that was read.
+    #[error("no account has that name")]
+    NoSuchName,
+    /// A payee of a split, a hold or an exchange could not be paid, so the request was not sent.
+    #[error("payee {0} does not exist, is closed, or has another currency, so nothing was done")]
     NoSuchPayee(AccountId),
+    /// That payer has had no hold with that id.
+    #[error("there is no such hold")]
+    NoSuchHold,
+    /// The transfer has no leg at that position.
+    #[error("the transfer has no such leg")]
+    NoSuchLeg,
+    /// The transfer has several legs, and none was named.
+    #[error("the transfer has several legs, so say which as `leg`")]
+    WhichLeg,
+    /// The name is that of an account with another currency or owner.
+    #[error("an account with another currency or owner has that name")]
+    NameTaken,
+    /// A capture's legs add up to more than its hold.
+    #[error("that is more than the hold, which is {0}")]
+    ExceedsHold(Amount),
+    /// A refund is for more than is left of its leg, or nothing is left.
+    #[error("only {0} of that leg is left to refund")]
+    ExceedsRefundable(Amount),
+    /// The leg is still between shards.
+    #[error("that leg has not been credited yet")]
+    NotCredited,
+    /// The leg can never be refunded.
+    #[error("that leg was not paid, is part of an exchange or a refund, or has 1,000 refunds")]
+    NotRefundable,
+    /// Another request has used a write's second key. Only a procedure is told this.
+    #[error("another request came first")]
+    Overtaken,
+    /// The dealer of an exchange, or the lender of an overdraft, cannot pay its part.
+    #[error("account {0} is short of that currency, or frozen, so it cannot pay its part")]
+    CannotFund(AccountId),
+    /// An overdraft has no lender.
+    #[error(
+        "overdrafts are lent by another account, named `float:` and the currency's code; open it"
+    )]
+    NoLender,
+    /// The account is not the custodian's, is frozen against a new owner, or is a lane or a hold.
+    #[error(
+        "this teller may not do that to account {0}: that takes the custodian's own account, \
+         unfrozen for a new owner, or a right that its lanes lack"
+    )]
+    NotAllowed(AccountId),
+    /// The custodian's lanes cannot open accounts.
+    #[error("this teller has no lanes with the right to open accounts; run `kedge teller init`")]
+    NoOfficer,
     /// The teller lacks the key of the payer's owner.
     #[error("this teller does not hold the key of account {0}")]
     NotOwner(AccountId),

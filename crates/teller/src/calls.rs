@@ -1,9 +1,9 @@
 //! The calls that are unanswered, and the room that they take.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
-use kedge_ledger::{Account, AccountId, Home, KeyedRequest, MAX_SHARDS, ShardId};
-use kedge_service::Mark;
+use kedge_ledger::{AccountId, Home, KeyedRequest, MAX_SHARDS, ShardId};
+use kedge_service::{HoldState, Mark, Reply};
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -24,7 +24,7 @@ const BUSY_PAYER_LEGS: usize = 64;
 pub struct CallId(u64);
 
 /// Names a task. Queues keep the ids of tasks that have timed out, and those then find nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct ItemId {
     call: CallId,
     index: u32,
@@ -49,6 +49,8 @@ pub(crate) struct Item {
     pub(crate) in_doubt: u32,
     pub(crate) used: Option<Used>,
     is_in_backlog: bool,
+    /// Whether it counts towards [`MAX_READS`].
+    is_read: bool,
     end: Option<End>,
 }
 
@@ -56,8 +58,17 @@ pub(crate) struct Item {
 pub(crate) enum End {
     Reached,
     Unfinished,
-    Account(Box<Account>),
+    Answer(Box<Answer>),
+    Hold(Box<HoldState>),
+    Reply(Box<Reply>),
     Failed(Failure),
+}
+
+/// What came of a task. Only a procedure's tasks give more than an answer.
+pub(crate) enum Found {
+    Answer(Answer),
+    Hold(HoldState),
+    Reply(Box<Reply>),
 }
 
 /// One [`Answer`] for each task of a call, in order. They are put together as they are taken, which
@@ -77,6 +88,8 @@ struct OpenCall {
     unanswered: usize,
     weight: usize,
     expires: Time,
+    /// The procedure that made it.
+    parent: Option<ItemId>,
 }
 
 pub(crate) struct Calls {
@@ -84,6 +97,7 @@ pub(crate) struct Calls {
     open: FxHashMap<CallId, OpenCall>,
     expiries: BTreeSet<(Time, CallId)>,
     answered: Vec<(CallId, Answers)>,
+    resumable: VecDeque<(ItemId, Answers)>,
     count: u64,
     weight: usize,
     reads: usize,
@@ -98,6 +112,7 @@ impl Calls {
             open: FxHashMap::default(),
             expiries: BTreeSet::new(),
             answered: Vec::new(),
+            resumable: VecDeque::new(),
             count: 0,
             weight: 0,
             reads: 0,
@@ -107,11 +122,11 @@ impl Calls {
     }
 
     /// Opens a call that will be given so many `tasks`.
-    pub(crate) fn begin(&mut self, tasks: usize, expires: Time) -> CallId {
+    pub(crate) fn begin(&mut self, tasks: usize, expires: Time, parent: Option<ItemId>) -> CallId {
         self.count += 1;
         let id = CallId(self.count);
         let items = Vec::with_capacity(tasks);
-        self.open.insert(id, OpenCall { items, unanswered: tasks, weight: 0, expires });
+        self.open.insert(id, OpenCall { items, unanswered: tasks, weight: 0, expires, parent });
         self.expiries.insert((expires, id));
         if tasks == 0 {
             self.close(id);
@@ -126,6 +141,7 @@ impl Calls {
         work: Work,
         wait_for: WaitFor,
         shard: ShardId,
+        is_read: bool,
     ) -> (ItemId, Result<(), Limit>) {
         let request = work.request();
         let weight =
@@ -133,11 +149,14 @@ impl Calls {
         self.weight += weight;
         let room = match request {
             Some(request) => self.join_backlog(request, shard),
-            None => self.join_reads(),
+            None if is_read => self.join_reads(),
+            None if self.weight > MAX_OPEN => Err(Limit::Open),
+            None => Ok(()),
         };
         let item = Item {
-            wait_for: if request.is_some() { wait_for } else { WaitFor::Acknowledged },
+            wait_for: if work.is_write() { wait_for } else { WaitFor::Acknowledged },
             is_in_backlog: request.is_some(),
+            is_read,
             work,
             shard,
             clearance: None,
@@ -191,7 +210,7 @@ impl Calls {
             return;
         }
         item.end = Some(end);
-        self.reads -= usize::from(item.work.request().is_none());
+        self.reads -= usize::from(item.is_read);
         open.unanswered -= 1;
         if open.unanswered == 0 {
             self.close(id.call);
@@ -201,7 +220,21 @@ impl Calls {
     /// The tasks of a call whose time is up.
     pub(crate) fn next_expired(&self, now: Time) -> Option<impl Iterator<Item = ItemId> + use<>> {
         let &(_, call) = self.expiries.first().filter(|(expires, _)| *expires <= now)?;
-        Some((0..self.open[&call].items.len() as u32).map(move |index| ItemId { call, index }))
+        Some(self.tasks_of(call))
+    }
+
+    pub(crate) fn tasks_of(&self, call: CallId) -> impl Iterator<Item = ItemId> + use<> {
+        let count = self.open.get(&call).map_or(0, |open| open.items.len() as u32);
+        (0..count).map(move |index| ItemId { call, index })
+    }
+
+    /// A procedure whose call has been answered.
+    pub(crate) fn next_resumable(&mut self) -> Option<(ItemId, Answers)> {
+        self.resumable.pop_front()
+    }
+
+    pub(crate) fn has_resumable(&self) -> bool {
+        !self.resumable.is_empty()
     }
 
     pub(crate) fn next_answered(&mut self) -> Option<(CallId, Answers)> {
@@ -249,7 +282,11 @@ impl Calls {
         let open = self.open.remove(&id).expect("it is closed once");
         self.expiries.remove(&(open.expires, id));
         self.weight -= open.weight;
-        self.answered.push((id, Answers(open.items.into_iter(), self.mark)));
+        let answers = Answers(open.items.into_iter(), self.mark);
+        match open.parent {
+            Some(procedure) => self.resumable.push_back((procedure, answers)),
+            None => self.answered.push((id, answers)),
+        }
     }
 }
 
@@ -263,26 +300,38 @@ impl Answers {
         let mut limits = self.0.as_slice().iter().map(limit);
         limits.next()?.filter(|_| limits.all(|it| it.is_some()))
     }
+
+    pub(crate) fn may_have_written(&self) -> bool {
+        self.0.as_slice().iter().any(|item| item.in_doubt > 0)
+    }
+
+    #[inline]
+    pub(crate) fn next_found(&mut self) -> Option<Found> {
+        let Item { work, used, end, .. } = self.0.next()?;
+        let transfer = || {
+            let asked = match work {
+                Work::Write(it) => Some(Content::plain(it.steps, it.metadata)),
+                _ => None,
+            };
+            used.expect("only a task with an outcome ends so").into_transfer(asked, self.1)
+        };
+        Some(match end.expect("a call is answered once all its tasks have ended") {
+            End::Reached => Found::Answer(Answer::Transfer(transfer())),
+            End::Unfinished => Found::Answer(Answer::Unfinished(transfer())),
+            End::Answer(answer) => Found::Answer(*answer),
+            End::Failed(failure) => Found::Answer(Answer::Failed(failure)),
+            End::Hold(state) => Found::Hold(*state),
+            End::Reply(reply) => Found::Reply(reply),
+        })
+    }
 }
 
 impl Iterator for Answers {
     type Item = Answer;
 
     fn next(&mut self) -> Option<Answer> {
-        let Item { work, used, end, .. } = self.0.next()?;
-        let transfer = || {
-            let asked = match work {
-                Work::Write(it) => Some(Content { steps: it.steps, metadata: it.metadata }),
-                _ => None,
-            };
-            used.expect("only a task with an outcome ends so").into_transfer(asked, self.1)
-        };
-        Some(match end.expect("a call is answered once all its tasks have ended") {
-            End::Reached => Answer::Transfer(transfer()),
-            End::Unfinished => Answer::Unfinished(transfer()),
-            End::Account(account) => Answer::Account(account),
-            End::Failed(failure) => Answer::Failed(failure),
-        })
+        let Found::Answer(answer) = self.next_found()? else { unreachable!("it is a caller's") };
+        Some(answer)
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {

@@ -3,17 +3,18 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    Debit, Height, KeyUse, Leg, OrderId, Outcome, Place, Record, ScopedKey, ShardId, Step, Ticket,
+    Debit, Height, KeyUse, KeyedRequest, Leg, OrderId, Outcome, Place, Record, ScopedKey, ShardId,
+    Step, Ticket,
 };
-use kedge_service::{Arrival, Bulk, BulkReply, Executed, Mark, Recorded, Reply, Request};
+use kedge_service::{Arrival, Bulk, BulkReply, Effects, Executed, Mark, Recorded, Reply, Request};
 use smallvec::SmallVec;
 
 use crate::{
-    Content, Event, Failure, LegStatus, Question, Response, Status, Teller, Time, Transfer,
+    Content, Event, Failure, Kind, LegStatus, Question, Response, Status, Teller, Time, Transfer,
     TransferId, WaitFor,
     calls::{End, Item, ItemId},
     inquiry::{Entry, Topic},
-    task::Work,
+    task::{Work, legs_of},
     teller::Purpose,
 };
 
@@ -64,18 +65,24 @@ impl Teller {
         is_final: bool,
     ) {
         let Some(item) = self.calls.get(id) else { return };
-        let has_more_legs = matches!(row.outcome, Outcome::Done { records: 2.. });
+        // The row tells all only of one plain payment, or of none.
+        let is_told_by_row = Kind::marked_in(row.digest).is_none()
+            && match row.outcome {
+                Outcome::Done { records } => records == u8::from(row.first.is_some()),
+                Outcome::Declined { .. } => true,
+            };
         let lacks_content = match &item.work {
-            _ if row.outcome == CANCELLED => false,
+            _ if row.outcome == CANCELLED && is_told_by_row => false,
             Work::Write(request) if request.steps.is_empty() => true,
-            Work::Write(request) if request.digest != row.digest => {
+            Work::Write(KeyedRequest { digest, .. }) | Work::Replay { digest, .. }
+                if *digest != row.digest =>
+            {
                 return self.calls.fail(id, Failure::KeyReused);
             }
-            work => matches!(work, Work::ReadKey { with_content: true, .. }),
+            work => !matches!(work, Work::Write(_) | Work::ReadKey { with_content: false, .. }),
         };
         let key = item.work.key().expect("its key was looked up");
-        let (replayed, is_whole) =
-            (item.work.request().is_some(), !has_more_legs && !lacks_content);
+        let (replayed, is_whole) = (item.work.is_write(), is_told_by_row && !lacks_content);
         item.used = Some(Used { is_final, replayed, is_whole, ..Used::new(key, shard, row, &[]) });
         self.counters.add(Event::Replays, replayed.into());
         self.calls.leave_backlog(id);
@@ -87,12 +94,17 @@ impl Teller {
         &mut self,
         id: ItemId,
         shard: ShardId,
-        (row, later): (KeyUse, &[Debit]),
+        (row, later, effects): (KeyUse, &[Debit], Option<Box<Effects>>),
         replayed: bool,
     ) {
         let Some(item) = self.calls.get(id) else { return };
-        let key = item.work.key().expect("it was sent with its key");
-        item.used = Some(Used { replayed, ..Used::new(key, shard, row, later) });
+        let request = item.work.request().expect("it was sent");
+        let mut used = Used { replayed, ..Used::new(request.id, shard, row, later) };
+        if Kind::of(request).is_some() {
+            let effects = effects.map_or_else(|| used.effects_of(request, row, later), |it| *it);
+            used.set_content(request.clone(), effects);
+        }
+        item.used = Some(used);
         self.calls.leave_backlog(id);
         self.pursue(id);
     }
@@ -106,7 +118,9 @@ impl Teller {
     ) {
         let Some(item) = self.calls.get(id) else { return };
         let mut used = match (executed, &item.work) {
-            (Some(it), work) if work.key().is_none_or(|key| key == it.request.id) => {
+            (Some(it), work)
+                if work.key().is_none_or(|key| it.request.keys().any(|it| it == key)) =>
+            {
                 Used::of_request(shard, it)
             }
             (None, Work::ReadRecord(recorded)) => match Used::of_order(recorded) {
@@ -118,7 +132,8 @@ impl Teller {
         if let Some(known) = &item.used {
             (used.is_final, used.replayed) = (used.is_final || known.is_final, known.replayed);
         }
-        used.content.take_if(|_| matches!(item.work, Work::ReadKey { with_content: false, .. }));
+        let is_brief = matches!(item.work, Work::ReadKey { with_content: false, .. });
+        used.content.take_if(|content| is_brief && content.kind().is_none());
         item.used = Some(used);
         self.catch_up(id);
     }
@@ -132,15 +147,10 @@ impl Teller {
 
     /// Answers the task, or has it wait for what it lacks.
     fn pursue(&mut self, id: ItemId) {
-        let Some(Item { used: Some(used), wait_for, .. }) = self.calls.get(id) else { return };
-        let is_credited = !used.legs.iter().any(|leg| matches!(leg, Whereabouts::Sent(_)));
-        let has_reached = match wait_for {
-            WaitFor::Acknowledged => true,
-            WaitFor::Final => used.is_final,
-            WaitFor::Credited => is_credited,
-            WaitFor::Settled => used.is_final && is_credited,
+        let Some(item @ Item { used: Some(used), .. }) = self.calls.get(id).map(|it| &*it) else {
+            return;
         };
-        if has_reached {
+        if item.has_reached() {
             self.calls.end(id, End::Reached);
         } else if used.is_final {
             self.ask_about_receipts(id, Topic::Deliveries);
@@ -249,6 +259,18 @@ impl Unfinal {
 }
 
 impl Item {
+    /// Whether its outcome has come as far as it waits for.
+    pub(crate) fn has_reached(&self) -> bool {
+        let Some(used) = &self.used else { return false };
+        let is_credited = !used.legs.iter().any(|leg| matches!(leg, Whereabouts::Sent(_)));
+        match self.wait_for {
+            WaitFor::Acknowledged => true,
+            WaitFor::Final => used.is_final,
+            WaitFor::Credited => is_credited,
+            WaitFor::Settled => used.is_final && is_credited,
+        }
+    }
+
     /// The receipt that carries this leg's money, if it is in flight.
     pub(crate) fn ticket(&self, leg: u8) -> Option<Ticket> {
         match self.used.as_ref()?.legs.get(usize::from(leg))? {
@@ -295,19 +317,32 @@ impl Used {
     }
 
     fn of_request(shard: ShardId, executed: Executed) -> Self {
-        let Executed { request, outcome, place, records, anchored, .. } = executed;
-        let first = records.first().and_then(Record::order).map(|order| order.id());
-        Self {
-            id: first.map_or(TransferId::Key(request.id), TransferId::Nonce),
-            shard,
-            place,
-            outcome,
-            is_final: anchored.is_some(),
-            replayed: false,
-            is_whole: true,
-            legs: records.iter().map(Whereabouts::after).collect(),
-            content: Some(Box::new(Content { steps: request.steps, metadata: request.metadata })),
-        }
+        let Executed { request, outcome, place, records, made, anchored, .. } = executed;
+        let row = KeyUse { digest: request.digest, outcome, place, first: None };
+        let mut used =
+            Self { is_final: anchored.is_some(), ..Self::new(request.id, shard, row, &[]) };
+        used.set_content(request, Effects { records, made });
+        used
+    }
+
+    fn set_content(&mut self, request: KeyedRequest, effects: Effects) {
+        let key = request.id;
+        let (content, payments) = Content::of(request, effects);
+        let first = payments.first().and_then(Record::order).map(|order| order.id());
+        self.id = first.map_or(TransferId::Key(key), TransferId::Nonce);
+        self.legs = payments.iter().map(Whereabouts::after).collect();
+        self.content = Some(Box::new(content));
+    }
+
+    /// The records of a request that only pays, for which a leader gives just the debits.
+    fn effects_of(&self, request: &KeyedRequest, row: KeyUse, later: &[Debit]) -> Effects {
+        let debits = row.first.iter().chain(later).zip(&self.legs);
+        let record = |(leg, (debit, whereabouts)): (&Leg, (&Debit, &Whereabouts))| match whereabouts
+        {
+            Whereabouts::Sent(ticket) => Record::Sent(leg.with(debit.nonce), *ticket),
+            Whereabouts::Credited | Whereabouts::Returned => Record::Paid(leg.with(debit.nonce)),
+        };
+        Effects { records: legs_of(&request.steps).zip(debits).map(record).collect(), made: None }
     }
 
     /// A payment by nonce, as a transfer of one leg.
@@ -331,7 +366,7 @@ impl Used {
                 .then(|| Whereabouts::after(&record))
                 .into_iter()
                 .collect(),
-            content: Some(Box::new(Content { steps: steps.into(), metadata: Vec::new() })),
+            content: Some(Box::new(Content::plain(steps.into(), Vec::new()))),
         })
     }
 
@@ -342,11 +377,18 @@ impl Used {
             Whereabouts::Credited => LegStatus::Credited,
             Whereabouts::Returned => LegStatus::Returned,
         }));
-        let status = match self.outcome {
-            Outcome::Done { .. } => Status::of(&legs),
-            Outcome::Declined { step, why } => Status::Declined { leg: step, reason: why },
+        let content = self.content.map(|it| *it).or(asked);
+        let status = match (self.outcome, content.as_ref().and_then(Content::kind)) {
+            (Outcome::Done { .. }, Some(kind)) if !kind.pays() => Status::Done,
+            (Outcome::Done { .. }, Some(_)) if legs.is_empty() => Status::Credited,
+            (Outcome::Done { .. }, _) => Status::of(&legs),
+            // A capture's first step is its release.
+            (Outcome::Declined { step, why }, kind) => {
+                let leg = step.saturating_sub((kind == Some(Kind::Capture)).into());
+                Status::Declined { leg, reason: why }
+            }
         };
-        let content = self.content.map(|it| *it).or(asked).filter(|_| status != Status::Cancelled);
+        let content = content.filter(|_| status != Status::Cancelled);
         let Self { id, is_final, replayed, .. } = self;
         Transfer { id, mark, status, is_final, replayed, legs, content }
     }

@@ -8,7 +8,7 @@ use std::{
     ops::Range,
 };
 
-use kedge_ledger::{AccountId, Nonce, OrderId, SecretKey, ShardId};
+use kedge_ledger::{AccountId, Nonce, OrderId, PublicKey, SecretKey, ShardId};
 use rand::{Rng, RngExt};
 use rustc_hash::FxHashMap;
 
@@ -70,14 +70,21 @@ impl Lanes {
         Self { keyring, idle, held, own_keys, own_nonces }
     }
 
-    /// How `payer`'s requests reach `shard`, if any key might be the payer's.
+    /// The custodian's public key, and the numbers of its lanes.
+    pub(crate) fn custodian(&self) -> Option<(PublicKey, Range<u64>)> {
+        self.keyring.custodian.as_ref().map(|it| (it.key.public(), it.lanes.clone()))
+    }
+
+    /// How `payer`'s requests reach `shard`, if any key might be the payer's. One that `needs_rights`
+    /// goes by the custodian's lanes, whoever owns the payer.
     pub(crate) fn route(
         &mut self,
         (payer, is_busy): (AccountId, bool),
+        needs_rights: bool,
         shard: ShardId,
         homes: &[ShardId],
     ) -> Option<Route> {
-        if self.own_key(payer).is_some() {
+        if !needs_rights && self.own_key(payer).is_some() {
             return Some(Route { shard, own: Some(payer), of_busy: false });
         }
         let lanes = self.keyring.custodian.as_ref()?.lanes.clone();

@@ -14,18 +14,24 @@
 //!
 //! Members skip a request whose key was used after the signed height. So whatever becomes of one
 //! attempt, another is safe, from this teller or any other.
+//!
+//! Whatever must read before it can write, such as a capture or a refund, is a `procedure` over those steps.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod answer;
 mod calls;
+mod catalog;
 mod congestion;
+mod content;
 mod follow;
 mod inquiry;
+mod kind;
 mod lanes;
 mod leader;
 pub mod limits;
 mod lookup;
+mod procedure;
 mod queue;
 mod submit;
 mod task;
@@ -34,9 +40,15 @@ mod teller;
 mod tests;
 mod window;
 
-pub use answer::{Answer, Content, Failure, LegStatus, Status, Transfer, TransferId};
+pub use answer::{Answer, Failure, LegStatus, Status, Transfer, TransferId};
 pub use calls::{Answers, CallId};
+pub use content::Content;
+pub use kind::{Kind, refunded_leg};
 pub use lanes::{Custodian, Keyring};
+pub use procedure::{
+    Capture, Change, CreditLine, Ending, FoundLeg, HoldId, HoldReport, Keyed, LegId, NewAccount,
+    Refund, Refunds, Till, account_name,
+};
 pub use task::{Call, InvalidPayment, Payment, Payout, Task, WaitFor};
 pub use teller::{Event, Output, Question, QuestionId, Response, Setup, Teller, Unsigned};
 

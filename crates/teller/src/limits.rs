@@ -29,4 +29,7 @@ pub enum Limit {
     /// [`MAX_READS`].
     #[error("reads are refused for now, to leave room for payments")]
     Reads,
+    /// The ledger's own limit on the holds of one bucket.
+    #[error("there is no room for another hold or account in that bucket for now")]
+    Slots,
 }

@@ -6,16 +6,17 @@ use std::{
 };
 
 use kedge_ledger::{
-    KeyedRequest, MAX_BATCH, MAX_REQUESTS_BYTES, OrderId, Requests, Seen, ShardId, Unused,
+    KeyedRequest, MAX_BATCH, MAX_REQUESTS_BYTES, OrderId, Requests, Seen, ShardId, Step, Unused,
     encoded_length,
 };
 use kedge_service::{BatchAnswer, Fate, Refusal, Reply};
 
 use crate::{
-    Event, Failure, Question, Response, Teller, Unsigned,
+    Event, Failure, Kind, Question, Response, Teller, Unsigned,
     calls::ItemId,
     inquiry::Topic,
     lanes::{Lane, Route},
+    limits::Limit,
     teller::Purpose,
     window::Window,
 };
@@ -25,6 +26,8 @@ const LANES_PER_SHARD: u32 = 8;
 /// A request that has waited this long since its lookup is looked up again. Members would skip it
 /// after eight blocks, and its bucket may have moved.
 const CLEARANCE_LIFETIME: Duration = Duration::from_secs(2);
+/// A new leader can deal a slot that is taken. Past so many setbacks, the bucket is taken to be full.
+const MAX_SLOT_RETRIES: u8 = 8;
 /// Room for a batch's lane, height, signature and framing.
 const ENVELOPE_BYTES: u64 = 256;
 
@@ -66,9 +69,11 @@ impl Teller {
     pub(crate) fn post(&mut self, id: ItemId) {
         let Some(item) = self.calls.get(id) else { return };
         let (Some(key), Some(clearance)) = (item.work.key(), item.clearance) else { return };
+        let needs_rights = item.work.request().is_some_and(needs_rights);
         let payer = (key.scope, self.calls.is_busy(key.scope));
-        match self.lanes.route(payer, clearance.seen.shard, &self.homes) {
+        match self.lanes.route(payer, needs_rights, clearance.seen.shard, &self.homes) {
             Some(route) => self.outboxes.0.entry(route).or_default().queue.push_back(id),
+            None if needs_rights => self.calls.fail(id, Failure::NotAllowed(key.scope)),
             None => self.calls.fail(id, Failure::NotOwner(key.scope)),
         }
     }
@@ -177,8 +182,8 @@ impl Teller {
                 self.lanes.keep(route, moved_on(next_nonce));
                 for (id, fate) in items.into_iter().zip(ran.fates) {
                     match fate {
-                        Fate::Used { row, later, .. } => {
-                            self.handle_executed(id, shard, (row, &later), ran.replayed)
+                        Fate::Used { row, later, effects } => {
+                            self.handle_executed(id, shard, (row, &later, effects), ran.replayed);
                         }
                         Fate::Unused(why) => self.handle_unused(id, shard, why),
                     }
@@ -209,11 +214,11 @@ impl Teller {
     /// The refusal is about the lane, or the shard.
     fn handle_refusal(&mut self, Submission { route, lane, items }: Submission, refusal: Refusal) {
         let now = self.now;
-        self.shard(route.shard).obstacle = Some(refusal);
+        self.shard(route.shard).note_refusal(refusal);
         let failure = match (refusal, route.own) {
             (Refusal::Elsewhere(_) | Refusal::Moving, _) => {
                 if let Refusal::Elsewhere(home) = refusal {
-                    self.set_home(lane.next.payer, home.shard);
+                    self.set_home(lane.next.payer.bucket(), home.shard);
                 }
                 self.lanes.leave(route, lane);
                 return items.into_iter().for_each(|id| self.retry(Topic::Lookup, id.into()));
@@ -255,6 +260,7 @@ impl Teller {
     fn handle_unused(&mut self, id: ItemId, shard: ShardId, why: Unused) {
         let Some(item) = self.calls.get(id) else { return };
         item.in_doubt -= 1;
+        let is_update = item.work.request().and_then(Kind::of) == Some(Kind::Update);
         let failure = match why {
             Unused::Repeated | Unused::Stale | Unused::Moved => {
                 if let (Unused::Stale, Some(clearance)) = (why, item.clearance) {
@@ -263,13 +269,19 @@ impl Teller {
                 self.counters.count(Event::Skipped);
                 return self.retry(Topic::Lookup, id.into());
             }
+            Unused::NoSlot if item.retries < MAX_SLOT_RETRIES => {
+                return self.retry(Topic::Lookup, id.into());
+            }
             // A caller who is told of a refusal may take it that this call has had no effect.
             _ if item.in_doubt > 0 => Failure::Unknown,
             Unused::Busy => Failure::DestinationBusy,
             Unused::NoSuchAccount(account) => Failure::NoSuchAccount(account),
+            Unused::NoSlot => Failure::Full(Limit::Slots),
+            Unused::NameTaken => Failure::NameTaken,
+            Unused::NotAllowed(account) if is_update => Failure::NotAllowed(account),
             Unused::NotAllowed(account) => Failure::NotOwner(account),
-            // No payment that `Task::pay` takes can end in any other way.
-            _ => Failure::Unknown,
+            Unused::OtherBucket(account) => Failure::NotAllowed(account),
+            Unused::ZeroAmount => Failure::Refused(Refusal::ZeroAmount),
         };
         self.calls.fail(id, failure);
     }
@@ -287,4 +299,10 @@ impl Teller {
         let queue = &mut self.outboxes.0.entry(route).or_default().queue;
         items.into_iter().rev().for_each(|id| queue.push_front(id));
     }
+}
+
+fn needs_rights(request: &KeyedRequest) -> bool {
+    let is_officers =
+        |it: &Step| matches!(it, Step::Open { .. } | Step::Freeze(..) | Step::Close(..));
+    request.steps.iter().any(is_officers)
 }

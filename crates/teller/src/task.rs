@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use kedge_ledger::{
-    AccountId, Amount, Currency, Digest, Key, KeyedRequest, Leg, MAX_METADATA_BYTES, MAX_STEPS,
-    Reference, ScopedKey, Step, Steps, Timestamp,
+    AccountId, Amount, BucketId, Currency, Digest, Height, Key, KeyedRequest, Leg,
+    MAX_METADATA_BYTES, MAX_STEPS, OrderId, Reference, ScopedKey, ShardId, Step, Steps, Timestamp,
 };
-use kedge_service::Recorded;
+use kedge_service::{Naming, Recorded, Request};
+
+use crate::{Keyed, Kind, procedure::Procedure};
 
 /// Tasks that are answered together. They are neither atomic nor ordered.
 #[derive(Clone, Debug)]
@@ -40,9 +42,33 @@ pub struct Task(pub(crate) Work);
 #[derive(Clone, Debug)]
 pub(crate) enum Work {
     Write(KeyedRequest),
-    ReadKey { id: ScopedKey, with_content: bool },
+    /// Gives what a write with this digest would get if the key is used, and writes nothing.
+    Replay {
+        id: ScopedKey,
+        digest: Digest,
+    },
+    ReadKey {
+        id: ScopedKey,
+        with_content: bool,
+    },
+    /// Reads a key, with its content, in all history since a block.
+    ReadOldKey {
+        id: ScopedKey,
+        since: (ShardId, Height),
+    },
     ReadRecord(Box<Recorded>),
-    ReadAccount(AccountId),
+    ReadAccount(Naming),
+    ReadHold(OrderId),
+    /// A question that is not gathered with others.
+    Ask(Target, Box<Request>),
+    Run(Procedure),
+}
+
+/// Which shard is asked.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Target {
+    HomeOf(AccountId),
+    Shard(ShardId),
 }
 
 /// A payment from one account to one payee or many. Its debits happen all or none.
@@ -52,6 +78,8 @@ pub struct Payment<L> {
     pub from: AccountId,
     /// The idempotency key.
     pub key: Key,
+    /// The money that the payer and every payee must hold.
+    pub currency: Currency,
     /// The [`Payout`]s.
     pub legs: L,
     /// After this time by the shard's clock, the payment is declined.
@@ -71,12 +99,12 @@ pub struct Payout {
     pub reference: Reference,
 }
 
-/// Why a [`Payment`] could never be made.
+/// Why a write could never be made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidPayment {
     /// It has no legs, or too many.
-    #[error("a transfer has 1 to {MAX_STEPS} legs")]
-    LegCount,
+    #[error("there must be 1 to {0} legs")]
+    LegCount(usize),
     /// A leg moves nothing.
     #[error("an amount must be above zero")]
     ZeroAmount,
@@ -86,30 +114,98 @@ pub enum InvalidPayment {
     /// The metadata is too long.
     #[error("the metadata has {0} bytes, and the limit is {MAX_METADATA_BYTES}")]
     Metadata(usize),
+    /// An exchange has one currency on both sides.
+    #[error("the two sides of an exchange must have different currencies")]
+    SameCurrency,
+    /// An update changes nothing.
+    #[error("give at least one thing to change")]
+    NoChange,
+    /// An owner is no public key.
+    #[error(
+        "the owner is not a public key, and may be a secret one; `kedge key show` prints a public one"
+    )]
+    Owner,
+}
+
+impl InvalidPayment {
+    pub(crate) fn check_metadata(metadata: &[u8]) -> Result<(), Self> {
+        if metadata.len() > MAX_METADATA_BYTES {
+            Err(Self::Metadata(metadata.len()))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(crate) fn check_leg(leg: &Leg) -> Result<(), Self> {
+        if leg.amount == Amount::ZERO {
+            return Err(Self::ZeroAmount);
+        }
+        if leg.payee == leg.payer {
+            return Err(Self::ToPayer(leg.payer));
+        }
+        Ok(())
+    }
+}
+
+impl Payout {
+    /// The leg that it is of a payment.
+    pub fn paid_by(self, payer: AccountId, currency: Currency) -> Leg {
+        Leg { payer, payee: self.to, currency, amount: self.amount, reference: self.reference }
+    }
 }
 
 impl Task {
     /// Makes `payment`, unless its key is used. Then it gives the first outcome.
     pub fn pay(payment: Payment<impl IntoIterator<Item = Payout>>) -> Result<Self, InvalidPayment> {
-        let Payment { from: payer, key, legs, deadline, metadata } = payment;
-        if metadata.len() > MAX_METADATA_BYTES {
-            return Err(InvalidPayment::Metadata(metadata.len()));
-        }
+        let Payment { from: payer, key, currency, legs, deadline, metadata } = payment;
+        InvalidPayment::check_metadata(&metadata)?;
         let mut steps = Steps::new();
-        for Payout { to: payee, amount, reference } in legs {
-            if amount == Amount::ZERO {
-                return Err(InvalidPayment::ZeroAmount);
-            }
-            if payee == payer {
-                return Err(InvalidPayment::ToPayer(payer));
-            }
-            let currency = Currency::FIRST;
-            steps.push(Step::Pay(Leg { payer, payee, currency, amount, reference }));
+        for payout in legs {
+            let leg = payout.paid_by(payer, currency);
+            InvalidPayment::check_leg(&leg)?;
+            steps.push(Step::Pay(leg));
         }
         if !(1..=MAX_STEPS).contains(&steps.len()) {
-            return Err(InvalidPayment::LegCount);
+            return Err(InvalidPayment::LegCount(MAX_STEPS));
         }
         Ok(Self::write(ScopedKey { scope: payer, key }, steps, deadline, metadata))
+    }
+
+    /// Pays all that `payer` has, apart from what is held or lent. The payer is the scope of the key.
+    pub fn sweep(
+        (payer, payee): (AccountId, AccountId),
+        currency: Currency,
+        reference: Reference,
+        keyed: Keyed,
+    ) -> Result<Self, InvalidPayment> {
+        if payer == payee {
+            return Err(InvalidPayment::ToPayer(payer));
+        }
+        Self::of_kind(
+            Kind::Sweep,
+            payer,
+            vec![Step::Sweep { payer, payee, currency, reference }],
+            keyed,
+        )
+    }
+
+    /// Runs any steps on the accounts of `scope`'s bucket, with none of the checks of the other writes.
+    pub fn steps(scope: AccountId, steps: Vec<Step>, keyed: Keyed) -> Result<Self, InvalidPayment> {
+        Self::of_kind(Kind::Update, scope, steps, keyed)
+    }
+
+    fn of_kind(
+        kind: Kind,
+        scope: AccountId,
+        steps: Vec<Step>,
+        keyed: Keyed,
+    ) -> Result<Self, InvalidPayment> {
+        keyed.check()?;
+        if !(1..=MAX_STEPS).contains(&steps.len()) {
+            return Err(InvalidPayment::LegCount(MAX_STEPS));
+        }
+        let digest = kind.digest(&(&steps, keyed.deadline, &keyed.metadata));
+        Ok(Self(Work::Write(request(scope, digest, steps, keyed))))
     }
 
     /// Uses the key up, so that no payment can. If it is used already, it gives the first outcome.
@@ -127,9 +223,9 @@ impl Task {
         Self(Work::ReadRecord(Box::new(recorded)))
     }
 
-    /// Reads an account as it stands.
-    pub fn read_account(account: AccountId) -> Self {
-        Self(Work::ReadAccount(account))
+    /// Reads an account as it stands, by its number or its name.
+    pub fn read_account(account: impl Into<Naming>) -> Self {
+        Self(Work::ReadAccount(account.into()))
     }
 
     /// A retry may reach a teller of another version, so what the digest covers must never change.
@@ -145,13 +241,60 @@ impl Task {
 impl Work {
     pub(crate) fn key(&self) -> Option<ScopedKey> {
         match self {
-            Self::Write(KeyedRequest { id, .. }) | Self::ReadKey { id, .. } => Some(*id),
-            Self::ReadRecord(_) | Self::ReadAccount(_) => None,
+            Self::Write(KeyedRequest { id, .. })
+            | Self::Replay { id, .. }
+            | Self::ReadKey { id, .. }
+            | Self::ReadOldKey { id, .. } => Some(*id),
+            Self::ReadRecord(_)
+            | Self::ReadAccount(_)
+            | Self::ReadHold(_)
+            | Self::Ask(..)
+            | Self::Run(_) => None,
         }
+    }
+
+    /// The shard that is asked first, given each bucket's home. A procedure has none of its own.
+    pub(crate) fn shard(&self, homes: &[ShardId]) -> ShardId {
+        match self {
+            Self::ReadRecord(recorded) => recorded.shard,
+            Self::Ask(Target::Shard(shard), _) => *shard,
+            _ => homes[self.bucket().map_or(0, BucketId::index)],
+        }
+    }
+
+    /// The bucket that it is about, unless it is about a shard.
+    pub(crate) fn bucket(&self) -> Option<BucketId> {
+        match self {
+            Self::ReadAccount(account) => Some(account.bucket()),
+            Self::ReadHold(id) => Some(id.payer.bucket()),
+            Self::Ask(Target::HomeOf(account), _) => Some(account.bucket()),
+            _ => Some(self.key()?.scope.bucket()),
+        }
+    }
+
+    /// Whether it is followed as far as its call asks, and is no read for the [limits](crate::limits).
+    pub(crate) fn is_write(&self) -> bool {
+        matches!(
+            self,
+            Self::Write(_) | Self::Replay { .. } | Self::Run(Procedure { is_write: true, .. })
+        )
     }
 
     pub(crate) fn request(&self) -> Option<&KeyedRequest> {
         if let Self::Write(request) = self { Some(request) } else { None }
+    }
+}
+
+pub(crate) fn request(
+    scope: AccountId,
+    digest: Digest,
+    steps: impl IntoIterator<Item = Step>,
+    Keyed { key, deadline, metadata }: Keyed,
+) -> KeyedRequest {
+    KeyedRequest {
+        deadline,
+        metadata,
+        ..KeyedRequest::new(ScopedKey { scope, key }, digest, steps)
     }
 }
 

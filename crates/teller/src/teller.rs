@@ -7,15 +7,16 @@ use std::{
 };
 
 use kedge_ledger::{
-    AccountId, BucketMap, Genesis, Input, LedgerId, NodeId, Requests, Seat, SecretKey, ShardId,
+    BucketId, BucketMap, Genesis, Input, LedgerId, NodeId, Requests, Seat, SecretKey, ShardId,
     Signed,
 };
-use kedge_service::{Counters, Refusal, Reply, Request};
+use kedge_service::{Counters, Naming, Refusal, Reply, Request};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
 
 use crate::{
-    Answers, Call, CallId, Failure, Keyring, Task, Time, TransferId,
+    Answers, Call, CallId, Failure, Keyring, Task, Time, TransferId, WaitFor,
     calls::{Calls, End, ItemId},
     congestion::Congestion,
     follow::Unfinal,
@@ -23,6 +24,7 @@ use crate::{
     lanes::Lanes,
     leader::Leader,
     limits::Limit,
+    procedure::Running,
     submit::{Outboxes, Submission},
     task::Work,
 };
@@ -151,6 +153,7 @@ pub struct Teller {
     pub(crate) shard_count: usize,
     pub(crate) shards: BTreeMap<ShardId, ShardView>,
     pub(crate) calls: Calls,
+    pub(crate) procedures: FxHashMap<ItemId, Running>,
     pub(crate) inquiries: Inquiries,
     pub(crate) lanes: Lanes,
     pub(crate) outboxes: Outboxes,
@@ -174,6 +177,7 @@ impl Teller {
             homes: map.lines().map(|(_, home)| home.shard).collect(),
             shard_count: map.shards(),
             shards: BTreeMap::new(),
+            procedures: FxHashMap::default(),
             inquiries: Inquiries::default(),
             lanes: Lanes::new(keyring),
             outboxes: Outboxes::default(),
@@ -189,25 +193,38 @@ impl Teller {
     /// Takes a call. Exactly one [`Output::Answer`] follows, by its timeout.
     pub fn handle_call(&mut self, now: Time, Call { tasks, wait_for, timeout }: Call) -> CallId {
         self.now = now;
-        let call = self.calls.begin(tasks.len(), now.saturating_add(timeout));
+        let expires = now.saturating_add(timeout);
+        let call = self.calls.begin(tasks.len(), expires, None);
         for Task(work) in tasks {
-            let (topic, shard) = match &work {
-                Work::Write(request) => (Topic::Lookup, self.home(request.id.scope)),
-                Work::ReadKey { id, .. } => (Topic::KeyRead, self.home(id.scope)),
-                Work::ReadRecord(recorded) => (Topic::Content, recorded.shard),
-                Work::ReadAccount(account) => (Topic::Accounts, self.home(*account)),
-            };
-            let is_refused = self.refuses_keys && work.key().is_some();
-            let is_shed = topic != Topic::Lookup && self.shard(shard).congestion.is_overloaded(now);
-            let (id, room) = self.calls.add(call, work, wait_for, shard);
-            match room {
-                _ if is_refused => self.calls.fail(id, Failure::Restored),
-                _ if is_shed => self.calls.fail(id, Failure::Full(Limit::Reads)),
-                Err(limit) => self.calls.fail(id, Failure::Full(limit)),
-                Ok(()) => self.enqueue(topic, id.into()),
-            }
+            // Payments wait for names, so those are not shed as reads are.
+            let is_urgent = matches!(work, Work::ReadAccount(Naming::Name(_)));
+            self.admit(call, work, (wait_for, expires), is_urgent);
         }
         call
+    }
+
+    /// Adds a task to a call, and starts it if there is room. A read `is_urgent` if a write waits for it.
+    pub(crate) fn admit(
+        &mut self,
+        call: CallId,
+        work: Work,
+        (wait_for, expires): (WaitFor, Time),
+        is_urgent: bool,
+    ) {
+        let (now, topic) = (self.now, Topic::first_of(&work));
+        let shard = work.shard(&self.homes);
+        let is_refused = self.refuses_keys && work.key().is_some();
+        let is_read = !is_urgent && !work.is_write();
+        let is_shed = is_read && topic.is_some() && self.shard(shard).congestion.is_overloaded(now);
+        let (id, room) = self.calls.add(call, work, wait_for, shard, is_read);
+        match (room, topic) {
+            _ if is_refused => self.calls.fail(id, Failure::Restored),
+            _ if is_shed => self.calls.fail(id, Failure::Full(Limit::Reads)),
+            (Err(limit), _) => self.calls.fail(id, Failure::Full(limit)),
+            _ if now >= expires => self.expire(id),
+            (Ok(()), Some(topic)) => self.enqueue(topic, id.into()),
+            (Ok(()), None) => self.start(id, wait_for, expires),
+        }
     }
 
     /// Takes the response to a question. One that never comes is given up after some seconds.
@@ -232,9 +249,13 @@ impl Teller {
             self.review_inquiries();
             self.review_leaders();
         }
+        self.resume_procedures();
         self.send_batches();
         self.send_inquiries();
         self.watch_finality();
+        if self.calls.has_resumable() {
+            self.wake_by(now);
+        }
         if self.calls.weight() > 0 || !self.asked.is_empty() {
             self.wake_by(self.next_review);
         }
@@ -266,12 +287,8 @@ impl Teller {
         &self.counters
     }
 
-    pub(crate) fn home(&self, account: AccountId) -> ShardId {
-        self.homes[account.bucket().index()]
-    }
-
-    pub(crate) fn set_home(&mut self, account: AccountId, shard: ShardId) {
-        self.homes[account.bucket().index()] = shard;
+    pub(crate) fn set_home(&mut self, bucket: BucketId, shard: ShardId) {
+        self.homes[bucket.index()] = shard;
     }
 
     pub(crate) fn shard(&mut self, shard: ShardId) -> &mut ShardView {
@@ -317,15 +334,29 @@ impl Teller {
 
     /// Answers a task with whatever is known of it.
     pub(crate) fn expire(&mut self, id: ItemId) {
+        self.hurry(id);
         let Some(item) = self.calls.get(id) else { return };
         let obstacle = self.shards.get(&item.shard).and_then(|view| view.obstacle);
-        let end = match (&item.used, item.work.request()) {
-            (Some(used), Some(_)) if used.is_whole => End::Unfinished,
-            (Some(_), Some(_)) => End::Failed(Failure::Unknown),
+        let end = match &item.used {
+            // A leg whose shard has not answered is in flight, as far as anybody can tell.
+            Some(used) if used.is_whole && item.has_reached() => End::Reached,
+            Some(used) if used.is_whole => End::Unfinished,
+            Some(_) if item.work.is_write() => End::Failed(Failure::Unknown),
             _ if item.in_doubt > 0 => End::Failed(Failure::Unknown),
             _ => End::Failed(Failure::Unavailable(obstacle)),
         };
         self.calls.end(id, end);
+    }
+}
+
+impl ShardView {
+    /// Only the members that are up can tell that an operator is needed, so their word is kept.
+    pub(crate) fn note_refusal(&mut self, refusal: Refusal) {
+        let is_symptom =
+            matches!(refusal, Refusal::CatchingUp | Refusal::NoMajority | Refusal::NotLeader(_));
+        if !is_symptom || self.obstacle != Some(Refusal::NeedsOperator) {
+            self.obstacle = Some(refusal);
+        }
     }
 }
 

@@ -87,7 +87,15 @@ fn pay(from: u64, key: usize, to: u64, amount: u64) -> Task {
     let legs =
         [Payout { to: account(to), amount: Amount(amount), reference: Reference::default() }];
     let (from, key) = (account(from), Key::of(&key.to_le_bytes()));
-    Task::pay(Payment { from, key, legs, deadline: None, metadata: Vec::new() }).unwrap()
+    Task::pay(Payment {
+        from,
+        key,
+        currency: Currency::FIRST,
+        legs,
+        deadline: None,
+        metadata: Vec::new(),
+    })
+    .unwrap()
 }
 
 fn row_of(request: &KeyedRequest) -> KeyUse {
@@ -139,7 +147,15 @@ fn execute(_: NodeId, batch: &Requests) -> Reaction {
 fn a_retry_has_the_digest_that_earlier_versions_gave_it() {
     let legs = [Payout { to: account(2), amount: Amount(250), reference: Reference([7; 16]) }];
     let (key, deadline, metadata) = (Key::of(b"order-1041"), Some(Timestamp(5)), b"{}".to_vec());
-    let task = Task::pay(Payment { from: account(1), key, legs, deadline, metadata }).unwrap();
+    let task = Task::pay(Payment {
+        from: account(1),
+        key,
+        currency: Currency::FIRST,
+        legs,
+        deadline,
+        metadata,
+    })
+    .unwrap();
     assert_eq!(hex::encode(key.0), "65f6ba6abde01e9ca8a1a0944a2b2f65");
     assert_eq!(hex::encode(task.0.request().unwrap().digest.0), "15dfab23e4fdfd89");
 }

@@ -67,13 +67,7 @@ impl Teller {
         let token = config.token_secret.issue(&Permit {
             id: rand::random(),
             expires_s: (Timestamp::now() + TOKEN_LIFETIME).as_second(),
-            actions: vec![
-                Action::Read,
-                Action::Pay,
-                Action::Cancel,
-                Action::Metrics,
-                Action::Events,
-            ],
+            actions: Action::ALL.into(),
             accounts: None,
         });
         let url = format!("http://{listen}");

@@ -20,9 +20,10 @@ type Ranges = Vec<RangeInclusive<AccountId>>;
 pub(super) struct Args {
     #[command(flatten)]
     location: Location,
-    /// What it allows, with commas between: read, pay, cancel, metrics, events
+    /// What it allows, with commas between: read, pay, cancel, open, freeze, rekey, hold, refund, lend,
+    /// events, metrics
     #[arg(required = true, value_delimiter = ',')]
-    #[arg(value_parser = |text: &str| text.parse::<Action>().or(Err("give read, pay, cancel, metrics or events")))]
+    #[arg(value_parser = |text: &str| text.parse::<Action>().or(Err("--help lists the actions")))]
     actions: Vec<Action>,
     /// The accounts that it covers, such as 17,1000-1999 [default: all]
     #[arg(long, value_name = "LIST", value_parser = ranges)]

@@ -1,18 +1,20 @@
 //! The values that are written as strings, and the rules for each.
 
-use std::{borrow::Cow, fmt, marker::PhantomData, time::Duration};
+use std::{borrow::Cow, fmt, marker::PhantomData, str::FromStr, time::Duration};
 
 use jiff::{SignedDuration, civil, fmt::temporal::Pieces};
-use kedge_ledger::{AccountId, Amount, Key, Reference, Timestamp};
-use kedge_service::Mark;
-use kedge_teller::{TransferId, WaitFor};
+use kedge_ledger::{AccountId, AccountName, Amount, Key, PublicKey, Reference, Timestamp};
+use kedge_service::{Mark, Naming};
+use kedge_teller::{HoldId, TransferId, WaitFor, account_name};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::Value;
 
-use super::{DEFAULT_TIMEOUT, MAX_TIMEOUT, Problem};
+use super::{DEFAULT_TIMEOUT, MAX_TIMEOUT, Problem, Reason};
 
 /// The longest idempotency key.
 const MAX_KEY_BYTES: usize = 255;
+/// How many items a page has unless the caller says, and the most that it can have.
+const PAGE_ITEMS: (u32, u32) = (100, 1000);
 
 /// A value that is a string in JSON and in paths.
 #[derive(Clone, Copy, Default)]
@@ -21,6 +23,8 @@ pub(super) struct Text<T>(pub(super) T);
 pub(super) trait Field: Sized {
     /// Completes "expected ...".
     const EXPECTED: &str;
+    /// Whether a text that is refused must not be repeated.
+    const MAY_BE_SECRET: bool = false;
 
     fn parse(text: &str) -> Option<Self>;
 }
@@ -37,7 +41,11 @@ impl<'de, T: Field> Deserialize<'de> for Text<T> {
             }
 
             fn visit_str<E: de::Error>(self, text: &str) -> Result<T, E> {
-                T::parse(text).ok_or_else(|| E::invalid_value(de::Unexpected::Str(text), &self))
+                let found = || match T::MAY_BE_SECRET {
+                    true => de::Unexpected::Other("string"),
+                    false => de::Unexpected::Str(text),
+                };
+                T::parse(text).ok_or_else(|| E::invalid_value(found(), &self))
             }
         }
 
@@ -55,6 +63,56 @@ impl Field for AccountId {
 
     fn parse(text: &str) -> Option<Self> {
         Self::new(decimal(text)?).ok().filter(|_| text == "0" || !text.starts_with('0'))
+    }
+}
+
+impl Field for AccountName {
+    const EXPECTED: &str = "a name of up to 128 ASCII letters, digits and `._:@+=-`, which begins \
+                            with a letter or a digit";
+
+    fn parse(text: &str) -> Option<Self> {
+        account_name(text)
+    }
+}
+
+impl Field for Naming {
+    const EXPECTED: &str = "an account's number as a string, such as \"17\", or its name after `@`, such as \"@alice\"";
+
+    fn parse(text: &str) -> Option<Self> {
+        match text.strip_prefix('@') {
+            Some(name) => account_name(name).map(Self::Name),
+            None => Field::parse(text).map(Self::Number),
+        }
+    }
+}
+
+impl Field for PublicKey {
+    const EXPECTED: &str = "a public key of 64 hexadecimal digits, in lower case";
+    const MAY_BE_SECRET: bool = true;
+
+    fn parse(text: &str) -> Option<Self> {
+        text.parse().ok().filter(|key: &Self| key.to_string() == text)
+    }
+}
+
+/// A currency's code, padded with zero bytes.
+#[derive(Clone, Copy)]
+pub(super) struct Code([u8; 8]);
+
+impl Code {
+    pub(super) fn as_str(&self) -> &str {
+        str::from_utf8(&self.0).expect("it is ASCII").trim_end_matches('\0')
+    }
+}
+
+impl Field for Code {
+    const EXPECTED: &str = "a currency's code in capitals, such as \"EUR\"";
+
+    fn parse(text: &str) -> Option<Self> {
+        let mut code = [0; 8];
+        code.get_mut(..text.len())?.copy_from_slice(text.as_bytes());
+        let is_legal = |letter: u8| letter.is_ascii_uppercase() || letter.is_ascii_digit();
+        (!text.is_empty() && text.bytes().all(is_legal)).then_some(Self(code))
     }
 }
 
@@ -87,18 +145,39 @@ impl Field for Timestamp {
     }
 }
 
-/// A transfer's id as callers have it. On a restored ledger, it ends with that ledger's mark.
-pub(super) struct MarkedId(pub(super) TransferId, pub(super) Option<Mark>);
+/// An id as callers have it. On a restored ledger, it ends with that ledger's mark.
+#[derive(Clone, Copy)]
+pub(super) struct Marked<T>(pub(super) T, pub(super) Option<Mark>);
 
-impl Field for MarkedId {
-    const EXPECTED: &str = "a transfer's id, such as \"17-4\"";
+impl<T: FromStr> Marked<T> {
+    /// The id, if it is that of the ledger with this `mark`.
+    pub(super) fn on(self, mark: Option<Mark>) -> Result<T, Problem> {
+        let detail = "that id is from before a restore, or is another ledger's";
+        if self.1 == mark { Ok(self.0) } else { Err(Problem::new(Reason::RestoredLedger, detail)) }
+    }
 
-    fn parse(text: &str) -> Option<Self> {
+    fn read(text: &str) -> Option<Self> {
         let Some((id, digits)) = text.split_once("-r") else {
             return Some(Self(text.parse().ok()?, None));
         };
         let mark = Mark(u64::from_be_bytes(hex::FromHex::from_hex(digits).ok()?));
         Some(Self(id.parse().ok()?, Some(mark)))
+    }
+}
+
+impl Field for Marked<TransferId> {
+    const EXPECTED: &str = "a transfer's id, such as \"17-4\"";
+
+    fn parse(text: &str) -> Option<Self> {
+        Self::read(text)
+    }
+}
+
+impl Field for Marked<HoldId> {
+    const EXPECTED: &str = "a hold's id, such as \"17-4113-0\"";
+
+    fn parse(text: &str) -> Option<Self> {
+        Self::read(text)
     }
 }
 
@@ -128,11 +207,11 @@ impl Serialize for Text<Amount> {
     }
 }
 
-impl Serialize for Text<MarkedId> {
+impl<T: fmt::Display> Serialize for Text<Marked<T>> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.0 {
-            MarkedId(id, None) => serializer.collect_str(&id),
-            MarkedId(id, Some(Mark(mark))) => {
+        match &self.0 {
+            Marked(id, None) => serializer.collect_str(id),
+            Marked(id, Some(Mark(mark))) => {
                 serializer.collect_str(&format_args!("{id}-r{mark:016x}"))
             }
         }
@@ -160,6 +239,24 @@ impl TryFrom<u64> for Timeout {
         }
         Ok(Self(timeout))
     }
+}
+
+/// For a field whose absence has a meaning that a null does not.
+pub(super) fn not_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    deserializer: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
+}
+
+pub(super) fn page_limit(limit: Option<u32>) -> Result<u32, Problem> {
+    let (usual, most) = PAGE_ITEMS;
+    let limit = Some(limit.unwrap_or(usual)).filter(|limit| (1..=most).contains(limit));
+    limit.ok_or_else(|| Problem::malformed(format!("`limit` must be from 1 to {most}")))
+}
+
+pub(super) fn rfc_3339(time: Timestamp) -> String {
+    let time = jiff::Timestamp::from_microsecond(time.0.try_into().unwrap_or(i64::MAX));
+    time.unwrap_or(jiff::Timestamp::MAX).to_string()
 }
 
 /// A key must be the same in a header, a path and a body. A header loses the spaces at its ends, and

@@ -1,11 +1,16 @@
 //! The routes, and what every call passes through: its token, and the limits on its body.
 
+mod accounts;
 mod events;
 mod fields;
+mod holds;
 mod problem;
 mod reads;
+mod refunds;
+mod statements;
 mod transfers;
 mod views;
+mod writes;
 
 use std::{
     collections::BTreeSet,
@@ -16,22 +21,25 @@ use std::{
 use axum::{
     Router,
     body::{Body, Bytes, HttpBody},
-    extract::{FromRequestParts, Path, Request, State},
+    extract::{FromRequestParts, Path, Query, Request, State},
     http::{HeaderMap, HeaderValue, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
     routing::{MethodFilter, MethodRouter, get, on},
 };
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use kedge_client::Client;
-use kedge_ledger::AccountId;
-use kedge_teller::{Failure, limits::Limit};
+use kedge_service::Mark;
+use kedge_teller::{Failure, TransferId, WaitFor, limits::Limit};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{sync::Semaphore, time::timeout};
 
 pub(crate) use self::events::Events;
 use self::problem::{Problem, Reason};
 pub use self::transfers::MAX_BATCH_TRANSFERS;
-use crate::{Action, Handle, Permit, TokenError, TokenSecret, metrics::Metrics};
+use crate::{
+    Action, Handle, Permit, TokenError, TokenSecret, directory::Directory, metrics::Metrics,
+};
 
 /// How long a call waits, unless it says otherwise.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,11 +52,16 @@ const MAX_READING_BYTES: usize = 512 << 20;
 /// How long a body may take to arrive.
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// The operations that take query parameters.
+const WITH_QUERY: [&str; 5] =
+    ["getStatement", "listHolds", "listRefunds", "listEvents", "streamEvents"];
+
 const JSON: HeaderValue = HeaderValue::from_static("application/json");
 const OPENAPI: &str = include_str!("../../openapi.json");
 
 pub(crate) struct App {
-    client: Client,
+    pub(crate) client: Client,
+    pub(crate) directory: Directory,
     pub(crate) teller: Handle,
     pub(crate) events: Events,
     pub(crate) metrics: Metrics,
@@ -62,17 +75,34 @@ struct Caller {
     app: Arc<App>,
     permit: Permit,
     head: Parts,
-    body: Body,
+    /// A body is not `Sync`.
+    body: Mutex<Body>,
+    wait_for: WaitFor,
+    /// How long its answer may take, from when it `began`, which is once its body has arrived.
+    timeout: Duration,
+    began: Instant,
 }
 
 pub(crate) fn routes(app: Arc<App>) -> Router {
-    use Action::{Cancel, Metrics, Pay, Read};
+    use Action::{Cancel, Freeze, Hold, Lend, Metrics, Open, Pay, Read, Refund, Rekey};
+    let update = guarded_by_any("updateAccount", [Freeze, Rekey, Lend], accounts::update);
     Router::new()
         .route("/v1/transfers", guarded("createTransfer", Pay, transfers::create))
         .route("/v1/transfers/batch", guarded("createTransfers", Pay, transfers::create_many))
         .route("/v1/transfers/{id}", guarded("getTransfer", Read, reads::transfer))
-        .route("/v1/accounts/{id}", guarded("getAccount", Read, reads::account))
-        .route("/v1/accounts/{id}/statement", guarded(reads::STATEMENT, Read, reads::statement))
+        .route("/v1/transfers/{id}/refunds", guarded("createRefund", Refund, refunds::create))
+        .route("/v1/transfers/{id}/refunds", guarded("listRefunds", Read, refunds::list))
+        .route("/v1/sweeps", guarded("createSweep", Pay, transfers::sweep))
+        .route("/v1/exchanges", guarded("createExchange", Pay, transfers::exchange))
+        .route("/v1/holds", guarded("createHold", Hold, holds::create))
+        .route("/v1/holds/{id}", guarded("getHold", Read, holds::read))
+        .route("/v1/holds/{id}/capture", guarded("captureHold", Hold, holds::capture))
+        .route("/v1/holds/{id}/release", guarded("releaseHold", Hold, holds::release))
+        .route("/v1/currencies", guarded("listCurrencies", Read, accounts::currencies))
+        .route("/v1/accounts", guarded("createAccount", Open, accounts::open))
+        .route("/v1/accounts/{id}", guarded("getAccount", Read, accounts::read).merge(update))
+        .route("/v1/accounts/{id}/holds", guarded("listHolds", Read, holds::list))
+        .route("/v1/accounts/{id}/statement", guarded("getStatement", Read, statements::read))
         .route("/v1/accounts/{id}/keys/{key}", guarded("getKey", Read, reads::key))
         .route(
             "/v1/accounts/{id}/keys/{key}/cancel",
@@ -95,21 +125,40 @@ fn guarded<F: Future<Output = Result<Response, Problem>> + Send + 'static>(
     action: Action,
     handler: fn(Caller) -> F,
 ) -> MethodRouter<Arc<App>> {
-    let is_write = matches!(action, Action::Pay | Action::Cancel);
-    let method = if is_write { MethodFilter::POST } else { MethodFilter::GET };
+    guarded_by_any(operation, [action], handler)
+}
+
+/// A route that needs one of `actions`, which go with one method. Its handler checks which.
+fn guarded_by_any<
+    const N: usize,
+    F: Future<Output = Result<Response, Problem>> + Send + 'static,
+>(
+    operation: &'static str,
+    actions: [Action; N],
+    handler: fn(Caller) -> F,
+) -> MethodRouter<Arc<App>> {
+    use Action::{Cancel, Freeze, Hold, Lend, Open, Pay, Refund, Rekey};
+    let method = match actions[0] {
+        Pay | Cancel | Open | Hold | Refund => MethodFilter::POST,
+        Freeze | Rekey | Lend => MethodFilter::PATCH,
+        _ => MethodFilter::GET,
+    };
     on(method, async move |State(app): State<Arc<App>>, request: Request| {
-        let start = Instant::now();
+        let began = Instant::now();
         let (head, body) = request.into_parts();
-        let response = match app.admit(operation, action, &head) {
+        let response = match app.admit(operation, &actions, &head) {
             Ok(permit) => {
-                handler(Caller { app: app.clone(), permit, head, body }).await.into_response()
+                let (app, wait_for, timeout) = (app.clone(), WaitFor::default(), DEFAULT_TIMEOUT);
+                let caller =
+                    Caller { app, permit, head, body: Mutex::new(body), wait_for, timeout, began };
+                handler(caller).await.into_response()
             }
             Err(problem) => {
                 discard(body).await;
                 problem.into_response()
             }
         };
-        app.metrics.note_call(operation, response.status().as_u16(), start.elapsed());
+        app.metrics.note_call(operation, response.status().as_u16(), began.elapsed());
         response
     })
 }
@@ -142,7 +191,17 @@ impl App {
     ) -> Self {
         let metrics = Metrics::new(teller.vitals.clone());
         let reading_bytes = Semaphore::new(MAX_READING_BYTES);
-        Self { client, teller, events, metrics, token_secret, revoked_tokens, reading_bytes }
+        let directory = Directory::new(&client);
+        Self {
+            client,
+            directory,
+            teller,
+            events,
+            metrics,
+            token_secret,
+            revoked_tokens,
+            reading_bytes,
+        }
     }
 
     pub(crate) fn permit(&self, headers: &HeaderMap) -> Result<Permit, TokenError> {
@@ -158,18 +217,21 @@ impl App {
         Ok(permit)
     }
 
-    fn admit(&self, operation: &str, action: Action, head: &Parts) -> Result<Permit, Problem> {
+    /// What the ids of this ledger's transfers and holds end with.
+    fn mark(&self) -> Option<Mark> {
+        TransferId::mark_on(self.client.genesis())
+    }
+
+    fn admit(&self, operation: &str, actions: &[Action], head: &Parts) -> Result<Permit, Problem> {
         let permit = self.permit(&head.headers)?;
-        if !permit.actions.contains(&action) {
-            let detail = format!("the token does not allow the action `{action}`");
-            return Err(Problem::new(Reason::Forbidden, detail));
+        if !actions.iter().any(|action| permit.actions.contains(action)) {
+            return Err(Problem::lacks(actions[0]));
         }
-        if action == Action::Read && self.teller.vitals.is_strained.load(Ordering::Relaxed) {
+        if actions == [Action::Read] && self.teller.vitals.is_strained.load(Ordering::Relaxed) {
             return Err(Failure::Full(Limit::Reads).into());
         }
         // One that was ignored would get the answer to another question than the caller asked.
-        let has_parameters = operation == reads::STATEMENT || action == Action::Events;
-        if !has_parameters && head.uri.query().is_some_and(|it| !it.is_empty()) {
+        if !WITH_QUERY.contains(&operation) && head.uri.query().is_some_and(|it| !it.is_empty()) {
             return Err(Problem::malformed("this call takes no query parameters"));
         }
         Ok(permit)
@@ -177,11 +239,9 @@ impl App {
 }
 
 impl Caller {
-    fn may_use(&self, account: AccountId) -> Result<(), Problem> {
-        if self.permit.covers(account) {
-            return Ok(());
-        }
-        Err(Problem::new(Reason::Forbidden, format!("the token does not cover account {account}")))
+    fn query<T: DeserializeOwned>(&self) -> Result<T, Problem> {
+        let query = Query::try_from_uri(&self.head.uri);
+        query.map(|Query(it)| it).map_err(|rejection| Problem::malformed(rejection.body_text()))
     }
 
     async fn path<T: DeserializeOwned + Send>(&mut self) -> Result<T, Problem> {
@@ -191,7 +251,7 @@ impl Caller {
 
     async fn body(&mut self) -> Result<Bytes, Problem> {
         let too_large = || Problem::new(Reason::TooLarge, "a body can have at most 4 MiB");
-        let body = std::mem::take(&mut self.body);
+        let body = std::mem::take(self.body.get_mut());
         let length = body.size_hint().upper().unwrap_or(MAX_BODY_BYTES as u64);
         if length > MAX_BODY_BYTES as u64 {
             discard(body).await;
@@ -202,7 +262,10 @@ impl Caller {
             Limited::new(body, MAX_BODY_BYTES).collect().await
         };
         match timeout(BODY_TIMEOUT, read).await {
-            Ok(Ok(body)) => Ok(body.to_bytes()),
+            Ok(Ok(body)) => {
+                self.began = Instant::now();
+                Ok(body.to_bytes())
+            }
             Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
             Ok(Err(_)) => Err(Problem::malformed("the body broke off")),
             Err(_) => {

@@ -1,18 +1,18 @@
 //! Errors, as RFC 9457 has them.
 
-use std::{fmt::Display, time::Duration};
+use std::{fmt::Display, sync::Arc, time::Duration};
 
 use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
 use kedge_client::Error;
-use kedge_service::Refusal;
-use kedge_teller::{Failure, Transfer};
+use kedge_service::{Cursor, Refusal};
+use kedge_teller::{Failure, InvalidPayment, Transfer};
 use serde::{Serialize, Serializer};
 
 use super::{respond, views::TransferView};
-use crate::TokenError;
+use crate::{Action, TokenError, directory::Currencies};
 
 /// The most characters of an explanation. A parser's may quote the request.
 const MAX_DETAIL_CHARACTERS: usize = 512;
@@ -22,7 +22,14 @@ pub(super) struct Problem {
     status: StatusCode,
     pub(super) reason: Reason,
     detail: String,
-    transfer: Option<Box<Transfer>>,
+    extra: Option<Box<Extra>>,
+}
+
+enum Extra {
+    /// The outcome so far.
+    Transfer(Transfer, Arc<Currencies>),
+    /// Where what is left of a statement begins.
+    Kept(Cursor),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, strum::IntoStaticStr, strum::VariantNames)]
@@ -47,6 +54,14 @@ pub(super) enum Reason {
     Unavailable,
     Unknown,
     WaitTimedOut,
+    NeedsOperator,
+    NameTaken,
+    KeyCancelled,
+    ExceedsHold,
+    ExceedsRefundable,
+    NotCredited,
+    NotRefundable,
+    CannotFund,
 }
 
 impl Reason {
@@ -59,14 +74,23 @@ impl Reason {
             }
             Self::Forbidden | Self::NotOwner => StatusCode::FORBIDDEN,
             Self::NotFound | Self::NoSuchAccount | Self::NoSuchPayee => StatusCode::NOT_FOUND,
-            Self::KeyReused | Self::NotKept | Self::RestoredLedger => StatusCode::CONFLICT,
+            Self::KeyReused
+            | Self::NotKept
+            | Self::RestoredLedger
+            | Self::NameTaken
+            | Self::KeyCancelled
+            | Self::ExceedsHold
+            | Self::ExceedsRefundable
+            | Self::NotCredited
+            | Self::NotRefundable
+            | Self::CannotFund => StatusCode::CONFLICT,
             Self::Overloaded | Self::DestinationBusy => StatusCode::TOO_MANY_REQUESTS,
-            Self::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Self::Unavailable | Self::NeedsOperator => StatusCode::SERVICE_UNAVAILABLE,
             Self::Unknown | Self::WaitTimedOut => StatusCode::GATEWAY_TIMEOUT,
         }
     }
 
-    fn is_transient(self) -> bool {
+    pub(super) fn is_transient(self) -> bool {
         self.status() == StatusCode::TOO_MANY_REQUESTS || self.status().is_server_error()
     }
 }
@@ -74,18 +98,28 @@ impl Reason {
 impl Problem {
     pub(super) fn new(reason: Reason, detail: impl Display) -> Self {
         let detail = format!("{:.MAX_DETAIL_CHARACTERS$}", detail.to_string());
-        Self { status: reason.status(), reason, detail, transfer: None }
+        Self { status: reason.status(), reason, detail, extra: None }
     }
 
     pub(super) fn malformed(detail: impl Display) -> Self {
         Self::new(Reason::Malformed, detail)
     }
 
+    pub(super) fn lacks(action: Action) -> Self {
+        Self::new(Reason::Forbidden, format!("the token does not allow the action `{action}`"))
+    }
+
+    /// It does not say which account, since that may be more than the caller knows.
+    pub(super) fn uncovered() -> Self {
+        Self::new(Reason::Forbidden, "the token does not cover the account that this call needs")
+    }
+
     /// It is no success, because a caller that asked to wait takes a success to mean that it has.
-    pub(super) fn unfinished(transfer: Transfer) -> Self {
+    pub(super) fn unfinished(transfer: Transfer, currencies: Arc<Currencies>) -> Self {
         let detail = "the key has an outcome, but the wait did not end in time; send the same \
                       request with the same key to go on waiting";
-        Self { transfer: Some(Box::new(transfer)), ..Self::new(Reason::WaitTimedOut, detail) }
+        let extra = Some(Box::new(Extra::Transfer(transfer, currencies)));
+        Self { extra, ..Self::new(Reason::WaitTimedOut, detail) }
     }
 
     /// Says which transfer of a batch it is about.
@@ -110,14 +144,30 @@ impl From<TokenError> for Problem {
     }
 }
 
+impl From<InvalidPayment> for Problem {
+    fn from(why: InvalidPayment) -> Self {
+        Self::malformed(why)
+    }
+}
+
 impl From<Failure> for Problem {
     fn from(failure: Failure) -> Self {
         let reason = match failure {
             Failure::KeyReused => Reason::KeyReused,
-            Failure::NotFound => Reason::NotFound,
-            Failure::NoSuchAccount(_) => Reason::NoSuchAccount,
+            Failure::NotFound | Failure::NoSuchHold | Failure::NoSuchLeg => Reason::NotFound,
+            Failure::NoSuchAccount(_) | Failure::NoSuchName => Reason::NoSuchAccount,
             Failure::NoSuchPayee(_) => Reason::NoSuchPayee,
-            Failure::NotOwner(_) => Reason::NotOwner,
+            Failure::NotOwner(_) | Failure::NotAllowed(_) | Failure::NoOfficer => Reason::NotOwner,
+            Failure::WhichLeg => Reason::Malformed,
+            Failure::NameTaken => Reason::NameTaken,
+            Failure::ExceedsHold(_) => Reason::ExceedsHold,
+            Failure::ExceedsRefundable(_) => Reason::ExceedsRefundable,
+            Failure::NotCredited => Reason::NotCredited,
+            Failure::NotRefundable => Reason::NotRefundable,
+            Failure::CannotFund(_) | Failure::NoLender => Reason::CannotFund,
+            Failure::Unavailable(Some(refusal @ Refusal::NeedsOperator)) => {
+                return Error::Refused(refusal).into();
+            }
             Failure::DestinationBusy => Reason::DestinationBusy,
             Failure::Full(_) | Failure::Unavailable(Some(Refusal::Overloaded { .. })) => {
                 Reason::Overloaded
@@ -125,7 +175,7 @@ impl From<Failure> for Problem {
             Failure::Restored => Reason::RestoredLedger,
             Failure::Refused(refusal) => return Error::Refused(refusal).into(),
             Failure::BadLane(_) | Failure::Unavailable(_) => Reason::Unavailable,
-            Failure::Unknown => Reason::Unknown,
+            Failure::Unknown | Failure::Overtaken => Reason::Unknown,
         };
         Self::new(reason, failure)
     }
@@ -135,7 +185,12 @@ impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         let reason = match error {
             Error::Refused(Refusal::NoSuchAccount(_)) => Reason::NoSuchAccount,
+            Error::Refused(Refusal::Pruned(kept)) if kept != Cursor::default() => {
+                let extra = Some(Box::new(Extra::Kept(kept)));
+                return Self { extra, ..Self::new(Reason::NotKept, error) };
+            }
             Error::Refused(Refusal::NotKept | Refusal::Pruned(_)) => Reason::NotKept,
+            Error::Refused(Refusal::NeedsOperator) => Reason::NeedsOperator,
             Error::Refused(Refusal::TooLarge) => Reason::TooLarge,
             Error::Refused(Refusal::Overloaded { .. }) => Reason::Overloaded,
             Error::Malformed(_) | Error::OtherLedger => Reason::Malformed,
@@ -162,9 +217,16 @@ impl Serialize for Problem {
             retry_after_ms: Option<u128>,
             #[serde(skip_serializing_if = "Option::is_none")]
             transfer: Option<TransferView<'a>>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            from: Option<String>,
         }
 
         let reason: &str = self.reason.into();
+        let (transfer, from) = match self.extra.as_deref() {
+            Some(Extra::Transfer(it, known)) => (Some(TransferView::new(it, known)), None),
+            Some(Extra::Kept(cursor)) => (None, Some(cursor.to_string())),
+            None => (None, None),
+        };
         let view = View {
             r#type: format!("urn:kedge:problem:{reason}"),
             title: reason.replace('_', " "),
@@ -177,7 +239,8 @@ impl Serialize for Problem {
                 _ => "refused",
             },
             retry_after_ms: self.reason.is_transient().then_some(RETRY_AFTER.as_millis()),
-            transfer: self.transfer.as_deref().map(TransferView::new),
+            transfer,
+            from,
         };
         view.serialize(serializer)
     }

@@ -1,21 +1,22 @@
-//! The calls that use a key: a transfer, a batch of them, and a cancellation.
+//! The calls that pay: a transfer, a batch of them, a sweep and an exchange. Also a key's cancellation.
 
 use std::{borrow::Cow, sync::atomic::Ordering};
 
 use axum::{http::StatusCode, response::Response};
-use kedge_ledger::{AccountId, Amount, Key, Reference, ScopedKey, Timestamp};
-use kedge_teller::{
-    Answer, Call, Failure, Payment, Payout, Status, Task, Transfer, WaitFor, limits::Limit,
-};
+use kedge_ledger::{Amount, Key, Leg, Reference, ScopedKey, Timestamp};
+use kedge_service::Naming;
+use kedge_teller::{Answer, Call, Failure, Payment, Payout, Task, WaitFor, limits::Limit};
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value;
 
 use super::{
-    App, Caller, Problem, Reason,
-    fields::{self, Text, Timeout},
+    Caller, Problem, Reason,
+    fields::{self, Code, Text, Timeout},
     parse, respond,
-    views::{TRANSFER_BYTES, TransferView, status_word},
+    views::{TRANSFER_BYTES, TransferView},
+    writes::{Names, currency_in, key_of_other_content, result_word, write_request},
 };
+use crate::directory::Currencies;
 
 /// The most transfers in one call.
 pub const MAX_BATCH_TRANSFERS: usize = 1000;
@@ -26,9 +27,10 @@ pub const MAX_BATCH_TRANSFERS: usize = 1000;
 struct TransferRequest<'a> {
     #[serde(borrow)]
     key: Option<KeyText<'a>>,
-    from: Text<AccountId>,
-    to: Option<Text<AccountId>>,
+    from: Text<Naming>,
+    to: Option<Text<Naming>>,
     amount: Option<Text<Amount>>,
+    currency: Option<Text<Code>>,
     reference: Option<Text<Reference>>,
     legs: Option<Vec<LegRequest>>,
     metadata: Option<Value>,
@@ -40,10 +42,10 @@ struct TransferRequest<'a> {
 #[derive(Deserialize)]
 struct KeyText<'a>(#[serde(borrow)] Cow<'a, str>);
 
-#[derive(Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct LegRequest {
-    to: Text<AccountId>,
+pub(super) struct LegRequest {
+    pub(super) to: Text<Naming>,
     amount: Text<Amount>,
     reference: Option<Text<Reference>>,
 }
@@ -59,6 +61,32 @@ struct BatchRequest<'a> {
     timeout_ms: Timeout,
 }
 
+write_request! {
+    struct SweepRequest {
+        from: Text<Naming>,
+        to: Text<Naming>,
+        currency: Option<Text<Code>>,
+        reference: Option<Text<Reference>>,
+    }
+}
+
+write_request! {
+    struct ExchangeRequest {
+        sell: Side,
+        buy: Side,
+    }
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Side {
+    from: Text<Naming>,
+    to: Text<Naming>,
+    amount: Text<Amount>,
+    currency: Option<Text<Code>>,
+    reference: Option<Text<Reference>>,
+}
+
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Wait {
@@ -71,7 +99,15 @@ struct BatchResponse<'a> {
     transfers: Vec<BatchResult<'a>>,
 }
 
-struct BatchResult<'a>(Cow<'a, str>, Result<Transfer, Problem>);
+struct BatchResult<'a>(Cow<'a, str>, Result<Answer, Problem>, &'a Currencies);
+
+/// What is done about a transfer of a batch that names an account which was not found.
+enum Setback {
+    /// It fails.
+    Fails(Problem),
+    /// Its key is read, and it fails if that is unused.
+    FailsIfUnused(Problem),
+}
 
 pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     let body = caller.body().await?;
@@ -81,24 +117,50 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
             "a single transfer's key goes only in the header `Idempotency-Key`",
         ));
     }
-    let wait = Wait {
-        wait_for: request.wait_for.unwrap_or_default(),
-        timeout_ms: request.timeout_ms.unwrap_or_default(),
-    };
-    let task = request.into_task(&caller, key)?;
+    caller.wait_for = request.wait_for.unwrap_or_default().0;
+    caller.timeout = request.timeout_ms.unwrap_or_default().0;
+    let currencies = caller.currencies_with([request.currency].into_iter()).await?;
+    let names = caller.names(request.accounts()).await;
+    let id = ScopedKey { scope: names.subject(&caller, request.from.0)?, key };
+    let task = request.into_task(id, &names, &currencies);
     // These hold on to the connection's buffer, and the wait can be long.
-    drop((body, caller.head));
-    let transfer = caller.app.write(task, wait).await?;
-    let is_declined = matches!(transfer.status, Status::Declined { .. });
-    let status = if is_declined { StatusCode::PAYMENT_REQUIRED } else { StatusCode::OK };
-    Ok(respond(status, &TransferView::new(&transfer), TRANSFER_BYTES))
+    drop((body, std::mem::take(&mut caller.head.headers), std::mem::take(&mut caller.head.uri)));
+    caller.show_outcome(caller.write(id, task).await?).await
+}
+
+pub(super) async fn sweep(mut caller: Caller) -> Result<Response, Problem> {
+    let (request, keyed) = SweepRequest::read(&mut caller).await?;
+    let SweepRequest { from: Text(from), to: Text(to), currency, reference, .. } = request;
+    let (currency, names) = (caller.currency(currency).await?, caller.names([from, to]).await);
+    let id = ScopedKey { scope: names.subject(&caller, from)?, key: keyed.key };
+    let reference = reference.unwrap_or_default().0;
+    let task =
+        names.payee(to).and_then(|to| Ok(Task::sweep((id.scope, to), currency, reference, keyed)?));
+    caller.show_outcome(caller.write(id, task).await?).await
+}
+
+pub(super) async fn exchange(mut caller: Caller) -> Result<Response, Problem> {
+    let (ExchangeRequest { sell, buy, .. }, keyed) = ExchangeRequest::read(&mut caller).await?;
+    let currencies = caller.currencies_with([sell.currency, buy.currency].into_iter()).await?;
+    let names = caller.names([sell.from, sell.to, buy.from, buy.to].map(|it| it.0)).await;
+    let id = ScopedKey { scope: names.subject(&caller, sell.from.0)?, key: keyed.key };
+    let leg = |Side { from, to, amount, currency, reference }| {
+        let (payer, currency) =
+            (names.subject(&caller, from.0)?, currency_in(&currencies, currency)?);
+        Ok::<Leg, Problem>(
+            LegRequest { to, amount, reference }.payout(&names)?.paid_by(payer, currency),
+        )
+    };
+    let task = leg(buy).and_then(|buy| Ok(Task::exchange(leg(sell)?, buy, keyed)?));
+    caller.show_outcome(caller.write(id, task).await?).await
 }
 
 pub(super) async fn cancel(mut caller: Caller) -> Result<Response, Problem> {
-    let (body, id) = (caller.body().await?, caller.scoped_key().await?);
+    let body = caller.body().await?;
     let wait = if body.is_empty() { Wait::default() } else { parse(&body)? };
-    let transfer = caller.app.write(Task::cancel(id), wait).await?;
-    Ok(respond(StatusCode::OK, &TransferView::new(&transfer), TRANSFER_BYTES))
+    (caller.wait_for, caller.timeout) = (wait.wait_for.0, wait.timeout_ms.0);
+    let id = caller.scoped_key().await?;
+    caller.show(caller.write(id, Ok(Task::cancel(id))).await?).await
 }
 
 /// One malformed or forbidden transfer has the whole batch refused. Past that, each has its own result.
@@ -109,73 +171,66 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
         return Err(Failure::Full(Limit::Open).into());
     }
     let BatchRequest { transfers, wait_for, timeout_ms } = parse(&body)?;
+    (caller.wait_for, caller.timeout) = (wait_for.0, timeout_ms.0);
     let count = transfers.len();
     if !(1..=MAX_BATCH_TRANSFERS).contains(&count) {
         let detail =
             format!("a batch has 1 to {MAX_BATCH_TRANSFERS} transfers, and this has {count}");
         return Err(Problem::malformed(detail));
     }
+    let currencies = caller.currencies_with(transfers.iter().map(|it| it.currency)).await?;
+    let names = caller.names(transfers.iter().flat_map(TransferRequest::accounts)).await;
     let (mut keys, mut tasks) = (Vec::with_capacity(count), Vec::with_capacity(count));
+    let mut setbacks = Vec::new();
     for (index, mut request) in transfers.into_iter().enumerate() {
         let (text, key) = request.take_batch_key().map_err(|problem| problem.at(index))?;
         keys.push(text);
-        tasks.push(request.into_task(&caller, key).map_err(|problem| problem.at(index))?);
+        let id = names.subject(&caller, request.from.0).map(|scope| ScopedKey { scope, key });
+        let known = id.as_ref().ok().copied();
+        match (id.and_then(|id| request.into_task(id, &names, &currencies)), known) {
+            (Ok(task), _) => tasks.push(task),
+            (Err(it), _) if matches!(it.reason, Reason::Malformed | Reason::Forbidden) => {
+                return Err(it.at(index));
+            }
+            (Err(problem), Some(id)) if problem.reason == Reason::NoSuchPayee => {
+                tasks.push(Task::read_key(id, false));
+                setbacks.push((index, Setback::FailsIfUnused(problem)));
+            }
+            (Err(problem), _) => setbacks.push((index, Setback::Fails(problem))),
+        }
     }
 
-    let call = Call { tasks, wait_for: wait_for.0, timeout: timeout_ms.0 };
-    let answers = caller.app.teller.call(call).await;
+    let call = Call { tasks, wait_for: caller.wait_for, timeout: caller.time_left() };
+    let mut answers = caller.app.teller.call(call).await;
     // A thousand problems cost more to write than a thousand payments, just when there is least to spare.
     if let Some(limit) = answers.limit_on_all() {
         caller.app.metrics.note_writes(Reason::Overloaded.into(), count);
         return Err(Failure::Full(limit).into());
     }
-    let answers = keys.into_iter().zip(answers);
-    let transfers = Vec::from_iter(answers.map(|(key, it)| BatchResult(key, transfer_in(it))));
+    let mut next = || match answers.next().expect("each task has its answer") {
+        Answer::Unfinished(transfer) => Err(Problem::unfinished(transfer, currencies.clone())),
+        Answer::Failed(failure) => Err(failure.into()),
+        answer => Ok(answer),
+    };
+    let mut setbacks = setbacks.into_iter().peekable();
+    let transfers = Vec::from_iter(keys.into_iter().enumerate().map(|(index, key)| {
+        let result = match setbacks.next_if(|it| it.0 == index) {
+            None => next(),
+            Some((_, Setback::Fails(problem))) => Err(problem),
+            Some((_, Setback::FailsIfUnused(problem))) => key_of_other_content(next(), problem),
+        };
+        BatchResult(key, result, &currencies)
+    }));
     for alike in transfers.chunk_by(|one, next| result_word(&one.1) == result_word(&next.1)) {
         caller.app.metrics.note_writes(result_word(&alike[0].1), alike.len());
     }
     Ok(respond(StatusCode::OK, &BatchResponse { transfers }, count * TRANSFER_BYTES))
 }
 
-pub(super) fn transfer_in(answer: Answer) -> Result<Transfer, Problem> {
-    match answer {
-        Answer::Transfer(transfer) => Ok(transfer),
-        Answer::Unfinished(transfer) => Err(Problem::unfinished(transfer)),
-        Answer::Failed(failure) => Err(failure.into()),
-        Answer::Account(_) => unreachable!("no account was asked for"),
-    }
-}
-
-fn result_word(result: &Result<Transfer, Problem>) -> &'static str {
-    result.as_ref().map_or_else(|problem| problem.reason.into(), |it| status_word(it.status))
-}
-
-impl App {
-    async fn write(&self, task: Task, wait: Wait) -> Result<Transfer, Problem> {
-        let call =
-            Call { tasks: vec![task], wait_for: wait.wait_for.0, timeout: wait.timeout_ms.0 };
-        let result = transfer_in(self.teller.call(call).await.next().expect("it has one task"));
-        self.metrics.note_writes(result_word(&result), 1);
-        result
-    }
-}
-
-impl Caller {
-    /// The account and the key in the path.
-    pub(super) async fn scoped_key(&mut self) -> Result<ScopedKey, Problem> {
-        let (Text(scope), key) = self.path::<(Text<AccountId>, String)>().await?;
-        self.may_use(scope)?;
-        Ok(ScopedKey { scope, key: fields::key(&key)? })
-    }
-
-    fn idempotency_key(&self) -> Result<Key, Problem> {
-        let mut values = self.head.headers.get_all("idempotency-key").iter();
-        let (Some(value), None) = (values.next(), values.next()) else {
-            let detail = "send one header `Idempotency-Key`, with a value that names this payment";
-            return Err(Problem::malformed(detail));
-        };
-        let text = str::from_utf8(value.as_bytes());
-        fields::key(text.map_err(|_| Problem::malformed("a key must be UTF-8"))?)
+impl LegRequest {
+    pub(super) fn payout(self, names: &Names) -> Result<Payout, Problem> {
+        let (to, reference) = (names.payee(self.to.0)?, self.reference.unwrap_or_default().0);
+        Ok(Payout { to, amount: self.amount.0, reference })
     }
 }
 
@@ -189,25 +244,29 @@ impl<'a> TransferRequest<'a> {
         fields::key(&text).map(|key| (text, key))
     }
 
-    fn into_task(self, caller: &Caller, key: Key) -> Result<Task, Problem> {
-        let Self { from: Text(from), to, amount, reference, legs, metadata, deadline, .. } = self;
-        caller.may_use(from)?;
-        let only_leg = match (to, amount, reference, &legs) {
-            (Some(to), Some(amount), _, None) => Some(LegRequest { to, amount, reference }),
-            (None, None, None, Some(_)) => None,
-            _ => {
-                return Err(Problem::malformed(
-                    "give `to`, `amount` and any `reference`, or else `legs`",
-                ));
-            }
+    fn accounts(&self) -> impl Iterator<Item = Naming> {
+        let payees = self.to.into_iter().chain(self.legs.iter().flatten().map(|leg| leg.to));
+        [self.from].into_iter().chain(payees).map(|it| it.0)
+    }
+
+    fn into_task(self, id: ScopedKey, names: &Names, known: &Currencies) -> Result<Task, Problem> {
+        let Self { to, amount, currency, reference, legs, metadata, deadline, .. } = self;
+        let ScopedKey { scope: from, key } = id;
+        let (currency, deadline) = (currency_in(known, currency)?, deadline.map(|it| it.0));
+        let metadata = fields::encode_metadata(metadata)?;
+        let pay = |legs: &[Payout]| {
+            let legs = legs.iter().copied();
+            Ok(Task::pay(Payment { from, key, currency, legs, deadline, metadata })?)
         };
-        let legs = only_leg.into_iter().chain(legs.into_iter().flatten()).map(|leg| Payout {
-            to: leg.to.0,
-            amount: leg.amount.0,
-            reference: leg.reference.unwrap_or_default().0,
-        });
-        let (deadline, metadata) = (deadline.map(|it| it.0), fields::encode_metadata(metadata)?);
-        Task::pay(Payment { from, key, legs, deadline, metadata }).map_err(Problem::malformed)
+        match (to, amount, reference, legs) {
+            (Some(to), Some(amount), _, None) => {
+                pay(&[LegRequest { to, amount, reference }.payout(names)?])
+            }
+            (None, None, None, Some(legs)) => {
+                pay(&legs.iter().map(|leg| leg.payout(names)).collect::<Result<Vec<_>, _>>()?)
+            }
+            _ => Err(Problem::malformed("give `to`, `amount` and any `reference`, or else `legs`")),
+        }
     }
 }
 
@@ -221,10 +280,13 @@ impl Serialize for BatchResult<'_> {
         }
 
         match self {
-            Self(key, Ok(transfer)) => {
-                TransferView::new(transfer).with_key(key).serialize(serializer)
+            Self(key, Ok(Answer::Transfer(transfer)), currencies) => {
+                TransferView::new(transfer, currencies).with_key(key).serialize(serializer)
             }
-            Self(key, Err(error)) => Failed { key, status: "error", error }.serialize(serializer),
+            Self(key, Err(error), _) => {
+                Failed { key, status: "error", error }.serialize(serializer)
+            }
+            _ => unreachable!("a transfer was asked for"),
         }
     }
 }

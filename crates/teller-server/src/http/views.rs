@@ -1,11 +1,12 @@
 //! A transfer as callers see it.
 
 use kedge_ledger::{AccountId, Amount, Decline};
-use kedge_teller::{LegStatus, Status, Transfer};
+use kedge_teller::{Content, HoldId, Kind, LegStatus, Status, Transfer, TransferId};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
-use super::fields::{MarkedId, Text, decode_metadata};
+use super::fields::{Marked, Text, decode_metadata};
+use crate::directory::Currencies;
 
 /// Room for a transfer with one leg, a key and a reference.
 pub(super) const TRANSFER_BYTES: usize = 256;
@@ -15,7 +16,9 @@ pub(super) struct TransferView<'a> {
     /// Only in a batch.
     #[serde(skip_serializing_if = "Option::is_none")]
     key: Option<&'a str>,
-    id: Text<MarkedId>,
+    id: Text<Marked<TransferId>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    kind: Option<&'static str>,
     status: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     reason: Option<&'static str>,
@@ -25,17 +28,27 @@ pub(super) struct TransferView<'a> {
     replayed: bool,
     from: Text<AccountId>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    currency: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    hold: Option<Text<Marked<HoldId>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refund_of: Option<Text<Marked<TransferId>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     legs: Option<Legs<'a>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     metadata: Option<Value>,
 }
 
-struct Legs<'a>(&'a Transfer);
+struct Legs<'a>(&'a Transfer, &'a Currencies);
 
 #[derive(Serialize)]
-struct LegView {
+struct LegView<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    from: Option<Text<AccountId>>,
     to: Text<AccountId>,
     amount: Text<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    currency: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     reference: Option<String>,
     status: &'static str,
@@ -46,23 +59,35 @@ impl<'a> TransferView<'a> {
         Self { key: Some(key), ..self }
     }
 
-    pub(super) fn new(transfer: &'a Transfer) -> Self {
+    pub(super) fn new(transfer: &'a Transfer, known: &'a Currencies) -> Self {
         let &Transfer { id, mark, status, is_final, replayed, ref content, .. } = transfer;
         let (leg, reason) = match status {
             Status::Declined { leg, reason } => (Some(leg), Some(decline_word(reason))),
             _ => (None, None),
         };
+        let content = content.as_ref();
+        let kind = content.and_then(Content::kind);
+        let payer = content.and_then(Content::released).map_or(id.payer(), |it| it.payee);
+        // The legs of an exchange have one each.
+        let currency = content.and_then(Content::currency).filter(|_| kind != Some(Kind::Exchange));
+        let refund_of = content.and_then(Content::refund_of).map(TransferId::Nonce);
         Self {
             key: None,
-            id: Text(MarkedId(id, mark)),
+            id: Text(Marked(id, mark)),
+            kind: kind.map(Into::into),
             status: status_word(status),
             reason,
             leg,
             is_final,
             replayed,
-            from: Text(id.payer()),
-            legs: content.is_some().then_some(Legs(transfer)),
-            metadata: content.as_ref().and_then(|content| decode_metadata(&content.metadata)),
+            from: Text(payer),
+            currency: currency.and_then(|it| known.code(it)),
+            hold: content
+                .and_then(Content::hold)
+                .map(|hold| Text(Marked(HoldId { payer, hold }, mark))),
+            refund_of: refund_of.map(|it| Text(Marked(it, mark))),
+            legs: content.is_some().then_some(Legs(transfer, known)),
+            metadata: content.and_then(|content| decode_metadata(&content.metadata)),
         }
     }
 }
@@ -70,9 +95,12 @@ impl<'a> TransferView<'a> {
 impl Serialize for Legs<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let legs = self.0.content.iter().flat_map(|content| content.legs()).enumerate();
+        let is_exchange = self.0.content.as_ref().and_then(Content::kind) == Some(Kind::Exchange);
         serializer.collect_seq(legs.map(|(index, leg)| LegView {
+            from: is_exchange.then_some(Text(leg.payer)),
             to: Text(leg.payee),
             amount: Text(leg.amount),
+            currency: is_exchange.then(|| self.1.code(leg.currency)).flatten(),
             reference: leg.reference.note(),
             status: match self.0.legs.get(index) {
                 Some(LegStatus::Credited) => "credited",
@@ -91,6 +119,7 @@ pub(super) fn status_word(status: Status) -> &'static str {
         Status::Returned => "returned",
         Status::PartlyReturned => "partly_returned",
         Status::Cancelled => "cancelled",
+        Status::Done => "done",
         Status::Declined { .. } => "declined",
     }
 }

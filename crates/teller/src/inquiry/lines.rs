@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use kedge_ledger::{AccountId, ShardId};
-use kedge_service::{Bulk, KeyLookup, MAX_BULK, MAX_KEYS, MAX_PLACES, Query, Request};
+use kedge_ledger::{BucketId, ScopedKey, ShardId};
+use kedge_service::{
+    Bulk, Catalog, DeepLookup, KeyLookup, MAX_BULK, MAX_KEYS, MAX_PLACES, Naming, Query, Request,
+};
 
 use crate::{
     Question, Teller,
     calls::{Item, ItemId},
+    lookup::SECOND_KEY,
     queue::FairQueue,
+    task::Work,
     teller::Purpose,
     window::Window,
 };
@@ -25,7 +29,18 @@ pub(crate) enum Topic {
     Retrace,
     /// What became of keys, linearizably.
     KeyRead,
+    /// The same in all history since a block.
+    OldKeys,
+    /// The same, of an earlier home.
+    OldRetrace,
+    /// Whether payees can be paid.
+    Payees,
     Accounts,
+    /// Which accounts have some names.
+    Names,
+    Holds,
+    /// One task's own question.
+    Single,
     /// What requests asked for, and their legs' records.
     Content,
     /// What has become of receipts so far.
@@ -36,7 +51,7 @@ pub(crate) enum Topic {
     Recall,
 }
 
-/// A task, or one of its legs.
+/// A task, or one of its legs, steps or keys.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Entry {
     pub(crate) item: ItemId,
@@ -56,14 +71,31 @@ pub(super) struct Line {
 }
 
 impl Topic {
-    /// How many members must answer. With two, one that lies cannot have a key paid twice.
+    /// What is asked first about `work`, unless that is a procedure.
+    pub(crate) fn first_of(work: &Work) -> Option<Self> {
+        Some(match work {
+            Work::Write(_) => Self::Lookup,
+            Work::Replay { .. } | Work::ReadKey { .. } => Self::KeyRead,
+            Work::ReadOldKey { .. } => Self::OldKeys,
+            Work::ReadRecord(_) => Self::Content,
+            Work::ReadAccount(Naming::Number(_)) => Self::Accounts,
+            Work::ReadAccount(Naming::Name(_)) => Self::Names,
+            Work::ReadHold(_) => Self::Holds,
+            Work::Ask(..) => Self::Single,
+            Work::Run(_) => return None,
+        })
+    }
+
+    /// How many members must answer. With two, one that lies can neither have a key paid twice, nor
+    /// choose who is paid.
     pub(super) fn members(self) -> usize {
-        if matches!(self, Self::Lookup | Self::Retrace) { 2 } else { 1 }
+        use Topic::{Holds, Lookup, Names, OldKeys, OldRetrace, Retrace};
+        if matches!(self, Lookup | Retrace | OldKeys | OldRetrace | Names | Holds) { 2 } else { 1 }
     }
 
     /// How long a member may take before another is asked as well.
     pub(super) fn hedge_delay(self) -> Duration {
-        let reads_a_block = matches!(self, Self::Content | Self::Recall);
+        let reads_a_block = matches!(self, Self::Content | Self::Recall | Self::Single);
         Duration::from_millis(if reads_a_block { 600 } else { 150 })
     }
 
@@ -71,9 +103,15 @@ impl Topic {
     fn limits(self) -> (usize, u32) {
         match self {
             Self::Lookup | Self::Retrace | Self::KeyRead => (MAX_KEYS, 4),
-            Self::Accounts | Self::Arrivals | Self::Deliveries => (MAX_BULK, 4),
+            Self::OldKeys | Self::OldRetrace => (MAX_KEYS, 32),
+            Self::Payees
+            | Self::Accounts
+            | Self::Names
+            | Self::Holds
+            | Self::Arrivals
+            | Self::Deliveries => (MAX_BULK, 4),
             Self::Content => (MAX_PLACES, 4),
-            Self::Recall => (1, 32),
+            Self::Recall | Self::Single => (1, 32),
         }
     }
 }
@@ -83,11 +121,14 @@ impl Teller {
     pub(crate) fn enqueue(&mut self, topic: Topic, entry: Entry) {
         let Some(item) = self.calls.get(entry.item) else { return };
         let scope = item.work.key().map(|id| id.scope);
-        let home = |account: AccountId| self.homes[account.bucket().index()];
+        let home = |bucket: BucketId| self.homes[bucket.index()];
         let shard = match topic {
-            Topic::Lookup | Topic::KeyRead => scope.map(home),
-            Topic::Retrace => item.earlier.map(|home| home.shard),
-            Topic::Accounts => item.account(entry.leg).map(home),
+            Topic::Lookup | Topic::KeyRead | Topic::OldKeys => scope.map(|it| home(it.bucket())),
+            Topic::Retrace | Topic::OldRetrace => item.earlier.map(|home| home.shard),
+            Topic::Payees | Topic::Accounts | Topic::Names => {
+                item.account(entry.leg).map(|it| home(it.bucket()))
+            }
+            Topic::Holds | Topic::Single => Some(item.work.shard(&self.homes)),
             Topic::Content => item.place().map(|(shard, _)| shard),
             Topic::Arrivals | Topic::Deliveries | Topic::Recall => {
                 item.ticket(entry.leg).map(|ticket| ticket.destination)
@@ -154,18 +195,64 @@ impl Teller {
     fn ask_about(&mut self, shard: ShardId, topic: Topic, entries: Vec<Entry>) {
         let request = match topic {
             Topic::Lookup | Topic::KeyRead | Topic::Retrace => {
-                let epoch = |it: &Item| it.earlier.filter(|_| topic == Topic::Retrace);
-                let key = |it: &Item, _| Some((it.work.key()?, epoch(it).map(|home| home.epoch)));
-                let keys = self.gather(&entries, key);
-                Request::Keys(KeyLookup { keys, fresh: topic == Topic::KeyRead })
+                Request::Keys(self.lookup_of(topic, &entries))
             }
-            Topic::Accounts => Request::Bulk(Bulk::Accounts(self.gather(&entries, Item::account))),
+            Topic::OldKeys | Topic::OldRetrace => {
+                return self.ask_for_old_keys(shard, topic, entries);
+            }
+            Topic::Payees => {
+                let payee = |item: &Item, step| Some(item.payee(step)?.0);
+                Request::Bulk(Bulk::Accounts(self.gather(&entries, payee)))
+            }
+            Topic::Accounts | Topic::Names => {
+                Request::Catalog(Catalog::Accounts(self.gather(&entries, Item::account)))
+            }
+            Topic::Holds => {
+                let hold =
+                    |it: &Item, _| if let Work::ReadHold(id) = it.work { Some(id) } else { None };
+                Request::Catalog(Catalog::Holds(self.gather(&entries, hold)))
+            }
+            Topic::Single => {
+                let question = |it: &Item, _| match &it.work {
+                    Work::Ask(_, request) => Some(Request::clone(request)),
+                    _ => None,
+                };
+                self.gather(&entries, question).remove(0)
+            }
             Topic::Arrivals => Request::Bulk(Bulk::Arrivals(self.gather(&entries, Item::ticket))),
             Topic::Recall => Request::Delivery(self.gather(&entries, Item::ticket)[0]),
             Topic::Deliveries => return self.watch_deliveries(shard, entries),
             Topic::Content => return self.ask_for_contents(shard, entries),
         };
         self.begin_inquiry(shard, topic, entries, request);
+    }
+
+    fn lookup_of(&mut self, topic: Topic, entries: &[Entry]) -> KeyLookup {
+        let is_earlier = matches!(topic, Topic::Retrace | Topic::OldRetrace);
+        let key = |item: &Item, part| {
+            let id = item.work.key()?;
+            let key = if part == SECOND_KEY { item.work.request()?.second_key? } else { id.key };
+            let epoch = item.earlier.filter(|_| is_earlier).map(|home| home.epoch);
+            Some((ScopedKey { key, ..id }, epoch))
+        };
+        let fresh = matches!(topic, Topic::KeyRead | Topic::OldKeys);
+        KeyLookup { keys: self.gather(entries, key), fresh }
+    }
+
+    /// Asks one question for each block that a search begins at.
+    fn ask_for_old_keys(&mut self, shard: ShardId, topic: Topic, entries: Vec<Entry>) {
+        let since = |item: &Item, _| match item.work {
+            Work::ReadOldKey { since, .. } => Some(since),
+            _ => None,
+        };
+        let mut dated = Vec::from_iter(self.gather(&entries, since).into_iter().zip(entries));
+        dated.sort_by_key(|&(since, _)| since);
+        for alike in dated.chunk_by(|one, next| one.0 == next.0) {
+            let entries = Vec::from_iter(alike.iter().map(|&(_, entry)| entry));
+            let (lookup, since) = (self.lookup_of(topic, &entries), Some(alike[0].0));
+            let request = Request::DeepKeys(DeepLookup { lookup, since });
+            self.begin_inquiry(shard, topic, entries, request);
+        }
     }
 
     /// Asks one question for each block.

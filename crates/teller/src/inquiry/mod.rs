@@ -6,7 +6,9 @@ mod ranking;
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_ledger::{MAJORITY, SEATS, Seat, ShardId};
-use kedge_service::{Bulk, BulkReply, Query, Refusal, Reply, Request};
+use kedge_service::{
+    Arrival, Bulk, BulkReply, Catalog, CatalogReply, DeepLookup, Query, Refusal, Reply, Request,
+};
 use rand::{RngExt, seq::IteratorRandom};
 
 use self::lines::Line;
@@ -14,10 +16,16 @@ pub(crate) use self::{
     lines::{Entry, Topic},
     ranking::Ranking,
 };
-use crate::{Failure, Question, Response, Teller, Time, leader::QUESTION_TIMEOUT, teller::Purpose};
+use crate::{
+    Failure, Question, Response, Teller, Time, calls::End, leader::QUESTION_TIMEOUT,
+    teller::Purpose,
+};
 
 /// The least time between two questions about a silent shard's buckets.
 const MAP_INTERVAL: Duration = Duration::from_millis(500);
+/// A leg is called in flight once its payee's shard has been silent about it for this long, or has
+/// failed so many times in a row, which takes about as long.
+const ARRIVAL_PATIENCE: (Duration, u8) = (Duration::from_secs(1), 16);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct InquiryId(u64);
@@ -125,7 +133,11 @@ impl Teller {
                 return;
             }
             Some(Err(kedge_service::Failure::Refused(refusal))) => {
-                view.obstacle = Some(refusal);
+                if inquiry.topic == Topic::Single && is_about_account(refusal) {
+                    let entry = self.close_inquiry(id).entries[0];
+                    return self.handle_refused_question(entry, refusal);
+                }
+                view.note_refusal(refusal);
                 inquiry.has_pruned[seat.index()] =
                     matches!(refusal, Refusal::Pruned(_) | Refusal::NotKept);
             }
@@ -137,7 +149,7 @@ impl Teller {
         if inquiry.has_pruned.iter().filter(|&&has| has).count() >= MAJORITY {
             for entry in self.close_inquiry(id).entries {
                 // A write's key is used by now, and a refusal would be taken for a no.
-                match self.calls.get(entry.item).is_some_and(|item| item.work.request().is_some()) {
+                match self.calls.get(entry.item).is_some_and(|item| item.work.is_write()) {
                     true => self.expire(entry.item),
                     false => self.calls.fail(entry.item, Failure::Refused(Refusal::NotKept)),
                 }
@@ -162,7 +174,8 @@ impl Teller {
                     self.shards.entry(shard).or_default().ranking.note_wait(seat, age);
                 }
             }
-            if age >= QUESTION_TIMEOUT {
+            let is_overdue = inquiry.topic == Topic::Arrivals && age >= ARRIVAL_PATIENCE.0;
+            if age >= QUESTION_TIMEOUT || is_overdue {
                 self.give_up(id);
             } else if inquiry.is_engaged.contains(&false) {
                 self.ask_next(id);
@@ -198,9 +211,27 @@ impl Teller {
     }
 
     fn give_up(&mut self, id: InquiryId) {
-        let Inquiry { shard, topic, entries, .. } = self.close_inquiry(id);
-        entries.into_iter().for_each(|entry| self.retry(topic, entry));
+        let Inquiry { shard, topic, entries, began, .. } = self.close_inquiry(id);
+        let is_silent = self.now >= began + ARRIVAL_PATIENCE.0;
+        for entry in entries {
+            let retries = self.calls.get(entry.item).map_or(0, |item| item.retries);
+            if topic == Topic::Arrivals && (is_silent || retries >= ARRIVAL_PATIENCE.1) {
+                self.handle_arrival(entry, Arrival::Pending);
+            } else {
+                self.retry(topic, entry);
+            }
+        }
         self.ask_for_map(shard);
+    }
+
+    fn handle_refused_question(&mut self, entry: Entry, refusal: Refusal) {
+        let Refusal::Elsewhere(home) = refusal else {
+            return self.calls.fail(entry.item, Failure::Refused(refusal));
+        };
+        if let Some(bucket) = self.calls.get(entry.item).and_then(|item| item.work.bucket()) {
+            self.set_home(bucket, home.shard);
+        }
+        self.retry(Topic::Single, entry);
     }
 
     fn close_inquiry(&mut self, id: InquiryId) -> Inquiry {
@@ -218,14 +249,34 @@ impl Teller {
         mut replies: Vec<(Seat, Reply)>,
     ) {
         match (replies.remove(0), replies.pop()) {
+            ((_, reply), _) if topic == Topic::Single => {
+                self.calls.end(entries[0].item, End::Reply(Box::new(reply)));
+            }
             ((seat, Reply::Keys(report)), Some((other_seat, Reply::Keys(other)))) => {
                 self.handle_reports(topic, entries, [(seat, &report), (other_seat, &other)]);
             }
             ((seat, Reply::Keys(report)), None) => {
                 self.handle_reports(topic, entries, [(seat, &report); 2]);
             }
-            ((_, Reply::Bulk(BulkReply::Accounts(accounts))), _) => {
-                self.handle_accounts(entries, accounts);
+            ((_, Reply::Bulk(BulkReply::Accounts(found))), _) => {
+                entries.into_iter().zip(found).for_each(|(it, payee)| self.handle_payee(it, payee));
+            }
+            ((_, Reply::Catalog(CatalogReply::Accounts(found))), other) => {
+                let other = match &other {
+                    Some((_, Reply::Catalog(CatalogReply::Accounts(other)))) => other,
+                    _ => &found,
+                };
+                for (entry, (&one, &other)) in entries.into_iter().zip(found.iter().zip(other)) {
+                    self.handle_account(topic, entry, (one, other));
+                }
+            }
+            (
+                (_, Reply::Catalog(CatalogReply::Holds(found))),
+                Some((_, Reply::Catalog(CatalogReply::Holds(other)))),
+            ) => {
+                for (entry, pair) in entries.into_iter().zip(found.into_iter().zip(other)) {
+                    self.handle_hold(entry, pair);
+                }
             }
             ((_, Reply::Bulk(BulkReply::Progress { arrivals, .. })), _) => {
                 entries
@@ -244,15 +295,27 @@ impl Teller {
     }
 }
 
+/// Whether every member of the shard would say the same.
+fn is_about_account(refusal: Refusal) -> bool {
+    matches!(refusal, Refusal::Elsewhere(_) | Refusal::Earlier | Refusal::NoSuchAccount(_))
+}
+
 /// Whether `reply` is of the kind and length that `request` calls for.
 fn fits(shard: ShardId, request: &Request, reply: &Reply) -> bool {
     match (request, reply) {
-        (Request::Keys(lookup), Reply::Keys(report)) => {
-            report.seen.shard == shard && report.keys.len() == lookup.keys.len()
-        }
+        (
+            Request::Keys(lookup) | Request::DeepKeys(DeepLookup { lookup, .. }),
+            Reply::Keys(report),
+        ) => report.seen.shard == shard && report.keys.len() == lookup.keys.len(),
         (Request::Bulk(Bulk::Accounts(asked)), Reply::Bulk(BulkReply::Accounts(found))) => {
             asked.len() == found.len()
         }
+        (Request::Catalog(question), Reply::Catalog(reply)) => match (question, reply) {
+            (Catalog::Accounts(asked), CatalogReply::Accounts(found)) => asked.len() == found.len(),
+            (Catalog::Holds(asked), CatalogReply::Holds(found)) => asked.len() == found.len(),
+            (Catalog::HoldsOf { .. } | Catalog::Due { .. }, CatalogReply::Page(_)) => true,
+            _ => false,
+        },
         (
             Request::Bulk(Bulk::Arrivals(asked)),
             Reply::Bulk(BulkReply::Progress { arrivals, .. }),
@@ -260,7 +323,10 @@ fn fits(shard: ShardId, request: &Request, reply: &Reply) -> bool {
         (Request::Query(Query::Requests { indexes, .. }), Reply::Requests(found)) => {
             indexes.len() == found.len()
         }
-        (Request::Delivery(_), Reply::Record(_)) => true,
+        (
+            Request::Delivery(_) | Request::Order(_) | Request::Query(Query::Taken(_)),
+            Reply::Record(_),
+        ) => true,
         _ => false,
     }
 }

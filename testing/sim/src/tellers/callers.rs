@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use kedge_ledger::{AccountId, Amount, Height, Key, Reference, ScopedKey, Timestamp};
+use kedge_ledger::{AccountId, Amount, Currency, Height, Key, Reference, ScopedKey, Timestamp};
 use kedge_teller::{Answer, Call, Failure, LegStatus, Payment, Payout, Task, Transfer, WaitFor};
 
 use super::payers;
@@ -191,7 +191,8 @@ impl Callers {
         let clock = &world.machines.values().next().expect("there are nodes").clock;
         let soon = Timestamp(clock.read(world.now).wall.0 + dice.within(0..500_000));
         let deadline = dice.percent(15).then_some(soon);
-        Payment { from: id.scope, key: id.key, legs, deadline, metadata: vec![7; dice.index(3)] }
+        let (currency, metadata) = (Currency::FIRST, vec![7; dice.index(3)]);
+        Payment { from: id.scope, key: id.key, currency, legs, deadline, metadata }
     }
 }
 

@@ -1,0 +1,40 @@
+//! Releasing the holds that have expired. Every teller does, and they meet on the same keys.
+
+use std::time::Duration;
+
+use kedge_client::Client;
+use kedge_ledger::{ShardId, Timestamp};
+use kedge_teller::{Call, Task, WaitFor};
+use tokio::{task::JoinSet, time::sleep};
+
+use crate::Handle;
+
+/// The mean rest between two looks at one shard.
+const INTERVAL: Duration = Duration::from_secs(1);
+/// How long one look may take. What it leaves is found by the next.
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Each shard has a task of its own, so that one that is down holds up no other.
+pub(crate) async fn release_due_holds(teller: &Handle, client: &Client) -> ! {
+    let mut watchers = JoinSet::new();
+    loop {
+        let shards = ShardId::first(client.known_roster().committees.len());
+        for shard in shards.skip(watchers.len()) {
+            watchers.spawn(watch(teller.clone(), shard));
+        }
+        sleep(INTERVAL).await;
+    }
+}
+
+async fn watch(teller: Handle, shard: ShardId) {
+    loop {
+        sleep(INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+        let tasks = vec![Task::release_due(shard, now())];
+        teller.call(Call { tasks, wait_for: WaitFor::Acknowledged, timeout: TIMEOUT }).await;
+    }
+}
+
+/// The time by this machine's clock.
+pub(crate) fn now() -> Timestamp {
+    Timestamp(jiff::Timestamp::now().as_microsecond().try_into().unwrap_or(0))
+}

@@ -1,0 +1,180 @@
+//! Opening, changing and reading accounts, and listing the currencies.
+
+use axum::{http::StatusCode, response::Response};
+use kedge_ledger::{AccountId, AccountName, Amount, Currency, PublicKey, Role, ScopedKey};
+use kedge_service::Holder;
+use kedge_teller::{Answer, Change, CreditLine, NewAccount, Task, WaitFor};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::{
+    Caller, Problem, Reason,
+    fields::{self, Code, Text, Timeout},
+    parse, respond,
+    writes::{result_word, write_request},
+};
+use crate::Action;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct OpeningRequest {
+    name: Text<AccountName>,
+    currency: Option<Text<Code>>,
+    owner: Option<Text<PublicKey>>,
+    metadata: Option<Value>,
+    #[serde(default)]
+    wait_for: Text<WaitFor>,
+    #[serde(default)]
+    timeout_ms: Timeout,
+}
+
+write_request! {
+    struct UpdateRequest {
+        #[serde(default, deserialize_with = "fields::not_null")]
+        frozen: Option<bool>,
+        #[serde(default, deserialize_with = "fields::not_null")]
+        closed: Option<bool>,
+        #[serde(default, deserialize_with = "fields::not_null")]
+        owner: Option<Text<PublicKey>>,
+        #[serde(default, deserialize_with = "fields::not_null")]
+        limit: Option<Text<Amount>>,
+    }
+}
+
+#[derive(Serialize)]
+struct AccountView<'a> {
+    id: Text<AccountId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    currency: Option<&'a str>,
+    balance: String,
+    held: Text<Amount>,
+    limit: Text<Amount>,
+    available: Text<Amount>,
+    frozen: bool,
+    closed: bool,
+    owner: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    replayed: Option<bool>,
+}
+
+#[derive(Serialize)]
+struct CurrencyList<'a> {
+    currencies: Vec<CurrencyView<'a>>,
+}
+
+#[derive(Serialize)]
+struct CurrencyView<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    code: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    decimals: Option<u8>,
+    issuer: Text<AccountId>,
+    is_first: bool,
+}
+
+pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
+    let OpeningRequest { name: Text(name), currency, owner, metadata, wait_for, timeout_ms } =
+        parse(&caller.body().await?)?;
+    (caller.wait_for, caller.timeout) = (wait_for.0, timeout_ms.0);
+    if caller.permit.accounts.is_some() {
+        return Err(Problem::new(Reason::Forbidden, "opening takes a token for all accounts"));
+    }
+    let (currency, owner) = (caller.currency(currency).await?, owner.map(|it| it.0));
+    let metadata = fields::encode_metadata(metadata)?;
+    let result = caller.run(Task::open(NewAccount { name, currency, owner, metadata })?).await;
+    caller.app.metrics.note_writes(result_word(&result), 1);
+    let Answer::Changed { holder, replayed } = result? else { unreachable!("it opens an account") };
+    caller.app.directory.names.insert(name, holder.id);
+    caller.show_account(&holder, Some(replayed)).await
+}
+
+pub(super) async fn update(mut caller: Caller) -> Result<Response, Problem> {
+    let (request, keyed) = UpdateRequest::read(&mut caller).await?;
+    let UpdateRequest { frozen: is_frozen, closed: is_closed, owner, limit, .. } = request;
+    let needs = [
+        (Action::Freeze, is_frozen.or(is_closed).is_some()),
+        (Action::Rekey, owner.is_some()),
+        (Action::Lend, limit.is_some()),
+    ];
+    needs.into_iter().filter(|it| it.1).try_for_each(|(action, _)| caller.may(action))?;
+    let id = ScopedKey { scope: caller.account_in_path().await?, key: keyed.key };
+    let limit = match limit {
+        Some(Text(amount)) => {
+            Some(CreditLine { amount, lender: caller.lender_of(id.scope).await? })
+        }
+        None => None,
+    };
+    let change = Change { is_frozen, is_closed, owner: owner.map(|it| it.0), limit };
+    match caller.write(id, Ok(Task::update(id.scope, change, keyed)?)).await? {
+        Answer::Changed { holder, replayed } => caller.show_account(&holder, Some(replayed)).await,
+        Answer::Transfer(transfer) => caller.show_undone(transfer).await,
+        _ => unreachable!("it changes an account"),
+    }
+}
+
+pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
+    let id = caller.account_in_path().await?;
+    caller.show_account(&caller.holder(id).await?, None).await
+}
+
+pub(super) async fn currencies(caller: Caller) -> Result<Response, Problem> {
+    let known = caller.app.directory.refresh().await?;
+    let named = known.issues.iter().map(|issue| CurrencyView {
+        code: issue.code(),
+        decimals: Some(issue.decimals),
+        issuer: Text(issue.issuer.account),
+        is_first: issue.currency == Currency::FIRST,
+    });
+    let mut currencies = Vec::from_iter(named);
+    currencies.sort_by_key(|currency| !currency.is_first);
+    if known.code(Currency::FIRST).is_none() {
+        let issuer = Text(AccountId::TREASURY);
+        currencies.insert(0, CurrencyView { code: None, decimals: None, issuer, is_first: true });
+    }
+    Ok(respond(StatusCode::OK, &CurrencyList { currencies }, 256))
+}
+
+impl Caller {
+    pub(super) async fn holder(&self, id: AccountId) -> Result<Holder, Problem> {
+        let Answer::Account(holder) = self.run(Task::read_account(id)).await? else {
+            unreachable!("an account was asked for")
+        };
+        Ok(*holder)
+    }
+
+    /// The account that lends in `borrower`'s currency, if it exists. The token must cover it.
+    async fn lender_of(&self, borrower: AccountId) -> Result<Option<AccountId>, Problem> {
+        let currency = self.holder(borrower).await?.account.terms.currency;
+        // A teller that has yet to hear the first currency's code would name another lender.
+        let known = self.app.directory.currencies(|known| known.code(currency).is_some()).await?;
+        match self.subject(known.lender(currency).into()).await {
+            Err(problem) if problem.reason == Reason::NoSuchAccount => Ok(None),
+            lender => lender.map(Some),
+        }
+    }
+
+    async fn show_account(
+        &self,
+        &Holder { id, account, held }: &Holder,
+        replayed: Option<bool>,
+    ) -> Result<Response, Problem> {
+        let terms = account.terms;
+        let known = self.currencies_for([terms.currency].into_iter()).await?;
+        let limit =
+            if let Role::Borrower { limit, .. } = terms.role { limit } else { Amount::ZERO };
+        let balance = i128::from(account.balance.0) + i128::from(held.0);
+        let view = AccountView {
+            id: Text(id),
+            currency: known.code(terms.currency),
+            balance: (balance - i128::from(terms.role.lent().0)).to_string(),
+            held: Text(held),
+            limit: Text(limit),
+            available: Text(account.balance.saturating_sub(terms.role.overdue())),
+            frozen: terms.is_frozen,
+            closed: terms.is_closed,
+            owner: account.owner.to_string(),
+            replayed,
+        };
+        Ok(respond(StatusCode::OK, &view, 256))
+    }
+}

@@ -1,0 +1,251 @@
+//! Making, ending and reading holds.
+
+use std::time::Duration;
+
+use axum::{http::StatusCode, response::Response};
+use kedge_ledger::{AccountId, Amount, Currency, Leg, Reference, ScopedKey};
+use kedge_service::{Hold, Mark, Naming};
+use kedge_teller::{
+    Answer, Capture, Ending, HoldId, HoldReport, Status, Task, Transfer, TransferId,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::{
+    Caller, Problem,
+    fields::{Code, Marked, Text, decode_metadata, page_limit, rfc_3339},
+    respond,
+    transfers::LegRequest,
+    views::TRANSFER_BYTES,
+    writes::{transfer_in, write_request},
+};
+use crate::{Action, directory::Currencies, expiry};
+
+const DEFAULT_LIFETIME_S: u64 = 7 * 24 * 3600;
+const MAX_LIFETIME_S: u64 = 366 * 24 * 3600;
+
+write_request! {
+    struct HoldRequest {
+        from: Text<Naming>,
+        to: Text<Naming>,
+        amount: Text<Amount>,
+        currency: Option<Text<Code>>,
+        reference: Option<Text<Reference>>,
+        expires_in_s: Option<u64>,
+    }
+}
+
+write_request! {
+    struct CaptureRequest {
+        // A null, taken for no amount, would capture everything.
+        #[serde(default, deserialize_with = "super::fields::not_null")]
+        amount: Option<Text<Amount>>,
+        reference: Option<Text<Reference>>,
+        #[serde(default, deserialize_with = "super::fields::not_null")]
+        legs: Option<Vec<LegRequest>>,
+    }
+}
+
+write_request! {
+    struct ReleaseRequest {}
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Paging {
+    from: Option<Text<AccountId>>,
+    limit: Option<u32>,
+}
+
+#[derive(Serialize)]
+struct HoldView<'a> {
+    id: Text<Marked<HoldId>>,
+    status: &'static str,
+    from: Text<AccountId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    to: Option<Text<AccountId>>,
+    amount: Text<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    currency: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_at: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ended_at: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    captured: Option<Text<Amount>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    capture: Option<Text<Marked<TransferId>>>,
+    #[serde(flatten)]
+    written: Option<Written>,
+}
+
+#[derive(Serialize)]
+struct Written {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    metadata: Option<Value>,
+    is_final: bool,
+    replayed: bool,
+}
+
+#[derive(Serialize)]
+struct HoldList<'a> {
+    holds: Vec<HoldView<'a>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next: Option<Text<AccountId>>,
+    more: bool,
+}
+
+pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
+    let (request, keyed) = HoldRequest::read(&mut caller).await?;
+    let HoldRequest { from: Text(from), to: Text(to), amount: Text(amount), .. } = request;
+    let lifetime_s = request.expires_in_s.unwrap_or(DEFAULT_LIFETIME_S);
+    if !(1..=MAX_LIFETIME_S).contains(&lifetime_s) {
+        return Err(Problem::malformed(format!(
+            "`expires_in_s` must be from 1 to {MAX_LIFETIME_S}"
+        )));
+    }
+    let (currency, names) =
+        (caller.currency(request.currency).await?, caller.names([from, to]).await);
+    let id = ScopedKey { scope: names.subject(&caller, from)?, key: keyed.key };
+    let task = names.payee(to).and_then(|payee| {
+        let reference = request.reference.unwrap_or_default().0;
+        let leg = Leg { payer: id.scope, payee, currency, amount, reference };
+        Ok(Task::hold(leg, (expiry::now(), Duration::from_secs(lifetime_s)), keyed)?)
+    });
+    caller.show_written(transfer_in(caller.write(id, task).await?)).await
+}
+
+pub(super) async fn capture(mut caller: Caller) -> Result<Response, Problem> {
+    let (CaptureRequest { amount, reference, legs, .. }, keyed) =
+        CaptureRequest::read(&mut caller).await?;
+    let hold = caller.hold_in_path().await?;
+    let capture = match (amount, reference, legs) {
+        (amount, reference, None) => {
+            let (amount, reference) = (amount.map(|it| it.0), reference.unwrap_or_default().0);
+            Ok(Capture::Payee { amount, reference })
+        }
+        (None, None, Some(legs)) => {
+            caller.may(Action::Pay)?;
+            let names = caller.names(legs.iter().map(|leg| leg.to.0)).await;
+            legs.iter().map(|leg| leg.payout(&names)).collect::<Result<_, _>>().map(Capture::Split)
+        }
+        _ => return Err(Problem::malformed("give `amount` and any `reference`, or else `legs`")),
+    };
+    let id = ScopedKey { scope: hold.payer, key: keyed.key };
+    let task = capture.and_then(|capture| Ok(Task::capture(hold, capture, keyed)?));
+    caller.show_outcome(caller.write(id, task).await?).await
+}
+
+pub(super) async fn release(mut caller: Caller) -> Result<Response, Problem> {
+    let (_, keyed) = ReleaseRequest::read(&mut caller).await?;
+    let hold = caller.hold_in_path().await?;
+    let id = ScopedKey { scope: hold.payer, key: keyed.key };
+    let answer = caller.write(id, Ok(Task::release(hold, keyed)?)).await?;
+    caller.show_written(transfer_in(answer)).await
+}
+
+pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
+    let (id, mark) = (caller.hold_in_path().await?, caller.app.mark());
+    let Answer::Hold(report) = caller.run(Task::read_hold(id)).await? else {
+        unreachable!("a hold was asked for")
+    };
+    let (HoldReport::Live(Hold { currency, .. }) | HoldReport::Ended { currency, .. }) = *report;
+    let known = caller.currencies_for([currency].into_iter()).await?;
+    let view = match *report {
+        HoldReport::Live(hold) => HoldView::live(&hold, mark, &known),
+        HoldReport::Ended { amount, currency, time, ending } => {
+            let view = HoldView::released(Marked(id, mark), (amount, currency), &known);
+            let view = HoldView { ended_at: Some(rfc_3339(time)), ..view };
+            match ending {
+                Ending::Released => view,
+                Ending::Expired => HoldView { status: "expired", ..view },
+                Ending::Captured { transfer, amount } => HoldView {
+                    status: "captured",
+                    captured: Some(Text(amount)),
+                    capture: Some(Text(Marked(TransferId::Nonce(transfer), mark))),
+                    ..view
+                },
+            }
+        }
+    };
+    Ok(respond(StatusCode::OK, &view, TRANSFER_BYTES))
+}
+
+pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
+    let (payer, Paging { from, limit }) = (caller.account_in_path().await?, caller.query()?);
+    let after = from.map(|it| it.0);
+    if after.is_some_and(|after| after.bucket() != payer.bucket()) {
+        return Err(Problem::malformed("`from` must be an earlier page's `next`"));
+    }
+    let Answer::Holds(page) =
+        caller.run(Task::read_holds(payer, after, page_limit(limit)?)).await?
+    else {
+        unreachable!("holds were asked for")
+    };
+    let known = caller.currencies_for(page.holds.iter().map(|hold| hold.currency)).await?;
+    let mark = caller.app.mark();
+    let holds = page.holds.iter().map(|hold| HoldView::live(hold, mark, &known)).collect();
+    let next = page.holds.last().filter(|_| page.more).map(|hold| Text(hold.id.payer));
+    let bytes = page.holds.len() * TRANSFER_BYTES;
+    Ok(respond(StatusCode::OK, &HoldList { holds, next, more: page.more }, bytes))
+}
+
+impl Caller {
+    async fn hold_in_path(&mut self) -> Result<HoldId, Problem> {
+        let Text(id) = self.path::<Text<Marked<HoldId>>>().await?;
+        self.subject(id.0.payer.into()).await?;
+        id.on(self.app.mark())
+    }
+
+    /// Shows the hold that a write made or released.
+    async fn show_written(&self, transfer: Transfer) -> Result<Response, Problem> {
+        let (Status::Done, Some(content)) = (transfer.status, &transfer.content) else {
+            return self.show_undone(transfer).await;
+        };
+        let known = self.currencies_for(content.currency().into_iter()).await?;
+        let view = match (content.held(), content.released()) {
+            (Some(hold), _) => HoldView::live(&hold, transfer.mark, &known),
+            (None, Some(it)) => {
+                let id = Marked(HoldId { payer: it.payee, hold: it.id() }, transfer.mark);
+                HoldView::released(id, (it.amount, it.currency), &known)
+            }
+            (None, None) => return Err(kedge_teller::Failure::KeyReused.into()),
+        };
+        let Transfer { is_final, replayed, .. } = transfer;
+        let written =
+            Some(Written { metadata: decode_metadata(&content.metadata), is_final, replayed });
+        Ok(respond(StatusCode::OK, &HoldView { written, ..view }, TRANSFER_BYTES))
+    }
+}
+
+impl<'a> HoldView<'a> {
+    fn live(hold: &Hold, mark: Option<Mark>, known: &'a Currencies) -> Self {
+        let id = Marked(HoldId { payer: hold.payer, hold: hold.id }, mark);
+        Self {
+            status: "held",
+            to: Some(Text(hold.payee)),
+            expires_at: Some(rfc_3339(hold.expires)),
+            ..Self::released(id, (hold.amount, hold.currency), known)
+        }
+    }
+
+    fn released(
+        id: Marked<HoldId>,
+        (amount, currency): (Amount, Currency),
+        known: &'a Currencies,
+    ) -> Self {
+        Self {
+            from: Text(id.0.payer),
+            id: Text(id),
+            status: "released",
+            to: None,
+            amount: Text(amount),
+            currency: known.code(currency),
+            expires_at: None,
+            ended_at: None,
+            captured: None,
+            capture: None,
+            written: None,
+        }
+    }
+}

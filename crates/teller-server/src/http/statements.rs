@@ -1,0 +1,182 @@
+//! An account's statement.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use axum::{http::StatusCode, response::Response};
+use kedge_ledger::{AccountId, Amount, Currency, Delivery, Receipt, Record, Transfer};
+use kedge_service::{Line, Mark, Selection};
+use kedge_teller::{Answer, Call, Task, Till, TransferId};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Caller, Problem,
+    fields::{Marked, Text, page_limit, rfc_3339},
+    respond,
+    views::TRANSFER_BYTES,
+};
+
+/// The most of a shard's pages that are read to fill one. Records that move no money are left out.
+const MAX_PAGES: usize = 4;
+
+/// The kinds of line for a payment to each account that keeps holds or lends, and for one from it.
+type Helpers = BTreeMap<AccountId, (&'static str, &'static str)>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Paging {
+    from: Option<String>,
+    limit: Option<u32>,
+    order: Option<LineOrder>,
+    since: Option<String>,
+    before: Option<String>,
+}
+
+#[derive(PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum LineOrder {
+    Asc,
+    Desc,
+}
+
+#[derive(Serialize)]
+struct StatementView<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    currency: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    brought_forward: Option<Text<Amount>>,
+    begins_at_restore: bool,
+    lines: Vec<LineView>,
+    next: String,
+    more: bool,
+}
+
+#[derive(Serialize)]
+struct LineView {
+    kind: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    transfer: Option<Text<Marked<TransferId>>>,
+    from: Text<AccountId>,
+    to: Text<AccountId>,
+    amount: Text<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reference: Option<String>,
+    balance: Text<Amount>,
+    time: String,
+    is_final: bool,
+}
+
+pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
+    let account = caller.account_in_path().await?;
+    let Paging { from, limit, order, since, before } = caller.query()?;
+    let time = |text: Option<String>| {
+        text.as_deref()
+            .map(kedge_client::parse_time)
+            .transpose()
+            .map_err(|why| Problem::malformed(why.0))
+    };
+    let newest_first = order == Some(LineOrder::Desc);
+    let selection = Selection { newest_first, since: time(since)?, before: time(before)? };
+    let from = from.map_or(Ok(selection.start()), |text| text.parse());
+    let from = from.map_err(|_| Problem::malformed("`from` must be an earlier page's `next`"))?;
+    let limit = page_limit(limit)?;
+    let currency = caller.holder(account).await?.account.terms.currency;
+    let known = caller.currencies_for([currency].into_iter()).await?;
+
+    let client = &caller.app.client;
+    let mut page = client.selected_statement(account, selection, from, limit).await?;
+    let mut brought_forward =
+        client.brought_forward(account, selection, from, &page).await?.map(Text);
+    let mut lines = Vec::new();
+    for pages in 1..=MAX_PAGES {
+        let (helpers, mark) = (helpers_in(&caller, account, &page.items).await?, caller.app.mark());
+        lines.extend(page.items.iter().filter_map(|it| LineView::new(account, mark, &helpers, it)));
+        let left = limit.saturating_sub(lines.len() as u32);
+        if left == 0 || !page.more || pages == MAX_PAGES {
+            break;
+        }
+        page = client.selected_statement(account, selection, page.next, left).await?;
+        if newest_first && !page.items.is_empty() {
+            brought_forward =
+                client.brought_forward(account, selection, from, &page).await?.map(Text);
+        }
+    }
+    let begins_at_restore =
+        selection.has_beginning(from, page.more) && client.genesis().is_restored();
+    let (next, more, bytes) = (page.next.to_string(), page.more, lines.len() * TRANSFER_BYTES);
+    let currency = known.code(currency);
+    let view = StatementView { currency, brought_forward, begins_at_restore, lines, next, more };
+    Ok(respond(StatusCode::OK, &view, bytes))
+}
+
+/// Holds and tills are accounts in their customer's bucket, and keep their role for good.
+async fn helpers_in(
+    caller: &Caller,
+    account: AccountId,
+    lines: &[Line],
+) -> Result<Helpers, Problem> {
+    let neighbour = |line: &Line| match line.recorded.record {
+        Record::Paid(it) if it.payer.bucket() == it.payee.bucket() => {
+            Some(if it.payer == account { it.payee } else { it.payer })
+        }
+        _ => None,
+    };
+    let neighbours = BTreeSet::from_iter(lines.iter().filter_map(neighbour));
+    let tasks = neighbours.into_iter().map(Task::read_account).collect();
+    let call = Call { tasks, wait_for: caller.wait_for, timeout: caller.time_left() };
+    let mut helpers = Helpers::new();
+    for answer in caller.app.teller.call(call).await {
+        let holder = match answer {
+            Answer::Account(holder) => holder,
+            Answer::Failed(failure) => return Err(failure.into()),
+            _ => unreachable!("an account was asked for"),
+        };
+        let terms = holder.account.terms;
+        let till = terms.name.and_then(Till::named);
+        if terms.role.is_hold() {
+            helpers.insert(holder.id, ("hold", "release"));
+        } else if till.is_some_and(|till| till.is_for_credit && till.source != account) {
+            helpers.insert(holder.id, ("limit_lowered", "limit_raised"));
+        }
+    }
+    Ok(helpers)
+}
+
+impl LineView {
+    /// The line, if it changed `account`'s balance.
+    fn new(
+        account: AccountId,
+        mark: Option<Mark>,
+        helpers: &Helpers,
+        &Line { recorded, balance }: &Line,
+    ) -> Option<Self> {
+        let (kind, transfer) = match recorded.record {
+            Record::Paid(it) if it.payer == it.payee => return None,
+            Record::Paid(it) if it.payee == account => {
+                (helpers.get(&it.payer).map_or("credit", |kinds| kinds.1), it)
+            }
+            Record::Paid(it) => (helpers.get(&it.payee).map_or("debit", |kinds| kinds.0), it),
+            Record::Sent(it, _) => ("debit", it),
+            Record::Issued(..) => {
+                let (nonce, reference) = Default::default();
+                ("issue", Transfer::new(account, nonce, account, Currency::SUPPLY, reference))
+            }
+            Record::Received(Receipt::Credit(it), _, Delivery::Credited) => ("credit", it),
+            Record::Received(receipt, _, Delivery::Credited | Delivery::Refunded) => {
+                ("return", *receipt.transfer())
+            }
+            _ => return None,
+        };
+        let id = Text(Marked(TransferId::Nonce(transfer.id()), mark));
+        Some(Self {
+            kind,
+            transfer: (!matches!(recorded.record, Record::Issued(..))).then_some(id),
+            from: Text(transfer.payer),
+            to: Text(transfer.payee),
+            amount: Text(transfer.amount),
+            reference: transfer.reference.note(),
+            balance: Text(balance),
+            time: rfc_3339(recorded.time),
+            is_final: recorded.anchored.is_some(),
+        })
+    }
+}

@@ -1,0 +1,290 @@
+//! What every write shares: its key, its wait, the accounts that it names, and its answer.
+
+use std::{sync::Arc, time::Duration};
+
+use axum::{http::StatusCode, response::Response};
+use kedge_ledger::{AccountId, AccountName, Currency, Key, ScopedKey};
+use kedge_service::Naming;
+use kedge_teller::{Answer, Call, Failure, Status, Task, Transfer, WaitFor};
+use rustc_hash::FxHashMap;
+
+use super::{
+    Caller, Problem, Reason,
+    fields::{self, Code, Text},
+    respond,
+    views::{TRANSFER_BYTES, TransferView, status_word},
+};
+use crate::{Action, directory::Currencies};
+
+/// Declares the body of a write, with the fields that they all have. Serde cannot both flatten a
+/// struct and refuse unknown fields.
+macro_rules! write_request {
+    (struct $name:ident { $($(#[$attribute:meta])* $field:ident: $type:ty,)* }) => {
+        #[derive(serde::Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct $name {
+            $($(#[$attribute])* $field: $type,)*
+            metadata: Option<serde_json::Value>,
+            deadline: Option<super::fields::Text<kedge_ledger::Timestamp>>,
+            #[serde(default)]
+            wait_for: super::fields::Text<kedge_teller::WaitFor>,
+            #[serde(default)]
+            timeout_ms: super::fields::Timeout,
+        }
+
+        impl $name {
+            /// Reads the body, which may be empty, and the key. The caller takes on the body's wait.
+            async fn read(caller: &mut Caller) -> Result<(Self, kedge_teller::Keyed), Problem> {
+                let body = caller.body().await?;
+                let key = caller.idempotency_key()?;
+                let mut this: Self = super::parse(if body.is_empty() { b"{}" } else { &body })?;
+                (caller.wait_for, caller.timeout) = (this.wait_for.0, this.timeout_ms.0);
+                let metadata = super::fields::encode_metadata(this.metadata.take())?;
+                let deadline = this.deadline.map(|it| it.0);
+                Ok((this, kedge_teller::Keyed { key, deadline, metadata }))
+            }
+        }
+    };
+}
+pub(super) use write_request;
+
+/// What came of looking up the names in a call.
+#[derive(Default)]
+pub(super) struct Names(FxHashMap<AccountName, Result<AccountId, Failure>>);
+
+impl Names {
+    fn number(&self, account: Naming) -> Result<AccountId, Failure> {
+        match account {
+            Naming::Number(id) => Ok(id),
+            Naming::Name(name) => self.0[&name],
+        }
+    }
+
+    /// An account that the caller acts on or reads.
+    pub(super) fn subject(&self, caller: &Caller, account: Naming) -> Result<AccountId, Problem> {
+        let id = self.number(account).map_err(|failure| caller.conceal(failure.into()))?;
+        if !caller.permit.covers(id) {
+            return Err(Problem::uncovered());
+        }
+        Ok(id)
+    }
+
+    pub(super) fn payee(&self, account: Naming) -> Result<AccountId, Problem> {
+        self.number(account).map_err(|failure| match failure {
+            Failure::NoSuchName => {
+                Problem::new(Reason::NoSuchPayee, "no account has a payee's name")
+            }
+            failure => failure.into(),
+        })
+    }
+}
+
+impl Caller {
+    pub(super) fn may(&self, action: Action) -> Result<(), Problem> {
+        if self.permit.actions.contains(&action) { Ok(()) } else { Err(Problem::lacks(action)) }
+    }
+
+    /// A token for some accounts is not told what exists beyond them.
+    pub(super) fn conceal(&self, problem: Problem) -> Problem {
+        let is_limited = self.permit.accounts.is_some();
+        if is_limited && !problem.reason.is_transient() { Problem::uncovered() } else { problem }
+    }
+
+    /// Looks up the names among `accounts` that are not remembered, all in one call.
+    pub(super) async fn names(&self, accounts: impl IntoIterator<Item = Naming>) -> Names {
+        let (cache, mut names, mut unknown) =
+            (&self.app.directory.names, Names::default(), Vec::new());
+        for account in accounts {
+            let Naming::Name(name) = account else { continue };
+            names.0.entry(name).or_insert_with(|| {
+                cache.get(&name).ok_or_else(|| {
+                    unknown.push(name);
+                    Failure::NoSuchName
+                })
+            });
+        }
+        if unknown.is_empty() {
+            return names;
+        }
+        // A name on a shard that is down must leave the rest of a batch some time.
+        let (tasks, timeout) =
+            (unknown.iter().copied().map(Task::read_account), self.time_left() / 2);
+        let call = Call { tasks: tasks.collect(), wait_for: WaitFor::Acknowledged, timeout };
+        for (name, answer) in unknown.into_iter().zip(self.app.teller.call(call).await) {
+            let found = match answer {
+                Answer::Account(holder) => Ok(holder.id),
+                Answer::Failed(failure) => Err(failure),
+                _ => unreachable!("an account was asked for"),
+            };
+            names.0.insert(name, found.inspect(|&id| cache.insert(name, id)));
+        }
+        names
+    }
+
+    /// An account that the caller acts on or reads.
+    pub(super) async fn subject(&self, account: Naming) -> Result<AccountId, Problem> {
+        self.names([account]).await.subject(self, account)
+    }
+
+    /// The account in the path.
+    pub(super) async fn account_in_path(&mut self) -> Result<AccountId, Problem> {
+        let Text(account) = self.path::<Text<Naming>>().await?;
+        self.subject(account).await
+    }
+
+    /// The account and the key in the path.
+    pub(super) async fn scoped_key(&mut self) -> Result<ScopedKey, Problem> {
+        let (Text(scope), key) = self.path::<(Text<Naming>, String)>().await?;
+        let key = fields::key(&key)?;
+        Ok(ScopedKey { scope: self.subject(scope).await?, key })
+    }
+
+    pub(super) fn idempotency_key(&self) -> Result<Key, Problem> {
+        let mut values = self.head.headers.get_all("idempotency-key").iter();
+        let (Some(value), None) = (values.next(), values.next()) else {
+            let detail = "send one header `Idempotency-Key`, with a value that names this request";
+            return Err(Problem::malformed(detail));
+        };
+        let text = str::from_utf8(value.as_bytes());
+        fields::key(text.map_err(|_| Problem::malformed("a key must be UTF-8"))?)
+    }
+
+    /// The currencies, with those that have these `codes` if the ledger has them.
+    pub(super) async fn currencies_with(
+        &self,
+        codes: impl Iterator<Item = Option<Text<Code>>> + Clone,
+    ) -> Result<Arc<Currencies>, Problem> {
+        let enough =
+            |known: &Currencies| codes.clone().all(|code| currency_in(known, code).is_ok());
+        Ok(self.app.directory.currencies(enough).await?)
+    }
+
+    pub(super) async fn currency(&self, code: Option<Text<Code>>) -> Result<Currency, Problem> {
+        currency_in(&*self.currencies_with([code].into_iter()).await?, code)
+    }
+
+    /// The currencies, with a code for each of those `shown`.
+    pub(super) async fn currencies_for(
+        &self,
+        shown: impl Iterator<Item = Currency> + Clone,
+    ) -> Result<Arc<Currencies>, Problem> {
+        let enough = |known: &Currencies| shown.clone().all(|it| known.can_show(it));
+        let found = self.app.directory.currencies(enough).await.ok().filter(|it| enough(it));
+        let reason = if self.head.method.is_safe() { Reason::Unavailable } else { Reason::Unknown };
+        found.ok_or_else(|| Problem::new(reason, "the currency's code cannot be read just now"))
+    }
+
+    pub(super) fn time_left(&self) -> Duration {
+        self.timeout.saturating_sub(self.began.elapsed())
+    }
+
+    pub(super) async fn run(&self, task: Task) -> Result<Answer, Problem> {
+        let call = Call { tasks: vec![task], wait_for: self.wait_for, timeout: self.time_left() };
+        match self.app.teller.call(call).await.next().expect("it has one task") {
+            Answer::Unfinished(transfer) => {
+                let currencies = self.currencies_for(currencies_of(&transfer)).await?;
+                Err(Problem::unfinished(transfer, currencies))
+            }
+            Answer::Failed(failure) => Err(failure.into()),
+            answer => Ok(answer),
+        }
+    }
+
+    /// Makes a write, if a task could be `made` of it.
+    pub(super) async fn write(
+        &self,
+        id: ScopedKey,
+        made: Result<Task, Problem>,
+    ) -> Result<Answer, Problem> {
+        let result = match made {
+            Ok(task) => self.run(task).await,
+            Err(problem) if problem.reason == Reason::NoSuchPayee => {
+                key_of_other_content(self.run(Task::read_key(id, false)).await, problem)
+            }
+            Err(problem) => return Err(problem),
+        };
+        self.app.metrics.note_writes(result_word(&result), 1);
+        result
+    }
+
+    /// Shows a transfer that was read, or whose key was to be cancelled.
+    pub(super) async fn show(&self, answer: Answer) -> Result<Response, Problem> {
+        self.show_with(StatusCode::OK, &transfer_in(answer)).await
+    }
+
+    /// Shows the outcome of a write.
+    pub(super) async fn show_outcome(&self, answer: Answer) -> Result<Response, Problem> {
+        let transfer = transfer_in(answer);
+        let is_declined = matches!(transfer.status, Status::Declined { .. });
+        let status = if is_declined { StatusCode::PAYMENT_REQUIRED } else { StatusCode::OK };
+        self.show_with(status, &transfer).await
+    }
+
+    /// Shows a write whose success is no transfer, and which has had none.
+    pub(super) async fn show_undone(&self, transfer: Transfer) -> Result<Response, Problem> {
+        if transfer.status == Status::Cancelled {
+            return Err(Problem::new(
+                Reason::KeyCancelled,
+                "this key was cancelled, so nothing was done",
+            ));
+        }
+        self.show_with(StatusCode::PAYMENT_REQUIRED, &transfer).await
+    }
+
+    async fn show_with(
+        &self,
+        status: StatusCode,
+        transfer: &Transfer,
+    ) -> Result<Response, Problem> {
+        let currencies = self.currencies_for(currencies_of(transfer)).await?;
+        Ok(respond(status, &TransferView::new(transfer, &currencies), TRANSFER_BYTES))
+    }
+}
+
+pub(super) fn currency_in(
+    known: &Currencies,
+    code: Option<Text<Code>>,
+) -> Result<Currency, Problem> {
+    let Some(Text(code)) = code else { return Ok(Currency::FIRST) };
+    known.with_code(code.as_str()).ok_or_else(|| {
+        Problem::malformed(format!(
+            "there is no currency {}; /v1/currencies lists them",
+            code.as_str()
+        ))
+    })
+}
+
+/// A key's outcome comes before any other check. A name is its account's for good, so a request with
+/// an unknown one cannot be what used the key.
+pub(super) fn key_of_other_content(
+    read: Result<Answer, Problem>,
+    if_unused: Problem,
+) -> Result<Answer, Problem> {
+    let read =
+        read.map_err(|other| if other.reason == Reason::NotFound { if_unused } else { other });
+    match transfer_in(read?) {
+        it if it.status == Status::Cancelled => {
+            Ok(Answer::Transfer(Transfer { replayed: true, ..it }))
+        }
+        _ => Err(Failure::KeyReused.into()),
+    }
+}
+
+pub(super) fn transfer_in(answer: Answer) -> Transfer {
+    let Answer::Transfer(transfer) = answer else { unreachable!("a transfer was asked for") };
+    transfer
+}
+
+pub(super) fn currencies_of(transfer: &Transfer) -> impl Iterator<Item = Currency> + Clone + use<> {
+    let content = transfer.content.as_ref();
+    let last = content.and_then(|it| it.legs().last()).map(|leg| leg.currency);
+    [content.and_then(|it| it.currency()), last].into_iter().flatten()
+}
+
+pub(super) fn result_word(result: &Result<Answer, Problem>) -> &'static str {
+    match result {
+        Ok(Answer::Transfer(transfer)) => status_word(transfer.status),
+        Ok(_) => status_word(Status::Done),
+        Err(problem) => problem.reason.into(),
+    }
+}

@@ -1,0 +1,118 @@
+//! Reading accounts and holds, and checking payees before a request is sent.
+
+use kedge_ledger::{Account, AccountId, Currency, Home, Step};
+use kedge_service::{HoldState, Holder, Naming};
+
+use crate::{
+    Answer, Event, Failure, Teller,
+    calls::{End, Item, ItemId},
+    inquiry::{Entry, Topic},
+    task::Work,
+};
+
+/// Two members' answers about one thing. Where only one member is asked, it gives both.
+type Pair<T> = (Result<T, Home>, Result<T, Home>);
+
+impl Teller {
+    /// The payer's shard declines a split whose payee there cannot be paid. On another shard only that
+    /// leg would come back, and no shard checks a hold's payee, so those are looked for first.
+    pub(crate) fn check_payees(&mut self, id: ItemId) {
+        let Some(item) = self.calls.get(id) else { return };
+        let (Some(request), Some(clearance)) = (item.work.request(), item.clearance) else {
+            return;
+        };
+        if item.has_checked_payees || matches!(request.steps[..], [Step::Pay(_)]) {
+            return self.post(id);
+        }
+        let is_split = request.steps.iter().filter_map(Step::payee).count() > 1;
+        let is_remote =
+            |payee: AccountId| self.homes[payee.bucket().index()] != clearance.seen.shard;
+        let is_doubtful = |step: &Step| {
+            matches!(step, Step::Hold { .. }) || (is_split && step.payee().is_some_and(is_remote))
+        };
+        let steps = (0..).zip(&request.steps);
+        let doubtful = Vec::from_iter(steps.filter(|(_, it)| is_doubtful(it)).map(|(at, _)| at));
+        (item.asking, item.has_checked_payees) = (doubtful.len() as u8, true);
+        if doubtful.is_empty() {
+            return self.post(id);
+        }
+        doubtful.into_iter().for_each(|leg| self.enqueue(Topic::Payees, Entry { item: id, leg }));
+    }
+
+    pub(crate) fn handle_account(
+        &mut self,
+        topic: Topic,
+        entry: Entry,
+        pair: Pair<Option<Holder>>,
+    ) {
+        let number = |found: &Option<Holder>| found.map(|holder| holder.id);
+        let Some(found) = self.agreed(topic, entry, pair, number) else { return };
+        let Some(item) = self.calls.get(entry.item) else { return };
+        let end = match (found, &item.work) {
+            (Some(found), _) => End::Answer(Box::new(Answer::Account(found.into()))),
+            (None, &Work::ReadAccount(Naming::Number(id))) => {
+                End::Failed(Failure::NoSuchAccount(id))
+            }
+            (None, _) => End::Failed(Failure::NoSuchName),
+        };
+        self.calls.end(entry.item, end);
+    }
+
+    pub(crate) fn handle_payee(&mut self, entry: Entry, found: Result<Option<Account>, Home>) {
+        let Some(found) = self.agreed(Topic::Payees, entry, (found, found), |_| ()) else { return };
+        let Some(item) = self.calls.get(entry.item) else { return };
+        let (payee, currency) = item.payee(entry.leg).expect("it was asked about");
+        if !found.is_some_and(|it| it.takes(currency)) {
+            return self.calls.fail(entry.item, Failure::NoSuchPayee(payee));
+        }
+        item.asking -= 1;
+        if item.asking == 0 {
+            self.post(entry.item);
+        }
+    }
+
+    pub(crate) fn handle_hold(&mut self, entry: Entry, pair: Pair<HoldState>) {
+        if let Some(state) = self.agreed(Topic::Holds, entry, pair, |&state| state) {
+            self.calls.end(entry.item, End::Hold(Box::new(state)));
+        }
+    }
+
+    /// The answer, if both have the same `gist`. If not, the question is asked again.
+    fn agreed<T, G: PartialEq>(
+        &mut self,
+        topic: Topic,
+        entry: Entry,
+        pair: Pair<T>,
+        gist: impl Fn(&T) -> G,
+    ) -> Option<T> {
+        match pair {
+            (Ok(one), Ok(other)) if gist(&one) == gist(&other) => return Some(one),
+            (Err(home), _) | (_, Err(home)) => {
+                let item = self.calls.get(entry.item)?;
+                let bucket = item.account(entry.leg).map(Naming::bucket).or(item.work.bucket())?;
+                self.set_home(bucket, home.shard);
+            }
+            _ => self.counters.count(Event::Disagreements),
+        }
+        self.retry(topic, entry);
+        None
+    }
+}
+
+impl Item {
+    /// The account that is read, or the payee of this step.
+    pub(crate) fn account(&self, step: u8) -> Option<Naming> {
+        match &self.work {
+            Work::ReadAccount(account) => Some(*account),
+            _ => Some(self.payee(step)?.0.into()),
+        }
+    }
+
+    pub(crate) fn payee(&self, step: u8) -> Option<(AccountId, Currency)> {
+        match *self.work.request()?.steps.get(usize::from(step))? {
+            Step::Pay(leg) | Step::Hold { leg, .. } => Some((leg.payee, leg.currency)),
+            Step::Sweep { payee, currency, .. } => Some((payee, currency)),
+            _ => None,
+        }
+    }
+}

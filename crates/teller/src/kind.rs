@@ -1,0 +1,87 @@
+//! Telling the calls apart by what the ledger keeps of them: their digests, keys and steps.
+
+use borsh::BorshSerialize;
+use kedge_ledger::{AccountId, Digest, Key, KeyedRequest, Nonce, OrderId, Step};
+use strum::VariantArray;
+
+/// The first twelve bits of a digest that has its [`Kind`] in the next four.
+const MARK: u16 = 0xfff0;
+/// The first byte of a refund's second key.
+const REFUND_TAG: u8 = 0xf1;
+
+/// The call that a request came from, unless that was a plain transfer or a cancellation.
+///
+/// Digests hold these numbers, so they must never change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr, VariantArray)]
+#[strum(serialize_all = "snake_case")]
+pub enum Kind {
+    /// It pays all that an account has.
+    Sweep = 0,
+    /// Two payers pay each other's counterparts.
+    Exchange = 1,
+    /// It pays a leg back.
+    Refund = 2,
+    /// It sets money aside.
+    Hold = 3,
+    /// It ends a hold, and pays.
+    Capture = 4,
+    /// It ends a hold, and pays nobody.
+    Release = 5,
+    /// It opens or changes an account.
+    Update = 6,
+}
+
+impl Kind {
+    /// The digest of what a caller asked for. A key's row has its digest but not its steps, so this
+    /// is what tells a status check that the row alone would mislead.
+    ///
+    /// A retry may reach a teller of another version, so what each call covers must never change.
+    pub(crate) fn digest(self, content: &impl BorshSerialize) -> Digest {
+        let mut digest = Digest::of(&encode(content));
+        digest.0[..2].copy_from_slice(&(MARK | self as u16).to_be_bytes());
+        digest
+    }
+
+    /// A plain transfer's digest can also have a mark, by chance.
+    pub(crate) fn marked_in(Digest([high, low, ..]): Digest) -> Option<Self> {
+        let head = u16::from_be_bytes([high, low]);
+        Self::VARIANTS.iter().copied().find(|&kind| head == MARK | kind as u16)
+    }
+
+    pub(crate) fn of(request: &KeyedRequest) -> Option<Self> {
+        let is_plain = |step: &Step| matches!(step, Step::Pay(it) if it.payer == request.id.scope);
+        if request.second_key.is_none() && request.steps.iter().all(is_plain) {
+            return None;
+        }
+        Some(Self::marked_in(request.digest).unwrap_or(Self::Update))
+    }
+
+    /// Whether its outcome is where its legs are.
+    pub(crate) fn pays(self) -> bool {
+        matches!(self, Self::Sweep | Self::Exchange | Self::Refund | Self::Capture)
+    }
+}
+
+/// A key that every teller makes alike. No caller's key has a control character, so none is the same.
+pub(crate) fn own_key(purpose: &str, content: &impl BorshSerialize) -> Key {
+    Key::of(&encode(&(0u8, purpose, content)))
+}
+
+/// The second key of the refund of `leg` that is at `position` among its refunds. It is no hash, so no
+/// caller's key is the same, and it says what was refunded.
+pub(crate) fn refund_key(leg: OrderId, position: u16) -> Key {
+    let (payer, nonce) = (u128::from(leg.payer.get()), u128::from(leg.nonce.0));
+    let bits = u128::from(REFUND_TAG) << 120 | payer << 80 | nonce << 16 | u128::from(position);
+    Key(bits.to_be_bytes())
+}
+
+/// The leg that a request with this second key refunds, if it is a refund.
+pub fn refunded_leg(second_key: Key) -> Option<OrderId> {
+    let bits = u128::from_be_bytes(second_key.0);
+    let payer = AccountId::new((bits << 8 >> 88) as u64).ok()?;
+    (second_key.0[0] == REFUND_TAG).then_some(OrderId { payer, nonce: Nonce((bits >> 16) as u64) })
+}
+
+fn encode(content: &impl BorshSerialize) -> Vec<u8> {
+    borsh::to_vec(content).expect("writing to memory cannot fail")
+}

@@ -1,0 +1,178 @@
+//! Opening accounts by name, and changing them.
+
+use borsh::BorshSerialize;
+use kedge_ledger::{
+    AccountId, AccountName, Amount, Currency, Digest, KeyedRequest, PublicKey, ScopedKey, Step,
+    Steps,
+};
+use kedge_service::Holder;
+
+use super::{
+    Keyed,
+    desk::{Desk, Halt},
+    tills::{Errand, Till},
+};
+use crate::{
+    Answer, Failure, InvalidPayment, Kind, Status, Task, Transfer, kind::own_key, task::request,
+};
+
+const MAX_NAME_BYTES: usize = 128;
+/// How often an opening is tried while another, which then comes to nothing, has its name.
+const MAX_OPENINGS: usize = 8;
+
+/// An account to open.
+#[derive(Clone, Debug)]
+pub struct NewAccount {
+    /// The caller's name for it, which also serves as the idempotency key.
+    pub name: AccountName,
+    /// The only money that it will hold.
+    pub currency: Currency,
+    /// Whose signature will spend from it, if not the custodian's.
+    pub owner: Option<PublicKey>,
+    /// Kept with the first opening for good.
+    pub metadata: Vec<u8>,
+}
+
+/// What to change of an account. All is changed, or nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize)]
+pub struct Change {
+    /// Whether it cannot pay.
+    pub is_frozen: Option<bool>,
+    /// Whether it receives nothing.
+    pub is_closed: Option<bool>,
+    /// Whose signature spends from it.
+    pub owner: Option<PublicKey>,
+    /// How far it may overdraw.
+    pub limit: Option<CreditLine>,
+}
+
+/// An overdraft limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct CreditLine {
+    /// How far the account may overdraw.
+    pub amount: Amount,
+    /// The account that lends the money and gets it back, if there is one. It is no part of the digest.
+    #[borsh(skip)]
+    pub lender: Option<AccountId>,
+}
+
+/// The name for a caller's text. That is ASCII, which has only one spelling, and needs no escape in a path.
+pub fn account_name(text: &str) -> Option<AccountName> {
+    let is_legal = |letter: u8| letter.is_ascii_alphanumeric() || b"._:@+=-".contains(&letter);
+    let is_name = text.len() <= MAX_NAME_BYTES
+        && text.starts_with(|first: char| first.is_ascii_alphanumeric())
+        && text.bytes().all(is_legal);
+    is_name.then(|| AccountName::of(text.as_bytes()))
+}
+
+impl Task {
+    /// Opens an account, unless one has its name. It gives [`Answer::Changed`].
+    pub fn open(account: NewAccount) -> Result<Self, InvalidPayment> {
+        InvalidPayment::check_metadata(&account.metadata)?;
+        check_owner(account.owner)?;
+        Ok(Self::procedure(account, |desk, account| async move {
+            let (holder, replayed) = open(&desk, account).await?;
+            Ok(Answer::Changed { holder: Box::new(holder), replayed })
+        }))
+    }
+
+    /// Changes an account, which is also the scope of the key. It gives [`Answer::Changed`], or the
+    /// transfer if that is declined or cancelled.
+    pub fn update(id: AccountId, change: Change, keyed: Keyed) -> Result<Self, InvalidPayment> {
+        keyed.check()?;
+        check_owner(change.owner)?;
+        if change == Change::default() {
+            return Err(InvalidPayment::NoChange);
+        }
+        Ok(Self::procedure((id, change, keyed), update))
+    }
+}
+
+/// A weak key would have the whole batch refused, and an invalid one may be a secret.
+fn check_owner(owner: Option<PublicKey>) -> Result<(), InvalidPayment> {
+    if owner.is_none_or(|it| it.is_valid()) { Ok(()) } else { Err(InvalidPayment::Owner) }
+}
+
+/// Gives the account, and whether it was open already. Members keep a name unique for good. The key
+/// only lets a retry wait for the first opening to be final.
+pub(super) async fn open(desk: &Desk, account: NewAccount) -> Result<(Holder, bool), Halt> {
+    let NewAccount { name, currency, owner, metadata } = account;
+    let owner = owner.map_or_else(|| desk.custodian(), Ok)?;
+    let step = Step::Open { owner, currency, name: Some(name) };
+    let keyed = Keyed { metadata, ..own_key("open", &name).into() };
+    let opening = request(desk.lane_in(name.bucket())?, Kind::Update.digest(&step), [step], keyed);
+    for _ in 0..MAX_OPENINGS {
+        match desk.write(opening.clone()).await {
+            Ok(Transfer { content, replayed, .. }) => {
+                let made = content.and_then(|it| it.made()).ok_or(Failure::NameTaken)?;
+                return Ok((desk.account(made.payer).await?, replayed));
+            }
+            Err(Halt::Failed(Failure::NameTaken | Failure::KeyReused)) => {}
+            Err(Halt::Failed(Failure::NotAllowed(_))) => return Err(Failure::NoOfficer.into()),
+            Err(halt) => return Err(halt),
+        }
+        if let [Some(found)] = desk.accounts([name.into()]).await? {
+            let is_same = (found.account.terms.currency, found.account.owner) == (currency, owner);
+            return if is_same { Ok((found, true)) } else { Err(Failure::NameTaken.into()) };
+        }
+    }
+    Err(Failure::Unavailable(None).into())
+}
+
+async fn update(
+    desk: Desk,
+    (account, change, keyed): (AccountId, Change, Keyed),
+) -> Result<Answer, Halt> {
+    let id = ScopedKey { scope: account, key: keyed.key };
+    let digest = Kind::Update.digest(&(change, keyed.deadline, &keyed.metadata));
+    let with_till = |till| request(account, digest, change.steps(account, till), keyed.clone());
+    let outcome = match change.limit {
+        _ if desk.is_lane(account) => {
+            desk.write_or_replay((id, digest), Err(Failure::NotAllowed(account).into())).await
+        }
+        Some(limit) => set_limit(&desk, (id, digest), limit, with_till).await,
+        None => desk.write(with_till(None)).await,
+    }?;
+    if outcome.status != Status::Done {
+        return Ok(Answer::Transfer(outcome));
+    }
+    let holder = Box::new(desk.account(account).await?);
+    Ok(Answer::Changed { holder, replayed: outcome.replayed })
+}
+
+async fn set_limit(
+    desk: &Desk,
+    (id, digest): (ScopedKey, Digest),
+    CreditLine { amount, lender }: CreditLine,
+    with_till: impl Fn(Option<AccountId>) -> KeyedRequest,
+) -> Result<Transfer, Halt> {
+    let Some(source) = lender.filter(|&lender| lender != id.scope) else {
+        return desk.write_or_replay((id, digest), Err(Failure::NoLender.into())).await;
+    };
+    let borrower = desk.account(id.scope).await?.account;
+    let till = Till { source, is_for_credit: true };
+    let errand = Errand { id, digest, till, currency: borrower.terms.currency };
+    let need = match desk.custodian() {
+        Ok(custodian) if borrower.obeys(custodian) => {
+            Ok(amount.saturating_sub(borrower.terms.role.lent()))
+        }
+        _ => Err(Failure::NotAllowed(id.scope)),
+    };
+    errand.run(desk, need, |till| with_till(Some(till))).await
+}
+
+impl Change {
+    /// An owner cannot rekey a frozen account, or set the limit of one that it has given away.
+    fn steps(self, account: AccountId, till: Option<AccountId>) -> Steps {
+        let freeze = |to| (self.is_frozen == Some(to)).then_some(Step::Freeze(account, to));
+        let limit = self.limit.zip(till);
+        let steps = [
+            freeze(false),
+            limit.map(|(limit, till)| Step::Limit { account, till, limit: limit.amount }),
+            self.owner.map(|owner| Step::Rekey(account, owner)),
+            self.is_closed.map(|to| Step::Close(account, to)),
+            freeze(true),
+        ];
+        steps.into_iter().flatten().collect()
+    }
+}

@@ -1,0 +1,256 @@
+//! What a procedure can ask of its teller.
+
+use std::{
+    future::poll_fn,
+    ops::Range,
+    sync::{Arc, Mutex, MutexGuard},
+    task::Poll,
+    time::Duration,
+};
+
+use kedge_ledger::{
+    AccountId, BUCKETS, BucketId, Digest, KeyedRequest, OrderId, PublicKey, ScopedKey, ShardId,
+};
+use kedge_service::{
+    Executed, HoldState, Holder, Naming, Query, Recorded, Refusal, Reply, Request,
+};
+
+use crate::{
+    Answer, Answers, Failure, Transfer, WaitFor,
+    calls::Found,
+    task::{Target, Work},
+};
+
+/// How long a search of all shards waits for one that is silent, before it asks again.
+const CANVASS_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Why a procedure ends early.
+#[derive(Debug)]
+pub(super) enum Halt {
+    Failed(Failure),
+    Unfinished(Box<Transfer>),
+}
+
+impl From<Failure> for Halt {
+    fn from(failure: Failure) -> Self {
+        Self::Failed(failure)
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Desk {
+    tray: Arc<Mutex<Tray>>,
+    /// How far the caller's own request is followed.
+    pub(super) wait_for: WaitFor,
+    custodian: Option<(PublicKey, Range<u64>)>,
+    shards: usize,
+}
+
+#[derive(Default)]
+struct Tray {
+    order: Option<Order>,
+    answers: Option<Answers>,
+    is_late: bool,
+}
+
+/// A call that a procedure waits for.
+pub(super) struct Order {
+    pub(super) works: Vec<Work>,
+    pub(super) wait_for: WaitFor,
+    pub(super) patience: Duration,
+}
+
+impl Desk {
+    pub(super) fn new(
+        wait_for: WaitFor,
+        custodian: Option<(PublicKey, Range<u64>)>,
+        shards: usize,
+    ) -> Self {
+        Self { tray: Arc::default(), wait_for, custodian, shards }
+    }
+
+    pub(super) fn take_order(&self) -> Order {
+        self.tray().order.take().expect("a procedure waits only for its desk")
+    }
+
+    pub(super) fn deliver(&self, answers: Answers, is_late: bool) {
+        *self.tray() = Tray { order: None, answers: Some(answers), is_late };
+    }
+
+    /// The same desk, for a write that is followed so far.
+    pub(super) fn until(&self, wait_for: WaitFor) -> Self {
+        Self { wait_for, ..self.clone() }
+    }
+
+    pub(super) fn custodian(&self) -> Result<PublicKey, Failure> {
+        self.custodian.as_ref().map(|it| it.0).ok_or(Failure::NoOfficer)
+    }
+
+    pub(super) fn is_lane(&self, account: AccountId) -> bool {
+        self.custodian.as_ref().is_some_and(|(_, lanes)| lanes.contains(&account.get()))
+    }
+
+    /// The custodian's first lane in `bucket`. It is the same at every teller.
+    pub(super) fn lane_in(&self, bucket: BucketId) -> Result<AccountId, Failure> {
+        let (_, lanes) = self.custodian.as_ref().ok_or(Failure::NoOfficer)?;
+        let row = BUCKETS as u64;
+        let number = lanes.start + (bucket.get() + row - lanes.start % row) % row;
+        AccountId::new(number).ok().filter(|_| number < lanes.end).ok_or(Failure::NoOfficer)
+    }
+
+    /// Does `works` side by side, each of which is about a key or a record.
+    pub(super) async fn transfers(&self, works: Vec<Work>) -> Vec<Result<Transfer, Halt>> {
+        let transfer = |found| match found {
+            Found::Answer(Answer::Transfer(transfer)) => Ok(transfer),
+            Found::Answer(Answer::Unfinished(it)) => Err(Halt::Unfinished(Box::new(it))),
+            other => Err(failure(other).into()),
+        };
+        self.call(works, Duration::MAX).await.into_iter().map(transfer).collect()
+    }
+
+    pub(super) async fn transfer(&self, work: Work) -> Result<Transfer, Halt> {
+        self.transfers(vec![work]).await.remove(0)
+    }
+
+    pub(super) async fn write(&self, request: KeyedRequest) -> Result<Transfer, Halt> {
+        self.transfer(Work::Write(request)).await
+    }
+
+    /// What a write with this key and digest would be told, if the key is used.
+    pub(super) async fn replay(
+        &self,
+        id: ScopedKey,
+        digest: Digest,
+    ) -> Result<Option<Transfer>, Halt> {
+        match self.transfer(Work::Replay { id, digest }).await {
+            Err(Halt::Failed(Failure::NotFound)) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Writes the request, if one could be `made`. If not, the key's outcome comes before the reason:
+    /// an earlier attempt may be why the check failed.
+    pub(super) async fn write_or_replay(
+        &self,
+        (id, digest): (ScopedKey, Digest),
+        made: Result<KeyedRequest, Halt>,
+    ) -> Result<Transfer, Halt> {
+        match made {
+            Ok(request) => self.write(request).await,
+            Err(Halt::Failed(why)) if !why.is_transient() => {
+                self.replay(id, digest).await?.ok_or(why.into())
+            }
+            Err(halt) => Err(halt),
+        }
+    }
+
+    pub(super) async fn accounts<const N: usize>(
+        &self,
+        accounts: [Naming; N],
+    ) -> Result<[Option<Holder>; N], Failure> {
+        let found = self.call(accounts.map(Work::ReadAccount).into(), Duration::MAX).await;
+        let mut holders = [None; N];
+        for (holder, found) in holders.iter_mut().zip(found) {
+            *holder = match found {
+                Found::Answer(Answer::Account(it)) => Some(*it),
+                Found::Answer(Answer::Failed(Failure::NoSuchAccount(_) | Failure::NoSuchName)) => {
+                    None
+                }
+                other => return Err(failure(other)),
+            };
+        }
+        Ok(holders)
+    }
+
+    pub(super) async fn account(&self, id: AccountId) -> Result<Holder, Failure> {
+        let [found] = self.accounts([id.into()]).await?;
+        found.ok_or(Failure::NoSuchAccount(id))
+    }
+
+    pub(super) async fn holds(&self, ids: Vec<OrderId>) -> Result<Vec<HoldState>, Failure> {
+        let state = |found| match found {
+            Found::Hold(state) => Ok(state),
+            other => Err(failure(other)),
+        };
+        let works = ids.into_iter().map(Work::ReadHold).collect();
+        self.call(works, Duration::MAX).await.into_iter().map(state).collect()
+    }
+
+    pub(super) async fn hold(&self, id: OrderId) -> Result<HoldState, Failure> {
+        Ok(self.holds(vec![id]).await?[0])
+    }
+
+    /// The reply is of the kind that `request` calls for.
+    pub(super) async fn ask(&self, target: Target, request: Request) -> Result<Reply, Failure> {
+        match self.call(vec![Work::Ask(target, Box::new(request))], Duration::MAX).await.remove(0) {
+            Found::Reply(reply) => Ok(*reply),
+            other => Err(failure(other)),
+        }
+    }
+
+    pub(super) async fn record(
+        &self,
+        target: Target,
+        request: Request,
+    ) -> Result<Option<Recorded>, Failure> {
+        let Reply::Record(found) = self.ask(target, request).await? else { unreachable!() };
+        Ok(found)
+    }
+
+    /// What took a nonce, in whichever of its payer's homes.
+    pub(super) async fn order(&self, id: OrderId) -> Result<Recorded, Failure> {
+        match self.record(Target::HomeOf(id.payer), Request::Order(id)).await {
+            Err(Failure::Refused(Refusal::Earlier)) => {}
+            Err(Failure::Refused(Refusal::NoSuchAccount(_))) => return Err(Failure::NotFound),
+            found => return found?.ok_or(Failure::NotFound),
+        }
+        let question = || Box::new(Request::Query(Query::Taken(id)));
+        loop {
+            let shards = ShardId::first(self.shards);
+            let works = shards.map(|shard| Work::Ask(Target::Shard(shard), question())).collect();
+            let mut obstacle = None;
+            for found in self.call(works, CANVASS_PATIENCE).await {
+                match found {
+                    Found::Reply(reply) => {
+                        if let Reply::Record(Some(recorded)) = *reply {
+                            return Ok(recorded);
+                        }
+                    }
+                    other => {
+                        obstacle = Some(failure(other)).filter(|it| it.is_transient()).or(obstacle)
+                    }
+                }
+            }
+            match obstacle {
+                Some(Failure::Unavailable(_)) if !self.tray().is_late => {}
+                other => return Err(other.unwrap_or(Failure::Refused(Refusal::NotKept))),
+            }
+        }
+    }
+
+    /// The request that left a record. A payment by nonce belongs to none.
+    pub(super) async fn request_of(&self, of: &Recorded) -> Result<Option<Executed>, Failure> {
+        let query = Query::Requests { height: of.place.height, indexes: vec![of.place.index] };
+        let reply = self.ask(Target::Shard(of.shard), Request::Query(query)).await?;
+        let Reply::Requests(mut found) = reply else { unreachable!() };
+        Ok(found.remove(0))
+    }
+
+    async fn call(&self, works: Vec<Work>, patience: Duration) -> Vec<Found> {
+        self.tray().order = Some(Order { works, wait_for: self.wait_for, patience });
+        let answered = || self.tray().answers.take().map_or(Poll::Pending, Poll::Ready);
+        let mut answers = poll_fn(|_| answered()).await;
+        std::iter::from_fn(|| answers.next_found()).collect()
+    }
+
+    fn tray(&self) -> MutexGuard<'_, Tray> {
+        self.tray.lock().expect("only the loop takes the lock")
+    }
+}
+
+fn failure(found: Found) -> Failure {
+    match found {
+        Found::Answer(Answer::Failed(failure)) => failure,
+        _ => unreachable!("each task has its own kind of answer"),
+    }
+}

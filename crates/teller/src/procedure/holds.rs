@@ -1,0 +1,298 @@
+//! Holds. The ledger ends each only once, since its release takes a nonce.
+
+use std::{fmt, str::FromStr, time::Duration};
+
+use kedge_ledger::{
+    AccountId, Amount, Currency, Digest, Key, KeyedRequest, Leg, MAX_STEPS, OrderId, Record,
+    Reference, ScopedKey, ShardId, Step, Timestamp,
+};
+use kedge_service::{Catalog, CatalogReply, Hold, HoldPage, HoldState, Recorded, Reply, Request};
+
+use super::{
+    Keyed,
+    desk::{Desk, Halt},
+};
+use crate::{
+    Answer, Failure, InvalidPayment, Kind, Payout, Task, Transfer, TransferId, WaitFor,
+    kind::own_key,
+    task::{Target, Work, request},
+};
+
+/// The most holds of one shard that are released side by side.
+const MAX_DUE: u32 = 1024;
+
+/// Names a hold. It has the payer, so that a key's scope and a token's reach need no lookup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HoldId {
+    /// Whose money it is.
+    pub payer: AccountId,
+    /// The account that keeps the money, and the nonce that its release takes.
+    pub hold: OrderId,
+}
+
+/// Whom a capture pays.
+#[derive(Clone, Debug)]
+pub enum Capture {
+    /// The hold's payee.
+    Payee {
+        /// How much, if not all.
+        amount: Option<Amount>,
+        /// Shown on both statements.
+        reference: Reference,
+    },
+    /// These payees.
+    Split(Vec<Payout>),
+}
+
+/// A hold as it stands.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum HoldReport {
+    /// It has not ended.
+    Live(Hold),
+    /// It has.
+    Ended {
+        /// How much was held.
+        amount: Amount,
+        /// The currency of that.
+        currency: Currency,
+        /// When it ended, by the shard's clock.
+        time: Timestamp,
+        /// How it did.
+        ending: Ending,
+    },
+}
+
+/// How a hold ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// A transfer paid some of it.
+    Captured {
+        /// That transfer's first leg.
+        transfer: OrderId,
+        /// The sum of its legs.
+        amount: Amount,
+    },
+    /// A caller gave it back.
+    Released,
+    /// A teller gave it back.
+    Expired,
+}
+
+impl fmt::Display for HoldId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.payer, TransferId::Nonce(self.hold))
+    }
+}
+
+impl FromStr for HoldId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (payer, hold) = text.split_once('-')?;
+            let TransferId::Nonce(hold) = hold.parse().ok()? else { return None };
+            Some(Self { payer: payer.parse().ok()?, hold })
+        };
+        parse().filter(|id| id.to_string() == text).ok_or("a hold's id is of the form 17-4113-0")
+    }
+}
+
+impl Task {
+    /// Sets the amount of `leg` aside, for so long from `now`. The payer is the scope of the key.
+    pub fn hold(
+        leg: Leg,
+        (now, lifetime): (Timestamp, Duration),
+        keyed: Keyed,
+    ) -> Result<Self, InvalidPayment> {
+        keyed.check()?;
+        InvalidPayment::check_leg(&leg)?;
+        let lifetime_us = u64::try_from(lifetime.as_micros()).unwrap_or(u64::MAX);
+        let digest = Kind::Hold.digest(&(leg, lifetime_us, keyed.deadline, &keyed.metadata));
+        let step = Step::Hold { leg, expires: Timestamp(now.0.saturating_add(lifetime_us)) };
+        Ok(Self(Work::Write(request(leg.payer, digest, [step], keyed))))
+    }
+
+    /// Ends a hold, and pays up to its amount. The payer is the scope of the key.
+    pub fn capture(id: HoldId, capture: Capture, keyed: Keyed) -> Result<Self, InvalidPayment> {
+        keyed.check()?;
+        match &capture {
+            Capture::Payee { amount: Some(Amount::ZERO), .. } => Err(InvalidPayment::ZeroAmount),
+            Capture::Payee { .. } => Ok(()),
+            Capture::Split(legs) if (1..MAX_STEPS).contains(&legs.len()) => {
+                let leg = |it: &Payout| it.paid_by(id.payer, Currency::FIRST);
+                legs.iter().try_for_each(|it| InvalidPayment::check_leg(&leg(it)))
+            }
+            Capture::Split(_) => Err(InvalidPayment::LegCount(MAX_STEPS - 1)),
+        }?;
+        Ok(Self::procedure((id, Some(capture), keyed), end))
+    }
+
+    /// Ends a hold, and pays nobody. The payer is the scope of the key.
+    pub fn release(id: HoldId, keyed: Keyed) -> Result<Self, InvalidPayment> {
+        keyed.check()?;
+        Ok(Self::procedure((id, None, keyed), end))
+    }
+
+    /// Reads a hold, or how it ended. It gives [`Answer::Hold`].
+    pub fn read_hold(id: HoldId) -> Self {
+        Self::procedure(id, read).reading()
+    }
+
+    /// Lists up to `limit` of an account's live holds, `after` the one that this account keeps. It
+    /// gives [`Answer::Holds`].
+    pub fn read_holds(payer: AccountId, after: Option<AccountId>, limit: u32) -> Self {
+        Self::procedure((payer, after, limit), |desk, (payer, after, limit)| async move {
+            let question = Catalog::HoldsOf { payer, after, limit };
+            let page = list(&desk, Target::HomeOf(payer), question).await?;
+            page.payer.ok_or(Failure::NoSuchAccount(payer))?;
+            Ok(Answer::Holds(page))
+        })
+        .reading()
+    }
+
+    /// Releases the holds of `shard` that have expired by `now`. It gives the last few as [`Answer::Holds`].
+    pub fn release_due(shard: ShardId, now: Timestamp) -> Self {
+        Self::procedure((shard, now), release_due)
+    }
+}
+
+async fn end(
+    desk: Desk,
+    (id, capture, keyed): (HoldId, Option<Capture>, Keyed),
+) -> Result<Answer, Halt> {
+    let key = ScopedKey { scope: id.payer, key: keyed.key };
+    let digest = digest_of(id, capture.as_ref(), &keyed);
+    let release = request(id.payer, digest, [Step::Release(id.hold)], keyed);
+    let made = match (desk.hold(id.hold).await?, capture) {
+        (HoldState::Live(hold), _) if hold.payer != id.payer => Err(Failure::NoSuchHold),
+        (HoldState::Live(hold), Some(capture)) => capture.after(release, &hold),
+        (HoldState::Live(_), None) => Ok(release),
+        (HoldState::Ended, _) => match desk.replay(key, digest).await? {
+            Some(outcome) => return Ok(Answer::Transfer(outcome)),
+            // The ledger declines it, which makes the no as lasting as any other outcome.
+            None => release_of(&desk, id).await.map(|_| release),
+        },
+        (HoldState::Unknown, _) => Err(Failure::NoSuchHold),
+    };
+    Ok(Answer::Transfer(desk.write_or_replay((key, digest), made.map_err(Into::into)).await?))
+}
+
+fn digest_of(id: HoldId, capture: Option<&Capture>, keyed: &Keyed) -> Digest {
+    let common = (id.hold, keyed.deadline, &keyed.metadata);
+    match capture {
+        None => Kind::Release.digest(&common),
+        Some(Capture::Payee { amount, reference }) => {
+            Kind::Capture.digest(&(common, false, amount, reference))
+        }
+        Some(Capture::Split(legs)) => {
+            let legs = Vec::from_iter(legs.iter().map(|it| (it.to, it.amount, it.reference)));
+            Kind::Capture.digest(&(common, true, legs))
+        }
+    }
+}
+
+impl Capture {
+    /// Adds its payments to the request that releases `hold`.
+    fn after(self, mut release: KeyedRequest, hold: &Hold) -> Result<KeyedRequest, Failure> {
+        let legs = match self {
+            Self::Payee { amount, reference } => {
+                vec![Payout { to: hold.payee, amount: amount.unwrap_or(hold.amount), reference }]
+            }
+            Self::Split(legs) => legs,
+        };
+        if legs.iter().map(|leg| u128::from(leg.amount.0)).sum::<u128>() > hold.amount.0.into() {
+            return Err(Failure::ExceedsHold(hold.amount));
+        }
+        release
+            .steps
+            .extend(legs.iter().map(|it| Step::Pay(it.paid_by(hold.payer, hold.currency))));
+        release.deadline = Some(release.deadline.map_or(hold.expires, |it| it.min(hold.expires)));
+        Ok(release)
+    }
+}
+
+async fn read(desk: Desk, id: HoldId) -> Result<Answer, Halt> {
+    let report = match desk.hold(id.hold).await? {
+        HoldState::Live(hold) if hold.payer == id.payer => HoldReport::Live(hold),
+        HoldState::Live(_) | HoldState::Unknown => return Err(Failure::NoSuchHold.into()),
+        HoldState::Ended => {
+            let (recorded, release) = release_of(&desk, id).await?;
+            let executed = desk.request_of(&recorded).await?.ok_or(Failure::Unavailable(None))?;
+            let payment = |record: &Record| match *record {
+                Record::Paid(it) | Record::Sent(it, _) if it.payer == id.payer => Some(it),
+                _ => None,
+            };
+            let legs = Vec::from_iter(executed.records.iter().filter_map(payment));
+            let amount = Amount(legs.iter().fold(0, |sum, leg| leg.amount.0.saturating_add(sum)));
+            let ending = match legs.first() {
+                Some(first) => Ending::Captured { transfer: first.id(), amount },
+                None if executed.request.id.key == expiry_key(id.hold) => Ending::Expired,
+                None => Ending::Released,
+            };
+            let (amount, currency) = (release.amount, release.currency);
+            HoldReport::Ended { amount, currency, time: recorded.time, ending }
+        }
+    };
+    Ok(Answer::Hold(Box::new(report)))
+}
+
+/// The record of an ended hold's release, if the hold was that payer's.
+async fn release_of(
+    desk: &Desk,
+    id: HoldId,
+) -> Result<(Recorded, kedge_ledger::Transfer), Failure> {
+    let recorded = desk.order(id.hold).await?;
+    match recorded.record {
+        Record::Paid(release) if release.payee == id.payer => Ok((recorded, release)),
+        _ => Err(Failure::NoSuchHold),
+    }
+}
+
+async fn list(desk: &Desk, target: Target, question: Catalog) -> Result<HoldPage, Failure> {
+    let reply = desk.ask(target, Request::Catalog(question)).await?;
+    let Reply::Catalog(CatalogReply::Page(page)) = reply else { unreachable!() };
+    Ok(page)
+}
+
+async fn release_due(desk: Desk, (shard, now): (ShardId, Timestamp)) -> Result<Answer, Halt> {
+    let (desk, mut after) = (desk.until(WaitFor::Acknowledged), None);
+    loop {
+        let due =
+            list(&desk, Target::Shard(shard), Catalog::Due { now, after, limit: MAX_DUE }).await?;
+        release_expired(&desk, &due.holds, now).await?;
+        after = due.holds.last().map(|hold| (hold.expires, hold.id.payer));
+        if !due.more || after.is_none() {
+            return Ok(Answer::Holds(due));
+        }
+    }
+}
+
+/// A hold that cannot be released now is left for the next time.
+async fn release_expired(desk: &Desk, due: &[Hold], now: Timestamp) -> Result<(), Failure> {
+    // An owner can release a hold at any time, so one member's word for the expiry is not enough.
+    let states = desk.holds(due.iter().map(|hold| hold.id).collect()).await?;
+    let is_due = |state| match state {
+        HoldState::Live(hold) if hold.expires < now => Some(hold),
+        _ => None,
+    };
+    let holds = Vec::from_iter(states.into_iter().filter_map(is_due));
+    let release = |hold: &Hold, scope| {
+        let (digest, step) = (Kind::Release.digest(&hold.id), Step::Release(hold.id));
+        Work::Write(request(scope, digest, [step], expiry_key(hold.id).into()))
+    };
+    let results = desk.transfers(holds.iter().map(|it| release(it, it.payer)).collect()).await;
+    // A payer that has another owner by now is no scope for this teller, but a lane beside it is.
+    let is_foreign = |result: &Result<Transfer, Halt>| {
+        matches!(result, Err(Halt::Failed(Failure::NotOwner(_) | Failure::NotAllowed(_))))
+    };
+    let foreign = holds.iter().zip(&results).filter(|(_, result)| is_foreign(result));
+    let again =
+        foreign.filter_map(|(it, _)| Some(release(it, desk.lane_in(it.payer.bucket()).ok()?)));
+    let again = Vec::from_iter(again);
+    desk.transfers(again).await;
+    Ok(())
+}
+
+fn expiry_key(hold: OrderId) -> Key {
+    own_key("expire", &hold)
+}

@@ -1,0 +1,154 @@
+//! Tasks of several steps, such as a refund, which must read before it can write.
+//!
+//! Each is an `async fn` that the loop itself polls. All that it can wait for is a call to the same
+//! teller, made through its [`Desk`], so it does no I/O and runs alike in the simulator.
+//!
+//! A procedure can be cut off at any point, and any number can run for one key at once. So only one
+//! of its writes has the caller's key, and every other has a key that all tellers derive alike.
+
+mod accounts;
+mod desk;
+mod holds;
+mod refunds;
+mod tills;
+
+use std::{
+    fmt,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+};
+
+use kedge_ledger::{Key, Timestamp};
+
+use self::desk::{Desk, Halt, Order};
+pub use self::{
+    accounts::{Change, CreditLine, NewAccount, account_name},
+    holds::{Capture, Ending, HoldId, HoldReport},
+    refunds::{FoundLeg, LegId, Refund, Refunds},
+    tills::Till,
+};
+use crate::{
+    Answer, Answers, CallId, Failure, InvalidPayment, Task, Teller, Time, WaitFor,
+    calls::{End, ItemId},
+    task::Work,
+};
+
+type Body = Pin<Box<dyn Future<Output = Result<Answer, Halt>> + Send>>;
+
+/// What every write has besides its steps.
+#[derive(Clone, Debug)]
+pub struct Keyed {
+    /// The idempotency key.
+    pub key: Key,
+    /// After this time by the shard's clock, the request is declined.
+    pub deadline: Option<Timestamp>,
+    /// Kept with the request for good.
+    pub metadata: Vec<u8>,
+}
+
+#[derive(Clone)]
+pub(crate) struct Procedure {
+    pub(crate) is_write: bool,
+    start: Arc<dyn Fn(Desk) -> Body + Send + Sync>,
+}
+
+/// A procedure that waits for a call.
+pub(crate) struct Running {
+    body: Body,
+    desk: Desk,
+    is_write: bool,
+    expires: Time,
+    call: Option<CallId>,
+    /// Whether any of its writes has been executed, or may yet be.
+    has_written: bool,
+}
+
+impl Keyed {
+    pub(crate) fn check(&self) -> Result<(), InvalidPayment> {
+        InvalidPayment::check_metadata(&self.metadata)
+    }
+}
+
+impl From<Key> for Keyed {
+    fn from(key: Key) -> Self {
+        Self { key, deadline: None, metadata: Vec::new() }
+    }
+}
+
+impl fmt::Debug for Procedure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Procedure")
+    }
+}
+
+impl Task {
+    fn procedure<T, F>(input: T, body: impl Fn(Desk, T) -> F + Send + Sync + 'static) -> Self
+    where
+        T: Clone + Send + Sync + 'static,
+        F: Future<Output = Result<Answer, Halt>> + Send + 'static,
+    {
+        let start = Arc::new(move |desk| Box::pin(body(desk, input.clone())) as Body);
+        Self(Work::Run(Procedure { is_write: true, start }))
+    }
+
+    /// The same procedure, for one that changes nothing.
+    fn reading(self) -> Self {
+        let Work::Run(procedure) = self.0 else { return self };
+        Self(Work::Run(Procedure { is_write: false, ..procedure }))
+    }
+}
+
+impl Teller {
+    pub(crate) fn start(&mut self, id: ItemId, wait_for: WaitFor, expires: Time) {
+        let Some(Work::Run(procedure)) = self.calls.get(id).map(|item| &item.work) else { return };
+        let desk = Desk::new(wait_for, self.lanes.custodian(), self.shard_count);
+        let (body, is_write) = ((procedure.start)(desk.clone()), procedure.is_write);
+        self.proceed(id, Running { body, desk, is_write, expires, call: None, has_written: false });
+    }
+
+    /// Goes on with each procedure whose call has been answered.
+    pub(crate) fn resume_procedures(&mut self) {
+        while let Some((id, answers)) = self.calls.next_resumable() {
+            self.resume(id, answers);
+        }
+    }
+
+    /// Its time is up, so its call and every later one fail at once, and it gives what it knows.
+    pub(crate) fn hurry(&mut self, id: ItemId) {
+        while let Some(call) = self.procedures.get(&id).and_then(|running| running.call) {
+            self.calls.tasks_of(call).for_each(|part| self.expire(part));
+            self.resume_procedures();
+        }
+    }
+
+    fn resume(&mut self, id: ItemId, answers: Answers) {
+        let mut running = self.procedures.remove(&id).expect("it waits for its call");
+        running.has_written |= answers.may_have_written();
+        running.desk.deliver(answers, self.now >= running.expires);
+        self.proceed(id, running);
+    }
+
+    fn proceed(&mut self, id: ItemId, mut running: Running) {
+        let answer = match running.body.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Pending => {
+                let Order { works, wait_for, patience } = running.desk.take_order();
+                let expires = running.expires.min(self.now.saturating_add(patience));
+                let call = self.calls.begin(works.len(), expires, Some(id));
+                for work in works {
+                    self.admit(call, work, (wait_for, expires), running.is_write);
+                }
+                self.procedures.insert(id, Running { call: Some(call), ..running });
+                return;
+            }
+            Poll::Ready(Ok(answer)) => answer,
+            Poll::Ready(Err(Halt::Unfinished(transfer))) => Answer::Unfinished(*transfer),
+            // A caller who is told of a refusal may take it that this call has had no effect.
+            Poll::Ready(Err(Halt::Failed(why))) if running.has_written && why.is_transient() => {
+                Answer::Failed(Failure::Unknown)
+            }
+            Poll::Ready(Err(Halt::Failed(why))) => Answer::Failed(why),
+        };
+        self.calls.end(id, End::Answer(Box::new(answer)));
+    }
+}

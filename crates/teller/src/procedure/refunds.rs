@@ -1,0 +1,220 @@
+//! Refunds, which never add up to more than their leg.
+//!
+//! A leg's refunds form a list. Each has its position in that list as its second key, and is written
+//! only by a teller that has read all before it. Two that race meet on one key, and the loser reads on.
+
+use kedge_ledger::{
+    Amount, Currency, Height, Leg, Order, OrderId, Record, Reference, ScopedKey, ShardId, Step,
+};
+use kedge_service::{Arrival, Effects, Recorded, Request};
+
+use super::{
+    Keyed,
+    desk::{Desk, Halt},
+};
+use crate::{
+    Answer, Content, Failure, InvalidPayment, Kind, Status, Task, Transfer,
+    kind::refund_key,
+    task::{Target, Work, request},
+};
+
+/// The most refunds of one leg, counting those that were declined.
+const MAX_REFUNDS: usize = 1000;
+
+/// Names one leg of a transfer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LegId {
+    /// Any of the transfer's legs.
+    pub transfer: OrderId,
+    /// The position of the one that is meant. A transfer with one leg needs none.
+    pub position: Option<u8>,
+}
+
+/// A leg that has been found. Its payee is the scope of its refunds' keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FoundLeg {
+    /// The payment.
+    pub payment: kedge_ledger::Transfer,
+    debit: Recorded,
+    /// The legs of an exchange and of a refund are not.
+    is_refundable: bool,
+}
+
+/// A payment back.
+#[derive(Clone, Copy, Debug)]
+pub struct Refund {
+    /// The leg that is paid back.
+    pub leg: FoundLeg,
+    /// How much, if not all that is left.
+    pub amount: Option<Amount>,
+    /// Shown on both statements.
+    pub reference: Reference,
+}
+
+/// A leg's refunds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Refunds {
+    /// Oldest first, with those that were declined or have come back.
+    pub all: Vec<Transfer>,
+    /// The sum of the others.
+    pub refunded: Amount,
+    /// How much more can be refunded.
+    pub refundable: Amount,
+    /// The currency of the leg.
+    pub currency: Currency,
+}
+
+impl Task {
+    /// Finds a leg, which gives [`Answer::Leg`].
+    pub fn find_leg(id: LegId) -> Self {
+        Self::procedure(id, find).reading()
+    }
+
+    /// Pays a credited leg back, in whole or in part.
+    pub fn refund(refund: Refund, keyed: Keyed) -> Result<Self, InvalidPayment> {
+        keyed.check()?;
+        if refund.amount == Some(Amount::ZERO) {
+            return Err(InvalidPayment::ZeroAmount);
+        }
+        Ok(Self::procedure((refund, keyed), pay_back))
+    }
+
+    /// Lists a leg's refunds, which gives [`Answer::Refunds`].
+    pub fn read_refunds(leg: FoundLeg) -> Self {
+        Self::procedure(leg, |desk, leg| async move {
+            let mut refunds = Refunds::of(&leg);
+            match leg.credit(&desk).await {
+                Ok(since) => refunds.read_on(&desk, &leg, since).await?,
+                Err(Failure::NotRefundable | Failure::NotCredited) => {
+                    refunds.refundable = Amount::ZERO;
+                }
+                Err(failure) => return Err(failure.into()),
+            }
+            Ok(Answer::Refunds(Box::new(refunds)))
+        })
+        .reading()
+    }
+}
+
+async fn find(desk: Desk, LegId { transfer, position }: LegId) -> Result<Answer, Halt> {
+    let recorded = desk.order(transfer).await?;
+    let (kind, legs) = match desk.request_of(&recorded).await? {
+        Some(it) => {
+            let effects = Effects { records: it.records, made: it.made };
+            let (content, legs) = Content::of(it.request, effects);
+            (content.kind(), legs)
+        }
+        None => (None, vec![recorded.record]),
+    };
+    let record = match (position, &legs[..]) {
+        (None, [_, _, ..]) => return Err(Failure::WhichLeg.into()),
+        (position, legs) => legs.get(usize::from(position.unwrap_or(0))),
+    };
+    let Some((&record, Some(Order::Pay(payment)))) = record.map(|it| (it, it.order())) else {
+        return Err(Failure::NoSuchLeg.into());
+    };
+    let is_refundable = matches!(kind, None | Some(Kind::Sweep | Kind::Capture))
+        && !matches!(record, Record::Declined(..))
+        && payment.payer != payment.payee;
+    let debit = Recorded { record, ..recorded };
+    Ok(Answer::Leg(Box::new(FoundLeg { payment, debit, is_refundable })))
+}
+
+async fn pay_back(desk: Desk, (refund, keyed): (Refund, Keyed)) -> Result<Answer, Halt> {
+    let Refund { leg, amount, reference } = refund;
+    let kedge_ledger::Transfer { payer: payee, payee: payer, currency, .. } = leg.payment;
+    let id = ScopedKey { scope: payer, key: keyed.key };
+    let asked = (leg.payment.id(), amount, reference, keyed.deadline, &keyed.metadata);
+    let digest = Kind::Refund.digest(&asked);
+    if let Some(outcome) = desk.replay(id, digest).await? {
+        return Ok(Answer::Transfer(outcome));
+    }
+    let (mut refunds, since) = (Refunds::of(&leg), leg.credit(&desk).await);
+    loop {
+        let next = async {
+            refunds.read_on(&desk, &leg, since?).await?;
+            let amount = refunds.room_for(amount)?;
+            let step = Step::Pay(Leg { payer, payee, currency, amount, reference });
+            let mut next = request(payer, digest, [step], keyed.clone());
+            next.second_key = Some(refund_key(leg.payment.id(), refunds.all.len() as u16));
+            Ok(next)
+        };
+        let next = next.await;
+        match desk.write_or_replay((id, digest), next).await {
+            Err(Halt::Failed(Failure::Overtaken)) => {}
+            outcome => return Ok(Answer::Transfer(outcome?)),
+        }
+    }
+}
+
+impl FoundLeg {
+    /// The block that credited it. A leg in flight may yet come back, and would then be repaid twice.
+    async fn credit(&self, desk: &Desk) -> Result<(ShardId, Height), Failure> {
+        if !self.is_refundable {
+            return Err(Failure::NotRefundable);
+        }
+        let mut last = self.debit;
+        while let Some((ticket, _)) = last.record.departure() {
+            let arrival = desk.record(Target::Shard(ticket.destination), Request::Delivery(ticket));
+            last = arrival.await?.ok_or(Failure::NotCredited)?;
+        }
+        if Arrival::of(&last.record) == Some(Arrival::Returned) {
+            return Err(Failure::NotRefundable);
+        }
+        Ok((last.shard, last.place.height))
+    }
+
+    fn key_of_refund(&self, position: usize) -> ScopedKey {
+        let scope = self.payment.payee;
+        ScopedKey { scope, key: refund_key(self.payment.id(), position as u16) }
+    }
+}
+
+impl Refunds {
+    fn of(FoundLeg { payment, .. }: &FoundLeg) -> Self {
+        let (refundable, currency) = (payment.amount, payment.currency);
+        Self { all: Vec::new(), refunded: Amount::ZERO, refundable, currency }
+    }
+
+    /// Reads to the end of the list, in all history `since` the leg's credit.
+    async fn read_on(
+        &mut self,
+        desk: &Desk,
+        leg: &FoundLeg,
+        since: (ShardId, Height),
+    ) -> Result<(), Halt> {
+        while self.all.len() < MAX_REFUNDS {
+            let positions = self.all.len()..(4 * self.all.len() + 4).min(MAX_REFUNDS);
+            let read = |position| Work::ReadOldKey { id: leg.key_of_refund(position), since };
+            for result in desk.transfers(positions.map(read).collect()).await {
+                match result {
+                    Err(Halt::Failed(Failure::NotFound)) => return Ok(()),
+                    refund => self.add(refund?),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, refund: Transfer) {
+        if !matches!(refund.status, Status::Declined { .. } | Status::Returned) {
+            for leg in refund.content.iter().flat_map(Content::legs) {
+                self.refunded = Amount(self.refunded.0.saturating_add(leg.amount.0));
+                self.refundable = self.refundable.saturating_sub(leg.amount);
+            }
+        }
+        self.all.push(refund);
+    }
+
+    /// The amount of the next refund.
+    fn room_for(&self, asked: Option<Amount>) -> Result<Amount, Failure> {
+        let amount = asked.unwrap_or(self.refundable);
+        if amount == Amount::ZERO || amount > self.refundable {
+            return Err(Failure::ExceedsRefundable(self.refundable));
+        }
+        if self.all.len() >= MAX_REFUNDS {
+            return Err(Failure::NotRefundable);
+        }
+        Ok(amount)
+    }
+}
