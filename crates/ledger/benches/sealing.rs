@@ -19,11 +19,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const BLOCKS: usize = 11;
 const BATCH: usize = 250;
-const FIRST_DEALT: u64 = 1_000_000_000_000;
+const FIRST_DEALT: u64 = 10_000_000_000;
 
 enum Numbering {
     FromZero,
-    /// A tenth from zero, and the rest from 10^12 on with names, as tellers open them.
+    /// A tenth from zero, and the rest from 10^10 on with names, as tellers open them.
     Dealt,
     Random,
 }

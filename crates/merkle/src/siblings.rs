@@ -1,8 +1,10 @@
 //! A list of hashes in which an empty one takes a single bit.
 
-use std::io;
+use std::{hint::select_unpredictable, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_locality::prefetch;
+use smallvec::SmallVec;
 
 use crate::{BYTES_ON_TRUST, Hash, at_most};
 
@@ -14,7 +16,7 @@ const MAX_SIBLINGS: usize = 1 << 25;
 pub struct Siblings {
     count: u32,
     /// A bit for each, from the lowest on, which is set unless the hash is empty.
-    marks: Vec<u8>,
+    marks: SmallVec<[u8; 16]>,
     /// Those that are not empty, as bytes so that they can be read and written in one go.
     hashes: Vec<[u8; 32]>,
 }
@@ -41,12 +43,18 @@ impl Siblings {
 
     /// All of them, the empty ones too.
     pub fn iter(&self) -> SiblingsIter<'_> {
-        SiblingsIter { marks: &self.marks, places: 0..self.count, hashes: self.hashes.iter() }
+        SiblingsIter { marks: &self.marks, places: 0..self.count, hashes: &self.hashes, taken: 0 }
+    }
+
+    /// Starts to bring them into the processor's cache.
+    pub(crate) fn prefetch(&self) {
+        prefetch(&self.marks[..]);
+        prefetch(&self.hashes[..]);
     }
 
     /// None yet, with room for `capacity` that are not empty.
     pub(crate) fn with_capacity(capacity: usize) -> Self {
-        let marks = Vec::with_capacity(capacity / 8 + 2);
+        let marks = SmallVec::with_capacity(capacity / 8 + 2);
         Self { count: 0, marks, hashes: Vec::with_capacity(capacity + 1) }
     }
 
@@ -66,7 +74,7 @@ impl FromIterator<Hash> for Siblings {
 
 impl BorshSerialize for Siblings {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.count, &self.marks, self.hashes.len() as u32).serialize(writer)?;
+        (self.count, &self.marks[..], self.hashes.len() as u32).serialize(writer)?;
         writer.write_all(self.hashes.as_flattened())
     }
 }
@@ -76,6 +84,7 @@ impl BorshDeserialize for Siblings {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let count = u32::deserialize_reader(reader)?;
         let marks = at_most::<{ MAX_SIBLINGS / 8 }, u8>(reader)?;
+        let marks = SmallVec::<[u8; 16]>::from_slice(&marks);
         let hashes = read_hashes(reader)?;
         let in_last = count % u8::BITS;
         let is_sound = marks.len() == count.div_ceil(u8::BITS) as usize
@@ -109,16 +118,25 @@ fn read_hashes(reader: &mut impl io::Read) -> io::Result<Vec<[u8; 32]>> {
 pub struct SiblingsIter<'a> {
     marks: &'a [u8],
     places: std::ops::Range<u32>,
-    hashes: std::slice::Iter<'a, [u8; 32]>,
+    hashes: &'a [[u8; 32]],
+    taken: usize,
 }
 
 impl<'a> SiblingsIter<'a> {
-    /// The next hash where it lies. An `Option<Hash>` is not aligned, and is slow to copy out of.
+    /// The next hash if it `is_wanted`, or else the empty one, without a branch on that. It is given
+    /// where it lies, since an `Option<Hash>` is not aligned, and is slow to copy out of.
     #[inline]
-    pub(crate) fn next_ref(&mut self) -> Option<&'a [u8; 32]> {
-        let place = self.places.next()?;
-        let is_marked = self.marks[(place / u8::BITS) as usize] >> (place % u8::BITS) & 1 == 1;
-        if is_marked { self.hashes.next() } else { Some(&Hash::EMPTY.0) }
+    pub(crate) fn take_if(&mut self, is_wanted: bool) -> Option<&'a [u8; 32]> {
+        let place = self.places.start;
+        if place + u32::from(is_wanted) > self.places.end {
+            return None;
+        }
+        self.places.start += u32::from(is_wanted);
+        let marks = self.marks.get((place / u8::BITS) as usize).unwrap_or(&0);
+        let is_marked = is_wanted & (marks >> (place % u8::BITS) & 1 == 1);
+        let next = self.hashes.get(self.taken).unwrap_or(&Hash::EMPTY.0);
+        self.taken += usize::from(is_marked);
+        Some(select_unpredictable(is_marked, next, &Hash::EMPTY.0))
     }
 }
 
@@ -126,7 +144,7 @@ impl Iterator for SiblingsIter<'_> {
     type Item = Hash;
 
     fn next(&mut self) -> Option<Hash> {
-        self.next_ref().copied().map(Hash)
+        self.take_if(true).copied().map(Hash)
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {

@@ -56,8 +56,8 @@ impl Cost {
 
     /// The CPU time that proving `block` whole takes.
     pub fn of(&self, block: &Block) -> Duration {
-        let orders = block.records.iter().filter(|record| record.order().is_some()).count();
-        self.of_orders(orders as u64)
+        let orders = || block.records.iter().filter(|record| record.order().is_some()).count();
+        self.of_orders(if self.cpu_us_per_transfer == 0 { 0 } else { orders() as u64 })
     }
 
     /// The CPU time that proving a block of this many orders whole takes.

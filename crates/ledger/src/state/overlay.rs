@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use kedge_locality::{HashIndex, WINDOW, ahead, prefetch, spread};
-use smallvec::SmallVec;
 
 use crate::{
     Account, AccountId, Accounts, Amount, BucketId, Change, Currency, Nonce, PriorState, PublicKey,
@@ -194,13 +193,16 @@ impl Overlay {
 
     /// Starts to bring a window's accounts into the cache, from here or else from `prior`.
     pub(crate) fn prefetch(&self, prior: &impl PriorState, ids: impl Iterator<Item = AccountId>) {
-        let mut ids = SmallVec::<[AccountId; 2 * WINDOW]>::from_iter(ids);
-        ids.iter().for_each(|id| self.existing.prefetch(spread(id.get())));
-        ids.retain(|id| {
-            let likely = self.existing.find(spread(id.get()), |_| true);
-            likely.map(|index| prefetch(&self.touched[index as usize])).is_none()
-        });
-        prior.prefetch(&ids);
+        let (mut all, mut new) = (Vec::with_capacity(2 * WINDOW), Vec::with_capacity(2 * WINDOW));
+        ids.for_each(|id| all.push((id, spread(id.get()))));
+        all.iter().for_each(|&(_, hash)| self.existing.prefetch(hash));
+        for (id, hash) in all {
+            match self.existing.find(hash, |_| true) {
+                Some(likely) => prefetch(&self.touched[likely as usize]),
+                None => new.push(id),
+            }
+        }
+        prior.prefetch(&new);
     }
 
     /// Frees what only finds an account by its number. No account can be looked at afterwards.

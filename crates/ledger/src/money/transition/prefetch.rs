@@ -1,7 +1,7 @@
 //! Loading accounts a window at a time, just before they are needed. The loads then overlap, where
 //! execution would wait for each in turn.
 
-use kedge_locality::WINDOW;
+use kedge_locality::{WINDOW, prefetch};
 
 use super::{Execution, PriorState};
 use crate::{AccountId, Checked, Input, KeyedRequest, Order, Parties, Receipt, Step};
@@ -18,7 +18,10 @@ impl<A: PriorState> Execution<'_, A> {
     pub(super) fn look_ahead(&self, items: &[impl Foreseeable], nth: usize) {
         if nth.is_multiple_of(WINDOW) && items.len() > 1 {
             let ids = items[nth..].iter().take(WINDOW).flat_map(Foreseeable::first_accounts);
-            self.block.overlay.prefetch(self.prior, ids.flatten());
+            let map = &self.block.books.map;
+            let ids = ids.flatten().inspect(|id| prefetch(&map.0[id.bucket().index()]));
+            self.block.overlay.prefetch(self.prior, ids);
+            items[nth..].chunks(WINDOW).nth(1).map(prefetch);
         }
     }
 }
