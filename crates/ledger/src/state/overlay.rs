@@ -6,7 +6,7 @@ use kedge_locality::{HashIndex, WINDOW, ahead, prefetch, spread};
 
 use crate::{
     Account, AccountId, Accounts, Amount, BucketId, Change, Currency, Nonce, PriorState, PublicKey,
-    Residents, Standing,
+    Residents, Standing, Terms,
 };
 
 /// An account that a block has looked at, which its witness must therefore hold.
@@ -17,12 +17,13 @@ pub struct Touched {
     versions: Versions,
 }
 
-/// An account before the block, and now. Most are plain and are only paid from or to, and a block
-/// has them by the hundred thousand, so those take no room for terms or for a second owner.
+/// An account before the block, and now. Most are only paid from or to, and a block has them by the
+/// hundred thousand, so those take no room for a second owner or terms.
 #[derive(Clone, Debug)]
 enum Versions {
     Absent,
     Plain { owner: PublicKey, standings: [Standing; 2] },
+    WithTerms { lasting: Box<(PublicKey, Terms)>, standings: [Standing; 2] },
     Other(Box<[Option<Account>; 2]>),
 }
 
@@ -35,7 +36,10 @@ impl Touched {
             Some(it) if it.terms.is_plain() => {
                 Versions::Plain { owner: it.owner, standings: [it.standing(); 2] }
             }
-            Some(_) => Versions::Other(Box::new([account; 2])),
+            Some(it) => Versions::WithTerms {
+                lasting: Box::new((it.owner, it.terms)),
+                standings: [it.standing(); 2],
+            },
         };
         Self { id, versions }
     }
@@ -57,7 +61,9 @@ impl Touched {
     pub fn is_changed(&self) -> bool {
         match &self.versions {
             Versions::Absent => false,
-            Versions::Plain { standings: [before, after], .. } => before != after,
+            Versions::Plain { standings, .. } | Versions::WithTerms { standings, .. } => {
+                standings[0] != standings[1]
+            }
             Versions::Other(both) => both[0] != both[1],
         }
     }
@@ -66,8 +72,8 @@ impl Touched {
     #[inline]
     pub(crate) fn store(&self, bucket: &mut Residents) {
         match &self.versions {
-            Versions::Plain { standings: [_, now], .. } => {
-                bucket.set_standing(self.id.slot(), *now)
+            Versions::Plain { standings, .. } | Versions::WithTerms { standings, .. } => {
+                bucket.set_standing(self.id.slot(), standings[1])
             }
             Versions::Absent | Versions::Other(_) => bucket.set(self.id.slot(), self.after()),
         }
@@ -78,7 +84,8 @@ impl Touched {
     pub(crate) fn change(&self) -> Option<Change> {
         match self.versions {
             Versions::Absent => None,
-            Versions::Plain { standings: [before, after], .. } => {
+            Versions::Plain { standings, .. } | Versions::WithTerms { standings, .. } => {
+                let [before, after] = standings;
                 Some(Change { id: self.id, before: Some(before), after, prior: None })
             }
             Versions::Other(ref both) => {
@@ -103,6 +110,11 @@ impl Touched {
             {
                 standings[1] = it.standing();
             }
+            (Versions::WithTerms { lasting, standings }, Some(it))
+                if (it.owner, it.terms) == **lasting =>
+            {
+                standings[1] = it.standing();
+            }
             (Versions::Other(both), _) => both[1] = account,
             _ => self.versions = Versions::Other(Box::new([self.before(), account])),
         }
@@ -114,6 +126,9 @@ impl Touched {
         let account = match &mut self.versions {
             Versions::Plain { standings: [_, Standing { balance, nonce }], .. } => {
                 return (Currency::FIRST, balance, nonce);
+            }
+            Versions::WithTerms { lasting, standings: [_, Standing { balance, nonce }] } => {
+                return (lasting.1.currency, balance, nonce);
             }
             Versions::Other(both) => both[1].as_mut(),
             Versions::Absent => None,
@@ -128,6 +143,10 @@ impl Touched {
             Versions::Absent => look(None),
             Versions::Plain { owner, standings } => {
                 look(Some(&Account::new(owner, Amount::ZERO).with(standings[index])))
+            }
+            Versions::WithTerms { ref lasting, standings } => {
+                let ((owner, terms), Standing { balance, nonce }) = (**lasting, standings[index]);
+                look(Some(&Account { owner, balance, nonce, terms }))
             }
             Versions::Other(ref both) => look(both[index].as_ref()),
         }
