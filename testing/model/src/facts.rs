@@ -13,6 +13,8 @@ pub type Account = u64;
 pub type Bucket = u64;
 /// How many moves a bucket has made.
 pub type Epoch = u64;
+/// A currency's number.
+pub type Currency = u16;
 /// A public key.
 pub type Owner = [u8; 32];
 
@@ -44,6 +46,7 @@ plain_data! {
         pub payee: Account,
         pub amount: u64,
         pub reference: u128,
+        pub currency: Currency,
     }
 
     /// One use of a nonce.
@@ -93,8 +96,10 @@ plain_data! {
         Adopted(HandOver, Ticket),
         /// A request has used `key`. The `legs` records before this one are its own.
         Requested { scope: Account, key: u128, legs: u8 },
-        /// Anything that takes terms, a new owner or a second currency. No node admits those.
-        Forbidden,
+        /// An account's owner or terms were changed.
+        Changed(Account),
+        /// An account was given the whole supply of a currency.
+        Issued(Account, Currency),
     }
 
     /// A bucket on its way to the home of `epoch`.
@@ -112,6 +117,10 @@ plain_data! {
         InsufficientFunds,
         NoSuchPayee,
         DestinationBusy,
+        Expired,
+        WrongCurrency,
+        Frozen,
+        NoSuchHold,
     }
 
     /// What became of a receipt.
@@ -170,6 +179,13 @@ plain_data! {
     }
 }
 
+impl Transfer {
+    /// What it adds to a total, which counts the first currency alone.
+    pub fn total(&self) -> u64 {
+        if self.currency == 0 { self.amount } else { 0 }
+    }
+}
+
 impl Order {
     /// The nonce that it asks for.
     pub fn id(&self) -> OrderId {
@@ -190,7 +206,8 @@ impl Fact {
             | Self::HandedOver(..)
             | Self::Adopted(..)
             | Self::Requested { .. }
-            | Self::Forbidden => None,
+            | Self::Changed(_)
+            | Self::Issued(..) => None,
         }
     }
 }

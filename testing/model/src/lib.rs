@@ -9,6 +9,8 @@
 pub mod facts;
 mod past;
 mod replay;
+mod requests;
+pub mod terms;
 pub mod translate;
 
 pub use self::past::{

@@ -10,6 +10,7 @@ use crate::facts::{
     Account, Bucket, Entry, Epoch, HandOver, OrderId, Owner, Place, Shard, Standing, Ticket,
     Transfer,
 };
+use crate::terms::{State, Terms};
 
 /// How many buckets there are.
 pub const BUCKETS: u64 = 4096;
@@ -35,8 +36,10 @@ pub type Spot = (Shard, usize);
 
 /// One account's whole past, through all its homes.
 pub struct Life {
-    /// Whose signature spends from it.
+    /// Its first owner.
     pub owner: Owner,
+    /// Each later owner and set of terms, with the number of lines from which on they hold.
+    pub changes: Vec<(usize, Owner, Terms)>,
     /// How it stood at genesis, if it existed.
     pub origin: Option<Standing>,
     /// Its statement.
@@ -106,6 +109,19 @@ pub struct Totals {
 }
 
 impl Life {
+    /// A plain account with no lines.
+    pub(crate) fn new(owner: Owner, origin: Option<Standing>) -> Self {
+        Self { owner, changes: Vec::new(), origin, lines: Vec::new() }
+    }
+
+    /// All that there was to it after so many `lines`, if it existed.
+    pub fn state(&self, lines: usize) -> Option<State> {
+        let standing = self.lines[..lines].last().map(|line| line.standing).or(self.origin)?;
+        let change = self.changes.iter().rfind(|change| change.0 <= lines);
+        let (owner, terms) = change.map_or((self.owner, Terms::default()), |it| (it.1, it.2));
+        Some(State { owner, terms, standing })
+    }
+
     /// How it stood after the lines that `has_happened`, which must be the first ones.
     pub fn after(&self, has_happened: impl FnMut(&Line) -> bool) -> Option<Standing> {
         let lines = &self.lines[..self.lines.partition_point(has_happened)];
@@ -114,10 +130,10 @@ impl Life {
 }
 
 impl Cargo {
-    /// The money in it.
+    /// The money of the first currency in it.
     pub fn amount(&self) -> u64 {
         match self {
-            Self::Credit(it) | Self::Return(it) => it.amount,
+            Self::Credit(it) | Self::Return(it) => it.total(),
             Self::Bucket(it) => it.total,
         }
     }

@@ -3,10 +3,13 @@
 //! The shards take turns. Each runs until it adopts a bucket that is not handed over yet, so an
 //! account's lines are replayed in order, from home to home.
 
+mod authority;
+
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
+use self::authority::Authority;
 use crate::{
     BUCKETS, Broken, Cargo, Channel, Life, Line, Passage, Past, Stay, Totals, bucket,
     facts::{
@@ -14,6 +17,7 @@ use crate::{
         Promise::*, Shard, Standing, Ticket, Transfer,
     },
     require,
+    terms::{Signatures, State},
 };
 
 impl Past {
@@ -23,8 +27,19 @@ impl Past {
         founders: usize,
         origin: Vec<(Account, Owner, Standing)>,
         feeds: Vec<Vec<Entry>>,
+        report: impl FnMut(Broken),
+    ) -> Self {
+        Self::replay_signed((founders, origin), feeds, &Signatures::default(), report)
+    }
+
+    /// The same, where `signatures` explain what changes accounts' owners and terms.
+    pub fn replay_signed(
+        (founders, origin): (usize, Vec<(Account, Owner, Standing)>),
+        feeds: Vec<Vec<Entry>>,
+        signatures: &Signatures,
         mut report: impl FnMut(Broken),
     ) -> Self {
+        let mut authority = Authority::new(signatures, &feeds);
         let first_home = |bucket| {
             vec![Stay { shard: (bucket % founders as u64) as Shard, came: None, left: None }]
         };
@@ -40,7 +55,7 @@ impl Past {
         for (account, owner, standing) in origin {
             let home = usize::from(past.homes(account)[0].shard);
             past.totals[home][0].balances += u128::from(standing.balance);
-            past.accounts.insert(account, Life { owner, origin: Some(standing), lines: vec![] });
+            past.accounts.insert(account, Life::new(owner, Some(standing)));
             residents[bucket(account) as usize].push(account);
         }
         while let Some((shard, position)) = past.next_turn() {
@@ -48,7 +63,8 @@ impl Past {
             let totals = past.totals[usize::from(shard)][position];
             let residents = &mut residents;
             let mut step = Step { past: &mut past, residents, shard, position, totals };
-            let (placed, applied) = (step.check_place(entry), step.apply(fact));
+            let placed = step.check_place(entry);
+            let applied = authority.apply(&mut step, entry);
             let totals = step.totals;
             past.totals[usize::from(shard)].push(totals);
             if let Err(Broken(promise, why)) = placed.and(applied) {
@@ -115,27 +131,16 @@ impl Step<'_> {
             Fact::Opened(account, owner) => {
                 require!(self.is_local(account), Rules, "the account belongs elsewhere");
                 require!(self.standing(account).is_none(), Rules, "the account is open already");
-                self.past.accounts.insert(account, Life { owner, origin: None, lines: vec![] });
+                self.past.accounts.insert(account, Life::new(owner, None));
                 self.residents[bucket(account) as usize].push(account);
                 self.set(account, Standing::default());
                 Ok(())
             }
             Fact::Cancelled(id) => self.take_nonce(id).map(drop),
-            Fact::Declined(transfer, reason) => {
-                let balance = self.take_nonce(transfer.id)?;
-                let is_local = self.is_local(transfer.payee);
-                let holds = match reason {
-                    Decline::InsufficientFunds => balance < transfer.amount,
-                    _ if balance < transfer.amount => false,
-                    Decline::NoSuchPayee => is_local && self.standing(transfer.payee).is_none(),
-                    Decline::DestinationBusy => !is_local,
-                };
-                require!(holds, Rules, "that reason is false; the payer had {balance}");
-                Ok(())
-            }
+            Fact::Declined(transfer, reason) => self.decline(transfer, reason),
             Fact::Paid(transfer) => {
                 self.debit(transfer)?;
-                self.credit(transfer.payee, transfer.amount)
+                self.credit(transfer.payee, transfer)
             }
             Fact::Sent(transfer, ticket) => {
                 let sent = self.send(ticket, Cargo::Credit(transfer));
@@ -147,7 +152,12 @@ impl Step<'_> {
                 self.receive(ticket, cargo)?;
                 let owed = if is_return { transfer.id.payer } else { transfer.payee };
                 match delivery {
-                    Delivery::Credited => self.credit(owed, transfer.amount),
+                    Delivery::Credited => {
+                        let is_welcome = is_return || self.takes(transfer);
+                        self.credit(owed, transfer)?;
+                        require!(is_welcome, Rules, "account {owed} does not take that money");
+                        Ok(())
+                    }
                     Delivery::Forwarded(onward) => {
                         self.send(onward, cargo)?;
                         let was_here =
@@ -156,12 +166,12 @@ impl Step<'_> {
                         Ok(())
                     }
                     Delivery::Returned(onward) => {
-                        self.check_absent(owed)?;
+                        self.check_unwelcome(owed, transfer)?;
                         self.send(onward, Cargo::Return(transfer))
                     }
                     Delivery::Refunded => {
-                        self.check_absent(owed)?;
-                        self.credit(transfer.id.payer, transfer.amount)
+                        self.check_unwelcome(owed, transfer)?;
+                        self.credit(transfer.id.payer, transfer)
                     }
                 }
             }
@@ -173,14 +183,32 @@ impl Step<'_> {
                 let received = self.receive(ticket, Cargo::Bucket(it));
                 self.adopt(it).and(received)
             }
-            Fact::Requested { scope, legs, .. } => self.end_request(scope, legs),
-            Fact::Forbidden => Err(Broken(Rules, "no node admits that".into())),
+            Fact::Requested { scope, .. } => self.existing(scope).map(drop),
+            Fact::Changed(account) => self.existing(account).map(|it| self.set(account, it)),
+            Fact::Issued(account, _) => {
+                let standing = self.existing(account)?;
+                self.set(account, Standing { balance: i64::MAX as u64, ..standing });
+                Ok(())
+            }
         }
     }
 
-    /// A key may come again after its window, so this does not test that it is new.
-    fn end_request(&self, scope: Account, legs: u8) -> Result<(), Broken> {
-        self.existing(scope)?;
+    fn decline(&mut self, transfer: Transfer, reason: Decline) -> Result<(), Broken> {
+        let balance = self.take_nonce(transfer.id)?;
+        let is_local = self.is_local(transfer.payee);
+        let holds = match (self.obstacle(transfer), reason) {
+            (Some(obstacle), _) => reason == obstacle,
+            (None, Decline::NoSuchPayee) => is_local && !self.takes(transfer),
+            (None, Decline::DestinationBusy) => !is_local,
+            (None, _) => false,
+        };
+        require!(holds, Rules, "that reason is false; the payer had {balance}");
+        Ok(())
+    }
+
+    /// All that can be said of a request without its steps, if it only pays. A key may come again
+    /// after its window, so this does not test that it is new.
+    fn count_legs(&self, scope: Account, legs: u8) -> Result<(), Broken> {
         let feed = self.past.feed(self.shard);
         let before =
             feed[..self.position].iter().rev().take(feed[self.position].place.index as usize);
@@ -217,14 +245,27 @@ impl Step<'_> {
     }
 
     fn money_in(&self, bucket: u64) -> u128 {
-        let standings = self.residents[bucket as usize].iter().filter_map(|&it| self.standing(it));
-        standings.map(|it| u128::from(it.balance)).sum()
+        let states = self.residents[bucket as usize].iter().filter_map(|&it| self.state(it));
+        states.filter(|it| it.terms.currency == 0).map(|it| u128::from(it.standing.balance)).sum()
     }
 
-    /// Only an account's home can tell that it does not exist.
-    fn check_absent(&self, account: Account) -> Result<(), Broken> {
+    /// Why the payer cannot make `transfer`, if it exists and cannot.
+    fn obstacle(&self, transfer: Transfer) -> Option<Decline> {
+        self.state(transfer.id.payer)?.obstacle(transfer.currency, transfer.amount)
+    }
+
+    fn takes(&self, transfer: Transfer) -> bool {
+        self.state(transfer.payee).is_some_and(|payee| payee.takes(transfer.currency))
+    }
+
+    /// Only an account's home can tell that it does not take a payment.
+    fn check_unwelcome(&self, account: Account, transfer: Transfer) -> Result<(), Broken> {
         require!(self.is_local(account), Rules, "account {account} belongs elsewhere");
-        require!(self.standing(account).is_none(), Rules, "account {account} exists");
+        require!(
+            account == transfer.payee && !self.takes(transfer),
+            Rules,
+            "account {account} exists"
+        );
         Ok(())
     }
 
@@ -238,21 +279,25 @@ impl Step<'_> {
         Ok(standing.balance)
     }
 
-    fn debit(&mut self, Transfer { id, amount, .. }: Transfer) -> Result<(), Broken> {
+    fn debit(&mut self, transfer @ Transfer { id, amount, .. }: Transfer) -> Result<(), Broken> {
         let balance = self.take_nonce(id)?;
         require!((1..=balance).contains(&amount), Rules, "the payer had {balance}");
         let standing = self.existing(id.payer)?;
         self.set(id.payer, Standing { balance: balance - amount, ..standing });
-        self.totals.balances -= u128::from(amount);
+        self.totals.balances -= u128::from(transfer.total());
         Ok(())
     }
 
-    fn credit(&mut self, account: Account, amount: u64) -> Result<(), Broken> {
+    fn credit(&mut self, account: Account, transfer: Transfer) -> Result<(), Broken> {
         let standing = self.existing(account)?;
-        let balance = standing.balance.checked_add(amount);
+        let is_alike = self
+            .state(account)
+            .is_some_and(|it| it.terms.currency == transfer.currency || it.is_hold());
+        require!(is_alike, P4, "account {account} holds another currency");
+        let balance = standing.balance.checked_add(transfer.amount);
         let balance = balance.ok_or(Broken(P4, "the balance overflows".into()))?;
         self.set(account, Standing { balance, ..standing });
-        self.totals.balances += u128::from(amount);
+        self.totals.balances += u128::from(transfer.total());
         Ok(())
     }
 
@@ -295,8 +340,12 @@ impl Step<'_> {
     }
 
     fn standing(&self, account: Account) -> Option<Standing> {
+        self.state(account).map(|state| state.standing)
+    }
+
+    fn state(&self, account: Account) -> Option<State> {
         let life = self.past.accounts.get(&account).filter(|_| self.is_local(account))?;
-        life.lines.last().map(|line| line.standing).or(life.origin)
+        life.state(life.lines.len())
     }
 
     fn existing(&self, account: Account) -> Result<Standing, Broken> {

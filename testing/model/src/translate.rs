@@ -9,6 +9,7 @@ use crate::facts::{
     Account, Decline, Delivery, Entry, Fact, HandOver, Order, OrderId, Owner, Place, Shard,
     Standing, Ticket, Transfer,
 };
+use crate::terms::{Leg, Request, Rights, Role, State, Step, Terms};
 
 pub fn shard(shard: ShardId) -> Shard {
     shard.get() as Shard
@@ -20,7 +21,13 @@ pub fn id(ledger::OrderId { payer, nonce }: ledger::OrderId) -> OrderId {
 
 pub fn transfer(it: ledger::Transfer) -> Transfer {
     let reference = u128::from_le_bytes(it.reference.0);
-    Transfer { id: id(it.id()), payee: it.payee.get(), amount: it.amount.0, reference }
+    Transfer {
+        id: id(it.id()),
+        payee: it.payee.get(),
+        amount: it.amount.0,
+        reference,
+        currency: it.currency.0,
+    }
 }
 
 pub fn order(order: ledger::Order) -> Order {
@@ -65,19 +72,9 @@ pub fn entry(it: Recorded) -> Entry {
 
 pub fn fact(record: Record) -> Fact {
     match record {
-        Record::Declined(it, _)
-        | Record::Paid(it)
-        | Record::Sent(it, _)
-        | Record::Received(Receipt::Credit(it) | Receipt::Return(it), ..)
-            if it.currency != Currency::FIRST =>
-        {
-            Fact::Forbidden
-        }
         Record::Opened(it) => Fact::Opened(it.account.get(), it.owner.0),
         Record::Cancelled(it) => Fact::Cancelled(id(it)),
-        Record::Declined(it, why) => {
-            decline(why).map_or(Fact::Forbidden, |why| Fact::Declined(transfer(it), why))
-        }
+        Record::Declined(it, why) => Fact::Declined(transfer(it), decline(why)),
         Record::Paid(it) => Fact::Paid(transfer(it)),
         Record::Sent(it, by) => Fact::Sent(transfer(it), ticket(by)),
         Record::HandedOver(it, by) => Fact::HandedOver(hand_over(it), ticket(by)),
@@ -87,7 +84,8 @@ pub fn fact(record: Record) -> Fact {
             key: u128::from_le_bytes(id.key.0),
             legs: if let ledger::Outcome::Done { records } = outcome { records } else { 0 },
         },
-        Record::Changed(_) | Record::Issued(..) => Fact::Forbidden,
+        Record::Changed(account) => Fact::Changed(account.get()),
+        Record::Issued(account, currency) => Fact::Issued(account.get(), currency.0),
         Record::Received(receipt, by, end) => Fact::Received {
             transfer: transfer(*receipt.transfer()),
             is_return: matches!(receipt, Receipt::Return(_)),
@@ -97,12 +95,100 @@ pub fn fact(record: Record) -> Fact {
     }
 }
 
-fn decline(decline: ledger::Decline) -> Option<Decline> {
+pub fn request(
+    signer: ledger::PublicKey,
+    it: &ledger::KeyedRequest,
+    outcome: ledger::Outcome,
+) -> Request {
+    Request {
+        signer: signer.0,
+        scope: it.id.scope.get(),
+        deadline: it.deadline.map(|time| time.0),
+        steps: it.steps.iter().copied().map(step).collect(),
+        declined: match outcome {
+            ledger::Outcome::Done { .. } => None,
+            ledger::Outcome::Declined { step, why } => Some((step, decline(why))),
+        },
+    }
+}
+
+pub fn new_terms(
+    currency: Currency,
+    name: Option<ledger::AccountName>,
+    rights: ledger::Rights,
+) -> Terms {
+    let ledger::Rights { open, freeze, recover } = rights;
+    let is_officer = open || freeze || recover;
+    let role =
+        if is_officer { Role::Officer(Rights { open, freeze, recover }) } else { Role::Plain };
+    let name = name.map(|name| u128::from_le_bytes(name.0));
+    Terms { currency: currency.0, role, name, ..Terms::default() }
+}
+
+/// The one translation that goes the other way, so that answers can be compared with the model.
+pub fn ledger_account(State { owner, terms, standing }: State) -> ledger::Account {
+    let number = |it| ledger::AccountId::new(it).expect("it came from the ledger");
+    let role = match terms.role {
+        Role::Plain => ledger::Role::Plain,
+        Role::Officer(Rights { open, freeze, recover }) => {
+            ledger::Role::Officer(ledger::Rights { open, freeze, recover })
+        }
+        Role::Hold { payer, payee, expires } => ledger::Role::Hold {
+            payer_slot: number(payer).slot(),
+            payee: number(payee),
+            expires: ledger::Timestamp(expires),
+        },
+        Role::Borrower { lent, limit } => {
+            ledger::Role::Borrower { lent: ledger::Amount(lent), limit: ledger::Amount(limit) }
+        }
+    };
+    let Terms { currency, is_frozen, is_closed, name, .. } = terms;
+    let name = name.map(|name| ledger::AccountName(name.to_le_bytes()));
+    ledger::Account {
+        owner: ledger::PublicKey(owner),
+        balance: ledger::Amount(standing.balance),
+        nonce: ledger::Nonce(standing.nonce),
+        terms: ledger::Terms { currency: Currency(currency), is_frozen, is_closed, role, name },
+    }
+}
+
+fn step(step: ledger::Step) -> Step {
+    let leg = |ledger::Leg { payer, payee, currency, amount, reference }| Leg {
+        payer: payer.get(),
+        payee: payee.get(),
+        currency: currency.0,
+        amount: amount.0,
+        reference: u128::from_le_bytes(reference.0),
+    };
+    match step {
+        ledger::Step::Pay(it) => Step::Pay(leg(it)),
+        ledger::Step::Sweep { payer, payee, currency, reference } => {
+            let amount = ledger::Amount::ZERO;
+            Step::Sweep(leg(ledger::Leg { payer, payee, currency, amount, reference }))
+        }
+        ledger::Step::Hold { leg: it, expires } => Step::Hold(leg(it), expires.0),
+        ledger::Step::Release(hold) => Step::Release(id(hold)),
+        ledger::Step::Limit { account, till, limit } => {
+            Step::Limit { account: account.get(), till: till.get(), limit: limit.0 }
+        }
+        ledger::Step::Rekey(account, owner) => Step::Rekey(account.get(), owner.0),
+        ledger::Step::Open { owner, currency, name } => {
+            Step::Open(owner.0, new_terms(currency, name, ledger::Rights::default()))
+        }
+        ledger::Step::Freeze(account, is_so) => Step::Freeze(account.get(), is_so),
+        ledger::Step::Close(account, is_so) => Step::Close(account.get(), is_so),
+    }
+}
+
+fn decline(decline: ledger::Decline) -> Decline {
     match decline {
-        ledger::Decline::InsufficientFunds => Some(Decline::InsufficientFunds),
-        ledger::Decline::NoSuchPayee => Some(Decline::NoSuchPayee),
-        ledger::Decline::DestinationBusy => Some(Decline::DestinationBusy),
-        _ => None,
+        ledger::Decline::InsufficientFunds => Decline::InsufficientFunds,
+        ledger::Decline::NoSuchPayee => Decline::NoSuchPayee,
+        ledger::Decline::DestinationBusy => Decline::DestinationBusy,
+        ledger::Decline::Expired => Decline::Expired,
+        ledger::Decline::WrongCurrency => Decline::WrongCurrency,
+        ledger::Decline::Frozen => Decline::Frozen,
+        ledger::Decline::NoSuchHold => Decline::NoSuchHold,
     }
 }
 
@@ -117,16 +203,13 @@ fn delivery(delivery: ledger::Delivery) -> Delivery {
 
 #[cfg(test)]
 mod tests {
-    use kedge_ledger::{
-        Outcome,
-        testing::{key, request},
-    };
+    use kedge_ledger::{Outcome, testing::key};
 
     use super::*;
 
     #[test]
     fn a_request_gives_its_key_and_the_number_of_its_legs() {
-        let request = request(key(7, "rent"), []);
+        let request = kedge_ledger::testing::request(key(7, "rent"), []);
         let key = u128::from_le_bytes(request.id.key.0);
         let expired = Outcome::Declined { step: 0, why: ledger::Decline::Expired };
         for (outcome, legs) in [(Outcome::Done { records: 2 }, 2), (expired, 0)] {

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    AccountId, Bundle, Epoch, Evidence, Height, MainHeight, NodeId, Place, Seat, ShardId, Snapshot,
+    Account, AccountId, Amount, Bundle, Currency, Epoch, Evidence, Height, MainHeight, NodeId,
+    Place, Seat, ShardId, Snapshot,
 };
 use kedge_service::{Cursor, Query, Recorded, Reply, Request};
 
@@ -17,6 +18,12 @@ use super::{
 
 /// More than any storm has.
 const RETRACED_ACCOUNTS: usize = 64;
+
+type Money = (Currency, Amount);
+
+fn money_in((_, account): (AccountId, Account)) -> Money {
+    (account.terms.currency, account.balance)
+}
 
 impl Run {
     /// The answers are kept like any others, so the oracle checks that they all agree.
@@ -125,9 +132,9 @@ impl Run {
     }
 
     /// The money in the buckets that `bundle` hands over, by their accounts just before.
-    fn handed_over(&mut self, member: NodeId, bundle: &Evidence<Bundle>) -> Check<u128> {
+    fn handed_over(&mut self, member: NodeId, bundle: &Evidence<Bundle>) -> Check<Vec<Money>> {
         if bundle.claim.hand_overs.is_empty() {
-            return Ok(0);
+            return Ok(Vec::new());
         }
         self.world.paths.count(Path::HeightsAuditedWithABucketInFlight);
         let query = Query::SnapshotAt(Height(bundle.anchor.header.height().0 - 1));
@@ -135,7 +142,7 @@ impl Run {
         let Reply::Snapshot(before) = reply else { broken!("contract", "{reply:?} is no state") };
         let has_left =
             |id: AccountId| bundle.claim.hand_overs.iter().any(|it| it.bucket == id.bucket());
-        Ok(before.accounts().filter(|it| has_left(it.0)).map(|it| u128::from(it.1.balance)).sum())
+        Ok(before.accounts().filter(|it| has_left(it.0)).map(money_in).collect())
     }
 
     /// Adds up the accounts and bundles that members hand out, and trusts no total.
@@ -156,7 +163,7 @@ impl Run {
             }
         }
         let accounts = snapshots.values().flat_map(Snapshot::accounts);
-        let mut money: u128 = accounts.map(|(_, account)| u128::from(account.balance)).sum();
+        let mut found = Vec::from_iter(accounts.map(money_in));
         for (shard, block) in cut {
             let received = snapshots
                 .iter()
@@ -168,16 +175,24 @@ impl Run {
             };
             for bundle in bundles {
                 let receipts = bundle.claim.receipts.iter();
-                money += receipts.map(|it| u128::from(it.transfer().amount)).sum::<u128>();
-                money += self.handed_over(NodeId::Shard(shard, seat), &bundle)?;
+                found.extend(receipts.map(|it| (it.transfer().currency, it.transfer().amount)));
+                found.extend(self.handed_over(NodeId::Shard(shard, seat), &bundle)?);
             }
         }
-        let supply = self.world.fixture.genesis.supply;
-        require!(
-            money == supply.into(),
-            "P4",
-            "anchored height {height} holds {money} of {supply}"
-        );
+        let mut sums = BTreeMap::from([(Currency::FIRST, 0)]);
+        for (currency, amount) in found.into_iter().filter(|it| it.1 != Amount::ZERO) {
+            *sums.entry(currency).or_default() += u128::from(amount);
+        }
+        // A later currency has no money at all until its block of issue is anchored.
+        for (currency, money) in sums {
+            let first = self.world.fixture.genesis.supply;
+            let supply = if currency == Currency::FIRST { first } else { Currency::SUPPLY };
+            require!(
+                money == supply.into(),
+                "P4",
+                "anchored height {height} holds {money} of the {supply} of currency {currency}"
+            );
+        }
         self.world.paths.count(Path::HeightsAudited);
         Ok(())
     }

@@ -23,6 +23,7 @@
 
 mod agenda;
 mod audit;
+mod bank;
 pub mod census;
 mod clients;
 mod coverage;
@@ -132,7 +133,7 @@ pub fn fuzz(script: &[u8]) {
 }
 
 fn play_storm(seed: u64, trace: bool) -> Outcome {
-    Run::new(Plan::draw(seed).with_tellers(20), trace).play()
+    Run::new(Plan::draw(seed).with_tellers(20).with_bank(15), trace).play()
 }
 
 fn play_in_regions(seed: u64, trace: bool) -> Outcome {

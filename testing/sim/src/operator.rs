@@ -6,13 +6,14 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use kedge_ledger::{
-    Amendment, AmendmentError, Clause, NodeId, Roster, RosterEvidence, Seat, Signed,
-    testing::location,
+    Amendment, AmendmentError, Clause, Currency, Issue, NodeId, Opening, Roster, RosterEvidence,
+    Seat, Signed, testing::location,
 };
 use kedge_service::{Failure, Refusal, Reply, Request, RequestId};
 
 use super::{
     agenda::{Time, millis},
+    bank,
     coverage::{Injected, Path},
     dice::Dice,
     oracle::{Check, broken},
@@ -52,7 +53,6 @@ impl Operator {
         }
     }
 
-    #[cfg(test)]
     pub(super) fn begin(&mut self, now: Time, growth: Growth) {
         self.todo.push_back(growth);
         self.next_at = now;
@@ -121,6 +121,11 @@ impl Operator {
             Growth::Shard => keys.next_committee(&roster),
             Growth::Verifier => keys.next_verifier(&roster),
             Growth::Relocation => self.relocation(&roster),
+            Growth::Currency => {
+                let issuer = Opening { account: bank::issuer(), owner: bank::key_of(0).public() };
+                let (currency, code) = (Currency(1), *b"EUR\0\0\0\0\0");
+                Clause::Currency(Issue { currency, code, decimals: 2, issuer })
+            }
             Growth::Retention(blocks) => Clause::Retention(blocks),
             #[cfg(test)]
             Growth::Level => Clause::Level(kedge_ledger::Level::highest()),
@@ -146,9 +151,9 @@ impl Operator {
             Growth::Shard => world.faults.count(Injected::ShardAdmitted),
             Growth::Verifier => world.faults.count(Injected::VerifierAdmitted),
             Growth::Relocation => world.faults.count(Injected::NodeRelocated),
-            Growth::Retention(_) => {}
             #[cfg(test)]
             Growth::Level | Growth::Key(_) | Growth::Strike => {}
+            Growth::Retention(_) | Growth::Currency => {}
         }
         if let Clause::Relocation(node, _) = made.body.clause {
             world.machine(node).relocated_in = made.body.edition;

@@ -39,6 +39,8 @@ pub(super) struct Plan {
     pub(super) siege: bool,
     /// Whether a last storm follows all the others, in which callers also pay through tellers.
     pub(super) tellers: bool,
+    /// Whether one more follows that, in which a bank asks for every kind of step.
+    pub(super) bank: bool,
     /// Whether two members of every committee then die, and stay dead.
     pub(super) attrition: bool,
     /// Whether one member's log is then corrupted, so that its state diverges.
@@ -69,6 +71,8 @@ pub(super) enum Growth {
     /// Every retired main key is struck.
     #[cfg(test)]
     Strike,
+    /// The operator adds the bank's second currency.
+    Currency,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -112,6 +116,7 @@ impl Plan {
             fault_gap: Duration::ZERO,
             siege: false,
             tellers: false,
+            bank: false,
             attrition: false,
             divergence: false,
             growth: Vec::new(),
@@ -167,6 +172,7 @@ impl Plan {
             divergence: dice.percent(8),
             attrition: dice.percent(15),
             tellers: false,
+            bank: false,
             growth: growth(dice),
             move_gap,
             priorities: [0; SEATS],
@@ -184,6 +190,10 @@ impl Plan {
 
     pub(super) fn with_tellers(self, percent: u64) -> Self {
         Self { tellers: Dice::new(self.setup.seed.rotate_right(17)).percent(percent), ..self }
+    }
+
+    pub(super) fn with_bank(self, percent: u64) -> Self {
+        Self { bank: Dice::new(self.setup.seed.rotate_right(23)).percent(percent), ..self }
     }
 
     fn with_placement(mut self, dice: &mut Dice) -> Self {

@@ -15,6 +15,7 @@ use kedge_service::{Counter, Failure, Outlook, Readiness, Request, RequestId};
 
 use super::{
     agenda::{Time, millis, seconds},
+    bank::Bank,
     clients::Clients,
     coverage::{Injected, Path},
     dice::Dice,
@@ -38,6 +39,7 @@ pub(super) struct Run {
     pub(super) world: World,
     pub(super) clients: Clients,
     pub(super) tellers: Tellers,
+    pub(super) bank: Bank,
     pub(super) operator: Operator,
     pub(super) dice: Dice,
     pub(super) nemesis: Nemesis,
@@ -55,7 +57,8 @@ impl Run {
         let nemesis = Nemesis::new(&plan, dice.split());
         let operator = Operator::new(&plan, Dice::new(plan.setup.seed.rotate_right(1)));
         let tellers = Tellers::new(Dice::new(plan.setup.seed.rotate_right(19)));
-        Self { world, clients, tellers, operator, nemesis, dice, plan }
+        let bank = Bank::new(Dice::new(plan.setup.seed.rotate_right(29)));
+        Self { world, clients, tellers, bank, operator, nemesis, dice, plan }
     }
 
     pub(super) fn play(mut self) -> Outcome {
@@ -95,7 +98,7 @@ impl Run {
         end: Time,
         mut wanted: impl FnMut(&Notice) -> bool,
     ) -> Check<Option<Notice>> {
-        let Self { world, clients, tellers, operator, nemesis, .. } = self;
+        let Self { world, clients, tellers, bank, operator, nemesis, .. } = self;
         loop {
             while let Some(notice) = world.notices.pop_front() {
                 match &notice {
@@ -103,6 +106,7 @@ impl Run {
                         operator.handle(world, *id, response)?;
                         clients.handle(world, *id, response)?;
                         tellers.handle(world.now, *id, response);
+                        bank.handle(world, *id, response);
                     }
                     &Notice::Cue(cue, node) => nemesis.handle_cue(world, cue, node)?,
                 }
@@ -111,13 +115,15 @@ impl Run {
                 }
             }
             let next = [world.next_at(), clients.next_at(), nemesis.next_at(), operator.next_at()];
-            world.now = next.into_iter().fold(end.min(tellers.next_at()), Time::min);
+            world.now =
+                next.into_iter().fold(end.min(tellers.next_at()).min(bank.next_at()), Time::min);
             if world.now == end {
                 return world.oracle.check_patience(end).map(|()| None);
             }
             world.step()?;
             clients.step(world);
             tellers.step(world)?;
+            bank.step(world);
             operator.step(world);
             nemesis.step(world)?;
         }
@@ -215,6 +221,9 @@ impl Run {
         if self.plan.tellers {
             self.tellers_storm()?;
         }
+        if self.plan.bank {
+            self.bank_storm(self.plan.storm)?;
+        }
         if self.plan.keepers == 0 { self.audit_the_present() } else { self.audit() }
     }
 
@@ -227,7 +236,11 @@ impl Run {
         self.calm()?;
         self.tellers.settle_every_key(self.world.now);
         self.calm()?;
-        // No caller waits for the block of a credit, and the audit needs every block to be final.
+        self.await_all_final()
+    }
+
+    /// No caller waits for the block of a credit, and the audit needs every block to be final.
+    pub(super) fn await_all_final(&mut self) -> Check {
         for shard in self.world.shards() {
             let feed = self.feed(Committee::Shard(shard).members()[0])?;
             let last = feed.last().map(|recorded| recorded.place.height).unwrap_or_default();

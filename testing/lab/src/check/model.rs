@@ -53,6 +53,6 @@ fn kind(fact: &Fact) -> &'static str {
         Fact::HandedOver(..) => "ledger: buckets handed over",
         Fact::Adopted(..) => "ledger: buckets adopted",
         Fact::Requested { .. } => "ledger: keys used",
-        Fact::Forbidden => "ledger: forbidden",
+        Fact::Declined(..) | Fact::Changed(_) | Fact::Issued(..) => "ledger: other",
     }
 }

@@ -7,12 +7,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_ledger::{
-    AccountId, Anchor, Bundle, Checked, Claim, Epoch, Evidence, Height, Input, Move, Order, Place,
-    SaltedBatch, Sequence, ShardId, Snapshot, State,
+    AccountId, Anchor, Appointment, Bundle, Checked, Claim, Epoch, Evidence, Height, Input, Move,
+    Order, Place, SaltedBatch, Sequence, ShardId, Snapshot, State,
 };
 use kedge_merkle::Path;
 use kedge_service::{
-    Answer, Failure, MAX_PAGE, Opened, Page, Query, Recorded, Refusal, Reply, Request,
+    Answer, DeepLookup, Failure, MAX_PAGE, Opened, Page, Query, Recorded, Refusal, Reply, Request,
 };
 
 use super::{
@@ -101,7 +101,11 @@ impl Judge<'_> {
             (Request::Delivery(ticket) | Request::AwaitDelivery(ticket), Reply::Record(found)) => {
                 self.lookup(self.shard.arrivals.get(ticket), *found)
             }
-            (Request::Keys(lookup), Reply::Keys(report)) => self.keys(lookup, report),
+            (
+                Request::Keys(lookup) | Request::DeepKeys(DeepLookup { lookup, .. }),
+                Reply::Keys(report),
+            ) => self.keys(lookup, report),
+            (Request::Catalog(question), Reply::Catalog(reply)) => self.catalog(question, reply),
             (Request::Bulk(bulk), Reply::Bulk(reply)) => self.bulk(bulk, reply),
             (Request::Query(query), reply) => self.query(query, reply),
             (Request::Status, Reply::Status(_))
@@ -217,6 +221,15 @@ impl Judge<'_> {
                     (is_true && opened <= self.shard.end_of(*height)).then_some(opened)
                 };
                 signed.body.0.iter().zip(results).map(opening).collect()
+            }
+            (Input::Appointments(signed), Reply::Openings { results, height })
+                if signed.body.0.len() == results.len() =>
+            {
+                let appointment = |it: &Appointment| {
+                    let &(opened, _) = self.shard.timelines.get(&it.account())?.first()?;
+                    (opened <= self.shard.end_of(*height)).then_some(opened)
+                };
+                signed.body.0.iter().map(appointment).collect()
             }
             (Input::Requests(batch), Reply::Batch(answer)) => return self.batch(batch, answer),
             (Input::Move(order), Reply::Done) => {

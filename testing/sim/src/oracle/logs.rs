@@ -5,13 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use kedge_committee::{Entry, LogIndex, Position, Term};
 use kedge_ledger::{
-    Account, AccountId, Anchor, BucketId, Epoch, Format, Hash, Height, Input, MAJORITY, NodeId,
-    OrderId, Record, ScopedKey, Sequence, ShardId, Ticket,
+    Account, AccountId, Anchor, BucketId, Epoch, Format, Hash, Height, Input, Leg, MAJORITY,
+    NodeId, OrderId, Record, ScopedKey, Sequence, ShardId, Step, Ticket,
 };
 use kedge_service::Request;
 
-use super::{Anchors, Check, Question, broken, requests::legs_of, require};
+use super::{Anchors, Check, Question, broken, require};
 use crate::{liars, world::Committee};
+
+const NO_REFERENCE: [u8; 16] = [0; 16];
 
 /// Something that an entry can hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +23,8 @@ enum Item {
     /// A leg has no nonce until it runs, so it is known by its payer and its reference.
     Leg(AccountId, [u8; 16]),
     Opening(AccountId),
+    /// Anything that is asked of an account by a step with no reference, or by a dismissal.
+    Touch(AccountId),
     Receipt(Ticket),
     Header(Hash),
     /// The move that begins this epoch.
@@ -86,11 +90,18 @@ impl Logs {
             Record::Declined(it, _) | Record::Paid(it) | Record::Sent(it, _) => {
                 let leg = Item::Leg(it.payer, it.reference.0);
                 let is_leg = self.positions.contains_key(&(Committee::Shard(shard), leg));
-                if is_leg { leg } else { Item::Order(it.id()) }
+                let is_order =
+                    self.positions.contains_key(&(Committee::Shard(shard), Item::Order(it.id())));
+                match it.reference.0 {
+                    _ if is_leg => leg,
+                    NO_REFERENCE if !is_order => Item::Touch(it.payer),
+                    _ => Item::Order(it.id()),
+                }
             }
             Record::Received(_, ticket, _) | Record::Adopted(_, ticket) => Item::Receipt(ticket),
             Record::Requested(it) => Item::Key(it.id),
-            Record::Changed(_) | Record::Issued(..) => unreachable!("requests only pay"),
+            Record::Changed(account) => Item::Touch(account),
+            Record::Issued(account, _) => Item::Opening(account),
             Record::HandedOver(it, _) => Item::Move(it.bucket, it.epoch),
         };
         self.check_item(shard, item)
@@ -160,6 +171,17 @@ fn contents(committee: Committee, payload: &[u8]) -> (Vec<Item>, Vec<Anchor>) {
     (items, anchors)
 }
 
+fn items_of_step(step: &Step) -> Vec<Item> {
+    match *step {
+        Step::Pay(Leg { payer, reference, .. })
+        | Step::Hold { leg: Leg { payer, reference, .. }, .. }
+        | Step::Sweep { payer, reference, .. } => vec![Item::Leg(payer, reference.0)],
+        Step::Release(_) | Step::Limit { .. } => step.payers().map(Item::Touch).collect(),
+        Step::Rekey(it, _) | Step::Freeze(it, _) | Step::Close(it, _) => vec![Item::Touch(it)],
+        Step::Open { .. } => Vec::new(),
+    }
+}
+
 fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
     match input {
         Input::Orders(signed) => signed.body.0.iter().map(|it| Item::Order(it.id())).collect(),
@@ -174,11 +196,21 @@ fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
             .map(|&(it, epoch)| Item::Move(it, epoch.next()))
             .collect(),
         Input::Requests(batch) => {
-            let keys = batch.signed.body.requests.iter().map(|it| Item::Key(it.id));
-            let legs = legs_of(batch).map(|it| Item::Leg(it.payer, it.reference.0));
-            keys.chain(legs).chain([Item::Order(batch.signed.body.lane)]).collect()
+            let keys = batch.signed.body.requests.iter().flat_map(|it| it.keys()).map(Item::Key);
+            let steps = batch.signed.body.steps().flat_map(items_of_step);
+            keys.chain(steps)
+                .chain(batch.dealt().map(Item::Opening))
+                .chain([Item::Order(batch.signed.body.lane)])
+                .collect()
         }
-        Input::Homes(_) | Input::Appointments(_) | Input::Amended(_) => Vec::new(),
+        Input::Appointments(signed) => {
+            let accounts = signed.body.0.iter().map(|it| it.account());
+            accounts.flat_map(|it| [Item::Opening(it), Item::Touch(it)]).collect()
+        }
+        Input::Amended(evidence) => Vec::from_iter(
+            evidence.amendment.clause.issue().map(|it| Item::Opening(it.issuer.account)),
+        ),
+        Input::Homes(_) => Vec::new(),
         Input::Bundle(bundle) => {
             let source = bundle.source;
             let ticket = |sequence| Ticket { source, destination, sequence: Sequence(sequence) };

@@ -23,6 +23,7 @@ mod anchors;
 mod answers;
 mod bulk;
 mod burns;
+mod catalog;
 mod logs;
 mod model;
 mod moves;
@@ -45,6 +46,7 @@ use kedge_wire::Message;
 
 #[cfg(test)]
 pub(super) use self::burns::Burn;
+pub(super) use self::catalog::LONG_AGO;
 pub(super) use self::wishes::UsedKeys;
 use self::{
     anchors::Anchors, burns::Burns, logs::Logs, model::Model, rosters::Rosters, wishes::Wishes,
@@ -156,6 +158,9 @@ impl Oracle {
         {
             self.origins.push(BTreeMap::new());
             self.anchors.expect(shard);
+        }
+        if let Clause::Currency(issue) = amendment.clause {
+            self.wishes.issued(issue);
         }
         self.rosters.signed(amendment);
     }
@@ -283,7 +288,9 @@ impl Oracle {
         feeds: Vec<Vec<Recorded>>,
         paths: &mut Counters<Path>,
     ) -> Check<UsedKeys> {
-        let model = Model::replay((&self.anchors.genesis, &self.origins), feeds, paths)?;
+        let (origin, signatures) =
+            ((&self.anchors.genesis, &self.origins[..]), self.wishes.signatures(&feeds)?);
+        let model = Model::replay(origin, feeds, &signatures, paths)?;
         let used_keys = self.wishes.judge(&model)?;
         model.check_channels(&self.logs)?;
         self.rosters.judge(&self.anchors.genesis)?;

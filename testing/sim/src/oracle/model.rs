@@ -4,11 +4,10 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    Account, AccountId, Amount, BucketId, Decline, Delivery, Epoch, Genesis, HandOver, Height,
-    Home, Nonce, OrderId, Place, PublicKey, Receipt, Record, Residents, Sequence, ShardId, Ticket,
-    testing::account,
+    Account, AccountId, BucketId, Decline, Delivery, Epoch, Genesis, HandOver, Height, Home,
+    OrderId, Place, Receipt, Record, Residents, Sequence, ShardId, Ticket, testing::account,
 };
-use kedge_model::{Broken, Past, facts::Standing, translate};
+use kedge_model::{Broken, Past, terms::Signatures, translate};
 use kedge_service::{Counters, Recorded};
 
 use super::{Check, Logs, Violation, require};
@@ -52,6 +51,7 @@ impl Model {
     pub(super) fn replay(
         (genesis, origins): (&Genesis, &[BTreeMap<AccountId, Account>]),
         mut feeds: Vec<Vec<Recorded>>,
+        signatures: &Signatures,
         paths: &mut Counters<Path>,
     ) -> Check<Self> {
         // A shard that the operator has signed for may never have been admitted.
@@ -59,9 +59,10 @@ impl Model {
         let (founders, mut first) = (genesis.origins.len(), None);
         let origin = translate::accounts(origins.iter().flatten().map(|(&id, &it)| (id, it)));
         let entries = feeds.iter().map(|feed| feed.iter().copied().map(translate::entry).collect());
-        let past = Past::replay(founders, origin, entries.collect(), |broken| {
-            first.get_or_insert(broken);
-        });
+        let past =
+            Past::replay_signed((founders, origin), entries.collect(), signatures, |broken| {
+                first.get_or_insert(broken);
+            });
         if let Some(Broken(promise, what)) = first {
             return Err(Violation { promise: promise.into(), what });
         }
@@ -102,12 +103,12 @@ impl Model {
         Ok(())
     }
 
-    /// Balances plus receipts in flight after these blocks, unless a receipt has arrived unsent.
+    /// Balances plus receipts in flight of the first currency after these blocks, unless a receipt has arrived unsent.
     pub(super) fn money_at(&self, cut: &[Height]) -> Option<u128> {
         let mut money = 0;
         for (shard, &height) in self.shards.iter().zip(cut) {
             let accounts = shard.accounts_at(shard.end_of(height));
-            money += accounts.values().map(|account| u128::from(account.balance)).sum::<u128>();
+            money += accounts.values().map(|account| u128::from(account.total())).sum::<u128>();
         }
         // A shard that was admitted later had done nothing yet.
         let height = |shard: ShardId| cut.get(shard.index()).copied().unwrap_or_default();
@@ -116,7 +117,7 @@ impl Model {
             let received_count = received.partition_point(|&it| it <= height(destination));
             let in_flight = sent.get(received_count..sent_count)?;
             let amount = |(cargo, _): &Passage| match cargo {
-                Cargo::Receipt(receipt) => u128::from(receipt.transfer().amount),
+                Cargo::Receipt(receipt) => u128::from(receipt.transfer().total()),
                 Cargo::Bucket(hand_over) => hand_over.summary.total.into(),
             };
             money += in_flight.iter().map(amount).sum::<u128>();
@@ -241,13 +242,14 @@ fn timelines(past: &Past, shard: ShardId) -> BTreeMap<AccountId, Vec<(Instant, A
         let stays = (0..).zip(past.homes(id));
         for (epoch, stay) in stays.filter(|(_, stay)| stay.shard == translate::shard(shard)) {
             let start = stay.came.map_or(0, |position| position + 1);
-            let first = life.after(|line| line.epoch < epoch).map(|standing| (start, standing));
-            let lines = life.lines.iter().filter(|line| line.epoch == epoch);
-            let lines = lines.map(|line| (line.spot.1 + 1, line.standing));
-            for (instant, Standing { nonce, balance }) in first.into_iter().chain(lines) {
-                let funded = Account::new(PublicKey(life.owner), Amount(balance));
-                let timeline = timelines.entry(account(id)).or_default();
-                timeline.push((instant, Account { nonce: Nonce(nonce), ..funded }));
+            let earlier = life.lines.partition_point(|line| line.epoch < epoch);
+            let lines = (1..).zip(&life.lines).filter(|(_, line)| line.epoch == epoch);
+            let lines = lines.map(|(count, line)| (line.spot.1 + 1, count));
+            for (instant, count) in [(start, earlier)].into_iter().chain(lines) {
+                if let Some(state) = life.state(count) {
+                    let timeline = timelines.entry(account(id)).or_default();
+                    timeline.push((instant, translate::ledger_account(state)));
+                }
             }
         }
     }
@@ -270,8 +272,8 @@ fn path(record: &Record) -> Path {
         Record::HandedOver(..) => Path::RecordsHandedOver,
         Record::Adopted(..) => Path::RecordsAdopted,
         Record::Requested(_) => Path::RecordsRequested,
-        Record::Declined(..) | Record::Changed(_) | Record::Issued(..) => {
-            unreachable!("requests only pay")
-        }
+        Record::Declined(..) => Path::RecordsAgainstTerms,
+        Record::Changed(_) => Path::RecordsChanged,
+        Record::Issued(..) => Path::RecordsIssued,
     }
 }

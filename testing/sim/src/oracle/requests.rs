@@ -1,8 +1,12 @@
 //! Checks what members say of keyed requests. `tellers` checks what callers are told.
 
-use kedge_ledger::{Batch, Epoch, Home, Input, KeyUse, Leg, Record, ScopedKey, ShardId, Step};
+use kedge_ledger::{
+    Batch, Epoch, Home, Input, KeyUse, KeyedRequest, Nonce, OrderId, Outcome, Place, Record,
+    ScopedKey, ShardId, Step,
+};
 use kedge_service::{
-    BatchAnswer, Executed, Fate, Finality, KeyLookup, KeyReport, KeyStatus, Reply, Request,
+    BatchAnswer, DeepLookup, Effects, Executed, Fate, Finality, KeyLookup, KeyReport, KeyStatus,
+    Reply, Request,
 };
 
 use super::{
@@ -26,7 +30,10 @@ impl Oracle {
                 let mut used = fates.filter(|(_, fate)| matches!(fate, Fate::Used { .. }));
                 used.try_for_each(|(request, _)| self.logs.check_key(shard, request.id))
             }
-            (Request::Keys(lookup), Reply::Keys(report)) => {
+            (
+                Request::Keys(lookup) | Request::DeepKeys(DeepLookup { lookup, .. }),
+                Reply::Keys(report),
+            ) => {
                 let statuses = lookup.keys.iter().zip(&report.keys);
                 let mut used = statuses.filter(|(_, status)| matches!(status, KeyStatus::Used(_)));
                 used.try_for_each(|(&(key, _), _)| self.logs.check_key(shard, key))?;
@@ -47,7 +54,13 @@ impl Judge<'_> {
         let fates =
             batch.signed.body.requests.iter().zip(answer.ran.iter().flat_map(|it| &it.fates));
         latest(fates.map(|(request, fate)| match fate {
-            Fate::Used { row, .. } => self.key_use(request.id, row),
+            Fate::Used { row, effects, .. } => {
+                let is_true = |it: &Effects| self.left((request, row.place), &it.records, it.made);
+                let is_plain = !matches!(row.outcome, Outcome::Done { .. })
+                    || request.steps.iter().all(|step| matches!(step, Step::Pay(_)));
+                self.key_use(request.id, row)
+                    .filter(|_| effects.as_deref().map_or(is_plain, is_true))
+            }
             Fate::Unused(_) => Some(0),
         }))
     }
@@ -55,7 +68,9 @@ impl Judge<'_> {
     pub(super) fn keys(&self, lookup: &KeyLookup, report: &KeyReport) -> Option<Instant> {
         let floor = if lookup.fresh { self.floor } else { 0 };
         let searched = &self.shard.feed[..self.shard.end_of(report.seen.height).max(floor)];
-        let used = Vec::from_iter(searched.iter().filter_map(|it| Some(it.record.requested()?.id)));
+        let used = Vec::from_iter(
+            searched.iter().filter_map(|it| it.record.requested()).flat_map(|it| it.keys()),
+        );
         latest(lookup.keys.iter().zip(&report.keys).map(|(&(id, stay), status)| match *status {
             KeyStatus::Used(row) => self.key_use(id, &row),
             KeyStatus::Unused { epoch, earlier } => {
@@ -83,7 +98,7 @@ impl Judge<'_> {
         let is_unused = |end| {
             let mut requests =
                 self.shard.feed[start..end].iter().filter_map(|it| it.record.requested());
-            requests.all(|it| it.id != id)
+            requests.all(|it| it.keys().all(|key| key != id))
         };
         earlier == epoch.0.checked_sub(1).map(Epoch).and_then(home)
             && (!is_over || end.is_some_and(is_unused))
@@ -93,11 +108,41 @@ impl Judge<'_> {
         latest(found.iter().flatten().map(|it| {
             let at = self.shard.instant_of(it.place);
             let truth = self.shard.feed.get(at)?.record.requested()?;
-            let own = self.shard.feed[at.checked_sub(it.records.len())?..at].iter();
             let is_true = (truth.id, truth.digest, truth.outcome)
                 == (it.request.id, it.request.digest, it.outcome);
-            (is_true && own.map(|recorded| &recorded.record).eq(&it.records)).then_some(at + 1)
+            (is_true && self.left((&it.request, it.place), &it.records, it.made)).then_some(at + 1)
         }))
+    }
+
+    /// Whether the request that ended at `place` left just these records, and made that account or hold.
+    fn left(
+        &self,
+        (request, place): (&KeyedRequest, Place),
+        records: &[Record],
+        made: Option<OrderId>,
+    ) -> bool {
+        let end = self.shard.instant_of(place);
+        let Some(requested) = self.shard.feed.get(end).and_then(|it| it.record.requested()) else {
+            return false;
+        };
+        let count = if let Outcome::Done { records } = requested.outcome { records } else { 0 };
+        let start = end - usize::from(count);
+        let making = |at: Instant| {
+            let payer = match self.shard.feed[at].record {
+                Record::Opened(opening) => {
+                    return Some(OrderId { payer: opening.account, nonce: Nonce(0) });
+                }
+                Record::Paid(transfer) => transfer.payee,
+                _ => return None,
+            };
+            let hold = self.shard.account_at(payer, at + 1).filter(|it| it.terms.role.is_hold())?;
+            Some(OrderId { payer, nonce: hold.nonce })
+        };
+        self.shard.feed[start..end].iter().map(|it| &it.record).eq(records)
+            && made
+                == (start..end)
+                    .find_map(making)
+                    .filter(|_| request.steps.iter().any(Step::needs_slot))
     }
 
     fn key_use(&self, id: ScopedKey, row: &KeyUse) -> Option<Instant> {
@@ -106,11 +151,6 @@ impl Judge<'_> {
         let is_there = KeyUse::all(row.place.height, &records).any(|it| it == (id, *row));
         is_there.then(|| self.shard.instant_of(row.place) + 1)
     }
-}
-
-pub(super) fn legs_of(batch: &Batch) -> impl Iterator<Item = &Leg> {
-    let steps = batch.signed.body.requests.iter().flat_map(|request| &request.steps);
-    steps.filter_map(|step| if let Step::Pay(leg) = step { Some(leg) } else { None })
 }
 
 /// The instant that all the parts of an answer need, if all are true.

@@ -4,8 +4,8 @@
 //! against the batches that were signed for its lane:
 //!
 //! - A key is used once, on whichever shard.
-//! - A request's records are all there, just before its `Requested`, and no other request leaves any.
-//! - Its outcome is the one that its deadline, its payers' funds and its payees call for.
+//! - It is used by a request that was signed for that lane and epoch. The model then works out what
+//!   that request must come to, and every other order must be one that its payer's owner signed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,9 +13,10 @@ use std::{
 };
 
 use kedge_ledger::{
-    AccountId, Decline, Input, KeyedRequest, Order, OrderId, Outcome, PublicKey, Record, Requested,
-    Requests, ScopedKey, Signed, Step, Timestamp,
+    Appointment, Input, Issue, KeyedRequest, Order, OrderId, Outcome, PublicKey, Record, Requested,
+    Requests, ScopedKey, Signed,
 };
+use kedge_model::{terms::Signatures, translate};
 use kedge_service::{Answer, Failure, Recorded, Reply};
 
 use super::{
@@ -34,6 +35,7 @@ pub(super) struct Wishes {
     orders: BTreeSet<Vec<u8>>,
     /// By the nonce of their lane.
     batches: BTreeMap<OrderId, Vec<Arc<Signed<Requests>>>>,
+    appointments: Vec<Appointment>,
 }
 
 impl Wishes {
@@ -53,8 +55,38 @@ impl Wishes {
                 self.orders.insert(encode(&Order::Cancel(lane), batch.signed.signer));
                 self.batches.entry(lane).or_default().push(batch.signed.clone());
             }
+            Input::Appointments(signed) => self.appointments.extend(&signed.body.0),
             _ => {}
         }
+    }
+
+    /// The operator has signed for a currency, and so for its issuer's account.
+    pub(super) fn issued(&mut self, Issue { currency, issuer: opening, .. }: Issue) {
+        let (name, rights) = Default::default();
+        self.appointments.push(Appointment::Open { opening, currency, name, rights });
+    }
+
+    /// What the model needs in order to follow owners and terms through `feeds`.
+    pub(super) fn signatures(&self, feeds: &[Vec<Recorded>]) -> Check<Signatures> {
+        let mut all = Signatures::default();
+        for &appointment in &self.appointments {
+            match appointment {
+                Appointment::Open { opening, currency, name, rights } => {
+                    let terms = translate::new_terms(currency, name, rights);
+                    all.appointed.insert((opening.account.get(), opening.owner.0), terms);
+                }
+                Appointment::Dismiss(officer) => _ = all.dismissed.insert(officer.get()),
+            }
+        }
+        for (shard, feed) in (0..).zip(feeds) {
+            for (at, recorded) in feed.iter().enumerate() {
+                let Record::Requested(left) = recorded.record else { continue };
+                let signed = self.requests_behind(feed, at, left)?;
+                let plain = signed.map(|(signer, it)| translate::request(signer, it, left.outcome));
+                all.requests.insert((shard, at), plain.collect());
+            }
+        }
+        Ok(all)
     }
 
     pub(super) fn judge(&self, model: &Model) -> Check<UsedKeys> {
@@ -64,15 +96,18 @@ impl Wishes {
             let mut end = shard.feed.len();
             while let Some(at) = end.checked_sub(1) {
                 let recorded = shard.feed[at];
-                let Record::Requested(requested) = recorded.record else {
+                let Record::Requested(left) = recorded.record else {
                     self.check_order(shard, at)?;
                     end = at;
                     continue;
                 };
-                let request = self.request_behind(shard, at, requested)?;
-                end = start_of(requested, at);
-                check_request(shard, request, requested.outcome, (end, at))?;
-                for key in requested.keys() {
+                let epoch = shard.home_at(left.id.scope.bucket(), at).epoch;
+                let mut signed = self.requests_behind(&shard.feed, at, left)?;
+                let Some((_, request)) = signed.find(|(_, it)| it.epoch == epoch) else {
+                    broken!("refusals", "{left:?} was refused, or never signed for epoch {epoch}");
+                };
+                end = start_of(left, at);
+                for key in left.keys() {
                     let other = used.insert(key, (request.clone(), recorded)).map(|it| it.1);
                     require!(
                         other.is_none(),
@@ -93,26 +128,24 @@ impl Wishes {
         Ok(())
     }
 
-    /// The signed request that left the record at `at`.
-    fn request_behind(&self, shard: &Shard, at: Instant, left: Requested) -> Check<&KeyedRequest> {
-        let mut before = &shard.feed[..=at];
+    /// The signed requests that could have left the record at `at`, each with its signer.
+    fn requests_behind(
+        &self,
+        feed: &[Recorded],
+        at: Instant,
+        left: Requested,
+    ) -> Check<impl Iterator<Item = (PublicKey, &KeyedRequest)>> {
+        let mut before = &feed[..=at];
         while let [rest @ .., Recorded { record: Record::Requested(it), .. }] = before {
             before = &rest[..start_of(*it, rest.len())];
         }
-        let last = before.last().filter(|it| it.place.height == shard.feed[at].place.height);
+        let last = before.last().filter(|it| it.place.height == feed[at].place.height);
         let Some(Record::Cancelled(lane)) = last.map(|it| it.record) else {
             broken!("keys", "{left:?} is in no batch: the requests begin after {last:?}");
         };
-        let scope = left.id.scope;
-        let owner = shard.account_at(scope, at).map(|it| it.owner);
-        let epoch = shard.home_at(scope.bucket(), at).epoch;
         let batches = self.batches.get(&lane).into_iter().flatten();
-        let mut all =
-            batches.filter(|it| Some(it.signer) == owner).flat_map(|it| &it.body.requests);
-        match all.find(|it| it.ended(left.outcome) == left && it.epoch == epoch) {
-            Some(request) => Ok(request),
-            None => broken!("refusals", "{left:?} was refused, or never signed for epoch {epoch}"),
-        }
+        let all = batches.flat_map(|batch| batch.body.requests.iter().map(|it| (batch.signer, it)));
+        Ok(all.filter(move |(_, it)| it.ended(left.outcome) == left))
     }
 }
 
@@ -122,46 +155,6 @@ fn start_of(requested: Requested, at: Instant) -> Instant {
         Outcome::Done { records } => at.saturating_sub(records.into()),
         Outcome::Declined { .. } => at,
     }
-}
-
-fn check_request(
-    shard: &Shard,
-    request: &KeyedRequest,
-    outcome: Outcome,
-    (start, at): (Instant, Instant),
-) -> Check {
-    let expected = outcome_of(request, shard, start, shard.feed[at].time);
-    require!(outcome == expected, "keys", "{outcome:?} should be {expected:?} for {request:?}");
-    for (step, Recorded { record, .. }) in request.steps.iter().zip(&shard.feed[start..at]) {
-        let is_done = matches!(
-            (step, record),
-            (Step::Pay(leg), Record::Paid(it) | Record::Sent(it, _)) if leg.with(it.nonce) == *it
-        );
-        require!(is_done, "keys", "{record:?} is not what {step:?} asks for");
-    }
-    Ok(())
-}
-
-/// What must come of a request that begins at the instant `start`, in a piece with this `time`.
-fn outcome_of(request: &KeyedRequest, shard: &Shard, start: Instant, time: Timestamp) -> Outcome {
-    if request.deadline.is_some_and(|deadline| deadline < time) {
-        return Outcome::Declined { step: 0, why: Decline::Expired };
-    }
-    let balance = |id| shard.account_at(id, start).map(|it| i128::from(it.balance.0));
-    let mut gains = BTreeMap::<AccountId, i128>::new();
-    for (step, asked) in (0..).zip(&request.steps) {
-        let Step::Pay(leg) = asked else { unreachable!("requests only pay") };
-        let gain = gains.entry(leg.payer).or_default();
-        *gain -= i128::from(leg.amount.0);
-        if balance(leg.payer).unwrap_or(0) + *gain < 0 {
-            return Outcome::Declined { step, why: Decline::InsufficientFunds };
-        }
-        if shard.holds_at(leg.payee.bucket(), start) && balance(leg.payee).is_none() {
-            return Outcome::Declined { step, why: Decline::NoSuchPayee };
-        }
-        *gains.entry(leg.payee).or_default() += i128::from(leg.amount.0);
-    }
-    Outcome::Done { records: request.steps.len() as u8 }
 }
 
 fn encode(order: &Order, signer: PublicKey) -> Vec<u8> {

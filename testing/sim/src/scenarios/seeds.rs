@@ -55,6 +55,26 @@ fn tellers_pay_each_key_once_in_a_dozen_storms() {
 }
 
 #[test]
+fn every_step_of_a_request_keeps_the_rules_in_a_dozen_storms() {
+    let play = |seed| Run::new(Plan::draw(seed).with_bank(100), false).play();
+    let outcomes = Vec::from_iter((0..12).map(play));
+    for (seed, outcome) in outcomes.iter().enumerate() {
+        assert_eq!(outcome.failure, None, "seed {seed}");
+    }
+    let steps = ["pay", "sweep", "hold", "release", "limit", "rekey", "open", "freeze", "close"];
+    for path in steps.map(Path::Step).into_iter().chain([
+        Path::HoldSlotsUsedAgain,
+        Path::HoldsNotEndedTwice,
+        Path::NamesRefused,
+        Path::RecordsAgainstTerms,
+        Path::RecordsIssued,
+        Path::StepsNotAllowed,
+    ]) {
+        assert!(outcomes.iter().any(|it| it.paths.get(path) > 0), "nothing leads to {path}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let outcomes = [100, 101, 102, 103].map(|seed| play_storm(seed, false));
     assert_eq!(outcomes, [100, 101, 102, 103].map(|seed| play_storm(seed, false)));

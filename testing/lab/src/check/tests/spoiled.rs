@@ -78,7 +78,7 @@ spoiled! {
         |it| it.truth.feeds[1].push(entry(1, 1, 4, Fact::Requested { scope: BOB, key: 1, legs: 1 }));
     a_key_of_another_shard: Rules, "no account 2",
         |it| it.truth.feeds[1].push(entry(1, 1, 4, Fact::Requested { scope: ANN, key: 1, legs: 0 }));
-    a_change_of_terms: Rules, "no node admits that", |it| it.truth.feeds[1].push(entry(1, 1, 4, Fact::Forbidden));
+    a_change_of_terms: Rules, "nobody who may has signed that", |it| it.truth.feeds[1].push(entry(1, 1, 4, Fact::Changed(BOB)));
     a_return_from_a_payee_that_exists: Rules, "account 3 exists",
         |it| *it.fact(1, 0) = received(ACROSS, ticket(0, 0), Delivery::Returned(ticket(1, 0)));
     a_credit_to_nobody: Rules, "no account 9",

@@ -1,0 +1,150 @@
+//! Who asked for each record: a request, an order by nonce, or the operator.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::Step;
+use crate::{
+    BUCKETS, Broken, Spot, bucket,
+    facts::{Currency, Entry, Fact, Promise::*},
+    requests::{Change, Scene, explain},
+    require,
+    terms::{Request, Rights, Role, Signatures, State, Terms},
+};
+
+pub(super) struct Authority<'a> {
+    signatures: &'a Signatures,
+    /// Where each signed request's records begin, and the position of its `Requested`.
+    starts: BTreeMap<Spot, usize>,
+    shards: Vec<Running>,
+    names: BTreeSet<u128>,
+    issued: BTreeSet<Currency>,
+}
+
+/// The batch that a shard is in, if it is in one.
+#[derive(Clone, Default)]
+struct Running {
+    /// The last account whose nonce was cancelled.
+    lane: Option<State>,
+    /// One for each record that is left of the request, with its `Requested`.
+    changes: VecDeque<Option<Change>>,
+}
+
+impl<'a> Authority<'a> {
+    pub(super) fn new(signatures: &'a Signatures, feeds: &[Vec<Entry>]) -> Self {
+        let start = |&(shard, end): &Spot| match feeds[usize::from(shard)][end].fact {
+            Fact::Requested { legs, .. } => Some(((shard, end.checked_sub(legs.into())?), end)),
+            _ => None,
+        };
+        Self {
+            signatures,
+            starts: signatures.requests.keys().filter_map(start).collect(),
+            shards: vec![Running::default(); feeds.len()],
+            names: BTreeSet::new(),
+            issued: BTreeSet::new(),
+        }
+    }
+
+    /// Applies a record, with the change of owner or terms that goes with it.
+    pub(super) fn apply(&mut self, step: &mut Step, entry: Entry) -> Result<(), Broken> {
+        let begun = match self.starts.get(&(step.shard, step.position)) {
+            Some(&end) => self.begin_request(step, end, entry.time),
+            None => Ok(()),
+        };
+        let allowed = match self.shards[usize::from(step.shard)].changes.pop_front() {
+            Some(change) => Ok(change),
+            None => self.outside_requests(step, entry.fact),
+        };
+        let mut applied = step.apply(entry.fact);
+        if let Ok(Some((account, owner, terms))) = allowed
+            && let Some(life) = step.past.accounts.get_mut(&account)
+        {
+            life.changes.push((life.lines.len(), owner, terms));
+            if let Fact::Opened(..) = entry.fact {
+                applied = applied.and(self.take_name(account, terms));
+            }
+        }
+        begun.and(applied).and(allowed.map(drop))
+    }
+
+    fn begin_request(&mut self, step: &Step, end: usize, time: u64) -> Result<(), Broken> {
+        let running = &mut self.shards[usize::from(step.shard)];
+        let feed = &step.past.feed(step.shard)[step.position..end];
+        let scene = Scene {
+            find: &|account| step.state(account),
+            is_local: &|account| step.is_local(account),
+            rights: match running.lane.map(|lane| lane.terms.role) {
+                Some(Role::Officer(rights)) => rights,
+                _ => Rights::default(),
+            },
+            time,
+            records: &Vec::from_iter(feed.iter().map(|entry| entry.fact)),
+        };
+        let is_of_lane = |it: &&Request| running.lane.is_some_and(|lane| lane.owner == it.signer);
+        let mut why = "its lane's owner signed no such request".to_owned();
+        for request in self.signatures.requests[&(step.shard, end)].iter().filter(is_of_lane) {
+            match explain(request, &scene) {
+                Ok(changes) => {
+                    running.changes = changes.into_iter().chain([None]).collect();
+                    return Ok(());
+                }
+                Err(reason) => why = format!("it begins {request:?}, and {reason}"),
+            }
+        }
+        Err(Broken(Rules, why))
+    }
+
+    fn outside_requests(&mut self, step: &Step, fact: Fact) -> Result<Option<Change>, Broken> {
+        let Signatures { appointed, dismissed, .. } = self.signatures;
+        let payer = fact.order().and_then(|order| step.state(order.id().payer));
+        require!(!payer.is_some_and(|it| it.is_hold()), Rules, "a hold gives no orders");
+        match fact {
+            Fact::Opened(account, owner) => {
+                return Ok(appointed.get(&(account, owner)).map(|&terms| (account, owner, terms)));
+            }
+            Fact::Changed(account) => {
+                let is_officer = |it: &State| matches!(it.terms.role, Role::Officer(_));
+                let state =
+                    step.state(account).filter(|it| is_officer(it) && dismissed.contains(&account));
+                let state = state.ok_or(Broken(Rules, "nobody who may has signed that".into()))?;
+                return Ok(Some((
+                    account,
+                    state.owner,
+                    Terms { role: Role::Plain, ..state.terms },
+                )));
+            }
+            Fact::Issued(account, currency) => {
+                let is_new = |it: State| it.terms.currency == currency && it.standing.balance == 0;
+                let is_first = currency != 0 && self.issued.insert(currency);
+                require!(
+                    is_first && step.state(account).is_some_and(is_new),
+                    P4,
+                    "that makes money"
+                );
+            }
+            Fact::Cancelled(_) => self.shards[usize::from(step.shard)].lane = payer,
+            Fact::Paid(transfer) | Fact::Sent(transfer, _) => {
+                let obstacle = step.obstacle(transfer);
+                require!(obstacle.is_none(), Rules, "it should be declined as {obstacle:?}");
+                let is_welcome = step.takes(transfer) || matches!(fact, Fact::Sent(..));
+                require!(is_welcome, Rules, "its payee does not take that money");
+            }
+            Fact::Requested { scope, legs, .. } => step.count_legs(scope, legs)?,
+            Fact::Declined(..)
+            | Fact::Received { .. }
+            | Fact::HandedOver(..)
+            | Fact::Adopted(..) => {}
+        }
+        Ok(None)
+    }
+
+    fn take_name(&mut self, account: u64, terms: Terms) -> Result<(), Broken> {
+        let Some(name) = terms.name else { return Ok(()) };
+        require!(
+            name % u128::from(BUCKETS) == bucket(account).into(),
+            Rules,
+            "its name is far off"
+        );
+        require!(self.names.insert(name), Idempotency, "another account has its name");
+        Ok(())
+    }
+}

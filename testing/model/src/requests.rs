@@ -1,0 +1,251 @@
+//! What a request must come to, worked out on a copy of the accounts that it touches.
+//!
+//! The replay holds a feed against this, record for record. So a request has all its records or
+//! none, money enters and leaves a hold only by its two steps, a frozen account does not pay, and no
+//! owner or terms change but by somebody who has the right.
+
+use std::collections::BTreeMap;
+
+use crate::{
+    BUCKETS, bucket,
+    facts::{Account, Decline, Fact, OrderId, Owner, Standing, Transfer},
+    terms::{Leg, Request, Rights, Role, State, Step, Terms},
+};
+
+/// The owner and terms that an account has from some record on.
+pub(crate) type Change = (Account, Owner, Terms);
+
+/// What a request finds when it begins.
+pub(crate) struct Scene<'a> {
+    /// An account of the request's shard, if it exists.
+    pub(crate) find: &'a dyn Fn(Account) -> Option<State>,
+    pub(crate) is_local: &'a dyn Fn(Account) -> bool,
+    pub(crate) rights: Rights,
+    pub(crate) time: u64,
+    /// The request's own records, as the feed has them.
+    pub(crate) records: &'a [Fact],
+}
+
+enum Stop {
+    Declined(Decline),
+    /// The request should have left no record at all, for this reason.
+    Void(&'static str),
+}
+
+/// The change that goes with each of the scene's records, if `request` explains those.
+pub(crate) fn explain(request: &Request, scene: &Scene) -> Result<Vec<Option<Change>>, String> {
+    let mut run = Run { request, scene, copies: BTreeMap::new(), records: Vec::new() };
+    let declined = run.all_steps().map_err(|why| format!("it should be void, since {why}"))?;
+    if declined != request.declined {
+        return Err(format!("its decline should be {declined:?}"));
+    }
+    let due = if declined.is_some() { Vec::new() } else { run.records };
+    let is_alike = |(&(due, _), &found): (&(Fact, _), &Fact)| match (due, found) {
+        (Fact::Paid(due), Fact::Sent(found, _)) => due == found && !(scene.is_local)(due.payee),
+        _ => due == found,
+    };
+    if due.len() != scene.records.len() || !due.iter().zip(scene.records).all(is_alike) {
+        return Err(format!("its records should be {due:?}"));
+    }
+    Ok(due.into_iter().map(|(_, change)| change).collect())
+}
+
+struct Run<'a> {
+    request: &'a Request,
+    scene: &'a Scene<'a>,
+    copies: BTreeMap<Account, State>,
+    /// A payment to another shard is written as `Paid` too.
+    records: Vec<(Fact, Option<Change>)>,
+}
+
+impl Run<'_> {
+    fn all_steps(&mut self) -> Result<Option<(u8, Decline)>, &'static str> {
+        let scope = self.find(self.request.scope).ok_or("its scope does not exist")?;
+        if !self.owns(&scope) && self.scene.rights == Rights::default() {
+            return Err("its scope is somebody else's");
+        }
+        if self.request.deadline.is_some_and(|deadline| deadline < self.scene.time) {
+            return Ok(Some((0, Decline::Expired)));
+        }
+        for (position, &step) in (0..).zip(&self.request.steps) {
+            match self.step(step) {
+                Ok(()) => {}
+                Err(Stop::Declined(why)) => return Ok(Some((position, why))),
+                Err(Stop::Void(why)) => return Err(why),
+            }
+        }
+        Ok(None)
+    }
+
+    fn step(&mut self, step: Step) -> Result<(), Stop> {
+        let rights = self.scene.rights;
+        match step {
+            Step::Pay(leg) => self.pay(leg),
+            Step::Sweep(leg) => {
+                let payer = self.owned(leg.payer)?;
+                decline(payer.obstacle(leg.currency, 0))?;
+                match payer.standing.balance.saturating_sub(payer.credit_line().0) {
+                    0 => Ok(()),
+                    amount => self.pay(Leg { amount, ..leg }),
+                }
+            }
+            Step::Hold(leg, expires) => self.hold(leg, expires),
+            Step::Release(id) => self.release(id),
+            Step::Limit { account, till, limit } => self.limit(account, till, limit),
+            Step::Rekey(account, owner) => {
+                let state = self.beside(account)?;
+                let may = rights.recover || (self.owns(&state) && !state.terms.is_frozen);
+                self.change(account, may, State { owner, ..state })
+            }
+            Step::Open(owner, terms) => {
+                void_unless(rights.open, "its lane may not open accounts")?;
+                let account = self.dealt()?;
+                void_unless(self.find(account).is_none(), "its slot is taken")?;
+                self.open(account, owner, terms);
+                Ok(())
+            }
+            Step::Freeze(account, is_frozen) => {
+                let mut state = self.beside(account)?;
+                state.terms.is_frozen = is_frozen;
+                self.change(account, rights.freeze, state)
+            }
+            Step::Close(account, is_closed) => {
+                let mut state = self.beside(account)?;
+                state.terms.is_closed = is_closed;
+                self.change(account, rights.freeze, state)
+            }
+        }
+    }
+
+    fn check_payer(&self, leg: Leg) -> Result<(), Stop> {
+        void_unless(leg.amount > 0, "it pays nothing")?;
+        decline(self.owned(leg.payer)?.obstacle(leg.currency, leg.amount))
+    }
+
+    fn pay(&mut self, leg: Leg) -> Result<(), Stop> {
+        self.check_payer(leg)?;
+        let is_taken = self.find(leg.payee).is_some_and(|it| it.takes(leg.currency));
+        decline((!is_taken && (self.scene.is_local)(leg.payee)).then_some(Decline::NoSuchPayee))?;
+        self.transfer(leg, None);
+        Ok(())
+    }
+
+    fn hold(&mut self, leg: Leg, expires: u64) -> Result<(), Stop> {
+        self.check_payer(leg)?;
+        let role = Role::Hold { payer: leg.payer, payee: leg.payee, expires };
+        let (account, terms) =
+            (self.dealt()?, Terms { currency: leg.currency, role, ..Terms::default() });
+        match self.find(account) {
+            None => self.open(account, self.request.signer, terms),
+            Some(ended) => {
+                void_unless(ended.is_hold() && ended.standing.balance == 0, "its slot is taken")?;
+                self.copies.insert(account, State { terms, ..ended });
+            }
+        }
+        let change = (account, self.copies[&account].owner, terms);
+        self.transfer(Leg { payee: account, ..leg }, Some(change));
+        Ok(())
+    }
+
+    fn release(&mut self, id: OrderId) -> Result<(), Stop> {
+        void_unless(bucket(id.payer) == bucket(self.request.scope), "its hold is far off")?;
+        let is_live = |it: &State| it.standing.nonce == id.nonce && it.standing.balance > 0;
+        let Some(State { terms, standing, .. }) = self.find(id.payer).filter(is_live) else {
+            return Err(Stop::Declined(Decline::NoSuchHold));
+        };
+        let Role::Hold { payer, expires, .. } = terms.role else {
+            return Err(Stop::Declined(Decline::NoSuchHold));
+        };
+        if self.scene.time <= expires {
+            self.owned(payer)?;
+        }
+        let (currency, amount) = (terms.currency, standing.balance);
+        self.transfer(Leg { payer: id.payer, payee: payer, currency, amount, reference: 0 }, None);
+        Ok(())
+    }
+
+    fn limit(&mut self, account: Account, till: Account, limit: u64) -> Result<(), Stop> {
+        let (borrower, lender) = (self.owned(account)?, self.owned(till)?);
+        let (currency, (before, _)) = (borrower.terms.currency, borrower.credit_line());
+        decline((account == till || !lender.takes(currency)).then_some(Decline::NoSuchPayee))?;
+        let leg = |payer, payee, amount| Leg { payer, payee, currency, amount, reference: 0 };
+        let repaid = before.saturating_sub(limit).min(borrower.standing.balance);
+        if limit > before {
+            decline(lender.obstacle(currency, limit - before))?;
+            self.transfer(leg(till, account, limit - before), None);
+        } else if repaid > 0 {
+            self.transfer(leg(account, till, repaid), None);
+        }
+        let (mut state, lent) = (self.beside(account)?, limit.max(before - repaid));
+        state.terms.role = if lent == 0 { Role::Plain } else { Role::Borrower { lent, limit } };
+        self.change(account, true, state)
+    }
+
+    fn change(&mut self, account: Account, is_allowed: bool, after: State) -> Result<(), Stop> {
+        let role = self.beside(account)?.terms.role;
+        void_unless(is_allowed, "its signer may not make that change")?;
+        void_unless(matches!(role, Role::Plain | Role::Borrower { .. }), "that is no customer")?;
+        self.copies.insert(account, after);
+        self.records.push((Fact::Changed(account), Some((account, after.owner, after.terms))));
+        Ok(())
+    }
+
+    fn open(&mut self, account: Account, owner: Owner, terms: Terms) {
+        self.copies.insert(account, State { owner, terms, standing: Standing::default() });
+        self.records.push((Fact::Opened(account, owner), Some((account, owner, terms))));
+    }
+
+    fn transfer(&mut self, leg: Leg, change: Option<Change>) {
+        let Leg { payer, payee, currency, amount, reference } = leg;
+        let mut state = self.find(payer).expect("the payer has been checked");
+        let Standing { nonce, balance } = state.standing;
+        state.standing = Standing { nonce: nonce + 1, balance: balance - amount };
+        self.copies.insert(payer, state);
+        if let Some(mut state) = self.find(payee) {
+            state.standing.balance = state.standing.balance.saturating_add(amount);
+            self.copies.insert(payee, state);
+        }
+        let transfer =
+            Transfer { id: OrderId { payer, nonce }, payee, amount, reference, currency };
+        self.records.push((Fact::Paid(transfer), change));
+    }
+
+    /// The leader's choice shows in the next record. A request that was declined shows none, and any
+    /// account that does not exist will do.
+    fn dealt(&self) -> Result<Account, Stop> {
+        let account = match self.scene.records.get(self.records.len()) {
+            Some(&Fact::Opened(account, _) | &Fact::Paid(Transfer { payee: account, .. })) => {
+                account
+            }
+            _ => bucket(self.request.scope) + (BUCKETS << 32),
+        };
+        void_unless(bucket(account) == bucket(self.request.scope), "its slot is far off")?;
+        Ok(account)
+    }
+
+    fn owned(&self, account: Account) -> Result<State, Stop> {
+        let state = self.beside(account)?;
+        void_unless(self.owns(&state), "it uses somebody else's account").map(|()| state)
+    }
+
+    fn beside(&self, account: Account) -> Result<State, Stop> {
+        void_unless(bucket(account) == bucket(self.request.scope), "it reaches another bucket")?;
+        self.find(account).ok_or(Stop::Void("it uses an account that does not exist"))
+    }
+
+    fn owns(&self, state: &State) -> bool {
+        state.owner == self.request.signer && !state.is_hold()
+    }
+
+    fn find(&self, account: Account) -> Option<State> {
+        self.copies.get(&account).copied().or_else(|| (self.scene.find)(account))
+    }
+}
+
+fn void_unless(is_so: bool, why: &'static str) -> Result<(), Stop> {
+    if is_so { Ok(()) } else { Err(Stop::Void(why)) }
+}
+
+fn decline(why: Option<Decline>) -> Result<(), Stop> {
+    why.map_or(Ok(()), |why| Err(Stop::Declined(why)))
+}

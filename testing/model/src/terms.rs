@@ -1,0 +1,126 @@
+//! An account's terms, and what can be asked of accounts, in plain numbers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{
+    Spot,
+    facts::{Account, Currency, Decline, OrderId, Owner, Standing},
+    plain_data,
+};
+
+plain_data! {
+    /// All that there is to an account.
+    #[derive(Copy)]
+    pub struct State {
+        pub owner: Owner,
+        pub terms: Terms,
+        pub standing: Standing,
+    }
+
+    /// What sets an account apart from a plain one.
+    #[derive(Copy, Default)]
+    pub struct Terms {
+        pub currency: Currency,
+        pub is_frozen: bool,
+        pub is_closed: bool,
+        pub role: Role,
+        pub name: Option<u128>,
+    }
+
+    /// What an account is for.
+    #[derive(Copy, Default)]
+    pub enum Role {
+        #[default]
+        Plain,
+        Officer(Rights),
+        Hold { payer: Account, payee: Account, expires: u64 },
+        Borrower { lent: u64, limit: u64 },
+    }
+
+    /// What a lane's batches may do to the accounts of others.
+    #[derive(Copy, Default)]
+    pub struct Rights {
+        pub open: bool,
+        pub freeze: bool,
+        pub recover: bool,
+    }
+
+    /// A payment that has no nonce yet.
+    #[derive(Copy)]
+    pub struct Leg {
+        pub payer: Account,
+        pub payee: Account,
+        pub currency: Currency,
+        pub amount: u64,
+        pub reference: u128,
+    }
+
+    /// One part of a request.
+    #[derive(Copy)]
+    pub enum Step {
+        Pay(Leg),
+        /// Its amount does not count.
+        Sweep(Leg),
+        Hold(Leg, u64),
+        Release(OrderId),
+        Limit { account: Account, till: Account, limit: u64 },
+        Rekey(Account, Owner),
+        Open(Owner, Terms),
+        Freeze(Account, bool),
+        Close(Account, bool),
+    }
+
+    /// A signed request, and the decline that a feed shows for it, if any.
+    pub struct Request {
+        pub signer: Owner,
+        pub scope: Account,
+        pub deadline: Option<u64>,
+        pub steps: Vec<Step>,
+        pub declined: Option<(u8, Decline)>,
+    }
+}
+
+/// What was signed. A feed does not show terms, so without this every account must stay plain.
+#[derive(Default)]
+pub struct Signatures {
+    /// For each record of a key's use: the requests that could have left it.
+    pub requests: BTreeMap<Spot, Vec<Request>>,
+    /// The terms with which the operator has had accounts opened.
+    pub appointed: BTreeMap<(Account, Owner), Terms>,
+    /// The officers that the operator has dismissed.
+    pub dismissed: BTreeSet<Account>,
+}
+
+impl State {
+    /// Whether it keeps money in escrow, or did.
+    pub fn is_hold(&self) -> bool {
+        matches!(self.terms.role, Role::Hold { .. })
+    }
+
+    /// Whether it accepts a payment in `currency`.
+    pub fn takes(&self, currency: Currency) -> bool {
+        self.terms.currency == currency && !self.terms.is_closed && !self.is_hold()
+    }
+
+    /// What it has been given on credit, and how much of that it may spend.
+    pub fn credit_line(&self) -> (u64, u64) {
+        if let Role::Borrower { lent, limit } = self.terms.role { (lent, limit) } else { (0, 0) }
+    }
+
+    /// Why it cannot pay so much, if it cannot.
+    pub fn obstacle(&self, currency: Currency, amount: u64) -> Option<Decline> {
+        let (lent, limit) = self.credit_line();
+        let least = i128::from(lent.saturating_sub(limit));
+        if self.terms.currency != currency {
+            Some(Decline::WrongCurrency)
+        } else if self.terms.is_frozen {
+            Some(Decline::Frozen)
+        } else if amount > 0 && i128::from(self.standing.balance) - i128::from(amount) < least {
+            Some(Decline::InsufficientFunds)
+        } else {
+            None
+        }
+    }
+}
