@@ -1,12 +1,14 @@
 //! A block that is exactly at a limit is made and verified. One unit more starts the next.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::LazyLock};
 
 use kedge_ledger::{
-    Flaw, Format, Input, Limits, MAX_BATCH, Order, Piece, Sealed, State, Void,
-    testing::{Fixture, Setup, account, shard, transfer},
+    testing::{Fixture, Setup, account, key, shard, transfer},
+    *,
 };
 use kedge_proof::{MAX_SEGMENTS, Proof, Segment, Span, verify};
+
+static NEW_OWNER: LazyLock<PublicKey> = LazyLock::new(|| SecretKey::from_seed([1; 32]).public());
 
 fn ledger(limits: Limits) -> Fixture {
     Setup { limits, ..Setup::new(2, [u64::MAX, 0]) }.build()
@@ -18,9 +20,18 @@ fn payments(ledger: &Fixture, first: u64, count: u64) -> Input {
 }
 
 /// Whole, and in as many segments as it can have.
-fn assert_verifies(ledger: &Fixture, Sealed { block, witness, flaws }: &Sealed) {
+fn assert_verifies(ledger: &Fixture, sealed: &Sealed) {
+    let most = Span::whole(&sealed.block).end.min(MAX_SEGMENTS as u32);
+    assert_verifies_in(ledger, sealed, BTreeSet::from([1, most]));
+}
+
+fn assert_verifies_in(
+    ledger: &Fixture,
+    Sealed { block, witness, flaws }: &Sealed,
+    segments: impl IntoIterator<Item = u32>,
+) {
     let (header, pieces) = (block.header, Span::whole(block).end);
-    for count in BTreeSet::from([1, pieces.min(MAX_SEGMENTS as u32)]) {
+    for count in segments {
         let span = |nth| Span { start: nth * pieces / count, end: (nth + 1) * pieces / count };
         let cut = |nth| Segment::cut(&ledger.genesis, block, witness, flaws, span(nth));
         let (endorsements, segments) = (ledger.endorse(&header), (0..count).map(cut).collect());
@@ -122,4 +133,82 @@ fn a_block_that_is_hashed_in_shares_has_the_roots_of_one_that_is_hashed_whole() 
     let afresh = State::restore(state.sealed().books().clone(), state.sealed().accounts()).unwrap();
     assert_eq!(*afresh.summary(), sealed.block.header.state);
     assert_verifies(&ledger, &sealed);
+}
+
+/// The largest block of requests that have this one kind of step. Every account has a name, and no
+/// step meets an account that another has, which makes the witness and the changes longest.
+fn verify_the_largest_block_of(step: fn(AccountId, AccountId, PublicKey) -> Step) {
+    let ledger = Setup::new(1, [u64::MAX]).build();
+    let (signer, operations) = (ledger.keys.owner(account(0)), Limits::MAX.block_operations as u32);
+    let at = |slot| account(0).bucket().account(slot).unwrap();
+    let is_slotted = step(at(1), at(2), signer.public()).needs_slot();
+    let are_holds = matches!(step(at(1), at(2), signer.public()), Step::Release(_));
+    let resident = |slot: u32| {
+        let role = match slot {
+            0 => Role::Officer(Rights { open: true, freeze: true, recover: true }),
+            _ if are_holds && slot % 2 == 1 => {
+                Role::Hold { payer_slot: slot + 1, payee: at(0), expires: Timestamp(0) }
+            }
+            _ => Role::Plain,
+        };
+        let terms = Terms { role, name: Some(AccountName([1; 16])), ..Terms::default() };
+        (at(slot), Account { terms, ..Account::new(signer.public(), Amount(5)) })
+    };
+    let map = ledger.genesis.map();
+    let mut state = State::origin(shard(0), map, (0..=2 * operations).map(resident)).unwrap();
+
+    let (count, mut steps) = (if is_slotted { 1 } else { MAX_STEPS }, 0);
+    let sealed = (0..).find_map(|nonce| {
+        let mut request = || {
+            let first = steps;
+            steps += count as u32;
+            let each =
+                (first..steps).map(|it| step(at(2 * it + 1), at(2 * it + 2), signer.public()));
+            KeyedRequest::new(key(0, &first.to_string()), Digest::default(), each)
+        };
+        let requests = Vec::from_iter((0..(MAX_BATCH - 1) / (count + 1)).map(|_| request()));
+        let dealt =
+            (0..requests.len() as u16).map(|it| (it, 2 * operations + steps - u32::from(it)));
+        let slots = dealt.filter(|_| is_slotted).collect();
+        let lane = OrderId { payer: at(0), nonce: Nonce(nonce) };
+        let seen = Seen { shard: shard(0), rebuilds: 0, height: Height(0) };
+        let batch =
+            Batch { slots, ..ledger.sign(Requests { lane, seen, requests }, &signer).into() };
+        state.execute(&ledger.genesis, ledger.piece([Input::Requests(batch)])).unwrap().sealed
+    });
+    let sealed = sealed.unwrap();
+    let outcomes = sealed.block.records.iter().filter_map(Record::requested).map(|it| it.outcome);
+    let done = outcomes.filter(|it| matches!(it, Outcome::Done { records: 1.. })).count();
+    assert!(done * (count + 1) > operations as usize - MAX_BATCH, "only {done} requests are done");
+    assert_verifies_in(&ledger, &sealed, [1]);
+}
+
+fn leg(payer: AccountId, payee: AccountId) -> Leg {
+    kedge_ledger::testing::leg(payer.get(), payee.get(), 1)
+}
+
+macro_rules! largest_blocks {
+    ($($kind:ident: $step:expr;)*) => {
+        mod the_largest_block_can_be_read_back_and_verified_if_all_its_steps {
+            use super::*;
+            $(#[test]
+            fn $kind() {
+                verify_the_largest_block_of($step);
+            })*
+        }
+    };
+}
+
+largest_blocks! {
+    pay: |payer, payee, _| Step::Pay(leg(payer, payee));
+    sweep: |payer, payee, _| {
+        Step::Sweep { payer, payee, currency: Currency::FIRST, reference: Reference::default() }
+    };
+    hold: |payer, payee, _| Step::Hold { leg: leg(payer, payee), expires: Timestamp(0) };
+    release: |payer, _, _| Step::Release(OrderId { payer, nonce: Nonce(0) });
+    lend: |account, till, _| Step::Limit { account, till, limit: Amount(1) };
+    rekey: |account, _, _| Step::Rekey(account, *NEW_OWNER);
+    open: |_, _, owner| Step::Open { owner, currency: Currency(1), name: Some(AccountName([2; 16])) };
+    freeze: |account, _, _| Step::Freeze(account, true);
+    close: |account, _, _| Step::Close(account, true);
 }

@@ -26,6 +26,7 @@ mod receipts;
 mod report;
 mod requests;
 mod segments;
+mod steps;
 mod vault;
 mod witnesses;
 

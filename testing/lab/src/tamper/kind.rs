@@ -4,7 +4,7 @@ use kedge_proof::Proof;
 
 use super::{
     Forger, Forgery, Outcome, Random, bytes, headers, moves, orders, receipts, requests, segments,
-    witnesses,
+    steps, witnesses,
 };
 
 /// The [`Expected`] for a pattern over rejections, with every variant in scope.
@@ -76,6 +76,7 @@ pub(super) fn all() -> Vec<Kind> {
         bytes::KINDS,
         orders::KINDS,
         requests::KINDS,
+        steps::KINDS,
         receipts::KINDS,
         moves::KINDS,
         witnesses::KINDS,

@@ -142,7 +142,7 @@ fn bucket_trees(accounts: &BTreeMap<AccountId, Account>) -> BTreeMap<BucketId, (
     for (id, account) in accounts {
         let (tree, total) = buckets.entry(id.bucket()).or_default();
         tree.update([(id.slot(), account.leaf())]);
-        total.0 += account.balance.0;
+        total.0 += account.total().0;
     }
     buckets
 }

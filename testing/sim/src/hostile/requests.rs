@@ -3,6 +3,8 @@
 //! A new kind of request or order stops [`name`] or [`Attacker::spoil`] from compiling. Draw it in
 //! the function beside that one, and add it to `NAMES`.
 
+mod batches;
+
 use std::collections::BTreeMap;
 
 use kedge_api::proto;
@@ -13,9 +15,10 @@ use kedge_ledger::{
     Seat, SecretKey, Sequence, ShardId, Signature, Ticket, Transfer, VerifierId,
     testing::{Keys, Setup, account, location, shard},
 };
-use kedge_service::{Cursor, Failure, MAX_ACCOUNTS, Query, Recorded, Refusal, Request};
+use kedge_service::{Cursor, Failure, MAX_ACCOUNTS, Query, Recorded, Refusal, Reply, Request};
 use prost::Message;
 
+use self::batches::Batches;
 use super::{Call, choices::Choices};
 use crate::{
     oracle::records_in,
@@ -45,6 +48,7 @@ pub(super) struct Attacker<'a> {
     heights: BTreeMap<OrderId, Height>,
     salted: Vec<SaltedBatch>,
     submitted: Vec<(ShardId, Input)>,
+    batches: Batches,
 }
 
 impl<'a> Attacker<'a> {
@@ -60,17 +64,20 @@ impl<'a> Attacker<'a> {
             heights: BTreeMap::new(),
             salted: Vec::new(),
             submitted: Vec::new(),
+            batches: Batches::default(),
         }
     }
 
     /// The next request, and whom it is for.
     pub(super) fn call(&mut self, world: &mut World) -> (NodeId, Call) {
-        let (shard, input) = match self.choices.below(32) {
+        let (shard, input) = match self.choices.below(38) {
             0..10 => self.orders(world),
             10..12 => self.salted(world),
             12..14 => self.openings(world),
             14 => self.move_order(world),
             15..17 if !self.submitted.is_empty() => self.choices.pick(&self.submitted),
+            32..37 => self.batch(world),
+            37 => self.appointments(world),
             _ => return self.question(world),
         };
         let submission = (&input).try_into().expect("it is of a kind that clients submit");
@@ -83,6 +90,7 @@ impl<'a> Attacker<'a> {
             Some(Err(Failure::Refused(Refusal::NonceGap(next)))) => {
                 self.nonces.insert(next.payer, next.nonce);
             }
+            Some(Ok(Reply::Batch(answer))) => self.learn_of_batch(answer),
             Some(Ok(reply)) => records_in(reply).into_iter().for_each(|it| self.note(it)),
             _ => {}
         }
@@ -267,7 +275,8 @@ impl<'a> Attacker<'a> {
     }
 
     fn request(&mut self, world: &mut World, id: AccountId, home: ShardId) -> Request {
-        match self.choices.below(64) {
+        match self.choices.below(72) {
+            64.. => self.money_question(id),
             0..3 => Request::Account(id),
             3..7 => Request::Order(self.order_id(id)),
             7..10 => Request::Delivery(self.ticket(world, home)),
@@ -437,7 +446,7 @@ fn astray(choices: &mut Choices, likely: u64) -> u64 {
 pub(crate) const NAMES: &str = "orders openings move await_delivery account order delivery statement \
     feed accounts_at snapshot_at in_flight_at map departure taken included salted record_evidence \
     balance_inclusion cut roster amend inform status force_start stop_waiting bootstrap excuse \
-    switched_off hand_over take_lead drain set_proof_cost";
+    switched_off hand_over take_lead drain set_proof_cost batch appointments keys catalog";
 
 /// What a request that reaches a node is counted as.
 pub(super) fn name(request: &Request) -> &'static str {

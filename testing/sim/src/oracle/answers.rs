@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_ledger::{
-    AccountId, Anchor, Appointment, Bundle, Checked, Claim, Epoch, Evidence, Height, Input, Move,
-    Order, Place, SaltedBatch, Sequence, ShardId, Snapshot, State,
+    Account, AccountId, Anchor, Appointment, Bundle, Checked, Claim, Epoch, Evidence, Height,
+    Input, Move, Order, Place, SaltedBatch, Sequence, ShardId, Snapshot, State,
 };
 use kedge_merkle::Path;
 use kedge_service::{
@@ -216,20 +216,23 @@ impl Judge<'_> {
                 if signed.body.0.len() == results.len() =>
             {
                 let opening = |(opening, result): (&kedge_ledger::Opening, &Opened)| {
-                    let &(opened, account) = self.shard.timelines.get(&opening.account)?.first()?;
-                    let is_true = (account.owner == opening.owner) == (*result == Opened::Open);
-                    (is_true && opened <= self.shard.end_of(*height)).then_some(opened)
+                    let &(opened, _) = self.shard.timelines.get(&opening.account)?.first()?;
+                    let is_true = |it: Account| {
+                        (it.owner == opening.owner && it.terms.fit_an_opening())
+                            == (*result == Opened::Open)
+                    };
+                    let is_so =
+                        |at| self.shard.account_at(opening.account, at).is_some_and(is_true);
+                    self.when(opening.account, is_so)
+                        .filter(|_| opened <= self.shard.end_of(*height))
                 };
                 signed.body.0.iter().zip(results).map(opening).collect()
             }
             (Input::Appointments(signed), Reply::Openings { results, height })
                 if signed.body.0.len() == results.len() =>
             {
-                let appointment = |it: &Appointment| {
-                    let &(opened, _) = self.shard.timelines.get(&it.account())?.first()?;
-                    (opened <= self.shard.end_of(*height)).then_some(opened)
-                };
-                signed.body.0.iter().map(appointment).collect()
+                let all = signed.body.0.iter().zip(results);
+                all.map(|(it, &result)| self.appointment(it, result, *height)).collect()
             }
             (Input::Requests(batch), Reply::Batch(answer)) => return self.batch(batch, answer),
             (Input::Move(order), Reply::Done) => {
@@ -248,6 +251,27 @@ impl Judge<'_> {
             _ => None,
         };
         instants?.into_iter().max()
+    }
+
+    /// `Open` says that the account is as the appointment asks, by the block at `height`.
+    fn appointment(&self, asked: &Appointment, result: Opened, height: Height) -> Option<Instant> {
+        let is_as_asked = |found: Option<Account>| match (*asked, found) {
+            (
+                Appointment::Open { opening, currency, rights, .. },
+                Some(Account { owner, terms, .. }),
+            ) => Some(
+                (owner, terms.currency, terms.role.rights()) == (opening.owner, currency, rights),
+            ),
+            (Appointment::Open { .. }, None) => None,
+            (Appointment::Dismiss(_), Some(it)) => {
+                (it.terms.role.rights() == Default::default()).then_some(true)
+            }
+            (Appointment::Dismiss(_), None) => Some(false),
+        };
+        let is_so = |at| {
+            is_as_asked(self.shard.account_at(asked.account(), at)) == Some(result == Opened::Open)
+        };
+        self.when(asked.account(), is_so).filter(|&at| at <= self.shard.end_of(height))
     }
 
     fn query(&self, query: &Query, reply: &Reply) -> Option<Instant> {

@@ -34,7 +34,9 @@ impl Judge<'_> {
                 asked.len() == shown.len() && asked.iter().zip(shown).all(is_true)
             }
             (&Catalog::HoldsOf { payer, after, limit }, CatalogReply::Page(page)) => {
-                let is_wanted = |it: &Hold| it.payer == payer && Some(it.id.payer) > after;
+                let is_wanted = |it: &Hold| {
+                    it.payer == payer && Some(it.id.payer.slot()) > after.map(AccountId::slot)
+                };
                 let mut holds = Vec::from_iter(live(accounts).filter(is_wanted));
                 let more = holds.drain(length(limit).min(holds.len())..).next().is_some();
                 self.shard.holds_at(payer.bucket(), at)

@@ -42,9 +42,8 @@ impl Judge<'_> {
                     was_there && epoch == home.epoch && home.shard != self.shard.id
                 }),
                 Input::Requests(batch) => is_real(batch.signed.body.lane.payer),
-                Input::Bundle(_) | Input::Homes(_) | Input::Appointments(_) | Input::Amended(_) => {
-                    false
-                }
+                Input::Appointments(signed) => signed.body.0.iter().any(|it| is_real(it.account())),
+                Input::Bundle(_) | Input::Homes(_) | Input::Amended(_) => false,
             }),
             &Request::Query(Query::Statement { account, from, .. }) => {
                 holds(is_real(account) && from.epoch == home.epoch && home.shard != self.shard.id)
