@@ -1,0 +1,206 @@
+//! Which of a member's machines takes each message, and from whom.
+
+use kedge_ledger::{Height, NodeId, Seat, ShardId, Verdict};
+use kedge_service::Counter;
+use kedge_wire::{Detour, Errand, Moving, ToMain, ToShard};
+
+use super::Member;
+use crate::{
+    Action,
+    chain::Diverged,
+    endorsements::{Endorsements, is_within_reach},
+    leader::{Copies, Homes},
+};
+
+impl Member {
+    /// Takes a message from another node, or from this one.
+    pub fn handle_message(&mut self, from: NodeId, message: ToShard) {
+        match (from, message) {
+            (NodeId::Shard(shard, seat), message) if shard == self.context.shard => {
+                self.handle_colleague(seat, message);
+            }
+            (NodeId::Shard(shard, seat), ToShard::Pull(pull)) => {
+                self.pulls.hold(&self.context, (shard, seat), &pull);
+                if let Some(leader) = &mut self.leader {
+                    leader.handle_pull(&mut self.context, &self.chain, (shard, seat), pull);
+                } else if pull.settled.is_some() {
+                    // The destination may be unable to reach this shard's leader.
+                    let colleagues = self.context.seat.others();
+                    colleagues.for_each(|it| self.context.tell(it, ToShard::Pull(pull.clone())));
+                }
+            }
+            (NodeId::Shard(shard, seat), ToShard::Moving(message)) => {
+                self.handle_moving((shard, seat), message);
+            }
+            (NodeId::Shard(shard, seat), ToShard::Detour(it)) if it.from == (shard, seat) => {
+                if matches!(&it.errand, Errand::Pull(pull) if pull.lacks_disk) {
+                    self.context.warned_at.insert(shard, self.context.now);
+                }
+                self.context.tell(it.to, ToShard::Detour(it));
+            }
+            (NodeId::Shard(shard, seat), ToShard::Receipts(receipts)) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.inbox.handle_receipts(&mut self.context, (shard, seat), receipts);
+                }
+            }
+            (NodeId::Shard(shard, seat), ToShard::Nudge) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.inbox.handle_nudge(&mut self.context, (shard, seat));
+                }
+            }
+            (NodeId::Main(seat), ToShard::Anchors(anchors)) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.anchoring.handle_anchors(&self.context, &self.chain, seat, anchors);
+                }
+            }
+            (NodeId::Main(_), ToShard::WantMainBlock(height, main)) => {
+                if height <= self.chain.main_height() {
+                    self.context.send(from, ToMain::HasMainBlock(self.chain.main_height()));
+                } else if let (Some(leader), Some(main)) = (&mut self.leader, main)
+                    && main.block.height >= height
+                {
+                    leader.anchoring.handle_main_block(&self.context, main);
+                }
+            }
+            (NodeId::Main(_), ToShard::WantLogged(edition)) => {
+                if edition <= self.chain.edition() {
+                    self.context.send(from, ToMain::Logged(self.chain.edition()));
+                }
+            }
+            // Its signature covers neither the block nor the prover, so it is not taken second-hand.
+            (_, ToShard::Verdict { height, prover, verdict })
+                if from.verifier() == Some(verdict.verifier) =>
+            {
+                self.handle_verdict(height, prover, verdict);
+            }
+            _ => self.context.counters.count(Counter::MessagesOutOfRole),
+        }
+    }
+
+    /// The connection to `node` was closed or refused.
+    pub fn handle_link_down(&mut self, node: NodeId) {
+        if let Some(verifier) = node.verifier() {
+            self.prover.handle_link_down(&self.context, verifier);
+        }
+        if let (Some(leader), NodeId::Shard(shard, seat)) = (&mut self.leader, node) {
+            if shard == self.context.shard {
+                leader.turns.handle_link_down(self.context.now, seat);
+            }
+            leader.inbox.handle_link_down(&mut self.context, (shard, seat));
+        }
+    }
+
+    pub(super) fn handle_colleague(&mut self, seat: Seat, message: ToShard) {
+        let Self { context, chain, endorsements, prover, leader, .. } = self;
+        match message {
+            ToShard::Endorsement { height, header, signature } => {
+                if let Some(leader) = leader.as_mut().filter(|_| is_within_reach(chain, height)) {
+                    leader.turns.handle_endorsement(seat, height);
+                }
+                if let Err(Diverged(height)) =
+                    endorsements.handle_endorsement(chain, seat, height, (header, signature))
+                {
+                    context.act(Action::Diverged(height));
+                }
+            }
+            ToShard::Pull(pull) => {
+                if let Some((leader, evidence)) = leader.as_mut().zip(pull.settled) {
+                    leader.channels.handle_settled(context, chain, evidence);
+                }
+            }
+            ToShard::WantEndorsement(height) => {
+                Endorsements::handle_want(context, chain, seat, height);
+                if leader.is_some() {
+                    endorsements.relay(context, chain, seat, height);
+                }
+            }
+            ToShard::Endorsed(height, quorum) => {
+                endorsements.handle_relayed(context, chain, height, quorum);
+            }
+            ToShard::Prove(task) => prover.handle_task(context, chain, seat, task),
+            ToShard::Segment { height, span, bytes } => {
+                prover.handle_segment(chain, height, span, bytes);
+            }
+            ToShard::Proved(candidate) => {
+                let height = candidate.header.height();
+                prover.handle_candidate(context, chain, seat, *candidate);
+                if let (Some(leader), Some(candidate)) = (leader, prover.candidate(height)) {
+                    leader.turns.handle_proved(context, seat, height);
+                    if seat != context.seat {
+                        leader.anchoring.relay(context, candidate);
+                    }
+                }
+            }
+            ToShard::Pulse(pulse) => {
+                if let Some(turns) =
+                    leader.as_mut().map(|it| &mut it.turns).or(self.deputy.as_mut())
+                {
+                    turns.handle_pulse(context, seat, &pulse);
+                }
+                self.pulses.hear(context.now, seat, pulse);
+            }
+            ToShard::Detour(detour) => self.handle_detour(seat, detour),
+            _ => context.counters.count(Counter::MessagesOutOfRole),
+        }
+    }
+
+    /// A colleague may speak only for a leader that cannot be heard. If it could for any member, it
+    /// could spoil every answer from a shard, whoever was asked.
+    fn handle_detour(&mut self, by: Seat, Detour { from, errand, .. }: Detour) {
+        let Self { context, chain, leader: Some(leader), .. } = self else { return };
+        match (errand, context.bypass(from)) {
+            (Errand::Pull(pull), Some(_)) => leader.handle_pull(context, chain, from, pull),
+            (Errand::Moving(message), Some(_)) => self.handle_moving(from, message),
+            (Errand::Pull(pull), None) if pull.lacks_disk => {
+                leader.channels.handle_warning(context, from.0, by);
+            }
+            (_, None) => {}
+        }
+    }
+
+    fn handle_moving(&mut self, from: (ShardId, Seat), message: Moving) {
+        let Self { context, chain, leader, .. } = self;
+        match (message, leader) {
+            (Moving::WantAccounts(wanted), leader) => {
+                let none = Copies::default();
+                let copies = leader.as_ref().map_or(&none, |it| &it.departures.copies);
+                context.tell_member(from, Moving::Accounts(copies.parcels(chain, &wanted)));
+            }
+            (Moving::WantHomes(map), _) => {
+                context.tell_member(from, Moving::Homes(chain.news_for(&map)));
+            }
+            (_, None) => {}
+            (Moving::Offer(all), Some(it)) => it.arrivals.handle_offer(context, chain, from, all),
+            (Moving::Order(order), Some(it)) => it.arrivals.handle_order(context, order),
+            (Moving::Staged(all), Some(it)) => it.departures.copies.handle_staged(from.0, &all),
+            (Moving::Accounts(parcels), Some(it)) => it.arrivals.handle_parcels(from, parcels),
+            (Moving::Epochs(sum), Some(_)) => Homes::handle_sum(context, chain, from, sum),
+            (Moving::Homes(pages), Some(it)) => it.homes.handle_pages(context, chain, pages),
+            (Moving::Stranded(all), Some(it)) => {
+                it.homes.handle_stranded(context, chain, from.0, &all)
+            }
+        }
+    }
+
+    fn handle_verdict(&mut self, height: Height, prover: Seat, verdict: Verdict) {
+        let context = &mut self.context;
+        if !verdict.is_genuine(context.genesis.id(), &context.roster) {
+            return context.counters.count(Counter::MessagesOutOfRole);
+        }
+        if prover == context.seat {
+            self.prover.handle_verdict(context, height, verdict);
+        } else {
+            self.prover.overhear(&self.chain, height, verdict);
+        }
+        if !verdict.finding.accepted {
+            let verifier = NodeId::of_verifier(verdict.verifier);
+            let alarm = format!("{verifier} rejected seat {prover}'s proof of block {height}");
+            tracing::error!("{alarm}");
+            context.counters.count(Counter::ProofsRejected);
+            self.last_rejection = Some((context.now, alarm));
+            if let Some(leader) = &mut self.leader {
+                leader.turns.handle_rejection(context.now, height, prover);
+            }
+        }
+    }
+}
