@@ -22,14 +22,6 @@ pub(crate) struct Args {
     pub(crate) at: Option<MainHeight>,
 }
 
-/// Accounts as `balance` prints them in JSON.
-#[derive(Serialize)]
-pub(crate) struct Listing {
-    /// The anchored height, unless the accounts were read as they stand.
-    pub(crate) height: Option<MainHeight>,
-    pub(crate) accounts: Vec<Holding>,
-}
-
 #[derive(Serialize)]
 pub(crate) struct Holding {
     pub(crate) account: AccountId,

@@ -7,6 +7,7 @@ use kedge_client::{Client, Cluster};
 use kedge_ledger::{
     AccountId, Amendment, Clause, Currency, Issue, Opening, PublicKey, Roster, Signed,
 };
+use kedge_text::Cell;
 use serde_json::json;
 
 use crate::{
@@ -19,6 +20,9 @@ use crate::{
 
 /// What the first currency is called until it has a code. ISO 4217 keeps it for "no currency".
 const UNNAMED: &str = "XXX";
+/// A column holds currencies if its name has one of these words, or has `currency` anywhere.
+const CURRENCY_WORDS: &str =
+    "ccy cur curr devise divisa moeda moneda monnaie valuta waehrung waers währung waluta";
 const POLL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
@@ -61,7 +65,7 @@ struct Definition {
 }
 
 /// A ledger's currencies, in order of number.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Currencies(Vec<Issue>);
 
 impl Currencies {
@@ -86,6 +90,22 @@ impl Currencies {
 
     pub(crate) fn issuer(&self, currency: Currency) -> AccountId {
         self.issue(currency).map_or(AccountId::TREASURY, |issue| issue.issuer.account)
+    }
+
+    /// An amount as people write it, so that a mistake in the unit shows.
+    pub(crate) fn in_major_units(&self, currency: Currency, amount: u128) -> String {
+        match self.issue(currency).map_or(0, |issue| issue.decimals) {
+            0 => grouped(amount),
+            decimals => {
+                let (unit, width) = (10u128.pow(decimals.into()), decimals.into());
+                format!("{}.{:0width$}", grouped(amount / unit), amount % unit)
+            }
+        }
+    }
+
+    /// Whether the ledger has only its first currency, and no code for that.
+    pub(crate) fn are_undefined(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// Every one, the first included.
@@ -252,6 +272,14 @@ async fn list(client: &Client, json: bool) -> Result<()> {
     }
     let for_people = || table(["code", ">decimals", ">issuer", ">issued"], rows);
     output::print(json, &json!({ "currencies": values }), for_people)
+}
+
+/// Whether a column with this name holds currencies.
+pub(crate) fn names_currency(name: Cell) -> bool {
+    // In Windows-1252, the one such letter of these words is not UTF-8.
+    let name = name.lossy_text().to_lowercase().replace(char::REPLACEMENT_CHARACTER, "ä");
+    let mut words = name.split(|it: char| !it.is_alphabetic());
+    name.contains("currency") || words.any(|word| CURRENCY_WORDS.split(' ').any(|it| it == word))
 }
 
 pub(crate) fn parse_code(text: &str) -> Result<[u8; 8]> {

@@ -5,6 +5,7 @@
 //! elsewhere is, so the owner is also compared with the secrets that this command can see.
 
 use std::{
+    collections::BTreeSet,
     fs,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
@@ -35,7 +36,7 @@ pub(crate) fn parse(text: &str, cluster: &Cluster) -> Result<PublicKey> {
         !is_secret_of(cluster, owner.0),
         "--owner is one of this ledger's own secrets, so nothing was sent"
     );
-    if let Some(file) = key_file_holding(owner.0) {
+    if let Some((file, _)) = key_files().find(|(_, seed)| *seed == owner.0) {
         bail!(
             "--owner is the secret key in {0}, so nothing was sent; `kedge key show {0}` prints \
              its public key",
@@ -43,6 +44,13 @@ pub(crate) fn parse(text: &str, cluster: &Cluster) -> Result<PublicKey> {
         );
     }
     Ok(owner)
+}
+
+/// Tells cheaply whether an owner is one of the secrets that a command on `cluster` can see.
+pub(crate) fn known_secrets(cluster: &Cluster) -> impl Fn(PublicKey) -> bool + use<> {
+    let seeds = key_files().map(|(_, seed)| seed).chain(cluster.trial.map(|trial| trial.seed));
+    let seeds = BTreeSet::from_iter(seeds);
+    move |owner| seeds.contains(&owner.0)
 }
 
 /// Reads the secret of a key that may be given accounts. A saved public key would serve as a secret
@@ -71,13 +79,13 @@ fn is_secret_of(cluster: &Cluster, seed: [u8; 32]) -> bool {
 }
 
 /// Only `*.key` counts, because a saved public key, such as `alice.pub`, has the same form.
-fn key_file_holding(seed: [u8; 32]) -> Option<PathBuf> {
-    let entries = fs::read_dir(".").ok()?.take(MAX_ENTRIES).flatten();
+fn key_files() -> impl Iterator<Item = (PathBuf, [u8; 32])> {
+    let entries = fs::read_dir(".").into_iter().flatten().take(MAX_ENTRIES).flatten();
     entries
         .map(|entry| entry.path())
         .filter(|path| path.extension().is_some_and(|extension| extension == "key"))
         .filter(|path| path.metadata().is_ok_and(|it| is_private_key_file(&it)))
-        .find(|path| read_seed(path).is_ok_and(|found| found == seed))
+        .filter_map(|path| read_seed(&path).ok().map(|seed| (path, seed)))
 }
 
 fn is_private_key_file(file: &fs::Metadata) -> bool {

@@ -16,7 +16,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     args.target.run(async |connection| {
-        let id = args.order.id();
+        let id = args.order.id(&connection.client).await?;
         let Some(progress) = connection.client.payment(id).await? else {
             let value = json!({ "payer": id.payer, "nonce": id.nonce, "outcome": "unused" });
             return output::print(args.target.json, &value, || {

@@ -39,6 +39,12 @@ pub(crate) struct Connection {
 }
 
 impl Target {
+    /// The same, but with `cluster` if no cluster file was named.
+    pub(crate) fn or_cluster(&self, cluster: PathBuf) -> Self {
+        let is_named = self.cluster != Path::new(DEFAULT_CLUSTER);
+        Self { cluster: if is_named { self.cluster.clone() } else { cluster }, ..*self }
+    }
+
     pub(crate) fn load(&self) -> Result<Cluster> {
         let shown = self.cluster.display();
         ensure!(

@@ -86,6 +86,18 @@ impl SecretKey {
         TAG.hash(&[&seed[..], &account.get().to_le_bytes()].concat()).0
     }
 
+    /// Another key that only the holder of this one can make. Each `purpose` gives its own.
+    #[must_use]
+    pub fn subkey(&self, purpose: &str) -> Self {
+        const TAG: Tag = Tag::new("kedge/subkey");
+        Self::from_seed(
+            TAG.hash(
+                &[&commonware_codec::Encode::encode(&self.0)[..], purpose.as_bytes()].concat(),
+            )
+            .0,
+        )
+    }
+
     /// The key that checks this one's signatures.
     pub fn public(&self) -> PublicKey {
         PublicKey(to_bytes(&self.0.verifying_key()))

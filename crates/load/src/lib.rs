@@ -30,7 +30,7 @@ pub use payment::*;
 pub use reconcile::*;
 pub use report::*;
 pub use settle::*;
-pub use spool::{Spool, Spooled};
+pub use spool::{Spool, Spooled, SpooledRun};
 pub use standings::*;
 pub use trace::*;
 pub use workload::*;

@@ -1,7 +1,7 @@
-//! Putting a whole ledger's balances in order of account, with no more than 64 MB of them in memory.
+//! Sorting more rows than fit in memory: runs go to a temporary file, and are then merged.
 //!
-//! Accounts come a bucket at a time, and neighbouring numbers are in different buckets. So each
-//! bucket is written to a temporary file, and the buckets are then merged.
+//! A ledger's accounts come a bucket at a time, and neighbouring numbers are in different buckets. So
+//! each bucket is a run, and no more than 64 MB of them are in memory.
 
 use std::{
     cmp::Reverse,
@@ -21,17 +21,24 @@ use kedge_ledger::{Account, AccountId, BucketId, BucketSink, BucketSummary, Resi
 
 const BUFFER_BYTES: usize = 16 << 10;
 
-/// A file with a row for each account, which several shards can fill at once.
+/// A file of runs, which several threads can fill at once.
 #[derive(Clone, Debug)]
 pub struct Spool(Arc<(File, AtomicU64)>);
+
+/// Some rows that lie together in a [`Spool`].
+#[derive(Clone, Debug)]
+pub struct SpooledRun {
+    spool: Spool,
+    bytes: Range<u64>,
+    count: u32,
+}
 
 /// The buckets that one scan has put in a [`Spool`].
 #[derive(Debug)]
 pub struct Spooled<T> {
     spool: Spool,
     pick: fn(Account) -> Option<T>,
-    /// Where each bucket is in the file, and how many accounts it has.
-    buckets: io::Result<Vec<(Range<u64>, u32)>>,
+    buckets: io::Result<Vec<SpooledRun>>,
     total: u128,
 }
 
@@ -50,36 +57,55 @@ impl Spool {
     pub fn merge<T: BorshDeserialize>(
         parts: Vec<Spooled<T>>,
     ) -> io::Result<impl Iterator<Item = io::Result<(AccountId, T)>>> {
+        let runs: Vec<_> = parts.into_iter().map(|part| part.buckets).collect::<Result<_, _>>()?;
+        Self::merge_runs(runs.concat())
+    }
+
+    /// The rows of `runs`, each of which has keys and values in order of key, in that order.
+    pub fn merge_runs<K: BorshDeserialize + Ord + Copy, T: BorshDeserialize>(
+        runs: Vec<SpooledRun>,
+    ) -> io::Result<impl Iterator<Item = io::Result<(K, T)>>> {
         let (mut cursors, mut next) = (Vec::new(), BinaryHeap::new());
-        for Spooled { spool, buckets, .. } in parts {
-            for (range, count) in buckets? {
-                let mut rows = BufReader::with_capacity(BUFFER_BYTES, Extent(spool.clone(), range));
-                next.push(Reverse((AccountId::deserialize_reader(&mut rows)?, cursors.len())));
-                cursors.push((rows, count));
-            }
+        for run in runs.into_iter().filter(|run| run.count > 0) {
+            let mut rows = run.reader();
+            next.push(Reverse((K::deserialize_reader(&mut rows)?, cursors.len())));
+            cursors.push((rows, run.count));
         }
         let mut step = move || {
             let Some(mut first) = next.peek_mut() else { return Ok(None) };
-            let Reverse((id, index)) = *first;
+            let Reverse((key, index)) = *first;
             let (rows, left) = &mut cursors[index];
             let row = T::deserialize_reader(rows)?;
             *left -= 1;
             if *left == 0 {
                 PeekMut::pop(first);
             } else {
-                *first = Reverse((AccountId::deserialize_reader(rows)?, index));
+                *first = Reverse((K::deserialize_reader(rows)?, index));
             }
-            Ok(Some((id, row)))
+            Ok(Some((key, row)))
         };
         Ok(std::iter::from_fn(move || step().transpose()))
     }
 
-    fn append(&self, picked: impl Iterator<Item: BorshSerialize>) -> io::Result<(Range<u64>, u32)> {
-        let ((file, end), mut rows, mut count) = (&*self.0, Vec::new(), 0);
-        picked.inspect(|_| count += 1).try_for_each(|row| row.serialize(&mut rows))?;
-        let start = end.fetch_add(rows.len() as u64, Ordering::Relaxed);
-        file.write_all_at(&rows, start)?;
-        Ok((start..start + rows.len() as u64, count))
+    /// Writes `rows` as one run.
+    pub fn append(&self, rows: impl Iterator<Item: BorshSerialize>) -> io::Result<SpooledRun> {
+        let ((file, end), mut bytes, mut count) = (&*self.0, Vec::new(), 0);
+        rows.inspect(|_| count += 1).try_for_each(|row| row.serialize(&mut bytes))?;
+        let start = end.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        file.write_all_at(&bytes, start)?;
+        Ok(SpooledRun { spool: self.clone(), bytes: start..start + bytes.len() as u64, count })
+    }
+}
+
+impl SpooledRun {
+    /// Its rows, in the order that they were written.
+    pub fn read<T: BorshDeserialize>(&self) -> impl Iterator<Item = io::Result<T>> + use<T> {
+        let mut rows = self.reader();
+        (0..self.count).map(move |_| T::deserialize_reader(&mut rows))
+    }
+
+    fn reader(&self) -> BufReader<Extent> {
+        BufReader::with_capacity(BUFFER_BYTES, Extent(self.spool.clone(), self.bytes.clone()))
     }
 }
 
@@ -96,14 +122,13 @@ impl<T: BorshSerialize + 'static> BucketSink for Spooled<T> {
         let Ok(buckets) = &mut self.buckets else { return };
         let picked = accounts.of(bucket).filter_map(|(id, it)| Some((id, (self.pick)(it)?)));
         match self.spool.append(picked) {
-            Ok((_, 0)) => {}
-            Ok(extent) => buckets.push(extent),
+            Ok(run) => buckets.push(run),
             Err(error) => self.buckets = Err(error),
         }
     }
 }
 
-/// The part of one bucket's bytes that has not been read.
+/// The part of one run's bytes that has not been read.
 struct Extent(Spool, Range<u64>);
 
 impl Read for Extent {

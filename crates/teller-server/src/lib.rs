@@ -19,6 +19,7 @@
 //! ```
 
 mod config;
+mod counter;
 mod directory;
 mod driver;
 mod expiry;
@@ -28,6 +29,7 @@ mod server;
 mod token;
 
 pub use config::{Config, ConfigError, ConfigFile, KeysFile, TlsFile};
+pub use counter::Counter;
 pub use driver::Handle;
 pub use http::MAX_BATCH_TRANSFERS;
 pub use server::Server;

@@ -85,6 +85,9 @@ fn suggestions() -> String {
         "\nTry next, from this folder in another terminal:\n  \
          {kedge} pay 1 2 250\n  \
          {kedge} statement 2\n  \
+         {kedge} account open alice --currency EUR\n  \
+         {kedge} transfer pay 131071 @alice 900 --currency EUR\n  \
+         {kedge} currency\n  \
          {kedge} status\n  \
          {kedge} bench --workload peak --rate 1000 --seconds 10\n  \
          {kedge} audit\n\

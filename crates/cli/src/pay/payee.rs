@@ -7,7 +7,7 @@ use std::{
 };
 
 use kedge_client::{Client, Cluster, Error, EventKind, Outcome};
-use kedge_ledger::{AccountId, Ticket, Transfer};
+use kedge_ledger::{Currency, Ticket, Transfer};
 use kedge_service::{Recorded, Refusal};
 use tokio::time::{sleep, timeout_at};
 
@@ -16,9 +16,9 @@ use super::turns::Turns;
 /// How often a payment that may come back is asked about.
 const POLL: Duration = Duration::from_millis(100);
 
-/// Whether `payee` has existed since the genesis, so that no shard need be asked.
-pub(super) fn is_known(cluster: &Cluster, payee: AccountId) -> bool {
-    let count = cluster.trial.map(|trial| trial.accounts);
+/// Whether the payee has held this currency since the genesis, so that no shard need be asked.
+pub(super) fn is_known(cluster: &Cluster, &Transfer { payee, currency, .. }: &Transfer) -> bool {
+    let count = cluster.trial.filter(|_| currency == Currency::FIRST).map(|trial| trial.accounts);
     count.is_some_and(|it| payee.get() <= it && cluster.genesis.confirms_trial_accounts(it))
 }
 
@@ -33,7 +33,7 @@ pub(super) async fn inquire(
 ) -> Option<EventKind> {
     let ending = async {
         loop {
-            if turns.ask(|| will_be_credited(&client, transfer.payee, ticket)).await == Some(true) {
+            if turns.ask(|| will_be_credited(&client, transfer, ticket)).await == Some(true) {
                 return None;
             }
             // This waits for the payer's shard too, so it must not take the payee's turns.
@@ -48,10 +48,11 @@ pub(super) async fn inquire(
     timeout_at(deadline.into(), ending).await.unwrap_or(Some(EventKind::Expired))
 }
 
-/// No account is ever closed, so one that exists before the money arrives will get it.
-async fn will_be_credited(client: &Client, payee: AccountId, ticket: Ticket) -> Option<bool> {
-    let exists = client.account(payee).await.ok()?.is_some();
-    Some(exists && client.delivery(ticket).await.ok()?.as_ref().is_none_or(is_credit))
+/// An account that takes the money before it arrives will get it, unless it is closed in between.
+async fn will_be_credited(client: &Client, transfer: Transfer, ticket: Ticket) -> Option<bool> {
+    let takes =
+        client.account(transfer.payee).await.ok()?.is_some_and(|it| it.takes(transfer.currency));
+    Some(takes && client.delivery(ticket).await.ok()?.as_ref().is_none_or(is_credit))
 }
 
 fn is_credit(arrival: &Recorded) -> bool {

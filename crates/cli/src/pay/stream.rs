@@ -8,7 +8,8 @@ use serde_json::json;
 use tokio::sync::mpsc;
 
 use super::{
-    MAX_UNDER_WAY, Request,
+    MAX_UNDER_WAY,
+    read::Glossary,
     session::{STALLED, Session},
 };
 use crate::output::{self, Explained, Unpaid};
@@ -23,8 +24,8 @@ struct Unsent {
     cause: Error,
 }
 
-pub(super) async fn run(mut session: Session<'_>) -> Result<()> {
-    let unsent = send_lines(&mut session).await.err();
+pub(super) async fn run(mut session: Session<'_>, mut glossary: Glossary) -> Result<()> {
+    let unsent = send_lines(&mut session, &mut glossary).await.err();
     let from_line = unsent.as_ref().map(|it| it.from_line);
     let to_json = |payments| json!({ "payments": payments, "unsent_from_line": from_line });
     let mut worst = session.finish(to_json).await.map(|(unpaid, _)| unpaid);
@@ -44,7 +45,7 @@ pub(super) async fn run(mut session: Session<'_>) -> Result<()> {
 /// Sends the payments on stdin in order. It stops reading at a bad line, at the first payment that is
 /// refused, late or unknown, since the nonces after that one may wait for it, and once nobody hears
 /// the outcomes.
-async fn send_lines(session: &mut Session<'_>) -> Result<(), Unsent> {
+async fn send_lines(session: &mut Session<'_>, glossary: &mut Glossary) -> Result<(), Unsent> {
     let (sender, mut lines) = mpsc::channel(MAX_UNDER_WAY);
     thread::spawn(move || read_lines().try_for_each(|it| sender.blocking_send(it)));
     let mut number = 1;
@@ -58,9 +59,13 @@ async fn send_lines(session: &mut Session<'_>) -> Result<(), Unsent> {
         tokio::select! {
             () = session.hear() => {}
             line = lines.recv(), if session.has_room() => {
-                let Some((line, request)) = line else { return Ok(()) };
+                let Some((line, row)) = line else { return Ok(()) };
                 number = line;
-                if let Err(cause) = async { session.pay(&request?, Some(line)).await }.await {
+                let pay = async {
+                    let request = session.read(&row?, glossary).await?;
+                    session.pay(&request, Some(line)).await
+                };
+                if let Err(cause) = pay.await {
                     break cause;
                 }
                 number += 1;
@@ -71,10 +76,10 @@ async fn send_lines(session: &mut Session<'_>) -> Result<(), Unsent> {
 }
 
 /// Each line of stdin that is not blank, with its number.
-fn read_lines() -> impl Iterator<Item = (u64, Result<Request>)> {
+fn read_lines() -> impl Iterator<Item = (u64, Result<Row>)> {
     let (mut list, mut row) = (List::new(io::stdin()), Row::default());
     iter::from_fn(move || match list.read(&mut row) {
-        Ok(is_read) => is_read.then(|| (row.line, Request::from_line(&row))),
+        Ok(is_read) => is_read.then(|| (row.line, Ok(row.clone()))),
         Err(BadRow { line, flaw }) => Some((line, Err(flaw.into()))),
     })
 }

@@ -91,7 +91,7 @@ pub(super) fn run(args: Args) -> Result<()> {
     output::print(args.target.json, &value, || {
         format!(
             "The {} lanes {first_lane} to {last_lane} are open. {folder} holds the custodian's key.\n\
-             Open its accounts:  kedge open ACCOUNT --owner {owner}\n\
+             Open an account:    kedge account open NAME --config {folder}\n\
              Run any number:     kedge teller --config {folder}\n\
              Let a caller in:    kedge teller token read,pay,cancel --config {folder}",
             grouped(lanes),

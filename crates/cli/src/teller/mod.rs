@@ -1,5 +1,7 @@
 //! `kedge teller`: running one, and setting up what tellers share.
 
+pub(crate) mod calls;
+pub(crate) mod custody;
 pub(crate) mod init;
 pub(crate) mod officers;
 mod token;
@@ -79,15 +81,18 @@ pub(crate) fn run(Args { action, run }: Args) -> Result<()> {
 
 impl Location {
     fn file(&self) -> Result<PathBuf> {
-        let Self { config } = self;
-        let file = if config.is_dir() { config.join(ConfigFile::NAME) } else { config.clone() };
-        ensure!(
-            file.is_file(),
-            "there is no file {}; give --config the folder that `kedge teller init` made",
-            file.display()
-        );
-        Ok(file)
+        config_file(&self.config)
     }
+}
+
+fn config_file(config: &Path) -> Result<PathBuf> {
+    let file = if config.is_dir() { config.join(ConfigFile::NAME) } else { config.into() };
+    ensure!(
+        file.is_file(),
+        "there is no file {}; give --config the folder that `kedge teller init` made",
+        file.display()
+    );
+    Ok(file)
 }
 
 fn serve(args: &RunArgs) -> Result<()> {

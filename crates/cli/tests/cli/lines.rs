@@ -193,10 +193,14 @@ fn a_flag_that_does_not_apply_is_not_passed_over() {
         "pay 1 3 250 --dry-run",
         "pay --stdin --dry-run",
         "pay --stdin --total 250",
-        "pay --stdin --currency EUR",
     ] {
         let stdin = fs::File::open(dev.path().join("lines")).unwrap();
         let ending = run(dev.command_line(line).current_dir(dev.path()).stdin(stdin));
         assert_eq!((ending.code, nonce(&dev, 1)), (2, 0), "{line}: {ending}");
+    }
+    for line in ["pay --stdin --currency EUR", "pay 1 3 250 --currency EUR"] {
+        let stdin = fs::File::open(dev.path().join("lines")).unwrap();
+        let ending = run(dev.command_line(line).stdin(stdin));
+        assert_eq!((ending.code, nonce(&dev, 1)), (1, 0), "{line}: {ending}");
     }
 }

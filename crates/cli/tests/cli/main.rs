@@ -15,6 +15,7 @@ mod former_homes;
 mod grow;
 mod grpc;
 mod guides;
+mod importing;
 mod index;
 mod interruptions;
 mod intruders;

@@ -1,11 +1,12 @@
 //! The arguments that go with `--file`.
 
-use std::{fs::File, path::Path};
+use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
+use kedge_client::Client;
 use kedge_ledger::OrderId;
 
-use crate::pay::read::{Sheet, parse_account};
+use crate::pay::read::{Glossary, Sheet, parse_account};
 
 #[derive(clap::Args)]
 // clap waives a `requires` whose target conflicts with what was given, so those are named.
@@ -17,9 +18,6 @@ pub(in crate::pay) struct Args {
     /// Send nothing unless the file's amounts add up to this, counting lines that are already paid
     #[arg(long, value_name = "MINOR_UNITS")]
     total: Option<u128>,
-    /// The ledger's currency. A file with a currency column needs this, and may hold no other
-    #[arg(long, value_name = "CODE")]
-    currency: Option<String>,
     /// Confirm that the file holds nothing that PAYER paid with a nonce below NONCE. The command
     /// asks for this when it cannot see those orders, and asks again once it cannot see later ones
     // It lets a file be paid though some of its payer's orders are out of sight; no gain was
@@ -33,9 +31,17 @@ pub(in crate::pay) struct Args {
 
 impl Args {
     /// Reads the file, and holds it to its control total.
-    pub(in crate::pay) fn read(&self, path: &Path) -> Result<Sheet> {
-        let read = || anyhow::Ok(Sheet::read(File::open(path)?, self.currency.as_deref())?);
-        let sheet = read().with_context(|| format!("cannot read {}", path.display()))?;
+    pub(in crate::pay) async fn read(
+        &self,
+        client: &Client,
+        path: &Path,
+        code: Option<&str>,
+        mut glossary: Glossary,
+    ) -> Result<Sheet> {
+        let unreadable = || format!("cannot read {}", path.display());
+        let bytes = fs::read(path).with_context(unreadable)?;
+        glossary.names.learn(client, &Sheet::names(&bytes).with_context(unreadable)?).await?;
+        let sheet = Sheet::read(&bytes[..], code, &glossary).with_context(unreadable)?;
         if let (Some(wanted), Some(found)) = (self.total, sheet.total()) {
             let lines = sheet.payouts.len();
             ensure!(

@@ -155,7 +155,7 @@ impl Follower<'_> {
 
     /// The payee exists now, but an order from before this run may have found it missing.
     fn may_return(&self, transfer: &Transfer) -> bool {
-        !payee::is_known(&self.connection.cluster, transfer.payee)
+        !payee::is_known(&self.connection.cluster, transfer)
     }
 
     async fn ensure_no_return(&self, report: &mut Report<'_>, transfer: Transfer, mut fate: Fate) {

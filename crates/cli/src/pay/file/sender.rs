@@ -5,7 +5,7 @@ use std::collections::{HashSet, VecDeque};
 use anyhow::{Context, Result, bail};
 use indicatif::ProgressBar;
 use kedge_client::{Client, Error, Fate, LegFate, Progress, Stage};
-use kedge_ledger::{Currency, Decline, Leg, MAX_BATCH, Transfer};
+use kedge_ledger::{Decline, Leg, MAX_BATCH, Transfer};
 use kedge_service::{MAX_BULK, Recorded};
 
 use super::payer::{Payer, sign};
@@ -192,6 +192,6 @@ impl Ending {
     }
 }
 
-fn leg(Request { payer, payee, amount, reference }: Request) -> Leg {
-    Leg { payer, payee, currency: Currency::FIRST, amount, reference }
+fn leg(Request { payer, payee, amount, reference, currency }: Request) -> Leg {
+    Leg { payer, payee, currency, amount, reference }
 }

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail};
 use kedge_ledger::Amount;
 use kedge_text::Row;
 
-pub(in crate::pay) fn parse_amount(text: &str) -> Result<Amount> {
+pub(crate) fn parse_amount(text: &str) -> Result<Amount> {
     let amount = text.parse().ok().filter(|&amount| amount > Amount::ZERO);
     amount.with_context(|| format!("`{text}` is no amount: give whole minor units, above zero"))
 }

@@ -4,19 +4,23 @@ mod amount;
 mod sheet;
 
 use anyhow::{Context, Result, bail, ensure};
-use kedge_ledger::{AccountId, Amount, Nonce, Reference, Transfer};
+use kedge_ledger::{AccountId, Amount, Currency, Nonce, Reference, Transfer};
 use kedge_text::{Cell, Row};
 
-pub(super) use self::{
-    amount::parse_amount,
-    sheet::{Flaws, Payout, Sheet},
+pub(crate) use self::amount::parse_amount;
+pub(super) use self::sheet::{Payout, Sheet};
+use crate::{
+    flaws::CUT_SHORT,
+    naming::{AccountRef, Names},
+    record::parse_reference,
 };
-use crate::record::parse_reference;
 
-/// A writer that dies can leave `1 2 70` of `1 2 7000`. What it leaves of a reference is another
-/// reference, so the whole line would be paid again.
-const CUT_SHORT: &str =
-    "it has no line break at its end, so it may have been cut short. If it is whole, add one";
+/// What the ledger has said of the words in a command's payments.
+#[derive(Default)]
+pub(super) struct Glossary {
+    pub(super) currency: Currency,
+    pub(super) names: Names,
+}
 
 /// A payment that has no nonce yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,16 +29,19 @@ pub(super) struct Request {
     pub(super) payee: AccountId,
     pub(super) amount: Amount,
     pub(super) reference: Reference,
+    pub(super) currency: Currency,
 }
 
 impl Request {
     /// Reads a row of stdin.
-    pub(super) fn from_line(row: &Row) -> Result<Self> {
+    pub(super) fn from_line(row: &Row, glossary: &Glossary) -> Result<Self> {
         ensure!(row.has_line_break, CUT_SHORT);
         let words = row.cells().take(row.width()).map(Cell::text);
         let request = match words.collect::<Result<Vec<_>, _>>()?[..] {
-            [payer, payee, amount] => Self::parse([payer, payee, amount, ""])?,
-            [payer, payee, amount, reference] => Self::parse([payer, payee, amount, reference])?,
+            [payer, payee, amount] => Self::parse([payer, payee, amount, ""], glossary)?,
+            [payer, payee, amount, reference] => {
+                Self::parse([payer, payee, amount, reference], glossary)?
+            }
             _ => bail!(
                 "a line is PAYER PAYEE AMOUNT and perhaps a REFERENCE, with one kind of separator \
                  between them: spaces, tabs, commas or semicolons"
@@ -45,18 +52,29 @@ impl Request {
     }
 
     pub(super) fn with_nonce(&self, nonce: Nonce) -> Transfer {
-        let Self { payer, payee, amount, reference } = *self;
-        Transfer::new(payer, nonce, payee, amount, reference)
+        let Self { payer, payee, amount, reference, currency } = *self;
+        Transfer { payer, nonce, payee, amount, reference, currency }
     }
 
-    fn parse([payer, payee, amount, reference]: [&str; 4]) -> Result<Self> {
+    fn parse([payer, payee, amount, reference]: [&str; 4], glossary: &Glossary) -> Result<Self> {
+        let account = |text: &str| match text.starts_with('@') {
+            true => glossary.names.number(&text.parse()?),
+            false => parse_account(text),
+        };
         Ok(Self {
-            payer: parse_account(payer)?,
-            payee: parse_account(payee)?,
+            payer: account(payer)?,
+            payee: account(payee)?,
             amount: parse_amount(amount)?,
             reference: parse_reference(reference)?,
+            currency: glossary.currency,
         })
     }
+}
+
+/// The names in these columns of `row`, which must be looked up before it is read.
+pub(super) fn names_in(row: &Row, columns: [usize; 2]) -> impl Iterator<Item = AccountRef> {
+    let cells = columns.into_iter().filter_map(|column| row.cell(column)?.text().ok());
+    cells.filter(|text| text.starts_with('@')).filter_map(|text| text.parse().ok())
 }
 
 pub(super) fn parse_account(text: &str) -> Result<AccountId> {

@@ -6,15 +6,15 @@ use anyhow::{Result, bail, ensure};
 use kedge_ledger::Reference;
 use kedge_text::{BadRow, Cell, Row, Table};
 
-use super::{CUT_SHORT, Request, amount};
-use crate::record::parse_reference;
+use super::{Glossary, Request, amount, names_in};
+use crate::{
+    currency::names_currency,
+    flaws::{CUT_SHORT, Flaws},
+    naming::AccountRef,
+    record::parse_reference,
+};
 
 const COLUMNS: [&str; 4] = ["payer", "payee", "amount", "reference"];
-/// A column holds currencies if its name has one of these words, or has `currency` anywhere.
-const CURRENCY_WORDS: &str =
-    "ccy cur curr devise divisa moeda moneda monnaie valuta waehrung waers währung waluta";
-/// The most bad lines that are named.
-const MAX_NAMED: usize = 20;
 
 /// A file's good lines, and what is wrong with the others.
 pub(in crate::pay) struct Sheet {
@@ -39,13 +39,24 @@ pub(in crate::pay) struct Payout {
     pub(in crate::pay) objection: Option<String>,
 }
 
-/// The bad lines that have been found.
-#[derive(Default)]
-pub(in crate::pay) struct Flaws(Vec<(u64, String)>);
-
 impl Sheet {
-    /// `currency` is what the user calls the ledger's money. A currency column must agree with it.
-    pub(in crate::pay) fn read(input: impl Read, currency: Option<&str>) -> Result<Self, BadRow> {
+    /// The accounts that the file gives by name.
+    pub(in crate::pay) fn names(input: &[u8]) -> Result<Vec<AccountRef>, BadRow> {
+        let (mut table, mut row, mut names) =
+            (Table::new(input, COLUMNS)?, Row::default(), Vec::new());
+        let [payer, payee, ..] = table.columns();
+        while table.read(&mut row) != Ok(false) {
+            names.extend(names_in(&row, [payer, payee]));
+        }
+        Ok(names)
+    }
+
+    /// `currency` is the code that the user gave. A currency column must agree with it.
+    pub(in crate::pay) fn read(
+        input: impl Read,
+        currency: Option<&str>,
+        glossary: &Glossary,
+    ) -> Result<Self, BadRow> {
         let mut table = Table::new(input, COLUMNS)?;
         let header = table.header();
         let currencies = header.cells().enumerate().filter(|(_, name)| names_currency(*name));
@@ -65,12 +76,13 @@ impl Sheet {
                     continue;
                 }
             }
-            let payout = Payout::read(&table, &row, &currencies, currency).and_then(|payout| {
-                let Request { payer, reference, .. } = payout.request;
-                let first = *seen.entry((payer, reference.0)).or_insert(row.line);
-                ensure!(first == row.line, "line {first} has the same payer and reference");
-                Ok(payout)
-            });
+            let payout =
+                Payout::read(&table, &row, &currencies, currency, glossary).and_then(|payout| {
+                    let Request { payer, reference, .. } = payout.request;
+                    let first = *seen.entry((payer, reference.0)).or_insert(row.line);
+                    ensure!(first == row.line, "line {first} has the same payer and reference");
+                    Ok(payout)
+                });
             match payout {
                 Ok(payout) => payouts.push(payout),
                 Err(error) => flaws.add(row.line, error),
@@ -81,7 +93,7 @@ impl Sheet {
     /// The sum of the amounts. A file with a bad line has none, and is never paid.
     pub(in crate::pay) fn total(&self) -> Option<u128> {
         let amounts = self.payouts.iter().map(|it| u128::from(it.request.amount));
-        self.flaws.0.is_empty().then(|| amounts.sum())
+        (self.flaws.count() == 0).then(|| amounts.sum())
     }
 }
 
@@ -91,10 +103,11 @@ impl Payout {
         row: &Row,
         currency_columns: &[usize],
         currency: Option<&str>,
+        glossary: &Glossary,
     ) -> Result<Self> {
         ensure!(row.has_line_break, CUT_SHORT);
         let fields @ [.., name] = table.fields(row)?;
-        let request = Request::parse(fields)?;
+        let request = Request::parse(fields, glossary)?;
         ensure!(request.reference != Reference::default(), "it needs a reference, to be known by");
 
         let columns @ [_, _, amount_column, _] = table.columns();
@@ -116,29 +129,6 @@ impl Payout {
             objection: check().err().map(|it| it.to_string()),
         })
     }
-}
-
-impl Flaws {
-    pub(in crate::pay) fn add(&mut self, line: u64, what: impl ToString) {
-        self.0.push((line, what.to_string()));
-    }
-
-    pub(in crate::pay) fn ensure_none(mut self) -> Result<()> {
-        self.0.sort();
-        let named = self.0.iter().take(MAX_NAMED);
-        let named: String = named.map(|(line, what)| format!("\n  line {line}: {what}")).collect();
-        let more = self.0.len().saturating_sub(MAX_NAMED);
-        let more = if more > 0 { &format!("\n  and {more} more") } else { "" };
-        ensure!(self.0.is_empty(), "nothing was sent; mend these and run it again:{named}{more}");
-        Ok(())
-    }
-}
-
-fn names_currency(name: Cell) -> bool {
-    // In Windows-1252, the one such letter of these words is not UTF-8.
-    let name = name.lossy_text().to_lowercase().replace(char::REPLACEMENT_CHARACTER, "ä");
-    let mut words = name.split(|it: char| !it.is_alphabetic());
-    name.contains("currency") || words.any(|word| CURRENCY_WORDS.split(' ').any(|it| it == word))
 }
 
 fn ensure_currency(cell: Cell, own: Option<&str>) -> Result<()> {

@@ -7,18 +7,19 @@ const HEADER: &str = "payer,payee,amount,reference";
 fn line(text: &str) -> Result<Request, String> {
     let mut row = Row::default();
     List::new(format!("{text}\n").as_bytes()).read(&mut row).map_err(|it| it.to_string())?;
-    Request::from_line(&row).map_err(|it| it.to_string())
+    Request::from_line(&row, &Glossary::default()).map_err(|it| it.to_string())
 }
 
 /// What a file would send to a ledger that has paid none of it.
 fn file(text: impl AsRef<[u8]>, currency: Option<&str>) -> Result<Vec<Request>, String> {
-    let sheet = Sheet::read(text.as_ref(), currency).map_err(|it| it.to_string())?;
+    let sheet =
+        Sheet::read(text.as_ref(), currency, &Glossary::default()).map_err(|it| it.to_string())?;
     sheet.flaws.ensure_none().map_err(|it| it.to_string())?;
     sheet.payouts.into_iter().map(|it| it.objection.map_or(Ok(it.request), Err)).collect()
 }
 
 fn request(amount: &str, reference: &str) -> Request {
-    Request::parse(["1", "2", amount, reference]).unwrap()
+    Request::parse(["1", "2", amount, reference], &Glossary::default()).unwrap()
 }
 
 #[track_caller]

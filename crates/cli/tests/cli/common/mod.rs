@@ -207,6 +207,12 @@ impl Dev {
         self.run(self.command().args(flags).args((!self.has_teller).then_some(NO_TELLER)));
     }
 
+    /// The same with a teller, though it had none.
+    pub(crate) fn resume_with_teller(&mut self) {
+        self.has_teller = true;
+        self.resume(&[]);
+    }
+
     /// Runs any `kedge dev` until it is ready, and gives the rest of its stdout.
     pub(crate) fn run(&mut self, command: &mut Command) -> Lines {
         self.release_ports();

@@ -1,0 +1,216 @@
+//! Reads a file of customers, and sorts it by bucket on disk. Nothing here asks the ledger anything.
+
+use std::{env, fs::File, io, path::Path};
+
+use anyhow::{Context, Result, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_client::Cluster;
+use kedge_ledger::{AccountName, Amount, BucketId, Currency, PublicKey};
+use kedge_load::{Spool, SpooledRun};
+use kedge_text::{BadRow, Row, Table};
+use rayon::prelude::*;
+
+use crate::{
+    currency::{Currencies, names_currency},
+    flaws::{CUT_SHORT, Flaws},
+    naming::parse_name,
+    output, owner,
+};
+
+/// How many lines are sorted in memory at once.
+const RUN_LINES: usize = 1 << 17;
+
+/// What spreadsheets and people call a row of sums.
+const TOTAL_WORDS: &str = "ergebnis gesamt gesamtergebnis soma somme subtotal sum suma summa summe totaal total totale totals";
+
+/// One line of the file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Customer {
+    pub(super) line: u64,
+    pub(super) name: AccountName,
+    /// If the name is a number, its value and its count of digits.
+    pub(super) digits: Option<(u64, u8)>,
+    pub(super) currency: Currency,
+    /// Below zero, it is a debt.
+    pub(super) balance: i64,
+    pub(super) limit: Amount,
+    /// `None` for the custodian.
+    pub(super) owner: Option<PublicKey>,
+}
+
+/// Sorts by bucket, and puts the lines with one name side by side, in the file's order.
+pub(super) type Rank = (BucketId, AccountName, u64);
+
+/// A file's good lines.
+pub(super) struct Sorted {
+    pub(super) runs: Vec<SpooledRun>,
+    pub(super) lines: u64,
+}
+
+/// Where the columns that a file need not have are.
+struct Layout<'a> {
+    currency: Vec<usize>,
+    owner: Option<usize>,
+    limit: Option<usize>,
+    currencies: &'a Currencies,
+    /// The currency of every line, if that is given apart from the file.
+    only: Option<Currency>,
+}
+
+impl Customer {
+    pub(super) fn rank(&self) -> Rank {
+        (self.name.bucket(), self.name, self.line)
+    }
+
+    pub(super) fn debt(&self) -> Amount {
+        Amount(self.balance.min(0).unsigned_abs())
+    }
+
+    pub(super) fn savings(&self) -> Amount {
+        Amount(self.balance.max(0).unsigned_abs())
+    }
+
+    /// The credit line that it begins with, which covers a debt that is over its limit too.
+    pub(super) fn lent(&self) -> Amount {
+        self.limit.max(self.debt())
+    }
+
+    /// What must be at hand to fund it. Its debt is paid back in the same request.
+    pub(super) fn need(&self) -> u128 {
+        u128::from(self.lent()) + u128::from(self.savings())
+    }
+}
+
+pub(super) fn sort(
+    path: &Path,
+    (cluster, currencies): (&Cluster, &Currencies),
+    only: Option<Currency>,
+    flaws: &mut Flaws,
+) -> Result<Sorted> {
+    let file = File::open(path)?;
+    let bar = output::progress("bytes read", file.metadata()?.len());
+    let mut table = Table::new(bar.wrap_read(file), ["name", "balance"])?;
+    let layout = Layout::new(table.header(), currencies, only)?;
+    let (spool, is_secret) = (new_spool()?, owner::known_secrets(cluster));
+    let mut sorted = Sorted { runs: Vec::new(), lines: 0 };
+    let (mut row, mut run, mut is_over) = (Row::default(), Vec::new(), false);
+    while !is_over {
+        match table.read(&mut row) {
+            Ok(true) => match layout.read(&table, &row) {
+                Ok(customer) => run.push(customer),
+                Err(error) => flaws.add(row.line, error),
+            },
+            Ok(false) => is_over = true,
+            Err(BadRow { line, flaw }) => flaws.add(line, flaw),
+        }
+        if run.len() == RUN_LINES || is_over {
+            let has_bad_owner =
+                |it: &&Customer| it.owner.is_some_and(|it| !it.is_valid() || is_secret(it));
+            for bad in run.par_iter().filter(has_bad_owner).collect::<Vec<_>>() {
+                flaws.add(bad.line, "its owner is not a public key, and may be a secret one");
+            }
+            run.sort_unstable_by_key(Customer::rank);
+            sorted.lines += run.len() as u64;
+            sorted
+                .runs
+                .push(spool.append(run.drain(..).map(|it| (it.rank(), it))).with_context(no_room)?);
+        }
+    }
+    Ok(sorted)
+}
+
+pub(super) fn new_spool() -> Result<Spool> {
+    Ok(Spool::new(tempfile::tempfile().with_context(no_room)?))
+}
+
+pub(super) fn no_room() -> String {
+    let folder = env::temp_dir();
+    format!("cannot sort the lines in {}; set TMPDIR to a folder with room", folder.display())
+}
+
+impl<'a> Layout<'a> {
+    fn new(header: &Row, currencies: &'a Currencies, only: Option<Currency>) -> Result<Self> {
+        let find = |word: &str| {
+            let names = header.cells().map(|cell| cell.lossy_text().to_lowercase()).enumerate();
+            // To pass over `credit limit` or `owner_key` would lose what the file says.
+            match &Vec::from_iter(names.filter(|(_, name)| name.contains(word)))[..] {
+                [] => Ok(None),
+                [(column, name)] if name == word => Ok(Some(*column)),
+                [.., (_, name)] => bail!(
+                    "the column `{name}` could be meant as `{word}`. Give that name to one column, \
+                     and take the word out of the names of any others"
+                ),
+            }
+        };
+        let currency = header.cells().enumerate().filter(|(_, name)| names_currency(*name));
+        let currency = Vec::from_iter(currency.map(|(column, _)| column));
+        let is_alone = currency.is_empty() && currencies.all().count() == 1;
+        let only = only.or(is_alone.then_some(Currency::FIRST));
+        ensure!(header.has_line_break, "line {}: {CUT_SHORT}", header.line);
+        ensure!(
+            only.is_some() || !currency.is_empty(),
+            "the file has no column `currency`; add one, or give --currency"
+        );
+        Ok(Self { currency, owner: find("owner")?, limit: find("limit")?, currencies, only })
+    }
+
+    fn read(&self, table: &Table<impl io::Read, 2>, row: &Row) -> Result<Customer> {
+        ensure!(row.has_line_break, CUT_SHORT);
+        let [name, balance] = table.fields(row)?;
+        let text = |column: Option<usize>| {
+            let cell = column.and_then(|column| row.cell(column));
+            anyhow::Ok(cell.map(|cell| cell.text()).transpose()?.filter(|text| !text.is_empty()))
+        };
+        let mut currency = self.only;
+        for code in self.currency.iter().map(|&column| text(Some(column))) {
+            let Some(found) = code?.map(|code| self.currencies.find(code)).transpose()? else {
+                continue;
+            };
+            let [own, other] =
+                [found, *currency.get_or_insert(found)].map(|it| self.currencies.code(it));
+            ensure!(own == other, "its currency is given as both {own} and {other}");
+        }
+        let no_key = "its owner is not a public key of 64 hexadecimal digits";
+        let owner = text(self.owner)?.map(|text| text.parse().ok().context(no_key)).transpose()?;
+        let balance = parse_balance(balance)?;
+        let limit = text(self.limit)?.map(parse_balance).transpose()?;
+        let limit = limit.map_or(Ok(balance.min(0).unsigned_abs()), u64::try_from);
+        let customer = Customer {
+            line: row.line,
+            name: parse_unspoilt_name(name)?,
+            digits: name.parse().ok().map(|value| (value, name.len() as u8)),
+            currency: currency.context("it has no currency")?,
+            balance,
+            limit: Amount(limit.ok().context("its limit is below zero")?),
+            owner,
+        };
+        ensure!(
+            owner.is_none() || customer.lent() == Amount::ZERO,
+            "only the custodian's accounts can have a debt or a limit, and this one has an owner"
+        );
+        Ok(customer)
+    }
+}
+
+fn parse_balance(text: &str) -> Result<i64> {
+    text.parse().ok().with_context(|| {
+        format!("`{text}` is no amount: give whole minor units with no marks, such as 1250 or -300")
+    })
+}
+
+/// A row of totals would be imported as a customer, and one whose long number has been rounded would
+/// be imported a second time.
+fn parse_unspoilt_name(text: &str) -> Result<AccountName> {
+    let is_total = |word: &str| text.trim_end_matches([':', '.']).eq_ignore_ascii_case(word);
+    ensure!(
+        !TOTAL_WORDS.split(' ').any(is_total),
+        "`{text}` seems to be a row of totals; take it out"
+    );
+    let is_rounded =
+        text.contains(['+', '.']) && text.contains(['E', 'e']) && text.parse::<f64>().is_ok();
+    ensure!(
+        !is_rounded,
+        "a spreadsheet has rounded the name to `{text}`; format that column as text"
+    );
+    parse_name(text)
+}

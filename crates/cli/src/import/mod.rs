@@ -1,0 +1,187 @@
+//! `kedge import`: customers and their opening balances, from a file.
+//!
+//! The ledger's state alone says how far an import has got, so no key need be remembered:
+//!
+//! 1. An account is opened under its name, which members keep unique, for the **stager**. That is a key
+//!    which follows from the custodian's, and which only this command signs with.
+//! 2. One request pays the account its balance and gives it to its owner. The stager can sign that
+//!    only while it owns the account. `Owners::is_pending` sees to an account that is given back.
+//!
+//! A request debits only its own bucket, so the issuer first fills a **till** in each.
+
+mod file;
+mod survey;
+mod work;
+
+use std::{collections::BTreeMap, path::PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use kedge_ledger::{BUCKETS, Currency, Reference, SecretKey};
+use serde_json::json;
+
+use self::{
+    survey::{Owners, Sums, Survey},
+    work::{Issuer, Work, find_tills},
+};
+use crate::{
+    currency::Currencies,
+    flaws::Flaws,
+    output::{self, grouped, table},
+    owner,
+    target::Connection,
+    teller::custody::Custody,
+};
+
+/// What statements show beside an opening balance.
+const OPENING_BALANCE: Reference = Reference(*b"opening balance\0");
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "The columns are name, currency and balance, and if you like owner and limit. Amounts \
+are in minor units, and a balance below zero is a debt. Nothing is sent unless every line is good.
+
+It is safe to run again, with any file: an account gets its opening balance once, and is never changed \
+after that. Lines that differ from their accounts are named, and make it exit 1 once the rest is done."
+)]
+pub(crate) struct Args {
+    /// The CSV of customers
+    file: PathBuf,
+    /// Check the file against the ledger and show its totals, but send nothing
+    #[arg(long)]
+    dry_run: bool,
+    /// The currency of every line
+    #[arg(long, value_name = "CODE")]
+    currency: Option<String>,
+    /// An issuer's secret key, once for each [default: its key from operator/accounts.seed]
+    #[arg(long, value_name = "FILE")]
+    key: Vec<PathBuf>,
+    /// Take names that differ only in leading zeros, such as 007 and 7, for different customers
+    // It lets such names be imported in separate runs. Off by default, because a spreadsheet drops
+    // those zeros, and each customer would be funded again. See journal/decisions/167-import.md.
+    #[arg(long)]
+    distinct_zeros: bool,
+    #[command(flatten)]
+    custody: Custody,
+}
+
+pub(crate) fn run(args: Args) -> Result<()> {
+    args.custody.run(async |connection, config| {
+        let Connection { cluster, client, timeout } = &connection;
+        let custodian = config
+            .keyring()?
+            .custodian
+            .filter(|it| it.lanes.end - it.lanes.start >= BUCKETS as u64);
+        let custodian =
+            custodian.context("that teller has no lanes; run `kedge teller init` again")?;
+        let stager = custodian.key.subkey("import");
+        let owners = Owners { custodian: custodian.key.public(), stager: stager.public() };
+        let currencies = Currencies::read(client).await?;
+        let only = args.currency.as_deref().map(|code| currencies.find(code)).transpose()?;
+
+        let mut flaws = Flaws::default();
+        let sorted = file::sort(&args.file, (cluster, &currencies), only, &mut flaws);
+        let sorted = sorted.with_context(|| format!("cannot read {}", args.file.display()))?;
+        let mut survey = Survey::make(client, &sorted, owners, &mut flaws).await?;
+        if !args.distinct_zeros {
+            survey.find_lookalikes(client, &mut flaws).await?;
+        }
+        flaws.ensure_none()?;
+        output::remark!("all {} lines are good", grouped(sorted.lines));
+        let issuers = args.issuers(&connection, &currencies, &survey, owners).await?;
+
+        if !args.dry_run {
+            let import = async {
+                let work =
+                    Work::begin((client, *timeout), (custodian, stager), &issuers, &survey).await?;
+                let differences = work.import(&survey).await?;
+                work.end(&currencies.all().map(|it| (it, currencies.issuer(it))).collect()).await?;
+                anyhow::Ok(differences)
+            };
+            let differences =
+                import.await.context("the import has stopped; run it again to finish")?;
+            survey.differences.extend(differences);
+        }
+        args.report(&currencies, &survey)?;
+        survey
+            .differences
+            .ensure_none_of("these accounts were open already, and are left as they are")
+    })
+}
+
+impl Args {
+    /// The issuer of each currency that has balances to pay, once it is seen to have enough.
+    async fn issuers(
+        &self,
+        connection: &Connection,
+        currencies: &Currencies,
+        survey: &Survey,
+        owners: Owners,
+    ) -> Result<BTreeMap<Currency, Issuer>> {
+        let given = self.key.iter().map(|file| owner::read_secret(file).map(SecretKey::from_seed));
+        let given: Vec<_> = given.collect::<Result<_>>()?;
+        let tills = find_tills(&connection.client, owners, survey.needs.keys().copied()).await?;
+        let mut owed = BTreeMap::<_, u128>::new();
+        for (id, need) in &survey.needs {
+            let at_hand = tills.get(id).map_or(0, |till| till.account.balance.into());
+            *owed.entry(id.0).or_default() += need.saturating_sub(at_hand);
+        }
+        let mut issuers = BTreeMap::new();
+        for (currency, owed) in owed.into_iter().filter(|&(_, owed)| owed > 0) {
+            let (account, code) = (currencies.issuer(currency), currencies.code(currency));
+            let found = connection.client.account(account).await?;
+            let found = found
+                .with_context(|| format!("{code} has not been issued yet; see `kedge status`"))?;
+            let mut keys = given.iter().cloned().chain(connection.key(account, None).ok());
+            let key = keys.find(|key| key.public() == found.owner).with_context(|| {
+                format!("nothing was sent: give the key of account {account}, which issues {code}, with --key")
+            })?;
+            ensure!(
+                owed <= found.balance.into() && !found.terms.is_frozen,
+                "nothing was sent: the balances and limits in {code} need {}, and their issuer, account {account}, can pay {}",
+                grouped(owed),
+                grouped(if found.terms.is_frozen { 0 } else { found.balance.0 })
+            );
+            issuers.insert(currency, Issuer { account, key });
+        }
+        Ok(issuers)
+    }
+
+    fn report(&self, currencies: &Currencies, survey: &Survey) -> Result<()> {
+        let value = |(&currency, it): (&Currency, &Sums)| {
+            json!({
+                "code": currencies.code(currency), "lines": it.lines, "new": it.pending,
+                "balances": it.savings.to_string(), "debts": it.debts.to_string(), "limits": it.limits.to_string(),
+            })
+        };
+        let row = |(&currency, it): (&Currency, &Sums)| {
+            let [savings, debts, limits] =
+                [it.savings, it.debts, it.limits].map(|it| currencies.in_major_units(currency, it));
+            [
+                currencies.code(currency).into(),
+                grouped(it.lines),
+                grouped(it.pending),
+                savings,
+                debts,
+                limits,
+            ]
+        };
+        let value = json!({
+            "dry_run": self.dry_run, "currencies": Vec::from_iter(survey.sums.iter().map(value)),
+            "differing": survey.differences.count(), "uncompared": survey.uncompared,
+        });
+        if survey.uncompared > 0 {
+            let count = grouped(survey.uncompared);
+            output::remark!(
+                "{count} open accounts have other balances now; what they began with was not checked"
+            );
+        }
+        output::print(self.custody.target.json, &value, || {
+            let sums = table(
+                ["currency", ">lines", ">new", ">balances", ">debts", ">limits"],
+                survey.sums.iter().map(row),
+            );
+            let end = if self.dry_run { "nothing was sent" } else { "every line has its account" };
+            format!("{sums}\n{end}")
+        })
+    }
+}

@@ -1,0 +1,253 @@
+//! Compares the file with the ledger, before anything is sent.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kedge_client::{Client, Error};
+use kedge_ledger::{
+    AccountId, AccountName, Amount, BucketId, Currency, Nonce, PublicKey, Record, Role, Terms,
+};
+use kedge_load::{Spool, SpooledRun};
+use kedge_service::{Cursor, Holder, Naming, Refusal};
+
+use super::{
+    OPENING_BALANCE,
+    file::{Customer, Rank, Sorted, new_spool, no_room},
+};
+use crate::{flaws::Flaws, output};
+
+/// How many lines are dealt with together, and how many such chunks at once.
+pub(super) const CHUNK_LINES: usize = 8192;
+pub(super) const CHUNKS_AT_ONCE: usize = 8;
+/// The most accounts whose statements are read, and the most new numbers that are tried with other zeros.
+const MAX_SAMPLE: usize = 1024;
+const STATEMENTS_AT_ONCE: usize = 32;
+/// An opening balance is nearly always among an account's first lines.
+const PAGE_LINES: u32 = 64;
+/// The most digits of a number that a spreadsheet keeps, with some to spare for leading zeros.
+const MAX_DIGITS: usize = 20;
+
+/// A line that is left to do, and its account if that is open and staged.
+pub(super) type Pending = (Customer, Option<AccountId>);
+
+/// Whom accounts belong to.
+#[derive(Clone, Copy)]
+pub(super) struct Owners {
+    pub(super) custodian: PublicKey,
+    /// Owns an account from its opening until it is funded.
+    pub(super) stager: PublicKey,
+}
+
+/// The file's lines in one currency.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sums {
+    pub(super) lines: u64,
+    pub(super) savings: u128,
+    pub(super) debts: u128,
+    pub(super) limits: u128,
+    /// The lines that are left to do.
+    pub(super) pending: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Survey {
+    /// In order of bucket, a chunk in each.
+    pub(super) pending: Vec<SpooledRun>,
+    /// What each till must hold.
+    pub(super) needs: BTreeMap<(Currency, BucketId), u128>,
+    pub(super) sums: BTreeMap<Currency, Sums>,
+    /// The lines whose accounts are open, and not as they say.
+    pub(super) differences: Flaws,
+    /// How many open accounts have another balance now, and were not compared further.
+    pub(super) uncompared: u64,
+    changed: Vec<(Customer, AccountId)>,
+    new_numbers: Vec<Customer>,
+}
+
+impl Survey {
+    pub(super) async fn make(
+        client: &Client,
+        file: &Sorted,
+        owners: Owners,
+        flaws: &mut Flaws,
+    ) -> Result<Self> {
+        let (mut survey, spool) = (Self::default(), new_spool()?);
+        let bar = output::progress("lines checked", file.lines);
+        let mut lines = Spool::merge_runs::<Rank, Customer>(file.runs.clone())?;
+        let chunks = std::iter::from_fn(|| {
+            let chunk: Result<Vec<_>, _> =
+                lines.by_ref().take(CHUNK_LINES).map(|it| it.map(|it| it.1)).collect();
+            chunk.map(|it| (!it.is_empty()).then_some(it)).transpose()
+        });
+        let look_up = async |chunk: std::io::Result<Vec<Customer>>| {
+            let chunk = chunk?;
+            let names = Vec::from_iter(chunk.iter().map(|it| Naming::Name(it.name)));
+            anyhow::Ok((chunk, client.holders(&names).await?))
+        };
+        let mut found = stream::iter(chunks).map(look_up).buffered(CHUNKS_AT_ONCE);
+        let mut last = None::<Customer>;
+        while let Some((chunk, holders)) = found.try_next().await? {
+            bar.inc(chunk.len() as u64);
+            let mut pending = Vec::new();
+            for (customer, holder) in chunk.into_iter().zip(holders) {
+                match last.filter(|last| last.name == customer.name) {
+                    Some(first) => {
+                        flaws.add(customer.line, format!("line {} has the same name", first.line))
+                    }
+                    None => {
+                        last = Some(customer);
+                        let is_pending = owners.is_pending(client, &customer, holder).await?;
+                        pending.extend(survey.note((customer, is_pending), holder, owners));
+                    }
+                }
+            }
+            if !pending.is_empty() {
+                survey.pending.push(spool.append(pending.into_iter()).with_context(no_room)?);
+            }
+        }
+        survey.compare_statements(client).await?;
+        Ok(survey)
+    }
+
+    /// Finds new names that are open already with more or fewer leading zeros, as happens when a file is
+    /// saved again by a spreadsheet. That changes every such name, so a sample shows it.
+    pub(super) async fn find_lookalikes(&self, client: &Client, flaws: &mut Flaws) -> Result<()> {
+        let mut spellings = Vec::new();
+        for Customer { line, digits, .. } in &self.new_numbers {
+            let Some((value, own_width)) = *digits else { continue };
+            let widths =
+                (value.to_string().len()..=MAX_DIGITS).filter(|&it| it != usize::from(own_width));
+            spellings.extend(widths.map(|width| (*line, format!("{value:0width$}"))));
+        }
+        let names =
+            spellings.iter().map(|(_, text)| Naming::Name(AccountName::of(text.as_bytes())));
+        let holders = client.holders(&Vec::from_iter(names)).await?;
+        for ((line, text), _) in spellings.iter().zip(holders).filter(|(_, it)| it.is_some()) {
+            let advice = "If that is another customer, add --distinct-zeros";
+            flaws.add(*line, format!("`{text}` is open already, and a spreadsheet may have changed its zeros. {advice}"));
+        }
+        Ok(())
+    }
+
+    fn note(
+        &mut self,
+        (customer, is_pending): (Customer, bool),
+        holder: Option<Holder>,
+        owners: Owners,
+    ) -> Option<Pending> {
+        let sums = self.sums.entry(customer.currency).or_default();
+        sums.lines += 1;
+        sums.savings += u128::from(customer.savings());
+        sums.debts += u128::from(customer.debt());
+        sums.limits += u128::from(customer.limit);
+        if let Some(holder) = holder.filter(|_| !is_pending) {
+            match owners.difference(&customer, &holder) {
+                Some(difference) => self.differences.add(customer.line, difference),
+                None if balance(&holder) == customer.balance.into() => {}
+                None if self.changed.len() < MAX_SAMPLE => self.changed.push((customer, holder.id)),
+                None => self.uncompared += 1,
+            }
+            return None;
+        }
+        sums.pending += 1;
+        if customer.need() > 0 || holder.is_some() {
+            *self.needs.entry((customer.currency, customer.name.bucket())).or_default() +=
+                customer.need();
+        }
+        if holder.is_none() && customer.digits.is_some() && self.new_numbers.len() < MAX_SAMPLE {
+            self.new_numbers.push(customer);
+        }
+        Some((customer, holder.map(|it| it.id)))
+    }
+
+    /// An account whose balance is not its line's has either been used since, or was given another.
+    async fn compare_statements(&mut self, client: &Client) -> Result<()> {
+        let read =
+            async |(customer, id)| anyhow::Ok((customer, id, opening_balance(client, id).await?));
+        let changed = stream::iter(std::mem::take(&mut self.changed));
+        let mut found = changed.map(read).buffered(STATEMENTS_AT_ONCE);
+        while let Some((Customer { line, balance, .. }, id, opening)) = found.try_next().await? {
+            match opening {
+                Some(opening) if opening == balance.into() => {}
+                Some(opening) => {
+                    self.differences.add(line, format!("account {id} began with {opening}"))
+                }
+                None => self.uncompared += 1,
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Owners {
+    pub(super) fn of(self, customer: &Customer) -> PublicKey {
+        customer.owner.unwrap_or(self.custodian)
+    }
+
+    /// Whether the line's account is absent, or waits to be funded.
+    ///
+    /// An owner can give its account back to the stager. But it cannot get rid of its opening balance
+    /// without a nonce, and its statement shows where a balance came from.
+    pub(super) async fn is_pending(
+        self,
+        client: &Client,
+        customer: &Customer,
+        holder: Option<Holder>,
+    ) -> Result<bool> {
+        let Some(Holder { id, account, .. }) = holder else { return Ok(true) };
+        let fresh =
+            Terms { currency: customer.currency, name: Some(customer.name), ..Terms::default() };
+        Ok((account.owner, account.nonce, account.terms) == (self.stager, Nonce(0), fresh)
+            && (account.balance == Amount::ZERO || opening_balance(client, id).await? == Some(0)))
+    }
+
+    /// How an account that is not staged differs from its line, apart from its balance.
+    pub(super) fn difference(self, customer: &Customer, holder: &Holder) -> Option<String> {
+        let Holder { id, account, .. } = holder;
+        let limit = if let Role::Borrower { limit, .. } = account.terms.role {
+            limit
+        } else {
+            Amount::ZERO
+        };
+        Some(if account.terms.currency != customer.currency {
+            format!("account {id} has another currency")
+        } else if account.owner == self.stager {
+            format!(
+                "account {id} is the importer's, but is frozen or closed, or may have had its balance"
+            )
+        } else if account.owner != self.of(customer) {
+            format!("account {id} has another owner")
+        } else if limit != customer.limit {
+            format!("account {id} has the limit {limit}")
+        } else {
+            return None;
+        })
+    }
+}
+
+/// The balance as its customer sees it.
+pub(super) fn balance(Holder { account, held, .. }: &Holder) -> i128 {
+    i128::from(account.balance.0) + i128::from(held.0) - i128::from(account.terms.role.lent().0)
+}
+
+/// What an import gave `account`, unless its statement cannot show that.
+async fn opening_balance(client: &Client, account: AccountId) -> Result<Option<i128>> {
+    let mut from = Cursor::default();
+    loop {
+        let page = match client.statement(account, from, PAGE_LINES).await {
+            Err(Error::Refused(Refusal::Pruned(_))) => return Ok(None),
+            page => page?,
+        };
+        let opening = page.items.iter().find_map(|line| match line.recorded.record {
+            Record::Paid(it) if it.reference == OPENING_BALANCE => {
+                Some(line.recorded.record.change_to(account))
+            }
+            _ => None,
+        });
+        if opening.is_some() || !page.more {
+            return Ok(opening.or((!client.genesis().is_restored()).then_some(0)));
+        }
+        from = page.next;
+    }
+}

@@ -1,0 +1,341 @@
+//! Opening and funding the accounts. Every request here is safe to repeat under a new key.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kedge_client::Client;
+use kedge_ledger::{
+    AccountId, AccountName, Amount, BUCKETS, BucketId, Currency, Key, Leg, MAX_STEPS, PublicKey,
+    Reference, SecretKey, Step,
+};
+use kedge_service::{Holder, Naming};
+use kedge_teller::{Answer, Call, Custodian, Failure, Keyring, Status, Task, WaitFor};
+use kedge_teller_server::Handle;
+
+use super::{
+    OPENING_BALANCE,
+    file::Customer,
+    survey::{CHUNKS_AT_ONCE, Owners, Pending, Survey, balance},
+};
+use crate::{
+    flaws::Flaws,
+    output::{self, grouped},
+};
+
+/// How long to wait after a round that has left something undone.
+const PAUSE: Duration = Duration::from_millis(200);
+/// How often a log is told of progress. A terminal has a bar.
+const REPORT_INTERVAL: Duration = Duration::from_secs(2);
+
+type TillId = (Currency, BucketId);
+/// A request's scope and steps.
+type Request = (AccountId, Vec<Step>);
+
+/// The account that a currency's opening balances come from.
+pub(super) struct Issuer {
+    pub(super) account: AccountId,
+    pub(super) key: SecretKey,
+}
+
+pub(super) struct Work<'a> {
+    client: &'a Client,
+    timeout: Duration,
+    owners: Owners,
+    lanes: Range<u64>,
+    /// Signs openings, as the custodian.
+    officer: Handle,
+    /// Signs for the tills and the issuers.
+    payer: Handle,
+    tills: BTreeMap<TillId, AccountId>,
+}
+
+impl<'a> Work<'a> {
+    /// Opens the tills that `survey` needs, and has the issuers fill them.
+    pub(super) async fn begin(
+        (client, timeout): (&'a Client, Duration),
+        (custodian, stager): (Custodian, SecretKey),
+        issuers: &BTreeMap<Currency, Issuer>,
+        survey: &Survey,
+    ) -> Result<Self> {
+        let owners = Owners { custodian: custodian.key.public(), stager: stager.public() };
+        let (lanes, tills) = (custodian.lanes.clone(), BTreeMap::new());
+        // No key is relied on, so a restored ledger's old keys do not matter.
+        let officer = Handle::start(client, custodian.into(), true).await;
+        let keys: HashMap<_, _> = issuers.values().map(|it| (it.account, it.key.clone())).collect();
+        let own_key = Box::new(move |scope| Some(keys.get(&scope).unwrap_or(&stager).clone()));
+        let payer = Handle::start(client, Keyring { custodian: None, own_key }, true).await;
+        let mut work = Self { client, timeout, owners, lanes, officer, payer, tills };
+
+        let mut patience = Patience::new(timeout);
+        loop {
+            let found = find_tills(client, owners, survey.needs.keys().copied()).await?;
+            let absent = survey.needs.keys().filter(|id| !found.contains_key(id));
+            let open = |&id: &TillId| work.opening(till_name(owners, id), id.0, owners.stager);
+            let openings: Vec<_> = absent.map(open).collect::<Result<_>>()?;
+            let fills = fills(issuers, survey, &found)?;
+            work.tills = found.into_iter().map(|(id, till)| (id, till.id)).collect();
+            patience.note(openings.len() * 2 * MAX_STEPS + fills.len()).await?;
+            if !openings.is_empty() {
+                work.send(&work.officer, openings, WaitFor::Acknowledged, &mut patience).await?;
+            } else if !fills.is_empty() {
+                work.send(&work.payer, fills, WaitFor::Credited, &mut patience).await?;
+            } else {
+                return Ok(work);
+            }
+        }
+    }
+
+    /// Does the pending lines, and gives those that somebody else has opened meanwhile.
+    pub(super) async fn import(&self, survey: &Survey) -> Result<Flaws> {
+        let bar =
+            output::progress("lines imported", survey.sums.values().map(|it| it.pending).sum());
+        let chunk = async |run: &kedge_load::SpooledRun| {
+            let lines: Vec<Pending> = run.read().collect::<Result<_, _>>()?;
+            let count = lines.len() as u64;
+            self.import_chunk(lines).await.inspect(|_| bar.inc(count))
+        };
+        let mut chunks = stream::iter(&survey.pending).map(chunk).buffer_unordered(CHUNKS_AT_ONCE);
+        let (mut differences, mut reported) = (Flaws::default(), None::<Instant>);
+        while let Some(found) = chunks.try_next().await? {
+            if bar.is_hidden() && reported.is_none_or(|it| it.elapsed() >= REPORT_INTERVAL) {
+                let [done, all] = [bar.position(), bar.length().unwrap_or(0)].map(grouped);
+                output::remark!("{done} of {all} new lines are imported");
+                reported = Some(Instant::now());
+            }
+            found.into_iter().for_each(|(line, difference)| differences.add(line, difference));
+        }
+        Ok(differences)
+    }
+
+    /// Gives the issuers back whatever is in any till, also from an earlier run.
+    pub(super) async fn end(&self, issuers: &BTreeMap<Currency, AccountId>) -> Result<()> {
+        let all =
+            issuers.keys().flat_map(|&it| BucketId::first(BUCKETS).map(move |bucket| (it, bucket)));
+        let mut patience = Patience::new(self.timeout);
+        loop {
+            let mut tills = find_tills(self.client, self.owners, all.clone()).await?;
+            tills.retain(|_, till| till.account.balance > Amount::ZERO);
+            if tills.is_empty() {
+                return Ok(());
+            }
+            let sweep = |(&(currency, _), till): (&TillId, &Holder)| {
+                let (payee, reference) = (issuers[&currency], Reference::default());
+                (till.id, vec![Step::Sweep { payer: till.id, payee, currency, reference }])
+            };
+            patience.note(tills.len()).await?;
+            self.send(
+                &self.payer,
+                tills.iter().map(sweep).collect(),
+                WaitFor::Credited,
+                &mut patience,
+            )
+            .await?;
+        }
+    }
+
+    async fn import_chunk(&self, mut lines: Vec<Pending>) -> Result<Vec<(u64, String)>> {
+        let (mut differences, mut patience) = (Vec::new(), Patience::new(self.timeout));
+        while !lines.is_empty() {
+            patience.note(lines.iter().map(|it| 1 + usize::from(it.1.is_none())).sum()).await?;
+            let open = |(it, _): &Pending| {
+                let owner = if it.need() == 0 { self.owners.of(it) } else { self.owners.stager };
+                self.opening(it.name, it.currency, owner)
+            };
+            let openings: Vec<_> =
+                lines.iter().filter(|it| it.1.is_none()).map(open).collect::<Result<_>>()?;
+            self.send(&self.officer, openings, WaitFor::Acknowledged, &mut patience).await?;
+            lines = self.still_pending(lines, &mut differences).await?;
+
+            let (requests, groups) = self.fundings(&lines)?;
+            let are_done =
+                self.send(&self.payer, requests, WaitFor::Acknowledged, &mut patience).await?;
+            let undone = groups.into_iter().zip(are_done).filter(|(_, is_done)| !is_done);
+            lines.retain(|(_, account)| account.is_none());
+            lines.extend(undone.flat_map(|(group, _)| group));
+        }
+        Ok(differences)
+    }
+
+    /// Asks the ledger which of `lines` are still absent or staged.
+    async fn still_pending(
+        &self,
+        lines: Vec<Pending>,
+        differences: &mut Vec<(u64, String)>,
+    ) -> Result<Vec<Pending>> {
+        let names = Vec::from_iter(lines.iter().map(|(it, _)| Naming::Name(it.name)));
+        let (holders, mut pending) = (self.client.holders(&names).await?, Vec::new());
+        for ((customer, _), holder) in lines.into_iter().zip(holders) {
+            let is_pending = self.owners.is_pending(self.client, &customer, holder).await?;
+            let Some(holder) = holder.filter(|_| !is_pending) else {
+                pending.push((customer, holder.map(|it| it.id)));
+                continue;
+            };
+            let (id, found) = (holder.id, balance(&holder));
+            let other =
+                (found != customer.balance.into()).then(|| format!("account {id} has {found}"));
+            let difference = self.owners.difference(&customer, &holder).or(other);
+            differences.extend(difference.map(|it| (customer.line, it)));
+        }
+        Ok(pending)
+    }
+
+    /// Requests that fund the staged ones of `lines`, each with the lines that it is for.
+    fn fundings(&self, lines: &[Pending]) -> Result<(Vec<Request>, Vec<Vec<Pending>>)> {
+        let most = MAX_STEPS.min(self.client.largest_batch().saturating_sub(2));
+        let (mut requests, mut groups) = (Vec::<Request>::new(), Vec::<Vec<_>>::new());
+        let mut filling = HashMap::new();
+        for &line @ (customer, account) in lines {
+            let Some(account) = account else { continue };
+            let till = self.tills.get(&(customer.currency, customer.name.bucket()));
+            let till =
+                *till.context("another import is running; run this again when it has ended")?;
+            let steps = funding(&customer, account, till, self.owners.of(&customer));
+            let at = filling.entry(till).or_insert(usize::MAX);
+            if requests.get(*at).is_none_or(|(_, earlier)| earlier.len() + steps.len() > most) {
+                *at = requests.len();
+                requests.push((till, Vec::new()));
+                groups.push(Vec::new());
+            }
+            requests[*at].1.extend(steps);
+            groups[*at].push(line);
+        }
+        Ok((requests, groups))
+    }
+
+    fn opening(&self, name: AccountName, currency: Currency, owner: PublicKey) -> Result<Request> {
+        let offset = name.bucket().get().wrapping_sub(self.lanes.start) % BUCKETS as u64;
+        Ok((
+            AccountId::new(self.lanes.start + offset)?,
+            vec![Step::Open { owner, currency, name: Some(name) }],
+        ))
+    }
+
+    /// Tells of each request whether it is known to be done.
+    async fn send(
+        &self,
+        teller: &Handle,
+        requests: Vec<Request>,
+        wait_for: WaitFor,
+        patience: &mut Patience,
+    ) -> Result<Vec<bool>> {
+        if requests.is_empty() {
+            return Ok(Vec::new());
+        }
+        let task = |(scope, steps)| Task::steps(scope, steps, Key(rand::random()).into());
+        let tasks = requests.into_iter().map(task).collect::<Result<_, _>>()?;
+        let answers = teller.call(Call { tasks, wait_for, timeout: self.timeout }).await;
+        let is_done = |answer| {
+            patience.obstacle = match answer {
+                Answer::Transfer(it) => match it.status {
+                    Status::Declined { reason, .. } => format!("a request was declined: {reason}"),
+                    _ => return Ok(true),
+                },
+                Answer::Failed(why @ Failure::BadLane(_)) => bail!(why),
+                Answer::Failed(Failure::NotAllowed(lane)) if self.lanes.contains(&lane.get()) => {
+                    bail!(Failure::NoOfficer)
+                }
+                Answer::Failed(why) => why.to_string(),
+                _ => "a payment between shards is late".into(),
+            };
+            Ok(false)
+        };
+        answers.into_iter().map(is_done).collect()
+    }
+}
+
+/// The steps that give a staged account its balance, and then to its owner. Only the stager can sign
+/// them, and only while it owns the account.
+fn funding(
+    customer: &Customer,
+    account: AccountId,
+    till: AccountId,
+    owner: PublicKey,
+) -> Vec<Step> {
+    let (currency, reference) = (customer.currency, OPENING_BALANCE);
+    let pay = |payer, payee, amount| {
+        (amount > Amount::ZERO).then_some(Step::Pay(Leg {
+            payer,
+            payee,
+            currency,
+            amount,
+            reference,
+        }))
+    };
+    let (lent, limit) = (customer.lent(), customer.limit);
+    let steps = [
+        (lent > Amount::ZERO).then_some(Step::Limit { account, till, limit: lent }),
+        pay(till, account, customer.savings()),
+        pay(account, till, customer.debt()),
+        (limit < lent).then_some(Step::Limit { account, till, limit }),
+        Some(Step::Rekey(account, owner)),
+    ];
+    steps.into_iter().flatten().collect()
+}
+
+/// The issuers' payments that bring each of the `found` tills up to what it needs.
+fn fills(
+    issuers: &BTreeMap<Currency, Issuer>,
+    survey: &Survey,
+    found: &BTreeMap<TillId, Holder>,
+) -> Result<Vec<Request>> {
+    let mut requests = Vec::new();
+    for (id @ &(currency, _), till) in found {
+        let amount =
+            Amount(survey.needs[id].saturating_sub(till.account.balance.into()).try_into()?);
+        if amount > Amount::ZERO {
+            let (payer, reference) = (issuers[&currency].account, Reference::default());
+            requests.push((
+                payer,
+                vec![Step::Pay(Leg { payer, payee: till.id, currency, amount, reference })],
+            ));
+        }
+    }
+    Ok(requests)
+}
+
+/// Those of these tills that are open.
+pub(super) async fn find_tills(
+    client: &Client,
+    owners: Owners,
+    ids: impl Iterator<Item = TillId> + Clone,
+) -> Result<BTreeMap<TillId, Holder>> {
+    let names = Vec::from_iter(ids.clone().map(|id| Naming::Name(till_name(owners, id))));
+    let found = ids.zip(client.holders(&names).await?);
+    Ok(found.filter_map(|(id, till)| Some((id, till?))).collect())
+}
+
+/// No caller's name has a zero byte.
+fn till_name(owners: Owners, (currency, bucket): TillId) -> AccountName {
+    let text = [b"\0import".as_slice(), &owners.stager.0, &currency.0.to_le_bytes()].concat();
+    AccountName::of(&text).in_bucket(bucket)
+}
+
+/// Ends a loop of attempts once it has got nowhere for a while.
+struct Patience {
+    timeout: Duration,
+    least_left: usize,
+    since: Instant,
+    obstacle: String,
+}
+
+impl Patience {
+    fn new(timeout: Duration) -> Self {
+        Self { timeout, least_left: usize::MAX, since: Instant::now(), obstacle: String::new() }
+    }
+
+    /// Is told before each round how much is left to do.
+    async fn note(&mut self, left: usize) -> Result<()> {
+        if left < self.least_left {
+            (self.least_left, self.since) = (left, Instant::now());
+            return Ok(());
+        }
+        ensure!(self.since.elapsed() < self.timeout, "{}", self.obstacle);
+        tokio::time::sleep(PAUSE).await;
+        Ok(())
+    }
+}

@@ -1,0 +1,406 @@
+//! `kedge account`, `kedge hold` and `kedge transfer`. Each is one call of the teller's API, answered
+//! by a teller inside the command.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, anyhow};
+use jiff::SignedDuration;
+use kedge_client::Cluster;
+use kedge_ledger::{Amount, SecretKey};
+use kedge_teller::{Custodian, Keyring};
+use kedge_teller_server::Counter;
+use serde_json::{Map, Value, json};
+
+use super::custody::Custody;
+use crate::{
+    naming::{AccountRef, parse_name},
+    output::{self, Explained, Unpaid},
+    owner,
+    pay::parse_amount,
+    target::{Connection, LONG_TIMEOUT},
+};
+
+const HELP: &str = "\
+An account is its number, or @NAME. Amounts are in minor units. With --json, the answer is that of the \
+teller's HTTP API.
+
+Exit codes: 0 done, 1 refused, 3 declined or returned, 5 made but not settled in time, 6 unknown. After \
+5 or 6, run it again with the --idempotency-key that it printed.";
+const AGAIN: &str = "run the same command again, with the same --idempotency-key";
+
+/// An action, and who does it.
+#[derive(clap::Args)]
+#[command(after_help = HELP)]
+pub(crate) struct Args<A: clap::Subcommand> {
+    #[command(subcommand)]
+    action: A,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Actor {
+    /// Sign with this owner's secret key, and use no teller's folder
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    #[command(flatten)]
+    custody: Custody,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Writer {
+    /// The same key again gives the first outcome, and does nothing more [default: a new one]
+    #[arg(long, value_name = "TEXT")]
+    idempotency_key: Option<String>,
+    #[command(flatten)]
+    actor: Actor,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Subject {
+    /// Its number, or @NAME
+    account: AccountRef,
+    #[command(flatten)]
+    writer: Writer,
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Parties {
+    /// Who pays
+    from: AccountRef,
+    /// Who is paid
+    to: AccountRef,
+    /// The currency of both [default: the first]
+    #[arg(long, value_name = "CODE")]
+    currency: Option<String>,
+    /// Up to 16 bytes of text, 32 hexadecimal digits or a UUID, for both statements
+    #[arg(long, value_name = "TEXT")]
+    reference: Option<String>,
+}
+
+#[derive(clap::Subcommand)]
+pub(crate) enum AccountAction {
+    /// Open an account under a name of your own, unless it is open
+    Open {
+        /// Up to 128 ASCII letters, digits and ._:@+=-
+        #[arg(value_parser = |text: &str| { let name = text.strip_prefix('@').unwrap_or(text); parse_name(name).map(|_| name.to_owned()) })]
+        name: String,
+        /// The only money that it will hold [default: the first currency]
+        #[arg(long, value_name = "CODE")]
+        currency: Option<String>,
+        /// Its owner's public key [default: the custodian's]
+        #[arg(long, value_name = "PUBLIC_KEY")]
+        owner: Option<String>,
+        #[command(flatten)]
+        actor: Actor,
+    },
+    /// Show an account's currency, balance, holds, limit and owner
+    Show {
+        /// Its number, or @NAME
+        account: AccountRef,
+        #[command(flatten)]
+        actor: Actor,
+    },
+    /// Stop an account from paying. It still receives
+    Freeze(Subject),
+    /// Let it pay again
+    Unfreeze(Subject),
+    /// Have an account send new payments back. It can still pay out
+    Close(Subject),
+    /// Let it receive again
+    Reopen(Subject),
+    /// Give an account to another key, as its owner or as a recovery officer
+    Rekey {
+        #[command(flatten)]
+        subject: Subject,
+        /// The new owner's public key
+        #[arg(long, value_name = "PUBLIC_KEY")]
+        owner: String,
+    },
+    /// Set how far an account may overdraw
+    Limit {
+        #[command(flatten)]
+        subject: Subject,
+        /// In minor units; 0 ends the overdraft
+        amount: Amount,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub(crate) enum HoldAction {
+    /// Set money aside for a payee
+    Place {
+        #[command(flatten)]
+        parties: Parties,
+        /// How much
+        #[arg(value_parser = parse_amount)]
+        amount: Amount,
+        /// When it is released, such as 15m or 72h [default: that of the API]
+        #[arg(long, value_name = "TIME")]
+        expires_in: Option<SignedDuration>,
+        #[command(flatten)]
+        writer: Writer,
+    },
+    /// Pay a hold's payee, and give the rest back
+    Capture {
+        /// The hold's id
+        #[arg(value_parser = parse_id)]
+        id: String,
+        /// How much [default: all]
+        #[arg(value_parser = parse_amount)]
+        amount: Option<Amount>,
+        #[command(flatten)]
+        writer: Writer,
+    },
+    /// Give all of a hold back
+    Release {
+        /// The hold's id
+        #[arg(value_parser = parse_id)]
+        id: String,
+        #[command(flatten)]
+        writer: Writer,
+    },
+    /// Show a hold, or how it ended
+    Show {
+        /// The hold's id
+        #[arg(value_parser = parse_id)]
+        id: String,
+        #[command(flatten)]
+        actor: Actor,
+    },
+    /// List an account's live holds
+    List {
+        /// Its number, or @NAME
+        account: AccountRef,
+        /// Where to go on from, as `next` gave it
+        #[arg(long, value_name = "CURSOR", value_parser = parse_id)]
+        from: Option<String>,
+        #[command(flatten)]
+        actor: Actor,
+    },
+}
+
+#[derive(clap::Subcommand)]
+pub(crate) enum TransferAction {
+    /// Pay an amount
+    Pay {
+        #[command(flatten)]
+        parties: Parties,
+        /// How much
+        #[arg(value_parser = parse_amount)]
+        amount: Amount,
+        #[command(flatten)]
+        writer: Writer,
+    },
+    /// Pay all that an account has, apart from what is held or lent
+    Sweep {
+        #[command(flatten)]
+        parties: Parties,
+        #[command(flatten)]
+        writer: Writer,
+    },
+    /// Pay a transfer back, in whole or in part
+    Refund {
+        /// The transfer's id
+        #[arg(value_parser = parse_id)]
+        id: String,
+        /// How much [default: all that is left]
+        #[arg(value_parser = parse_amount)]
+        amount: Option<Amount>,
+        /// Which leg of a split, from 0
+        #[arg(long, value_name = "N")]
+        leg: Option<u8>,
+        #[command(flatten)]
+        writer: Writer,
+    },
+    /// Show a transfer
+    Show {
+        /// The transfer's id
+        #[arg(value_parser = parse_id)]
+        id: String,
+        #[command(flatten)]
+        actor: Actor,
+    },
+}
+
+pub(crate) fn account(Args { action }: Args<AccountAction>) -> Result<()> {
+    let change = |Subject { account, writer }, body| {
+        writer.write("PATCH", &format!("accounts/{account}"), body)
+    };
+    match action {
+        AccountAction::Open { name, currency, owner, actor } => actor.call(
+            ("POST", "accounts"),
+            None,
+            json!({ "name": name, "currency": currency, "owner": owner }),
+        ),
+        AccountAction::Show { account, actor } => actor.read(&format!("accounts/{account}")),
+        AccountAction::Freeze(subject) => change(subject, json!({ "frozen": true })),
+        AccountAction::Unfreeze(subject) => change(subject, json!({ "frozen": false })),
+        AccountAction::Close(subject) => change(subject, json!({ "closed": true })),
+        AccountAction::Reopen(subject) => change(subject, json!({ "closed": false })),
+        AccountAction::Rekey { subject, owner } => change(subject, json!({ "owner": owner })),
+        AccountAction::Limit { subject, amount } => {
+            change(subject, json!({ "limit": amount.to_string() }))
+        }
+    }
+}
+
+pub(crate) fn hold(Args { action }: Args<HoldAction>) -> Result<()> {
+    match action {
+        HoldAction::Place { parties, amount, expires_in, writer } => {
+            let mut body = parties.body(Some(amount));
+            body["expires_in_s"] = json!(expires_in.map(|time| time.as_secs()));
+            writer.write("POST", "holds", body)
+        }
+        HoldAction::Capture { id, amount, writer } => {
+            writer.write("POST", &format!("holds/{id}/capture"), json!({ "amount": text(amount) }))
+        }
+        HoldAction::Release { id, writer } => {
+            writer.write("POST", &format!("holds/{id}/release"), json!({}))
+        }
+        HoldAction::Show { id, actor } => actor.read(&format!("holds/{id}")),
+        HoldAction::List { account, from, actor } => {
+            let query = from.map(|from| format!("?from={from}")).unwrap_or_default();
+            actor.read(&format!("accounts/{account}/holds{query}"))
+        }
+    }
+}
+
+pub(crate) fn transfer(Args { action }: Args<TransferAction>) -> Result<()> {
+    match action {
+        TransferAction::Pay { parties, amount, writer } => {
+            writer.write("POST", "transfers", parties.body(Some(amount)))
+        }
+        TransferAction::Sweep { parties, writer } => {
+            writer.write("POST", "sweeps", parties.body(None))
+        }
+        TransferAction::Refund { id, amount, leg, writer } => {
+            let body = json!({ "amount": text(amount), "leg": leg });
+            writer.write("POST", &format!("transfers/{id}/refunds"), body)
+        }
+        TransferAction::Show { id, actor } => actor.read(&format!("transfers/{id}")),
+    }
+}
+
+impl Parties {
+    fn body(self, amount: Option<Amount>) -> Value {
+        let Self { from, to, currency, reference } = self;
+        let (from, to, amount) = (from.to_string(), to.to_string(), text(amount));
+        json!({ "from": from, "to": to, "amount": amount, "currency": currency, "reference": reference })
+    }
+}
+
+impl Writer {
+    fn write(self, method: &str, path: &str, body: Value) -> Result<()> {
+        let is_new = self.idempotency_key.is_none();
+        let key = self.idempotency_key.unwrap_or_else(|| hex::encode(rand::random::<[u8; 16]>()));
+        self.actor.call((method, path), Some((&key, is_new)), body)
+    }
+}
+
+impl Actor {
+    fn read(self, path: &str) -> Result<()> {
+        self.call(("GET", path), None, Value::Null)
+    }
+
+    /// `key` is the idempotency key, and whether it has just been made.
+    fn call(
+        self,
+        (method, path): (&str, &str),
+        key: Option<(&str, bool)>,
+        mut body: Value,
+    ) -> Result<()> {
+        let is_new = key.is_none_or(|(_, is_new)| is_new);
+        let mut work =
+            async |Connection { cluster, client, timeout }, keyring: Keyring, accepts_restore| {
+                if let Some(fields) = body.as_object_mut() {
+                    complete(fields, &cluster, timeout.min(LONG_TIMEOUT).as_millis())?;
+                }
+                let counter = Counter::start((&cluster, &client), keyring, accepts_restore).await?;
+                if let Some((key, true)) = key {
+                    output::remark!("to send this again, add --idempotency-key {key}");
+                }
+                let (is_success, answer) =
+                    counter.call((method, path), key.map(|it| it.0), &body).await?;
+                show(self.custody.target.json, is_success, &answer, method != "GET")
+            };
+        match &self.key {
+            None => self.custody.run(async |connection, config| {
+                work(connection, config.keyring()?, config.accepts_restore()).await
+            }),
+            Some(file) => {
+                let key = SecretKey::from_seed(owner::read_secret(file)?);
+                let keyring = Custodian { key, lanes: 0..0 }.into();
+                // Only a key that is new is known to be unused on the ledger that this one was restored from.
+                self.custody
+                    .target
+                    .run_with_timeout(LONG_TIMEOUT, async |it| work(it, keyring, is_new).await)
+            }
+        }
+    }
+}
+
+/// Drops what was not given, and makes sure that an owner is no secret.
+fn complete(fields: &mut Map<String, Value>, cluster: &Cluster, timeout_ms: u128) -> Result<()> {
+    fields.retain(|_, value| !value.is_null());
+    if let Some(Value::String(text)) = fields.get_mut("owner") {
+        *text = owner::parse(text, cluster)?.to_string();
+    }
+    fields.insert("timeout_ms".into(), json!(timeout_ms));
+    Ok(())
+}
+
+fn show(json: bool, is_success: bool, answer: &Value, is_write: bool) -> Result<()> {
+    let detail = answer["detail"].as_str();
+    if json || detail.is_none() {
+        let printed = output::print(json, answer, || lines("", answer).join("\n"));
+        // The exit code of a write must tell of the money, also if nobody is reading.
+        printed.or_else(|error| if is_write { Ok(()) } else { Err(error) })?;
+    }
+    let unpaid = |unpaid, advice| Err(anyhow::Error::new(Explained(unpaid, advice)));
+    match (detail, answer["outcome"].as_str(), answer["status"].as_str()) {
+        (Some(_), Some("unknown"), _) if is_write => {
+            unpaid(Unpaid::Unknown, AGAIN).map_err(|it| it.context("the outcome is unknown"))
+        }
+        (Some(_), Some("acknowledged"), _) => unpaid(Unpaid::Pending, AGAIN)
+            .map_err(|it| it.context("it is made, and did not settle in time")),
+        (Some(detail), ..) => Err(anyhow!("{detail}")),
+        (_, _, Some("returned" | "partly_returned")) if is_write => {
+            unpaid(Unpaid::Declined, "the money has come back")
+        }
+        _ if !is_success => {
+            unpaid(Unpaid::Declined, "declined: no money moved, and the key is used")
+        }
+        _ => Ok(()),
+    }
+}
+
+/// A line for each field, in the order of the answer.
+fn lines(name: &str, value: &Value) -> Vec<String> {
+    let inner =
+        |part: &str| if name.is_empty() { part.to_owned() } else { format!("{name}.{part}") };
+    match value {
+        Value::Object(fields) => {
+            fields.iter().flat_map(|(part, it)| lines(&inner(part), it)).collect()
+        }
+        Value::Array(items) => {
+            items.iter().zip(0..).flat_map(|(it, at)| lines(&inner(&format!("{at}")), it)).collect()
+        }
+        // Metadata is anybody's text, and must not steer the terminal.
+        Value::String(text) => {
+            vec![format!("{:<20} {}", name.escape_debug().to_string(), text.escape_debug())]
+        }
+        other => vec![format!("{:<20} {other}", name.escape_debug().to_string())],
+    }
+}
+
+fn text(amount: Option<Amount>) -> Option<String> {
+    amount.map(|amount| amount.to_string())
+}
+
+/// Whatever else it is, an id must stay one part of a path.
+fn parse_id(text: &str) -> Result<String> {
+    let is_plain = !text.is_empty()
+        && text.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_~.@".contains(&it));
+    is_plain
+        .then(|| text.to_owned())
+        .ok_or(anyhow!("give the `id` of an earlier answer, such as 17-4"))
+}

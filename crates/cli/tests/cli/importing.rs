@@ -1,0 +1,212 @@
+//! `kedge import`, and the commands that work on what it has opened.
+
+use std::{fs, process::Stdio};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::{
+    common::{Dev, Process, eventually, kedge, refuse, succeed},
+    treasury::restored,
+};
+
+fn write(dev: &Dev, name: &str, text: impl AsRef<[u8]>) {
+    fs::write(dev.path().join(name), text).unwrap();
+}
+
+fn shown(dev: &Dev, name: &str, fields: &[&str]) -> Vec<Value> {
+    let account = dev.ask(&format!("account show @{name}"));
+    fields.iter().map(|&field| account[field].clone()).collect()
+}
+
+fn issued_euros(dev: &Dev) -> Value {
+    dev.ask("currency")["currencies"][1]["issued"].clone()
+}
+
+fn new_key(dev: &Dev, file: &str) -> String {
+    succeed(kedge(["key", "new", file]).current_dir(dev.path())).trim().to_owned()
+}
+
+#[test]
+fn an_import_pays_each_line_once_though_its_file_is_edited_and_its_ledger_restored() {
+    let dev = Dev::with_teller(&[]);
+    let bob = new_key(&dev, "bob.key");
+    let lines = format!(
+        "alice,EUR,1200,,\n0042,EUR,-300,500,\ndeep,EUR,-70,20,\nbob,usd,9,,{bob}\nnil,EUR,0,,\n"
+    );
+    write(&dev, "all.csv", format!("name,currency,balance,limit,owner\n{lines}"));
+    let sums = json!({ "code": "EUR", "lines": 4, "new": 4, "balances": "1200", "debts": "370", "limits": "520" });
+    assert_eq!(dev.ask("import all.csv --dry-run")["currencies"][1], sums);
+    refuse(&mut dev.command_line("balance @alice"), "no account has the name");
+    assert_eq!(dev.ask("import all.csv")["currencies"][1], sums);
+    let money = ["balance", "limit", "available"];
+    assert_eq!(shown(&dev, "0042", &money), ["-300", "500", "200"]);
+    assert_eq!(shown(&dev, "deep", &money), ["-70", "20", "0"]);
+    assert_eq!(shown(&dev, "bob", &["balance", "owner"]), ["9", &bob]);
+    assert_eq!(issued_euros(&dev), "1400");
+    let custodian = shown(&dev, "alice", &["owner"]).remove(0);
+
+    // An account that has been used since does not differ from its line. One whose line was changed does.
+    dev.ask("transfer pay @alice @nil 200 --currency EUR");
+    assert_eq!(dev.ask("import all.csv")["currencies"][1]["new"], 0);
+    write(&dev, "edited.csv", "Name;Balance\r\ncarol;5\r\nalice;1000\r\nnil;77\r\n");
+    refuse(&mut dev.command_line("import edited.csv"), "give --currency");
+    refuse(&mut dev.command_line("import edited.csv --currency EUR"), "line 4: account");
+    write(&dev, "resaved.csv", "name,currency,balance\n42,EUR,1\n");
+    refuse(&mut dev.command_line("import resaved.csv"), "`0042` is open already");
+    assert_eq!(issued_euros(&dev), "1405");
+
+    // An owner who gives its account back to the importer is not funded again.
+    let export = succeed(&mut dev.command_line("export --all"));
+    let till = export.lines().find(|it| {
+        it.contains(",EUR,")
+            && !it.contains(custodian.as_str().unwrap())
+            && !it.starts_with("131071,")
+    });
+    let stager = till.unwrap().split(',').nth(4).unwrap();
+    dev.ask(&format!("account rekey @bob --owner {stager} --key bob.key"));
+    refuse(&mut dev.command_line("import all.csv"), "may have had its balance");
+    // One that the importer has only opened is funded, though it has been paid meanwhile.
+    dev.ask(&format!("account open early --owner {stager}"));
+    dev.ask("pay 1 @early 3");
+    write(&dev, "early.csv", "name,currency,balance\nearly,USD,40\n");
+    dev.ask("import early.csv");
+    assert_eq!(
+        [shown(&dev, "bob", &["balance"]), shown(&dev, "early", &["balance"])],
+        [["9"], ["43"]]
+    );
+
+    let hold = dev.ask("hold place @alice @carol 100 --currency EUR");
+    dev.ask("account freeze @nil");
+    dev.ask("backup backup");
+    let (before, file) =
+        (succeed(&mut dev.command_line("export --all")), dev.path().join("all.csv"));
+    let old = dev.into_folder();
+    let mut dev = restored(&old, "--genesis operator/genesis.bin");
+    assert_eq!(succeed(&mut dev.command_line("export --all")), before);
+    dev.stop(Signal::TERM);
+    dev.resume_with_teller();
+    refuse(&mut dev.command_line(&format!("import {}", file.display())), "line 5: account");
+    succeed(kedge(["teller", "accept-restore", "--config"]).arg(dev.path().join("teller")));
+    assert_eq!(dev.ask("hold list @alice")["holds"][0]["amount"], hold["amount"]);
+    assert_eq!((issued_euros(&dev), &dev.ask("audit")["ok"]), (json!("1405"), &json!(true)));
+}
+
+#[test]
+fn a_bad_file_is_refused_whole_and_each_bad_line_is_named() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    let (owner, secret) =
+        (new_key(&dev, "own.key"), fs::read_to_string(dev.path().join("own.key")).unwrap());
+    let lines = [
+        ("a,EUR,12.50,", "is no amount"),
+        ("b,EUR,1,250,", "columns"),
+        ("c,CHF,1,", "no currency `CHF`"),
+        ("d,,1,", "it has no currency"),
+        ("good,EUR,2,", "line 2 has the same name"),
+        ("Total,EUR,3,", "row of totals"),
+        ("Zoë,EUR,1,", "is no name"),
+        ("2.02701E+15,EUR,1,", "spreadsheet has rounded"),
+        (&format!("e,EUR,1,{}", secret.trim()), "may be a secret"),
+        (&format!("f,EUR,-1,{owner}"), "has an owner"),
+    ];
+    let text = String::from_iter(lines.iter().map(|(line, _)| format!("{line}\n")));
+    write(&dev, "bad.csv", format!("name,currency,balance,owner\ngood,EUR,1,\n{text}g,EUR,70"));
+    let said =
+        String::from_utf8(dev.command_line("import bad.csv").output().unwrap().stderr).unwrap();
+    for ((_, cause), number) in lines.iter().zip(3..) {
+        let line = said.lines().find(|it| it.contains(&format!("line {number}:")));
+        assert!(line.is_some_and(|it| it.contains(cause)), "line {number}: {said}");
+    }
+    assert!(said.contains("line 13:") && !said.contains(secret.trim()), "{said}");
+    write(&dev, "rich.csv", format!("name,currency,balance\ngood,USD,{}\n", i64::MAX));
+    refuse(&mut dev.command_line("import rich.csv"), "their issuer, account 0, can pay");
+    write(&dev, "loose.csv", "name,currency,balance,credit limit\ngood,USD,1,5\n");
+    refuse(&mut dev.command_line("import loose.csv"), "could be meant as `limit`");
+    refuse(&mut dev.command_line("balance @good"), "no account has the name");
+}
+
+#[test]
+fn imports_that_are_killed_or_race_fund_each_account_once_while_a_leader_dies() {
+    const LINES: u64 = 20_000;
+    let dev = Dev::with_teller(&[]);
+    let lines = String::from_iter((1..=LINES).map(|number| format!("c{number},EUR,{number}\n")));
+    write(&dev, "many.csv", format!("name,currency,balance\n{lines}"));
+    let start =
+        || Process(dev.command_line("import many.csv").stdout(Stdio::null()).spawn().unwrap());
+    let sample = Vec::from_iter((1..=64).map(|number| format!("@c{number}")));
+
+    let killed = start();
+    eventually("an account is open", || {
+        let is_open =
+            |name: &String| dev.kedge(&["balance", name]).output().unwrap().status.success();
+        sample.iter().any(is_open).then_some(())
+    });
+    drop(killed);
+    let mut racing = [start(), start()];
+    let leader = dev.ask("status")["shards"][1]["leader"].as_str().unwrap().to_owned();
+    dev.node(&leader).kill();
+    racing.iter_mut().for_each(|it| _ = it.wait());
+    assert_eq!(dev.ask("import many.csv")["differing"], 0);
+
+    dev.ask("backup settled");
+    let export = succeed(&mut dev.command_line("export --all"));
+    let euros =
+        export.lines().filter(|line| line.contains(",EUR,") && !line.starts_with("131071,"));
+    let balances = euros.map(|line| line.split(',').nth(1).unwrap().parse::<u64>().unwrap());
+    let mut balances = Vec::from_iter(balances.filter(|&balance| balance > 0));
+    balances.sort_unstable();
+    assert!(balances.into_iter().eq(1..=LINES));
+}
+
+#[test]
+fn the_command_line_does_all_that_a_teller_does() {
+    let dev = Dev::with_teller(&[]);
+    let code = |line: &str| dev.command_line(line).output().unwrap().status.code().unwrap();
+    for name in ["float:EUR", "ann", "shop"] {
+        dev.ask(&format!("account open {name} --currency EUR"));
+    }
+    refuse(&mut dev.command_line("account open ann"), "another currency");
+    assert_eq!(code("pay 131071 @float:EUR 5000"), 4);
+    dev.ask("pay 131071 @float:EUR 5000 --currency EUR");
+    for replayed in [false, true] {
+        let deposit =
+            dev.ask("transfer pay @float:EUR @ann 1000 --currency EUR --idempotency-key d1");
+        assert_eq!(deposit["replayed"], replayed);
+    }
+
+    let id = |answer: Value| answer["id"].as_str().unwrap().to_owned();
+    let hold = id(dev.ask("hold place @ann @shop 300 --currency EUR --expires-in 1h"));
+    let capture = id(dev.ask(&format!("hold capture {hold} 250")));
+    assert_eq!(code(&format!("hold release {hold}")), 3);
+    dev.ask(&format!("transfer refund {capture} 50"));
+    refuse(&mut dev.command_line(&format!("transfer refund {capture} 201")), "only 200");
+    dev.ask("transfer sweep @shop @float:EUR --currency EUR");
+    assert_eq!(dev.ask("account limit @ann 100")["available"], "900");
+    dev.ask("account freeze @ann");
+    assert_eq!(code("transfer pay @ann @shop 1 --currency EUR"), 3);
+    dev.ask("account unfreeze @ann");
+
+    write(&dev, "due.csv", "payer,payee,amount,reference,currency\n131071,@shop,7,a,EUR\n");
+    refuse(&mut dev.command_line("pay --file due.csv --currency CHF"), "no currency `CHF`");
+    dev.ask("account close @shop");
+    refuse(&mut dev.command_line("pay --file due.csv --currency EUR"), "is closed");
+    dev.ask("account reopen @shop");
+    for _ in 0..2 {
+        dev.ask("pay --file due.csv --currency EUR");
+    }
+    let shop = &dev.ask("balance @shop")["accounts"][0];
+    assert_eq!([&shop["balance"], &shop["currency"]], ["7", "EUR"]);
+    assert_eq!(dev.ask("statement @shop --newest-first --limit 1")["lines"][0]["change"], "7");
+    write(&dev, "mixed.csv", "payer,payee,amount,reference\n1,@shop,7,a\n");
+    refuse(&mut dev.command_line("pay --file mixed.csv"), "holds another currency");
+
+    let [first, second, third] = ["1.key", "2.key", "3.key"].map(|file| new_key(&dev, file));
+    new_key(&dev, "recovery.key");
+    dev.ask(&format!("account rekey @shop --owner {first}"));
+    dev.ask(&format!("account rekey @shop --owner {second} --key 1.key"));
+    let recover = format!("account rekey @shop --owner {third}");
+    refuse(&mut dev.command_line(&recover), "may not do that");
+    dev.ask("account freeze @shop");
+    dev.ask("teller init safe --recover --key recovery.key");
+    assert_eq!(dev.ask(&format!("{recover} --config safe"))["owner"], third);
+}

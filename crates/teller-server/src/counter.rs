@@ -1,0 +1,62 @@
+//! The API with no listener, for a program that holds the keys itself, such as the command line.
+
+use std::{collections::BTreeSet, io, sync::Arc};
+
+use axum::{Router, body::Body, extract::Request, http::header};
+use http_body_util::BodyExt;
+use kedge_client::{Client, Cluster};
+use kedge_teller::Keyring;
+use serde_json::Value;
+use strum::VariantArray;
+use tower::Service;
+
+use crate::{
+    Action, ConfigError, Handle, Permit, TokenSecret,
+    http::{self, App, Events},
+};
+
+/// A teller whose only caller is its own process, which may do all that the keys can. It does not
+/// release expired holds.
+pub struct Counter {
+    routes: Router,
+    token: String,
+}
+
+impl Counter {
+    /// Starts one, as [`Handle::start`] does.
+    pub async fn start(
+        (cluster, client): (&Cluster, &Client),
+        keyring: Keyring,
+        accepts_restore: bool,
+    ) -> Result<Self, ConfigError> {
+        let teller = Handle::start(client, keyring, accepts_restore).await;
+        let secret = TokenSecret::new(rand::random(), client.genesis().id());
+        let actions = Action::VARIANTS.into();
+        let token = secret.issue(&Permit { id: 0, expires_s: i64::MAX, actions, accounts: None });
+        let app =
+            App::new(client.clone(), teller, Events::start(cluster)?, secret, BTreeSet::new());
+        Ok(Self { routes: http::routes(Arc::new(app)), token })
+    }
+
+    /// Calls `/v1/PATH`. It tells whether the status is one of success, and gives the answer or the problem.
+    pub async fn call(
+        &self,
+        (method, path): (&str, &str),
+        idempotency_key: Option<&str>,
+        body: &Value,
+    ) -> io::Result<(bool, Value)> {
+        let mut request = Request::builder()
+            .method(method)
+            .uri(format!("/v1/{path}"))
+            .header(header::AUTHORIZATION, format!("Bearer {}", self.token));
+        if let Some(key) = idempotency_key {
+            request = request.header("Idempotency-Key", key);
+        }
+        let body = if body.is_null() { Body::empty() } else { body.to_string().into() };
+        let Ok(response) =
+            self.routes.clone().call(request.body(body).map_err(io::Error::other)?).await;
+        let is_success = response.status().is_success();
+        let answer = response.into_body().collect().await.map_err(io::Error::other)?;
+        Ok((is_success, serde_json::from_slice(&answer.to_bytes())?))
+    }
+}

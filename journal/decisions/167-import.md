@@ -1,0 +1,23 @@
+# 167. An import is made safe by ownership, and not by keys
+
+An import must pay each opening balance once, after a crash, with an edited file, years later, and on a restored ledger.
+
+| Option | Why, or why not |
+|---|---|
+| A keyed payment from the issuer for each line | Every key lands on the issuer's shard. Keys are forgotten by pruning and by a restore. |
+| Plain orders from one account in each bucket, with the line's rank as nonce | An edited file changes the ranks, so a line is paid twice or never. |
+| A new kind of input that opens and funds an account | The fewest steps. But it lets the operator move money that it does not own, and adds a hashed format. Not built. |
+| **Open the account for a key of the importer's. Then, in one request, pay it and rekey it to its owner** | Built. The second request is void once it has run, since its signer no longer owns the account. No rule changed. |
+
+The account's owner is the only record of progress, so two runs can race. A request takes up to 64 steps, so it funds 32 lines of a bucket. The file is sorted by bucket on disk for that, which also finds a repeated name without a set in memory.
+
+That was first thought to be the whole rule. But an owner can rekey its account to the importer's public key, and would be funded again by the next run.
+So an account counts as waiting only if it has taken no nonce, and has no money or a whole statement with no opening balance. That check is the command's, so it leaves one gap:
+with two runs at once, an owner that rekeys between one's funding and the other's.
+
+A request debits only its own bucket, so the issuer fills a till in each. A crash can fill one twice. Every run ends by sweeping all tills back.
+
+## What a spreadsheet does to a name
+
+A name is the only thing that stops a second payment, and saving a file again turns `000417` into `417`. Folding zeros into the hash would make those one customer in the API too.
+So the import looks up the other spellings of up to 1,024 new numeric names. A spreadsheet changes every such name, so a sample is enough. It misses a file in which a few are changed among very many new ones.
