@@ -21,7 +21,8 @@ use crate::{
 const RUN_LINES: usize = 1 << 17;
 
 /// What spreadsheets and people call a row of sums.
-const TOTAL_WORDS: &str = "ergebnis gesamt gesamtergebnis soma somme subtotal sum suma summa summe totaal total totale totals";
+const TOTAL_WORDS: &str =
+    "ergebnis gesamt gesamtergebnis soma subtotal sum suma summa summe totaal total totale totals";
 
 /// One line of the file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
