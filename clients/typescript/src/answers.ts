@@ -1,9 +1,10 @@
-/** What tellers answer. The schemas are in a teller's `/v1/openapi.json`. A reader throws on anything else. */
+/** What tellers answer. The schemas are in a teller's `/v1/openapi.json`. */
 
-import { parse } from "lossless-json";
+import { accountId, amount, fields, flag, list, oneOf, optional, text, time } from "./json.js";
 
-const STATUSES = ["credited", "in_flight", "returned", "partly_returned", "cancelled", "declined"] as const;
+const STATUSES = ["credited", "in_flight", "returned", "partly_returned", "cancelled", "declined", "done"] as const;
 const LEG_STATUSES = ["credited", "in_flight", "returned", "declined"] as const;
+const HOLD_STATUSES = ["held", "captured", "released", "expired"] as const;
 
 export type Status = (typeof STATUSES)[number];
 
@@ -15,6 +16,11 @@ export interface Transfer {
   /** Whether the key already had this outcome, perhaps from an earlier attempt of this call. */
   replayed: boolean;
   from: number;
+  /** The call that used the key, such as `capture`. A plain transfer has none. */
+  kind?: string;
+  currency?: string;
+  hold?: string;
+  refundOf?: string;
   /** Why it was declined, such as `insufficient_funds`. */
   reason?: string;
   /** The position of the leg that had it declined. */
@@ -31,20 +37,74 @@ export interface LegOutcome {
   amount: bigint;
   reference?: string;
   status: (typeof LEG_STATUSES)[number];
+  /** Only the legs of an exchange have their own payer and currency. */
+  from?: number;
+  currency?: string;
 }
 
-/** An account as it stands. `available` is what it can spend. */
+/** An account as it stands. `available` is what it can spend, with its overdraft `limit`. */
 export interface Account {
   id: number;
+  /** Absent for the first currency, while that has no code. */
+  currency?: string;
+  /** It includes what is `held`, and is below zero in an overdraft. */
   balance: bigint;
+  held: bigint;
+  limit: bigint;
   available: bigint;
+  frozen: boolean;
+  closed: boolean;
+  owner: string;
+  replayed?: boolean;
+}
+
+/** A kind of money. The first has no `code` or `decimals` until the operator names it. */
+export interface Currency {
+  code?: string;
+  decimals?: number;
+  issuer: number;
+  isFirst: boolean;
+}
+
+/** Money that is set aside, or was. Only while it is `held` has it a payee and an expiry. */
+export interface Hold {
+  id: string;
+  status: (typeof HOLD_STATUSES)[number];
+  from: number;
+  to?: number;
+  amount: bigint;
+  currency?: string;
+  expiresAt?: Date;
+  endedAt?: Date;
+  captured?: bigint;
+  /** The id of the transfer that it ended in. */
+  capture?: string;
+  metadata?: unknown;
+  isFinal?: boolean;
+  replayed?: boolean;
+}
+
+/** Holds that have not ended. With `more`, go on from the cursor `next`. */
+export interface HoldPage {
+  holds: Hold[];
+  next?: string;
+  more: boolean;
+}
+
+/** The refunds of one leg, with any that were declined. `refundable` is what is left of it. */
+export interface Refunds {
+  refunds: Transfer[];
+  refunded: bigint;
+  refundable: bigint;
+  currency?: string;
 }
 
 /** One movement of money, and the `balance` just after it. */
 export interface StatementLine {
-  /** `debit`, `credit` or `return`. More may be added. */
+  /** Such as `debit`, `credit`, `return`, `hold` or `release`. More may be added. */
   kind: string;
-  transfer: string;
+  /** Only an `issue` has none. */
+  transfer?: string;
   from: number;
   to: number;
   amount: bigint;
@@ -57,6 +117,7 @@ export interface StatementLine {
 /** A page of a statement. It can be short, or empty, and still have `more`. */
 export interface StatementPage {
   lines: StatementLine[];
+  currency?: string;
   broughtForward?: bigint;
   /** The cursor to go on from, now or at any later time. */
   next: string;
@@ -75,16 +136,6 @@ export class Problem {
   ) {}
 }
 
-export type Reader<T> = (json: unknown) => T;
-
-/** `JSON.parse` would round a 64-bit integer in metadata. */
-export function parseJson(body: string): unknown {
-  return parse(body, null, (digits) => {
-    const isLongInteger = /^-?\d+$/.test(digits) && !Number.isSafeInteger(Number(digits));
-    return isLongInteger ? BigInt(digits) : Number(digits);
-  });
-}
-
 export function readTransfer(json: unknown): Transfer {
   const it = fields(json);
   return {
@@ -93,6 +144,10 @@ export function readTransfer(json: unknown): Transfer {
     isFinal: flag(it.is_final),
     replayed: flag(it.replayed),
     from: accountId(it.from),
+    kind: optional(text, it.kind),
+    currency: optional(text, it.currency),
+    hold: optional(text, it.hold),
+    refundOf: optional(text, it.refund_of),
     reason: optional(text, it.reason),
     leg: optional(Number, it.leg),
     legs: list(readLeg, it.legs ?? []),
@@ -114,13 +169,68 @@ export function readProblem(json: unknown): Problem {
 
 export function readAccount(json: unknown): Account {
   const it = fields(json);
-  return { id: accountId(it.id), balance: amount(it.balance), available: amount(it.available) };
+  return {
+    id: accountId(it.id),
+    currency: optional(text, it.currency),
+    balance: amount(it.balance),
+    held: amount(it.held),
+    limit: amount(it.limit),
+    available: amount(it.available),
+    frozen: flag(it.frozen),
+    closed: flag(it.closed),
+    owner: text(it.owner),
+    replayed: optional(flag, it.replayed),
+  };
+}
+
+export function readCurrencies(json: unknown): Currency[] {
+  return list(fields, fields(json).currencies).map((it) => ({
+    code: optional(text, it.code),
+    decimals: optional(Number, it.decimals),
+    issuer: accountId(it.issuer),
+    isFirst: flag(it.is_first),
+  }));
+}
+
+export function readHold(json: unknown): Hold {
+  const it = fields(json);
+  return {
+    id: text(it.id),
+    status: oneOf(HOLD_STATUSES, it.status),
+    from: accountId(it.from),
+    to: optional(accountId, it.to),
+    amount: amount(it.amount),
+    currency: optional(text, it.currency),
+    expiresAt: optional(time, it.expires_at),
+    endedAt: optional(time, it.ended_at),
+    captured: optional(amount, it.captured),
+    capture: optional(text, it.capture),
+    metadata: it.metadata,
+    isFinal: optional(flag, it.is_final),
+    replayed: optional(flag, it.replayed),
+  };
+}
+
+export function readHolds(json: unknown): HoldPage {
+  const it = fields(json);
+  return { holds: list(readHold, it.holds), next: optional(text, it.next), more: flag(it.more) };
+}
+
+export function readRefunds(json: unknown): Refunds {
+  const it = fields(json);
+  return {
+    refunds: list(readTransfer, it.refunds),
+    refunded: amount(it.refunded),
+    refundable: amount(it.refundable),
+    currency: optional(text, it.currency),
+  };
 }
 
 export function readStatement(json: unknown): StatementPage {
   const it = fields(json);
   return {
     lines: list(readLine, it.lines),
+    currency: optional(text, it.currency),
     broughtForward: optional(amount, it.brought_forward),
     next: text(it.next),
     more: flag(it.more),
@@ -135,6 +245,7 @@ function readLeg(json: unknown): LegOutcome {
     amount: amount(it.amount),
     reference: optional(text, it.reference),
     status: oneOf(LEG_STATUSES, it.status),
+    ...(it.from !== undefined && { from: accountId(it.from), currency: optional(text, it.currency) }),
   };
 }
 
@@ -142,49 +253,13 @@ function readLine(json: unknown): StatementLine {
   const it = fields(json);
   return {
     kind: text(it.kind),
-    transfer: text(it.transfer),
+    transfer: optional(text, it.transfer),
     from: accountId(it.from),
     to: accountId(it.to),
     amount: amount(it.amount),
     reference: optional(text, it.reference),
     balance: amount(it.balance),
-    time: new Date(text(it.time)),
+    time: time(it.time),
     isFinal: flag(it.is_final),
   };
-}
-
-function fields(json: unknown): Record<string, unknown> {
-  return typeof json === "object" && json !== null ? (json as Record<string, unknown>) : expected("an object");
-}
-
-function list<T>(read: Reader<T>, json: unknown): T[] {
-  return Array.isArray(json) ? json.map(read) : expected("an array");
-}
-
-function optional<T>(read: Reader<T>, json: unknown): T | undefined {
-  return json === undefined || json === null ? undefined : read(json);
-}
-
-function oneOf<T extends string>(words: readonly T[], json: unknown): T {
-  return words.find((word) => word === json) ?? expected(words.join(" or "));
-}
-
-function text(json: unknown): string {
-  return typeof json === "string" ? json : expected("a string");
-}
-
-function flag(json: unknown): boolean {
-  return typeof json === "boolean" ? json : expected("a boolean");
-}
-
-function amount(json: unknown): bigint {
-  return BigInt(text(json));
-}
-
-function accountId(json: unknown): number {
-  return Number(amount(json));
-}
-
-function expected(what: string): never {
-  throw new TypeError(`expected ${what}`);
 }

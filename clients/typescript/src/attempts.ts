@@ -2,8 +2,9 @@
 
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { parseJson, Problem, type Reader, readProblem } from "./answers.js";
+import { Problem, readProblem, readTransfer } from "./answers.js";
 import { InvalidArgument } from "./errors.js";
+import { parseJson, type Reader } from "./json.js";
 
 /** The longest that one teller is asked to wait, so that one that hangs does not use up the call. */
 const MAX_WAIT_MS = 10_000;
@@ -29,6 +30,14 @@ export interface Tellers {
   preferred: number;
 }
 
+/** What an attempt sends, if it is no read. */
+export interface Sending {
+  body: string;
+  method?: "POST" | "PATCH";
+  /** The value of the header `Idempotency-Key`. */
+  keyHeader?: string;
+}
+
 export class Attempts {
   readonly #tellers: Tellers;
   readonly #signal?: AbortSignal;
@@ -52,8 +61,10 @@ export class Attempts {
   }
 
   /** Makes one attempt. Anything but a teller's own answer is a problem of unknown outcome. */
-  async send<T>(read: Reader<T>, path: string, body?: string): Promise<T | Problem> {
-    const { urls, headers, fetch } = this.#tellers;
+  async send<T>(read: Reader<T>, path: string, sending?: Sending): Promise<T | Problem> {
+    const { urls, fetch } = this.#tellers;
+    const { body, method = sending ? "POST" : "GET", keyHeader } = sending ?? {};
+    const headers = { ...this.#tellers.headers, ...(keyHeader !== undefined && { "Idempotency-Key": keyHeader }) };
     const url = urls[this.#position] ?? "";
     // Node can collect an `AbortSignal.timeout` that only `AbortSignal.any` refers to.
     const timeout = new AbortController();
@@ -63,10 +74,13 @@ export class Attempts {
     const signal = this.#signal ? AbortSignal.any([timeout.signal, this.#signal]) : timeout.signal;
     let response: Response | undefined;
     try {
-      const method = body === undefined ? "GET" : "POST";
       response = await fetch(url + path, { method, headers, body, signal, redirect: "manual" });
       const json = parseJson(await response.text());
-      return response.status === 200 || response.status === 402 ? read(json) : readProblem(json);
+      if (response.status === 402) {
+        // Whatever a write gives when it succeeds, it is declined as a transfer.
+        return new Problem("declined", "declined", "acknowledged", undefined, readTransfer(json));
+      }
+      return response.status === 200 ? read(json) : readProblem(json);
     } catch (error) {
       if (response) {
         return noAnswer(`${url} gave HTTP ${response.status}, but no teller's answer`);

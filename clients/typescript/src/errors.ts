@@ -44,15 +44,17 @@ export class Pending extends KedgeError {
 }
 
 /** The key is used, and nobody got the money. Paying again with a new key is safe. */
-export class NotPaid extends KedgeError {
+export class NotPaid extends KedgeError {}
+
+/** No money moved. `reason` says why. */
+export class Declined extends NotPaid {
   declare readonly transfer: Transfer;
 }
 
-/** No money moved. `reason` says why. */
-export class Declined extends NotPaid {}
-
-/** The payee does not exist, and the payer has the money again. */
-export class Returned extends NotPaid {}
+/** The payee does not exist or does not take the money, and the payer has the money again. */
+export class Returned extends NotPaid {
+  declare readonly transfer: Transfer;
+}
 
 /** The key was cancelled before any payment used it. */
 export class Cancelled extends NotPaid {}

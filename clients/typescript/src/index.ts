@@ -1,8 +1,11 @@
 /** A client for the Kedge payments ledger. It pays by idempotency key, through tellers. */
 
-export type { Account, LegOutcome, StatementLine, StatementPage, Status, Transfer } from "./answers.js";
+export type { Account, Currency, Hold, HoldPage, LegOutcome, Refunds } from "./answers.js";
+export type { StatementLine, StatementPage, Status, Transfer } from "./answers.js";
 export type { CallOptions } from "./attempts.js";
 export * from "./errors.js";
-export type { AccountId, Leg, TransferRequest } from "./requests.js";
+export type { Event, EventData, EventOptions, EventPage } from "./events.js";
+export type { AccountRef, AccountRequest, AccountUpdate, CaptureRequest, ExchangeRequest } from "./requests.js";
+export type { HoldRequest, Leg, RefundRequest, SweepRequest, Terms, TransferRequest } from "./requests.js";
 export { Teller } from "./teller.js";
-export type { StatementOptions, TellerOptions, WaitFor, WriteOptions } from "./teller.js";
+export type { PageOptions, StatementOptions, TellerOptions, WaitFor, WriteOptions } from "./teller.js";

@@ -4,46 +4,96 @@ import { stringify } from "lossless-json";
 
 import { InvalidArgument } from "./errors.js";
 
-/** An account's number. It is below 2^40, so a `number` holds it exactly. */
-export type AccountId = number | bigint;
+/** An account's number, which is below 2^40, or `@` and its name. */
+export type AccountRef = number | bigint | `@${string}`;
 
 /** One payee's part of a transfer. */
 export interface Leg {
-  to: AccountId;
+  to: AccountRef;
   /** In minor units, such as cents. */
   amount: bigint;
   /** Shown on both statements: up to 16 bytes of text, 32 hexadecimal digits, or a UUID. */
   reference?: string;
 }
 
-/** A payment to one payee, or a split of up to 64 `legs` whose debits happen all or none. */
-export type TransferRequest = (Leg | { legs: readonly Leg[] }) & {
-  from: AccountId;
-  /** The payer pays each key once. With none, each call is a payment of its own. */
+/** What every write can have. */
+export interface Terms {
+  /** The payer uses each key once. With none, each call is a write of its own. */
   key?: string;
   /** Any JSON of up to 1,024 bytes, whose numbers are integers. */
   metadata?: unknown;
-  /** After this time by the shard's clock, the transfer is declined. A retry must repeat it. */
+  /** After this time by the shard's clock, the write is declined. A retry must repeat it. */
   deadline?: Date;
-};
-
-/** An item of a batch. It is encoded once, so that every attempt has the same content. */
-export function encode(request: TransferRequest, key: string): string {
-  // Other fields are sent on, so that the teller refuses a misspelt `key` or `deadline`.
-  const fields = {
-    ...("legs" in request ? { ...request, legs: request.legs.map(encodeLeg) } : encodeLeg(request)),
-    key: checkName(key),
-    from: accountDigits(request.from),
-    deadline: request.deadline === undefined ? undefined : timestamp(request.deadline),
-  };
-  return stringify(fields, checkNumber) ?? "";
 }
 
-export function accountDigits(account: AccountId): string {
-  if (typeof account !== "bigint" && !Number.isSafeInteger(account)) {
-    throw new InvalidArgument(`an account is an integer, not the ${typeof account} ${account}`);
+export interface Source {
+  from: AccountRef;
+  /** The default is the ledger's first currency. */
+  currency?: string;
+}
+
+/** A payment to one payee, or a split of up to 64 `legs` whose debits happen all or none. */
+export type TransferRequest = Source & (Leg | { legs: readonly Leg[] }) & Terms;
+
+export type SweepRequest = Source & Omit<Leg, "amount"> & Terms;
+
+/** The customer pays `sell`, and the dealer pays `buy`. */
+export type ExchangeRequest = Record<"sell" | "buy", Source & Leg> & Terms;
+
+/** The hold is released after `expiresInS` seconds, which by default is seven days. */
+export type HoldRequest = Source & Leg & { expiresInS?: number } & Terms;
+
+/** Only the word means everything, so that an amount that is undefined by mistake is refused. */
+export interface Part {
+  amount: bigint | "all";
+  reference?: string;
+}
+
+export type CaptureRequest = (Part | { legs: readonly Leg[] }) & Terms;
+
+/** A transfer with several legs needs the position of one, from 0. */
+export type RefundRequest = Part & { leg?: number } & Terms;
+
+export interface AccountRequest {
+  name: string;
+  currency?: string;
+  /** A public key in hexadecimal. The default is the custodian's. */
+  owner?: string;
+  metadata?: unknown;
+}
+
+export interface AccountUpdate extends Terms {
+  frozen?: boolean;
+  closed?: boolean;
+  owner?: string;
+  /** How far it may overdraw. */
+  limit?: bigint;
+}
+
+/** It is encoded once, so that every attempt has the same content. */
+export function encode(request: object): string {
+  return stringify(encodeFields(request), checkNumber) ?? "";
+}
+
+/** Takes out an amount that means everything. */
+export function withoutAll(request: CaptureRequest | RefundRequest): Terms {
+  if ("legs" in request && Array.isArray(request.legs)) {
+    return request;
   }
-  return String(account);
+  const { amount, ...rest } = request as Part & Terms;
+  return amount === "all" ? rest : Object.assign(rest, { amount });
+}
+
+export function accountPath(account: AccountRef): string {
+  return `/v1/accounts/${segment(accountText(account))}`;
+}
+
+/** `fetch` trims a header, and takes its bytes as Latin-1. */
+export function keyHeader(key: string): string {
+  if (/^ | $|\p{Cc}|\p{Cs}/u.test(checkName(key))) {
+    throw new InvalidArgument(`a key has no control character, or space at an end, as ${JSON.stringify(key)} has`);
+  }
+  return Buffer.from(key).toString("latin1");
 }
 
 export function timestamp(time: Date): string {
@@ -57,15 +107,52 @@ export function segment(name: string): string {
   return encodeURIComponent(checkName(name));
 }
 
-function encodeLeg(leg: Leg): object {
-  if (typeof leg.amount !== "bigint") {
-    throw new InvalidArgument(`an amount is a bigint of minor units, such as 250n, not ${String(leg.amount)}`);
+/** Fields that it does not know are sent on, so that the teller refuses a misspelt `key` or `deadline`. */
+function encodeFields(request: object): object {
+  return Object.fromEntries(Object.entries(request).map(([name, value]) => encodeField(name, value)));
+}
+
+function encodeField(name: string, value: unknown): [string, unknown] {
+  switch (name) {
+    case "from":
+    case "to":
+      return [name, accountText(value)];
+    case "amount":
+      return [name, amountText(value)];
+    case "limit":
+      return [name, value === undefined ? value : amountText(value)];
+    case "deadline":
+      return [name, value === undefined ? value : timestamp(value as Date)];
+    case "legs":
+      return [name, (value as object[] | undefined)?.map(encodeFields)];
+    case "sell":
+    case "buy":
+      return [name, encodeFields(value as object)];
+    case "expiresInS":
+      return ["expires_in_s", value];
+    default:
+      return [name, value];
   }
-  return { ...leg, to: accountDigits(leg.to), amount: String(leg.amount) };
+}
+
+/** Digits in a string may be a customer's name, and as a number they would pay a stranger. */
+function accountText(account: unknown): string {
+  const isName = typeof account === "string" && account.startsWith("@");
+  if (!isName && typeof account !== "bigint" && !Number.isSafeInteger(account)) {
+    throw new InvalidArgument(`an account is an integer, or "@" and a name, not the ${typeof account} ${String(account)}`);
+  }
+  return String(account);
+}
+
+function amountText(amount: unknown): string {
+  if (typeof amount !== "bigint") {
+    throw new InvalidArgument(`an amount is a bigint of minor units, such as 250n, not ${String(amount)}`);
+  }
+  return String(amount);
 }
 
 /** A key or an id. URLs drop the segments `.` and `..`, so those could not be read back. */
-function checkName(name: unknown): string {
+export function checkName(name: unknown): string {
   if (typeof name !== "string" || ["", ".", ".."].includes(name)) {
     throw new InvalidArgument(`a key or an id is a string other than "", "." and "..", not ${String(name)}`);
   }

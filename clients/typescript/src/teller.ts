@@ -1,13 +1,22 @@
 import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
 
-import type { Account, Reader, StatementPage, Transfer } from "./answers.js";
-import { Problem, readAccount, readBatch, readStatement, readTransfer } from "./answers.js";
-import { Attempts, type CallOptions, type Tellers } from "./attempts.js";
+import type { Account, Currency, Hold, HoldPage, Refunds, StatementPage, Transfer } from "./answers.js";
+import { Problem, readAccount, readBatch, readCurrencies, readHold, readHolds } from "./answers.js";
+import { readRefunds, readStatement, readTransfer } from "./answers.js";
+import { Attempts, type CallOptions, type Sending, type Tellers } from "./attempts.js";
 import { BatchFailed, InvalidArgument, KedgeError, ReadFailed } from "./errors.js";
+import { type EventOptions, type EventPage, readEvents } from "./events.js";
+import type { Reader } from "./json.js";
 import { Outcome } from "./outcome.js";
-import { accountDigits, type AccountId, encode, segment, timestamp, type TransferRequest } from "./requests.js";
+import type { AccountRef, AccountRequest, AccountUpdate, CaptureRequest, ExchangeRequest } from "./requests.js";
+import type { HoldRequest, RefundRequest, SweepRequest, Terms, TransferRequest } from "./requests.js";
+import { accountPath, checkName, encode, keyHeader, segment, timestamp, withoutAll } from "./requests.js";
 
 const MAX_BATCH = 1000;
+const POLL_MS = 100;
+/** A follower gets an empty page after so long, so that its saved cursor outruns pruning. */
+const MAX_SILENCE_MS = 5000;
 
 export type WaitFor = "acknowledged" | "final" | "credited" | "settled";
 
@@ -26,11 +35,14 @@ export interface WriteOptions extends CallOptions {
   waitFor?: WaitFor;
 }
 
-export interface StatementOptions extends CallOptions {
+export interface PageOptions extends CallOptions {
   /** An earlier page's `next`. */
   cursor?: string;
-  /** The most lines, up to 1,000. The default is 100. */
+  /** The most items, up to 1,000. The default is 100. */
   limit?: number;
+}
+
+export interface StatementOptions extends PageOptions {
   /** The default is `asc`, oldest first. Give each page the same `order`, `since` and `before`. */
   order?: "asc" | "desc";
   /** Leaves out the lines before this time. */
@@ -59,9 +71,9 @@ export class Teller {
   /** Pays one payee or a split, or throws. The error has the key, which this makes if none is given. */
   async pay(request: TransferRequest, options: WriteOptions = {}): Promise<Transfer> {
     const { key = randomUUID() } = request;
-    const outcome = new Outcome(key);
-    await this.#payAll([{ outcome, json: encode(request, key) }], options);
-    return orThrow(outcome.ofPayment());
+    const outcome = new Outcome<Transfer>(checkName(key));
+    await this.#payAll([{ outcome, json: encode({ ...request, key }) }], options);
+    return orThrow(outcome.ofWrite());
   }
 
   /**
@@ -72,28 +84,66 @@ export class Teller {
     if (requests.length > MAX_BATCH) {
       throw new InvalidArgument(`a batch has up to ${MAX_BATCH} payments, not ${requests.length}`);
     }
-    const items = requests.map((it) => ({ outcome: new Outcome(it.key), json: encode(it, it.key) }));
+    const items = requests.map((it) => ({ outcome: new Outcome<Transfer>(checkName(it.key)), json: encode(it) }));
     await this.#payAll(items, options);
-    const results = items.map((it) => it.outcome.ofPayment());
+    const results = items.map((it) => it.outcome.ofWrite());
     if (results.some((it) => it instanceof KedgeError)) {
       throw new BatchFailed(results);
     }
     return results.map(orThrow);
   }
 
+  /** Pays all that `from` has, apart from what is held or lent. Of nothing, it has no legs. */
+  async sweep(request: SweepRequest, options: WriteOptions = {}): Promise<Transfer> {
+    return this.#write(readTransfer, "/v1/sweeps", request, options);
+  }
+
+  /** Makes two payments in two currencies. Both are debited, or neither. The key is that of `sell.from`. */
+  async exchange(request: ExchangeRequest, options: WriteOptions = {}): Promise<Transfer> {
+    return this.#write(readTransfer, "/v1/exchanges", request, options);
+  }
+
+  /** Pays back part of one leg, or all that is left of it. The key is that leg's payee's. */
+  async refund(transfer: string, request: RefundRequest, options: WriteOptions = {}): Promise<Transfer> {
+    return this.#write(readTransfer, `/v1/transfers/${segment(transfer)}/refunds`, withoutAll(request), options);
+  }
+
+  /** Sets money aside. A repeat gives the hold as it was first made. */
+  async placeHold(request: HoldRequest, options: WriteOptions = {}): Promise<Hold> {
+    return this.#write(readHold, "/v1/holds", request, options);
+  }
+
+  /** Ends a hold by paying its payee `amount`, or by paying `legs`. The payer gets the rest back. */
+  async capture(hold: string, request: CaptureRequest, options: WriteOptions = {}): Promise<Transfer> {
+    return this.#write(readTransfer, `/v1/holds/${segment(hold)}/capture`, withoutAll(request), options);
+  }
+
+  /** Ends a hold by giving all of it back. */
+  async release(hold: string, request: Terms = {}, options: WriteOptions = {}): Promise<Hold> {
+    return this.#write(readHold, `/v1/holds/${segment(hold)}/release`, request, options);
+  }
+
+  /** Opens the account `@name`, or gives the one that has the name. The name is its key. */
+  async openAccount(request: AccountRequest, options: WriteOptions = {}): Promise<Account> {
+    const outcome = new Outcome<Account>();
+    await this.#attempt(outcome, readAccount, "/v1/accounts", { body: encode(request) }, options);
+    return orThrow(outcome.ofWrite());
+  }
+
+  /** Freezes, closes or rekeys an account, or sets its overdraft limit: all of these or none. */
+  async updateAccount(account: AccountRef, update: AccountUpdate, options: WriteOptions = {}): Promise<Account> {
+    return this.#write(readAccount, accountPath(account), update, options, "PATCH");
+  }
+
   /** Returns once it is certain that `key` pays nobody. It throws `TooLate` if the key has paid. */
-  async cancel(from: AccountId, key: string, options: WriteOptions = {}): Promise<Transfer> {
-    const path = `${keyPath(from, key)}/cancel`;
-    const attempts = new Attempts(this.#tellers, options);
-    const outcome = new Outcome(key);
-    do {
-      outcome.note(await attempts.send(readTransfer, path, `{${waitFields(options, attempts)}}`));
-    } while (outcome.retryAfterMs !== undefined && (await attempts.pause(outcome.retryAfterMs)));
+  async cancel(from: AccountRef, key: string, options: WriteOptions = {}): Promise<Transfer> {
+    const outcome = new Outcome<Transfer>(key);
+    await this.#attempt(outcome, readTransfer, `${keyPath(from, key)}/cancel`, { body: "{}" }, options);
     return orThrow(outcome.ofCancellation());
   }
 
   /** The key's outcome, whatever its status. After `undefined`, an attempt may still arrive. */
-  async find(from: AccountId, key: string, options: CallOptions = {}): Promise<Transfer | undefined> {
+  async find(from: AccountRef, key: string, options: CallOptions = {}): Promise<Transfer | undefined> {
     try {
       return await this.#read(readTransfer, keyPath(from, key), options);
     } catch (error) {
@@ -110,21 +160,102 @@ export class Teller {
   }
 
   /** An account as it stands. */
-  async account(id: AccountId, options: CallOptions = {}): Promise<Account> {
-    return this.#read(readAccount, `/v1/accounts/${accountDigits(id)}`, options);
+  async account(id: AccountRef, options: CallOptions = {}): Promise<Account> {
+    return this.#read(readAccount, accountPath(id), options);
   }
 
   /** A page of the account's statement. */
-  async statement(id: AccountId, options: StatementOptions = {}): Promise<StatementPage> {
+  async statement(id: AccountRef, options: StatementOptions = {}): Promise<StatementPage> {
     const { cursor, limit = 100, order = "asc", since, before } = options;
-    const query = new URLSearchParams({
-      limit: String(limit),
-      order,
-      ...(cursor !== undefined && { from: cursor }),
-      ...(since !== undefined && { since: timestamp(since) }),
-      ...(before !== undefined && { before: timestamp(before) }),
-    });
-    return this.#read(readStatement, `/v1/accounts/${accountDigits(id)}/statement?${query.toString()}`, options);
+    const query = toQuery({ from: cursor, limit, order, since, before });
+    return this.#read(readStatement, `${accountPath(id)}/statement?${query}`, options);
+  }
+
+  /** A hold as it stands, or how it ended. */
+  async hold(id: string, options: CallOptions = {}): Promise<Hold> {
+    return this.#read(readHold, `/v1/holds/${segment(id)}`, options);
+  }
+
+  /** A page of the account's holds that have not ended. */
+  async holds(id: AccountRef, options: PageOptions = {}): Promise<HoldPage> {
+    const query = toQuery({ from: options.cursor, limit: options.limit });
+    return this.#read(readHolds, `${accountPath(id)}/holds?${query}`, options);
+  }
+
+  /** The refunds of one leg, and what is left of it. */
+  async refunds(transfer: string, options: CallOptions & { leg?: number } = {}): Promise<Refunds> {
+    return this.#read(readRefunds, `/v1/transfers/${segment(transfer)}/refunds?${toQuery({ leg: options.leg })}`, options);
+  }
+
+  /** Every currency. A call that names none means the first. */
+  async currencies(options: CallOptions = {}): Promise<Currency[]> {
+    return this.#read(readCurrencies, "/v1/currencies", options);
+  }
+
+  /** A page of the stream of final events. */
+  async events(options: EventOptions = {}): Promise<EventPage> {
+    const { cursor, buckets, limit = 1000 } = options;
+    return this.#read(readEvents, `/v1/events?${toQuery({ from: cursor, buckets, limit })}`, options);
+  }
+
+  /** Pages of `events` until `signal` aborts. It throws `ReadFailed` if no teller answers in time. */
+  async *follow(options: EventOptions = {}): AsyncGenerator<EventPage, void> {
+    let { cursor } = options;
+    let silenceEnd = performance.now() + MAX_SILENCE_MS;
+    while (!options.signal?.aborted) {
+      const page = await this.events({ ...options, cursor }).catch((error: unknown) => {
+        if (!options.signal?.aborted) {
+          throw error;
+        }
+      });
+      if (!page) {
+        return;
+      }
+      cursor = page.next;
+      if (page.events.length > 0 || performance.now() >= silenceEnd) {
+        yield page;
+        silenceEnd = performance.now() + MAX_SILENCE_MS;
+      } else if (!page.more) {
+        await sleep(POLL_MS);
+      }
+    }
+  }
+
+  /** Makes a write once under its key, or under a new one, or throws. */
+  async #write<T extends Transfer | Hold | Account>(
+    read: Reader<T>,
+    path: string,
+    { key = randomUUID(), ...request }: Terms,
+    options: WriteOptions,
+    method?: "PATCH",
+  ): Promise<T> {
+    const outcome = new Outcome<T>(key);
+    await this.#attempt(outcome, read, path, { body: encode(request), method, keyHeader: keyHeader(key) }, options);
+    return orThrow(outcome.ofWrite());
+  }
+
+  /** Sends the same content until it has an outcome, or the time is up. */
+  async #attempt<T extends Transfer | Hold | Account>(
+    outcome: Outcome<T>,
+    read: Reader<T>,
+    path: string,
+    sending: Sending,
+    options: WriteOptions,
+  ): Promise<void> {
+    const attempts = this.#attemptsOfWrite(options);
+    do {
+      const members = [sending.body.slice(1, -1), waitFields(options, attempts)].filter(Boolean);
+      outcome.note(await attempts.send(read, path, { ...sending, body: `{${members.join()}}` }));
+    } while (outcome.retryAfterMs !== undefined && (await attempts.pause(outcome.retryAfterMs)));
+  }
+
+  #attemptsOfWrite(options: WriteOptions): Attempts {
+    // Other libraries take the key as an option. To pass over one would make each retry a new payment.
+    const stray = Object.keys(options).find((it) => !["waitFor", "timeoutMs", "signal"].includes(it));
+    if (stray !== undefined) {
+      throw new InvalidArgument(`${stray} is not an option; the key is a field of the request`);
+    }
+    return new Attempts(this.#tellers, options);
   }
 
   async #read<T>(read: Reader<T>, path: string, options: CallOptions): Promise<T> {
@@ -141,17 +272,12 @@ export class Teller {
   }
 
   /** Sends the payments, and then again those that have no outcome yet. */
-  async #payAll(items: { outcome: Outcome; json: string }[], options: WriteOptions): Promise<void> {
-    // Other libraries take the key as an option. To pass over one would make each retry a new payment.
-    const stray = Object.keys(options).find((it) => !["waitFor", "timeoutMs", "signal"].includes(it));
-    if (stray !== undefined) {
-      throw new InvalidArgument(`${stray} is not an option; the key is a field of the payment`);
-    }
-    const attempts = new Attempts(this.#tellers, options);
+  async #payAll(items: { outcome: Outcome<Transfer>; json: string }[], options: WriteOptions): Promise<void> {
+    const attempts = this.#attemptsOfWrite(options);
     let due = items;
     while (due.length > 0) {
       const body = `{"transfers":[${due.map((it) => it.json).join()}],${waitFields(options, attempts)}}`;
-      const answer = await attempts.send(readResults(due.length), "/v1/transfers/batch", body);
+      const answer = await attempts.send(readResults(due.length), "/v1/transfers/batch", { body });
       const answers = answer instanceof Problem ? due.map(() => answer) : answer;
       answers.forEach((it, position) => due[position]?.outcome.note(it));
       due = due.filter((it) => it.outcome.retryAfterMs !== undefined);
@@ -177,11 +303,21 @@ function waitFields({ waitFor = "settled" }: WriteOptions, attempts: Attempts): 
   return `"wait_for":${JSON.stringify(waitFor)},"timeout_ms":${attempts.waitMs()}`;
 }
 
-function keyPath(from: AccountId, key: string): string {
-  return `/v1/accounts/${accountDigits(from)}/keys/${segment(key)}`;
+function toQuery(parameters: Record<string, string | number | Date | undefined>): string {
+  const query = new URLSearchParams();
+  for (const [name, value] of Object.entries(parameters)) {
+    if (value !== undefined) {
+      query.set(name, typeof value === "object" ? timestamp(value) : String(value));
+    }
+  }
+  return query.toString();
 }
 
-function orThrow(result: Transfer | KedgeError): Transfer {
+function keyPath(from: AccountRef, key: string): string {
+  return `${accountPath(from)}/keys/${segment(key)}`;
+}
+
+function orThrow<T>(result: T | KedgeError): T {
   if (result instanceof KedgeError) {
     throw result;
   }

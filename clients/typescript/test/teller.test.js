@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { generateKeyPairSync } from "node:crypto";
 import process from "node:process";
 import { after, before, test } from "node:test";
 
@@ -46,6 +47,7 @@ test("the README's example pays once, however often it runs", async () => {
   const run = () => execFileSync(process.execPath, ["readme.js"], { encoding: "utf8", env: {} });
   assert.deepEqual([run(), run()], Array(2).fill(`credited ${BALANCE + 250n}n\n`));
   assert.deepEqual(await Promise.all([1, 3, 4, 5, 6].map(gain)), [-3650n, 950n, 50n, 1200n, 1200n]);
+  assert.equal((await teller.account("@ann")).balance, 650n);
 });
 
 test("amounts and metadata are exact, and read back by key, by id and in the statement", async () => {
@@ -161,4 +163,92 @@ test("a teller's own certificate is trusted only once it is named", async () => 
   const script = `import { Teller } from "kedge"; await new Teller(${JSON.stringify(secure)}).account(60);`;
   const env = { NODE_EXTRA_CA_CERTS: "secure/teller.pem" };
   execFileSync(process.execPath, ["--input-type=module", "--eval", script], { env });
+});
+
+/** A client that loses the first outcome of every write on its way back. */
+function forgetful() {
+  let wasLost = false;
+  const lose = async (url, request) => {
+    const response = await fetch(url, request);
+    wasLost = !wasLost && request.method !== "GET" && [200, 402].includes(response.status);
+    return wasLost ? Promise.reject(new TypeError(await response.text())) : response;
+  };
+  return new Teller({ ...access, fetch: lose });
+}
+
+async function open(name, funds = 0n, currency = "EUR") {
+  await forgetful().openAccount({ name, currency }, { waitFor: "acknowledged" });
+  const { issuer } = (await teller.currencies()).find((it) => it.code === currency);
+  if (funds > 0n) {
+    await teller.pay({ from: issuer, to: `@${name}`, amount: funds, currency }, { waitFor: "credited" });
+  }
+  return `@${name}`;
+}
+
+const balances = (...accounts) => Promise.all(accounts.map(async (it) => (await teller.account(it)).balance));
+const reason = async (kind, call) => (await failure(kind, call)).reason;
+
+test("an account is opened, frozen, lent to, closed and rekeyed by its name", async () => {
+  const [client, from, to] = [forgetful(), await open("bo+1@example.com", 10n), await open("store")];
+  assert.equal(await reason(errors.Refused, client.openAccount({ name: "store" })), "name_taken");
+  assert.ok((await client.updateAccount(from, { frozen: true, key: "é€ freeze" })).frozen);
+  assert.equal(await reason(errors.Declined, client.pay({ from, to, amount: 1n, currency: "EUR" })), "frozen");
+  assert.equal((await client.find(from, "é€ freeze")).status, "done");
+  await failure(errors.KeyReused, client.updateAccount(from, { frozen: false, key: "é€ freeze" }));
+  await client.cancel(from, "late");
+  await failure(errors.Cancelled, client.updateAccount(from, { closed: true, key: "late" }));
+
+  await open("float:EUR", 1000n);
+  assert.equal((await client.updateAccount(from, { frozen: false, limit: 100n })).available, 110n);
+  await client.pay({ from, to, amount: 70n, currency: "EUR" });
+  assert.deepEqual(await balances(from, to), [-60n, 70n]);
+  const owner = generateKeyPairSync("ed25519").publicKey.export({ format: "der", type: "spki" }).subarray(-32).toString("hex");
+  const changed = await client.updateAccount(to, { closed: true, owner });
+  assert.deepEqual([changed.closed, changed.owner], [true, owner]);
+});
+
+test("a hold ends once, and a leg is refunded no further than it goes", async () => {
+  const [client, from, to, fees] = [forgetful(), await open("buyer", 100n), await open("seller"), await open("fees")];
+  const place = (amount) => client.placeHold({ from, to, amount, currency: "EUR", expiresInS: 600 });
+  const [hold, other] = [await place(60n), await place(7n)];
+  assert.equal(await reason(errors.Declined, place(34n)), "insufficient_funds");
+  const first = await client.holds(from, { limit: 1 });
+  const listed = [...first.holds, ...(await client.holds(from, { cursor: first.next })).holds];
+  assert.deepEqual(listed.map((it) => it.id).sort(), [hold.id, other.id].sort());
+  assert.equal((await client.release(other.id)).status, "released");
+
+  for (const mistake of [{}, { amount: undefined }, { legs: undefined }, { amount: 5 }, { amount: 5n, key: " a" }]) {
+    await failure(errors.InvalidArgument, client.capture(hold.id, mistake));
+  }
+  await failure(errors.InvalidArgument, client.capture(hold.id, { amount: 5n }, { key: "misplaced" }));
+  await failure(errors.Refused, client.capture(hold.id, { amount: 5n, idempotencyKey: "misspelt" }));
+  const paid = await client.capture(hold.id, { legs: [{ to, amount: 45n }, { to: fees, amount: 5n }] });
+  assert.equal((await client.hold(hold.id)).capture, paid.id);
+  assert.equal(await reason(errors.Declined, client.capture(hold.id, { amount: "all" })), "no_such_hold");
+
+  assert.equal((await client.refund(paid.id, { leg: 0, amount: 15n })).refundOf, paid.id);
+  assert.equal(await reason(errors.Refused, client.refund(paid.id, { leg: 0, amount: 31n })), "exceeds_refundable");
+  await client.refund(paid.id, { leg: 1, amount: "all" });
+  assert.equal((await client.refunds(paid.id, { leg: 0 })).refundable, 30n);
+  assert.deepEqual(await balances(from, to, fees), [70n, 30n, 0n]);
+});
+
+test("currencies are exchanged, swept, and followed from a cursor", async () => {
+  const [client, stop, changes] = [forgetful(), new globalThis.AbortController(), []];
+  const cursor = (await client.events({ cursor: "now" })).next;
+  const sell = { from: await open("euros", 100n), to: await open("dealer:EUR"), amount: 40n, currency: "EUR" };
+  const buy = { from: await open("dealer:USD", 500n, "USD"), to: await open("dollars", 0n, "USD"), amount: 44n, currency: "USD" };
+  await client.exchange({ sell, buy });
+  const swept = await client.sweep({ from: sell.from, to: sell.to, currency: "EUR" });
+  assert.deepEqual(await balances(sell.from, sell.to, buy.from, buy.to), [0n, 100n, 456n, 44n]);
+
+  for await (const page of client.follow({ cursor, limit: 3, signal: stop.signal })) {
+    const mine = page.events.map((it) => it.data).filter((it) => it.account === swept.from && it.change);
+    changes.push(...mine.map((it) => it.change));
+    if (mine.some((it) => it.transfer === swept.id)) {
+      stop.abort();
+    }
+  }
+  assert.deepEqual(changes, [100n, -40n, -60n]);
+  await failure(errors.ReadFailed, client.follow({ cursor: "nonsense" }).next());
 });

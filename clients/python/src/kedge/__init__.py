@@ -42,7 +42,7 @@ from .model import (
 )
 from .nodes import Cluster
 from .signing import Key
-from .teller import AsyncTeller, Leg, Teller, TransferRequest
+from .teller import AsyncTeller, Leg, Side, Teller, TransferRequest
 from .wallet import Wallet
 
 __all__ = [
@@ -76,6 +76,7 @@ __all__ = [
     "Record",
     "Refused",
     "Returned",
+    "Side",
     "Stage",
     "StatementPage",
     "Submission",

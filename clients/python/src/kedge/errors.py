@@ -63,7 +63,7 @@ class Declined(NotPaid):
 
 
 class Returned(NotPaid):
-    """The payee does not exist, and the payer has the money again."""
+    """The payee does not exist or does not take the money, and the payer has the money again."""
 
 
 class Cancelled(NotPaid):

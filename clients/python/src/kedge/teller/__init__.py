@@ -1,14 +1,37 @@
 """Paying by idempotency key, through tellers."""
 
-from .answers import Account, LegOutcome, StatementLine, StatementPage, Status, Transfer
+from .answers import (
+    Account,
+    Currency,
+    Event,
+    EventData,
+    EventPage,
+    Hold,
+    HoldPage,
+    LegOutcome,
+    Refunds,
+    StatementLine,
+    StatementPage,
+    Status,
+    Transfer,
+)
 from .clients import AsyncTeller, Teller
-from .requests import Leg, TransferRequest, WaitFor
+from .requests import AccountRef, Leg, Side, TransferRequest, WaitFor
 
 __all__ = [
     "Account",
+    "AccountRef",
     "AsyncTeller",
+    "Currency",
+    "Event",
+    "EventData",
+    "EventPage",
+    "Hold",
+    "HoldPage",
     "Leg",
     "LegOutcome",
+    "Refunds",
+    "Side",
     "StatementLine",
     "StatementPage",
     "Status",

@@ -7,9 +7,13 @@ from pydantic import Field
 
 from ..model import AccountId, Amount, Model
 
-Status = Literal["credited", "in_flight", "returned", "partly_returned", "cancelled", "declined"]
+Status = Literal[
+    "credited", "in_flight", "returned", "partly_returned", "cancelled", "declined", "done"
+]
 Payer = Annotated[AccountId, Field(validation_alias="from")]
 Payee = Annotated[AccountId, Field(validation_alias="to")]
+MaybePayer = Annotated[AccountId | None, Field(validation_alias="from")]
+MaybePayee = Annotated[AccountId | None, Field(validation_alias="to")]
 
 
 class LegOutcome(Model):
@@ -19,6 +23,9 @@ class LegOutcome(Model):
     amount: Amount
     reference: str | None = None
     status: Literal["credited", "in_flight", "returned", "declined"]
+    payer: MaybePayer = None
+    """Only the legs of an exchange have their own payer and currency."""
+    currency: str | None = None
 
 
 class Transfer(Model):
@@ -30,6 +37,11 @@ class Transfer(Model):
     replayed: bool
     """Whether the key already had this outcome, perhaps from an earlier attempt of this call."""
     payer: Payer
+    kind: str | None = None
+    """The call that used the key, such as `capture`. A plain transfer has none."""
+    currency: str | None = None
+    hold: str | None = None
+    refund_of: str | None = None
     reason: str | None = None
     """Why it was declined, such as `insufficient_funds`."""
     leg: int | None = None
@@ -40,19 +52,78 @@ class Transfer(Model):
 
 
 class Account(Model):
-    """An account as it stands. `available` is what it can spend."""
+    """An account as it stands. `available` is what it can spend, with its overdraft `limit`."""
 
     id: AccountId
-    balance: Amount
+    currency: str | None = None
+    """None is the first currency, while that has no code."""
+    balance: int
+    """It includes what is `held`, and is below zero in an overdraft."""
+    held: Amount
+    limit: Amount
     available: Amount
+    frozen: bool
+    closed: bool
+    owner: str
+    replayed: bool = False
+
+
+class Currency(Model):
+    """A kind of money. The first has no `code` or `decimals` until the operator names it."""
+
+    code: str | None = None
+    decimals: int | None = None
+    issuer: AccountId
+    is_first: bool
+
+
+class CurrencyList(Model):
+    currencies: tuple[Currency, ...]
+
+
+class Hold(Model):
+    """Money that is set aside, or was. Only while it is `held` has it a payee and an expiry."""
+
+    id: str
+    status: Literal["held", "captured", "released", "expired"]
+    payer: Payer
+    payee: MaybePayee = None
+    amount: Amount
+    currency: str | None = None
+    expires_at: datetime | None = None
+    ended_at: datetime | None = None
+    captured: Amount | None = None
+    capture: str | None = None
+    """The id of the transfer that it ended in."""
+    metadata: Any = None
+    is_final: bool | None = None
+    replayed: bool = False
+
+
+class HoldPage(Model):
+    """Holds that have not ended. With `more`, go on from the cursor `next`."""
+
+    holds: tuple[Hold, ...]
+    next: str | None = None
+    more: bool
+
+
+class Refunds(Model):
+    """The refunds of one leg, with any that were declined. `refundable` is what is left of it."""
+
+    refunds: tuple[Transfer, ...]
+    refunded: Amount
+    refundable: Amount
+    currency: str | None = None
 
 
 class StatementLine(Model):
     """One movement of money, and the `balance` just after it."""
 
     kind: str
-    """`debit`, `credit` or `return`. More may be added."""
-    transfer: str
+    """Such as `debit`, `credit`, `return`, `hold` or `release`. More may be added."""
+    transfer: str | None = None
+    """Only an `issue` has none."""
     payer: Payer
     payee: Payee
     amount: Amount
@@ -66,11 +137,53 @@ class StatementPage(Model):
     """A page of a statement. It can be short, or empty, and still have `more`."""
 
     lines: tuple[StatementLine, ...]
+    currency: str | None = None
     brought_forward: Amount | None = None
     next: str
     """The cursor to go on from, now or at any later time."""
     more: bool
     begins_at_restore: bool
+
+
+class EventData(Model):
+    """What happened to `account`. The event's type decides which other fields it has."""
+
+    account: AccountId
+    anchored_height: int
+    change: int | None = None
+    """What it added to the money that the account can spend."""
+    currency: str | None = None
+    transfer: str | None = None
+    leg: int | None = None
+    payer: MaybePayer = None
+    payee: MaybePayee = None
+    amount: Amount | None = None
+    reference: str | None = None
+    reason: str | None = None
+    hold: str | None = None
+    refund_of: str | None = None
+    expires_at: datetime | None = None
+    owner: str | None = None
+    limit: Amount | None = None
+    metadata: Any = None
+
+
+class Event(Model):
+    """Something final that happened to one account. Its `id` is also the cursor after it."""
+
+    id: str
+    type: str
+    """Such as `transfer.credited`. More may be added."""
+    timestamp: datetime
+    data: EventData
+
+
+class EventPage(Model):
+    """Events in order. Save `next` with your own changes, and go on from it at any later time."""
+
+    events: tuple[Event, ...]
+    next: str
+    more: bool
 
 
 class Problem(Model):

@@ -16,7 +16,7 @@ from pydantic import ValidationError
 from ..closing import Closed
 from ..errors import InvalidArgument
 from ..model import Model
-from .answers import Problem
+from .answers import Problem, Transfer
 
 # The longest that one teller is asked to wait, so that one that hangs does not use up the call.
 MAX_WAIT_SECONDS = 10.0
@@ -55,15 +55,22 @@ class Attempts:
         """How long the teller may take over the next attempt."""
         return max(1, int(1000 * min(self._end - time.monotonic(), MAX_WAIT_SECONDS)))
 
-    def send(self, model: type[M], path: str, body: bytes | None = None) -> Steps[M | Problem]:
+    def send(
+        self,
+        model: type[M],
+        path: str,
+        body: bytes | None = None,
+        method: str = "POST",
+        key: bytes | None = None,
+    ) -> Steps[M | Problem]:
         """Makes one attempt. Anything but a teller's own answer is a problem of unknown outcome."""
         url = self._tellers.urls[self._position]
         timeout = httpx.Timeout(self.wait_ms() / 1000 + GRACE_SECONDS)
         try:
             response = yield httpx.Request(
-                "GET" if body is None else "POST",
+                "GET" if body is None else method,
                 url + path,
-                headers=self._tellers.headers,
+                headers=self._tellers.headers.raw + ([(b"Idempotency-Key", key)] if key else []),
                 content=body,
                 extensions={"timeout": timeout.as_dict()},
             )
@@ -75,10 +82,11 @@ class Attempts:
                 return Problem(reason="untrusted", detail=detail, outcome="refused")
             return no_answer(f"{url} did not answer: {error!r}")
         assert response is not None
-        has_outcome = response.status_code in (httpx.codes.OK, httpx.codes.PAYMENT_REQUIRED)
         try:
-            if has_outcome:
+            if response.status_code == httpx.codes.OK:
                 return model.model_validate_json(response.content)
+            if response.status_code == httpx.codes.PAYMENT_REQUIRED:
+                return _decline(Transfer.model_validate_json(response.content))
             return Problem.model_validate_json(response.content)
         except ValidationError:
             return no_answer(f"{url} gave HTTP {response.status_code}, but no teller's answer")
@@ -97,6 +105,11 @@ class Attempts:
 
 def no_answer(detail: str) -> Problem:
     return Problem(reason="no_answer", detail=detail, outcome="unknown", retry_after_ms=0)
+
+
+def _decline(transfer: Transfer) -> Problem:
+    """Whatever a write gives when it succeeds, it is declined as a transfer."""
+    return Problem(reason="declined", detail="declined", outcome="acknowledged", transfer=transfer)
 
 
 def _is_untrusted(error: httpx.RequestError) -> bool:

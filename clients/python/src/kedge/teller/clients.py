@@ -1,10 +1,10 @@
-"""The two clients. Each only carries out the steps of `Calls`."""
+"""The two clients. Each only carries out the steps of a call."""
 
 import asyncio
 import functools
 import ssl
 import time
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self
 
@@ -12,8 +12,11 @@ import httpx
 
 from ..closing import Closed, SharedSocket
 from ..connections import Connections
+from . import accounts, holds, payments
+from .answers import EventPage
 from .attempts import Steps, T
-from .calls import Calls
+from .caller import Caller
+from .events import Start, events, wait_for_events
 
 P = ParamSpec("P")
 
@@ -21,10 +24,10 @@ MAX_IDLE_CONNECTIONS = 256
 
 
 def _blocking(
-    call: Callable[Concatenate[Calls, P], Steps[T]],
+    call: Callable[Concatenate[Caller, P], Steps[T]],
 ) -> Callable[Concatenate["Teller", P], T]:
     def run(teller: "Teller", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        steps = call(teller._calls, *args, **kwargs)
+        steps = call(teller._caller, *args, **kwargs)
         try:
             step = next(steps)
             while True:
@@ -43,10 +46,10 @@ def _blocking(
 
 
 def _awaitable(
-    call: Callable[Concatenate[Calls, P], Steps[T]],
+    call: Callable[Concatenate[Caller, P], Steps[T]],
 ) -> Callable[Concatenate["AsyncTeller", P], Coroutine[Any, Any, T]]:
     async def run(teller: "AsyncTeller", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        steps = call(teller._calls, *args, **kwargs)
+        steps = call(teller._caller, *args, **kwargs)
         try:
             step = next(steps)
             while True:
@@ -85,17 +88,39 @@ class Teller:
         authority: str | Path | None = None,
         timeout: float = 30,
     ) -> None:
-        self._calls = Calls(url, token, timeout)
+        self._caller = Caller(url, token, timeout)
         self._connections = Connections(_tls(authority), token.strip(), None)
 
-    pay = _blocking(Calls.pay)
-    split = _blocking(Calls.split)
-    pay_batch = _blocking(Calls.pay_batch)
-    cancel = _blocking(Calls.cancel)
-    find = _blocking(Calls.find)
-    transfer = _blocking(Calls.transfer)
-    account = _blocking(Calls.account)
-    statement = _blocking(Calls.statement)
+    pay = _blocking(payments.pay)
+    split = _blocking(payments.split)
+    pay_batch = _blocking(payments.pay_batch)
+    sweep = _blocking(payments.sweep)
+    exchange = _blocking(payments.exchange)
+    refund = _blocking(payments.refund)
+    refunds = _blocking(payments.refunds)
+    cancel = _blocking(payments.cancel)
+    find = _blocking(payments.find)
+    transfer = _blocking(payments.transfer)
+    open_account = _blocking(accounts.open_account)
+    update_account = _blocking(accounts.update_account)
+    account = _blocking(accounts.account)
+    statement = _blocking(accounts.statement)
+    currencies = _blocking(accounts.currencies)
+    place_hold = _blocking(holds.place_hold)
+    capture = _blocking(holds.capture)
+    release = _blocking(holds.release)
+    hold = _blocking(holds.hold)
+    holds = _blocking(holds.holds)
+    events = _blocking(events)
+
+    def follow(
+        self, cursor: Start = None, *, buckets: str | None = None, limit: int = 1000
+    ) -> Iterator[EventPage]:
+        """Pages of `events` without end. It raises `ReadFailed` if no teller answers in time."""
+        while True:
+            page = _blocking(wait_for_events)(self, cursor, buckets, limit)
+            cursor = page.next
+            yield page
 
     def close(self) -> None:
         """Sends nothing more. A payment that needs another attempt raises `Unknown`."""
@@ -125,20 +150,42 @@ class AsyncTeller:
         authority: str | Path | None = None,
         timeout: float = 30,
     ) -> None:
-        self._calls = Calls(url, token, timeout)
+        self._caller = Caller(url, token, timeout)
         self._tls = _tls(authority)
         # Each has one connection. A shared pool would look at every connection for every request.
         self._idle: list[httpx.AsyncClient] = []
         self._is_closed = False
 
-    pay = _awaitable(Calls.pay)
-    split = _awaitable(Calls.split)
-    pay_batch = _awaitable(Calls.pay_batch)
-    cancel = _awaitable(Calls.cancel)
-    find = _awaitable(Calls.find)
-    transfer = _awaitable(Calls.transfer)
-    account = _awaitable(Calls.account)
-    statement = _awaitable(Calls.statement)
+    pay = _awaitable(payments.pay)
+    split = _awaitable(payments.split)
+    pay_batch = _awaitable(payments.pay_batch)
+    sweep = _awaitable(payments.sweep)
+    exchange = _awaitable(payments.exchange)
+    refund = _awaitable(payments.refund)
+    refunds = _awaitable(payments.refunds)
+    cancel = _awaitable(payments.cancel)
+    find = _awaitable(payments.find)
+    transfer = _awaitable(payments.transfer)
+    open_account = _awaitable(accounts.open_account)
+    update_account = _awaitable(accounts.update_account)
+    account = _awaitable(accounts.account)
+    statement = _awaitable(accounts.statement)
+    currencies = _awaitable(accounts.currencies)
+    place_hold = _awaitable(holds.place_hold)
+    capture = _awaitable(holds.capture)
+    release = _awaitable(holds.release)
+    hold = _awaitable(holds.hold)
+    holds = _awaitable(holds.holds)
+    events = _awaitable(events)
+
+    async def follow(
+        self, cursor: Start = None, *, buckets: str | None = None, limit: int = 1000
+    ) -> AsyncIterator[EventPage]:
+        """Pages of `events` without end. It raises `ReadFailed` if no teller answers in time."""
+        while True:
+            page = await _awaitable(wait_for_events)(self, cursor, buckets, limit)
+            cursor = page.next
+            yield page
 
     async def aclose(self) -> None:
         """Sends nothing more. A payment that needs another attempt raises `Unknown`."""

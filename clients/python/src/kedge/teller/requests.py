@@ -2,7 +2,8 @@
 
 import json
 import operator
-from collections.abc import Sequence
+import re
+from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field
 from datetime import datetime
 from typing import Literal, SupportsIndex
@@ -13,6 +14,9 @@ from ..errors import InvalidArgument
 from ..model import reference
 
 WaitFor = Literal["acknowledged", "final", "credited", "settled"]
+AccountRef = int | str
+"""An account's number, or `@` and its name."""
+Reference = str | bytes | UUID | None
 
 
 def new_key() -> str:
@@ -23,20 +27,32 @@ def new_key() -> str:
 class Leg:
     """One payee's part of a transfer. The `amount` is in minor units, such as cents."""
 
-    payee: int
+    payee: AccountRef
     amount: int
-    reference: str | bytes | UUID | None = None
+    reference: Reference = None
     """Up to 16 bytes, shown on both statements."""
+
+
+@dataclass(frozen=True)
+class Side:
+    """One of the two payments of an exchange."""
+
+    payer: AccountRef
+    payee: AccountRef
+    amount: int
+    currency: str | None
+    reference: Reference = None
 
 
 @dataclass(frozen=True)
 class TransferRequest:
     """One payment of a batch. It keeps its key, so sending the same object again is safe."""
 
-    payer: int
+    payer: AccountRef
     legs: Sequence[Leg]
     _: KW_ONLY
     key: str = field(default_factory=new_key)
+    currency: str | None = None
     metadata: object = None
     deadline: datetime | None = None
 
@@ -45,16 +61,51 @@ def encode(request: TransferRequest) -> bytes:
     """An item of a batch. It is encoded once, so that every attempt has the same content."""
     fields = {
         "key": check_name(request.key),
-        "from": digits(request.payer),
-        "legs": [_encode_leg(leg) for leg in request.legs],
-        "metadata": request.metadata,
-        "deadline": None if request.deadline is None else timestamp(request.deadline),
+        "from": account_text(request.payer),
+        "currency": request.currency,
+        "legs": [leg_fields(leg) for leg in request.legs],
     }
+    return to_json(fields | terms(request.metadata, request.deadline))
+
+
+def to_json(fields: Mapping[str, object]) -> bytes:
+    """Leaves out the fields that are None."""
+    given = {name: value for name, value in fields.items() if value is not None}
     try:
-        text = json.dumps(fields, ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+        text = json.dumps(given, ensure_ascii=False, allow_nan=False, separators=(",", ":"))
         return text.encode()
     except (TypeError, ValueError) as error:
-        raise InvalidArgument(f"the payment cannot be written as JSON: {error}") from None
+        raise InvalidArgument(f"the request cannot be written as JSON: {error}") from None
+
+
+def terms(metadata: object, deadline: datetime | None) -> dict[str, object]:
+    return {"metadata": metadata, "deadline": None if deadline is None else timestamp(deadline)}
+
+
+def account_text(account: AccountRef) -> str:
+    """Digits in a `str` may be a customer's name, and as a number they would pay a stranger."""
+    if isinstance(account, str) and account.startswith("@"):
+        return account
+    if isinstance(account, bool) or not isinstance(account, SupportsIndex):
+        raise InvalidArgument(f"an account is an int, or '@' and a name, not {account!r}")
+    return digits(account)
+
+
+def account_path(account: AccountRef) -> str:
+    return f"/v1/accounts/{segment(account_text(account))}"
+
+
+def part_text(amount: int | str) -> str | None:
+    """Only the word means everything, so that an amount that is None by mistake is refused."""
+    if not isinstance(amount, str):
+        return digits(amount)
+    if amount != "all":
+        raise InvalidArgument(f"an amount is an int of minor units, or 'all', not {amount!r}")
+    return None
+
+
+def owner_text(owner: str | bytes | None) -> str | None:
+    return owner.hex() if isinstance(owner, bytes) else owner
 
 
 def digits(value: int) -> str:
@@ -81,12 +132,26 @@ def segment(name: str) -> str:
     return quote(check_name(name), safe="", errors="surrogatepass")
 
 
-def _encode_leg(leg: Leg) -> dict[str, str]:
+def key_header(key: str) -> bytes:
+    """A header loses the spaces at its ends, and cannot hold control characters."""
+    if check_name(key).strip(" ") != key or re.search(r"[\x00-\x1f\x7f\ud800-\udfff]", key):
+        raise InvalidArgument(f"a key has no control character, or space at an end, as {key!r} has")
+    return key.encode()
+
+
+def reference_text(value: Reference) -> str | None:
+    return value if value is None or isinstance(value, str) else reference(value).hex()
+
+
+def leg_fields(leg: Leg) -> dict[str, object]:
     if not isinstance(leg, Leg):
         raise InvalidArgument(f"{leg!r} is not a Leg")
-    fields = {"to": digits(leg.payee), "amount": digits(leg.amount)}
-    if isinstance(leg.reference, str):
-        fields["reference"] = leg.reference
-    elif leg.reference is not None:
-        fields["reference"] = reference(leg.reference).hex()
-    return fields
+    to, amount = account_text(leg.payee), digits(leg.amount)
+    return {"to": to, "amount": amount, "reference": reference_text(leg.reference)}
+
+
+def side_fields(side: Side) -> dict[str, object]:
+    if not isinstance(side, Side):
+        raise InvalidArgument(f"{side!r} is not a Side")
+    fields = leg_fields(Leg(side.payee, side.amount, side.reference))
+    return fields | {"from": account_text(side.payer), "currency": side.currency}

@@ -1,0 +1,84 @@
+"""The calls that open, change and read accounts."""
+
+from datetime import datetime
+from typing import Literal
+from urllib.parse import urlencode
+
+from .answers import Account, Currency, CurrencyList, StatementPage
+from .attempts import Steps
+from .caller import Caller, Write, or_raise
+from .outcomes import Outcome
+from .requests import AccountRef, WaitFor, account_path, digits, owner_text, terms, timestamp
+
+
+def open_account(
+    caller: Caller,
+    name: str,
+    *,
+    currency: str | None = None,
+    owner: str | bytes | None = None,
+    metadata: object = None,
+    wait_for: WaitFor = "settled",
+    timeout: float | None = None,
+) -> Steps[Account]:
+    """Opens the account `@name`, or gives the one that has the name. The name is its key."""
+    fields = {"name": name, "currency": currency, "owner": owner_text(owner), "metadata": metadata}
+    outcome, write = Outcome[Account](None), Write("/v1/accounts", fields, wait_for, timeout)
+    yield from caller.attempt_write(outcome, Account, write)
+    return or_raise(outcome.of_write())
+
+
+def update_account(
+    caller: Caller,
+    account: AccountRef,
+    *,
+    frozen: bool | None = None,
+    closed: bool | None = None,
+    owner: str | bytes | None = None,
+    limit: int | None = None,
+    key: str | None = None,
+    metadata: object = None,
+    deadline: datetime | None = None,
+    wait_for: WaitFor = "settled",
+    timeout: float | None = None,
+) -> Steps[Account]:
+    """Freezes, closes or rekeys an account, or sets its overdraft limit: all of these or none."""
+    fields = {"frozen": frozen, "closed": closed, "owner": owner_text(owner)}
+    fields["limit"] = None if limit is None else digits(limit)
+    write = Write(
+        account_path(account), fields | terms(metadata, deadline), wait_for, timeout, "PATCH"
+    )
+    return caller.write(Account, write, key)
+
+
+def currencies(caller: Caller, *, timeout: float | None = None) -> Steps[tuple[Currency, ...]]:
+    """Every currency. A call that names none means the first."""
+    return (yield from caller.read(CurrencyList, "/v1/currencies", timeout)).currencies
+
+
+def account(caller: Caller, account: AccountRef, *, timeout: float | None = None) -> Steps[Account]:
+    """An account as it stands."""
+    return caller.read(Account, account_path(account), timeout)
+
+
+def statement(
+    caller: Caller,
+    account: AccountRef,
+    cursor: str | None = None,
+    *,
+    limit: int = 100,
+    order: Literal["asc", "desc"] = "asc",
+    since: datetime | None = None,
+    before: datetime | None = None,
+    timeout: float | None = None,
+) -> Steps[StatementPage]:
+    """A page of up to 1,000 lines. For the next, repeat the call with its `next` as `cursor`."""
+    query = {"limit": digits(limit), "order": order}
+    if cursor is not None:
+        query["from"] = cursor
+    if since is not None:
+        query["since"] = timestamp(since)
+    if before is not None:
+        query["before"] = timestamp(before)
+    path = f"{account_path(account)}/statement?{urlencode(query)}"
+    return caller.read(StatementPage, path, timeout)
