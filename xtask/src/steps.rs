@@ -133,7 +133,7 @@ fn pytest(shell: &Shell, folder: &str) -> Result<()> {
     shell.run(&format!(".venv/bin/python -m pytest -p no:cacheprovider {folder}"))
 }
 
-/// The Python client and its shop, as pip installs them from a wheel that it builds.
+/// The Python client and its marketplace, as pip installs them from a wheel that it builds.
 fn python(shell: &Shell) -> Result<()> {
     shell.run(".venv/bin/pip install --quiet --no-index --no-build-isolation clients/python/")?;
     pytest(shell, "clients/python")
