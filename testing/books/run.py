@@ -51,7 +51,7 @@ class Run(ExitStack):
         flags = ["--cluster", str(self.folder / "cluster.toml"), "--timeout", str(PATIENCE)]
         return subprocess.check_output([self.kedge, *map(str, words), *flags], text=True)
 
-    def send(self, method: str, path: str, body: dict[str, Any]) -> dict[str, Any]:
+    def send(self, method: str, path: str, body: dict[str, Any] | None = None) -> dict[str, Any]:
         """Sends the same request with the same key, to any teller, until it has an answer."""
         headers = {"Authorization": f"Bearer {self.token}", "Idempotency-Key": os.urandom(9).hex()}
         deadline = time.monotonic() + PATIENCE

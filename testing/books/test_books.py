@@ -19,6 +19,9 @@ from run import Run
 from journal import journal
 
 DOLLARS = [str(it) for it in range(1, 13)]
+EUROS = [f"@euro-{it}" for it in range(8)]
+#: Each lends in its currency.
+FLOATS = {"USD": "@float:USD", "EUR": "@float:EUR"}
 #: What a journal would take for a posting, a directive, a date or a tag.
 METADATA = [
     "x\n    accounts:1  5 USD\n    equity:genesis",
@@ -28,22 +31,90 @@ METADATA = [
 REFERENCES = ["a;b  = 5", "date:1/1", "(x) | y"]
 
 
+def open_accounts(run):
+    issuers = {it["code"]: it["issuer"] for it in run.send("GET", "/v1/currencies")["currencies"]}
+    issuers["USD"] = "20"
+
+    def open_one(account, currency):
+        run.send("POST", "/v1/accounts", {"name": account[1:], "currency": currency})
+        funds = {"from": issuers[currency], "to": account, "amount": "90000", "currency": currency}
+        assert run.send("POST", "/v1/transfers", funds)["status"] == "credited"
+
+    with ThreadPoolExecutor(10) as pool:
+        list(pool.map(open_one, [*FLOATS.values(), *EUROS], [*FLOATS, *["EUR"] * len(EUROS)]))
+
+
+class Trader:
+    """Keeps the answers that say how a transfer ended."""
+
+    def __init__(self, run, seed):
+        self.run, self.seed, self.dice, self.answers = run, seed, random.Random(seed), []
+
+    def send(self, path, method="POST", **body):
+        answer = self.run.send(
+            method, f"/v1/{path}", body | {"metadata": self.dice.choice(METADATA)}
+        )
+        self.answers += [answer] if "legs" in answer else []
+        return answer
+
+    def leg(self, to):
+        amount, reference = str(self.dice.randrange(2, 900)), self.dice.choice(REFERENCES)
+        return {"to": to, "amount": amount, "reference": reference}
+
+    def parties(self, currency=None):
+        currency = currency or self.dice.choice(["USD", "EUR"])
+        payer, *payees = self.dice.sample({"USD": DOLLARS, "EUR": EUROS}[currency], 3)
+        return {"from": payer, "currency": currency}, [self.leg(it) for it in payees]
+
+    def pay(self):
+        source, legs = self.parties()
+        odd = {0: {"to": str(5000 + self.dice.randrange(3))}, 1: {"amount": str(10**15)}}
+        change = odd.get(self.dice.randrange(8))
+        legs = [legs[0] | change] if change else legs[: self.dice.randint(1, 2)]
+        self.send("transfers", **source, legs=legs)
+
+    def pay_nobody(self):
+        """One of these two lives on another shard than the payer, so its money comes back."""
+        for payee in ("5000", "5001"):
+            self.send("transfers", **self.parties()[0], legs=[self.leg(payee)])
+
+    def sell(self):
+        source, legs = self.parties()
+        hold = self.send("holds", **source, to=legs[0]["to"], amount="2000")
+        sale = self.send(f"holds/{hold['id']}/capture", legs=legs)
+        self.send(f"transfers/{sale['id']}/refunds", leg=1, amount="1")
+
+    def hold(self):
+        """The release races with the expiry."""
+        source, legs = self.parties()
+        hold = self.send("holds", **source, **legs[0], expires_in_s=1)
+        self.send(f"holds/{hold['id']}/release")
+
+    def exchange(self):
+        sell, buy = (source | legs[0] for source, legs in map(self.parties, ("USD", "EUR")))
+        self.send("exchanges", sell=sell, buy=buy)
+
+    def overdraw(self):
+        source, legs = self.parties()
+        name = f"debtor-{self.seed}-{len(self.answers)}"
+        debtor = self.send("accounts", name=name, currency=source["currency"])["id"]
+        self.send(f"accounts/{debtor}", "PATCH", limit="1000")
+        self.send("transfers", **source | {"from": debtor}, **legs[0])
+        self.send(f"accounts/{debtor}", "PATCH", limit="0")
+
+
 def trade(run, seed, is_done):
-    """Gives the answers that say how a transfer ended."""
-    dice, answers = random.Random(seed), []
-    while not is_done.is_set():
-        payer, *payees = dice.sample([*DOLLARS], 3)
-        legs = [
-            {"to": to, "amount": str(dice.randrange(1, 900)), "reference": dice.choice(REFERENCES)}
-            for to in payees[: dice.randint(1, 2)]
-        ]
-        odd = {0: {"to": str(5000 + dice.randrange(3))}, 1: {"amount": str(10**15)}}
-        if change := odd.get(dice.randrange(12)):
-            legs = [legs[0] | change]
-        body = {"from": payer, "legs": legs, "metadata": dice.choice(METADATA)}
-        answers.append(run.send("POST", "/v1/transfers", body))
+    """Each trader starts at another kind of deal, so that even a short run has them all."""
+    trader = Trader(run, seed)
+    deals = [trader.sell, trader.hold, trader.exchange, trader.overdraw, trader.pay_nobody]
+    for deal in itertools.islice(itertools.cycle(deals), seed, None):
+        if is_done.is_set():
+            break
+        deal()
+        trader.pay()
+        trader.pay()
         time.sleep(0.1)
-    return answers
+    return trader.answers
 
 
 def hurt(run):
@@ -80,6 +151,7 @@ def books(tmp_path_factory):
         is_done = threading.Event()
         run.callback(is_done.set)
         consumer = pool.submit(run.consume)
+        open_accounts(run)
         traders = [pool.submit(trade, run, seed, is_done) for seed in range(8)]
         heights = [0, *hurt(run)]
         is_done.set()
@@ -110,7 +182,11 @@ def test_hledger_accepts_the_events_at_every_height_that_was_exported(books):
     kinds = Counter(it["type"] for it in books.events if "change" in it["data"])
     print(kinds, sorted(books.exports))
     assert kinds["transfer.credited"] > 50
-    assert {"transfer.returned", "currency.issued"} <= kinds.keys()
+    assert {"transfer.returned", "currency.issued", "hold.placed", "hold.released"} <= kinds.keys()
+    assert {"credit_line.debited", "credit_line.credited"} <= kinds.keys()
+    paid = [it for it in books.answers if it["status"] == "credited"]
+    assert {it.get("kind") for it in paid} == {None, "capture", "refund", "exchange"}
+    assert {"USD", "EUR"} <= {it.get("currency") for it in paid}
     checked = hledger(books.events, books.exports, "check")
     assert checked.returncode == 0, checked.stderr
 
@@ -123,13 +199,15 @@ def test_each_answer_has_its_events_with_its_metadata_and_each_debit_comes_first
     told = {}
     for event in (it for it in books.events if it["type"].startswith("transfer.")):
         data, kind = event["data"], event["type"].removeprefix("transfer.")
-        told.setdefault((data["transfer"], data["leg"]), []).append((kind, data.get("metadata")))
+        about = data.get("metadata"), data.get("refund_of")
+        told.setdefault((data["transfer"], data["leg"]), []).append((kind, *about))
     for answer in books.answers:
+        about = answer["metadata"], answer.get("refund_of")
         if answer["status"] == "declined":
-            assert told[answer["id"], answer["leg"]] == [("declined", answer["metadata"])]
+            assert told[answer["id"], answer["leg"]] == [("declined", *about)]
             continue
         for index, leg in enumerate(answer["legs"]):
-            wanted = [(kind, answer["metadata"]) for kind in ("debited", leg["status"])]
+            wanted = [(kind, *about) for kind in ("debited", leg["status"])]
             assert told[answer["id"], index] == wanted
 
 

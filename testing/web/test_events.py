@@ -138,12 +138,18 @@ def test_a_start_that_would_skip_events_is_refused(teller):
     assert summary(page(teller, foreign)) == (409, "restored_ledger")
 
 
-def test_readers_past_the_limit_are_refused_while_payments_go_on(teller):
-    streams = []
-    while (stream := follow(teller, "now")).ok:
-        streams.append(stream)
-        assert len(streams) <= 256
-    assert (summary(stream), len(streams) > 250) == ((429, "overloaded"), True)
+def test_readers_past_a_tokens_share_are_refused_while_others_read_and_pay(ledger, teller):
+    command = [KEDGE, "teller", "token", "events", "--config", ledger.folder / "teller"]
+    streams, shares = [], []
+    while not shares or shares[-1]:
+        greedy = Teller(teller.url, subprocess.check_output(command, text=True).strip())
+        before = len(streams)
+        while (stream := follow(greedy, "now")).ok:
+            streams.append(stream)
+            assert len(streams) <= 256
+        assert summary(stream) == (429, "overloaded")
+        shares.append(len(streams) - before)
+    assert (shares[0] <= 128, shares[1] > 60, len(streams) > 250) == (True, True, True)
     assert teller.pay(14, 15, 1).json()["status"] == "credited"
     for stream in streams:
         stream.close()

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use kedge_ledger::{AccountId, Currency, Genesis, Issue, LedgerId, Leg, OrderId, Transfer};
 use kedge_service::{Alteration, Fact, Mark};
-use kedge_teller::TransferId;
+use kedge_teller::{HoldId, Marked, TransferId, refunded_leg};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
@@ -41,7 +41,8 @@ struct Data<'a> {
     amount: Option<Number<u64>>,
     reference: Option<String>,
     reason: Option<String>,
-    hold: Option<Text<Marked<String>>>,
+    hold: Option<Text<Marked<HoldId>>>,
+    refund_of: Option<Text<Marked<TransferId>>>,
     expires_at: Option<Text<jiff::Timestamp>>,
     owner: Option<String>,
     limit: Option<Number<u64>>,
@@ -53,9 +54,6 @@ struct Text<T>(T);
 
 /// A whole number as a string, since JavaScript would round it.
 struct Number<T>(T);
-
-/// An id. On a restored ledger, it ends with that ledger's mark.
-struct Marked<T>(T, Option<Mark>);
 
 impl Wording {
     /// For the ledger that begins with `genesis`, and has these currencies.
@@ -80,7 +78,7 @@ impl Wording {
                 account: Some(Number(event.account.get())),
                 anchored_height: event.position.anchored().0,
                 change: event.change().map(Number),
-                metadata: event.cause.as_ref().and_then(|it| metadata_as_json(&it.metadata)),
+                metadata: event.cause.as_ref().and_then(|it| decode_metadata(&it.metadata)),
                 ..self.particulars(event)
             },
         };
@@ -92,6 +90,11 @@ impl Wording {
         let id = |id| Some(Text(Marked(id, self.mark)));
         let first = cause.and_then(|cause| cause.first).map(TransferId::Nonce);
         let key = || cause.and_then(|cause| id(TransferId::Key(cause.key)));
+        // Any signer can set a second key. What does not go back to the leg's payer is no refund.
+        let refund_of = |payee| {
+            let leg = refunded_leg(cause?.second_key?).filter(|leg| leg.payer == payee)?;
+            id(TransferId::Nonce(leg))
+        };
         let reason = |why: kedge_ledger::Decline| Some(why.to_string().replace(' ', "_"));
         match event.fact {
             Fact::Paid(it) | Fact::Sent(it) | Fact::Credited(it) | Fact::Returned(it) => Data {
@@ -100,6 +103,7 @@ impl Wording {
                 hold: cause
                     .and_then(|cause| cause.released)
                     .map(|(payer, it)| self.hold(payer, it)),
+                refund_of: refund_of(it.payee),
                 ..self.payment(leg_of(it))
             },
             Fact::Declined(it, why) => Data {
@@ -112,6 +116,7 @@ impl Wording {
                 transfer: key(),
                 leg: Some(event.leg),
                 reason: reason(why),
+                refund_of: leg.and_then(|leg| refund_of(leg.payee)),
                 ..leg.map(|leg| self.payment(leg)).unwrap_or_default()
             },
             Fact::Cancelled(it) => Data { transfer: id(TransferId::Nonce(it)), ..Data::default() },
@@ -162,13 +167,14 @@ impl Wording {
         self.codes.get(&currency).map(String::as_str).or(unknown)
     }
 
-    fn hold(&self, payer: AccountId, hold: OrderId) -> Text<Marked<String>> {
-        Text(Marked(format!("{payer}-{}-{}", hold.payer, hold.nonce), self.mark))
+    fn hold(&self, payer: AccountId, hold: OrderId) -> Text<Marked<HoldId>> {
+        Text(Marked(HoldId { payer, hold }, self.mark))
     }
 }
 
-/// A program that signs its own requests can put any bytes there. Those are shown as text.
-fn metadata_as_json(bytes: &[u8]) -> Option<Value> {
+/// A request's metadata as JSON. A program that signs its own can put any bytes there, and those
+/// are shown as text.
+pub fn decode_metadata(bytes: &[u8]) -> Option<Value> {
     let as_text = |_| String::from_utf8_lossy(bytes).into_owned().into();
     (!bytes.is_empty()).then(|| serde_json::from_slice(bytes).unwrap_or_else(as_text))
 }
@@ -191,12 +197,5 @@ impl<T: fmt::Display> Serialize for Text<T> {
 impl<T: itoa::Integer> Serialize for Number<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         serializer.serialize_str(itoa::Buffer::new().format(self.0))
-    }
-}
-
-impl<T: fmt::Display> fmt::Display for Marked<T> {
-    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.fmt(out)?;
-        self.1.map_or(Ok(()), |Mark(mark)| write!(out, "-r{mark:016x}"))
     }
 }

@@ -39,7 +39,7 @@ mod stream;
 pub use cursor::{Position, Start};
 pub use error::Error;
 pub use event::{Buckets, Event, Filter, Kind};
-pub use json::Wording;
+pub use json::{Wording, decode_metadata};
 pub use ledger::Ledger;
 pub use merge::Horizon;
 pub use reader::Reader;

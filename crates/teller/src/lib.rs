@@ -31,6 +31,7 @@ mod lanes;
 mod leader;
 pub mod limits;
 mod lookup;
+mod marked;
 mod procedure;
 mod queue;
 mod submit;
@@ -45,6 +46,7 @@ pub use calls::{Answers, CallId};
 pub use content::Content;
 pub use kind::{Kind, refunded_leg};
 pub use lanes::{Custodian, Keyring};
+pub use marked::{Marked, OtherLedger};
 pub use procedure::{
     Capture, Change, CreditLine, Ending, FoundLeg, HoldId, HoldReport, Keyed, LegId, NewAccount,
     Refund, Refunds, Till, account_name,

@@ -17,17 +17,18 @@ use kedge_events::{Error, Event, Filter, Ledger, Reader, Start, Stream, Wording}
 use serde::Deserialize;
 use tokio::{
     runtime::{self, Runtime},
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
+    sync::{mpsc, watch},
     task::JoinSet,
     time::{Instant, sleep, sleep_until, timeout_at},
 };
 
-use super::{Caller, JSON, Problem, Reason};
+use super::{
+    Caller, JSON, Problem, Reason,
+    places::{Place, Places},
+};
 use crate::ConfigError;
 
 const THREADS: usize = 2;
-/// The most streams and pages at once. A further one is refused.
-const MAX_READERS: usize = 256;
 const DEFAULT_EVENTS: usize = 100;
 const MAX_EVENTS: usize = 10_000;
 /// A page takes no further events once it is this long.
@@ -47,7 +48,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 pub(crate) struct Events {
     runtime: Option<Runtime>,
     stream: Arc<Stream<Ledger>>,
-    places: Arc<Semaphore>,
+    places: Places,
     is_stopping: watch::Sender<bool>,
 }
 
@@ -62,7 +63,7 @@ struct Parameters {
 /// A page keeps its reader's place until it has been sent, so that unread pages cannot pile up.
 struct Page {
     bytes: Vec<u8>,
-    _place: OwnedSemaphorePermit,
+    _place: Place,
 }
 
 impl Events {
@@ -84,7 +85,7 @@ impl Events {
         Ok(Self {
             runtime: Some(runtime),
             stream: Stream::of(client),
-            places: Arc::new(Semaphore::new(MAX_READERS)),
+            places: Places::default(),
             is_stopping: watch::Sender::new(false),
         })
     }
@@ -92,13 +93,6 @@ impl Events {
     /// Ends every stream. Their consumers go on at another teller.
     pub(crate) fn stop(&self) {
         self.is_stopping.send_replace(true);
-    }
-
-    fn take_place(&self) -> Result<OwnedSemaphorePermit, Problem> {
-        self.places.clone().try_acquire_owned().map_err(|_| {
-            let detail = format!("this teller has {MAX_READERS} readers of events already");
-            Problem::new(Reason::Overloaded, detail)
-        })
     }
 
     /// Runs `work` on the readers' threads, until the result is dropped.
@@ -150,7 +144,7 @@ pub(super) async fn page(caller: Caller) -> Result<Response, Problem> {
     if !(1..=MAX_EVENTS).contains(&limit) {
         return Err(Problem::malformed(format!("`limit` must be from 1 to {MAX_EVENTS}")));
     }
-    let (place, stream) = (events.take_place()?, events.stream.clone());
+    let (place, stream) = (events.places.take(caller.permit.id)?, events.stream.clone());
     let bytes = events.run(async move { fill_page(&stream, start, filter, limit).await }).await?;
     let body = Bytes::from_owner(Page { bytes, _place: place });
     Ok(([(header::CONTENT_TYPE, JSON)], body).into_response())
@@ -197,7 +191,7 @@ pub(super) async fn follow(caller: Caller) -> Result<Response, Problem> {
     let ((start, filter, None), events) = (caller.selection()?, &caller.app.events) else {
         return Err(Problem::malformed("a stream takes no `limit`"));
     };
-    let (place, stream) = (events.take_place()?, events.stream.clone());
+    let (place, stream) = (events.places.take(caller.permit.id)?, events.stream.clone());
     // Missing history gets its status, which stops a browser from connecting again and again.
     let begin = async move {
         let mut reader = stream.open(start, filter).await?;

@@ -1,11 +1,11 @@
 //! The values that are written as strings, and the rules for each.
 
-use std::{borrow::Cow, fmt, marker::PhantomData, str::FromStr, time::Duration};
+use std::{fmt, marker::PhantomData, time::Duration};
 
 use jiff::{SignedDuration, civil, fmt::temporal::Pieces};
 use kedge_ledger::{AccountId, AccountName, Amount, Key, PublicKey, Reference, Timestamp};
-use kedge_service::{Mark, Naming};
-use kedge_teller::{HoldId, TransferId, WaitFor, account_name};
+use kedge_service::Naming;
+use kedge_teller::{HoldId, Marked, OtherLedger, TransferId, WaitFor, account_name};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::Value;
 
@@ -145,23 +145,9 @@ impl Field for Timestamp {
     }
 }
 
-/// An id as callers have it. On a restored ledger, it ends with that ledger's mark.
-#[derive(Clone, Copy)]
-pub(super) struct Marked<T>(pub(super) T, pub(super) Option<Mark>);
-
-impl<T: FromStr> Marked<T> {
-    /// The id, if it is that of the ledger with this `mark`.
-    pub(super) fn on(self, mark: Option<Mark>) -> Result<T, Problem> {
-        let detail = "that id is from before a restore, or is another ledger's";
-        if self.1 == mark { Ok(self.0) } else { Err(Problem::new(Reason::RestoredLedger, detail)) }
-    }
-
-    fn read(text: &str) -> Option<Self> {
-        let Some((id, digits)) = text.split_once("-r") else {
-            return Some(Self(text.parse().ok()?, None));
-        };
-        let mark = Mark(u64::from_be_bytes(hex::FromHex::from_hex(digits).ok()?));
-        Some(Self(id.parse().ok()?, Some(mark)))
+impl From<OtherLedger> for Problem {
+    fn from(error: OtherLedger) -> Self {
+        Self::new(Reason::RestoredLedger, error)
     }
 }
 
@@ -209,12 +195,7 @@ impl Serialize for Text<Amount> {
 
 impl<T: fmt::Display> Serialize for Text<Marked<T>> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match &self.0 {
-            Marked(id, None) => serializer.collect_str(id),
-            Marked(id, Some(Mark(mark))) => {
-                serializer.collect_str(&format_args!("{id}-r{mark:016x}"))
-            }
-        }
+        serializer.collect_str(&self.0)
     }
 }
 
@@ -288,12 +269,6 @@ pub(super) fn encode_metadata(metadata: Option<Value>) -> Result<Vec<u8>, Proble
     }
     value.sort_all_objects();
     serde_json::to_vec(&value).map_err(Problem::malformed)
-}
-
-/// A program that signs its own requests can put any bytes there. Those are shown as text.
-pub(super) fn decode_metadata(bytes: &[u8]) -> Option<Value> {
-    let as_text = |_| Cow::into_owned(String::from_utf8_lossy(bytes)).into();
-    (!bytes.is_empty()).then(|| serde_json::from_slice(bytes).unwrap_or_else(as_text))
 }
 
 fn has_inexact_number(value: &Value) -> bool {

@@ -3,17 +3,18 @@
 use std::time::Duration;
 
 use axum::{http::StatusCode, response::Response};
+use kedge_events::decode_metadata;
 use kedge_ledger::{AccountId, Amount, Currency, Leg, Reference, ScopedKey};
 use kedge_service::{Hold, Mark, Naming};
 use kedge_teller::{
-    Answer, Capture, Ending, HoldId, HoldReport, Status, Task, Transfer, TransferId,
+    Answer, Capture, Ending, HoldId, HoldReport, Marked, Status, Task, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::{
     Caller, Problem,
-    fields::{Code, Marked, Text, decode_metadata, page_limit, rfc_3339},
+    fields::{Code, Text, page_limit, rfc_3339},
     respond,
     transfers::LegRequest,
     views::TRANSFER_BYTES,
@@ -194,7 +195,7 @@ impl Caller {
     async fn hold_in_path(&mut self) -> Result<HoldId, Problem> {
         let Text(id) = self.path::<Text<Marked<HoldId>>>().await?;
         self.subject(id.0.payer.into()).await?;
-        id.on(self.app.mark())
+        Ok(id.on(self.app.mark())?)
     }
 
     /// Shows the hold that a write made or released.

@@ -4,6 +4,7 @@ mod accounts;
 mod events;
 mod fields;
 mod holds;
+mod places;
 mod problem;
 mod reads;
 mod refunds;

@@ -1,12 +1,9 @@
 //! Reading what came of a key or a transfer.
 
 use axum::response::Response;
-use kedge_teller::{Answer, Failure, Task, TransferId};
+use kedge_teller::{Answer, Failure, Marked, Task, TransferId};
 
-use super::{
-    Caller, Problem,
-    fields::{Marked, Text},
-};
+use super::{Caller, Problem, fields::Text};
 
 pub(super) async fn key(mut caller: Caller) -> Result<Response, Problem> {
     let task = Task::read_key(caller.scoped_key().await?, false);

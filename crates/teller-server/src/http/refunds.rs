@@ -2,12 +2,12 @@
 
 use axum::{http::StatusCode, response::Response};
 use kedge_ledger::{AccountId, Amount, MAX_STEPS, Reference, ScopedKey};
-use kedge_teller::{Answer, Failure, FoundLeg, LegId, Refund, Task, TransferId};
+use kedge_teller::{Answer, Failure, FoundLeg, LegId, Marked, Refund, Task, TransferId};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Caller, Problem,
-    fields::{Marked, Text},
+    fields::Text,
     respond,
     views::{TRANSFER_BYTES, TransferView},
     writes::write_request,

@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::{http::StatusCode, response::Response};
 use kedge_ledger::{AccountId, Amount, Currency, Delivery, Receipt, Record, Transfer};
 use kedge_service::{Line, Mark, Selection};
-use kedge_teller::{Answer, Call, Task, Till, TransferId};
+use kedge_teller::{Answer, Call, Marked, Task, Till, TransferId};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Caller, Problem,
-    fields::{Marked, Text, page_limit, rfc_3339},
+    fields::{Text, page_limit, rfc_3339},
     respond,
     views::TRANSFER_BYTES,
 };

@@ -1,11 +1,12 @@
 //! A transfer as callers see it.
 
+use kedge_events::decode_metadata;
 use kedge_ledger::{AccountId, Amount, Decline};
-use kedge_teller::{Content, HoldId, Kind, LegStatus, Status, Transfer, TransferId};
+use kedge_teller::{Content, HoldId, Kind, LegStatus, Marked, Status, Transfer, TransferId};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
-use super::fields::{Marked, Text, decode_metadata};
+use super::fields::Text;
 use crate::directory::Currencies;
 
 /// Room for a transfer with one leg, a key and a reference.
