@@ -91,8 +91,8 @@ class Trader:
         self.send(f"holds/{hold['id']}/release")
 
     def exchange(self):
-        sell, buy = (source | legs[0] for source, legs in map(self.parties, ("USD", "EUR")))
-        self.send("exchanges", sell=sell, buy=buy)
+        sell, buy = (source | legs[0] for source, legs in map(self.parties, ("EUR", "USD")))
+        self.send("exchanges", sell=sell, buy=buy | {"from": FLOATS["USD"]})
 
     def overdraw(self):
         source, legs = self.parties()
