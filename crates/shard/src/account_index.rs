@@ -60,10 +60,42 @@ impl AccountIndex {
         index
     }
 
+    /// Builds the trees from whole lists, which is several times quicker than a line at a time.
     pub(crate) fn add_bucket(&mut self, id: BucketId, accounts: &Residents) {
+        let (mut names, mut live, mut ended) = (Vec::new(), Vec::new(), Vec::new());
         for (slot, account) in accounts.with_terms() {
-            self.update(at(id, slot), &account);
+            names.extend(self.name_line(at(id, slot), &account));
+            match Live::kept_by(at(id, slot), &account) {
+                Some(hold) => live.push((slot, hold)),
+                None if account.terms.role.is_hold() => ended.push(slot),
+                None => {}
+            }
         }
+        if names.is_empty() && live.is_empty() && ended.is_empty() {
+            return;
+        }
+        let mut table = HashTable::with_capacity(names.len());
+        names
+            .into_iter()
+            .for_each(|line| _ = table.insert_unique(spread(line.0), line, |it| spread(it.0)));
+        let mut expiries =
+            Vec::from_iter(live.iter().map(|&(slot, it)| (it.expires, at(id, slot))));
+        expiries.sort_unstable();
+        self.by_expiry.extend(expiries);
+
+        let mut lines = Vec::from_iter(live.iter().map(|&(slot, it)| (it.payer, slot, it.amount)));
+        lines.sort_unstable();
+        let sum = |own: &[(Slot, Slot, Amount)]| {
+            (own[0].0, Amount(own.iter().fold(0, |sum, it| it.2.0.saturating_add(sum))))
+        };
+        let bucket = Bucket {
+            names: table,
+            live: live.into_iter().collect(),
+            by_payer: lines.iter().map(|&(payer, slot, _)| (payer, slot)).collect(),
+            held: lines.chunk_by(|left, right| left.0 == right.0).map(sum).collect(),
+            ended: ended.into_iter().collect(),
+        };
+        self.buckets.insert(id, bucket);
     }
 
     pub(crate) fn remove_bucket(&mut self, id: BucketId) {
@@ -75,8 +107,7 @@ impl AccountIndex {
     /// Takes in an account as it is now. A name never changes, and a hold's account stays one.
     pub(crate) fn update(&mut self, id: AccountId, account: &Account) {
         let slot = id.slot();
-        if let Some(name) = account.terms.name.filter(|name| name.bucket() == id.bucket()) {
-            let line = (self.fingerprint(name), slot);
+        if let Some(line) = self.name_line(id, account) {
             let names = &mut self.buckets.entry(id.bucket()).or_default().names;
             names.entry(spread(line.0), |it| *it == line, |it| spread(it.0)).or_insert(line);
         }
@@ -87,9 +118,9 @@ impl AccountIndex {
         if let Some(before) = bucket.remove_hold(slot) {
             self.by_expiry.remove(&(before.expires, id));
         }
-        if let Some(Hold { payer, amount, expires, .. }) = Hold::kept_by(id, account) {
-            bucket.add_hold(slot, Live { payer: payer.slot(), amount, expires });
-            self.by_expiry.insert((expires, id));
+        if let Some(hold) = Live::kept_by(id, account) {
+            bucket.add_hold(slot, hold);
+            self.by_expiry.insert((hold.expires, id));
         }
     }
 
@@ -150,8 +181,20 @@ impl AccountIndex {
         self.buckets.values().map(of).sum()
     }
 
+    fn name_line(&self, id: AccountId, account: &Account) -> Option<(u32, Slot)> {
+        let name = account.terms.name.filter(|name| name.bucket() == id.bucket())?;
+        Some((self.fingerprint(name), id.slot()))
+    }
+
     fn fingerprint(&self, name: AccountName) -> u32 {
         self.hasher.hash_one(name) as u32
+    }
+}
+
+impl Live {
+    fn kept_by(id: AccountId, account: &Account) -> Option<Self> {
+        let Hold { payer, amount, expires, .. } = Hold::kept_by(id, account)?;
+        Some(Self { payer: payer.slot(), amount, expires })
     }
 }
 
