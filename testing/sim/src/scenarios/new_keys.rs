@@ -147,6 +147,8 @@ fn a_block_that_an_old_key_has_endorsed_is_proved_again(mode: Mode) -> Check {
     let proofs = run.count(Counter::ProofsMade);
 
     run.give_key(signer)?;
+    // One of those followers now leads, and the old leader later replays what that has anchored.
+    run.cut_power(&[main])?;
     run.world.network.heal();
     run.await_arrival(sent)?;
     assert!(run.count(Counter::ProofsMade) > proofs, "the old key's endorsement counted");
