@@ -24,6 +24,8 @@ In place of the simulator, the write is cut at every operation on the simulated 
 
 ## How it is tested, and what that leaves open
 
+[Entry 188](188-a-real-roll.md) has since replaced what follows with two real builds.
+
 There is no level 3 yet. A debug build claims one if `KEDGE_TEST_NEXT_LEVEL` is set, so one binary plays both builds. A setting would have let a user raise a real ledger to a level that means nothing.
 `crates/cli/tests/cli/levels.rs` runs these under cross-shard payments, each of which must be credited once:
 
