@@ -14,6 +14,7 @@ use crate::{
     checkpoint::{CheckpointOutcome, Served},
     history::Stepped,
     key_lookups::LookedUp,
+    stored::StoreOutcome,
 };
 
 /// The jobs of one lane run one at a time, in order. The host bounds how many it hands out.
@@ -43,6 +44,14 @@ pub enum Lane {
     ReaderQuery,
     /// Looking idempotency keys up.
     Keys,
+    /// Storing sealed blocks in the object store, while their candidates wait.
+    StoreSealed,
+    /// Storing final blocks there.
+    StoreFinal,
+    /// Checking that store, and evicting what it has.
+    Offload,
+    /// Reading from it for clients.
+    StoreQuery,
 }
 
 /// Some work, with all that it needs.
@@ -124,6 +133,13 @@ pub(crate) enum DiskOutcome {
     Archive(ArchiveOutcome),
     Checkpoint(CheckpointOutcome),
     Served(Seat, Served),
+    Store(StoreOutcome),
+}
+
+impl From<StoreOutcome> for Outcome {
+    fn from(outcome: StoreOutcome) -> Self {
+        DiskOutcome::Store(outcome).into()
+    }
 }
 
 impl From<DiskOutcome> for Outcome {

@@ -20,6 +20,8 @@ use crate::{
 const MAX_WAITING_KEYS: usize = 1 << 18;
 /// Status checks and deep lookups are refused once so many do.
 const MAX_KEYS_BEFORE_A_CHECK: usize = 1 << 16;
+/// A lookup that needs the object store is refused once so many keys wait for that.
+const MAX_STORED_KEYS: usize = 256;
 /// What a lookup counts as at least, since even one key takes a job and may take a read.
 const LEAST_KEYS: usize = 16;
 
@@ -28,6 +30,7 @@ pub(crate) struct KeyLookups {
     first_homes: BucketMap,
     window_blocks: u64,
     waiting_keys: usize,
+    stored_keys: usize,
 }
 
 /// How far back a lookup searches.
@@ -41,12 +44,13 @@ pub(crate) enum Depth {
 pub(crate) struct LookedUp {
     pub(crate) id: RequestId,
     weight: usize,
+    is_in_store: bool,
     report: Result<KeyReport, Refusal>,
 }
 
 impl KeyLookups {
     pub(crate) fn new(history: Arc<History>, first_homes: BucketMap, window_blocks: u64) -> Self {
-        Self { history, first_homes, window_blocks, waiting_keys: 0 }
+        Self { history, first_homes, window_blocks, waiting_keys: 0, stored_keys: 0 }
     }
 
     /// The last block that no lookup needs any more.
@@ -76,6 +80,12 @@ impl KeyLookups {
         if chain.is_in_doubt() {
             return outlet.refuse(id, Refusal::CatchingUp);
         }
+        if let Depth::Deep { since } = depth {
+            let own = since.filter(|(shard, _)| *shard == chain.shard());
+            if self.history.has_stored_keys_from(own.map_or(1, |(_, height)| height.0)) {
+                return self.start_in_store(outlet, chain, id, DeepLookup { lookup, since });
+            }
+        }
         let is_check = lookup.fresh || matches!(depth, Depth::Deep { .. });
         let limit = if is_check { MAX_KEYS_BEFORE_A_CHECK } else { MAX_WAITING_KEYS };
         if self.waiting_keys >= limit {
@@ -95,13 +105,36 @@ impl KeyLookups {
             Outcome::LookedUp(LookedUp {
                 id,
                 weight,
+                is_in_store: false,
                 report: search.finish(&*history, &first_homes),
             })
         });
     }
 
+    /// These have a count of their own, so that a slow object store gets no other lookup refused.
+    fn start_in_store(
+        &mut self,
+        outlet: &mut Outlet,
+        chain: &Chain,
+        id: RequestId,
+        deep: DeepLookup,
+    ) {
+        if self.stored_keys >= MAX_STORED_KEYS {
+            return outlet.refuse(id, Queries::REFUSAL);
+        }
+        let weight = deep.lookup.keys.len().max(LEAST_KEYS);
+        self.stored_keys += weight;
+        let (search, history) = (chain.search_keys_deeply(deep), self.history.reaching_store());
+        let first_homes = self.first_homes.clone();
+        outlet.run(Lane::StoreQuery, move |_| {
+            let report = search.finish(&history, &first_homes);
+            Outcome::LookedUp(LookedUp { id, weight, is_in_store: true, report })
+        });
+    }
+
     pub(crate) fn finish(&mut self, outlet: &mut Outlet, done: LookedUp) {
-        self.waiting_keys -= done.weight;
+        let waiting = if done.is_in_store { &mut self.stored_keys } else { &mut self.waiting_keys };
+        *waiting -= done.weight;
         outlet.answer(done.id, done.report.map(Reply::Keys));
     }
 

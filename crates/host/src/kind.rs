@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::BorshDeserialize;
 use kedge_anchor::ArchivedRound;
 use kedge_committee::{Position, Seating};
-use kedge_ledger::{Anchor, Genesis, MainBlock, MainHeight, ShardId};
+use kedge_ledger::{Anchor, Format, Genesis, MainBlock, MainHeight, ShardId};
 use kedge_shard::AnchoredBlock;
 
 /// Whose disk this is.
@@ -52,6 +52,20 @@ impl Kind {
             None => MainBlock::deserialize(&mut fields)
                 .is_ok_and(|it| (it.ledger, slot_of(it.height)) == (ledger, slot)),
         }
+    }
+
+    /// Whether `anchor` is the one that made this shard's block at `height` final. A later main block
+    /// may list the same header, and would give it a false anchored height.
+    pub(crate) fn is_anchor_of(&self, height: u64, anchor: &Anchor) -> bool {
+        (Some(anchor.header.shard()), anchor.header.height().0) == (self.shard, height)
+            && anchor.has_dispatch()
+            && anchor.check(&self.genesis).is_ok()
+    }
+
+    /// Whether a record of the main shard has all its signatures. Its headers take a cut to check.
+    pub(crate) fn is_signed(&self, round: &ArchivedRound) -> bool {
+        round.main.check(&self.genesis).is_ok()
+            && round.amendment.iter().all(|it| it.check_operator(&self.genesis).is_ok())
     }
 }
 
@@ -105,6 +119,14 @@ impl Loaded {
 }
 
 impl Record {
+    /// As the archive has it.
+    pub(crate) fn parts(&self) -> Vec<Vec<u8>> {
+        match self {
+            Self::Shard(anchored) => anchored.parts().collect(),
+            Self::Main(round) => vec![round.encode()],
+        }
+    }
+
     pub(crate) fn slot(&self) -> u64 {
         match self {
             Self::Shard(anchored) => anchored.block.header.height().0,

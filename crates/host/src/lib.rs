@@ -33,6 +33,7 @@ mod replica;
 mod settings;
 mod shard_role;
 mod stopping;
+mod stored;
 mod trial;
 mod verifying;
 
@@ -41,6 +42,7 @@ pub use checkpoint::StateSource;
 pub use effect::{Effect, Event, Halt, Now, Segments, Vitals};
 pub use host::{Host, Identity, OpenError};
 pub use job::{Done, Job, Lane};
-pub use settings::{DiskSettings, LeadershipSettings, Settings, VerifierSettings};
+pub use settings::{DiskSettings, LeadershipSettings, ObjectSettings, Settings, VerifierSettings};
 pub use stopping::MAX_STOP;
+pub use stored::Storage;
 pub use trial::{check_log, estimate_index_bytes};

@@ -1,6 +1,6 @@
 //! Joins a main member to its replica.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use kedge_anchor::{Action, Chain, Member};
 use kedge_committee::{BootId, LogIndex, Moment};
@@ -8,11 +8,10 @@ use kedge_ledger::{
     Anchor, Edition, Generation, Height, MainHeight, NodeId, RosterEvidence, SEATS,
 };
 use kedge_service::{Refusal, Reply, Request, RequestId, Status};
-use kedge_store::Disk;
 use kedge_wire::Message;
 
 use crate::{
-    Identity, Now, OpenError, Settings, Vitals,
+    Identity, Now, OpenError, Settings, Storage, Vitals,
     checkpoint::Loader,
     effect::Outlet,
     history::{Queries, Search},
@@ -21,6 +20,7 @@ use crate::{
     kind::{Checkpoint, Kind, Loaded, Record, slot_of},
     leadership::Progress,
     replica::{Applied, Landmark, Notice, Presence, Reads, Rebuild, Replica},
+    stored::Horizons,
 };
 
 /// How long a leader tries to gather signatures that are overdue, before it makes way for a member that has them.
@@ -45,7 +45,7 @@ impl MainRole {
     pub(crate) fn open(
         Identity { genesis, node, generation, key }: Identity,
         settings: &Settings,
-        disk: Arc<dyn Disk>,
+        storage: Storage,
         boot: BootId,
         now: Now,
     ) -> Result<Self, OpenError> {
@@ -53,10 +53,10 @@ impl MainRole {
         let kind = Kind { genesis: genesis.clone(), shard: None };
         let (replica, loaded) = Replica::open(
             Loader { kind, source: None },
-            seat,
+            (seat, key.clone()),
             generation,
             settings,
-            disk,
+            storage,
             boot,
             now,
         )?;
@@ -98,6 +98,11 @@ impl MainRole {
     fn apply_retention(&mut self) {
         let shards = self.replica.roster().shards().count() as u64;
         let chain = self.member.chain();
+        let newest = chain.certified().map_or(0, slot_of);
+        self.replica.set_horizons(|kept| Horizons {
+            blocks: newest.saturating_sub(kept.saturating_mul(shards)),
+            rows: 0,
+        });
         if let Some(logged) = chain.roster_from(Default::default())
             && let Some(kept) = self.replica.retention(&logged.main.block)
             && let Some(newest) = chain.certified()

@@ -96,7 +96,7 @@ impl Lanes {
             if lane == Lane::Prove {
                 process::give_way();
             }
-            let mut thrift = matches!(lane, Lane::Query | Lane::ReaderQuery)
+            let mut thrift = matches!(lane, Lane::Query | Lane::ReaderQuery | Lane::StoreQuery)
                 .then(|| Thrift::new(Instant::now()));
             let mut log_jobs_seen = 0;
             for job in queue {

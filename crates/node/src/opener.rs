@@ -14,8 +14,9 @@ use std::{
 };
 
 use kedge_committee::{BootId, Moment};
-use kedge_host::{Host, Identity, Now, StateSource};
+use kedge_host::{Host, Identity, Now, ObjectSettings, StateSource, Storage};
 use kedge_ledger::{Generation, NodeId, Timestamp};
+use kedge_objects::Location;
 use kedge_store::{Disk, FORMAT_VERSION, FolderDisk, OverlayDisk, migrate};
 
 use crate::{
@@ -53,7 +54,7 @@ fn try_start(config: &Arc<Config>, folder: Arc<FolderDisk>) -> Result<Trial, Nod
     let disk = Arc::new(OverlayDisk::over(folder.clone())?);
     migrate(&*disk, &owner(config))?;
     let log_entries = kedge_host::check_log(config.node, &*disk)?;
-    Opener::on(config.clone(), disk.clone()).open()?;
+    Opener::on(config.clone(), disk.clone())?.open()?;
     let would_migrate = format_version < FORMAT_VERSION;
     let mut index_bytes = 0;
     if would_migrate && matches!(config.node, NodeId::Shard(..)) {
@@ -100,7 +101,7 @@ fn owner(config: &Config) -> String {
 pub(crate) struct Opener {
     pub(crate) config: Arc<Config>,
     /// It keeps the data folder locked from one host to the next.
-    disk: Arc<dyn Disk>,
+    storage: Storage,
     pub(crate) checkers: Arc<Checkers>,
     pub(crate) epoch: Instant,
     pub(crate) limits: Limits,
@@ -123,12 +124,18 @@ impl Opener {
             // It may be large, and what is left is removed at the next start.
             drop(thread::Builder::new().spawn(|| fs::remove_dir_all(old_index)));
         }
-        Ok((Self::on(config, folder), level))
+        Ok((Self::on(config, folder)?, level))
     }
 
-    fn on(config: Arc<Config>, disk: Arc<dyn Disk>) -> Self {
+    fn on(config: Arc<Config>, disk: Arc<dyn Disk>) -> Result<Self, NodeError> {
         let checkers = Arc::new(Checkers::new(config.settings.runtime.signature_threads.get()));
-        Self { config, disk, checkers, epoch: Instant::now(), limits: Limits::read() }
+        // A verifier has no history, and needs no credentials.
+        let ObjectSettings { url, endpoint, region, credentials, .. } =
+            &config.settings.host.objects;
+        let location = Location { url, endpoint, region, credentials };
+        let objects = config.node.seat().map(|_| location.open(&config.folder));
+        let storage = Storage { disk, objects: objects.transpose()?.flatten() };
+        Ok(Self { config, storage, checkers, epoch: Instant::now(), limits: Limits::read() })
     }
 
     /// A host with a boot id of its own.
@@ -139,10 +146,10 @@ impl Opener {
         let (settings, boot) = (settings.host.clone(), BootId(rand::random()));
         Ok(match *node {
             NodeId::Verifier(_) => {
-                Host::open_verifier(identity, &settings, self.disk.clone(), self.now())?
+                Host::open_verifier(identity, &settings, self.storage.disk.clone(), self.now())?
             }
             NodeId::Main(_) => {
-                Host::open_main(identity, settings, self.disk.clone(), boot, self.now())?
+                Host::open_main(identity, settings, self.storage.clone(), boot, self.now())?
             }
             NodeId::Shard(..) => {
                 let path = folder.join(file::ACCOUNTS);
@@ -152,7 +159,14 @@ impl Opener {
                     })
                 });
                 let source = StateSource { origin, threads: self.checkers.clone() };
-                Host::open_shard(identity, settings, self.disk.clone(), source, boot, self.now())?
+                Host::open_shard(
+                    identity,
+                    settings,
+                    self.storage.clone(),
+                    source,
+                    boot,
+                    self.now(),
+                )?
             }
         })
     }

@@ -31,6 +31,12 @@ impl AnchoredBlock {
         iter::once(first).chain(self.block.parts())
     }
 
+    /// Whether the block is, in all its parts, the one that the anchor names.
+    pub fn matches_anchor(&self) -> bool {
+        let Self { anchor, block } = self;
+        anchor.header == block.header && block.matches_header() && block.matches_past()
+    }
+
     /// Reads a whole record back, unless it is malformed.
     pub fn from_parts(mut parts: impl Iterator<Item: AsRef<[u8]>>) -> Option<Self> {
         let Self { anchor, block } = Self::decode(parts.next()?.as_ref()).ok()?;

@@ -6,6 +6,7 @@
 //! | [`Checkpoints`] | the whole state at a log position | the read fails; use an older one or a peer's |
 //! | [`Archive`] | one record for each sealed block | the record becomes a hole, for a peer to fill |
 //! | [`runs::Table`] | rows derived from the archive, in sorted files | that file becomes a gap, to be built again |
+//! | [`objects`] | history that the whole committee shares, off the disk | the read fails |
 //! | [notes](read_note) | small things that peers know too | it reads as missing |
 //!
 //! Damaged bytes are never returned, and no bytes from a disk can cause a panic. What the bytes
@@ -26,6 +27,7 @@ mod frame;
 mod log;
 mod migration;
 mod note;
+pub mod objects;
 pub mod runs;
 mod settings;
 #[cfg(test)]

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use derive_more::Debug;
 use kedge_committee::{BootId, LogIndex, Position};
-use kedge_ledger::at_most;
+use kedge_ledger::{Hash, ShardId, at_most, formats};
 
 use crate::limits::MAX_ITEMS;
 
@@ -83,7 +83,39 @@ pub enum CatchUp {
     },
     /// The answer to this process.
     Kept(BootId, Kept),
+    /// The first record that was asked for is left to the object store, with all up to this height.
+    Evicted(u64),
+    /// What the leader has put in the object store.
+    Stored {
+        /// The newest sealed block. Its candidate need wait no longer, nor any earlier one.
+        sealed: u64,
+        /// Every final record up to here.
+        through: u64,
+        /// The newest final record.
+        newest: u64,
+    },
 }
+
+/// What a member has done in the object store. It signs this, and leaves it there for its colleagues.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoreProgress {
+    /// `None` for the main shard.
+    pub shard: Option<ShardId>,
+    /// The store has every record up to here that is not pruned or lost.
+    pub stored: u64,
+    /// Those up to here have been read back, and checked.
+    pub checked: u64,
+    /// The member's retention has passed those up to here.
+    pub pruned: u64,
+    /// Those up to here have been deleted from the store.
+    pub deleted: u64,
+    /// The block of the newest checkpoint that it has stored.
+    pub base: u64,
+    /// The hash of its list of the index's stored runs.
+    pub runs: Hash,
+}
+
+formats!(StoreProgress = "store-progress");
 
 /// What a member does with the records that a colleague would prune. Neither height is past the last of those.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -65,6 +65,7 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::bare::<ledger::Staging>("staging"),
     Decoder::bare::<kedge_committee::Message>("committee-message"),
     Decoder::of::<kedge_wire::Message>(),
+    Decoder::of::<kedge_wire::StoreProgress>(),
     Decoder::of::<kedge_shard::AnchoredBlock>(),
     Decoder::of::<kedge_shard::Entry>(),
     Decoder::bare::<kedge_shard::Outbox>("outbox"),

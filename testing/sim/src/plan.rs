@@ -54,6 +54,8 @@ pub(super) struct Plan {
     /// The mean time between two requests in the storm to move a lead or to drain, if there are any.
     pub(super) steering_gap: Option<Duration>,
     pub(super) harshness: Option<Harshness>,
+    /// Whether the nodes share an object store. It is slow, down and corrupt by turns during the storm.
+    pub(super) has_store: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -124,6 +126,7 @@ impl Plan {
             priorities: [0; SEATS],
             steering_gap: None,
             harshness: None,
+            has_store: false,
         }
     }
 
@@ -178,6 +181,7 @@ impl Plan {
             priorities: [0; SEATS],
             steering_gap: None,
             harshness: None,
+            has_store: false,
         };
         plan.with_placement(&mut Dice::new(seed.rotate_right(7)))
     }
@@ -186,6 +190,17 @@ impl Plan {
         // A member with a false entry must not come to lead, as it could by its priority.
         let round_trips = [20, 60, 70].map(millis);
         Self { round_trips, priorities: PRIORITIES, divergence: false, ..self }
+    }
+
+    /// Gives it an object store, and so short a window on the disks that most of history leaves them.
+    #[cfg(test)]
+    pub(super) fn with_store(mut self, local_blocks: u64) -> Self {
+        let Settings { objects, block, store, .. } = &mut self.settings;
+        (objects.local_blocks, objects.sync_ms, objects.base_blocks) = (local_blocks, 500, 10);
+        store.index_file_heights = 8;
+        // No run outlasts a window of keys, and no rows leave within one.
+        block.key_window_hours *= u32::from(self.tellers);
+        Self { has_store: true, ..self }
     }
 
     pub(super) fn with_tellers(self, percent: u64) -> Self {
@@ -263,6 +278,7 @@ pub(super) fn settings(dice: &mut Dice) -> Settings {
             checkpoint_chunk_bytes: dice.pick(&[4 << 10, 16 << 10, 1 << 20]),
             ..kedge_store::Settings::tiny()
         },
+        objects: Default::default(),
     }
 }
 

@@ -1,7 +1,7 @@
 //! `kedge dev`: a whole ledger on one machine, each node in its own process.
 //!
-//! Its folder is one that `kedge init` could have made, with `data/`, `logs/`, `pids/` and
-//! `nodes.json` added. The nodes are ordinary ones: nothing is short-circuited.
+//! Its folder is one that `kedge init` could have made, with `data/`, `objects/`, `logs/`, `pids/`
+//! and `nodes.json` added. The nodes are ordinary ones: nothing is short-circuited.
 
 mod fleet;
 pub(crate) mod grow;
@@ -45,6 +45,8 @@ const DEFAULT_TRIAL: TrialAccounts =
 /// Marks a folder as that of `kedge dev`, and keeps a second one out of it.
 const PID_FILE: &str = "dev.pid";
 const DATA: &str = "data";
+/// The object store that all the nodes share.
+const OBJECTS: &str = "objects";
 const NODES_JSON: &str = "nodes.json";
 /// How much of a failed node's log is shown.
 const LOG_LINES: usize = 5;
@@ -153,6 +155,7 @@ fn create(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
     Ledger::discard_incomplete(folder);
 
     output::remark!("Making a ledger in {}", folder.display());
+    fs::create_dir_all(folder.join(OBJECTS)).context("cannot create the object store")?;
     let ledger = Ledger::create(folder, topology, true)?;
     let fleet = Fleet::new(folder, &ledger);
     Ok((ledger, ports, fleet))
@@ -317,6 +320,7 @@ impl Shape {
         Assignment::new("gateway.plain_on_loopback", true).apply(&mut settings);
         // Dialling over loopback takes no time, and 64 shards would need 100,000 connections.
         Assignment::new("links.standby_shards", 0).apply(&mut settings);
+        Assignment::new("objects.url", format!("../../{OBJECTS}")).apply(&mut settings);
         self.regions.iter().for_each(|it| it.setting().apply(&mut settings));
         Topology {
             edition: Edition(0),

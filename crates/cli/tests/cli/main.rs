@@ -25,6 +25,7 @@ mod levels;
 mod liars;
 mod lines;
 mod moves;
+mod object_store;
 mod operating;
 mod overwriting;
 mod owners;

@@ -110,6 +110,11 @@ impl Collector for Reading {
                 status.alarms.len() as u64,
             ),
             ("kedge_sealed_height", "Its shard's last sealed block.", status.sealed.0),
+            (
+                "kedge_blocks_not_stored",
+                "Its final blocks since the first that the object store lacks. With no store, 0.",
+                status.counters.get(Counter::BlocksNotStored),
+            ),
             ("kedge_final_height", "Its shard's last anchored block.", status.anchored.0),
             (
                 "kedge_anchored_height",
@@ -191,7 +196,8 @@ fn limits(out: &mut DescriptorEncoder, status: &Status) -> fmt::Result {
 /// A counter's name says what it measures, so a new one needs no mention here.
 fn counters(out: &mut DescriptorEncoder, counters: &Counters) -> fmt::Result {
     let (mut events, mut times, mut bytes) = (Vec::new(), Vec::new(), Vec::new());
-    let named = counters.0.iter().map(|(counter, &count)| (<&str>::from(counter), count));
+    let rising = counters.0.iter().filter(|(counter, _)| **counter != Counter::BlocksNotStored);
+    let named = rising.map(|(counter, &count)| (<&str>::from(counter), count));
     for (name, count) in named.filter(|(name, _)| !name.starts_with("process_")) {
         if let Some(name) = name.strip_suffix("_us") {
             times.push((name, count as f64 / 1e6));

@@ -88,6 +88,8 @@ pub(crate) struct Archivist {
     retention: Retention,
     /// How far each colleague has said that it has pruned.
     pruned_by: [u64; SEATS],
+    /// How far each has said that it has left records to the object store.
+    evicted_by: [u64; SEATS],
     /// Holes before this slot wait until the later ones have had their turn.
     resume_at: u64,
     shortage: Shortage,
@@ -131,6 +133,7 @@ impl Archivist {
             released: 0,
             retention: Retention::new(seat, boot),
             pruned_by: [0; SEATS],
+            evicted_by: [0; SEATS],
             resume_at: 0,
             shortage: Shortage::default(),
             queue: Vec::new(),
@@ -199,6 +202,7 @@ impl Archivist {
                 self.handle_parts(now, from, Spot { height: first, part: skipped }, parts);
             }
             CatchUp::Pruned(through) => self.handle_pruned(now, from, through),
+            CatchUp::Evicted(through) => self.handle_evicted(now, from, through),
             CatchUp::Lacks { first, last } => self.handle_lack(now, from, first..=last),
             CatchUp::Kept(asker, kept) => self.retention.handle_kept(from, asker, kept),
             _ => outlet.counters.count(Counter::MessagesOutOfRole),
@@ -242,23 +246,24 @@ impl Archivist {
 
     /// What the member waits for before its history is whole, if anything.
     pub(crate) fn waiting_for(&self) -> Option<String> {
-        if let Some(gap) = self.gap() {
-            return Some(format!("records {} to {} of the archive", gap.start(), gap.end()));
+        if let Some((first, last)) = self.gap().map(RangeInclusive::into_inner) {
+            let is_evicted = self.evicted_by.iter().filter(|&&it| it >= first).count() >= MAJORITY;
+            let place = if is_evicted { ", which are in its colleagues' object store" } else { "" };
+            return Some(format!("records {first} to {last} of the archive{place}"));
+        }
+        if !self.history.has_stored_rows() {
+            return Some("old blocks to be indexed from the object store".to_owned());
         }
         (!self.is_settled()).then(|| "its archive to be checked and indexed".to_owned())
     }
 
     pub(crate) fn report(&self, status: &mut Status) {
-        status.alarms.extend(self.history.alarm());
+        self.history.report(status);
         if self.retention_blocks > 0 && self.signed_retention.is_none() {
             status.alarms.push(format!(
                 "disk.retention_blocks prunes nothing until the operator runs `kedge retention {}`",
                 self.retention_blocks
             ));
-        }
-        status.counters.add(Counter::RecordsDamaged, self.history.damage_found());
-        if let pruned @ 1.. = self.history.pruned().0 {
-            status.counters.add(Counter::BlocksPruned, pruned);
         }
     }
 
@@ -296,6 +301,15 @@ impl Archivist {
     fn handle_pruned(&mut self, now: Moment, from: Seat, through: u64) {
         self.pruned_by[from.index()] = through;
         self.handle_lack(now, from, 1..=through);
+    }
+
+    /// Those records are not lost, and only the store can show that they need no fetching.
+    fn handle_evicted(&mut self, now: Moment, from: Seat, through: u64) {
+        self.evicted_by[from.index()] = through;
+        self.refill.handle_lack(now, from);
+        if self.wanted().is_some_and(|it| *it.start() <= through) {
+            self.resume_at = through.saturating_add(1);
+        }
     }
 
     fn handle_lack(&mut self, now: Moment, from: Seat, slots: RangeInclusive<u64>) {

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use kedge_anchor::{ArchivedRound, Lineage};
-use kedge_ledger::{Format, MainHeight, ShardId};
+use kedge_ledger::{Format, MainHeight};
 use kedge_shard::AnchoredBlock;
 
 use crate::{
@@ -29,7 +29,7 @@ impl<'a> Checker<'a> {
     /// The anchored record for `slot`, if that is what `parts` are.
     pub(super) fn check(&mut self, slot: u64, parts: Vec<Bytes>) -> Option<Record> {
         let record = match self.kind.shard {
-            Some(shard) => Record::Shard(self.block(shard, parts)?),
+            Some(_) => Record::Shard(self.block(slot, parts)?),
             None => Record::Main(self.round(slot, parts.first()?)?.into()),
         };
         (record.slot() == slot).then_some(record)
@@ -47,23 +47,13 @@ impl<'a> Checker<'a> {
     }
 
     fn signed_round(&self, slot: u64, bytes: &[u8]) -> Option<ArchivedRound> {
-        let (genesis, round) = (&self.kind.genesis, ArchivedRound::decode(bytes).ok()?);
-        round.main.check(genesis).ok().filter(|_| slot_of(round.main.block.height) == slot)?;
-        round.amendment.iter().try_for_each(|it| it.check_operator(genesis).map(drop)).ok()?;
-        Some(round)
+        let round = ArchivedRound::decode(bytes).ok()?;
+        (slot_of(round.main.block.height) == slot && self.kind.is_signed(&round)).then_some(round)
     }
 
-    fn block(&self, shard: ShardId, parts: Vec<Bytes>) -> Option<AnchoredBlock> {
-        let anchored = AnchoredBlock::from_parts(parts.into_iter())?;
-        let AnchoredBlock { anchor, block } = &anchored;
-        // A later main block may list the same header, and would give it a false anchored height.
-        let is_sound = block.header.shard() == shard
-            && anchor.header == block.header
-            && anchor.has_dispatch()
-            && anchor.check(&self.kind.genesis).is_ok()
-            && block.matches_header()
-            && block.matches_past();
-        is_sound.then_some(anchored)
+    fn block(&self, slot: u64, parts: Vec<Bytes>) -> Option<AnchoredBlock> {
+        let anchored = AnchoredBlock::from_parts(parts.into_iter());
+        anchored.filter(|it| self.kind.is_anchor_of(slot, &it.anchor) && it.matches_anchor())
     }
 
     /// A record's headers can be checked only together with the records before it. If some of those

@@ -39,6 +39,9 @@ impl Server {
         if first <= history.pruned().0 {
             return CatchUp::Pruned(history.pruned().0);
         }
+        if first <= history.evicted() {
+            return CatchUp::Evicted(history.evicted());
+        }
         if let Some(last) = history.lacks_through(first, last.min(self.top)) {
             return CatchUp::Lacks { first, last };
         }

@@ -64,7 +64,7 @@ pub(super) struct Checkpointer {
     /// Whether the one that is being written shares no file with another.
     is_renewing: bool,
     /// The newest checkpoint on the disk.
-    parent: Parent,
+    pub(super) parent: Parent,
     /// How far each colleague has said that its archive is synced, and when to ask them again.
     pub(super) synced_by: [u64; SEATS],
     poll_at: Moment,

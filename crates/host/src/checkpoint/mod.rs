@@ -84,6 +84,11 @@ impl Checkpointing {
         self.checkpointer.height()
     }
 
+    /// The newest checkpoint on the disk.
+    pub(crate) fn newest(&self) -> Parent {
+        self.checkpointer.parent
+    }
+
     /// The colleague whose checkpoint is being fetched.
     pub(crate) fn source(&self) -> Option<Seat> {
         self.fetch.source()

@@ -33,6 +33,28 @@ impl Holes {
         self.lost.first_absent_from(slot).min(self.accepted.first_absent_from(slot))
     }
 
+    /// The last slot up to `slot` that is not both lost and accepted as such, or else 0.
+    pub(super) fn last_not_written_off(&self, slot: u64) -> u64 {
+        self.lost.last_absent_through(slot).max(self.accepted.last_absent_through(slot))
+    }
+
+    pub(super) fn is_accepted(&self, slot: u64) -> bool {
+        self.accepted.contains(slot)
+    }
+
+    pub(super) fn first_unaccepted_from(&self, slot: u64) -> u64 {
+        self.accepted.first_absent_from(slot)
+    }
+
+    /// The object store has been asked for an evicted record. Its lack counts only beside the operator's word.
+    pub(super) fn note_stored(&mut self, slot: u64, is_there: bool) {
+        if is_there {
+            self.fill(slot..slot.saturating_add(1));
+        } else if self.accepted.contains(slot) {
+            self.lost.insert(slot..slot.saturating_add(1));
+        }
+    }
+
     pub(super) fn fill(&mut self, slots: Range<u64>) {
         self.lost.remove(slots);
     }
@@ -136,7 +158,7 @@ impl History {
     pub(super) fn refusal_of(&self, miss: Miss) -> Refusal {
         match miss {
             Miss::Gap(height) => self.refusal_for(height),
-            Miss::Unreadable => Refusal::HistoryIncomplete,
+            Miss::Unreadable | Miss::Paused(_) => Refusal::HistoryIncomplete,
         }
     }
 

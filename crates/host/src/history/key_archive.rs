@@ -18,11 +18,11 @@ impl KeyArchive for History {
         keys: &[ScopedKey],
         blocks: RangeInclusive<Height>,
     ) -> Result<Vec<Option<KeyUse>>, Refusal> {
-        self.index().find_keys(keys, blocks).or(Err(Refusal::HistoryIncomplete))
+        self.index().find_keys(keys, blocks, self.reaches_store).or(Err(Refusal::HistoryIncomplete))
     }
 
     fn adoptions(&self, blocks: RangeInclusive<Height>) -> Result<Vec<Adoption>, Refusal> {
-        self.index().adoptions(blocks).or(Err(Refusal::HistoryIncomplete))
+        self.index().adoptions(blocks, self.reaches_store).or(Err(Refusal::HistoryIncomplete))
     }
 }
 

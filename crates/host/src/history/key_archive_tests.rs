@@ -7,10 +7,16 @@ use kedge_ledger::{
     testing::{Setup, account, shard, transfer},
 };
 use kedge_shard::AnchoredBlock;
-use kedge_store::{Disk, MemoryDisk, Settings};
+use kedge_store::{
+    Disk, MemoryDisk, Settings,
+    objects::{MemoryObjects, Weather},
+};
 
 use super::*;
-use crate::kind::{self, Kind};
+use crate::{
+    Storage,
+    kind::{self, Kind},
+};
 
 const BLOCKS: u64 = 37;
 const ALL: RangeInclusive<Height> = Height(1)..=Height(BLOCKS);
@@ -102,4 +108,37 @@ fn blocks_are_archived_while_the_index_cannot_write_and_are_indexed_afterwards()
     assert_eq!(history.find_keys(&[key(0, 30)], ALL), Err(Refusal::HistoryIncomplete));
     while history.maintain_index(u64::MAX) || history.index_more(BLOCKS) > 0 {}
     assert_finds_all(&history);
+}
+
+#[test]
+fn keys_in_the_object_store_are_found_there_or_refused_and_never_called_unused() {
+    let ((kind, disk, _), objects) = (keyed(&Settings::tiny()), MemoryObjects::default());
+    let storage = Storage { disk: disk.shared(), objects: Some(objects.shared()) };
+    let open = || History::open_with(&kind, &storage, &Settings::tiny()).unwrap();
+    let history = open();
+    history.evict(32).unwrap();
+    while let Some(run) = history.copy_a_run(32, 0.0).unwrap() {
+        history.rely_on(vec![run]).unwrap();
+    }
+    while history.maintain_index(u64::MAX) {}
+    assert!(!disk.list().unwrap().iter().any(|name| name.contains("-000000000017-")));
+    let ledger = kind.genesis.id().to_string();
+    assert!(objects.with(|all| all.keys().all(|name| name.starts_with(&ledger))));
+
+    let (history, calls) = (open(), objects.calls());
+    while history.index_more(BLOCKS) > 0 {}
+    assert_eq!(history.find_keys(&[key(0, 5)], ALL), Err(Refusal::HistoryIncomplete));
+    assert_eq!(history.find_keys(&[key(0, 5)], Height(33)..=Height(BLOCKS)), Ok(vec![None]));
+    assert_eq!(objects.calls(), calls, "neither a start nor a payment's lookup calls the store");
+    assert!(history.has_stored_keys_from(32) && !history.has_stored_keys_from(33));
+
+    let deep = history.reaching_store();
+    for weather in [Weather::Down, Weather::Empty, Weather::Garbling] {
+        objects.set_weather(weather);
+        for key in [key(0, 5), key(1, 5)] {
+            assert_eq!(deep.find_keys(&[key], ALL), Err(Refusal::HistoryIncomplete), "{weather:?}");
+        }
+        objects.set_weather(Weather::Fair);
+        assert_finds_all(&deep);
+    }
 }

@@ -5,6 +5,9 @@
 //! Tokens that can only read have a queue and a lane of their own, and so cannot delay or crowd out
 //! what a payment needs: the outcome of an order that was sent again, or a bucket's home.
 //!
+//! A question that is refused for lack of what has been evicted goes on in a third queue, whose lane
+//! alone waits for the object store.
+//!
 //! A bound on a queue's length is none on its wait, since a disk can be of any speed. So steps are handed
 //! out a few at a time, and a question whose first is too long in coming is turned away.
 
@@ -29,12 +32,17 @@ const PATIENCE: Duration = Duration::from_secs(5);
 pub(crate) enum Stepped {
     Answered(Result<Reply, Failure>),
     Unfinished(Search),
+    /// The disk has no answer, and the object store may have.
+    NeedsStore(Search),
 }
 
 pub(crate) struct Queries {
     history: Arc<History>,
     payers: Queue,
     readers: Queue,
+    stored: Queue,
+    /// The history that the third queue reads.
+    reaching_store: Arc<History>,
 }
 
 struct Question {
@@ -51,13 +59,13 @@ struct Queue {
     /// Those of the present round whose steps have not been handed out, and the view that they share.
     round: VecDeque<Question>,
     view: Option<Arc<View>>,
-    /// How many steps have been handed out, and have yet to end.
-    running: usize,
+    /// The questions whose steps have been handed out, and have yet to end.
+    running: Vec<RequestId>,
 }
 
 impl Queue {
     fn len(&self) -> usize {
-        self.waiting.len() + self.round.len() + self.running
+        self.waiting.len() + self.round.len() + self.running.len()
     }
 
     /// While there is no `view`, the questions that need one are left for a later round.
@@ -82,18 +90,25 @@ impl Queue {
     }
 
     fn hand_out(&mut self, outlet: &mut Outlet, lane: Lane, history: &Arc<History>) {
-        while self.running < MAX_RUNNING
+        // A step that waits for the store can take seconds.
+        let most_running = if history.reaches_store { 1 } else { MAX_RUNNING };
+        while self.running.len() < most_running
             && let Some(Question { id, mut search, .. }) = self.round.pop_front()
         {
             let (history, view) = (history.clone(), self.view.clone());
             let work = Box::new(move |_: &mut dyn Cpu| {
                 let stepped = match search.step(&history, view.as_deref()).transpose() {
+                    Some(Err(Refusal::HistoryIncomplete))
+                        if history.needs_store() && !history.reaches_store =>
+                    {
+                        Stepped::NeedsStore(search)
+                    }
                     Some(answer) => Stepped::Answered(answer.map_err(Into::into)),
                     None => Stepped::Unfinished(search),
                 };
                 Outcome::Queried(id, stepped)
             });
-            self.running += 1;
+            self.running.push(id);
             outlet.emit(Effect::Job(Job { lane, request: Some(id), work }));
         }
         if self.round.is_empty() {
@@ -115,7 +130,9 @@ impl Queries {
         Refusal::Overloaded { cause: Overload::Queue, retry_after: Duration::from_millis(100) };
 
     pub(crate) fn new(history: Arc<History>) -> Self {
-        Self { history, payers: Queue::default(), readers: Queue::default() }
+        let (payers, readers, stored) = Default::default();
+        let reaching_store = history.reaching_store().into();
+        Self { history, payers, readers, stored, reaching_store }
     }
 
     pub(crate) fn has_room_for(&self, id: RequestId) -> bool {
@@ -133,23 +150,34 @@ impl Queries {
 
     /// Begins a round in each lane that is idle, and goes on with those that are under way.
     pub(crate) fn advance(&mut self, outlet: &mut Outlet, view: impl Fn() -> Option<View>) {
-        let lanes = [(Lane::Query, &mut self.payers), (Lane::ReaderQuery, &mut self.readers)];
-        for (lane, queue) in lanes {
-            queue.turn_away_expired(outlet, &self.history);
-            if queue.running == 0 && queue.round.is_empty() {
+        for (lane, queue, history) in [
+            (Lane::Query, &mut self.payers, &self.history),
+            (Lane::ReaderQuery, &mut self.readers, &self.history),
+            (Lane::StoreQuery, &mut self.stored, &self.reaching_store),
+        ] {
+            queue.turn_away_expired(outlet, history);
+            if queue.running.is_empty() && queue.round.is_empty() {
                 queue.begin_round(&view);
             }
-            queue.hand_out(outlet, lane, &self.history);
+            queue.hand_out(outlet, lane, history);
         }
     }
 
     pub(crate) fn handle_stepped(&mut self, outlet: &mut Outlet, id: RequestId, stepped: Stepped) {
-        let queue = self.queue_of(id);
-        queue.running -= 1;
+        let queue =
+            if self.stored.running.contains(&id) { &mut self.stored } else { self.queue_of(id) };
+        queue.running.retain(|it| *it != id);
         match stepped {
             Stepped::Answered(answer) => outlet.answer(id, answer),
             Stepped::Unfinished(search) => {
                 queue.waiting.push(Question { id, search, expires: None })
+            }
+            Stepped::NeedsStore(_) if self.stored.len() >= MAX_QUERIES => {
+                outlet.refuse(id, Self::REFUSAL)
+            }
+            Stepped::NeedsStore(search) => {
+                let expires = Some(outlet.now.moment + PATIENCE);
+                self.stored.waiting.push(Question { id, search, expires })
             }
         }
     }
@@ -157,6 +185,9 @@ impl Queries {
     pub(crate) fn report(&self, status: &mut Status) {
         for (name, queue) in [("queries", &self.payers), ("queries.readers", &self.readers)] {
             status.gauges.set(name, queue.len() as u64, MAX_QUERIES as u64);
+        }
+        if self.history.shelf().is_some() {
+            status.gauges.set("queries.stored", self.stored.len() as u64, MAX_QUERIES as u64);
         }
         status.counters.add(Counter::BlocksRead, self.history.blocks_read());
     }

@@ -57,6 +57,13 @@ impl History {
                 Recall::Order(id) => (Some(Key::Order(id)), Refusal::Earlier),
                 Recall::Delivery(it) if is_pruned => (Some(Key::Arrival(it)), Refusal::NotKept),
                 Recall::Delivery(it) => (Some(Key::Arrival(it)), Refusal::HistoryIncomplete),
+                // An earlier home must not be named for an order whose row may be in the store.
+                Recall::MovedOrder(id) if self.evicted() > 0 => {
+                    return match self.find(Key::Order(id), archived) {
+                        Err(refusal @ Refusal::HistoryIncomplete) => Err(refusal),
+                        found => reply(recall, |_| found.ok()?),
+                    };
+                }
                 _ => (None, Refusal::HistoryIncomplete),
             };
             match key.map(|key| self.find(key, archived)) {

@@ -12,7 +12,7 @@ use kedge_shard::{Recall, View};
 use super::{Arrivals, History, query::Reading};
 
 /// The work of one step, in records read from the archive. Its last block may go beyond that.
-const STEP_RECORDS: usize = 16_384;
+pub(super) const STEP_RECORDS: usize = 16_384;
 /// What the smallest block, or a part of one, counts as.
 const READ_RECORDS: usize = 256;
 /// What looking an account up in the index counts as.

@@ -58,6 +58,7 @@ impl Replica {
                 .push(format!("it cannot read its log back, or mend a small file; {advice}"));
         }
         self.archivist.report(status);
+        self.keeper.iter().for_each(|it| it.report(self.now, status));
         if let Some(free_bytes) = self.free_bytes {
             // The reserve is the part of the free space that is spoken for.
             status.gauges.set("disk.reserve_bytes", self.room.reserve_bytes, free_bytes);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 /// Runs of heights that neither overlap nor touch: the first of each, and the one after its last.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Heights(BTreeMap<u64, u64>);
 
 impl Heights {
@@ -35,7 +35,7 @@ impl Heights {
         self.first_absent_from(height) > height
     }
 
-    pub(super) fn covers(&self, range: Range<u64>) -> bool {
+    pub(crate) fn covers(&self, range: Range<u64>) -> bool {
         self.first_absent_from(range.start) >= range.end
     }
 
@@ -60,7 +60,8 @@ impl Heights {
         self.0.last_key_value().map(|(_, after)| after - 1)
     }
 
-    pub(crate) fn first_gap(&self, from: u64, through: u64) -> Option<RangeInclusive<u64>> {
+    /// The lowest run of heights from `from` to `through` that are no members.
+    pub fn first_gap(&self, from: u64, through: u64) -> Option<RangeInclusive<u64>> {
         let first = self.first_absent_from(from);
         let last = self.first_from(first).map_or(through, |next| through.min(next - 1));
         (first <= last).then_some(first..=last)

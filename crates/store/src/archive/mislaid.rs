@@ -22,8 +22,9 @@ impl Archive {
     /// The caller holds the writer's lock, so that no name changes.
     pub(super) fn look_for_mislaid(&self) {
         let mislaid = {
-            let Catalog { mislaid, present, pruned, .. } = &mut *self.catalog.lock();
-            mislaid.retain(|it| !present.covers(it.heights()) && it.heights().end - 1 > *pruned);
+            let mut catalog = self.catalog.lock();
+            let (floor, Catalog { mislaid, present, .. }) = (catalog.floor(), &mut *catalog);
+            mislaid.retain(|it| !present.covers(it.heights()) && it.heights().end - 1 > floor);
             mislaid.clone()
         };
         for segment in mislaid {

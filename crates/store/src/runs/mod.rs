@@ -19,6 +19,7 @@ mod merge;
 mod page;
 mod reader;
 mod run;
+mod stored;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ use std::ops::RangeInclusive;
 
 pub use self::batch::Batch;
 pub use self::reader::{ReadError, Reader};
+pub use self::stored::{Outline, StoredRun};
 pub use self::table::Table;
 use crate::{Result, StoreError};
 

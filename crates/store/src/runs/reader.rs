@@ -11,7 +11,8 @@ use kedge_locality::{ahead, prefetch};
 use super::catalog::{Catalog, Entry};
 use super::filter::{Line, hash_of, line_of};
 use super::run::Walk;
-use super::{Direction, Row, RowId, Table};
+use super::stored::{BRIEF_TRIPS, Trips};
+use super::{Direction, Row, RowId, StoredRun, Table};
 use crate::StoreError;
 
 /// Why rows that might exist were not found. Another member may have them.
@@ -20,6 +21,10 @@ pub enum ReadError {
     /// No run has this height. It is the first such that the read came to.
     #[error("the rows of block {0} are missing")]
     Gap(u64),
+    /// The scan has [had its turn](Reader::scan_briefly) at the object store. This height is the
+    /// first that it did not come to.
+    #[error("the scan has paused at block {0}")]
+    Paused(u64),
     /// A run could not be read. If it is damaged, its heights are a gap from now on.
     #[error(transparent)]
     Disk(StoreError),
@@ -29,6 +34,7 @@ pub enum ReadError {
 pub struct Reader<'a> {
     table: &'a Table,
     catalog: Arc<Catalog>,
+    trips: Trips,
 }
 
 /// A group, as filters and trees know it.
@@ -51,7 +57,16 @@ impl Probe {
 impl<'a> Reader<'a> {
     /// Takes `table` as it is now.
     pub fn new(table: &'a Table) -> Self {
-        Self { table, catalog: table.catalog() }
+        Self { table, catalog: table.catalog(), trips: Trips::default() }
+    }
+
+    /// Takes `table` together with runs that it has handed to the object store. Each comes with whether
+    /// it must be searched: the caller may know that it has none of the rows that it will ask for.
+    pub fn with_stored<'s>(
+        table: &'a Table,
+        stored: impl Iterator<Item = (&'s StoredRun, bool)>,
+    ) -> Self {
+        Self { table, catalog: table.catalog().joined(stored).into(), trips: Trips::default() }
     }
 
     /// Visits the rows of `group` that have `ids`, in order, until `visit` breaks off. If it comes to
@@ -61,6 +76,27 @@ impl<'a> Reader<'a> {
         group: u64,
         ids: RangeInclusive<RowId>,
         direction: Direction,
+        visit: impl FnMut(Row) -> ControlFlow<()>,
+    ) -> Result<(), ReadError> {
+        self.scan_within(u32::MAX, (group, ids, direction), visit)
+    }
+
+    /// The same, but it pauses between two runs once it has waited for the object store some dozens
+    /// of times. So its time does not grow with the length of history.
+    pub fn scan_briefly(
+        &self,
+        group: u64,
+        ids: RangeInclusive<RowId>,
+        direction: Direction,
+        visit: impl FnMut(Row) -> ControlFlow<()>,
+    ) -> Result<(), ReadError> {
+        self.scan_within(self.trips.count() + BRIEF_TRIPS, (group, ids, direction), visit)
+    }
+
+    fn scan_within(
+        &self,
+        most_trips: u32,
+        (group, ids, direction): (u64, RangeInclusive<RowId>, Direction),
         mut visit: impl FnMut(Row) -> ControlFlow<()>,
     ) -> Result<(), ReadError> {
         let (probe, mut heights) =
@@ -81,6 +117,12 @@ impl<'a> Reader<'a> {
             Direction::Ascending => entries.next(),
             Direction::Descending => entries.next_back(),
         } {
+            if self.trips.count() >= most_trips {
+                return Err(ReadError::Paused(match direction {
+                    Direction::Ascending => entry.heights().start,
+                    Direction::Descending => entry.heights().end - 1,
+                }));
+            }
             let walk = Walk { hash: probe.hash, is_before, direction, visit: &mut visit };
             if self.may_have(entry, &probe)? && self.walk(entry, walk)?.is_break() {
                 return Ok(());
@@ -186,6 +228,10 @@ impl<'a> Reader<'a> {
     fn may_have(&self, entry: &Entry, probe: &Probe) -> Result<bool, ReadError> {
         match &entry.filter {
             Some(lines) => Ok(probe.line_in(lines).contains(&probe.bits)),
+            None if entry.run.blob().is_some() => {
+                let found = self.trips.probe(&self.catalog, entry, probe.hash);
+                found.map_err(|error| self.failure(entry, error))
+            }
             None => {
                 let line = entry.run.read_filter_line(probe.hash);
                 Ok(line.map_err(|error| self.failure(entry, error))?.contains(&probe.bits))
@@ -194,6 +240,7 @@ impl<'a> Reader<'a> {
     }
 
     fn walk(&self, entry: &Entry, walk: Walk) -> Result<ControlFlow<()>, ReadError> {
+        self.trips.count_walk(entry);
         entry.run.walk(walk).map_err(|error| self.failure(entry, error))
     }
 

@@ -15,6 +15,7 @@ use super::filter::{Census, LINE_BYTES, Line, line_of};
 use super::page::{Paging, Segment, damage};
 use super::{Direction, PAGE_BYTES, Row};
 use crate::frame::{self, Frame};
+use crate::objects::{Blob, BlobReader};
 use crate::{Disk, DiskFile};
 
 /// Raising it has every member build its runs again.
@@ -87,13 +88,16 @@ pub(super) enum Source {
     Open(Arc<dyn DiskFile>),
     /// A full run is never merged, and there may be thousands, so it is opened only to be read.
     Closed(Arc<dyn Disk>, Arc<str>),
+    Stored(Arc<Blob>),
+    Fetching(Arc<BlobReader>),
 }
 
 impl Source {
     pub(super) fn opened(&self) -> io::Result<Self> {
         match self {
             Self::Closed(disk, name) => disk.open(name).map(Self::Open),
-            Self::Memory(_) | Self::Open(_) => Ok(self.clone()),
+            Self::Stored(blob) => Ok(Self::Fetching(BlobReader::new(blob.clone()).into())),
+            Self::Memory(_) | Self::Open(_) | Self::Fetching(_) => Ok(self.clone()),
         }
     }
 
@@ -105,7 +109,8 @@ impl Source {
                 Ok(())
             }
             Self::Open(file) => file.read_at(offset, buffer),
-            Self::Closed(..) => self.opened()?.read_at(offset, buffer),
+            Self::Fetching(reader) => reader.read_at(offset, buffer).map_err(io::Error::other),
+            Self::Closed(..) | Self::Stored(_) => self.opened()?.read_at(offset, buffer),
         }
     }
 }
@@ -118,8 +123,9 @@ pub(super) struct Run {
     pub(super) census: Census,
     /// The numbers of the tree's pages. The filter's come before them.
     pub(super) tree_pages: Range<u64>,
-    filter_lines: u64,
-    root: Vec<u8>,
+    pub(super) filter_lines: u64,
+    /// It is empty for a run in the object store, of which there may be very many.
+    pub(super) root: Vec<u8>,
 }
 
 /// A walk over one group's rows. It starts where `is_before` turns false. Going up it visits the rows
@@ -169,7 +175,12 @@ impl Run {
     }
 
     pub(super) fn walk(&self, mut walk: Walk) -> io::Result<ControlFlow<()>> {
-        self.walk_page(&self.source.opened()?, &self.root, &mut walk)
+        let (source, mut buffer) = (self.source.opened()?, Vec::new());
+        let root = match &self.root[..] {
+            [] => read_page(&source, self.paging, self.tree_pages.end - 1, &mut buffer)?,
+            root => root,
+        };
+        self.walk_page(&source, root, &mut walk)
     }
 
     fn walk_page(
@@ -221,7 +232,7 @@ pub(super) fn lines_per_page(paging: Paging) -> u64 {
     (paging.payload_bytes() / LINE_BYTES) as u64
 }
 
-fn read_page<'a>(
+pub(super) fn read_page<'a>(
     source: &Source,
     paging: Paging,
     number: u64,

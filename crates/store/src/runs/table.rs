@@ -1,6 +1,7 @@
 //! The calls that change a table.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -17,8 +18,8 @@ use crate::{Disk, Result, StoreError};
 /// The runs of one kind of row. Share it by reference: neither reading nor adding waits for a write to the disk.
 pub struct Table {
     disk: Arc<dyn Disk>,
-    name: &'static str,
-    owner: Vec<u8>,
+    pub(super) name: &'static str,
+    pub(super) owner: Vec<u8>,
     layout: Layout,
     /// Nobody holds this lock across a call to the disk.
     catalog: Mutex<Arc<Catalog>>,
@@ -126,6 +127,15 @@ impl Table {
             catalog.expired = through;
             catalog.remove(|run| run.label.heights.end - 1 <= through);
         });
+    }
+
+    /// Drops the runs that lie within `heights`, which are a gap from now on.
+    pub fn forget(&self, heights: &Range<u64>) {
+        let is_within = |own: &Range<u64>| heights.start <= own.start && own.end <= heights.end;
+        if self.catalog().overlapping(heights).iter().any(|it| is_within(it.heights())) {
+            let _writer = self.merge.lock();
+            self.change(|catalog| catalog.remove(|run| is_within(&run.label.heights)));
+        }
     }
 
     /// Does one piece of the work that is due, and tells whether there was any. That is a flush of

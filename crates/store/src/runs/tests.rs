@@ -257,7 +257,7 @@ fn expiry_removes_whole_files_and_merges_do_not_wait_for_expired_heights() {
 fn gap_of<T>(result: Result<T, ReadError>) -> Result<T, u64> {
     result.map_err(|error| match error {
         ReadError::Gap(height) => height,
-        ReadError::Disk(error) => panic!("{error}"),
+        error @ (ReadError::Disk(_) | ReadError::Paused(_)) => panic!("{error}"),
     })
 }
 

@@ -168,6 +168,8 @@ impl Clients {
             Some(Ok(Reply::Orders(answers)))
                 if answers.contains(&Answer::Used)
                     && !may_prune
+                    // No submission waits for the store, so an evicted outcome is asked for apart.
+                    && world.store.is_none()
                     && matches!(&errand, Errand::Submit { input, .. } if !self.has_moved(input)) =>
             {
                 errand.commit();

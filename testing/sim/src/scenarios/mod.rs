@@ -30,6 +30,7 @@ mod seats;
 mod seeds;
 mod segments;
 mod statements;
+mod stored;
 mod strangers;
 mod switched_off;
 mod traffic;

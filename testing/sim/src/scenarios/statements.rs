@@ -12,7 +12,11 @@ use crate::{
 
 impl Run {
     /// The selected lines of account 1 that `node` gives, oldest first, and whether any are gone.
-    fn select(&mut self, node: NodeId, selection: Selection) -> Check<(Vec<Line>, bool)> {
+    pub(super) fn select(
+        &mut self,
+        node: NodeId,
+        selection: Selection,
+    ) -> Check<(Vec<Line>, bool)> {
         let (mut lines, mut from, mut has_gap) = (Vec::new(), selection.start(), false);
         while !(selection.newest_first && from == Cursor::default()) {
             let query = Query::Statement { account: account(1), from, limit: 7, selection };
@@ -38,7 +42,7 @@ impl Run {
     }
 
     /// Makes so many blocks, with a few lines of account 1 in each.
-    fn write_lines(&mut self, blocks: u64) -> Check {
+    pub(super) fn write_lines(&mut self, blocks: u64) -> Check {
         for _ in 0..blocks {
             [(0, 1), (2, 3), (1, 2)]
                 .into_iter()

@@ -66,7 +66,7 @@ impl World {
             };
             let copies = members.iter().filter(counts).count();
             require!(
-                copies >= MAJORITY,
+                copies >= MAJORITY || self.store.as_ref().is_some_and(|it| it.has(committee, slot)),
                 "P3",
                 "{node} has a checkpoint past slot {slot}, which is in {copies} archives"
             );

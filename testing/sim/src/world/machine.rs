@@ -224,6 +224,10 @@ impl Machine {
             | Lane::Serve
             | Lane::Query
             | Lane::ReaderQuery
+            | Lane::StoreSealed
+            | Lane::StoreFinal
+            | Lane::Offload
+            | Lane::StoreQuery
             | Lane::Keys => self.disk_time + self.disk_delay,
         }
     }

@@ -14,6 +14,7 @@ mod power;
 mod regions;
 #[cfg(test)]
 mod replacing;
+mod store;
 mod tap;
 
 use std::{
@@ -112,6 +113,7 @@ pub(super) struct World {
     bootstrapped: BTreeSet<Committee>,
     pub(super) settings: Settings,
     pub(super) keepers: usize,
+    pub(super) store: Option<store::Store>,
     /// `None` unless the [`archives`] are being checked.
     archives: Option<BTreeMap<Committee, archives::Archives>>,
     disk_time: Duration,
@@ -153,6 +155,7 @@ impl World {
             bootstrapped: BTreeSet::new(),
             settings: plan.settings.clone(),
             keepers: plan.keepers,
+            store: plan.has_store.then(|| store::Store::new(plan)),
             disk_time: plan.disk_time,
             agenda,
             dice,
@@ -472,9 +475,11 @@ impl World {
     }
 
     fn work(&mut self, node: NodeId, lane: Lane) -> Check {
+        let calls = self.store.as_mut().map(|it| it.before_job(self.now));
+        let (done, burnt) = self.machine(node).run_job(lane);
+        let waited = self.wait_for_store(node, lane, calls)?;
         let machine = self.machine(node);
-        let (done, burnt) = machine.run_job(lane);
-        let took = burnt * machine.processor_slowness * machine.proof_percent / 100;
+        let took = waited + burnt * machine.processor_slowness * machine.proof_percent / 100;
         let longest = machine.job_time(lane) / 4;
         if lane == Lane::Checkpoint {
             let installs = std::mem::take(&mut machine.running().is_installing);

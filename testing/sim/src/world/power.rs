@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_committee::BootId;
-use kedge_host::{Halt, Host, Identity, OpenError, StateSource};
+use kedge_host::{Halt, Host, Identity, OpenError, StateSource, Storage};
 use kedge_ledger::{NodeId, ThisThread};
 use kedge_service::Readiness;
 use kedge_store::Checkpoints;
@@ -195,6 +195,8 @@ impl World {
         let (generation, key) = (machine.generation, keys.node(node, machine.key_edition));
         let identity = Identity { genesis: self.genesis.clone(), node, generation, key };
         let disk = machine.tap.on(&machine.disk);
+        let objects = self.store.as_ref().map(|it| it.objects_of(node).shared());
+        let storage = Storage { disk: disk.clone(), objects };
         let (boot, now) = (BootId(self.dice.any().into()), machine.clock.read(self.now));
         let mut settings = self.settings.clone();
         settings.leadership.priority = self.machines[&node].priority;
@@ -206,13 +208,13 @@ impl World {
             settings.disk.retention_blocks = 0;
         }
         match node {
-            NodeId::Main(_) => Host::open_main(identity, settings, disk, boot, now),
+            NodeId::Main(_) => Host::open_main(identity, settings, storage, boot, now),
             NodeId::Verifier(_) => Host::open_verifier(identity, &settings, disk, now),
             NodeId::Shard(shard, _) => {
                 let state = self.fixture.origin(shard);
                 let origin = Arc::new(move || Ok(state.sealed().table()));
                 let source = StateSource { origin, threads: Arc::new(ThisThread) };
-                Host::open_shard(identity, settings, disk, source, boot, now)
+                Host::open_shard(identity, settings, storage, source, boot, now)
             }
         }
     }

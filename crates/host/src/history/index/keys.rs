@@ -11,7 +11,7 @@ use kedge_ledger::{
 };
 use kedge_locality::WINDOW;
 use kedge_shard::{Adoption, AnchoredBlock};
-use kedge_store::runs::{Batch, Reader};
+use kedge_store::runs::Batch;
 
 use super::{Index, Miss, lookups::read, packing::pack};
 
@@ -89,10 +89,11 @@ impl Index {
         &self,
         keys: &[ScopedKey],
         blocks: RangeInclusive<Height>,
+        reaches_store: bool,
     ) -> Result<Vec<Option<KeyUse>>, Miss> {
         let (groups, checks): (Vec<_>, Vec<_>) = fingerprints(keys.iter().copied()).unzip();
         let mut found = vec![None; keys.len()];
-        self.visit_keys(&groups, blocks, |nth, place, row: KeyRow| {
+        self.visit_keys(&groups, (blocks, reaches_store), |nth, place, row: KeyRow| {
             if row.check == checks[nth] {
                 found[nth] = Some(row.at(place));
             }
@@ -104,23 +105,28 @@ impl Index {
     pub(in crate::history) fn adoptions(
         &self,
         blocks: RangeInclusive<Height>,
+        reaches_store: bool,
     ) -> Result<Vec<Adoption>, Miss> {
         let mut adoptions = Vec::new();
-        self.visit_keys(&[ADOPTIONS], blocks, |_, _, adoption| adoptions.push(adoption))?;
+        self.visit_keys(&[ADOPTIONS], (blocks, reaches_store), |_, _, adoption| {
+            adoptions.push(adoption)
+        })?;
         Ok(adoptions)
     }
 
     fn visit_keys<T: BorshDeserialize>(
         &self,
         groups: &[u64],
-        blocks: RangeInclusive<Height>,
+        (blocks, reaches_store): (RangeInclusive<Height>, bool),
         mut visit: impl FnMut(usize, Place, T),
     ) -> Result<(), Miss> {
         let (heights, mut is_legible) = (blocks.start().0..=blocks.end().0, true);
         let visited =
-            Reader::new(&self.keys).find_each(groups, heights, |nth, row| match read(row) {
-                Some((place, row)) => visit(nth, place, row),
-                None => is_legible = false,
+            self.reader(true, reaches_store, |_| true).find_each(groups, heights, |nth, row| {
+                match read(row) {
+                    Some((place, row)) => visit(nth, place, row),
+                    None => is_legible = false,
+                }
             });
         visited.map_err(|error| self.miss(error))?;
         is_legible.then_some(()).ok_or(Miss::Unreadable)

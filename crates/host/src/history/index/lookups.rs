@@ -13,7 +13,7 @@ use kedge_service::{Line, Recorded};
 use kedge_store::runs::{Direction, ReadError, Reader, Row, RowId};
 
 use super::{
-    Index,
+    Index, RunRow,
     packing::unpack,
     rows::{ArrivalRow, Group, LineRow},
 };
@@ -23,7 +23,15 @@ use super::{
 pub(in crate::history) enum Miss {
     /// It came to this block, which is not indexed.
     Gap(Height),
+    /// It has read enough from the object store for one page, and has not come to this block.
+    Paused(Height),
     Unreadable,
+}
+
+impl Miss {
+    pub(in crate::history) fn gap(self) -> Option<Height> {
+        if let Self::Gap(height) = self { Some(height) } else { None }
+    }
 }
 
 type Result<T> = std::result::Result<T, Miss>;
@@ -32,16 +40,24 @@ type Result<T> = std::result::Result<T, Miss>;
 pub(in crate::history) struct Lookups<'a> {
     index: &'a Index,
     reader: Reader<'a>,
+    reaches_store: bool,
     pruned: Height,
     through: Height,
 }
 
 impl<'a> Lookups<'a> {
-    pub(in crate::history) fn new(index: &'a Index, pruned: Height, through: Height) -> Self {
-        Self { index, reader: Reader::new(&index.lines), pruned, through }
+    pub(in crate::history) fn new(
+        index: &'a Index,
+        reaches_store: bool,
+        pruned: Height,
+        through: Height,
+    ) -> Self {
+        let reader = index.reader(false, reaches_store, |_| true);
+        Self { index, reader, reaches_store, pruned, through }
     }
 
     /// Visits the lines that `account` has at `places`, until `visit` breaks off or there is a gap.
+    /// It may pause.
     pub(in crate::history) fn lines(
         &self,
         account: AccountId,
@@ -49,7 +65,8 @@ impl<'a> Lookups<'a> {
         direction: Direction,
         mut visit: impl FnMut(Line) -> ControlFlow<()>,
     ) -> Result<()> {
-        self.scan(Group::Account(account), places, direction, |place, row: LineRow| {
+        let scan = (Group::Account(account), places, direction);
+        self.scan_by(&self.reader, true, scan, |place, row: LineRow| {
             let balance = row.record.leaves(account, row.before.unwrap_or_default()).balance;
             visit(Line { recorded: self.recorded(place, &row), balance })
         })
@@ -108,15 +125,24 @@ impl<'a> Lookups<'a> {
         height: Height,
     ) -> Result<Vec<(Height, Shift)>> {
         let (group, mut shifts) = (bucket.map_or(Group::Map, Group::Bucket), Vec::new());
+        let reader = self.index.reader(false, self.reaches_store, RunRow::has_shifts);
+        let reader = if self.reaches_store { &reader } else { &self.reader };
         let past_gaps = self.gaps_after(height).map(|gap| *gap.end());
         for after in [height].into_iter().chain(past_gaps) {
             let places = within(after.next()..=self.through);
-            let scanned = self.scan(group, places, Direction::Ascending, |place, shift| {
-                shifts.push((place.height, shift));
-                ControlFlow::Continue(())
-            });
-            if let Err(miss @ Miss::Unreadable) = scanned {
-                return Err(miss);
+            let scanned = self.scan_by(
+                reader,
+                false,
+                (group, places, Direction::Ascending),
+                |place, shift| {
+                    shifts.push((place.height, shift));
+                    ControlFlow::Continue(())
+                },
+            );
+            match scanned {
+                // The second reader may have been taken later, and must have no gap that the first has not.
+                Err(Miss::Gap(at)) if self.gaps_after(height).any(|gap| gap.contains(&at)) => {}
+                scanned => scanned?,
             }
         }
         Ok(shifts)
@@ -197,6 +223,16 @@ impl<'a> Lookups<'a> {
         group: Group,
         places: RangeInclusive<Place>,
         direction: Direction,
+        visit: impl FnMut(Place, T) -> ControlFlow<()>,
+    ) -> Result<()> {
+        self.scan_by(&self.reader, false, (group, places, direction), visit)
+    }
+
+    fn scan_by<T: BorshDeserialize>(
+        &self,
+        reader: &Reader,
+        may_pause: bool,
+        (group, places, direction): (Group, RangeInclusive<Place>, Direction),
         mut visit: impl FnMut(Place, T) -> ControlFlow<()>,
     ) -> Result<()> {
         let kept = within(self.pruned.next()..=self.through);
@@ -206,7 +242,8 @@ impl<'a> Lookups<'a> {
         }
         let [first, last] = [first, last].map(|it| RowId { height: it.height.0, index: it.index });
         let mut is_legible = true;
-        let scanned = self.reader.scan(group.number(), first..=last, direction, |row| {
+        let scan = if may_pause { Reader::scan_briefly } else { Reader::scan };
+        let scanned = scan(reader, group.number(), first..=last, direction, |row: Row| {
             let read = read(row);
             is_legible = read.is_some();
             read.map_or(ControlFlow::Break(()), |(place, row)| visit(place, row))
@@ -232,6 +269,7 @@ impl Index {
     pub(super) fn miss(&self, error: ReadError) -> Miss {
         match error {
             ReadError::Gap(height) => Miss::Gap(Height(height)),
+            ReadError::Paused(height) => Miss::Paused(Height(height)),
             ReadError::Disk(error) => {
                 self.handle_failure(&error);
                 Miss::Unreadable

@@ -9,6 +9,7 @@ mod line;
 mod lookups;
 mod packing;
 mod rows;
+mod stored;
 
 use std::sync::{
     Arc,
@@ -19,9 +20,11 @@ use kedge_ledger::{Genesis, ShardId};
 use kedge_shard::AnchoredBlock;
 use kedge_store::{
     Disk, Result, Settings, StoreError,
+    objects::ObjectError,
     runs::{Batch, Table},
 };
 
+pub(crate) use self::stored::RunRow;
 pub(super) use self::{
     lookups::{Lookups, Miss},
     rows::timed,
@@ -34,6 +37,8 @@ pub(super) struct Index {
     shard: ShardId,
     lines: Table,
     keys: Table,
+    place: Option<stored::Place>,
+    stored: parking_lot::Mutex<stored::StoredRuns>,
     buffer_bytes: u64,
     /// Failures of the disk that cost no file.
     failures: AtomicU64,
@@ -42,7 +47,7 @@ pub(super) struct Index {
 impl Index {
     pub(super) fn open(
         (genesis, shard): (&Genesis, ShardId),
-        disk: &Arc<dyn Disk>,
+        (disk, place): (&Arc<dyn Disk>, Option<stored::Place>),
         settings: &Settings,
     ) -> Result<Self> {
         let owner = (genesis.id(), shard, rows::VERSION);
@@ -54,6 +59,8 @@ impl Index {
             shard,
             lines: open("index-lines", settings.index_cache_bytes)?,
             keys: open("index-keys", settings.index_key_cache_bytes)?,
+            place,
+            stored: Default::default(),
             buffer_bytes: settings.index_memtable_bytes,
             failures: AtomicU64::new(0),
         })
@@ -107,6 +114,11 @@ impl Index {
     }
 
     fn handle_failure(&self, error: &StoreError) {
+        // The object store's failures have their own alarms, and say nothing of this disk.
+        if matches!(error, StoreError::Io { source, .. } if source.get_ref().is_some_and(|it| it.is::<ObjectError>()))
+        {
+            return;
+        }
         tracing::error!(%error, "the index has failed");
         self.failures.fetch_add(matches!(error, StoreError::Io { .. }).into(), Ordering::Relaxed);
     }

@@ -30,6 +30,11 @@ impl Window {
     fn at(&self, place: Place) -> Cursor {
         Cursor::new(self.cursor.epoch, place)
     }
+
+    /// A page that may be short, or empty, and that goes on from the start of block `height`.
+    fn paused(&self, items: Vec<Line>, height: Height) -> Page<Line, Cursor> {
+        Page { items, next: self.at(start_of(height)), more: true }
+    }
 }
 
 impl Past<'_> {
@@ -94,7 +99,10 @@ impl Past<'_> {
             return Err(refusal);
         }
         self.has_kept_lines(window.account, from.height)?;
-        let (mut items, gap) = self.lines(window, from..end, Direction::Ascending)?;
+        let (mut items, gap) = match self.lines(window, from..end, Direction::Ascending)? {
+            (items, Some(Miss::Paused(at))) => return Ok(window.paused(items, at)),
+            (items, miss) => (items, miss.and_then(Miss::gap)),
+        };
         let is_period_over = window.before == Some(end);
         let (next, more) = match (items.get(window.limit), gap) {
             (Some(first_left_out), _) => (window.at(first_left_out.recorded.place), true),
@@ -114,7 +122,12 @@ impl Past<'_> {
     fn newest_first(&self, window: &Window) -> Result<Page<Line, Cursor>> {
         let (Range { start, end }, stay) = (window.places(), &window.stay);
         let (before, home_start) = (window.cursor.place.min(end), window.at(Place::default()));
-        let (mut items, gap) = self.lines(window, start..before, Direction::Descending)?;
+        let (mut items, gap) = match self.lines(window, start..before, Direction::Descending)? {
+            (items, Some(Miss::Paused(at))) if !items.last().is_some_and(is_opening) => {
+                return Ok(window.paused(items, at.next()));
+            }
+            (items, miss) => (items, miss.and_then(Miss::gap)),
+        };
         let is_full = items.len() > window.limit;
         items.truncate(window.limit);
 
@@ -152,13 +165,13 @@ impl Past<'_> {
         Ok(Page { items, next, more })
     }
 
-    /// The lines at `places`, up to one more than the limit, and the gap that cut them short if one did.
+    /// The lines at `places`, up to one more than the limit, and the gap or the pause that cut them short.
     fn lines(
         &self,
         &Window { account, limit, .. }: &Window,
         places: Range<Place>,
         direction: Direction,
-    ) -> Result<(Vec<Line>, Option<Height>)> {
+    ) -> Result<(Vec<Line>, Option<Miss>)> {
         let mut lines = Vec::new();
         let mut visit = |line: Line| {
             if lines.len() <= limit && places.contains(&line.recorded.place) {
@@ -186,7 +199,7 @@ impl Past<'_> {
         };
         match scanned {
             Ok(()) => Ok((lines, None)),
-            Err(Miss::Gap(height)) => Ok((lines, Some(height))),
+            Err(miss @ (Miss::Gap(_) | Miss::Paused(_))) => Ok((lines, Some(miss))),
             Err(miss) => Err(self.history.refusal_of(miss)),
         }
     }
@@ -229,6 +242,10 @@ impl Records<'_> {
             Some(Line { recorded: self.at(index)?, balance: standing.balance })
         })
     }
+}
+
+fn is_opening(line: &Line) -> bool {
+    matches!(line.recorded.record, Record::Opened(_))
 }
 
 fn start_of(height: Height) -> Place {

@@ -1,0 +1,64 @@
+//! What a replica passes on to its [`Keeper`](crate::stored::Keeper), if it has an object store.
+
+use kedge_ledger::NodeId;
+use kedge_shard::Chain;
+use kedge_wire::Message;
+
+use super::Replica;
+use crate::{
+    effect::Outlet,
+    stored::{Horizons, Sight, StoreOutcome},
+};
+
+impl Replica {
+    /// Sends a shard's message. A candidate may wait for its block to be stored.
+    pub(crate) fn send(&mut self, outlet: &mut Outlet, to: NodeId, message: Message) {
+        match &mut self.keeper {
+            Some(keeper) => keeper.gate.send(outlet, to, message),
+            None => outlet.send(to, message),
+        }
+    }
+
+    /// Stores the blocks that are not yet final, if this member leads.
+    pub(crate) fn store_sealed(&mut self, outlet: &mut Outlet, chain: &Chain) {
+        let is_leading = self.is_storing();
+        if let Some(keeper) = &mut self.keeper {
+            keeper.advance_sealed(
+                outlet,
+                (chain.sealed().0, is_leading),
+                chain.unanchored_blocks(),
+            );
+        }
+    }
+
+    /// `horizons` is told how many blocks are to stay on the disk.
+    pub(crate) fn set_horizons(&mut self, horizons: impl FnOnce(u64) -> Horizons) {
+        if let Some(keeper) = &mut self.keeper {
+            keeper.horizons = horizons(keeper.local_blocks());
+        }
+    }
+
+    pub(super) fn handle_stored(&mut self, outlet: &mut Outlet, outcome: StoreOutcome) {
+        let is_leading = self.is_storing();
+        if let Some(keeper) = &mut self.keeper {
+            keeper.handle_outcome(outlet, outcome, is_leading);
+        }
+    }
+
+    pub(super) fn advance_keeper(&mut self, outlet: &mut Outlet) {
+        let is_leading = self.is_storing();
+        if let Some(keeper) = &mut self.keeper {
+            let sight = Sight {
+                top: self.archivist.top(),
+                is_leading,
+                is_short_of_disk: self.committee.is_short_of_disk(),
+                checkpoint: self.checkpointing.newest(),
+            };
+            keeper.advance(outlet, &sight);
+        }
+    }
+
+    fn is_storing(&self) -> bool {
+        self.committee.leading().is_some() && self.is_serving()
+    }
+}

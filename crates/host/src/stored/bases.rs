@@ -1,0 +1,91 @@
+//! A shard's checkpoints in the store, from which a rebuild replays.
+//!
+//! A *base* is a checkpoint's stream, in pieces. It is checked against the anchored root when it is
+//! loaded, as a colleague's would be. Its folder is named after its block and its writer.
+
+use std::io::Read;
+
+use kedge_committee::Position;
+use kedge_ledger::Seat;
+use kedge_store::{
+    Checkpoints,
+    objects::{ObjectError, Result, pack},
+};
+
+use super::{Shelf, progress::absent_if_lost};
+
+const PIECE_BYTES: u64 = 8 << 20;
+/// The newest, and one to fall back on.
+const KEPT: usize = 2;
+
+impl Shelf {
+    /// Stores a checkpoint, reads it back, and removes older ones. It tells whether the checkpoint
+    /// could still be read from the disk.
+    pub(super) fn store_base(
+        &self,
+        checkpoints: &Checkpoints,
+        position: Position,
+        (height, seat): (u64, Seat),
+    ) -> Result<bool> {
+        let folder = self.name(&format!("bases/{height:012}-{seat}"));
+        let copy = |stream: &mut dyn Read| {
+            for count in 0..u32::MAX {
+                let mut piece = Vec::new();
+                if stream.take(PIECE_BYTES).read_to_end(&mut piece)? == 0 {
+                    return Ok(Ok(count));
+                }
+                if let Err(error) = self.put_and_compare(format!("{folder}/{count:06}"), piece) {
+                    return Ok(Err(error));
+                }
+            }
+            Err(std::io::ErrorKind::FileTooLarge.into())
+        };
+        // While there is a draft, the layers of a checkpoint stay even if it is replaced.
+        let draft = checkpoints.draft(position);
+        let Ok(count) = checkpoints.read(position, copy) else { return Ok(false) };
+        drop(draft);
+        self.put_and_compare(format!("{folder}/end"), count?.to_le_bytes().into())?;
+
+        let whole = self.bases()?;
+        let Some((oldest, _)) = whole.get(KEPT - 1) else { return Ok(true) };
+        for (_, folder) in self.base_folders()?.iter().filter(|(height, _)| height < oldest) {
+            self.objects.remove(folder)?;
+        }
+        Ok(true)
+    }
+
+    /// The block and the folder of each base that was finished, newest first.
+    pub(crate) fn bases(&self) -> Result<Vec<(u64, String)>> {
+        let mut whole = Vec::new();
+        for (height, folder) in self.base_folders()? {
+            whole.extend(absent_if_lost(self.pieces_in(&folder))?.map(|_| (height, folder)));
+        }
+        Ok(whole)
+    }
+
+    fn pieces_in(&self, folder: &str) -> Result<u32> {
+        let name = format!("{folder}/end");
+        let count = self.one_part(name.clone())?.try_into();
+        count.map(u32::from_le_bytes).or(Err(ObjectError::Corrupt(name)))
+    }
+
+    fn base_folders(&self) -> Result<Vec<(u64, String)>> {
+        let parent = self.name("bases");
+        let parse = |name: String| {
+            Some((name.split_once('-')?.0.parse().ok()?, format!("{parent}/{name}")))
+        };
+        let mut folders =
+            Vec::from_iter(self.objects.folders(&parent)?.into_iter().filter_map(parse));
+        folders.sort_by(|left, right| right.cmp(left));
+        Ok(folders)
+    }
+
+    fn put_and_compare(&self, name: String, part: Vec<u8>) -> Result<()> {
+        self.objects.put(name.clone(), pack(&name, [&part]))?;
+        (self.one_part(name.clone())? == part).then_some(()).ok_or(ObjectError::Corrupt(name))
+    }
+
+    fn one_part(&self, name: String) -> Result<Vec<u8>> {
+        Ok(self.fetch(vec![name]).collect::<Result<Vec<_>>>()?.concat().concat())
+    }
+}

@@ -1,0 +1,127 @@
+//! What each member tells the others, through the store, of what it has done there.
+//!
+//! That shows too whether they share it. A member evicts only what three of these vouch for, so five
+//! directories with one name, each on its own machine, cost disk and lose nothing.
+
+use std::collections::BTreeMap;
+
+use kedge_ledger::{
+    Hash, MAJORITY, NodeId, PublicKey, Roster, SEATS, Seat, SecretKey, Signed, Tag,
+};
+use kedge_store::objects::{ObjectError, Result, pack};
+use kedge_wire::StoreProgress;
+
+use super::Shelf;
+use crate::history::RunRow;
+
+/// Each seat's word, if it is there and is signed with that seat's key.
+#[derive(Clone, Default)]
+pub(crate) struct Words(pub(super) Box<[Option<StoreProgress>; SEATS]>);
+
+impl Words {
+    pub(super) fn count(&self) -> usize {
+        self.0.iter().flatten().count()
+    }
+
+    /// The most that any member claims.
+    pub(super) fn most(&self, field: impl Fn(&StoreProgress) -> u64) -> u64 {
+        self.reached_by(1, field)
+    }
+
+    /// The records up to here have been read back by three members, and so by an honest one.
+    pub(super) fn vouched(&self) -> u64 {
+        self.reached_by(MAJORITY, |it| it.checked)
+    }
+
+    /// Three members have pruned the records up to here.
+    pub(super) fn pruned(&self) -> u64 {
+        self.reached_by(MAJORITY, |it| it.pruned)
+    }
+
+    /// What so many members claim at least.
+    pub(super) fn reached_by(&self, members: usize, field: impl Fn(&StoreProgress) -> u64) -> u64 {
+        let mut all = self.0.map(|it| it.as_ref().map_or(0, &field));
+        all.sort_unstable();
+        all[SEATS - members]
+    }
+}
+
+fn hash_of(rows: &[u8]) -> Hash {
+    const { Tag::new("kedge/stored-runs") }.hash(rows)
+}
+
+impl Shelf {
+    /// Each seat's key in `roster`.
+    pub(super) fn keys(&self, roster: &Roster) -> [Option<PublicKey>; SEATS] {
+        let node = |seat| self.kind.shard.map_or(NodeId::Main(seat), |it| NodeId::Shard(it, seat));
+        Seat::ALL.map(|seat| roster.key(node(seat)))
+    }
+
+    pub(super) fn words(&self, keys: [Option<PublicKey>; SEATS]) -> Result<Words> {
+        let names = Seat::ALL.map(|seat| self.name(&format!("members/{seat}")));
+        let mut words = Words::default();
+        for ((word, key), parts) in words.0.iter_mut().zip(keys).zip(self.fetch(names.into())) {
+            let parts = absent_if_lost(parts)?.unwrap_or_default();
+            let signed =
+                parts.first().and_then(|it| borsh::from_slice::<Signed<StoreProgress>>(it).ok());
+            let ledger = self.kind.genesis.id();
+            let is_genuine =
+                |it: &Signed<_>| key.is_some_and(|key| key.signed(ledger, &it.body, it.signature));
+            *word = signed.filter(is_genuine).map(|it| it.body);
+        }
+        Ok(words)
+    }
+
+    /// Gives the word of `seat`, unless that is what it `was`. The list of runs goes first.
+    pub(super) fn give_word(
+        &self,
+        (seat, key): (Seat, &SecretKey),
+        was: Option<StoreProgress>,
+        (word, runs): (StoreProgress, &[RunRow]),
+    ) -> Result<StoreProgress> {
+        let put = |name: String, part: Vec<u8>| {
+            let name = self.name(&name);
+            self.objects.put(name.clone(), pack(&name, [part]))
+        };
+        let rows = borsh::to_vec(runs).expect("writing to memory cannot fail");
+        // A member with an empty disk still stands by the list that it wrote before.
+        let kept = was.map(|it| it.runs).filter(|_| runs.is_empty());
+        let word = StoreProgress { runs: kept.unwrap_or_else(|| hash_of(&rows)), ..word };
+        if !runs.is_empty() && was.is_none_or(|it| it.runs != word.runs) {
+            put(format!("members/{seat}-runs"), rows)?;
+        }
+        if was != Some(word) {
+            let signed = Signed::new(self.kind.genesis.id(), word, key);
+            put(format!("members/{seat}"), borsh::to_vec(&signed).expect("it is in memory"))?;
+        }
+        Ok(word)
+    }
+
+    /// The runs that three members list. No root covers a run's rows, so fewer would not do.
+    pub(super) fn vouched_runs(&self, words: &Words) -> Result<Vec<RunRow>> {
+        let names = Seat::ALL.map(|seat| self.name(&format!("members/{seat}-runs")));
+        let mut votes = BTreeMap::<Vec<u8>, (RunRow, [bool; SEATS])>::new();
+        for (seat, parts) in self.fetch(names.into()).enumerate() {
+            let bytes =
+                absent_if_lost(parts)?.and_then(|mut parts| parts.pop()).unwrap_or_default();
+            if words.0[seat].is_none_or(|word| word.runs != hash_of(&bytes)) {
+                continue;
+            }
+            for row in borsh::from_slice::<Vec<RunRow>>(&bytes).unwrap_or_default() {
+                let key = borsh::to_vec(&row).expect("writing to memory cannot fail");
+                votes.entry(key).or_insert((row, [false; SEATS])).1[seat] = true;
+            }
+        }
+        let has_three = |seats: &[bool; SEATS]| seats.iter().filter(|&&it| it).count() >= MAJORITY;
+        Ok(votes.into_values().filter(|(_, seats)| has_three(seats)).map(|(row, _)| row).collect())
+    }
+}
+
+/// Tells an object that is missing or damaged from a store that cannot be asked.
+pub(super) fn absent_if_lost<T>(found: Result<T>) -> Result<Option<T>> {
+    match found {
+        Ok(found) => Ok(Some(found)),
+        Err(error @ ObjectError::Unavailable(_)) => Err(error),
+        Err(ObjectError::Missing(_) | ObjectError::Corrupt(_)) => Ok(None),
+    }
+}

@@ -1,0 +1,158 @@
+//! One committee's records in the store. Whatever is read is checked against the main shard's signatures.
+//!
+//! A shard's block is two objects, so that the large one can be stored before the block is final. The
+//! main shard's records are small and many, so they share an object. Either way that is a *pack*.
+//! A name decides its content, so a write that is repeated, or that races another, changes nothing.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use kedge_anchor::ArchivedRound;
+use kedge_ledger::{Anchor, Block, Format, Header};
+use kedge_shard::AnchoredBlock;
+use kedge_store::objects::{ObjectError, Objects, Result, Want, pack, unpack};
+
+use crate::kind::{Kind, Record};
+
+const MAIN_PACK_RECORDS: u64 = 64;
+/// So many records share a folder, which is what a retention deletes at once.
+pub(super) const FOLDER_RECORDS: u64 = 256;
+
+/// The records of one pack, in order. The main shard's lacks those that were pruned or lost.
+pub(crate) type Records = Vec<Record>;
+/// A name and its bytes.
+pub(super) type Object = (String, Vec<u8>);
+
+#[derive(Clone)]
+pub(crate) struct Shelf {
+    pub(super) kind: Kind,
+    pub(crate) objects: Arc<dyn Objects>,
+    root: String,
+}
+
+impl Shelf {
+    /// A restored ledger has another id, and so never meets the objects of the old one.
+    pub(crate) fn new(kind: Kind, objects: Arc<dyn Objects>) -> Self {
+        let committee = kind.shard.map_or("main".into(), |shard| format!("shard-{shard}"));
+        Self { root: format!("{}/{committee}", kind.genesis.id()), kind, objects }
+    }
+
+    pub(crate) fn name(&self, rest: &str) -> String {
+        format!("{}/{rest}", self.root)
+    }
+
+    /// The slots that share a pack with `slot`.
+    pub(crate) fn pack_of(&self, slot: u64) -> RangeInclusive<u64> {
+        let span = if self.kind.shard.is_some() { 1 } else { MAIN_PACK_RECORDS };
+        let last = slot.max(1).next_multiple_of(span);
+        last.saturating_sub(span).saturating_add(1)..=last
+    }
+
+    /// The last slot that ends a pack, and is not above `slot`.
+    pub(crate) fn pack_end_through(&self, slot: u64) -> u64 {
+        self.pack_of(slot.saturating_add(1)).start().saturating_sub(1)
+    }
+
+    pub(super) fn folder_of(&self, slot: u64) -> String {
+        let first = slot.next_multiple_of(FOLDER_RECORDS).saturating_sub(FOLDER_RECORDS - 1);
+        self.name(&format!("blocks/{first:012}"))
+    }
+
+    /// The object for a sealed block. Its name has the header's hash, since a rebuilt committee
+    /// uses the heights of blocks that never became final again.
+    pub(super) fn body(&self, block: &Block) -> Object {
+        let name = self.body_name(&block.header);
+        let bytes = pack(&name, [block.encode()].into_iter().chain(block.parts()));
+        (name, bytes)
+    }
+
+    /// The object that makes a block's body a part of history.
+    pub(super) fn anchor(&self, anchor: &Anchor) -> Object {
+        self.head(anchor.header.height().0, [anchor.encode()])
+    }
+
+    /// The objects for the records of one pack.
+    pub(super) fn objects_of(&self, records: &[Record]) -> Vec<Object> {
+        let round = |it: &Record| if let Record::Main(it) = it { Some(it.encode()) } else { None };
+        match records {
+            [] => Vec::new(),
+            [Record::Shard(it)] => vec![self.body(&it.block), self.anchor(&it.anchor)],
+            [first, ..] => vec![self.head(first.slot(), records.iter().filter_map(round))],
+        }
+    }
+
+    /// The pack of each of `slots`, in two round trips at most.
+    pub(crate) fn read(&self, slots: &[u64]) -> Vec<Result<Records>> {
+        if self.kind.shard.is_none() {
+            let check = |(slot, parts): (&u64, Result<_>)| self.rounds(*slot, parts?);
+            return slots.iter().zip(self.heads(slots)).map(check).collect();
+        }
+        let blocks = self.blocks(self.anchors(slots)).into_iter();
+        blocks.map(|block| Ok(vec![Record::Shard(block?)])).collect()
+    }
+
+    /// The anchors of a shard's blocks.
+    pub(crate) fn anchors(&self, heights: &[u64]) -> Vec<Result<Anchor>> {
+        let check = |(&height, parts): (&u64, Result<Vec<Vec<u8>>>)| {
+            let anchor = parts?.first().and_then(|bytes| Anchor::decode(bytes).ok());
+            let anchor = anchor.filter(|it| self.kind.is_anchor_of(height, it));
+            anchor.ok_or_else(|| ObjectError::Corrupt(self.head_name(height)))
+        };
+        heights.iter().zip(self.heads(heights)).map(check).collect()
+    }
+
+    /// The blocks of `anchors`, which have been checked.
+    pub(crate) fn blocks(&self, anchors: Vec<Result<Anchor>>) -> Vec<Result<AnchoredBlock>> {
+        let names = anchors.iter().flatten().map(|it| self.body_name(&it.header));
+        let mut bodies = self.fetch(names.collect());
+        let check = |anchor: Result<Anchor>| {
+            let (anchor, parts) = (anchor?, bodies.next().expect("one was fetched for each")?);
+            let decode = || {
+                let (first, rest) = parts.split_first()?;
+                Block::decode(first).ok()?.with_parts(rest.iter())
+            };
+            let corrupt = ObjectError::Corrupt(self.body_name(&anchor.header));
+            let anchored =
+                decode().map(|it| AnchoredBlock { anchor: anchor.into(), block: it.into() });
+            anchored.filter(AnchoredBlock::matches_anchor).ok_or(corrupt)
+        };
+        anchors.into_iter().map(check).collect()
+    }
+
+    /// Their headers are checked when a cut is made of them.
+    fn rounds(&self, slot: u64, parts: Vec<Vec<u8>>) -> Result<Records> {
+        let check = |bytes: Vec<u8>| {
+            let round = ArchivedRound::decode(&bytes).ok().filter(|it| self.kind.is_signed(it))?;
+            Some(Record::Main(round.into())).filter(|it| self.pack_of(slot).contains(&it.slot()))
+        };
+        let records = parts.into_iter().map(check).collect::<Option<_>>();
+        records.ok_or_else(|| ObjectError::Corrupt(self.head_name(slot)))
+    }
+
+    fn head(&self, slot: u64, parts: impl IntoIterator<Item = Vec<u8>>) -> Object {
+        let name = self.head_name(slot);
+        let bytes = pack(&name, parts);
+        (name, bytes)
+    }
+
+    fn heads(&self, slots: &[u64]) -> impl Iterator<Item = Result<Vec<Vec<u8>>>> + use<> {
+        self.fetch(slots.iter().map(|&slot| self.head_name(slot)).collect())
+    }
+
+    /// The parts of each object.
+    pub(super) fn fetch(
+        &self,
+        names: Vec<String>,
+    ) -> impl Iterator<Item = Result<Vec<Vec<u8>>>> + use<> {
+        let wants = Vec::from_iter(names.iter().cloned().map(Want::from));
+        let found = if wants.is_empty() { Vec::new() } else { self.objects.get_all(&wants) };
+        names.into_iter().zip(found).map(|(name, bytes)| unpack(&name, &bytes?))
+    }
+
+    fn head_name(&self, slot: u64) -> String {
+        format!("{}/{:012}", self.folder_of(slot), self.pack_of(slot).start())
+    }
+
+    fn body_name(&self, header: &Header) -> String {
+        format!("{}-{}", self.head_name(header.height().0), header.hash())
+    }
+}

@@ -1,0 +1,117 @@
+//! No test here calls any address but that of a listener which it has opened itself.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader, Write},
+    net::{Ipv4Addr, TcpListener},
+    thread,
+};
+
+use kedge_store::objects::{ObjectError, Want};
+use tempfile::TempDir;
+
+use super::*;
+
+const CREDENTIALS: &str = "access_key_id = \"KEYID42\"\nsecret_access_key = \"SECRET42\"\n";
+
+fn s3<'a>(endpoint: &'a str, credentials: &'a str) -> Location<'a> {
+    Location { url: "s3://bucket/prefix", endpoint, region: "", credentials }
+}
+
+fn folder_with(credentials: impl AsRef<[u8]>) -> TempDir {
+    let folder = TempDir::new().unwrap();
+    fs::write(folder.path().join("keys"), credentials).unwrap();
+    folder
+}
+
+/// Gives every request the same answer. Tells its address.
+fn serve(answer: String) -> String {
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let head = BufReader::new(&stream).lines().map_while(Result::ok);
+            head.take_while(|line| !line.is_empty()).for_each(drop);
+            drop(stream.write_all(answer.as_bytes()));
+        }
+    });
+    endpoint
+}
+
+#[test]
+fn a_directory_keeps_lists_and_removes_objects_and_is_never_made() {
+    let folder = TempDir::new().unwrap();
+    let objects =
+        Location { url: "objects", ..Location::default() }.open(folder.path()).unwrap().unwrap();
+    assert!(matches!(objects.put("a/b/1".into(), vec![1]), Err(ObjectError::Unavailable(_))));
+    assert!(matches!(objects.get("a/b/1".to_owned()), Err(ObjectError::Unavailable(_))));
+
+    fs::create_dir(folder.path().join("objects")).unwrap();
+    assert_eq!(objects.folders("a"), Ok(vec![]));
+    objects.put_all(vec![("a/b/1".into(), vec![0]), ("a/bc/1".into(), vec![9])]).unwrap();
+    objects.put("a/b/1".into(), vec![1, 2, 3]).unwrap();
+    assert_eq!(objects.get(Want { name: "a/b/1".into(), range: Some(1..3) }), Ok(vec![2, 3]));
+    objects.remove("a/b").unwrap();
+    assert_eq!(objects.get("a/b/1".to_owned()), Err(ObjectError::Missing("a/b/1".into())));
+    assert_eq!(objects.folders("a"), Ok(vec!["bc".into()]));
+}
+
+#[test]
+fn s3_needs_an_endpoint_and_credentials_and_no_message_quotes_them() {
+    let endpoint = serve(String::new());
+    let open = |location: Location, file: &str| {
+        let refusal = location.open(folder_with(file).path()).map(drop).unwrap_err();
+        assert!(!refusal.to_string().contains("42\""), "{refusal}");
+        assert!(!refusal.to_string().contains("SECRET"), "{refusal}");
+        refusal
+    };
+    assert!(matches!(open(s3(&endpoint, ""), CREDENTIALS), LocationError::NoCredentials));
+    assert!(matches!(open(s3(&endpoint, "absent"), CREDENTIALS), LocationError::Unreadable { .. }));
+    let with_user = endpoint.replace("//", "//me:SECRET42@");
+    for endpoint in ["", "bucket", &with_user, &format!("{endpoint}/?key=SECRET42")] {
+        assert!(matches!(open(s3(endpoint, "keys"), CREDENTIALS), LocationError::Endpoint));
+    }
+    for file in [
+        "",
+        &CREDENTIALS.replace('"', ""),
+        &CREDENTIALS.replace("KEYID42", ""),
+        &CREDENTIALS.replace("42", "\\n"),
+    ] {
+        assert!(matches!(open(s3(&endpoint, "keys"), file), LocationError::Credentials { .. }));
+    }
+    for url in ["s3://", "s3://me:SECRET42@bucket", "gs://bucket"] {
+        let location = Location { url, ..s3(&endpoint, "keys") };
+        assert!(matches!(open(location, CREDENTIALS), LocationError::Url));
+    }
+    let location = Location { url: "bucket", ..s3(&endpoint, "keys") };
+    assert!(matches!(open(location, CREDENTIALS), LocationError::NotS3));
+    let as_notepad_saves_it = format!("\u{feff}{}", CREDENTIALS.replace('\n', "\r\n"));
+    assert!(s3(&endpoint, "keys").open(folder_with(as_notepad_saves_it).path()).is_ok());
+}
+
+#[test]
+fn a_servers_refusal_is_told_without_the_credentials_that_it_quotes() {
+    for body in ["<Error><Code>Denied</Code><Id>KEYID42</Id></Error>", "Denied KEYID42 SECRET42"] {
+        let length = body.len();
+        let endpoint = serve(format!("HTTP/1.1 403 No\r\ncontent-length: {length}\r\n\r\n{body}"));
+        let objects = s3(&endpoint, "keys").open(folder_with(CREDENTIALS).path()).unwrap().unwrap();
+        let said = objects.get("name".to_owned()).unwrap_err().to_string();
+        assert!(
+            said.contains("Denied") && !said.contains("KEYID") && !said.contains("SECRET"),
+            "{said}"
+        );
+    }
+}
+
+#[test]
+fn a_redirect_is_not_followed() {
+    let elsewhere = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    let address = elsewhere.local_addr().unwrap();
+    let endpoint = serve(format!(
+        "HTTP/1.1 307 Go\r\nlocation: http://{address}/\r\ncontent-length: 0\r\n\r\n"
+    ));
+    let objects = s3(&endpoint, "keys").open(folder_with(CREDENTIALS).path()).unwrap().unwrap();
+    assert!(matches!(objects.get("name".to_owned()), Err(ObjectError::Unavailable(_))));
+    elsewhere.set_nonblocking(true).unwrap();
+    assert!(elsewhere.accept().is_err());
+}
