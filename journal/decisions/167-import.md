@@ -17,6 +17,19 @@ with two runs at once, an owner that rekeys between one's funding and the other'
 
 A request debits only its own bucket, so the issuer fills a till in each. A crash can fill one twice. Every run ends by sweeping all tills back.
 
+## Speed
+
+`scripts/import_file.py`: a million lines, two shards, proofs of 1 s, and the optimised debug build. The 32-core machine had a load average of 55 from other work.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| First import | 46 s | 21 s | 41 s |
+| Again | 3.0 s | 2.8 s | 3.3 s |
+| Memory | 235 MiB | 250 MiB | 209 MiB |
+
+250,000 lines took 250 MiB too. One run at a load average that rose to 74 took **144 s.** The command used 18 s of CPU then, and each member 15 s besides proofs.
+A line is four operations, so that pace is about the floor to which a shard with starved provers throttles itself. With proofs of 20 ms, the same file took 38 s at a load of over 78.
+
 ## What a spreadsheet does to a name
 
 A name is the only thing that stops a second payment, and saving a file again turns `000417` into `417`. Folding zeros into the hash would make those one customer in the API too.
