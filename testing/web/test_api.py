@@ -263,5 +263,5 @@ def test_a_statement_goes_newest_first_between_times_and_as_csv(ledger):
     assert [int(row.split(",")[-1]) for row in rows] == list(range(2000, 899, -1))
     request = {"accounts": [payer.number], "before": "2020-01-01"}
     then = ledger.call("POST", "/v1/balances", json=request).json()
-    # Height 1 only gives a new ledger its level, and anchors no block.
-    assert (then["anchored_height"], then["standings"][0]["exists"]) == (1, False)
+    # Heights 1 to 3 give a new ledger its level and currencies, and anchor no block.
+    assert (then["anchored_height"], then["standings"][0]["exists"]) == (3, False)

@@ -52,8 +52,8 @@ impl Teller {
         let listen = SocketAddr::from((Ipv4Addr::LOCALHOST, ports::of_teller(&ledger.topology)));
         let path = write_config(&folder.join("teller"), listen, ledger.topology.trial)?;
         let config = Config::load(&path)?;
-        let config = appoint(&path, config, &client.with_timeout(LANES_TIMEOUT)).await?;
         add_currencies(&config.cluster, client, ledger.topology.trial, is_new).await?;
+        let config = appoint(&path, config, &client.with_timeout(LANES_TIMEOUT)).await?;
 
         let argv = [env::current_exe()?, "teller".into(), "--config".into(), path];
         let (pid, argv) = fleet.start_teller(argv.into())?;
