@@ -117,6 +117,7 @@ impl Rhythm {
             awaited: Vec::new(),
             damaged: false,
             has_run_before: None,
+            needs_operator: false,
             awaited_committees: Vec::new(),
             last_entry: (0, 0),
             safe_to_stop: false,

@@ -59,6 +59,9 @@ pub struct Status {
     /// folder. It is absent if the node can keep no such mark.
     #[serde(default)]
     pub has_run_before: Option<bool>,
+    /// Whether it cannot rejoin until an operator acts.
+    #[serde(default)]
+    pub needs_operator: bool,
     /// The term and the index of the last entry in its log. The greater pair is the better log.
     #[serde(default)]
     pub last_entry: (u64, u64),

@@ -1,8 +1,19 @@
 //! Real processes that all die at once, and the operator who names those that stay dead.
 
-use std::{fs, process::Command};
+use std::{
+    fs,
+    process::Command,
+    time::{Duration, Instant},
+};
 
+use kedge_client::{Client, EventKind, Stage, Submission};
+use kedge_ledger::{
+    Order, Orders, Signed,
+    testing::{account, transfer},
+};
+use kedge_service::Refusal;
 use rustix::process::Signal;
+use tokio::runtime::Runtime;
 
 use crate::common::{Dev, Node, Process, eventually, glance, kedge, refuse, succeed};
 
@@ -21,6 +32,18 @@ fn await_status(dev: &Dev, text: &str) {
         assert!(!status.contains("last-resort"), "it advises more than the safe step: {status}");
         status.contains(text).then_some(())
     });
+}
+
+/// What a pipeline says of account 1's third payment, if it has two seconds.
+fn pipelined(dev: &Dev) -> EventKind {
+    let (cluster, orders) = (dev.cluster(), Orders(vec![Order::Pay(transfer(1, 2, 2, 5))]));
+    let orders = Signed::new(cluster.genesis.id(), orders, &cluster.trial.unwrap().key(account(1)));
+    Runtime::new().unwrap().block_on(async {
+        let (pipeline, mut events) = Client::connect(&dev.cluster()).unwrap().pipeline();
+        let (until, deadline) = (Stage::Acknowledged, Instant::now() + Duration::from_secs(2));
+        pipeline.submit(Submission { tag: 0, orders, until, give_up: None, deadline });
+        events.recv().await.unwrap().remove(0).kind
+    })
 }
 
 fn last_resort(dev: &Dev, line: &str) -> Command {
@@ -52,6 +75,7 @@ fn one_command_brings_back_every_committee_and_the_dead_may_wake_later() {
     let refused = dev.kedge(&["pay", "1", "2", "5", "--timeout", "10"]).output().unwrap();
     let said = String::from_utf8_lossy(&refused.stderr);
     assert!(said.contains("needs an operator; `kedge status`"), "{said}");
+    assert_eq!(pipelined(&dev), EventKind::Refused(Refusal::NeedsOperator.into()));
 
     let token = succeed(&mut dev.kedge(&["token", "pay", "--id", "12"]));
     let (own, weak) =

@@ -52,6 +52,8 @@ pub(super) struct Leader {
     probed_at: [Instant; SEATS],
     /// Why the search has found nobody yet.
     obstacle: Error,
+    /// The members that have said in this search that they need an operator.
+    stuck: [bool; SEATS],
     /// Who would not open the last stream, and why. It holds while that member knows of a leader.
     refusal: Option<(Seat, Error)>,
     /// A stream that broke is not opened again at once, in case it always will.
@@ -107,6 +109,7 @@ impl Leader {
             search: None,
             probed_at,
             obstacle,
+            stuck: [false; SEATS],
             refusal: None,
             resting_until,
         }
@@ -169,6 +172,7 @@ impl Leader {
             self.search = None;
         } else if self.search.is_none() {
             (self.obstacle, self.probed_at) = (self.committee.silent(), [now; SEATS]);
+            self.stuck = [false; SEATS];
             self.search = Some(stream::select_all(Seat::ALL.map(|seat| self.probes(seat))).boxed());
         }
         let dead = self.session.take_if(|session| now.duration_since(session.heard_at) >= DEAD);
@@ -207,7 +211,11 @@ impl Leader {
             Err(_) => return News::Nothing,
         };
         // One that is elected may be kept from leading for as long as the main shard is down.
-        if !knows_leader || (status.leader == Some(seat) && !status.leading) {
+        let is_leaderless = !knows_leader || (status.leader == Some(seat) && !status.leading);
+        self.stuck[seat.index()] = status.needs_operator;
+        if self.stuck.contains(&true) {
+            self.obstacle = Refusal::NeedsOperator.into();
+        } else if is_leaderless {
             self.obstacle = Refusal::NoMajority.into();
         }
         self.probed_at[seat.index()] = Instant::now();

@@ -21,6 +21,7 @@ impl Replica {
         status.excused = with(Duty::Excused).collect();
         status.called = with(Duty::Called).collect();
         (status.awaited, status.damaged) = (committee.awaited, committee.is_known_damaged);
+        status.needs_operator = self.committee.needs_operator();
         status.last_entry = (committee.last.term.number(), committee.last.index.0);
         status.seated_generations = committee.seating.generations().into();
         self.rollback.report(&self.roster, status);
