@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use kedge_ledger::{
-    Finding, Format, Genesis, Hash, Height, NodeId, Seat, SecretKey, ShardId, Verdict, VerifierId,
+    Finding, Format, Genesis, Hash, Height, NodeId, Piece, Seat, SecretKey, ShardId, Verdict,
+    VerifierId,
 };
 use kedge_proof::{Cpu, Proof, verify_on};
 use kedge_wire::{ToShard, ToVerifier};
@@ -27,6 +28,8 @@ pub struct Judged {
     /// The block that was proved, which need not be the one that the request named. Or else why the
     /// proof was rejected.
     pub proved: Result<(ShardId, Height), String>,
+    /// How many operations the proof covered.
+    pub operations: u64,
 }
 
 impl Verifier {
@@ -40,10 +43,13 @@ impl Verifier {
         (shard, prover): (ShardId, Seat),
         request: &ToVerifier,
     ) -> Judged {
+        let mut operations = 0;
         let (header, result) = match Proof::decode(&request.proof.joined()) {
             Err(error) => (Hash::EMPTY, Err(error.to_string())),
             Ok(proof) => {
                 let header = proof.header;
+                operations =
+                    proof.segments.iter().flat_map(|it| &it.pieces).map(Piece::operations).sum();
                 let result = verify_on(cpu, &self.genesis, header.prior_root, proof);
                 let block = (header.shard(), header.height());
                 (header.hash(), result.map(|_| block).map_err(|it| it.to_string()))
@@ -54,6 +60,7 @@ impl Verifier {
         let (height, sender) = (request.height, NodeId::Shard(shard, prover));
         Judged {
             message: ToShard::Verdict { height, prover, verdict },
+            operations,
             proved: result
                 .map_err(|why| format!("rejected {sender}'s proof of block {height}: {why}")),
         }

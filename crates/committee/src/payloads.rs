@@ -1,4 +1,5 @@
-//! Taking the payloads out of an append and putting them back, so that they can travel another way.
+//! Taking the payloads out of an append and putting them back, so that they can travel another way,
+//! or in fewer bytes.
 //!
 //! A hash stands in for each. Its checksum would not do, since two payloads can share that.
 
@@ -7,7 +8,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use crate::checksum::Checksum;
-use crate::message::{Body, Message, RaftBody};
+use crate::message::{Body, MAX_MESSAGE_BYTES, Message, RaftBody};
 use crate::term::Term;
 
 /// The most payloads that wait for their appends, and the most bytes of them besides the newest.
@@ -56,6 +57,31 @@ impl Message {
             *payload = Bytes::copy_from_slice(blake3::hash(payload).as_bytes());
         }
         self
+    }
+
+    /// The same message with each payload compressed, if that makes it shorter.
+    pub fn packed(&self) -> Option<Self> {
+        let mut packed = self.clone();
+        for (_, payload, _) in packed.entries_mut() {
+            *payload = lz4_flex::compress_prepend_size(payload).into();
+        }
+        (packed.payload_bytes() < self.payload_bytes()).then_some(packed)
+    }
+
+    /// Undoes [`packed`](Self::packed), unless this is not what that gives. Checksums are judged later.
+    pub fn unpacked(mut self) -> Option<Self> {
+        let mut room = MAX_MESSAGE_BYTES;
+        for (_, payload, _) in self.entries_mut() {
+            let (length, rest) = lz4_flex::block::uncompressed_size(payload).ok()?;
+            room = room.checked_sub(length)?;
+            *payload = lz4_flex::decompress(rest, length).ok()?.into();
+        }
+        Some(self)
+    }
+
+    /// The length of all its payloads.
+    pub fn payload_bytes(&self) -> usize {
+        self.payloads().map(Bytes::len).sum()
     }
 
     /// Whether the two carry the same payloads, going by their checksums.

@@ -3,18 +3,25 @@
 //! A member asks its leader, which may be itself, for an index to read at. The leader notes its
 //! commit index, and answers once two others confirm that its term is still the newest. Each side
 //! has one question out at a time, and whatever arrives meanwhile shares the next.
+//!
+//! A follower that is far from its leader saves a round trip with a *witness*. It asks the leader for
+//! its index and the witness to confirm the term, both at once, and is itself the third in that term.
 
 use std::collections::VecDeque;
 use std::mem;
 
-use kedge_ledger::{MAJORITY, SEATS, Seat};
+use kedge_ledger::{Generation, MAJORITY, SEATS, Seat};
 
 use crate::log::LogIndex;
 use crate::message::Question;
+use crate::seating::Seating;
+use crate::term::Term;
 use crate::time::Uptime;
 
 /// The most reads that wait at one member. Any more fail at once.
 pub const MAX_WAITING_READS: usize = 1 << 16;
+/// A read that has outlasted so many questions is left to the leader, since the witness may be gone.
+const WITNESSED_QUESTIONS: usize = 3;
 
 /// The caller's name for a read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -27,6 +34,18 @@ pub(crate) struct Reads {
     last_question: Question,
     /// Who has yet to answer the last question.
     asked: Option<Seat>,
+    /// The latest questions that a witness was asked about.
+    witnessed: VecDeque<Witnessed>,
+}
+
+/// A question that was asked in `term`, and the two answers that it needs.
+struct Witnessed {
+    question: Question,
+    term: Term,
+    leader: Seat,
+    witness: Seat,
+    index: Option<(LogIndex, Seating)>,
+    confirmed_by: Option<Generation>,
 }
 
 struct Read {
@@ -52,6 +71,60 @@ impl Reads {
         }
         self.asked = Some(leader);
         Some(self.last_question.renew())
+    }
+
+    /// Notes that the last question goes to both, unless it is better left to the leader.
+    pub(crate) fn call_witness(&mut self, (leader, witness): (Seat, Seat), term: Term) -> bool {
+        let question = self.last_question;
+        let is_prompt = |read: &Read| question.0 - read.after.0 <= WITNESSED_QUESTIONS as u64;
+        if !self.waiting.front().is_some_and(is_prompt) {
+            return false;
+        }
+        if self.witnessed.len() == WITNESSED_QUESTIONS {
+            self.witnessed.pop_front();
+        }
+        let (index, confirmed_by) = (None, None);
+        self.witnessed.push_back(Witnessed {
+            question,
+            term,
+            leader,
+            witness,
+            index,
+            confirmed_by,
+        });
+        true
+    }
+
+    pub(crate) fn hear_index(
+        &mut self,
+        from: Seat,
+        of: (Question, Term),
+        index: (LogIndex, Seating),
+    ) {
+        let is_it = |it: &&mut Witnessed| (it.question, it.term) == of && it.leader == from;
+        self.witnessed.iter_mut().filter(is_it).for_each(|it| it.index = Some(index));
+    }
+
+    pub(crate) fn hear_witness(
+        &mut self,
+        (from, generation): (Seat, Generation),
+        of: (Question, Term),
+    ) {
+        let is_it = |it: &&mut Witnessed| (it.question, it.term) == of && it.witness == from;
+        self.witnessed.iter_mut().filter(is_it).for_each(|it| it.confirmed_by = Some(generation));
+    }
+
+    /// A question that has both its answers, if the leader's seating counts the witness and `own`.
+    pub(crate) fn take_witnessed(
+        &mut self,
+        own: (Seat, Generation),
+    ) -> Option<(Question, LogIndex)> {
+        let is_whole = |it: &Witnessed| it.index.is_some() && it.confirmed_by.is_some();
+        let it = self.witnessed.remove(self.witnessed.iter().position(is_whole)?)?;
+        let (index, seating) = it.index?;
+        let counts =
+            |(seat, generation)| seating.is_active(seat) && seating.names(seat, generation);
+        (counts(own) && counts((it.witness, it.confirmed_by?))).then_some((it.question, index))
     }
 
     /// Removes the reads that an answer to `question` serves.

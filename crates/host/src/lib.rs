@@ -21,6 +21,7 @@ mod archive;
 mod budget;
 mod checkpoint;
 mod effect;
+mod effort;
 mod history;
 mod host;
 mod job;

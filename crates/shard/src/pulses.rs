@@ -61,10 +61,10 @@ impl Pulses {
         let (now, (sent_at, last, last_leader)) = (context.now, &self.sent);
         self.leaderless_since = leader.is_none().then(|| self.leaderless_since.unwrap_or(now));
         let is_due = (self.is_busy() || leader.is_none()) && now.since(*sent_at) >= INTERVAL;
-        // A forecast changes all the time, so it is no reason to send.
-        let forecast = pulse.forecast.take();
+        // These change all the time, so they are no reason to send.
+        let (forecast, executed) = (pulse.forecast.take(), std::mem::take(&mut pulse.executed));
         if is_due || (last, *last_leader) != (&pulse, leader) {
-            let message = ToShard::Pulse(Pulse { forecast, ..pulse.clone() });
+            let message = ToShard::Pulse(Pulse { forecast, executed, ..pulse.clone() });
             match leader {
                 Some(leader) => context.tell(leader, message),
                 None => context.tell_all(&message),

@@ -152,6 +152,8 @@ pub struct Pulse {
     pub declines_turns: bool,
     /// How the task that it is at work on is going.
     pub forecast: Option<Forecast>,
+    /// The last block that it has executed.
+    pub executed: Height,
 }
 
 /// How long a prover expects a task to take, going by the share of a processor that it has had so far.

@@ -50,6 +50,7 @@ pub(crate) enum Injected {
     ForgedHandOver,
     ForgedMove,
     ForgedParcelRehashed,
+    ForgedPayloads,
     ForgedProof,
     ForgedRoster,
     ForgedSettlement,

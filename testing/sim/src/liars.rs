@@ -20,7 +20,9 @@ use kedge_ledger::{
 };
 use kedge_proof::Proof;
 use kedge_service::Counters;
-use kedge_wire::{CatchUp, Gossip, Message, Moving, Receipts, ToMain, ToShard, ToVerifier};
+use kedge_wire::{
+    CatchUp, Gossip, MAX_ITEMS, Message, Moving, Receipts, Relayed, ToMain, ToShard, ToVerifier,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::forgeries::Forger;
@@ -46,6 +48,8 @@ pub(super) enum Lie {
     Archive,
     Verdict,
     Roster,
+    /// The payloads that it passes on to a neighbour.
+    Relay,
     /// It says of each task both that it is at work on it, and that it has finished.
     #[cfg(test)]
     Pulse,
@@ -174,11 +178,31 @@ impl Liars {
                 Injected::ForgedFinding
             }
             Message::Gossip(Gossip::Roster(evidence)) if lies(Lie::Roster) => self.roster(evidence),
+            Message::Relayed(Relayed::Payloads(payloads)) if lies(Lie::Relay) => {
+                self.relay(payloads)
+            }
             _ => return vec![(to, message)],
         };
         faults.count(told);
         more.push((to, message));
         more
+    }
+
+    /// A false payload has the mark by which the oracle would know it on a disk.
+    fn relay(&mut self, payloads: &mut Vec<Bytes>) -> Injected {
+        let spoil = |payload: &Bytes| {
+            let kept = payload.len().saturating_sub(CORRUPTED.len());
+            Bytes::from([&payload[..kept], &CORRUPTED].concat())
+        };
+        let spoiled = Vec::from_iter(payloads.iter().map(spoil));
+        match self.dice.within(0..4) {
+            0 => *payloads = spoiled,
+            1 => payloads.extend(spoiled),
+            2 => payloads.reverse(),
+            _ => payloads.clear(),
+        }
+        payloads.truncate(MAX_ITEMS);
+        Injected::ForgedPayloads
     }
 
     /// Spoils a transfer's reference, or the ledger's id in the main log. The append still decodes.

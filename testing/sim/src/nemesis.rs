@@ -401,6 +401,7 @@ impl Nemesis {
                     Lie::Checkpoint,
                     Lie::Archive,
                     Lie::Roster,
+                    Lie::Relay,
                 ],
             ),
         };

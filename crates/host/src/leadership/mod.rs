@@ -206,6 +206,11 @@ impl Leadership {
         self.colleagues.report(now, seat)?.condition.feeder
     }
 
+    /// Whether the link to a colleague is a wide one.
+    pub(crate) fn is_far(&self, seat: Seat) -> bool {
+        self.distances.colleagues[seat.index()] >= policy::WIDE.0
+    }
+
     /// As of the last round of pings.
     pub(crate) fn distances(&self) -> &Arc<Distances> {
         &self.distances
@@ -352,6 +357,8 @@ impl Leadership {
         let (reports, distances) = (self.reports(now), self.distances.colleagues);
         self.feeder =
             committee.leader().and_then(|it| policy::feeder(self.seat, it, &distances, &reports));
+        let witness = |leader| policy::witness(self.seat, leader, &distances, &reports);
+        committee.set_witness(committee.leader().and_then(witness));
         let priorities = reports.map(|it| Some(it?.condition.priority));
         committee.set_rivals(Rivals { priorities, round_trip: self.distances.to_furthest() });
     }

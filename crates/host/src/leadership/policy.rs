@@ -13,7 +13,7 @@ use kedge_wire::{Pace, Report, Wish};
 use super::speed::{Bars, cost_in, typical};
 
 /// A link is wide if its round trip is this long, and a colleague is near if it is this many times nearer.
-const WIDE: (Duration, u32) = (Duration::from_millis(12), 4);
+pub(super) const WIDE: (Duration, u32) = (Duration::from_millis(12), 4);
 
 /// All that a leader knows of its committee.
 #[derive(Clone, Copy, Debug)]
@@ -267,6 +267,19 @@ pub(super) fn feeder(
         own.links[it.index()].is_some() && reports[it.index()].is_some_and(is_prompt)
     };
     Seat::ALL.into_iter().take(seat.index()).filter(is_near).find(is_sound)
+}
+
+/// The nearest colleague, if the member in `seat` is far from its leader. With that one's help it
+/// confirms its own reads, and does not wait for the leader to cross a wide link again.
+pub(super) fn witness(
+    seat: Seat,
+    leader: Seat,
+    round_trips: &[Duration; SEATS],
+    reports: &[Option<Report>; SEATS],
+) -> Option<Seat> {
+    let own = reports[seat.index()].filter(|_| round_trips[leader.index()] >= WIDE.0)?;
+    let linked = seat.others().filter(|it| *it != leader && own.links[it.index()].is_some());
+    linked.min_by_key(|it| round_trips[it.index()])
 }
 
 impl Standing {

@@ -1,4 +1,4 @@
-//! Sending each entry over a wide link only once.
+//! Sending each entry over a wide link only once, and compressed.
 //!
 //! A follower that is far from its leader, and near a colleague, names that colleague as its *feeder*.
 //! The leader still sends it every append, but without the payloads that the feeder has just been sent.
@@ -10,7 +10,6 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use bytes::Bytes;
 use kedge_committee::{Message, MessageKind, Moment, Payloads};
 use kedge_ledger::Seat;
 use kedge_service::Counter;
@@ -46,6 +45,7 @@ pub(super) fn send(
     outlet: &mut Outlet,
     batch: Vec<(Seat, Message)>,
     feeder_of: impl Fn(Seat) -> Option<Seat>,
+    is_far: impl Fn(Seat) -> bool,
 ) {
     let is_fed = |(to, message): &(Seat, Message)| {
         let feeder = feeder_of(*to).filter(|it| feeder_of(*it).is_none());
@@ -56,6 +56,11 @@ pub(super) fn send(
     for (index, (to, message)) in batch.into_iter().enumerate() {
         if fed.contains(&index) {
             outlet.tell(to, Relayed::Append(message.without_payloads()));
+        } else if is_far(to)
+            && message.payload_bytes() >= MIN_BYTES
+            && let Some(packed) = message.packed()
+        {
+            outlet.tell(to, Relayed::Packed(packed));
         } else {
             outlet.tell(to, message);
         }
@@ -72,8 +77,7 @@ pub(super) fn feed(outlet: &mut Outlet, message: &Message, fed: impl Iterator<It
 }
 
 fn is_worth_relaying(message: &Message) -> bool {
-    message.payloads().count() <= MAX_ITEMS
-        && message.payloads().map(Bytes::len).sum::<usize>() >= MIN_BYTES
+    message.payloads().count() <= MAX_ITEMS && message.payload_bytes() >= MIN_BYTES
 }
 
 impl Relay {
@@ -81,13 +85,21 @@ impl Relay {
         now >= self.rests_until
     }
 
-    pub(super) fn handle_relayed(&mut self, now: Moment, from: Seat, relayed: Relayed) {
+    /// Gives back an append that was only compressed.
+    pub(super) fn handle_relayed(
+        &mut self,
+        now: Moment,
+        from: Seat,
+        relayed: Relayed,
+    ) -> Option<Message> {
         match relayed {
+            Relayed::Packed(message) => return message.unpacked(),
             Relayed::Payloads(all) => all.into_iter().for_each(|it| self.payloads.keep(it)),
             Relayed::Append(message) => {
                 self.queue(Waiting { since: now, from, message, is_whole: false })
             }
         }
+        None
     }
 
     /// Gives a whole message back, unless it must wait its turn.

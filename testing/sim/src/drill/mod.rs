@@ -1,7 +1,7 @@
 //! Times the payments of a ledger in three regions, in calm, through one trouble, and after it.
 //!
-//! Time is simulated, so the figures are exact, and show what the protocol costs. They leave out
-//! what processors cost: a job takes a few milliseconds whatever its size. Clients stand beside the
+//! Time is simulated, so the figures are exact, and show what the protocol costs. A job takes a
+//! few milliseconds whatever its size, unless checking and verifying are given a cost. Clients stand beside the
 //! leaders, and find a new one within `load::TICK`. The oracle watches, as in any run.
 
 mod load;
@@ -59,6 +59,13 @@ pub struct Options {
     /// Accounts, for each shard. With more, each payment adds more to a proof.
     #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..))]
     pub accounts: u32,
+    /// Microseconds that a member takes to check an order or a receipt. A high cost makes a light load
+    /// stand for a heavy one.
+    #[arg(long, default_value_t = 0)]
+    pub check_us: u32,
+    /// The same for one of a verifier's threads.
+    #[arg(long, default_value_t = 0)]
+    pub verify_us: u32,
     /// The round trips between a and b, a and c, and b and c.
     #[arg(long, value_delimiter = ',', default_value = "20,60,70")]
     pub round_trips_ms: Vec<u64>,
@@ -125,7 +132,10 @@ struct Drill {
 impl Drill {
     fn play(mut self, options: &Options) -> Check<Timings> {
         for node in self.run.world.nodes() {
-            self.run.world.machine(node).proof_percent = PROOF_PERCENT;
+            let (machine, micros) =
+                (self.run.world.machine(node), |it: u32| Duration::from_micros(it.into()));
+            machine.proof_percent = PROOF_PERCENT;
+            machine.operation_times = (micros(options.check_us), micros(options.verify_us));
         }
         for committee in self.committees() {
             let is_home =

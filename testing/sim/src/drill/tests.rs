@@ -26,6 +26,14 @@ fn a_lost_region_costs_under_five_seconds_and_its_return_nothing() {
     }
 }
 
+/// The costs are those of 4,700 payments a second. A member that returns then has the log long before
+/// it has executed it.
+#[test]
+fn a_region_that_returns_with_much_to_execute_holds_up_no_proof() {
+    let [.., after] = drill("cut-off --shards 4 --seconds 4 --check-us 2600 --verify-us 1400");
+    assert!(after.credited_longest_ms <= 1900);
+}
+
 #[test]
 fn entries_cross_to_a_region_of_two_seats_only_once() {
     let line = "regions --shards 2 --rate 400 --seconds 1";

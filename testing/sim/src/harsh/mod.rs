@@ -58,6 +58,9 @@ pub(super) fn plan(seed: u64) -> Plan {
         2 if !decay => prune_everywhere(&mut plan, dice),
         _ => {}
     }
+    if dice.percent(25) {
+        plan = plan.in_regions();
+    }
     Plan { harshness: Some(Harshness { troubles, decay }), ..plan }
 }
 

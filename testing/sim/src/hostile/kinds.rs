@@ -76,6 +76,7 @@ impl Kind {
     pub(crate) fn of(message: &Message) -> Self {
         match message {
             Message::Committee(_) => Self::Committee,
+            Message::Relayed(Relayed::Packed(_)) => Self::Committee,
             Message::Relayed(Relayed::Append(_)) => Self::RelayedAppend,
             Message::Relayed(Relayed::Payloads(_)) => Self::RelayedPayloads,
             Message::Verifier(_) => Self::Proof,

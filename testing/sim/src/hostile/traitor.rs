@@ -262,6 +262,7 @@ impl<'a> Traitor<'a> {
 
     fn pulse(&mut self) -> Pulse {
         Pulse {
+            executed: self.height(),
             proving: self.list(MAX_ITEMS, Self::task),
             proved: self.list(MAX_ITEMS, Self::task),
             received: self.list(MAX_ITEMS, |it| (it.height(), it.span())),

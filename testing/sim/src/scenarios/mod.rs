@@ -23,6 +23,7 @@ mod new_keys;
 mod overload;
 mod placement;
 mod recovery;
+mod regions;
 mod reserve;
 mod retention;
 mod rollback;

@@ -168,6 +168,27 @@ fn segments_cost_no_capacity_when_blocks_are_full() -> Check {
     Ok(())
 }
 
+/// Whole proofs keep half of the provers busy, which must not keep later blocks from being cut.
+#[test]
+fn blocks_that_are_over_half_full_are_cut_again_after_some_were_proved_whole() -> Check {
+    for block_operations in [12, 16] {
+        let mut story = Story::new(Mode::Segmented, 1, |plan| {
+            (plan.setup.limits.block_operations, plan.setup.limits.bundle_receipts) =
+                (block_operations, 1);
+        })?;
+        let members = Committee::Shard(story.shard).members();
+        members.iter().for_each(|&node| story.run.world.machine(node).proof_percent = 125);
+        story.set_cost(&members, 2400, 0)?;
+        story.load(seconds(5))?;
+        story.set_cost(&members, 1000, 0)?;
+        story.load(seconds(10))?;
+        let tally = story.load(seconds(5))?;
+        assert!(tally.refused == 0 && tally.longest_wait < millis(1250), "{tally:?}");
+        story.end()?;
+    }
+    Ok(())
+}
+
 /// The window and the target of `dear-proofs` and `dear-transfers`, at their full length.
 fn most_of_what_can_be_proved_is_final_from_an_eighth_of_the_trouble_on(mode: Mode) -> Check {
     for (cpu_ms, cpu_us_per_transfer, provable_per_s) in [(4000, 0, 20.0), (1000, 400_000, 10.0)] {

@@ -49,6 +49,8 @@ pub(crate) struct Machine {
     pub(crate) processor_slowness: u32,
     /// How long a proof takes even so, in hundredths of its cost.
     pub(crate) proof_percent: u32,
+    /// What it takes to check one operation, and to verify one.
+    pub(crate) operation_times: (Duration, Duration),
     /// How long its core thread may have to wait for a processor, after each time that it has run.
     pub(crate) scheduling_delay: Duration,
     /// Whether its own work is the reason for that.
@@ -129,6 +131,7 @@ impl Machine {
             log_stalled_until: Time::ZERO,
             processor_slowness: 1,
             proof_percent: 100,
+            operation_times: Default::default(),
             scheduling_delay: Duration::ZERO,
             is_saturated: false,
             priority: 0,

@@ -480,6 +480,9 @@ impl World {
         let waited = self.wait_for_store(node, lane, calls)?;
         let machine = self.machine(node);
         let took = waited + burnt * machine.processor_slowness * machine.proof_percent / 100;
+        let (to_check, to_verify) = machine.operation_times;
+        let each = if lane == Lane::Check { to_check } else { to_verify };
+        let took = took + each * done.operations() as u32;
         let longest = machine.job_time(lane) / 4;
         if lane == Lane::Checkpoint {
             let installs = std::mem::take(&mut machine.running().is_installing);

@@ -34,27 +34,39 @@ impl Estimate {
     }
 }
 
-/// Each prover's share of a block, so that all should finish together. Every segment costs `fixed`,
-/// and `divisible` is shared out. Those who would hardly help get nothing.
-pub(super) fn shares(
+/// Those who would share a block, and in how many seconds they would all finish. Every segment costs
+/// `fixed`, and `divisible` is shared out. Those who would hardly help are left out.
+pub(super) fn team(
     mut provers: Vec<Estimate>,
     most: usize,
     fixed: Duration,
     divisible: Duration,
-) -> Vec<(Seat, f64)> {
-    let divisible = divisible.as_secs_f64();
-    let past_fixed = |prover: &Estimate| prover.finish(fixed).as_secs_f64();
-    // At time `end`, a prover has done `(end - past_fixed) / slowness` of the divisible work.
+) -> (Vec<Estimate>, f64) {
+    // At time `end`, a prover has done `(end - finish(fixed)) / slowness` of the divisible work.
     let end = |team: &[Estimate]| {
-        let delays: f64 = team.iter().map(|it| past_fixed(it) / it.slowness).sum();
-        (divisible + delays) / team.iter().map(|it| 1.0 / it.slowness).sum::<f64>()
+        let delays: f64 = team.iter().map(|it| it.finish(fixed).as_secs_f64() / it.slowness).sum();
+        (divisible.as_secs_f64() + delays) / team.iter().map(|it| 1.0 / it.slowness).sum::<f64>()
     };
     provers.sort_by_key(|prover| prover.finish(fixed));
     let helps = |&count: &usize| {
         count == 1 || end(&provers[..count]) < (1.0 - MIN_GAIN) * end(&provers[..count - 1])
     };
-    let team = &provers[..(1..=most.min(provers.len())).take_while(helps).count()];
-    let share = |it: &Estimate| (end(team) - past_fixed(it)) / it.slowness / divisible;
+    provers.truncate((1..=most.min(provers.len())).take_while(helps).count());
+    let end = end(&provers);
+    (provers, end)
+}
+
+/// The share of a block for each of that [`team`], so that all should finish together.
+pub(super) fn shares(
+    provers: Vec<Estimate>,
+    most: usize,
+    fixed: Duration,
+    divisible: Duration,
+) -> Vec<(Seat, f64)> {
+    let (team, end) = team(provers, most, fixed, divisible);
+    let share = |it: &Estimate| {
+        (end - it.finish(fixed).as_secs_f64()) / it.slowness / divisible.as_secs_f64()
+    };
     team.iter().map(|prover| (prover.seat, share(prover))).collect()
 }
 

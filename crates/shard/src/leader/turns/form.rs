@@ -67,9 +67,9 @@ impl Form {
     }
 
     /// The lower, the better.
-    pub(super) fn rank(&self, seat: Seat, leader: Seat, cost: Duration) -> u32 {
+    pub(super) fn rank(&self, seat: Seat, leader: Option<Seat>, cost: Duration) -> u32 {
         let grain = (cost / GRAIN).max(millis(50));
-        let handicap = if seat == leader { LEADER_HANDICAP } else { 0 };
+        let handicap = if Some(seat) == leader { LEADER_HANDICAP } else { 0 };
         (self.delay(seat, cost).div_duration_f32(grain) as u32).saturating_add(handicap)
     }
 

@@ -13,7 +13,10 @@ use super::{
     cut::{self, Estimate},
     turn::{Task, Turn},
 };
-use crate::{Chain, context::Context, distances::grains, prover::Prover, settings::millis};
+use crate::{
+    Chain, context::Context, distances::grains, leader::room::share, prover::Prover,
+    settings::millis,
+};
 
 /// A prover that has said nothing of its task for this long is replaced. That outlasts one TCP
 /// retransmission. If the log's connection to it has fallen silent too, half as long is enough.
@@ -24,9 +27,9 @@ const GATHER_TIMEOUT: Duration = millis(400);
 const DAWDLING: Duration = millis(3000);
 /// A colleague overtakes a task if it would finish first though it took this many hundredths of the
 /// time that it should, and this much more. Less would not be worth proving anything twice.
-const OVERTAKING: (u32, Duration) = (125, millis(100));
-/// A block is cut only if its segments should be proved within this many hundredths of an interval.
-const MAX_CUT_PERCENT: u32 = 150;
+const OVERTAKING: (u32, Duration) = (125, millis(50));
+/// Blocks are cut only while their segments take at most so many intervals.
+const MAX_STRETCH: f64 = 1.5;
 /// Backups may stretch the time between two seals to this many hundredths of an interval.
 const MAX_HEDGED_PERCENT: u32 = 130;
 /// How many blocks a prover may have yet to execute. One that has restarted holds the whole log
@@ -210,29 +213,46 @@ impl Facts<'_> {
         let operations = Vec::from_iter(block.pieces.iter().map(Piece::operations));
         let task = |(seat, span)| self.task(seat, span, cost.of_segment(block, span));
         let tasks = Vec::from_iter(cut::spans(&shares, &operations).into_iter().map(task));
-        if tasks.len() < 2 || !self.keeps_pace(block, &tasks) || !is_divisible(&block.pieces) {
+        let whole = self.segment_provers().map(|it| self.estimate(it).finish(turn.cost)).min()?;
+        let is_sooner = tasks.len() > 1 && tasks.iter().all(|it| it.due_at < context.now + whole);
+        if !is_sooner || !self.keeps_pace(turn, block) || !is_divisible(&block.pieces) {
             return None;
         }
-        let team = self.segment_provers().filter(|&it| tasks.iter().any(|t| t.prover == Some(it)));
+        let team =
+            || self.segment_provers().filter(|&it| tasks.iter().any(|t| t.prover == Some(it)));
         // Beside the main leader, each segment crosses a wide link at most once, and the proof never.
         let way = |seat: Seat| grains(context.distances.to_main_leader[seat.index()]);
-        let gatherer = team.min_by_key(|&it| (form.rank(it, context.seat, turn.cost), way(it)))?;
+        let has_neighbour = team().any(|it| it != context.seat && way(it) <= way(context.seat));
+        let spared = has_neighbour.then_some(context.seat);
+        let gatherer = team().min_by_key(|&it| (form.rank(it, spared, turn.cost), way(it)))?;
         Some(self.assignment(gatherer, tasks))
     }
 
-    /// Segments that outlast the interval make later blocks come less often, and so be larger. One
-    /// that is half full gets just an interval.
-    fn keeps_pace(&self, block: &Block, tasks: &[Task]) -> bool {
-        let context = self.context;
+    /// Whether provers could go on cutting such blocks. Segments that outlast the interval make later
+    /// blocks come less often, so those need room to grow. Earlier tasks are left out of this, or a
+    /// whole proof would keep its prover busy for long enough to have the next block proved whole too.
+    fn keeps_pace(&self, turn: &Turn, block: &Block) -> bool {
+        let (settings, form) = (&self.context.settings, &self.turns.form);
         // Whatever slows all that are at work would slow an idle member too.
         let busy = self.turns.tasks().filter(|it| it.busy_prover().is_some());
         let began = busy.map(|it| it.assigned_at).min();
-        let at_best = began.and_then(|it| self.turns.form.best_since(it)).unwrap_or(1.0);
-        let size: Size = block.pieces.iter().map(Piece::size).sum();
-        let may_grow = (size + size).fits(context.genesis.limits.block());
-        let percent = if may_grow { MAX_CUT_PERCENT } else { 100 };
-        let latest = context.now + millis(context.settings.block.interval_ms) * percent / 100;
-        tasks.iter().all(|it| it.due_at.max(context.now + it.cost.mul_f64(at_best)) <= latest)
+        let at_best = began.and_then(|it| form.best_since(it)).unwrap_or(1.0);
+        let rested = |seat| Estimate {
+            seat,
+            busy_for: Duration::ZERO,
+            slowness: form.slowness(seat).max(at_best),
+        };
+        let (team, fixed) =
+            (Vec::from_iter(self.segment_provers().map(rested)), settings.proof.fixed());
+        let (_, pace_s) = cut::team(team, settings.proof.segments.into(), fixed, turn.cost - fixed);
+
+        let (size, room) =
+            (block.pieces.iter().map(Piece::size).sum::<Size>(), share(self.context));
+        let growth = f64::min(
+            room.operations as f64 / size.operations as f64,
+            room.bytes as f64 / size.bytes as f64,
+        );
+        pace_s <= millis(settings.block.interval_ms).as_secs_f64() * growth.clamp(1.0, MAX_STRETCH)
     }
 
     /// Verifiers read a long proof only once two members have sent it. So if every prover has failed
@@ -258,7 +278,7 @@ impl Facts<'_> {
             return None;
         }
         let is_on_trial = |seat| form.is_auditioning(seat, |it| unproved.contains_key(&it));
-        let rank = |&seat: &Seat| (is_on_trial(seat), form.rank(seat, own, cost));
+        let rank = |&seat: &Seat| (is_on_trial(seat), form.rank(seat, Some(own), cost));
         // The leader stands in for a bad machine or two. If nearly all are slow, the cause is the load.
         let has_bad_machines = self.provers().filter(|it| rank(it) < rank(&own)).count() >= 2;
         let team = || self.provers().chain((has_bad_machines || !has_follower).then_some(own));
@@ -293,7 +313,7 @@ impl Facts<'_> {
             return None;
         }
         let free = self.provers().filter(|&it| self.is_free(it) && !turn.failed[it.index()]);
-        let seat = free.min_by_key(|&it| turns.form.rank(it, *own, turn.cost))?;
+        let seat = free.min_by_key(|&it| turns.form.rank(it, Some(*own), turn.cost))?;
         let next_seal =
             turn.sealed_at + millis(settings.block.interval_ms) * MAX_HEDGED_PERCENT / 100;
         let takes_next = |it| it != seat && *now + self.estimate(it).busy_for <= next_seal;
