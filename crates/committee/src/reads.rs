@@ -4,7 +4,7 @@
 //! commit index, and answers once two others confirm that its term is still the newest. Each side
 //! has one question out at a time, and whatever arrives meanwhile shares the next.
 //!
-//! A follower that is far from its leader saves a round trip with a *witness*. It asks the leader for
+//! Over wide links a follower saves a round trip with a *witness*. It asks the leader for
 //! its index and the witness to confirm the term, both at once, and is itself the third in that term.
 
 use std::collections::VecDeque;

@@ -85,3 +85,7 @@ pub use sealing::{Hashed, SealJob};
 pub use settings::{AccountSettings, BlockSettings, LimitSettings, Settings};
 pub use view::{AnchoredBlock, SealedBlock, View};
 pub use warrant::Warrant;
+
+/// How many blocks a prover may have yet to execute. One that has been away holds the whole log long
+/// before it has executed it, and would sit on its turn until then.
+pub const MAX_PROVER_LAG: u64 = 2;

@@ -77,7 +77,8 @@ pub struct Options {
     // journal/decisions/037-hostile-requests.md.
     #[arg(long)]
     pub hostile: bool,
-    /// Add longer faults, an operator's acts, stranger settings, and faults that never heal.
+    /// Add longer faults, an operator's acts, stranger settings, faults that never heal and, in a quarter
+    /// of the seeds, three regions.
     // It finds what faults that soon heal do not: about one seed in 150 showed SI1. Off by default,
     // because it changes what each seed plays; its cost in time is not recorded. Turn it on for a
     // further run after any change to how nodes behave. See

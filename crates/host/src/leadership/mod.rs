@@ -70,6 +70,8 @@ pub(crate) struct Health {
 pub(crate) struct Leadership {
     seat: Seat,
     priority: u8,
+    /// Verifying needs no state, so main members have no limit.
+    max_lag: u64,
     holds: Holds,
     meter: Meter,
     speedometer: Speedometer,
@@ -104,6 +106,7 @@ impl Leadership {
         Self {
             seat,
             priority: settings.leadership.priority,
+            max_lag: if id.is_some() { kedge_shard::MAX_PROVER_LAG } else { u64::MAX },
             holds: Holds::new(id, settings),
             meter: Meter::default(),
             speedometer: Speedometer::new(&settings.leadership),
@@ -371,7 +374,7 @@ impl Leadership {
 
     fn consult_policy(&mut self, now: Moment, committee: &Committee) {
         let reports = self.reports(now);
-        self.is_spared = policy::spares(self.seat, &reports);
+        self.is_spared = policy::spares(self.seat, &reports, self.max_lag);
         let Some(handover) = &mut self.handover else { return };
         let bars = self.speedometer.bars;
         let mut facts = Facts { leader: self.seat, reports, in_step: [false; SEATS], bars };

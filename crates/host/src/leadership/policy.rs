@@ -232,7 +232,8 @@ impl Facts {
 }
 
 /// Whether the member in `seat` should leave proving and verifying to its colleagues.
-pub(super) fn spares(seat: Seat, reports: &[Option<Report>; SEATS]) -> bool {
+/// One that has more than `max_lag` blocks yet to execute cannot take that over.
+pub(super) fn spares(seat: Seat, reports: &[Option<Report>; SEATS], max_lag: u64) -> bool {
     let Some(own) = &reports[seat.index()] else { return false };
     let others = || seat.others().filter_map(|it| reports[it.index()].as_ref());
     let delivering =
@@ -245,7 +246,8 @@ pub(super) fn spares(seat: Seat, reports: &[Option<Report>; SEATS]) -> bool {
         && others().any(|it| it.condition.unheard.verifiers)
         && delivering().all(is_drained);
     // However slow it is, it is needed unless all five are there and three are faster.
-    let faster = delivering().filter(|it| cost_in(it) < cost_in(own)).count();
+    let is_abreast = |it: &&Report| it.executed.saturating_add(max_lag) >= own.executed;
+    let faster = delivering().filter(is_abreast).filter(|it| cost_in(it) < cost_in(own)).count();
     let is_outdone = own.condition.lags && others().count() == SEATS - 1 && faster >= MAJORITY;
     (is_drained(own) || is_outdone) && !is_only_way_out
 }
@@ -269,17 +271,18 @@ pub(super) fn feeder(
     Seat::ALL.into_iter().take(seat.index()).filter(is_near).find(is_sound)
 }
 
-/// The nearest colleague, if the member in `seat` is far from its leader. With that one's help it
-/// confirms its own reads, and does not wait for the leader to cross a wide link again.
+/// The nearest colleague, if a read by the member in `seat` must cross a wide link. With that one's
+/// help it confirms its own reads, and does not wait for a round of the leader's as well.
 pub(super) fn witness(
     seat: Seat,
     leader: Seat,
     round_trips: &[Duration; SEATS],
     reports: &[Option<Report>; SEATS],
 ) -> Option<Seat> {
-    let own = reports[seat.index()].filter(|_| round_trips[leader.index()] >= WIDE.0)?;
+    let own = reports[seat.index()]?;
     let linked = seat.others().filter(|it| *it != leader && own.links[it.index()].is_some());
-    linked.min_by_key(|it| round_trips[it.index()])
+    let nearest = linked.min_by_key(|it| round_trips[it.index()])?;
+    (round_trips[leader.index()].max(round_trips[nearest.index()]) >= WIDE.0).then_some(nearest)
 }
 
 impl Standing {

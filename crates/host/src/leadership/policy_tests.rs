@@ -234,7 +234,7 @@ fn another_committees_leader_that_is_not_heard_takes_no_lead_out_of_its_region()
 
 impl Model {
     fn spared(&self) -> Vec<usize> {
-        Vec::from_iter((0..SEATS).filter(|&at| spares(Seat::ALL[at], &self.facts(0).reports)))
+        Vec::from_iter((0..SEATS).filter(|&at| spares(Seat::ALL[at], &self.facts(0).reports, 2)))
     }
 }
 
@@ -262,7 +262,7 @@ fn a_member_that_lags_sits_out_but_never_while_it_is_needed() {
 
     let mut four = model.facts(0).reports;
     four[4] = None;
-    assert!(!spares(Seat::ALL[1], &four));
+    assert!(!spares(Seat::ALL[1], &four, 2));
     model.members[3..].iter_mut().for_each(|it| it.cost_us = Some(100_000));
     assert_eq!(model.spared(), [0; 0]);
 }

@@ -29,7 +29,9 @@ impl Stagger {
     /// A new leader has not paused, however long its orders have waited for it.
     pub(super) fn new(now: Moment, shard: ShardId, interval: Duration) -> Self {
         // 0, 1/2, 1/4, 3/4 and so on, which is nearly even for any number of shards.
-        let offset = interval * u32::from((shard.get() as u8).reverse_bits()) / 256;
+        let part = interval * u32::from((shard.get() as u8).reverse_bits()) / 256;
+        // A block of a single round cannot be cut, and its whole proof would hold up the next block.
+        let offset = part.max(interval / 8);
         Self { interval, offset, operations: 0, busy_at: now, turn: now }
     }
 
@@ -66,7 +68,7 @@ mod tests {
 
     #[test]
     fn a_stream_after_a_pause_is_first_sealed_at_its_shards_own_time() {
-        assert_eq!([0, 1, 2, 3].map(|shard| open_ms(shard, 500, 5)), [0, 250, 125, 375]);
+        assert_eq!([0, 1, 2, 3].map(|shard| open_ms(shard, 500, 5)), [63, 250, 125, 375]);
     }
 
     #[test]

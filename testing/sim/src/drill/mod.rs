@@ -30,8 +30,6 @@ use crate::{
     world::{Committee, PRIORITIES, Stop},
 };
 
-/// Real proofs take 1,030 to 1,060 ms for each second of CPU.
-const PROOF_PERCENT: u32 = 105;
 const WARM_UP: Duration = seconds(4);
 /// Payments that fall due this long before a trouble can be held up by it, and count with its onset.
 const IN_FLIGHT: Duration = seconds(2);
@@ -59,6 +57,9 @@ pub struct Options {
     /// Accounts, for each shard. With more, each payment adds more to a proof.
     #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..))]
     pub accounts: u32,
+    /// How long a proof takes, in hundredths of its cost. The default is that of a quiet machine.
+    #[arg(long, default_value_t = 105, value_parser = clap::value_parser!(u32).range(100..))]
+    pub proof_percent: u32,
     /// Microseconds that a member takes to check an order or a receipt. A high cost makes a light load
     /// stand for a heavy one.
     #[arg(long, default_value_t = 0)]
@@ -134,7 +135,7 @@ impl Drill {
         for node in self.run.world.nodes() {
             let (machine, micros) =
                 (self.run.world.machine(node), |it: u32| Duration::from_micros(it.into()));
-            machine.proof_percent = PROOF_PERCENT;
+            machine.proof_percent = options.proof_percent;
             machine.operation_times = (micros(options.check_us), micros(options.verify_us));
         }
         for committee in self.committees() {

@@ -32,9 +32,6 @@ const OVERTAKING: (u32, Duration) = (125, millis(50));
 const MAX_STRETCH: f64 = 1.5;
 /// Backups may stretch the time between two seals to this many hundredths of an interval.
 const MAX_HEDGED_PERCENT: u32 = 130;
-/// How many blocks a prover may have yet to execute. One that has restarted holds the whole log
-/// long before it has replayed it, and would sit on its turn until then.
-const MAX_LAG: u64 = 2;
 
 pub(super) struct Facts<'a> {
     pub(super) turns: &'a Turns,
@@ -106,7 +103,7 @@ impl Facts<'_> {
         let own = self.context.seat;
         let is_fit = move |seat: &Seat| {
             self.followers.contains(seat)
-                && executed[seat.index()].plus(MAX_LAG) >= executed[own.index()]
+                && executed[seat.index()].plus(crate::MAX_PROVER_LAG) >= executed[own.index()]
                 && shunned_until[seat.index()] <= self.context.now
         };
         let spared = Seat::ALL.into_iter().filter(is_fit).count() >= MAJORITY;
