@@ -2,7 +2,7 @@
 
 ## The problem
 
-Nine rules changed the leader's view of its provers, each in turn. On real machines, credit p99 had stayed above 2 s while a region was away, and its return was a second outage. The simulator showed neither, since processors cost nothing there.
+Many rules changed the leader's view of its provers, each in turn. On real machines, credit p99 had stayed above 2 s while a region was away, and its return was a second outage. The simulator showed neither, since processors cost nothing there.
 
 ## One function
 
@@ -21,12 +21,12 @@ Nine rules changed the leader's view of its provers, each in turn. On real machi
 | p99 after its return | 3,358 | 1,745 |
 | Longest after its return | 4,764 | 2,065 |
 
-| Cause | Change | Its gain alone, with 4 or 8 shards |
+| Cause | Change | Its gain alone |
 |---|---|---|
-| A block was proved whole if its segments would end after 750 ms, counting the tasks ahead of them. Three provers nearly always have such tasks, and a whole proof made the next block whole too. Blocks over half full had the same trap at 500 ms. | Cut if that ends sooner than a whole proof, and rested provers could keep the pace. The pace may be as much longer as the block has room to grow. | p99 without the region fell from about 2,200 to 1,800 |
-| A member that stopped declining turns was taken to have executed every block. One that returned was made the gatherer, with seconds of log to check. | Pulses say how far it has executed. | The longest credit at the return fell from 3,123 to 1,942 |
-| The far member stopped proving as soon as three faster ones were heard, though two could not prove yet. | Only members that have executed as much count. | From 1,922 to 1,524 |
-| Shard 0 sealed its first block after a pause at once. One round cannot be cut, so the next block waited for a whole proof. | That block stays open for an eighth of an interval at least. A lone order on shard 0 now waits 20 ms, as on the others. | Not timed |
+| A block was proved whole if its segments would end after 750 ms, counting the tasks ahead of them. Three provers nearly always have such tasks, and a whole proof made the next block whole too. Blocks over half full had the same trap at 500 ms. | Cut if that ends sooner than a whole proof, and rested provers could keep the pace. The pace may be as much longer as the block has room to grow. | At 64 shards, the longest credit of each second without the region fell from about 2,100 to 1,800 |
+| A member that stopped declining turns was taken to have executed every block. One that returned was made the gatherer, with seconds of log to check. | Pulses say how far it has executed. | The longest credit at the return fell from 3,077 to 1,942, at 8 shards |
+| The far member stopped proving as soon as three faster ones were heard, though two could not prove yet. | Only members that have executed as much count. | From 1,922 to 1,524, at 4 shards |
+| Shard 0 sealed its first block after a pause at once. One round cannot be cut, so the next block waited for a whole proof. | That block stays open for an eighth of an interval, if a second order comes within 2 ms. Waiting 20 ms for one, as other shards do, failed two fault tests. | Not timed |
 
 The credit of 8.3 s on real machines was not reproduced.
 

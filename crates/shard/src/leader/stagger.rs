@@ -14,6 +14,8 @@ use crate::settings::millis;
 
 /// An order that no other has followed in this time is alone.
 const LULL: Duration = millis(20);
+/// The first shard has no turn to wait for, so it waits only long enough to see a heavy load.
+const GLANCE: Duration = millis(2);
 
 pub(super) struct Stagger {
     interval: Duration,
@@ -29,9 +31,7 @@ impl Stagger {
     /// A new leader has not paused, however long its orders have waited for it.
     pub(super) fn new(now: Moment, shard: ShardId, interval: Duration) -> Self {
         // 0, 1/2, 1/4, 3/4 and so on, which is nearly even for any number of shards.
-        let part = interval * u32::from((shard.get() as u8).reverse_bits()) / 256;
-        // A block of a single round cannot be cut, and its whole proof would hold up the next block.
-        let offset = part.max(interval / 8);
+        let offset = interval * u32::from((shard.get() as u8).reverse_bits()) / 256;
         Self { interval, offset, operations: 0, busy_at: now, turn: now }
     }
 
@@ -43,8 +43,9 @@ impl Stagger {
         }
         let idle = now.since(std::mem::replace(&mut self.busy_at, now));
         if before == 0 && idle >= self.interval {
-            self.turn = now + self.offset;
-            return Some(self.turn.min(now + LULL));
+            // A block of a single round cannot be cut, and its whole proof would hold up the next.
+            self.turn = now + self.offset.max(self.interval / 8);
+            return Some(now + self.offset.clamp(GLANCE, LULL));
         }
         (operations > before).then_some(self.turn)
     }
@@ -68,7 +69,8 @@ mod tests {
 
     #[test]
     fn a_stream_after_a_pause_is_first_sealed_at_its_shards_own_time() {
-        assert_eq!([0, 1, 2, 3].map(|shard| open_ms(shard, 500, 5)), [63, 250, 125, 375]);
+        assert_eq!([0, 1, 2, 3].map(|shard| open_ms(shard, 500, 5)), [2, 250, 125, 375]);
+        assert_eq!(open_ms(0, 500, 1), 63);
     }
 
     #[test]
