@@ -114,12 +114,7 @@ impl Liars {
         mut message: Message,
         faults: &mut Counters<Injected>,
     ) -> Vec<(NodeId, Message)> {
-        let is_target = self.mislead == Some(to) || self.mislead_too.contains(&to);
-        if is_target && self.corrupt(to, &mut message) {
-            self.mislead.take_if(|it| *it == to);
-            self.mislead_too.remove(&to);
-            faults.count(Injected::EntryCorrupted);
-        }
+        self.mislead(to, &mut message, faults);
         #[cfg(test)]
         self.claim_tasks(from, &mut message);
         let lies = |lie| self.lies.contains(&(from, lie));
@@ -186,6 +181,15 @@ impl Liars {
         faults.count(told);
         more.push((to, message));
         more
+    }
+
+    fn mislead(&mut self, to: NodeId, message: &mut Message, faults: &mut Counters<Injected>) {
+        let is_target = self.mislead == Some(to) || self.mislead_too.contains(&to);
+        if is_target && self.corrupt(to, message) {
+            self.mislead.take_if(|it| *it == to);
+            self.mislead_too.remove(&to);
+            faults.count(Injected::EntryCorrupted);
+        }
     }
 
     /// A false payload has the mark by which the oracle would know it on a disk.
