@@ -192,8 +192,10 @@ impl Facts {
         let mut costs = self.reports.map(|it| it.as_ref().map(cost_in));
         let leaders_cost = costs[self.leader.index()].take();
         let leader = self.reports[self.leader.index()].filter(|it| it.pace == Pace::Slow);
-        let is_a_gain =
-            leader.is_none_or(|it| self.bars.is_far_above(cost_in(&it), cost_in(report)));
+        // A neighbour that loses as many packets as the leader can look fast for a moment.
+        let is_a_gain = leader.is_none_or(|it| {
+            !report.condition.lags && self.bars.is_far_above(cost_in(&it), cost_in(report))
+        });
         if report.cost_us.is_none() {
             Speed::Unready
         } else if is_a_gain && self.bars.is_fast(cost_in(report), typical(&costs).min(leaders_cost))

@@ -20,6 +20,9 @@ const GLANCE: Duration = millis(2);
 pub(super) struct Stagger {
     interval: Duration,
     offset: Duration,
+    /// Whether blocks are proved in segments. One of a single round cannot be, and its whole proof
+    /// would hold up the next.
+    cuts: bool,
     /// The open block's operations at the last look, and when it last had any.
     operations: u64,
     busy_at: Moment,
@@ -29,10 +32,10 @@ pub(super) struct Stagger {
 
 impl Stagger {
     /// A new leader has not paused, however long its orders have waited for it.
-    pub(super) fn new(now: Moment, shard: ShardId, interval: Duration) -> Self {
+    pub(super) fn new(now: Moment, shard: ShardId, interval: Duration, cuts: bool) -> Self {
         // 0, 1/2, 1/4, 3/4 and so on, which is nearly even for any number of shards.
         let offset = interval * u32::from((shard.get() as u8).reverse_bits()) / 256;
-        Self { interval, offset, operations: 0, busy_at: now, turn: now }
+        Self { interval, offset, cuts, operations: 0, busy_at: now, turn: now }
     }
 
     /// A time before which the open block, which now has `operations`, should not be sealed.
@@ -43,9 +46,10 @@ impl Stagger {
         }
         let idle = now.since(std::mem::replace(&mut self.busy_at, now));
         if before == 0 && idle >= self.interval {
-            // A block of a single round cannot be cut, and its whole proof would hold up the next.
-            self.turn = now + self.offset.max(self.interval / 8);
-            return Some(now + self.offset.clamp(GLANCE, LULL));
+            let (glance, least) =
+                if self.cuts { (GLANCE, self.interval / 8) } else { Default::default() };
+            self.turn = now + self.offset.max(least);
+            return Some(now + self.offset.clamp(glance, LULL));
         }
         (operations > before).then_some(self.turn)
     }
@@ -59,7 +63,7 @@ mod tests {
     fn open_ms(shard: u64, pause_ms: u32, gap_ms: u32) -> u32 {
         let (at, mut held) = (|ms| Moment::default() + millis(pause_ms + ms), None);
         let mut stagger =
-            Stagger::new(Moment::default(), ShardId::new(shard).unwrap(), millis(500));
+            Stagger::new(Moment::default(), ShardId::new(shard).unwrap(), millis(500), true);
         let is_sealed = |&ms: &u32| {
             held = held.max(stagger.hold(at(ms), if ms < gap_ms { 1 } else { 2 }));
             held <= Some(at(ms))
