@@ -7,10 +7,10 @@
 | Test | Failures before | At 9ce1192c | After |
 |---|--:|--:|--:|
 | `verifiers_that_are_too_few…`, both modes | 21 of 60 | 14 of 60 | 0 of 120 |
-| `one_slow_prover_is_not_taken…` | 6 of 151 | not run | AFTER |
-| `provers_that_are_all_slower…`, both modes | 0 of 302 | not run | |
+| `one_slow_prover_is_not_taken…` | 6 of 151 | not run | 0 of 50 |
+| `provers_that_are_all_slower…`, both modes | 0 of 302 | not run | **1 of 100** |
 
-The third miss was not reproduced. The spare draw is gone, and no limit changed.
+The third test's one miss was a wait of 2,147 ms against 1,650, ten seconds after the provers had mended. Its cause is not known. The spare draw is gone, and no limit changed.
 
 ## Too few verifiers
 

@@ -26,7 +26,9 @@ Many rules changed the leader's view of its provers, each in turn. On real machi
 | A block was proved whole if its segments would end after 750 ms, counting the tasks ahead of them. Three provers nearly always have such tasks, and a whole proof made the next block whole too. Blocks over half full had the same trap at 500 ms. | Cut if that ends sooner than a whole proof, and rested provers could keep the pace. The pace may be as much longer as the block has room to grow. | At 64 shards, the longest credit of each second without the region fell from about 2,100 to 1,800 |
 | A member that stopped declining turns was taken to have executed every block. One that returned was made the gatherer, with seconds of log to check. | Pulses say how far it has executed. | The longest credit at the return fell from 3,077 to 1,942, at 8 shards |
 | The far member stopped proving as soon as three faster ones were heard, though two could not prove yet. | Only members that have executed as much count. | From 1,922 to 1,524, at 4 shards |
-| Shard 0 sealed its first block after a pause at once. One round cannot be cut, so the next block waited for a whole proof. | That block stays open for an eighth of an interval, if a second order comes within 2 ms. Waiting 20 ms for one, as other shards do, failed two fault tests. | Not timed |
+| Shard 0 sealed its first block after a pause at once. One round cannot be cut, so the next block waited for a whole proof. | That block stays open for an eighth of an interval, if blocks are cut at all and a second order comes within 2 ms. Waiting 20 ms for one failed two fault tests, and waiting with whole proofs two more. | Not timed |
+
+With a fifth of a region's packets lost, a lead often went first to its equally lossy neighbour. A member that lags now takes over from no slow leader. The drill adds up the most moves of each phase, even of different leads, and that sum was still 3 for one seed in eight.
 
 The credit of 8.3 s on real machines was not reproduced.
 

@@ -19,6 +19,8 @@ const NO_REFERENCE: [u8; 16] = [0; 16];
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Item {
     Order(OrderId),
+    /// A payment by nonce that has no reference. No other order of that nonce can give such a record.
+    Unreferenced(OrderId),
     Key(ScopedKey),
     /// A leg has no nonce until it runs, so it is known by its payer and its reference.
     Leg(AccountId, [u8; 16]),
@@ -90,8 +92,9 @@ impl Logs {
             Record::Declined(it, _) | Record::Paid(it) | Record::Sent(it, _) => {
                 let leg = Item::Leg(it.payer, it.reference.0);
                 let is_leg = self.positions.contains_key(&(Committee::Shard(shard), leg));
-                let is_order =
-                    self.positions.contains_key(&(Committee::Shard(shard), Item::Order(it.id())));
+                let is_order = self
+                    .positions
+                    .contains_key(&(Committee::Shard(shard), Item::Unreferenced(it.id())));
                 match it.reference.0 {
                     _ if is_leg => leg,
                     NO_REFERENCE if !is_order => Item::Touch(it.payer),
@@ -184,7 +187,13 @@ fn items_of_step(step: &Step) -> Vec<Item> {
 
 fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
     match input {
-        Input::Orders(signed) => signed.body.0.iter().map(|it| Item::Order(it.id())).collect(),
+        Input::Orders(signed) => {
+            let unreferenced = signed.body.0.iter().filter(
+                |it| matches!(it, kedge_ledger::Order::Pay(it) if it.reference.0 == NO_REFERENCE),
+            );
+            let orders = signed.body.0.iter().map(|it| Item::Order(it.id()));
+            orders.chain(unreferenced.map(|it| Item::Unreferenced(it.id()))).collect()
+        }
         Input::Openings(signed) => {
             signed.body.0.iter().map(|it| Item::Opening(it.account)).collect()
         }
