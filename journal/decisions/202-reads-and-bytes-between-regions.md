@@ -15,7 +15,7 @@ A read that has outlasted three questions goes to the leader, so a lost witness 
 
 | Bytes between regions, for each payment | Log | Proofs | All | Of 899 at first |
 |---|--:|--:|--:|--:|
-| [Each entry crosses once](064-each-entry-crosses-once.md) | 425 | 170 | 603 | 67% |
+| [Each entry crosses once](064-crossing-once.md) | 425 | 170 | 603 | 67% |
 | And is compressed with LZ4 | 293 | 189 | 492 | 55% |
 
 The aim of half is missed. These are simulated, and the small account numbers there compress better than real ones will. The CPU that it takes was not measured.
