@@ -17,20 +17,28 @@ pub async fn quiet_cut(client: &Client, patience: Duration) -> Result<Option<Cut
         let shard = anchor.header.shard();
         let beyond =
             client.cursor(shard, Place { height: anchor.header.height().next(), index: 0 });
-        Ok::<_, Error>(client.feed(shard, beyond, 1).await?.items.is_empty())
+        Ok::<_, Error>(client.whole_feed(shard, beyond, 1).await?.items.is_empty())
     };
     let give_up = Instant::now() + patience;
     while Instant::now() < give_up {
         let cut = client.cut(None).await?;
-        let states = || cut.anchors.iter().map(|anchor| anchor.header.state);
-        if states().map(|it| it.sent).sum::<u128>() == states().map(|it| it.received).sum()
-            && !try_join_all(cut.anchors.iter().map(is_whole)).await?.contains(&false)
+        if !try_join_all(cut.anchors.iter().map(is_whole)).await?.contains(&false)
+            && is_delivered(client, &cut).await?
         {
             return Ok(Some(cut));
         }
         sleep(POLL).await;
     }
     Ok(None)
+}
+
+/// Receipts are counted, since a header's sums are of the first currency alone.
+async fn is_delivered(client: &Client, cut: &Cut) -> Result<bool, Error> {
+    let books = cut.anchors.iter().map(|anchor| client.books(cut, anchor.header.shard()));
+    let books = try_join_all(books).await?;
+    let channels = || books.iter().flat_map(|it| &it.channels);
+    Ok(channels().map(|it| it.sent.count.0).sum::<u64>()
+        == channels().map(|it| it.received.count.0).sum::<u64>())
 }
 
 /// Whether each shard's block of these `heights` is anchored by `deadline`.
