@@ -22,6 +22,7 @@ TWELVE_CORES = (
     "--set=runtime.workers=2 --set=runtime.prover_processors=3"
 )
 ONE_SHARD = f"--shards 1 --proof-segments 1 {TWELVE_CORES}"
+FOUR_SHARDS = "--shards 4 --proof-segments 1"
 
 
 @dataclass(frozen=True)
@@ -49,6 +50,8 @@ CASES = {
         ONE_SHARD, "--keyed --workload hot-payer --batch 32", 50_000, tellers=3, kills=True
     ),
     "wait-keyed": Case("--shards 2 --proof-segments 1", "--keyed --workload scatter", 6250),
+    "wait-peak": Case(FOUR_SHARDS, "--keyed --workload peak", 16_000, "0-31", "0-31", 2),
+    "marketplace": Case(FOUR_SHARDS, "--keyed --workload marketplace", 16_000, "0-31", "0-31", 2),
     "wait-by-nonce": Case("--shards 2 --proof-segments 1", "--workload scatter", 6250),
 }
 

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use kedge_client::{Client, Cut};
 use kedge_ledger::{AccountId, Amount, MainHeight, Nonce, Standing};
-use kedge_load::{Audit, CurrencyAudit, Source, Standings};
+use kedge_load::{Audit, Coverage, CurrencyAudit, Source, Standings};
 use serde::Serialize;
 use serde_with::{As, DisplayFromStr};
 
@@ -52,8 +52,8 @@ pub(crate) async fn audit(
     kedge_load::audit(&Watched::new(source), cut).await.map_err(Into::into)
 }
 
-pub(crate) async fn standings(client: &Client, cut: &Cut) -> Result<Standings> {
-    Ok(kedge_load::export(&Watched::new(client), cut).await?)
+pub(crate) async fn standings(client: &Client, cut: &Cut, coverage: Coverage) -> Result<Standings> {
+    Ok(kedge_load::export_of(&Watched::new(client), cut, coverage).await?)
 }
 
 pub(crate) fn summary(audit: &Audit) -> String {

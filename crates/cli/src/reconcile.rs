@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kedge_client::{Client, Cut};
-use kedge_load::{Expected, Reconciliation, Row, Standings, quiet_cut};
+use kedge_load::{Coverage, Expected, Reconciliation, Row, Standings, quiet_cut};
 
 use crate::{
     audit,
@@ -35,7 +35,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let before = if args.keyed { Expected::keyed(before) } else { Expected::new(before) };
     args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
         let cut = at_rest(&connection.client, connection.timeout).await?;
-        let found = compare(&connection.client, &cut, before, &args.outcomes).await?;
+        let found =
+            compare(&connection.client, &cut, (before, Coverage::First), &args.outcomes).await?;
         output::print(args.target.json, &found, || summary(&found))?;
         ensure!(found.mismatches == 0, "the ledger is not what the outcomes imply");
         Ok(())
@@ -52,13 +53,13 @@ pub(crate) async fn at_rest(client: &Client, patience: Duration) -> Result<Cut> 
 pub(crate) async fn compare(
     client: &Client,
     cut: &Cut,
-    mut expected: Expected,
+    (mut expected, coverage): (Expected, Coverage),
     outcomes: &[impl AsRef<Path>],
 ) -> Result<Reconciliation> {
     for file in outcomes {
         Row::read(file.as_ref())?.try_for_each(|row| row.map(|row| expected.add(&row)))?;
     }
-    Ok(expected.compare(&audit::standings(client, cut).await?))
+    Ok(expected.compare(&audit::standings(client, cut, coverage).await?))
 }
 
 pub(crate) fn summary(found: &Reconciliation) -> String {

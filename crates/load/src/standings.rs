@@ -14,18 +14,27 @@ use crate::{
 
 const HEADER: &str = "account,balance,nonce";
 
-/// The accounts of the first currency at one anchored height, in 24 bytes an account.
+/// The accounts of a [`Coverage`] at one anchored height, in 24 bytes an account.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Standings(Vec<(AccountId, Standing)>);
 
+/// Which accounts are read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Coverage {
+    /// Those of the first currency.
+    First,
+    /// All. An account keeps its currency for life, so its balance can still be compared with itself.
+    Every,
+}
+
 /// Gathers accounts for [`Standings::new`].
-#[derive(Default)]
-pub(crate) struct Unsorted(pub(crate) Vec<(AccountId, Standing)>);
+pub(crate) struct Unsorted(pub(crate) Vec<(AccountId, Standing)>, pub(crate) Coverage);
 
 impl BucketSink for Unsorted {
     fn take(&mut self, bucket: BucketId, accounts: &Residents, _: BucketSummary) {
-        let first = accounts.of(bucket).filter(|(_, it)| it.terms.currency == Currency::FIRST);
-        self.0.extend(first.map(|(id, account)| (id, account.standing())));
+        let covers = |currency| self.1 == Coverage::Every || currency == Currency::FIRST;
+        let covered = accounts.of(bucket).filter(|(_, it)| covers(it.terms.currency));
+        self.0.extend(covered.map(|(id, account)| (id, account.standing())));
     }
 }
 

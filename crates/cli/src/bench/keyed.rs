@@ -66,6 +66,7 @@ impl Flags {
             batch: self.batch(plan),
             connections: self.connections.map(usize::from),
             wait_for: self.wait_for.clone(),
+            market: None,
         }))
     }
 }

@@ -15,8 +15,8 @@ use anyhow::{Context, Result, bail, ensure};
 use kedge_client::{Client, Cluster, Trial};
 use kedge_files::{OutputKind, starts_with};
 use kedge_load::{
-    Bench, Counts, Expected, KeyedBench, Measurements, OUTCOMES, Options, Part, Plan, Reads,
-    Recipe, Standings, Workload,
+    Bench, Counts, Coverage, Expected, Keyed, KeyedBench, Market, Measurements, OUTCOMES, Options,
+    Part, Plan, Reads, Recipe, Standings, Workload,
 };
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
@@ -43,7 +43,7 @@ const HISTOGRAMS: OutputKind = OutputKind {
 pub(crate) struct Args {
     #[command(flatten)]
     target: Target,
-    /// peak, scatter, hot-merchant, hot-payer or bulk
+    /// peak, scatter, hot-merchant, hot-payer, bulk or marketplace
     #[arg(long, value_name = "W", group = "plan", requires_all = ["rate", "seconds"])]
     workload: Option<Workload>,
     /// Payments a second, over all parts
@@ -133,15 +133,24 @@ pub(crate) fn run(args: Args) -> Result<()> {
     let runtime =
         runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
     args.target.run_on(runtime, LONG_TIMEOUT, async |connection| {
-        trial(&connection.cluster)?;
+        let trial = trial(&connection.cluster)?;
+        let (mut keyed, mut coverage) =
+            (args.keyed.read(&args.target.cluster, &plan)?, Coverage::First);
+        if let Some(keyed) = keyed.as_mut().filter(|_| plan.is_marketplace()) {
+            keyed.market = Some(Market::open(&connection.client, trial, keyed).await?);
+            coverage = Coverage::Every;
+        }
         let scratch =
             (args.check && args.outcomes.is_none()).then(NamedTempFile::new).transpose()?;
         let outcomes = args.outcomes.as_deref().or(scratch.as_ref().map(NamedTempFile::path));
-        let before = if args.check { Some(at_rest(&connection.client).await?) } else { None };
+        let before =
+            if args.check { Some(at_rest(&connection.client, coverage).await?) } else { None };
         let before = before.map(if args.keyed.is_on() { Expected::keyed } else { Expected::new });
-        let report = args.measure(&connection, plan, outcomes).await?.report();
+        let report = args.measure(&connection, plan, keyed, outcomes).await?.report();
         let check = match before.zip(outcomes) {
-            Some((before, outcomes)) => Some(check(&connection.client, before, outcomes).await),
+            Some((before, outcomes)) => {
+                Some(check(&connection.client, (before, coverage), outcomes).await)
+            }
             None => None,
         };
         // The figures are printed even if the check could not be made.
@@ -191,6 +200,7 @@ impl Args {
         &self,
         to: &Connection,
         plan: Plan,
+        keyed: Option<Keyed>,
         outcomes: Option<&Path>,
     ) -> Result<Measurements> {
         let options = Options {
@@ -213,9 +223,7 @@ impl Args {
             anyhow::Ok((histograms, outcomes, move |it: &Counts| bar.set_position(it.offered)))
         };
         let (client, trial) = (&to.client, trial(&to.cluster)?);
-        let (histograms, measured) = if let Some(keyed) =
-            self.keyed.read(&self.target.cluster, &plan)?
-        {
+        let (histograms, measured) = if let Some(keyed) = keyed {
             let bench = KeyedBench::prepare(client, trial, plan, options, keyed).await?;
             let (histograms, outcomes, progress) = begin(bench.payments())?;
             (histograms, bench.run(outcomes, progress).await?)
@@ -256,11 +264,11 @@ fn trial(cluster: &Cluster) -> Result<Trial> {
     )
 }
 
-async fn at_rest(client: &Client) -> Result<Standings> {
-    audit::standings(client, &reconcile::at_rest(client, QUIET_WITHIN).await?).await
+async fn at_rest(client: &Client, coverage: Coverage) -> Result<Standings> {
+    audit::standings(client, &reconcile::at_rest(client, QUIET_WITHIN).await?, coverage).await
 }
 
-async fn check(client: &Client, before: Expected, outcomes: &Path) -> Result<Check> {
+async fn check(client: &Client, before: (Expected, Coverage), outcomes: &Path) -> Result<Check> {
     let cut = reconcile::at_rest(client, QUIET_WITHIN).await?;
     let accounts = reconcile::compare(client, &cut, before, &[outcomes]).await?;
     let audit = audit::audit(client, &cut).await?;

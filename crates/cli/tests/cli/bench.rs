@@ -389,3 +389,22 @@ fn each_payment_brings_its_share_of_reads_and_all_are_answered() {
         }
     }
 }
+
+#[test]
+fn a_marketplace_captures_each_hold_for_three_payees_in_two_currencies() {
+    let dev = Dev::with_teller(&["--custodial"]);
+    let flags = "bench --workload marketplace --rate 200 --seconds 1 --check";
+    let report = ask(&dev, &format!("{flags} --keyed --outcomes market.csv"));
+    assert_eq!((&report["check"]["ok"], &report["check"]["in_doubt"]), (&true.into(), &0.into()));
+    assert_eq!(report["credited"], report["offered"]);
+
+    let rows = kedge_load::Row::read(&dev.path().join("market.csv")).unwrap();
+    let payments = Vec::from_iter(rows.map(|row| row.unwrap().payment));
+    let mut is_trial = Vec::new();
+    for [hold, legs @ ..] in payments.as_chunks::<4>().0 {
+        assert_eq!(hold.amount.0, legs.iter().map(|leg| leg.amount.0).sum::<u64>());
+        assert!(legs.iter().all(|leg| leg.payer == hold.payer && leg.payee != hold.payer));
+        is_trial.push(hold.payer.get() < 1 << 20);
+    }
+    assert!(is_trial.contains(&true) && is_trial.contains(&false));
+}

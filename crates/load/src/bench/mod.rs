@@ -34,7 +34,7 @@ use crate::{Counts, FileError, Measurements, Part, Row, Run, WorkloadError, sett
 use book::{Book, Rules};
 use clock::Clock;
 use driver::{Driver, LAST_WORDS};
-pub use keyed::{Keyed, KeyedBench, TellerAddress};
+pub use keyed::{Keyed, KeyedBench, Market, TellerAddress};
 pub use plan::Plan;
 use plan::Prepared;
 use reads::Schedule;
@@ -83,6 +83,12 @@ pub enum BenchError {
     /// One signature cannot cover several accounts.
     #[error("`bulk` and `--keyed` each need a ledger that was made with `--custodial`")]
     NotCustodial,
+    /// Holds are made by tellers, and a split run's fingerprint has only one currency.
+    #[error("`marketplace` needs `--keyed`, and takes no `--part`, `--reads` or `--batch`")]
+    NoMarket,
+    /// The accounts of the second currency could not be made ready.
+    #[error("`marketplace` needs a second currency, whose issuer the tellers can pay from: {0}")]
+    SecondCurrency(String),
     /// A teller cannot be reached, or turns the token away.
     #[error("cannot use the teller at {0}")]
     Teller(String, #[source] Box<dyn std::error::Error + Send + Sync>),

@@ -79,12 +79,20 @@ impl Plan {
         self.recipe().is_some_and(|recipe| recipe.workload == Workload::Bulk)
     }
 
+    /// Whether it is the workload `marketplace`.
+    pub fn is_marketplace(&self) -> bool {
+        self.recipe().is_some_and(|recipe| recipe.workload == Workload::Marketplace)
+    }
+
     pub(super) async fn prepare(
         &self,
         client: &Client,
         trial: Trial,
         part: Part,
     ) -> Result<Prepared, BenchError> {
+        if self.is_marketplace() {
+            return Err(BenchError::NoMarket);
+        }
         let Drawn { payments, for_reads, count, length_us, map, times_paid, regulars } =
             self.draw(client, trial, part).await?;
         let keys = spawn_blocking(move || Keys::derive(trial, &regulars));

@@ -105,7 +105,11 @@ impl Expected {
             }
         }
         let is_new = |&(account, _): &(AccountId, Standing)| self.standings.get(account).is_none();
-        for (account, _) in after.iter().filter(|it| it.1 != Standing::default()).filter(is_new) {
+        // A hold is an account too, and is empty once it has ended.
+        let is_used = |&(_, it): &(AccountId, Standing)| {
+            if self.is_keyed { it.balance.0 > 0 } else { it != Standing::default() }
+        };
+        for (account, _) in after.iter().filter(is_used).filter(is_new) {
             result.mismatch(format_args!("account {account} is new, and has been used"));
         }
         result

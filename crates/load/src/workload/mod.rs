@@ -6,7 +6,7 @@
 
 mod population;
 
-use std::str::FromStr;
+use std::{iter, str::FromStr};
 
 use derive_more::Display;
 use kedge_ledger::{AccountId, Amount, BucketMap, ShardId};
@@ -24,6 +24,9 @@ const USUAL_CROSS_SHARE: f64 = 0.3;
 const MAX_AMOUNT: u64 = 100;
 /// Amounts are lowered until the busiest payer could afford this many runs with no income.
 const RUNS_AFFORDED: f64 = 100.0;
+
+/// How many payees an order of `marketplace` has.
+pub const ORDER_LEGS: usize = 3;
 
 /// A kind of traffic.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,13 +48,17 @@ pub enum Workload {
     /// `Peak`, signed in batches by a custodian.
     #[display("bulk")]
     Bulk,
+    /// Orders, of two calls each: a hold, and its capture for three payees. The rate counts calls.
+    /// Each payee is drawn as in `Peak`, and each order is [`ORDER_LEGS`] payments in a row.
+    #[display("marketplace")]
+    Marketplace,
 }
 
 /// Why there can be no such traffic.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WorkloadError {
     /// The name is not known.
-    #[error("the workloads are peak, scatter, hot-merchant, hot-payer and bulk")]
+    #[error("the workloads are peak, scatter, hot-merchant, hot-payer, bulk and marketplace")]
     Name,
     /// A payment needs two accounts.
     #[error("shard {0} has fewer than two trial accounts; make a ledger with more `--accounts`")]
@@ -65,7 +72,14 @@ impl FromStr for Workload {
     type Err = WorkloadError;
 
     fn from_str(name: &str) -> Result<Self, WorkloadError> {
-        let all = [Self::Peak, Self::Scatter, Self::HotMerchant, Self::HotPayer, Self::Bulk];
+        let all = [
+            Self::Peak,
+            Self::Scatter,
+            Self::HotMerchant,
+            Self::HotPayer,
+            Self::Bulk,
+            Self::Marketplace,
+        ];
         all.into_iter().find(|workload| workload.to_string() == name).ok_or(WorkloadError::Name)
     }
 }
@@ -97,6 +111,8 @@ pub struct Traffic {
     random: ChaCha8Rng,
     clock_us: f64,
     part: Part,
+    /// The rest of the latest order.
+    later_legs: Vec<Payment>,
 }
 
 impl Traffic {
@@ -137,8 +153,18 @@ impl Traffic {
 
         let hot_shard = random.random_range(0..count);
         let hot = (shards[hot_shard].quietest(), hot_shard);
-        let (clock_us, part) = (0.0, Part::WHOLE);
-        Ok(Self { recipe, shards, cross_share, hot, max_amount, random, clock_us, part })
+        let (clock_us, part, later_legs) = (0.0, Part::WHOLE, Vec::new());
+        Ok(Self {
+            recipe,
+            shards,
+            cross_share,
+            hot,
+            max_amount,
+            random,
+            clock_us,
+            part,
+            later_legs,
+        })
     }
 
     /// Leaves out the payments of the shards that `part` does not serve, and changes no other.
@@ -194,6 +220,16 @@ impl Traffic {
         (source, if crosses { self.shard_other_than(source) } else { source })
     }
 
+    /// A further leg of the order that begins with `first`, whose payer lives on `source`.
+    fn draw_leg(&self, first: Payment, source: usize, random: &mut Xoshiro256PlusPlus) -> Payment {
+        let count = self.shards.len();
+        let crosses = random.random_bool(self.cross_share);
+        let hops = if crosses { random.random_range(1..count) } else { 0 };
+        let mut payees = iter::repeat_with(|| self.shards[(source + hops) % count].by_zipf(random));
+        let payee = payees.find(|&it| it != first.payer).expect("a shard has two accounts");
+        Payment { payee, amount: Amount(random.random_range(1..=self.max_amount)), ..first }
+    }
+
     fn shard_other_than(&mut self, shard: usize) -> usize {
         (shard + self.random.random_range(1..self.shards.len())) % self.shards.len()
     }
@@ -203,9 +239,16 @@ impl Iterator for Traffic {
     type Item = Payment;
 
     fn next(&mut self) -> Option<Payment> {
+        if let Some(leg) = self.later_legs.pop() {
+            return Some(leg);
+        }
         let count = self.shards.len();
+        let (calls, legs) = match self.recipe.workload {
+            Workload::Marketplace => (2.0, ORDER_LEGS),
+            _ => (1.0, 1),
+        };
         loop {
-            self.clock_us += self.random.sample::<f64, _>(Exp1) * 1e6 / self.recipe.rate;
+            self.clock_us += self.random.sample::<f64, _>(Exp1) * 1e6 * calls / self.recipe.rate;
             if self.clock_us >= self.recipe.seconds * 1e6 {
                 return None;
             }
@@ -216,7 +259,10 @@ impl Iterator for Traffic {
                 let random = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
                 let (payer, payee) = self.draw_pair(shards, random);
                 let amount = Amount(random.random_range(1..=self.max_amount));
-                return Some(Payment { due_us: self.clock_us as u64, payer, payee, amount });
+                let first = Payment { due_us: self.clock_us as u64, payer, payee, amount };
+                self.later_legs =
+                    (1..legs).map(|_| self.draw_leg(first, shards.0, random)).collect();
+                return Some(first);
             }
         }
     }

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use hyper::StatusCode;
+use hyper::{StatusCode, body::Bytes};
 use kedge_ledger::AccountId;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::Deserialize;
@@ -59,6 +59,8 @@ struct BatchResponse<'a> {
 
 #[derive(Clone, Copy, Deserialize)]
 struct Answer<'a> {
+    /// An account has none.
+    #[serde(default)]
     status: &'a str,
     #[serde(default)]
     is_final: bool,
@@ -100,19 +102,50 @@ impl Caller {
 
     pub(super) async fn pay(self: Arc<Self>, payments: Vec<(Payment, Key)>) -> Vec<Row> {
         let begin = |(row, (payment, key))| (Row::unsent(payment), Open { row, key });
-        let (mut rows, mut open): (Vec<_>, Vec<_>) =
+        let (mut rows, open): (Vec<_>, Vec<_>) =
             payments.into_iter().enumerate().map(begin).unzip();
+        let request = |open: &[Open], rows: &[Row]| {
+            let path = if open.len() == 1 { "/v1/transfers" } else { "/v1/transfers/batch" };
+            (path, self.body(open, rows))
+        };
+        self.persist(open, &mut rows, request).await;
+        rows
+    }
+
+    /// Makes any one write, whose JSON object has these `members`. It notes how that went in `row`,
+    /// and gives the last answer.
+    pub(super) async fn write(&self, path: &str, key: Key, members: &str, row: &mut Row) -> Bytes {
+        let body = format!(r#"{{"wait_for":"{}",{members}}}"#, self.wait_for);
+        let open = vec![Open { row: 0, key }];
+        self.persist(open, std::slice::from_mut(row), |_, _| (path, body.clone())).await
+    }
+
+    /// Waits until a call is due.
+    pub(super) async fn sleep_until(&self, due_us: u64) {
+        tokio::time::sleep_until(self.clock.instant(due_us).min(self.deadline).into()).await;
+    }
+
+    /// Sends what is `open` until nothing is, and gives the last answer. `request` gives the path and the body.
+    async fn persist<'a>(
+        &self,
+        mut open: Vec<Open>,
+        rows: &mut [Row],
+        request: impl Fn(&[Open], &[Row]) -> (&'a str, String),
+    ) -> Bytes {
+        let mut last = Bytes::new();
         let (mut turn, mut backoff) = (self.calls.fetch_add(1, Ordering::Relaxed), BACKOFF.0);
         while Instant::now() < self.deadline {
             let end = self.deadline.min(Instant::now() + CALL_TIMEOUT);
             let key = if let [only] = &open[..] { Some(only.key.as_str()) } else { None };
-            let response = self.tellers.post(turn, key, self.body(&open, &rows), end).await;
+            let (path, body) = request(&open, rows);
+            let response = self.tellers.post(turn, (path, key), body, end).await;
             let mut answers =
                 read(response.as_deref().map_err(|lost| *lost), open.len()).into_iter();
             let at_us = self.clock.now_us();
             open.retain(|it| {
                 answers.next().is_none_or(|answer| self.hear(&mut rows[it.row], answer, at_us))
             });
+            last = response.unwrap_or_default();
             if open.is_empty() {
                 break;
             }
@@ -120,7 +153,7 @@ impl Caller {
             tokio::time::sleep(backoff.mul_f64(rand::random_range(0.5..1.5))).await;
             (turn, backoff) = (turn + 1, BACKOFF.1.min(2 * backoff));
         }
-        rows
+        last
     }
 
     /// It is written by hand, since the generator shares its cores with what it measures.
@@ -153,7 +186,7 @@ impl Caller {
             return retry_after_ms.is_some() && !gives_up;
         }
         row.outcome = match answer.status {
-            "credited" => Outcome::Credited,
+            "credited" | "held" => Outcome::Credited,
             "returned" => Outcome::Returned,
             "declined" => Outcome::Declined,
             _ => Outcome::Unknown,

@@ -92,15 +92,14 @@ impl Tellers {
         Ok(Self(tellers))
     }
 
-    /// Sends one transfer with its `key`, or else a batch, to the teller whose `turn` it is.
+    /// Sends a write to the teller whose `turn` it is.
     pub(super) async fn post(
         &self,
         turn: usize,
-        key: Option<&str>,
+        (path, key): (&str, Option<&str>),
         body: String,
         end: Instant,
     ) -> Result<Bytes, Lost> {
-        let path = if key.is_some() { "/v1/transfers" } else { "/v1/transfers/batch" };
         let request = |teller: &Teller| {
             let mut request = teller.request(Method::POST, path, body)?;
             if let Some(key) = key {

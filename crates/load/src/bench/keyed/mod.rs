@@ -5,6 +5,7 @@
 
 mod call;
 mod connections;
+mod market;
 
 use std::{
     io::Write,
@@ -16,11 +17,11 @@ use std::{
 use kedge_client::{Client, Trial};
 use tokio::{runtime, task::JoinHandle};
 
-pub use self::connections::TellerAddress;
 use self::{
     call::{Caller, Keys},
     connections::Tellers,
 };
+pub use self::{connections::TellerAddress, market::Market};
 use super::{
     BenchError, MAX_UNWRITTEN, MIN_DRAIN, Options, Plan, SHORT_LEAD,
     clock::Clock,
@@ -32,7 +33,7 @@ use super::{
     watch::{self, Watch},
     write_rows,
 };
-use crate::{Counts, FileError, Measurements, Outcome, Row, Waits, quiet_cut};
+use crate::{Counts, FileError, Measurements, ORDER_LEGS, Outcome, Part, Row, Waits, quiet_cut};
 
 /// How long a batch waits to be filled.
 const BATCH_WAIT_US: u64 = 5_000;
@@ -52,6 +53,8 @@ pub struct Keyed {
     pub connections: Option<usize>,
     /// The calls' `wait_for`.
     pub wait_for: String,
+    /// The workload `marketplace` needs it.
+    pub market: Option<Market>,
 }
 
 /// A keyed run that is ready to start.
@@ -78,6 +81,10 @@ impl KeyedBench {
         if !trial.custodial {
             return Err(BenchError::NotCustodial);
         }
+        let is_plain = options.part == Part::WHOLE && options.reads.is_none() && keyed.batch == 1;
+        if plan.is_marketplace() && !(is_plain && keyed.market.is_some()) {
+            return Err(BenchError::NoMarket);
+        }
         let drawn = plan.draw(client, trial, options.part).await?;
         let nodes = client.with_timeout(watch::PATIENCE).status().await.len();
         let tellers = Tellers::connect(&keyed.tellers, keyed.connections).await?;
@@ -86,7 +93,9 @@ impl KeyedBench {
 
     /// How many payments it will offer.
     pub fn payments(&self) -> u64 {
-        self.drawn.count
+        let holds =
+            if self.plan.is_marketplace() { self.drawn.count / ORDER_LEGS as u64 } else { 0 };
+        self.drawn.count + holds
     }
 
     /// As [`Bench::run`](super::Bench::run).
@@ -100,12 +109,14 @@ impl KeyedBench {
         let watch = if options.part.is_first() { Some(Watch::new(&client).await) } else { None };
         let (clock, start_at) = set_clock(&options, SHORT_LEAD)?;
         let end = clock.instant(length_us);
-        let deadline = end + options.drain.max(MIN_DRAIN);
+        let market = keyed.market.filter(|_| plan.is_marketplace()).map(Arc::new);
+        let dwell = Duration::from_micros(if market.is_some() { market::DWELL_US } else { 0 });
+        let deadline = end + dwell + options.drain.max(MIN_DRAIN);
         let watch = watch.map(|watch| tokio::spawn(watch.during(clock.start, end)));
         let run = describe(&client, (map.shards(), nodes), &trial, &plan, &options, start_at);
         let mut measurements = Measurements::new(run, options.part);
 
-        let batch = keyed.batch.max(1);
+        let batch = if market.is_some() { ORDER_LEGS } else { keyed.batch.max(1) };
         let caller =
             Arc::new(Caller::new(tellers, keyed.wait_for, clock, deadline, options.give_up));
         let (started, calls) = flume::bounded(MAX_OPEN.0.min(MAX_OPEN.1 / batch));
@@ -114,7 +125,11 @@ impl KeyedBench {
         let mut keys = Keys::new(seed);
         let start_call = move |payments: Vec<_>| {
             let payments = payments.into_iter().map(|payment| (payment, keys.draw())).collect();
-            started.send(runtime.spawn(shared.clone().pay(payments))).is_ok()
+            let call = match &market {
+                Some(market) => runtime.spawn(market.clone().order(shared.clone(), payments)),
+                None => runtime.spawn(shared.clone().pay(payments)),
+            };
+            started.send(call).is_ok()
         };
         let reading = options.reads.map(|reads| {
             let (mut keys, caller) = (Keys::new(seed), caller.clone());
