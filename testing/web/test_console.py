@@ -9,6 +9,7 @@ import subprocess
 import pytest
 from ledger import KEDGE, PATIENCE, eventually
 from playwright.sync_api import expect, sync_playwright
+from test_money import Bank
 
 expect.set_options(timeout=PATIENCE * 1000)
 
@@ -57,7 +58,7 @@ def test_the_printed_link_shows_a_sound_ledger_and_its_traffic(ledger, page):
     expect(page.get_by_role("status")).to_contain_text("All is well")
     assert "token" not in page.url
     expect(page.locator(".tile .seat.leading")).to_have_count(3)
-    supply = f"{int(ledger.get('/v1/ledger').json()['supply']):,}"
+    supply = "{:,}.{:02} USD".format(*divmod(int(ledger.get("/v1/ledger").json()["supply"]), 100))
     expect(page.locator("#figures")).to_contain_text(re.compile(f"Adds up.*supply{supply}"))
 
     payer, nonces = ledger.open(0, funds=10**9), itertools.count(step=50)
@@ -105,21 +106,70 @@ def test_a_statement_tells_each_kind_of_line_and_pages_on(ledger, page):
     detail = search(page, payer.number)
     lines = [
         "opened",
-        "from the treasury+1,0001,000",
-        "declined: insufficient funds18,446,744,073,709,551,6151,000",
-        "to account 999999−30970",
-        "returned from account 999999+301,000",
+        "from the treasury+10.00 USD10.00 USD",
+        "declined: insufficient funds184,467,440,737,095,516.15 USD10.00 USD",
+        "to account 999999−0.30 USD9.70 USD",
+        "returned from account 999999+0.30 USD10.00 USD",
         "cancelled",
     ]
-    expect(detail.locator("tbody tr").first).to_contain_text("to account 2−1970")
+    expect(detail.locator("tbody tr").first).to_contain_text("to account 2−0.01 USD9.70 USD")
     detail.get_by_text("Earlier lines").click()
     expect(detail.locator("tbody tr")).to_contain_text(lines[::-1])
     page.set_viewport_size({"width": 390, "height": 844})
-    box = detail.get_by_text("+1,000").bounding_box()
+    box = detail.get_by_text("+10.00 USD").bounding_box()
     assert box["x"] + box["width"] <= 390
     expect(search(page, f"{payer.number} 0")).to_contain_text("no money moved")
     expect(search(page, f"{payer.number}/1")).to_contain_text("Returned")
     expect(search(page, 999_999)).to_contain_text("account 999999 does not exist")
+
+
+def test_an_account_is_found_by_its_name_with_its_terms_and_each_amount_in_its_currency(
+    ledger, teller, page
+):
+    bank = Bank(teller.url, teller.token)
+    ann, shop = bank.open(funds=12_345, name="ann+1@example.com"), bank.open()
+    bank.open(funds=50_000, name="float:EUR")
+    assert bank.update(ann, limit="20000").ok and bank.hold(ann, shop, 250).ok
+    assert bank.pay(ann, shop, 15_000, currency="EUR").ok and bank.update(ann, frozen=True).ok
+    page.goto(ledger.console)
+    detail = search(page, ann)
+    number = bank.get(f"accounts/{ann}")["id"]
+    expect(detail.locator("h2")).to_have_text(f"Account {number} · {ann}")
+    figures = "Balance −26.55 EUR · held 2.50 EUR · overdraft limit 200.00 EUR · available 170.95 EUR"
+    expect(detail.locator(".figures")).to_contain_text(f"{figures} · frozen")
+    expect(detail.locator(".holds tbody tr")).to_contain_text(["2.50 EURaccount"])
+    lines = ["terms changed", "−150.00 EUR170.95 EUR", "+123.45 EUR"]
+    expect(detail.locator(".statement tbody tr")).to_contain_text(lines)
+    expect(detail).not_to_contain_text("USD")
+    detail.get_by_text("its latest payment").click()
+    expect(detail).to_contain_text("150.00 EUR from")
+    assert bank.pay(ann, shop, 5, "frozen", currency="EUR").status_code == 402
+    expect(search(page, f"{ann} frozen")).to_contain_text("Declined: frozen")
+    expect(search(page, number)).to_contain_text("It has a name")
+    expect(search(page, "@Nobody")).to_contain_text("no account has that name")
+
+    ledger.kedge("currency", "add", "JPY", "--decimals", 0)
+    [issuer] = [it["issuer"] for it in bank.currencies() if it["code"] == "JPY"]
+    expect(search(page, issuer)).to_contain_text("Balance 9,223,372,036,854,775,807 JPY")
+
+
+def test_a_payment_is_found_by_its_key(ledger, teller, page):
+    key, markup = "order/7?%20#é", "<img src=x onerror=alert(1)>"
+    assert teller.pay(20, 21, 250, key, metadata=markup).ok
+    assert teller.pay(20, legs=[{"to": it, "amount": "5"} for it in ("21", "22")], key="1041").ok
+    assert teller.pay(20, 21, 10**15, "dear").status_code == 402
+    assert teller.key(20, "late", "/cancel").ok
+    page.goto(ledger.console)
+    detail = search(page, f"20 {key}")
+    expect(detail.locator(".done b")).to_have_text(["Acknowledged", "Final", "Credited"])
+    expect(detail.locator("code")).to_have_text([key, f'"{markup}"'])
+    expect(detail).to_contain_text("2.50 USD from account 20 to account 21")
+    expect(search(page, '20 "1041"').locator("li")).to_contain_text(["account 21", "account 22"])
+    expect(search(page, "20 dear")).to_contain_text("Declined: insufficient funds")
+    expect(search(page, "20 late")).to_contain_text("Cancelled")
+    expect(search(page, "21 dear")).to_contain_text("Nothing has used this key")
+    ledger.kedge("move", 20, "--to", 1, "--timeout", PATIENCE)
+    expect(search(page, f"20 {key}")).to_contain_text("2.50 USD from account 20 to account 21")
 
 
 def test_sixty_four_shards_fit_on_one_screen_and_a_silent_node_is_noticed(ledger, page):
@@ -160,7 +210,7 @@ def test_a_shard_that_is_added_appears_and_an_account_is_followed_there(ledger, 
     assert (again["shard"], again["place"]) == (before[moved]["shard"], before[moved]["place"])
 
     detail = search(page, moved.number)
-    expect(detail).to_contain_text("to account 1−2070")
+    expect(detail).to_contain_text("to account 1−0.20 USD0.70 USD")
     detail.get_by_text("Earlier lines").click()
-    expect(detail).to_contain_text("to account 1−1090")
+    expect(detail).to_contain_text("to account 1−0.10 USD0.90 USD")
     expect(search(page, f"{moved.number}/1")).to_contain_text("Acknowledgedshard 2, block")

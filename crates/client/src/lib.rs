@@ -29,6 +29,7 @@ mod detour;
 mod hearsay;
 mod homes;
 mod horizon;
+mod keys;
 mod member;
 mod nearest;
 mod network;

@@ -1,9 +1,11 @@
 // The token, the address bar and the clock. The address after `#` says what is shown in detail:
-// `shard/3`, `account/42` or `payment/42/7`.
+// `shard/3`, `account/42`, `account/@alice`, `payment/42/7` or `key/42/order-1041`.
 
+import { accountDetail } from "./account.js";
+import { learnCurrencies } from "./money.js";
 import { shardDetail, showOverview, showSilence } from "./overview.js";
 import { ask, byId, el, fill, link } from "./parts.js";
-import { accountDetail, paymentDetail } from "./search.js";
+import { keyDetail, paymentDetail } from "./search.js";
 
 const POLL_MS = 2000;
 
@@ -31,7 +33,7 @@ async function poll() {
   if (isPolling || document.hidden || !sessionStorage.token) return;
   isPolling = true;
   try {
-    overview = await ask("/console/overview");
+    [overview] = await Promise.all([ask("/console/overview"), learnCurrencies()]);
     showOverview(overview);
     if (!isSettled) showDetail();
   } catch (error) {
@@ -45,17 +47,19 @@ async function poll() {
 
 /** Each view gives its content, and whether that can no longer change. */
 async function showDetail() {
-  const [kind, ...names] = location.hash.slice(1).split("/").map(encodeURIComponent);
+  const [kind, ...names] = location.hash.slice(1).split("/");
   const view = new Map([
     ["shard", (name) => ({ content: overview && shardDetail(overview, name) })],
     ["account", accountDetail],
     ["payment", paymentDetail],
+    ["key", keyDetail],
   ]).get(kind);
   const asked = visit;
   let shown;
   isSettled = true;
   try {
-    shown = await view?.(...names);
+    if (view) await learnCurrencies();
+    shown = await view?.(...names.map(decodeURIComponent).map(encodeURIComponent));
   } catch (error) {
     shown = { content: el("p.bad", error.message) };
   }
@@ -93,8 +97,11 @@ function onSubmit(id, act) {
 
 onSubmit("entry", enter);
 onSubmit("search", (query) => {
-  const numbers = query.match(/\d+/g);
-  const route = `#${numbers.length === 1 ? "account" : "payment"}/${numbers.join("/")}`;
+  const [, name, rest] = query.match(/^([^\s/]+)[\s/]*(.*)$/);
+  // Digits are a nonce, unless they are in quotes or follow a name.
+  const kind = !rest ? "account" : /^\d+$/.test(name + rest) ? "payment" : "key";
+  const parts = [name, rest.replace(/^"(.*)"$/, "$1")].filter(Boolean);
+  const route = `#${kind}/${parts.map(encodeURIComponent).join("/")}`;
   if (route === location.hash) navigate();
   else location.hash = route;
 });

@@ -1,5 +1,6 @@
 // The ledger as a whole. Everything is drawn afresh from each overview, whatever shards it has.
 
+import { money } from "./money.js";
 import { NOTHING, byId, count, duration, el, fill, link, table, whole } from "./parts.js";
 
 /** How many overviews a small chart spans. */
@@ -128,7 +129,7 @@ function figures({ traffic, supply }) {
 
 function supplyCheck(supply) {
   if (!supply) return [el("p.figure", NOTHING), el("p.quiet", "The main shard does not answer.")];
-  const row = (name, amount) => [el("dt", name), el("dd", whole(amount))];
+  const row = (name, amount) => [el("dt", name), el("dd", money(amount))];
   const verdict = supply.holds ? "Adds up" : el("span.bad", "Does not add up");
   return [
     el("p.figure", verdict, el("small", `at height ${whole(supply.anchored_height)}`)),

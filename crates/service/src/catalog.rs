@@ -79,6 +79,28 @@ pub struct Holder {
     pub held: Amount,
 }
 
+impl Holder {
+    /// The balance as its owner thinks of it: with what is held, and without what is lent.
+    pub fn own_balance(&self) -> i128 {
+        let (on_hand, lent) = (self.account.balance, self.account.terms.role.lent());
+        i128::from(on_hand.0).saturating_add(self.held.0.into()).saturating_sub(lent.0.into())
+    }
+
+    /// How far the account may overdraw.
+    pub fn limit(&self) -> Amount {
+        if let Role::Borrower { limit, .. } = self.account.terms.role {
+            limit
+        } else {
+            Amount::ZERO
+        }
+    }
+
+    /// What the account can spend.
+    pub fn available(&self) -> Amount {
+        self.account.balance.saturating_sub(self.account.terms.role.overdue())
+    }
+}
+
 /// A hold that has not ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hold {

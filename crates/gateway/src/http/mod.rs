@@ -6,6 +6,7 @@
 mod calls;
 mod console;
 mod json;
+mod lookups;
 mod metrics;
 mod overview;
 mod parameters;
@@ -69,6 +70,7 @@ pub(crate) fn routes(gateway: Arc<Gateway>, tokens: Tokens) -> Router {
     Router::from(calls::routes())
         .route("/metrics", get(metrics::scrape))
         .route("/console/overview", get(overview::get).with_state(Arc::default()))
+        .merge(lookups::routes())
         .route_layer(from_fn_with_state(Arc::new((gateway.clone(), tokens)), guard))
         .merge(console::routes())
         .route("/livez", get("alive\n"))

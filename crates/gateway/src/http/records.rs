@@ -286,7 +286,7 @@ impl From<proto::Account> for Account {
 
 /// What sets an account apart from a plain one.
 #[derive(Serialize, ToSchema)]
-struct Terms {
+pub(super) struct Terms {
     /// The number of its currency. The first is 0.
     currency: u16,
     frozen: bool,

@@ -1,7 +1,7 @@
 //! Opening, changing and reading accounts, and listing the currencies.
 
 use axum::{http::StatusCode, response::Response};
-use kedge_ledger::{AccountId, AccountName, Amount, Currency, PublicKey, Role, ScopedKey};
+use kedge_ledger::{AccountId, AccountName, Amount, Currency, PublicKey, ScopedKey};
 use kedge_service::Holder;
 use kedge_teller::{Answer, Change, CreditLine, NewAccount, Task, WaitFor};
 use serde::{Deserialize, Serialize};
@@ -155,21 +155,18 @@ impl Caller {
 
     async fn show_account(
         &self,
-        &Holder { id, account, held }: &Holder,
+        holder @ &Holder { id, account, held }: &Holder,
         replayed: Option<bool>,
     ) -> Result<Response, Problem> {
         let terms = account.terms;
         let known = self.currencies_for([terms.currency].into_iter()).await?;
-        let limit =
-            if let Role::Borrower { limit, .. } = terms.role { limit } else { Amount::ZERO };
-        let balance = i128::from(account.balance.0) + i128::from(held.0);
         let view = AccountView {
             id: Text(id),
             currency: known.code(terms.currency),
-            balance: (balance - i128::from(terms.role.lent().0)).to_string(),
+            balance: holder.own_balance().to_string(),
             held: Text(held),
-            limit: Text(limit),
-            available: Text(account.balance.saturating_sub(terms.role.overdue())),
+            limit: Text(holder.limit()),
+            available: Text(holder.available()),
             frozen: terms.is_frozen,
             closed: terms.is_closed,
             owner: account.owner.to_string(),

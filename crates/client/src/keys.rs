@@ -1,0 +1,52 @@
+//! Finding a request by its idempotency key.
+
+use kedge_api::Error;
+use kedge_ledger::{Place, ScopedKey, ShardId};
+use kedge_service::{Executed, KeyLookup, KeyStatus, Query, Refusal, Reply, Request};
+use tokio::time::sleep;
+
+use crate::{Client, homes::ARRIVAL_POLL, network::Committee};
+
+impl Client {
+    /// The request that has used `key` within the window, and the shard that it ran on. This is one
+    /// member's word, so it is no ground for paying again.
+    pub async fn request(&self, key: ScopedKey) -> Result<Option<(ShardId, Executed)>, Error> {
+        let (remaining, network, bucket) =
+            (self.countdown(), &self.access.network, key.scope.bucket());
+        let (mut shard, mut epoch) = (network.home(bucket).shard, None);
+        loop {
+            let lookup = Request::Keys(KeyLookup { keys: vec![(key, epoch)], fresh: true });
+            let accept = |reply| match reply {
+                Reply::Keys(report) => report.keys.first().copied(),
+                _ => None,
+            };
+            match remaining().access.read(Committee::Shard(shard), lookup, accept).await? {
+                KeyStatus::Used(row) => {
+                    return Ok(Some((shard, remaining().request_at(shard, row.place).await?)));
+                }
+                KeyStatus::Unused { earlier: None, .. } => return Ok(None),
+                KeyStatus::Unused { earlier: Some(home), .. } => {
+                    (shard, epoch) = (home.shard, Some(home.epoch))
+                }
+                KeyStatus::Elsewhere(home) => {
+                    network.learn(bucket, home);
+                    (shard, epoch) = (network.home(bucket).shard, None);
+                    sleep(ARRIVAL_POLL).await;
+                }
+                KeyStatus::NotYet => sleep(ARRIVAL_POLL).await,
+            }
+            if remaining().access.timeout <= 2 * ARRIVAL_POLL {
+                return Err(Refusal::Moving.into());
+            }
+        }
+    }
+
+    async fn request_at(&self, shard: ShardId, place: Place) -> Result<Executed, Error> {
+        let query = Query::Requests { height: place.height, indexes: vec![place.index] };
+        let accept = |reply| match reply {
+            Reply::Requests(mut found) => found.pop().flatten(),
+            _ => None,
+        };
+        self.access.read(Committee::Shard(shard), Request::Query(query), accept).await
+    }
+}
