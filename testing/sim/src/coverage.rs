@@ -101,7 +101,11 @@ pub(crate) enum Path {
     HaltsOnDivergence,
     HeightsAudited,
     HeightsAuditedWithABucketInFlight,
+    /// A deal of the market's that was done, by its subject.
+    #[strum(to_string = "deals_{0}")]
+    Deal(&'static str),
     HoldSlotsUsedAgain,
+    HoldsExpired,
     HoldsNotEndedTwice,
     KeysCancelled,
     KeysExpired,
@@ -118,6 +122,7 @@ pub(crate) enum Path {
     RecordsForwarded,
     RecordsHandedOver,
     RecordsIssued,
+    RefundsCapped,
     RecordsNoFunds,
     RecordsNoPayee,
     RecordsOpened,

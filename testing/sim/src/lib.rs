@@ -134,7 +134,7 @@ pub fn fuzz(script: &[u8]) {
 }
 
 fn play_storm(seed: u64, trace: bool) -> Outcome {
-    Run::new(Plan::draw(seed).with_tellers(20).with_bank(15), trace).play()
+    Run::new(Plan::draw(seed).with_tellers(20).with_bank(15).with_market(15), trace).play()
 }
 
 fn play_in_regions(seed: u64, trace: bool) -> Outcome {

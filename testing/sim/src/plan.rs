@@ -41,6 +41,8 @@ pub(super) struct Plan {
     pub(super) tellers: bool,
     /// Whether one more follows that, in which a bank asks for every kind of step.
     pub(super) bank: bool,
+    /// Whether one more follows that, in which a marketplace makes every call that a teller has.
+    pub(super) market: bool,
     /// Whether two members of every committee then die, and stay dead.
     pub(super) attrition: bool,
     /// Whether one member's log is then corrupted, so that its state diverges.
@@ -119,6 +121,7 @@ impl Plan {
             siege: false,
             tellers: false,
             bank: false,
+            market: false,
             attrition: false,
             divergence: false,
             growth: Vec::new(),
@@ -176,6 +179,7 @@ impl Plan {
             attrition: dice.percent(15),
             tellers: false,
             bank: false,
+            market: false,
             growth: growth(dice),
             move_gap,
             priorities: [0; SEATS],
@@ -209,6 +213,10 @@ impl Plan {
 
     pub(super) fn with_bank(self, percent: u64) -> Self {
         Self { bank: Dice::new(self.setup.seed.rotate_right(23)).percent(percent), ..self }
+    }
+
+    pub(super) fn with_market(self, percent: u64) -> Self {
+        Self { market: Dice::new(self.setup.seed.rotate_right(31)).percent(percent), ..self }
     }
 
     fn with_placement(mut self, dice: &mut Dice) -> Self {

@@ -224,6 +224,12 @@ impl Run {
         if self.plan.bank {
             self.bank_storm(self.plan.storm)?;
         }
+        if self.plan.market {
+            if !self.plan.bank {
+                self.operator.begin(self.world.now, crate::plan::Growth::Currency);
+            }
+            self.market_storm(self.plan.setup.balances.len(), self.plan.storm)?;
+        }
         if self.plan.keepers == 0 { self.audit_the_present() } else { self.audit() }
     }
 

@@ -55,6 +55,21 @@ fn tellers_pay_each_key_once_in_a_dozen_storms() {
 }
 
 #[test]
+fn a_marketplaces_calls_each_happen_once_in_a_dozen_storms() {
+    let play = |seed| Run::new(Plan::draw(seed).with_market(100), false).play();
+    let outcomes = Vec::from_iter((0..12).map(play));
+    for (seed, outcome) in outcomes.iter().enumerate() {
+        assert_eq!(outcome.failure, None, "seed {seed}");
+    }
+    let deals = ["payment", "sweep", "exchange", "hold", "ending", "refund", "update"];
+    let others =
+        [Path::HoldsExpired, Path::HoldsNotEndedTwice, Path::RefundsCapped, Path::Step("limit")];
+    for path in deals.map(Path::Deal).into_iter().chain(others) {
+        assert!(outcomes.iter().any(|it| it.paths.get(path) > 0), "nothing leads to {path}");
+    }
+}
+
+#[test]
 fn every_step_of_a_request_keeps_the_rules_in_a_dozen_storms() {
     let play = |seed| Run::new(Plan::draw(seed).with_bank(100), false).play();
     let outcomes = Vec::from_iter((0..12).map(play));

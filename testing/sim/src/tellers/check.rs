@@ -30,6 +30,7 @@ impl Tellers {
     /// Each key has been paid once at most, and every answer about it is true.
     pub(crate) fn judge(&self, world: &mut World, records: &[Record], used: &UsedKeys) -> Check {
         self.running.values().for_each(|teller| count_events(world, teller));
+        self.market.judge(world, records, used)?;
         for (&id, story) in &self.callers.stories {
             let legs = legs_of(id, records);
             let Some(&(ref request, recorded)) = used.get(&id) else {
@@ -120,7 +121,7 @@ impl Truth<'_> {
 }
 
 /// Each debit with the reference of `id`, and where its money ended up.
-fn legs_of(id: ScopedKey, records: &[Record]) -> Vec<(Record, LegStatus)> {
+pub(super) fn legs_of(id: ScopedKey, records: &[Record]) -> Vec<(Record, LegStatus)> {
     let leg = |record: &Record| {
         let debit = match record.order()? {
             Order::Pay(debit) if debit.reference == reference_of(id) => debit,

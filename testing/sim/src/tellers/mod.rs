@@ -2,21 +2,26 @@
 
 mod callers;
 mod check;
+mod market;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use kedge_ledger::{
-    AccountId, BUCKETS, Input, NodeId, Opening, Openings, Seat, SecretKey, check_inputs,
-    testing::account,
+    AccountId, Appointment, Appointments, BUCKETS, Currency, Input, NodeId, Opening, Openings,
+    Rights, Seat, SecretKey, check_inputs, testing::account,
 };
 use kedge_service::{Reply, Request, RequestId};
 use kedge_teller::{
     CallId, Custodian, Event, Keyring, Output, Question, QuestionId, Setup, Teller,
 };
 
-use self::callers::{Attempt, Callers};
+use self::{
+    callers::{Attempt, Callers},
+    market::{Errand, Market},
+};
 use crate::{
     agenda::{Agenda, Time, millis},
+    bank,
     coverage::Path,
     dice::Dice,
     oracle::Check,
@@ -36,17 +41,24 @@ type Process = u64;
 enum Due {
     Begin,
     Crash,
-    Attempt(Attempt),
+    Call(Wish),
     Deliver(Process, QuestionId, NodeId, Request),
     Respond(Process, QuestionId, Response),
 }
 
+#[derive(Debug)]
+enum Wish {
+    Attempt(Attempt),
+    Errand(Errand),
+}
+
 pub(super) struct Tellers {
     callers: Callers,
+    market: Market,
     running: BTreeMap<Process, Teller>,
     started: Process,
     /// So few that tellers take each other's nonces, and some shards have none.
-    lanes: u64,
+    lanes: Range<u64>,
     /// The mean time between two new keys, and between two crashes.
     gaps: (Duration, Duration),
     /// How many in a hundred messages are lost, and how many are held up for seconds.
@@ -54,7 +66,7 @@ pub(super) struct Tellers {
     storm_until: Time,
     agenda: Agenda<Due>,
     questions: BTreeMap<RequestId, (Process, QuestionId)>,
-    calls: BTreeMap<(Process, CallId), Attempt>,
+    calls: BTreeMap<(Process, CallId), Wish>,
     dice: Dice,
 }
 
@@ -64,6 +76,9 @@ fn custodian_key() -> SecretKey {
 
 /// The first payer has a key of its own, and so is its own lane.
 fn own_key(payer: AccountId) -> Option<SecretKey> {
+    if payer == bank::issuer() {
+        return Some(bank::key_of(0));
+    }
     (payer.get() == FIRST_PAYER).then(|| SecretKey::from_seed([2; 32]))
 }
 
@@ -74,10 +89,11 @@ fn payers() -> impl Iterator<Item = AccountId> {
 impl Tellers {
     pub(super) fn new(mut dice: Dice) -> Self {
         Self {
+            market: Market::new(Dice::new(0)),
             callers: Callers::new(dice.split()),
             running: BTreeMap::new(),
             started: 0,
-            lanes: dice.pick(&[2, 5, 12]),
+            lanes: FIRST_LANE..FIRST_LANE + dice.pick(&[2, 5, 12]),
             gaps: (millis(dice.pick(&[30, 100])), millis(dice.pick(&[200, 1000, 5000]))),
             trouble_percent: dice.pick(&[0, 1, 5]),
             storm_until: Time::ZERO,
@@ -101,7 +117,18 @@ impl Tellers {
     /// Has each key cancelled, or its outcome followed to the end, so that nothing is left on its way.
     pub(super) fn settle_every_key(&mut self, now: Time) {
         for attempt in self.callers.last_attempts() {
-            self.agenda.add(now, Due::Attempt(attempt));
+            self.agenda.add(now, Due::Call(Wish::Attempt(attempt)));
+        }
+    }
+
+    /// The market has lanes of its own, which are officers.
+    fn is_at_market(&self) -> bool {
+        self.lanes == market::LANES
+    }
+
+    fn schedule_errands(&mut self) {
+        for (at, errand) in self.market.take_due() {
+            self.agenda.add(at, Due::Call(Wish::Errand(errand)));
         }
     }
 
@@ -112,7 +139,7 @@ impl Tellers {
     /// What a caller still waits for, or what is still on its way to a node.
     pub(super) fn unfinished(&self) -> Option<String> {
         let due = self.agenda.items().find_map(|due| match due {
-            Due::Attempt(attempt) => Some(format!("{attempt:?}")),
+            Due::Call(wish) => Some(format!("{wish:?}")),
             Due::Deliver(.., request) => Some(format!("{request:?}")),
             _ => None,
         });
@@ -129,16 +156,25 @@ impl Tellers {
         let (now, mut woken) = (world.now, None);
         match self.agenda.pop_due(now) {
             Some(Due::Begin) if now < self.storm_until => {
-                for (at, attempt) in self.callers.begin(world) {
-                    self.agenda.add(at, Due::Attempt(attempt));
+                if self.is_at_market() {
+                    self.market.begin(world);
+                    self.schedule_errands();
+                } else {
+                    for (at, attempt) in self.callers.begin(world) {
+                        self.agenda.add(at, Due::Call(Wish::Attempt(attempt)));
+                    }
                 }
                 self.agenda.add(now + self.dice.up_to(2 * self.gaps.0), Due::Begin);
             }
             Some(Due::Crash) if now < self.storm_until => self.crash(world),
-            Some(Due::Attempt(mut attempt)) => {
-                let (process, call) = (self.any_process(), self.callers.call(&mut attempt));
+            Some(Due::Call(mut wish)) => {
+                let process = self.any_process();
+                let call = match &mut wish {
+                    Wish::Attempt(attempt) => self.callers.call(attempt),
+                    Wish::Errand(errand) => self.market.call(world, *errand),
+                };
                 let teller = self.running.get_mut(&process).expect("it was just picked");
-                self.calls.insert((process, teller.handle_call(now, call)), attempt);
+                self.calls.insert((process, teller.handle_call(now, call)), wish);
                 woken = Some(process);
             }
             Some(Due::Deliver(process, question, node, request)) => {
@@ -175,14 +211,18 @@ impl Tellers {
                     self.carry(world.now, Due::Deliver(process, id, node, request));
                 }
                 Output::Answer(call, mut answers) => {
-                    let attempt =
+                    let wish =
                         self.calls.remove(&(process, call)).expect("a call is answered once");
                     let answer = answers.next().expect("it has one task");
-                    world.trace("a caller", format_args!("gets {answer:?} for {attempt:?}"));
-                    if !self.callers.hear(world, &attempt, answer)? {
-                        self.agenda
-                            .add(world.now + self.dice.millis(0..200), Due::Attempt(attempt));
+                    world.trace("a caller", format_args!("gets {answer:?} for {wish:?}"));
+                    let is_definite = match &wish {
+                        Wish::Attempt(attempt) => self.callers.hear(world, attempt, answer),
+                        Wish::Errand(errand) => self.market.hear(world, *errand, answer),
+                    }?;
+                    if !is_definite {
+                        self.agenda.add(world.now + self.dice.millis(0..200), Due::Call(wish));
                     }
+                    self.schedule_errands();
                 }
             }
         }
@@ -201,10 +241,12 @@ impl Tellers {
     fn crash(&mut self, world: &mut World) {
         let victim = self.any_process();
         count_events(world, &self.running.remove(&victim).expect("it was just picked"));
-        for (_, attempt) in self.calls.extract_if(.., |&(process, _), _| process == victim) {
+        for (_, wish) in self.calls.extract_if(.., |&(process, _), _| process == victim) {
             world.paths.count(Path::TellerCallsLost);
-            self.callers.note_doubt(&attempt);
-            self.agenda.add(world.now + self.dice.millis(0..200), Due::Attempt(attempt));
+            if let Wish::Attempt(attempt) = &wish {
+                self.callers.note_doubt(attempt);
+            }
+            self.agenda.add(world.now + self.dice.millis(0..200), Due::Call(wish));
         }
         self.start(world);
         self.agenda.add(world.now + self.dice.up_to(2 * self.gaps.1), Due::Crash);
@@ -213,8 +255,7 @@ impl Tellers {
     /// It knows only the map of the genesis.
     fn start(&mut self, world: &World) {
         let genesis = Arc::new(world.fixture.genesis.clone());
-        let custodian =
-            Custodian { key: custodian_key(), lanes: FIRST_LANE..FIRST_LANE + self.lanes };
+        let custodian = Custodian { key: custodian_key(), lanes: self.lanes.clone() };
         let keyring = Keyring { custodian: Some(custodian), own_key: Box::new(own_key) };
         let (map, seed) = (genesis.map(), self.dice.any());
         let mut teller = Teller::new(Setup { genesis, map, keyring, accepts_restore: false, seed });
@@ -243,7 +284,7 @@ fn count_events(world: &mut World, teller: &Teller) {
 impl Run {
     /// Opens the tellers' payers and lanes, and has the richest of the `first` accounts fund the payers.
     pub(super) fn open_tellers_accounts(&mut self, first: usize) -> Check {
-        let lanes = (FIRST_LANE..FIRST_LANE + self.tellers.lanes).map(account);
+        let lanes = self.tellers.lanes.clone().map(account);
         for id in payers().chain(lanes) {
             let (fixture, owner) = (&self.world.fixture, own_key(id).unwrap_or_else(custodian_key));
             let openings = Openings(vec![Opening { account: id, owner: owner.public() }]);
@@ -251,6 +292,44 @@ impl Run {
             let checked = check_inputs(&fixture.genesis, [input]).remove(0);
             self.clients.submit(self.world.now, (self.clients.wallets.home(id), checked));
         }
+        self.fund(first, &Vec::from_iter(payers()))
+    }
+
+    /// A storm in which a marketplace makes every call that a teller has.
+    pub(super) fn market_storm(&mut self, first: usize, length: Duration) -> Check {
+        let clerk = Rights { open: true, freeze: true, recover: false };
+        let lanes = market::LANES.map(|lane| (account(lane), Currency::FIRST, clerk));
+        let customers = market::accounts().map(|(id, currency)| (id, currency, Rights::default()));
+        for (id, currency, rights) in lanes.chain(customers) {
+            let opening = Opening { account: id, owner: custodian_key().public() };
+            let all =
+                Appointments(vec![Appointment::Open { opening, currency, name: None, rights }]);
+            let fixture = &self.world.fixture;
+            let input = Input::Appointments(fixture.sign(all, &fixture.keys.operator()));
+            let checked = check_inputs(&fixture.genesis, [input]).remove(0);
+            self.clients.submit(self.world.now, (self.clients.home_of(id.bucket()).shard, checked));
+        }
+        self.calm()?;
+        let funded = market::accounts().filter(|it| it.1 == Currency::FIRST).map(|it| it.0);
+        self.fund(first, &Vec::from_iter(funded))?;
+
+        (self.tellers.market, self.tellers.lanes) = (Market::new(self.dice.split()), market::LANES);
+        for teller in std::mem::take(&mut self.tellers.running).into_values() {
+            count_events(&mut self.world, &teller);
+        }
+        self.tellers.apply_load(&self.world, Vec::new(), self.world.now + length);
+        self.nemesis.begin(self.world.now);
+        self.run_loaded(length)?;
+        self.calm()?;
+        // An outcome that is heard only now can lead to further deals.
+        while self.tellers.market.settle_every_deal(self.world.now) {
+            self.tellers.schedule_errands();
+            self.calm()?;
+        }
+        self.await_all_final()
+    }
+
+    fn fund(&mut self, first: usize, payers: &[AccountId]) -> Check {
         let mut richest = (0, account(0));
         for id in (0..first as u64).map(account) {
             let member = NodeId::Shard(self.clients.home_of(id.bucket()).shard, Seat::ALL[0]);
@@ -258,8 +337,8 @@ impl Run {
                 richest = richest.max((found.balance.0, id));
             }
         }
-        let share = (richest.0 / (PAYERS + 1)).clamp(1, 1000);
-        for payer in payers() {
+        let share = (richest.0 / (payers.len() as u64 + 1)).clamp(1, 1000);
+        for &payer in payers {
             let funding = self.clients.wallets.pay(richest.1, payer, share);
             self.clients.submit(self.world.now, funding);
         }

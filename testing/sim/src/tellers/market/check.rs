@@ -1,0 +1,211 @@
+//! Holds what the market was told against the shards' feeds. Money is traced by its references, and
+//! not by the records of keys, so that a deal which ran twice shows.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kedge_ledger::{AccountId, Amount, Order, OrderId, Outcome, Record, ScopedKey, Step};
+use kedge_service::Hold;
+use kedge_teller::{Ending, Failure, HoldReport, Kind, LegStatus, Status, Till, TransferId};
+
+use super::{Deal, Market, Subject};
+use crate::{
+    coverage::Path,
+    oracle::{Check, UsedKeys, require},
+    tellers::check::legs_of,
+    world::World,
+};
+
+/// A deal's debits, and where the money of each ended up.
+type Legs = Vec<(kedge_ledger::Transfer, LegStatus)>;
+
+impl Market {
+    pub(in crate::tellers) fn judge(
+        &self,
+        world: &mut World,
+        records: &[Record],
+        used: &UsedKeys,
+    ) -> Check {
+        let mut done = Vec::new();
+        for (&id, deal) in &self.deals {
+            let legs = debits_of(id, records);
+            let outcome = used.get(&id).and_then(|(request, it)| {
+                Some((request.steps.is_empty(), it.record.requested()?.outcome))
+            });
+            deal.judge(id, outcome, &legs)?;
+            if let Some((false, Outcome::Done { .. })) = outcome {
+                world.paths.count(Path::Deal(deal.subject.word()));
+                done.push((deal.subject, legs));
+            }
+        }
+        let is_capped = |it: &&Failure| matches!(it, Failure::ExceedsRefundable(_));
+        world.paths.add(Path::RefundsCapped, self.refusals.iter().filter(is_capped).count() as u64);
+        self.judge_holds(world, &done, records)?;
+        judge_refunds(&done, records)?;
+        self.judge_openings(records, used)
+    }
+
+    /// Invariant 7: a hold ends once, and pays no more than it held.
+    fn judge_holds(
+        &self,
+        world: &mut World,
+        done: &[(Subject, Legs)],
+        records: &[Record],
+    ) -> Check {
+        let release_of = |id: OrderId| {
+            records.iter().find_map(|it| {
+                if let Record::Paid(it) = it { Some(it).filter(|it| it.id() == id) } else { None }
+            })
+        };
+        let mut endings = BTreeMap::new();
+        for (subject, legs) in done {
+            let Subject::Ending(hold @ Hold { id, payer, amount, .. }) = *subject else { continue };
+            require!(endings.insert(id, legs).is_none(), "holds", "{hold:?} has ended twice");
+            let is_back = release_of(id).is_some_and(|it| (it.payee, it.amount) == (payer, amount));
+            require!(is_back, "holds", "{hold:?} is said to end, and went as {:?}", release_of(id));
+            require!(sum(legs.iter()) <= amount, "holds", "{hold:?} has paid {legs:?}");
+        }
+        for (id, report) in &self.holds {
+            let HoldReport::Ended { amount, ending, .. } = *report else { continue };
+            let truth = match endings.get(&id.hold).map(|legs| (legs.first(), sum(legs.iter()))) {
+                Some((Some((first, _)), amount)) => {
+                    Ending::Captured { transfer: first.id(), amount }
+                }
+                Some((None, _)) => Ending::Released,
+                None => Ending::Expired,
+            };
+            let is_true =
+                ending == truth && release_of(id.hold).is_some_and(|it| it.amount == amount);
+            require!(is_true, "holds", "{id} has ended as {truth:?}, and reads as {report:?}");
+            world.paths.add(Path::HoldsExpired, (truth == Ending::Expired).into());
+        }
+        Ok(())
+    }
+
+    /// Each name is one account, and each till has given back all that it was not to pay or lend.
+    fn judge_openings(&self, records: &[Record], used: &UsedKeys) -> Check {
+        let mut named = BTreeMap::<_, BTreeSet<AccountId>>::new();
+        for pair in records.windows(2) {
+            let [Record::Opened(opening), Record::Requested(end)] = pair else { continue };
+            if let [Step::Open { name: Some(name), .. }] = used[&end.id].0.steps[..] {
+                named.entry(name).or_default().insert(opening.account);
+            }
+        }
+        for (name, id) in &self.opened {
+            let truth = named.get(name);
+            require!(truth == Some(&[*id].into()), "names", "{name:?} is {truth:?}, and not {id}");
+        }
+        let tills = named.iter().filter(|(name, _)| Till::named(**name).is_some());
+        for &till in tills.flat_map(|(_, ids)| ids) {
+            let left: i128 = records.iter().map(|record| record.change_to(till)).sum();
+            require!(left == 0, "tills", "till {till} is left with {left}");
+        }
+        Ok(())
+    }
+}
+
+impl Deal {
+    /// Invariant 2: the key has one outcome at most, and every answer agrees with it.
+    fn judge(&self, id: ScopedKey, outcome: Option<(bool, Outcome)>, legs: &Legs) -> Check {
+        let Some((is_cancelled, outcome)) = outcome else {
+            let is_untold =
+                self.told.is_empty() && self.changed.is_empty() && self.reused.is_empty();
+            require!(is_untold && legs.is_empty(), "keys", "{id} is unused: {self:?}, {legs:?}");
+            return Ok(());
+        };
+        let is_done = !is_cancelled && matches!(outcome, Outcome::Done { .. });
+        require!(is_done || self.changed.is_empty(), "keys", "{id} changed nothing: {self:?}");
+        let firsts = self.told.iter().filter(|(sent, it)| sent.is_some() && !it.replayed);
+        require!(firsts.count() <= 1, "keys", "a replay of {id} is not told so: {self:?}");
+
+        // Any content is told of a cancellation. Otherwise all but the winner must be refused.
+        let welcome = self.told.iter().filter_map(|it| it.0).chain(self.changed.iter().copied());
+        let welcome = BTreeSet::from_iter(welcome);
+        let is_fair = match is_cancelled {
+            true => self.reused.is_empty(),
+            false => welcome.len() == 1 && self.reused.iter().all(|it| !welcome.contains(it)),
+        };
+        require!(is_fair, "keys", "{id} has two contents, or none: {self:?}");
+
+        let name = legs.first().map_or(TransferId::Key(id), |it| TransferId::Nonce(it.0.id()));
+        for (_, told) in &self.told {
+            let kind = told.content.as_ref().and_then(|it| it.kind());
+            let has_status = match (outcome, told.status) {
+                (_, Status::Cancelled) => is_cancelled,
+                (Outcome::Declined { why, .. }, Status::Declined { reason, .. }) => why == reason,
+                (_, Status::Declined { .. }) => false,
+                (_, Status::Done) => is_done && legs.is_empty(),
+                _ => is_done && (!legs.is_empty() || self.subject == Subject::Sweep),
+            };
+            let is_true = |(&told, &(_, end))| told == end || told == LegStatus::InFlight;
+            let amounts = told.content.iter().flat_map(|it| it.legs()).map(|it| it.amount);
+            let is_borne_out = has_status
+                && (is_cancelled || self.subject.is(kind))
+                && (told.id, told.legs.len()) == (name, legs.len())
+                && told.legs.iter().zip(legs).all(is_true)
+                && amounts.zip(legs).all(|(amount, leg)| amount == leg.0.amount);
+            require!(is_borne_out, "keys", "{told:?} is told of {outcome:?} and {legs:?}");
+        }
+        Ok(())
+    }
+}
+
+impl Subject {
+    fn is(self, kind: Option<Kind>) -> bool {
+        match self {
+            Self::Payment => kind.is_none(),
+            Self::Ending(_) => matches!(kind, Some(Kind::Capture | Kind::Release)),
+            _ => kind.map(<&str>::from) == Some(self.word()),
+        }
+    }
+
+    fn word(self) -> &'static str {
+        match self {
+            Self::Payment => "payment",
+            Self::Sweep => "sweep",
+            Self::Exchange => "exchange",
+            Self::Hold => "hold",
+            Self::Ending(_) => "ending",
+            Self::Refund(_) => "refund",
+            Self::Update => "update",
+        }
+    }
+}
+
+/// Invariant 10: a leg's refunds never add up to more than its payee got.
+fn judge_refunds(done: &[(Subject, Legs)], records: &[Record]) -> Check {
+    let mut refunds = BTreeMap::<OrderId, (kedge_ledger::Transfer, Legs)>::new();
+    for (subject, legs) in done {
+        let Subject::Refund(payment) = *subject else { continue };
+        refunds.entry(payment.id()).or_insert((payment, Vec::new())).1.extend(legs);
+    }
+    for (payment, legs) in refunds.into_values() {
+        let credits = |it: &&Record| {
+            let is_own = match it {
+                Record::Received(receipt, ..) => *receipt.transfer() == payment,
+                _ => it.order() == Some(Order::Pay(payment)),
+            };
+            is_own && it.change_to(payment.payee) > 0
+        };
+        let got = records.iter().find(credits).map_or(Amount::ZERO, |_| payment.amount);
+        let goes_back =
+            |it: &kedge_ledger::Transfer| (it.payer, it.payee) == (payment.payee, payment.payer);
+        let refunded = sum(legs.iter().filter(|leg| leg.1 != LegStatus::Returned));
+        let is_within = refunded <= got && legs.iter().all(|leg| goes_back(&leg.0));
+        require!(is_within, "refunds", "{payment:?} brought {got}, and is refunded by {legs:?}");
+    }
+    Ok(())
+}
+
+/// The payment into a hold has its reference too, and is no leg.
+fn debits_of(id: ScopedKey, records: &[Record]) -> Legs {
+    let is_known = |payee| super::accounts().any(|(account, _)| account == payee);
+    let debit = |(record, status): (Record, _)| match record.order()? {
+        Order::Pay(debit) if is_known(debit.payee) => Some((debit, status)),
+        _ => None,
+    };
+    legs_of(id, records).into_iter().filter_map(debit).collect()
+}
+
+fn sum<'a>(legs: impl Iterator<Item = &'a (kedge_ledger::Transfer, LegStatus)>) -> Amount {
+    Amount(legs.map(|leg| leg.0.amount.0).sum())
+}

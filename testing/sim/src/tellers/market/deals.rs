@@ -1,0 +1,180 @@
+//! Thinking of deals.
+
+use std::{ops::Range, time::Duration};
+
+use kedge_ledger::{
+    AccountId, AccountName, Amount, Currency, Key, Leg, ScopedKey, testing::account,
+};
+use kedge_service::Hold;
+use kedge_teller::{
+    Capture, Change, CreditLine, FoundLeg, HoldId, InvalidPayment, Keyed, NewAccount, Payment,
+    Payout, Refund, Task,
+};
+
+use super::{Deal, Errand, MAX_UNFINISHED, Market, wall_clock};
+use crate::{bank, tellers::callers::reference_of, world::World};
+
+/// The market's accounts share buckets with the first accounts, and so move with them.
+const BUCKETS: u64 = 4;
+const ROW: u64 = kedge_ledger::BUCKETS as u64;
+/// One officer in each of those buckets.
+pub(in crate::tellers) const LANES: Range<u64> = 200 * ROW..200 * ROW + BUCKETS;
+const CUSTOMERS: Range<u64> = 201 * ROW..201 * ROW + BUCKETS;
+const LENDER: u64 = 202 * ROW + 1;
+const IN_EUROS: u64 = 203 * ROW + 3;
+const EUROS: Currency = Currency(1);
+/// So few that openings race for them.
+const NAMES: u64 = 8;
+
+/// What a deal is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Subject {
+    Payment,
+    Sweep,
+    Exchange,
+    Hold,
+    /// A capture or a release of this hold.
+    Ending(Hold),
+    /// A refund of this payment.
+    Refund(kedge_ledger::Transfer),
+    Update,
+}
+
+/// The accounts that the market starts with, other than its lanes.
+pub(in crate::tellers) fn accounts() -> impl Iterator<Item = (AccountId, Currency)> {
+    let funded = CUSTOMERS.chain([LENDER]).map(|number| (account(number), Currency::FIRST));
+    funded.chain([(account(IN_EUROS), EUROS)])
+}
+
+pub(super) fn open(name: AccountName) -> Task {
+    let (currency, metadata) = (Currency::FIRST, Vec::new());
+    Task::open(NewAccount { name, currency, owner: None, metadata }).expect("it is valid")
+}
+
+impl Market {
+    pub(in crate::tellers) fn begin(&mut self, world: &World) {
+        if self.unfinished >= MAX_UNFINISHED {
+            return;
+        }
+        let payer = account(self.dice.within(CUSTOMERS));
+        let (payee, other) = (self.other_than(payer), self.other_than(payer));
+        let (amount, currency) = (self.dice.within(4..9), Currency::FIRST);
+        let payout = move |to, id, more| Payout {
+            to,
+            amount: Amount(amount + more),
+            reference: reference_of(id),
+        };
+        let leg = move |id, more| payout(payee, id, more).paid_by(payer, currency);
+        match self.dice.within(0..100) {
+            0..25 => {
+                let payees = &[payee, other][..self.dice.pick(&[1, 1, 2])];
+                self.add(world, (Subject::Payment, payer), |id, more| {
+                    let legs = payees.iter().map(|&to| payout(to, id, more));
+                    let (key, deadline, metadata) = (id.key, None, Vec::new());
+                    Task::pay(Payment { from: payer, key, currency, legs, deadline, metadata })
+                });
+            }
+            25..50 => {
+                let term = (
+                    wall_clock(world),
+                    Duration::from_millis(self.dice.pick(&[300, 2000, 60_000])),
+                );
+                self.add(world, (Subject::Hold, payer), |id, more| {
+                    Task::hold(leg(id, more), term, id.key.into())
+                });
+            }
+            50..52 => self.add(world, (Subject::Sweep, payer), |id, more| {
+                let keyed = Keyed { metadata: vec![7; more as usize], ..id.key.into() };
+                Task::sweep((payer, payee), currency, reference_of(id), keyed)
+            }),
+            52..62 => self.add(world, (Subject::Exchange, payer), |id, more| {
+                let (payer, payee) = (bank::issuer(), account(IN_EUROS));
+                let buy = Leg { payer, payee, currency: EUROS, ..leg(id, 0) };
+                Task::exchange(leg(id, more), buy, id.key.into())
+            }),
+            62..78 => {
+                let change = self.any_change();
+                self.add(world, (Subject::Update, payer), |id, more| {
+                    Task::update(
+                        payer,
+                        change,
+                        Keyed { metadata: vec![7; more as usize], ..id.key.into() },
+                    )
+                });
+            }
+            78..85 => {
+                let number = self.dice.within(0..NAMES);
+                let bucket = account(number % BUCKETS).bucket();
+                let name = AccountName::of(format!("market {number}").as_bytes()).in_bucket(bucket);
+                self.due.extend([(world.now, Errand::Open(name)); 2]);
+            }
+            _ => self.due.push((world.now, Errand::ReleaseDue(self.dice.pick(&world.shards())))),
+        }
+    }
+
+    pub(super) fn race_to_end(&mut self, world: &World, hold: Hold) {
+        let (id, other) =
+            (HoldId { payer: hold.payer, hold: hold.id }, self.other_than(hold.payer));
+        for _ in 0..self.dice.within(0..4) {
+            let (way, part) = (self.dice.index(4), Amount(self.dice.within(1..hold.amount.0 + 2)));
+            self.add(world, (Subject::Ending(hold), hold.payer), |key, more| {
+                let reference = reference_of(key);
+                let keyed = Keyed { metadata: vec![7; more as usize], ..key.key.into() };
+                let payout = |to, amount| Payout { to, amount, reference };
+                let capture = match way {
+                    0 => return Task::release(id, keyed),
+                    1 => Capture::Payee { amount: None, reference },
+                    2 => Capture::Payee { amount: Some(part), reference },
+                    _ => Capture::Split(vec![payout(hold.payee, part), payout(other, Amount(1))]),
+                };
+                Task::capture(id, capture, keyed)
+            });
+        }
+        self.due.push((world.now + self.dice.millis(0..4000), Errand::ReadHold(id)));
+    }
+
+    pub(super) fn race_to_refund(&mut self, world: &World, leg: FoundLeg) {
+        for _ in 0..self.dice.within(2..5) {
+            let most = leg.payment.amount.0;
+            let amount = self.dice.percent(80).then(|| Amount(self.dice.within(1..most + 1)));
+            self.add(world, (Subject::Refund(leg.payment), leg.payment.payee), |id, more| {
+                let keyed = Keyed { metadata: vec![7; more as usize], ..id.key.into() };
+                Task::refund(Refund { leg, amount, reference: reference_of(id) }, keyed)
+            });
+        }
+    }
+
+    /// Adds a deal, whose two contents `make` gives for 0 and 1, and the errands about it.
+    fn add(
+        &mut self,
+        world: &World,
+        (subject, scope): (Subject, AccountId),
+        make: impl Fn(ScopedKey, u64) -> Result<Task, InvalidPayment>,
+    ) {
+        let id = ScopedKey { scope, key: Key::of(format!("deal {}", self.deals.len()).as_bytes()) };
+        let contents = [0, 1].map(|more| make(id, more).expect("it is valid"));
+        let (told, changed, reused, has_sequel, is_settled) = Default::default();
+        self.deals
+            .insert(id, Deal { subject, contents, told, changed, reused, has_sequel, is_settled });
+
+        let (first, misuse) = (Errand::Write(id, 0), Errand::Write(id, 1));
+        self.due.push((world.now, first));
+        for _ in 0..self.dice.within(0..3) {
+            let more = [first, first, first, misuse, Errand::Cancel(id), Errand::Read(id)];
+            let (errand, most_ms) = (self.dice.pick(&more), self.dice.pick(&[1, 20, 500, 6000]));
+            self.due.push((world.now + self.dice.millis(0..most_ms), errand));
+        }
+    }
+
+    fn other_than(&mut self, payer: AccountId) -> AccountId {
+        self.dice.pick(&Vec::from_iter(CUSTOMERS.map(account).filter(|&it| it != payer)))
+    }
+
+    /// Most leave the account in use.
+    fn any_change(&mut self) -> Change {
+        let (amount, lender) = (Amount(self.dice.pick(&[0, 5, 20])), Some(account(LENDER)));
+        let limit = self.dice.percent(50).then_some(CreditLine { amount, lender });
+        let [is_frozen, is_closed] = [(); 2].map(|()| Some(self.dice.percent(10)));
+        Change { is_frozen, is_closed, owner: None, limit }
+    }
+}
