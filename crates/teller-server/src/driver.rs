@@ -170,6 +170,7 @@ impl Driver {
         tokio::spawn(async move {
             let result = match question {
                 Question::Read(request) => member.ask(request).await,
+                Question::Submit(batch) if batch.is_relayed => member.pass_on(&batch.sign()).await,
                 Question::Submit(batch) => member.submit(&batch.sign()).await,
             };
             _ = inbox.upgrade().map(|inbox| inbox.send(Message::Response(id, result)).is_ok());

@@ -6,7 +6,7 @@ use kedge_ledger::{
     Debit, Height, KeyUse, KeyedRequest, Leg, OrderId, Outcome, Place, Record, ScopedKey, ShardId,
     Step, Ticket,
 };
-use kedge_service::{Arrival, Bulk, BulkReply, Effects, Executed, Mark, Recorded, Reply, Request};
+use kedge_service::{Arrival, BulkReply, Effects, Executed, Mark, Recorded, Reply};
 use smallvec::SmallVec;
 
 use crate::{
@@ -20,8 +20,6 @@ use crate::{
 
 /// The outcome of a request with no steps.
 const CANCELLED: Outcome = Outcome::Done { records: 0 };
-/// The least time between two questions about one shard's finality.
-const WATCH_GAP: std::time::Duration = std::time::Duration::from_millis(5);
 
 /// What is known of a request that has been executed.
 #[derive(Debug)]
@@ -180,9 +178,10 @@ impl Teller {
                 self.wake_by(due);
                 continue;
             }
-            (view.unfinal.is_watched, view.unfinal.next_watch) = (true, now + WATCH_GAP);
+            (view.unfinal.is_watched, view.unfinal.next_watch) =
+                (true, now + view.leader.watch_gap());
             let (seat, height) = (view.leader.seat, view.unfinal.blocks.keys().next().copied());
-            let watch = Request::Bulk(Bulk::Watch { height, tickets: Vec::new() });
+            let watch = view.leader.watch(height, Vec::new());
             self.ask(shard, seat, Question::Read(watch), Purpose::Finality);
         }
     }

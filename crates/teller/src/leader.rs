@@ -1,8 +1,11 @@
 //! Finding each shard's leader, and leaving one that has gone silent.
+//!
+//! If followers stand by a leader that this teller cannot reach, one of them becomes its **relay**.
+//! That passes batches on, and is polled in place of the leader's watches.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kedge_ledger::{Height, SEATS, Seat};
+use kedge_ledger::{Height, SEATS, Seat, Ticket};
 use kedge_service::{Bulk, Failure, Refusal, Request};
 
 use crate::{Question, Response, Teller, Time, teller::Purpose};
@@ -15,10 +18,14 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const FAILURE_PAUSE: Duration = Duration::from_millis(10);
 /// The rest before following a redirection, in case two members name each other.
 const REDIRECT_PAUSE: Duration = Duration::from_millis(1);
+/// Had a leader that has been silent for this long stopped, its followers would name another.
+const OUT_OF_REACH: Duration = Duration::from_secs(2);
+/// The least time between two watches of a leader, which holds each, and of a relay, which does not.
+const WATCH_GAPS: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(50));
 /// When any question is given up.
 pub(crate) const QUESTION_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The member that is believed to lead one shard.
+/// The member that is believed to lead one shard, or else its relay.
 pub(crate) struct Leader {
     pub(crate) seat: Seat,
     /// It is asked nothing before this.
@@ -26,24 +33,68 @@ pub(crate) struct Leader {
     heard_at: Time,
     next_probe: Time,
     probes: usize,
+    /// Since when each member has failed to answer a leader's questions, and until when.
+    silences: [Option<(Time, Time)>; SEATS],
+    /// The leader, if `seat` is its relay.
+    beyond_relay: Option<Seat>,
 }
 
 impl Default for Leader {
     fn default() -> Self {
-        let (paused_until, heard_at, next_probe) = Default::default();
-        Self { seat: Seat::ALL[0], paused_until, heard_at, next_probe, probes: 0 }
+        let (paused_until, heard_at, next_probe, silences, beyond_relay) = Default::default();
+        Self {
+            seat: Seat::ALL[0],
+            paused_until,
+            heard_at,
+            next_probe,
+            probes: 0,
+            silences,
+            beyond_relay,
+        }
     }
 }
 
 impl Leader {
-    /// Takes the response to a question that only a leader answers.
-    pub(crate) fn handle_response(&mut self, now: Time, seat: Seat, response: &Response) {
+    pub(crate) fn is_relay(&self) -> bool {
+        self.beyond_relay.is_some()
+    }
+
+    /// Asks whether a block is final, and whether receipts have arrived.
+    pub(crate) fn watch(&self, height: Option<Height>, tickets: Vec<Ticket>) -> Request {
+        Request::Bulk(if self.is_relay() {
+            Bulk::Arrivals(tickets)
+        } else {
+            Bulk::Watch { height, tickets }
+        })
+    }
+
+    pub(crate) fn watch_gap(&self) -> Duration {
+        if self.is_relay() { WATCH_GAPS.1 } else { WATCH_GAPS.0 }
+    }
+
+    /// Takes the response to a question that only a leader answers, which a seat was asked at a time.
+    pub(crate) fn handle_response(
+        &mut self,
+        now: Time,
+        (seat, at): (Seat, Time),
+        response: &Response,
+    ) {
+        match response {
+            None | Some(Err(Failure::Unknown)) => self.note_silence(seat, at, now),
+            Some(_) => self.silences[seat.index()] = None,
+        }
         if seat != self.seat {
             return;
         }
         self.heard_at = now;
-        let (next, pause) = match response {
-            Some(Err(Failure::Refused(Refusal::NotLeader(leader)))) => (*leader, REDIRECT_PAUSE),
+        let (next, pause) = match *response {
+            Some(Err(Failure::Refused(Refusal::NotLeader(leader)))) => {
+                if !self.is_relay() && self.is_out_of_reach(now, leader) {
+                    self.beyond_relay = Some(leader);
+                    return;
+                }
+                (leader, REDIRECT_PAUSE)
+            }
             None
             | Some(Err(
                 Failure::Unknown
@@ -53,7 +104,7 @@ impl Leader {
             )) => (seat.next(), FAILURE_PAUSE),
             Some(_) => return,
         };
-        (self.seat, self.paused_until) = (next, now + pause);
+        (self.seat, self.paused_until, self.beyond_relay) = (next, now + pause, None);
     }
 
     pub(crate) fn handle_probe(&mut self, now: Time, seat: Seat, response: &Response) {
@@ -62,18 +113,44 @@ impl Leader {
             Some(Err(Failure::Refused(Refusal::NotLeader(leader)))) => *leader,
             _ => return,
         };
-        if leader != self.seat && now >= self.heard_at + SILENCE {
-            (self.seat, self.heard_at) = (leader, now);
+        match self.beyond_relay {
+            Some(unreached) if leader == unreached && seat != leader => return,
+            Some(_) => (self.beyond_relay, self.silences[leader.index()]) = (None, None),
+            None if now < self.heard_at + SILENCE => return,
+            None if seat != leader && self.is_out_of_reach(now, leader) => {
+                (self.seat, self.heard_at, self.beyond_relay) = (seat, now, Some(leader));
+                return;
+            }
+            None if leader == self.seat => return,
+            None => {}
         }
+        (self.seat, self.heard_at) = (leader, now);
     }
 
-    /// The colleague to ask who leads, if the leader has said nothing since `owes_since`.
+    fn note_silence(&mut self, seat: Seat, since: Time, now: Time) {
+        let silence = &mut self.silences[seat.index()];
+        let earlier = silence.filter(|&(_, until)| since <= until + OUT_OF_REACH);
+        *silence = Some((earlier.map_or(since, |it| it.0.min(since)), now));
+    }
+
+    fn is_out_of_reach(&self, now: Time, seat: Seat) -> bool {
+        let is_long = |(since, until)| until >= since + OUT_OF_REACH && now <= until + OUT_OF_REACH;
+        self.silences[seat.index()].is_some_and(is_long)
+    }
+
+    /// The member to ask who leads, if the leader has said nothing since `owes_since`, or has a relay.
     fn next_to_probe(&mut self, now: Time, owes_since: Time) -> Option<Seat> {
-        if now < self.heard_at.max(owes_since) + SILENCE || now < self.next_probe {
+        let silent_since = self.heard_at.max(owes_since);
+        if (now < silent_since + SILENCE && !self.is_relay()) || now < self.next_probe {
             return None;
         }
-        self.next_probe = now + PROBE_INTERVAL;
         self.probes += 1;
+        if let Some(leader) = self.beyond_relay {
+            self.next_probe = now + SILENCE;
+            return Some([leader, self.seat][self.probes % 2]);
+        }
+        self.note_silence(self.seat, silent_since, now);
+        self.next_probe = now + PROBE_INTERVAL;
         self.seat.others().nth(self.probes % (SEATS - 1))
     }
 }
@@ -95,7 +172,11 @@ impl Teller {
         for asked in self.asked.values().filter(|asked| asked.purpose.is_for_leader()) {
             oldest.entry(asked.shard).or_insert(asked.at);
         }
-        for (shard, owes_since) in oldest {
+        for (&shard, _) in self.shards.iter().filter(|(_, view)| view.leader.is_relay()) {
+            oldest.entry(shard).or_insert(now);
+        }
+        let has_calls = self.calls.weight() > 0;
+        for (shard, owes_since) in oldest.into_iter().filter(|_| has_calls) {
             if let Some(seat) = self.shard(shard).leader.next_to_probe(now, owes_since) {
                 let watch = Bulk::Watch { height: Some(Height(0)), tickets: Vec::new() };
                 self.ask(shard, seat, Question::Read(Request::Bulk(watch)), Purpose::Probe);

@@ -122,8 +122,9 @@ impl Teller {
         self.counters.count(Event::Batches);
         self.outboxes.0.entry(route).or_default().window.start(self.now);
         let requests = Requests { lane: lane.next, seen, requests };
-        let batch = Box::new(Unsigned { ledger: self.genesis.id(), requests, key });
-        let seat = self.shard(route.shard).leader.seat;
+        let leader = &self.shard(route.shard).leader;
+        let (seat, is_relayed) = (leader.seat, leader.is_relay());
+        let batch = Box::new(Unsigned { ledger: self.genesis.id(), requests, key, is_relayed });
         let purpose = Purpose::Submission(Submission { route, lane, items });
         self.ask(route.shard, seat, Question::Submit(batch), purpose);
         true

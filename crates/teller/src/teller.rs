@@ -78,6 +78,8 @@ pub struct Unsigned {
     pub(crate) ledger: LedgerId,
     pub(crate) requests: Requests,
     pub(crate) key: SecretKey,
+    /// Whether the node is to pass it on to its leader, which this teller cannot reach.
+    pub is_relayed: bool,
 }
 
 impl Unsigned {
@@ -122,7 +124,7 @@ pub(crate) struct Asked {
 }
 
 pub(crate) enum Purpose {
-    Inquiry(InquiryId),
+    Inquiry(InquiryId, Topic),
     /// Where the buckets of this silent shard are.
     Map(ShardId),
     Submission(Submission),
@@ -311,13 +313,15 @@ impl Teller {
         let (now, took) = (self.now, self.now.saturating_sub(at));
         if purpose.is_for_leader() {
             let view = self.shard(shard);
-            view.leader.handle_response(now, seat, &response);
+            view.leader.handle_response(now, (seat, at), &response);
             if response.is_none() {
                 view.ranking.demote(seat);
             }
         }
         match purpose {
-            Purpose::Inquiry(id) => self.handle_answer(id, (shard, seat), took, response),
+            Purpose::Inquiry(id, topic) => {
+                self.handle_answer((id, topic), (shard, seat), took, response)
+            }
             Purpose::Map(silent) => self.handle_map(silent, response),
             Purpose::Submission(it) => self.handle_submitted(shard, it, took, response),
             Purpose::Finality => self.handle_finality(shard, response),

@@ -1,5 +1,7 @@
 //! The loop against scripted members. The simulator runs it against real ones.
 
+mod reach;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kedge_ledger::{
@@ -9,8 +11,8 @@ use kedge_ledger::{
 use kedge_service::*;
 
 use crate::{
-    Answer, Call, CallId, Custodian, Failure, Output, Payment, Payout, Question, Setup, Status,
-    Task, Teller, Time, WaitFor,
+    Answer, Call, CallId, Custodian, Failure, Output, Payment, Payout, Question, QuestionId, Setup,
+    Status, Task, Teller, Time, WaitFor,
     limits::{Limit, MAX_PAYER_BACKLOG, MAX_SHARD_BACKLOG},
 };
 
@@ -22,7 +24,13 @@ struct Rig {
     teller: Teller,
     now: Time,
     sent: Vec<(NodeId, Requests)>,
+    /// The nodes that were asked to pass a batch on.
+    relays: Vec<NodeId>,
     questions: usize,
+    /// How many more milliseconds a node takes over a read.
+    delay_ms: fn(NodeId, &Request) -> u64,
+    delayed: Vec<(Time, QuestionId, Result<Reply, Refusal>)>,
+    timeout: Duration,
     answers: BTreeMap<CallId, Vec<Answer>>,
 }
 
@@ -35,11 +43,13 @@ impl Rig {
         let keyring = Custodian { key: SecretKey::from_seed([1; 32]), lanes: 1000..1100 }.into();
         let (map, genesis) = (genesis.map(), Arc::new(genesis));
         let teller = Teller::new(Setup { genesis, map, keyring, accepts_restore, seed: 1 });
-        Self { teller, now: Time::ZERO, sent: Vec::new(), questions: 0, answers: BTreeMap::new() }
+        let (now, sent, relays, questions, delayed, answers) = Default::default();
+        let (delay_ms, timeout) = (|_, _: &Request| 0, Duration::from_secs(2));
+        Self { teller, now, sent, relays, questions, delay_ms, delayed, timeout, answers }
     }
 
     fn call(&mut self, tasks: impl IntoIterator<Item = Task>, wait_for: WaitFor) -> CallId {
-        let (tasks, timeout) = (tasks.into_iter().collect(), Duration::from_secs(2));
+        let (tasks, timeout) = (tasks.into_iter().collect(), self.timeout);
         self.teller.handle_call(self.now, Call { tasks, wait_for, timeout })
     }
 
@@ -54,21 +64,26 @@ impl Rig {
             self.teller.advance(self.now);
             self.now += Duration::from_millis(1);
             for output in Vec::from_iter(std::iter::from_fn(|| self.teller.poll())) {
-                let (id, reaction) = match output {
+                let (id, delay_ms, reaction) = match output {
                     Output::Answer(id, answers) => {
                         self.answers.insert(id, answers.collect());
                         continue;
                     }
-                    Output::Ask(id, node, Question::Read(request)) => (id, read(node, &request)),
+                    Output::Ask(id, node, Question::Read(request)) => {
+                        (id, (self.delay_ms)(node, &request), read(node, &request))
+                    }
                     Output::Ask(id, node, Question::Submit(batch)) => {
                         self.sent.push((node, batch.requests.clone()));
-                        (id, execute(node, &batch.requests))
+                        self.relays.extend(batch.is_relayed.then_some(node));
+                        (id, 0, execute(node, &batch.requests))
                     }
                 };
                 self.questions += 1;
-                if let Some(result) = reaction {
-                    self.teller.handle_response(self.now, id, Some(result.map_err(Into::into)));
-                }
+                let due = self.now + Duration::from_millis(delay_ms);
+                self.delayed.extend(reaction.map(|result| (due, id, result)));
+            }
+            for (_, id, result) in self.delayed.extract_if(.., |it| it.0 <= self.now) {
+                self.teller.handle_response(self.now, id, Some(result.map_err(Into::into)));
             }
         }
     }

@@ -28,6 +28,10 @@ impl Window {
         (self.in_flight < size).then(|| self.last_sent.map_or(Time::ZERO, |sent| sent + gap))
     }
 
+    pub(crate) fn last_sent(&self) -> Time {
+        self.last_sent.unwrap_or_default()
+    }
+
     pub(crate) fn start(&mut self, now: Time) {
         self.in_flight += 1;
         self.last_sent = Some(now);

@@ -178,7 +178,11 @@ impl Teller {
         let length = if skips_busy { line.queue.shared_len() } else { line.queue.len() };
         let mut due = line.window.opens_at(window, length >= most).filter(|_| length > 0)?;
         if topic == Topic::Deliveries {
-            due = due.max(self.shards.entry(shard).or_default().leader.paused_until);
+            let leader = &self.shards.entry(shard).or_default().leader;
+            due = due.max(leader.paused_until);
+            if leader.is_relay() && length < most {
+                due = due.max(line.window.last_sent() + leader.watch_gap());
+            }
         }
         if due > self.now {
             self.wake_by(due);
@@ -272,9 +276,10 @@ impl Teller {
         let line = self.inquiries.lines.entry((shard, Topic::Deliveries)).or_default();
         line.window.start(self.now);
         line.window.finish(Duration::ZERO);
-        let watch = Bulk::Watch { height: None, tickets: self.gather(&entries, Item::ticket) };
-        let seat = self.shard(shard).leader.seat;
-        self.ask(shard, seat, Question::Read(Request::Bulk(watch)), Purpose::Deliveries(entries));
+        let tickets = self.gather(&entries, Item::ticket);
+        let leader = &self.shard(shard).leader;
+        let (seat, watch) = (leader.seat, leader.watch(None, tickets));
+        self.ask(shard, seat, Question::Read(watch), Purpose::Deliveries(entries));
     }
 
     fn gather<T>(&mut self, entries: &[Entry], part: impl Fn(&Item, u8) -> Option<T>) -> Vec<T> {

@@ -81,7 +81,7 @@ impl Teller {
         };
         self.inquiries.open.insert(id, inquiry);
         (0..topic.members()).for_each(|_| self.ask_next(id));
-        if let Some(seat) = self.shard(shard).ranking.next_to_sample(now) {
+        if let Some(seat) = self.shard(shard).ranking.of(topic).next_to_sample(now) {
             self.ask_member(id, seat);
         }
     }
@@ -91,9 +91,8 @@ impl Teller {
         let inquiry = &self.inquiries.open[&id];
         let view = self.shards.entry(inquiry.shard).or_default();
         let free = Seat::ALL.into_iter().filter(|seat| !inquiry.is_engaged[seat.index()]);
-        let rank = |&seat: &Seat| {
-            (inquiry.attempts[seat.index()], view.ranking.cost(seat, view.leader.seat))
-        };
+        let (times, leader) = (view.ranking.of(inquiry.topic), view.leader.seat);
+        let rank = |&seat: &Seat| (inquiry.attempts[seat.index()], times.cost(seat, leader));
         if let Some(seat) = free.min_by_key(rank) {
             self.ask_member(id, seat);
         }
@@ -106,20 +105,21 @@ impl Teller {
         }
         inquiry.attempts[seat.index()] += 1;
         inquiry.hedge_at = self.now + inquiry.topic.hedge_delay();
-        let (shard, question) = (inquiry.shard, Question::Read(inquiry.request.clone()));
-        self.ask(shard, seat, question, Purpose::Inquiry(id));
+        let (shard, topic) = (inquiry.shard, inquiry.topic);
+        let question = Question::Read(inquiry.request.clone());
+        self.ask(shard, seat, question, Purpose::Inquiry(id, topic));
     }
 
     pub(crate) fn handle_answer(
         &mut self,
-        id: InquiryId,
+        (id, topic): (InquiryId, Topic),
         (shard, seat): (ShardId, Seat),
         took: Duration,
         response: Response,
     ) {
         let view = self.shards.entry(shard).or_default();
         match response {
-            Some(Ok(_)) => view.ranking.note_reply(seat, took),
+            Some(Ok(_)) => view.ranking.of(topic).note_reply(seat, took),
             _ => view.ranking.demote(seat),
         }
         let Some(inquiry) = self.inquiries.open.get_mut(&id) else { return };
@@ -171,7 +171,12 @@ impl Teller {
             let has_replied = |seat| inquiry.replies.iter().any(|&(by, _)| by == seat);
             for seat in Seat::ALL {
                 if inquiry.is_engaged[seat.index()] && !has_replied(seat) {
-                    self.shards.entry(shard).or_default().ranking.note_wait(seat, age);
+                    self.shards
+                        .entry(shard)
+                        .or_default()
+                        .ranking
+                        .of(inquiry.topic)
+                        .note_wait(seat, age);
                 }
             }
             let is_overdue = inquiry.topic == Topic::Arrivals && age >= ARRIVAL_PATIENCE.0;

@@ -1,9 +1,13 @@
 //! Which members of a shard to ask first: the quickest, which are also the nearest.
+//!
+//! A signer's lookup takes only the trip to the member, and so finds the teller's own region. Any other
+//! question also waits for the leader or the disk. So the two are timed apart.
 
 use std::time::Duration;
 
 use kedge_ledger::{SEATS, Seat};
 
+use super::Topic;
 use crate::Time;
 
 /// How often one more member is asked than is needed, so that one that has recovered is noticed.
@@ -15,6 +19,12 @@ const LEADER_HANDICAP: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct Ranking {
+    lookups: Times,
+    others: Times,
+}
+
+#[derive(Default)]
+pub(super) struct Times {
     /// Each member's smoothed time to reply. It is zero for one that has yet to be tried.
     costs: [Duration; SEATS],
     next_sample: Time,
@@ -22,6 +32,21 @@ pub(crate) struct Ranking {
 }
 
 impl Ranking {
+    pub(super) fn of(&mut self, topic: Topic) -> &mut Times {
+        match topic {
+            Topic::Lookup | Topic::Retrace => &mut self.lookups,
+            _ => &mut self.others,
+        }
+    }
+
+    /// Puts the member last.
+    pub(crate) fn demote(&mut self, seat: Seat) {
+        self.lookups.demote(seat);
+        self.others.demote(seat);
+    }
+}
+
+impl Times {
     pub(super) fn cost(&self, seat: Seat, leader: Seat) -> Duration {
         let handicap = if seat == leader { LEADER_HANDICAP } else { Duration::ZERO };
         self.costs[seat.index()].saturating_add(handicap)
@@ -37,8 +62,7 @@ impl Ranking {
         self.costs[seat.index()] = self.costs[seat.index()].max(waited);
     }
 
-    /// Puts the member last.
-    pub(crate) fn demote(&mut self, seat: Seat) {
+    fn demote(&mut self, seat: Seat) {
         let worst = seat.others().map(|other| self.costs[other.index()]).max();
         self.costs[seat.index()] = worst.unwrap_or_default().saturating_add(DEMOTION);
     }

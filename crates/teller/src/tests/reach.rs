@@ -1,0 +1,94 @@
+//! Members that are far, cut off or down.
+
+use super::*;
+use crate::LegStatus;
+
+fn key_of(task: &Task) -> ScopedKey {
+    task.0.key().unwrap()
+}
+
+#[test]
+fn lookups_stay_in_the_tellers_region_although_reads_there_wait_for_a_far_leader() {
+    const NEAR: [Seat; 2] = [Seat::ALL[3], Seat::ALL[4]];
+    let mut rig = Rig::new();
+    rig.delay_ms = |node, request| match (NEAR.contains(&node.seat().unwrap()), request) {
+        (true, Request::Keys(KeyLookup { fresh: false, .. })) => 0,
+        (true, _) => 100,
+        (false, _) => 20,
+    };
+    let mut asked = Vec::new();
+    for key in 0..300 {
+        let payment = pay(2, key, 4, 5);
+        rig.call([Task::read_key(key_of(&payment), false), payment], WaitFor::Acknowledged);
+        let read = |node: NodeId, request: &Request| {
+            if key >= 100 && matches!(request, Request::Keys(KeyLookup { fresh: false, .. })) {
+                asked.push(node.seat().unwrap());
+            }
+            honest(node, request)
+        };
+        rig.run(30, read, execute);
+    }
+    let far = asked.iter().filter(|seat| !NEAR.contains(seat)).count();
+    assert!(asked.len() >= 400 && far <= 6, "{far} of {} lookups went far", asked.len());
+}
+
+#[test]
+fn a_follower_relays_to_a_leader_that_is_out_of_reach_until_it_is_back() {
+    let (mut rig, leader) = (Rig::new(), Seat::ALL[0]);
+    rig.timeout = Duration::from_secs(4);
+    let read = |is_cut: bool| {
+        move |node: NodeId, request: &Request| match request {
+            _ if node.seat() == Some(leader) => honest(node, request).filter(|_| !is_cut),
+            Request::Bulk(Bulk::Watch { .. }) => Some(Err(Refusal::NotLeader(leader))),
+            _ => honest(node, request),
+        }
+    };
+    let is_follower = |node: NodeId| node.seat() != Some(leader);
+    for (key, milliseconds) in [(1, 3000), (2, 200)] {
+        let call = rig.call([pay(2, key, 4, 5)], WaitFor::Settled);
+        rig.run(milliseconds, read(true), |node, it| {
+            execute(node, it).filter(|_| is_follower(node))
+        });
+        assert_eq!(rig.outcome(call), Ok((Status::Credited, false)));
+    }
+    let to_followers = rig.sent.iter().map(|it| it.0).filter(|&node| is_follower(node));
+    assert!(to_followers.eq(rig.relays.iter().copied()));
+
+    for key in 3..20 {
+        rig.call([pay(2, key, 4, 5)], WaitFor::Settled);
+        rig.run(100, read(false), execute);
+    }
+    assert!(!is_follower(rig.sent.last().unwrap().0));
+}
+
+#[test]
+fn a_retry_or_a_status_check_is_told_in_flight_while_the_payees_shard_is_down() {
+    let task = pay(2, 1, 1, 5);
+    let used = KeyStatus::Used(row_of(task.0.request().unwrap()));
+    for reaction in [None, Some(Refusal::NoMajority)] {
+        let mut rig = Rig::new();
+        let tasks = [task.clone(), Task::read_key(key_of(&task), false)];
+        let call = rig.call(tasks, WaitFor::Acknowledged);
+        let read = |node, request: &Request| match node {
+            NodeId::Shard(at, _) if at == shard(1) => reaction.map(Err),
+            _ => member(node, request, 5, used),
+        };
+        rig.run(1500, read, execute);
+        for answer in &rig.answers[&call] {
+            let Answer::Transfer(transfer) = answer else { panic!("{answer:?}") };
+            assert_eq!(transfer.legs[..], [LegStatus::InFlight]);
+        }
+    }
+}
+
+#[test]
+fn one_members_word_that_an_operator_is_needed_reaches_the_caller() {
+    let mut rig = Rig::new();
+    let call = rig.call([pay(2, 1, 4, 5)], WaitFor::Settled);
+    let refusal = |node: NodeId| match node.seat() == Some(Seat::ALL[2]) {
+        true => Some(Err(Refusal::NeedsOperator)),
+        false => Some(Err(Refusal::CatchingUp)),
+    };
+    rig.run(2100, |node, _| refusal(node), execute);
+    assert_eq!(rig.outcome(call), Err(Failure::Unavailable(Some(Refusal::NeedsOperator))));
+}
