@@ -101,10 +101,10 @@ impl Judge<'_> {
             (Request::Delivery(ticket) | Request::AwaitDelivery(ticket), Reply::Record(found)) => {
                 self.lookup(self.shard.arrivals.get(ticket), *found)
             }
-            (
-                Request::Keys(lookup) | Request::DeepKeys(DeepLookup { lookup, .. }),
-                Reply::Keys(report),
-            ) => self.keys(lookup, report),
+            (Request::Keys(lookup), Reply::Keys(report)) => self.keys(lookup, None, report),
+            (Request::DeepKeys(DeepLookup { lookup, since }), Reply::Keys(report)) => {
+                self.keys(lookup, *since, report)
+            }
             (Request::Catalog(question), Reply::Catalog(reply)) => self.catalog(question, reply),
             (Request::Bulk(bulk), Reply::Bulk(reply)) => self.bulk(bulk, reply),
             (Request::Query(query), reply) => self.query(query, reply),

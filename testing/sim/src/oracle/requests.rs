@@ -1,8 +1,8 @@
 //! Checks what members say of keyed requests. `tellers` checks what callers are told.
 
 use kedge_ledger::{
-    Batch, Epoch, Home, Input, KeyUse, KeyedRequest, Nonce, OrderId, Outcome, Place, Record,
-    ScopedKey, ShardId, Step,
+    Batch, Epoch, Height, Home, Input, KeyUse, KeyedRequest, Nonce, OrderId, Outcome, Place,
+    Record, ScopedKey, ShardId, Step,
 };
 use kedge_service::{
     BatchAnswer, DeepLookup, Effects, Executed, Fate, Finality, KeyLookup, KeyReport, KeyStatus,
@@ -65,7 +65,14 @@ impl Judge<'_> {
         }))
     }
 
-    pub(super) fn keys(&self, lookup: &KeyLookup, report: &KeyReport) -> Option<Instant> {
+    pub(super) fn keys(
+        &self,
+        lookup: &KeyLookup,
+        since: Option<(ShardId, Height)>,
+        report: &KeyReport,
+    ) -> Option<Instant> {
+        let since = since.filter(|it| it.0 == report.seen.shard).map(|it| it.1);
+        let unsearched = since.map_or(0, |it| self.shard.end_of(Height(it.0.saturating_sub(1))));
         let floor = if lookup.fresh { self.floor } else { 0 };
         let searched = &self.shard.feed[..self.shard.end_of(report.seen.height).max(floor)];
         let used = Vec::from_iter(
@@ -74,7 +81,7 @@ impl Judge<'_> {
         latest(lookup.keys.iter().zip(&report.keys).map(|(&(id, stay), status)| match *status {
             KeyStatus::Used(row) => self.key_use(id, &row),
             KeyStatus::Unused { epoch, earlier } => {
-                let is_sound = self.is_sound_lead(id, (epoch, earlier), stay.is_some());
+                let is_sound = self.is_sound_lead(id, (epoch, earlier), stay.is_some(), unsearched);
                 holds(!used.contains(&id) && stay.is_none_or(|it| it == epoch) && is_sound)
             }
             KeyStatus::Elsewhere(home) => {
@@ -85,12 +92,14 @@ impl Judge<'_> {
     }
 
     /// Whether the bucket was here in `epoch`, and came from `earlier`: no run outlasts a key's window.
-    /// A member that is asked about a stay that `is_over` vouches for all of it.
+    /// A member that is asked about a stay that `is_over` vouches for all of it. It need not say where
+    /// the bucket came from if that was in the first records, which it was told to leave `unsearched`.
     fn is_sound_lead(
         &self,
         id: ScopedKey,
         (epoch, earlier): (Epoch, Option<Home>),
         is_over: bool,
+        unsearched: Instant,
     ) -> bool {
         let bucket = id.scope.bucket();
         let Some((start, end)) = self.shard.stay(bucket, epoch) else { return false };
@@ -100,7 +109,8 @@ impl Judge<'_> {
                 self.shard.feed[start..end].iter().filter_map(|it| it.record.requested());
             requests.all(|it| it.keys().all(|key| key != id))
         };
-        earlier == epoch.0.checked_sub(1).map(Epoch).and_then(home)
+        let came_from = epoch.0.checked_sub(1).map(Epoch).and_then(home);
+        (earlier == came_from || (earlier.is_none() && start <= unsearched))
             && (!is_over || end.is_some_and(is_unused))
     }
 
