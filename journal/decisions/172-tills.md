@@ -13,6 +13,9 @@ dealer's money, and a statement can tell a credit line from a payment. The payme
 
 If the source is short, the call is refused and its key stays free. Recording a decline would need a request that shows other amounts than the caller gave.
 
+**What the simulator found.** In 3 of 96 storms a till was not empty at the end. An exchange had filled it, and was then refused because its payee had just been closed. The key stayed free, so nothing
+ever evened the till up. A refusal now gives the money back, and a later attempt brings it anew.
+
 **What it does not give.** If a teller stops after the payment in, and the caller never sends the request again, the money stays in the source's till. Nothing sweeps it back. Two changes of one
 account's limit that race can leave a till short for a moment, and another request at that till is then declined.
 

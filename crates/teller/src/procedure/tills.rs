@@ -45,7 +45,8 @@ pub(super) struct Errand {
 
 /// How far an errand's till has been filled.
 enum Filling {
-    Done(Amount),
+    /// The number of the try, and what it brought.
+    Done(u8, Amount),
     /// The number of the next try.
     Due(u8),
 }
@@ -121,10 +122,16 @@ impl Errand {
                 Err(halt) if halt.is_transient() => Err(Halt::Unfinished(Box::new(it))),
                 _ => Ok(it),
             },
-            Err(Halt::Failed(Failure::KeyReused)) => match self.even_up(desk, None).await {
-                Err(halt) if halt.is_transient() => Err(Failure::Unavailable(None).into()),
-                _ => Err(Failure::KeyReused.into()),
-            },
+            Err(Halt::Failed(why)) if !why.is_transient() => {
+                let tidied = match why {
+                    Failure::KeyReused => self.even_up(desk, None).await,
+                    _ => self.withdraw(desk).await,
+                };
+                match tidied {
+                    Err(halt) if halt.is_transient() => Err(Failure::Unavailable(None).into()),
+                    _ => Err(why.into()),
+                }
+            }
             Err(halt) => Err(halt),
         }
     }
@@ -150,13 +157,13 @@ impl Errand {
             return Err(Failure::NotAllowed(till.id).into());
         }
         while need != Amount::ZERO
-            && let Filling::Due(attempt) = self.filling(desk).await?
+            && let Filling::Due(attempt) = self.filling(desk, till.id).await?
         {
             let funds = desk.account(source).await?.account;
             let spendable = funds.balance.saturating_sub(funds.terms.role.overdue());
             if funds.terms.is_frozen || spendable < need || attempt == MAX_FILLS {
                 // Another attempt's payment may be what emptied the source.
-                let Filling::Due(_) = self.filling(desk).await? else { break };
+                let Filling::Due(_) = self.filling(desk, till.id).await? else { break };
                 return Err(Failure::CannotFund(source).into());
             }
             let payment = self.payment(self.fill_key(attempt), till.id, need);
@@ -169,15 +176,17 @@ impl Errand {
     }
 
     /// Waits for a payment into the till that is on its way.
-    async fn filling(self, desk: &Desk) -> Result<Filling, Halt> {
+    async fn filling(self, desk: &Desk, till: AccountId) -> Result<Filling, Halt> {
         let desk = desk.until(WaitFor::Credited);
         for attempt in 0..MAX_FILLS {
             match desk.replay(self.fill_key(attempt), self.digest).await.map_err(Halt::aside)? {
                 None => return Ok(Filling::Due(attempt)),
                 Some(Transfer { status: Status::Credited, content: Some(content), .. }) => {
-                    return Ok(Filling::Done(
-                        content.legs().next().map_or(Amount::ZERO, |it| it.amount),
-                    ));
+                    let back = desk.replay(self.withdrawal_key(till, attempt), self.digest).await;
+                    if back.map_err(Halt::aside)?.is_none() {
+                        let amount = content.legs().next().map_or(Amount::ZERO, |it| it.amount);
+                        return Ok(Filling::Done(attempt, amount));
+                    }
                 }
                 Some(_) => {}
             }
@@ -185,12 +194,24 @@ impl Errand {
         Ok(Filling::Due(MAX_FILLS))
     }
 
+    /// Gives back what was brought for a request that is refused, as when its payee has just closed.
+    /// The caller's key is still free, so a later attempt fills the till anew.
+    async fn withdraw(self, desk: &Desk) -> Result<(), Halt> {
+        let name = self.till.name_in(self.id.scope.bucket());
+        let [Some(till)] = desk.accounts([name.into()]).await? else { return Ok(()) };
+        if let Filling::Done(attempt, amount) = self.filling(desk, till.id).await? {
+            let id = self.withdrawal_key(till.id, attempt);
+            desk.write(self.payment(id, self.till.source, amount)).await?;
+        }
+        Ok(())
+    }
+
     /// Leaves the till as it was before the errand. The caller's key is used by now, so the sum is fixed.
     async fn even_up(self, desk: &Desk, outcome: Option<&Transfer>) -> Result<(), Halt> {
         let name = self.till.name_in(self.id.scope.bucket());
         let [Some(till)] = desk.accounts([name.into()]).await? else { return Ok(()) };
-        let mut surplus = match self.filling(desk).await? {
-            Filling::Done(amount) => i128::from(amount.0),
+        let mut surplus = match self.filling(desk, till.id).await? {
+            Filling::Done(_, amount) => i128::from(amount.0),
             Filling::Due(_) => 0,
         };
         if let Some(Transfer { content: Some(content), legs, .. }) = outcome {
@@ -213,6 +234,10 @@ impl Errand {
     fn fill_key(self, attempt: u8) -> ScopedKey {
         let key = own_key("fill", &(self.id, self.digest, attempt));
         ScopedKey { scope: self.till.source, key }
+    }
+
+    fn withdrawal_key(self, till: AccountId, attempt: u8) -> ScopedKey {
+        ScopedKey { scope: till, key: own_key("withdraw", &(self.id, self.digest, attempt)) }
     }
 
     /// It has the errand's digest, since two attempts may differ on the amount.

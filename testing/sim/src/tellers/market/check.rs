@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_ledger::{AccountId, Amount, Order, OrderId, Outcome, Record, ScopedKey, Step};
+use kedge_ledger::{AccountId, Amount, Decline, Order, OrderId, Outcome, Record, ScopedKey, Step};
 use kedge_service::Hold;
 use kedge_teller::{Ending, Failure, HoldReport, Kind, LegStatus, Status, Till, TransferId};
 
@@ -32,6 +32,9 @@ impl Market {
                 Some((request.steps.is_empty(), it.record.requested()?.outcome))
             });
             deal.judge(id, outcome, &legs)?;
+            if let Some((_, Outcome::Declined { why: Decline::NoSuchHold, .. })) = outcome {
+                world.paths.count(Path::HoldsNotEndedTwice);
+            }
             if let Some((false, Outcome::Done { .. })) = outcome {
                 world.paths.count(Path::Deal(deal.subject.word()));
                 done.push((deal.subject, legs));
