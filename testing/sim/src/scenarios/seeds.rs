@@ -61,9 +61,8 @@ fn a_marketplaces_calls_each_happen_once_in_a_dozen_storms() {
     for (seed, outcome) in outcomes.iter().enumerate() {
         assert_eq!(outcome.failure, None, "seed {seed}");
     }
-    let deals = ["payment", "sweep", "exchange", "hold", "ending", "refund", "update"];
-    let others =
-        [Path::HoldsExpired, Path::HoldsNotEndedTwice, Path::RefundsCapped, Path::Step("limit")];
+    let deals = ["payment", "sweep", "exchange", "hold", "ending", "refund", "update", "limit"];
+    let others = [Path::HoldsExpired, Path::HoldsNotEndedTwice, Path::RefundsCapped];
     for path in deals.map(Path::Deal).into_iter().chain(others) {
         assert!(outcomes.iter().any(|it| it.paths.get(path) > 0), "nothing leads to {path}");
     }

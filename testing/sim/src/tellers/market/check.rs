@@ -37,6 +37,8 @@ impl Market {
             }
             if let Some((false, Outcome::Done { .. })) = outcome {
                 world.paths.count(Path::Deal(deal.subject.word()));
+                let is_limit = |step: &Step| matches!(step, Step::Limit { .. });
+                world.paths.add(Path::Deal("limit"), used[&id].0.steps.iter().any(is_limit).into());
                 done.push((deal.subject, legs));
             }
         }
