@@ -141,6 +141,9 @@ def test_an_account_is_found_by_its_name_with_its_terms_and_each_amount_in_its_c
     lines = ["terms changed", "−150.00 EUR170.95 EUR", "+123.45 EUR"]
     expect(detail.locator(".statement tbody tr")).to_contain_text(lines)
     expect(detail).not_to_contain_text("USD")
+    page.set_viewport_size({"width": 390, "height": 844})
+    box = detail.get_by_text("−150.00 EUR").bounding_box()
+    assert box["x"] + box["width"] <= 390
     detail.get_by_text("its latest payment").click()
     expect(detail).to_contain_text("150.00 EUR from")
     assert bank.pay(ann, shop, 5, "frozen", currency="EUR").status_code == 402
