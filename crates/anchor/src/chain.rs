@@ -246,6 +246,11 @@ impl Chain {
         while self.rounds.pop_front_if(|(round, _)| is_spare(round)).is_some() {}
     }
 
+    /// The last anchors of `shard` that are certified, oldest first.
+    pub fn last_anchors(&self, shard: ShardId) -> Vec<Anchor> {
+        self.kept.get(&shard).into_iter().flatten().map(|it| Anchor::clone(it)).collect()
+    }
+
     pub(crate) fn anchors_after(&self, shard: ShardId, height: Height) -> Vec<Anchor> {
         let kept = self.kept.get(&shard).into_iter().flatten();
         kept.filter(|anchor| anchor.header.height() > height).map(|it| Anchor::clone(it)).collect()

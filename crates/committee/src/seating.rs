@@ -30,6 +30,11 @@ pub struct Seating {
 }
 
 impl Seating {
+    /// Five active seats, held by machines of these `generations`.
+    pub fn of(generations: [Generation; SEATS]) -> Self {
+        Self { generations, ..Self::default() }
+    }
+
     /// The seating that an entry's payload holds, if it is one.
     pub fn in_payload(payload: &[u8]) -> Option<Seating> {
         let seating: Seating = borsh::from_slice(payload.strip_prefix(MARK)?).ok()?;

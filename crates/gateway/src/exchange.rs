@@ -96,7 +96,12 @@ impl<'a> Exchange<'a> {
                 let owed = if outlet.is_full() { this.orders + this.deliveries } else { 0 };
                 let _pages = outlet.charge(owed * ANSWER_BYTES)?;
                 outlet
-                    .send(proto::Answers { items, final_height: told.0, anchored_height })
+                    .send(proto::Answers {
+                        items,
+                        final_height: told.0,
+                        anchored_height,
+                        rebuilds: current.rebuilds,
+                    })
                     .await?;
                 heartbeat.as_mut().reset(Instant::now() + HEARTBEAT);
             }

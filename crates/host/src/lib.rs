@@ -45,5 +45,5 @@ pub use host::{Host, Identity, OpenError};
 pub use job::{Done, Job, Lane};
 pub use settings::{DiskSettings, LeadershipSettings, ObjectSettings, Settings, VerifierSettings};
 pub use stopping::MAX_STOP;
-pub use stored::Storage;
+pub use stored::{RebuildError, Rebuilder, Storage};
 pub use trial::{check_log, estimate_index_bytes};

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kedge_anchor::{Action, Chain, Member};
 use kedge_committee::{BootId, LogIndex, Moment};
 use kedge_ledger::{
-    Anchor, Edition, Generation, Height, MainHeight, NodeId, RosterEvidence, SEATS,
+    Anchor, Edition, Generation, Height, MainHeight, NodeId, RosterEvidence, SEATS, ShardId,
 };
 use kedge_service::{Refusal, Reply, Request, RequestId, Status};
 use kedge_wire::Message;
@@ -29,6 +29,7 @@ const GATHERING_TIME: Duration = Duration::from_secs(5);
 /// A question that must see every main block.
 enum Read {
     Cut(Option<MainHeight>),
+    Anchors(ShardId),
     Roster,
 }
 
@@ -172,6 +173,9 @@ impl Role for MainRole {
         let committee = self.replica.committee_mut();
         match request {
             Request::Cut(height) => self.reads.start(outlet, committee, id, Read::Cut(height)),
+            Request::Anchors(shard) => {
+                self.reads.start(outlet, committee, id, Read::Anchors(shard))
+            }
             Request::Roster => self.reads.start(outlet, committee, id, Read::Roster),
             Request::Amend(signed) => {
                 self.member.set_time(outlet.now.moment);
@@ -203,8 +207,14 @@ impl Role for MainRole {
         {
             match read {
                 Read::Cut(height) => self.member.read_cut(id, height),
-                Read::Roster if self.member.chain().skipped().is_some() => {
+                Read::Anchors(_) | Read::Roster if self.member.chain().skipped().is_some() => {
                     outlet.refuse(id, Refusal::CatchingUp);
+                }
+                Read::Anchors(shard) => {
+                    outlet.answer(
+                        id,
+                        Ok::<_, Refusal>(Reply::Cut(self.member.chain().last_anchors(shard))),
+                    );
                 }
                 Read::Roster => {
                     let reply = self.roster_from(Edition(0)).map(|it| Reply::Roster(it.into()));

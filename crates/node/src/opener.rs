@@ -17,7 +17,7 @@ use kedge_committee::{BootId, Moment};
 use kedge_host::{Host, Identity, Now, ObjectSettings, StateSource, Storage};
 use kedge_ledger::{Generation, NodeId, Timestamp};
 use kedge_objects::Location;
-use kedge_store::{Disk, FORMAT_VERSION, FolderDisk, OverlayDisk, migrate};
+use kedge_store::{Disk, FORMAT_VERSION, FolderDisk, OverlayDisk, migrate, objects::Objects};
 
 use crate::{
     Config, NodeError, cgroup::Limits, checkers::Checkers, file, level::NodeLevel, pki::Tls,
@@ -89,12 +89,32 @@ fn used_bytes(folder: &Path) -> u64 {
 }
 
 /// An old machine that is given its successor's folder must not start as that one's twin.
-fn owner(config: &Config) -> String {
+pub(crate) fn owner(config: &Config) -> String {
     let machine = match config.generation {
         Generation(0) => config.node.to_string(),
         generation => format!("generation {generation} of {}", config.node),
     };
     format!("{machine} of ledger {}", config.genesis.id())
+}
+
+pub(crate) fn identity(Config { genesis, node, generation, key, .. }: &Config) -> Identity {
+    Identity { genesis: genesis.clone(), node: *node, generation: *generation, key: key.clone() }
+}
+
+/// A verifier has no history, and needs no credentials.
+pub(crate) fn objects(config: &Config) -> Result<Option<Arc<dyn Objects>>, NodeError> {
+    let ObjectSettings { url, endpoint, region, credentials, .. } = &config.settings.host.objects;
+    let location = Location { url, endpoint, region, credentials };
+    Ok(config.node.seat().map(|_| location.open(&config.folder)).transpose()?.flatten())
+}
+
+pub(crate) fn source(config: &Config, threads: Arc<Checkers>) -> StateSource {
+    let path = config.folder.join(file::ACCOUNTS);
+    let origin = Arc::new(move || {
+        read_origin(&path)
+            .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+    });
+    StateSource { origin, threads }
 }
 
 /// Opens hosts, and tells them the time.
@@ -129,20 +149,13 @@ impl Opener {
 
     fn on(config: Arc<Config>, disk: Arc<dyn Disk>) -> Result<Self, NodeError> {
         let checkers = Arc::new(Checkers::new(config.settings.runtime.signature_threads.get()));
-        // A verifier has no history, and needs no credentials.
-        let ObjectSettings { url, endpoint, region, credentials, .. } =
-            &config.settings.host.objects;
-        let location = Location { url, endpoint, region, credentials };
-        let objects = config.node.seat().map(|_| location.open(&config.folder));
-        let storage = Storage { disk, objects: objects.transpose()?.flatten() };
+        let storage = Storage { disk, objects: objects(&config)? };
         Ok(Self { config, storage, checkers, epoch: Instant::now(), limits: Limits::read() })
     }
 
     /// A host with a boot id of its own.
     pub(crate) fn open(&self) -> Result<Host, NodeError> {
-        let Config { node, generation, genesis, key, settings, folder, .. } = &*self.config;
-        let (generation, key) = (*generation, key.clone());
-        let identity = Identity { genesis: genesis.clone(), node: *node, generation, key };
+        let (Config { node, settings, .. }, identity) = (&*self.config, identity(&self.config));
         let (settings, boot) = (settings.host.clone(), BootId(rand::random()));
         Ok(match *node {
             NodeId::Verifier(_) => {
@@ -152,13 +165,7 @@ impl Opener {
                 Host::open_main(identity, settings, self.storage.clone(), boot, self.now())?
             }
             NodeId::Shard(..) => {
-                let path = folder.join(file::ACCOUNTS);
-                let origin = Arc::new(move || {
-                    read_origin(&path).map_err(|error| {
-                        io::Error::new(error.kind(), format!("{}: {error}", path.display()))
-                    })
-                });
-                let source = StateSource { origin, threads: self.checkers.clone() };
+                let source = source(&self.config, self.checkers.clone());
                 Host::open_shard(
                     identity,
                     settings,

@@ -48,6 +48,8 @@ pub enum BulkReply {
     Progress {
         /// This block and all before it are final.
         final_height: Height,
+        /// See [`Finality::rebuilds`](crate::Finality::rebuilds).
+        rebuilds: u32,
         /// One for each ticket, in order.
         arrivals: Vec<Arrival>,
     },

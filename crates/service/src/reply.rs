@@ -182,6 +182,10 @@ pub struct Finality {
     pub height: Height,
     /// The main block that anchored it.
     pub main_height: MainHeight,
+    /// It rises when the shard's committee is rebuilt. What had not been final by then is gone, and
+    /// other records take its places and its tickets.
+    #[borsh(skip)]
+    pub rebuilds: u32,
 }
 
 impl<T, C> Page<T, C> {

@@ -69,7 +69,9 @@ mod watches;
 
 pub use action::{Action, Recall};
 pub use backlog::{CheckJob, CheckedEntries};
-pub use chain::{Adoption, Chain, Footprint, KeyArchive, KeySearch};
+pub use chain::{
+    Adoption, Chain, Footprint, KeyArchive, KeySearch, Replay, ReplayError, Resumption,
+};
 pub use checkpoint::{
     Checkpoint, CheckpointError, CheckpointPlan, CheckpointReader, Layer, Origin, Parent,
 };

@@ -47,6 +47,20 @@ impl Outbox {
         }
     }
 
+    /// The same, while old blocks are replayed: the receipts need not have been sent yet.
+    pub(crate) fn settle_ahead(&mut self, own: ShardId, evidence: Evidence<Channel>) {
+        let (count, peer) = (evidence.claim.received.count, evidence.anchor.header.shard());
+        if evidence.claim.peer == own && self.settled(peer) < count {
+            let queue = self.0.entry(peer).or_default();
+            while queue.bundles.pop_front_if(|bundle| bundle.claim.end() <= count).is_some() {}
+            queue.settled = Some(Arc::new(evidence));
+        }
+    }
+
+    pub(crate) fn settlements(&self) -> impl Iterator<Item = &Arc<Evidence<Channel>>> {
+        self.0.values().filter_map(|queue| queue.settled.as_ref())
+    }
+
     /// How many receipts are final at `destination`.
     pub(crate) fn settled(&self, destination: ShardId) -> Sequence {
         self.0.get(&destination).map_or(Sequence(0), Queue::start)

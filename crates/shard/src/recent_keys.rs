@@ -100,6 +100,23 @@ impl RecentKeys {
     }
 }
 
+impl RecentKeys {
+    pub(crate) fn rebuilds(&self) -> u32 {
+        self.rebuilds
+    }
+
+    /// Notes that a block which a rebuild replays has used keys.
+    pub(crate) fn note_keyed(&mut self, height: Height) {
+        self.first_keyed.get_or_insert(height);
+    }
+
+    /// Those that a rebuilt committee begins with. It needs no block's keys, since every batch that
+    /// was signed before it is stale.
+    pub(crate) fn rebuilt(&self, rebuilds: u32) -> Self {
+        Self { rebuilds, first_keyed: self.first_keyed, blocks: VecDeque::new() }
+    }
+}
+
 impl KeyedBlock {
     fn new(height: Height, keys: Arc<BlockKeys>) -> Self {
         let unhashed = Self { height, keys, hash: Hash::EMPTY };

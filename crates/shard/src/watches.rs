@@ -104,6 +104,7 @@ impl Chain {
             Lookup::Archived => Arrival::Archived,
         };
         let arrivals = tickets.iter().map(arrival).collect();
-        Reply::Bulk(BulkReply::Progress { final_height: self.finality().height, arrivals })
+        let kedge_service::Finality { height: final_height, rebuilds, .. } = self.finality();
+        Reply::Bulk(BulkReply::Progress { final_height, rebuilds, arrivals })
     }
 }

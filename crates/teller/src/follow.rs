@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    Debit, Height, KeyUse, KeyedRequest, Leg, OrderId, Outcome, Place, Record, ScopedKey, ShardId,
-    Step, Ticket,
+    Debit, Height, KeyUse, KeyedRequest, Leg, OrderId, Outcome, Place, Record, ScopedKey, Seen,
+    ShardId, Step, Ticket,
 };
 use kedge_service::{Arrival, BulkReply, Effects, Executed, Mark, Recorded, Reply};
 use smallvec::SmallVec;
@@ -29,6 +29,8 @@ pub(crate) struct Used {
     place: Place,
     outcome: Outcome,
     is_final: bool,
+    /// Which of the shard's committees it was found in. A rebuilt one gives its place to another.
+    rebuilds: u32,
     replayed: bool,
     /// Whether nothing needs reading from its block, or that has been done.
     pub(crate) is_whole: bool,
@@ -51,6 +53,8 @@ pub(crate) struct Unfinal {
     blocks: BTreeMap<Height, Vec<ItemId>>,
     is_watched: bool,
     next_watch: Time,
+    /// As the shard last told.
+    rebuilds: u32,
 }
 
 impl Teller {
@@ -58,7 +62,7 @@ impl Teller {
     pub(crate) fn handle_used_key(
         &mut self,
         id: ItemId,
-        shard: ShardId,
+        Seen { shard, rebuilds, .. }: Seen,
         row: KeyUse,
         is_final: bool,
     ) {
@@ -81,7 +85,13 @@ impl Teller {
         };
         let key = item.work.key().expect("its key was looked up");
         let (replayed, is_whole) = (item.work.is_write(), is_told_by_row && !lacks_content);
-        item.used = Some(Used { is_final, replayed, is_whole, ..Used::new(key, shard, row, &[]) });
+        item.used = Some(Used {
+            is_final,
+            rebuilds,
+            replayed,
+            is_whole,
+            ..Used::new(key, shard, row, &[])
+        });
         self.counters.add(Event::Replays, replayed.into());
         self.calls.leave_backlog(id);
         if is_whole { self.catch_up(id) } else { self.enqueue(Topic::Content, id.into()) }
@@ -97,7 +107,8 @@ impl Teller {
     ) {
         let Some(item) = self.calls.get(id) else { return };
         let request = item.work.request().expect("it was sent");
-        let mut used = Used { replayed, ..Used::new(request.id, shard, row, later) };
+        let rebuilds = item.clearance.map_or(0, |it| it.seen.rebuilds);
+        let mut used = Used { rebuilds, replayed, ..Used::new(request.id, shard, row, later) };
         if Kind::of(request).is_some() {
             let effects = effects.map_or_else(|| used.effects_of(request, row, later), |it| *it);
             used.set_content(request.clone(), effects);
@@ -127,7 +138,9 @@ impl Teller {
             },
             _ => return self.retry(Topic::Content, id.into()),
         };
+        used.rebuilds = self.shards.entry(shard).or_default().unfinal.rebuilds;
         if let Some(known) = &item.used {
+            used.rebuilds = known.rebuilds;
             (used.is_final, used.replayed) = (used.is_final || known.is_final, known.replayed);
         }
         let is_brief = matches!(item.work, Work::ReadKey { with_content: false, .. });
@@ -187,19 +200,26 @@ impl Teller {
     }
 
     pub(crate) fn handle_finality(&mut self, shard: ShardId, response: Response) {
-        let final_height = match response {
-            Some(Ok(Reply::Bulk(BulkReply::Progress { final_height, .. }))) => Some(final_height),
-            _ => None,
-        };
         let unfinal = &mut self.shards.entry(shard).or_default().unfinal;
+        let mut final_height = None;
+        if let Some(Ok(Reply::Bulk(BulkReply::Progress {
+            final_height: height, rebuilds, ..
+        }))) = response
+        {
+            (final_height, unfinal.rebuilds) = (Some(height), rebuilds);
+        }
+        let rebuilds = unfinal.rebuilds;
         unfinal.is_watched = false;
         let over = unfinal.blocks.extract_if(.., |&height, ids| {
             Some(height) <= final_height || ids.iter().rev().all(|&id| self.calls.get(id).is_none())
         });
         for id in Vec::from_iter(over).into_iter().flat_map(|(_, ids)| ids) {
-            if let Some(Item { used: Some(used), .. }) = self.calls.get(id) {
+            let Some(Item { used: Some(used), .. }) = self.calls.get(id) else { continue };
+            if used.rebuilds == rebuilds {
                 used.is_final = true;
                 self.pursue(id);
+            } else {
+                self.calls.fail(id, Failure::Unknown);
             }
         }
     }
@@ -308,6 +328,7 @@ impl Used {
             place: row.place,
             outcome: row.outcome,
             is_final: false,
+            rebuilds: 0,
             replayed: false,
             is_whole: true,
             legs: row.first.iter().chain(later).map(whereabouts).collect(),
@@ -359,6 +380,7 @@ impl Used {
             place,
             outcome,
             is_final: anchored.is_some(),
+            rebuilds: 0,
             replayed: false,
             is_whole: true,
             legs: matches!(outcome, Outcome::Done { .. })

@@ -78,7 +78,7 @@ impl Teller {
         match status {
             KeyStatus::Used(_) if is_second => self.calls.fail(id, Failure::Overtaken),
             KeyStatus::Used(row) => {
-                self.handle_used_key(id, seen.shard, row, row.place.height <= final_height);
+                self.handle_used_key(id, seen, row, row.place.height <= final_height);
             }
             KeyStatus::Unused { epoch, earlier } => {
                 if topic == Topic::Lookup {

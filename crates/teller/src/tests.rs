@@ -138,7 +138,7 @@ fn member(node: NodeId, request: &Request, height: u64, status: KeyStatus) -> Re
         }),
         Request::Bulk(Bulk::Arrivals(tickets) | Bulk::Watch { tickets, .. }) => {
             let arrivals = vec![Arrival::Credited; tickets.len()];
-            Reply::Bulk(BulkReply::Progress { final_height: Height(9), arrivals })
+            Reply::Bulk(BulkReply::Progress { final_height: Height(9), rebuilds: 0, arrivals })
         }
         _ => return None,
     }))

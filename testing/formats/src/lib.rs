@@ -68,6 +68,7 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::of::<kedge_wire::StoreProgress>(),
     Decoder::of::<kedge_shard::AnchoredBlock>(),
     Decoder::of::<kedge_shard::Entry>(),
+    Decoder::of::<kedge_shard::Resumption>(),
     Decoder::bare::<kedge_shard::Outbox>("outbox"),
     Decoder::of::<kedge_anchor::ArchivedRound>(),
     Decoder::of::<kedge_anchor::Checkpoint>(),

@@ -56,9 +56,11 @@ impl From<BulkReply> for proto::BulkReply {
                 });
                 Kind::Accounts(Accounts { accounts: accounts.collect() })
             }
-            BulkReply::Progress { final_height, arrivals } => {
-                Kind::Progress(Progress { final_height: final_height.0, arrivals: each(arrivals) })
-            }
+            BulkReply::Progress { final_height, rebuilds, arrivals } => Kind::Progress(Progress {
+                final_height: final_height.0,
+                rebuilds,
+                arrivals: each(arrivals),
+            }),
         };
         Self { kind: Some(kind) }
     }
@@ -79,6 +81,7 @@ impl TryFrom<proto::BulkReply> for BulkReply {
             }
             Kind::Progress(it) => Self::Progress {
                 final_height: Height(it.final_height),
+                rebuilds: it.rebuilds,
                 arrivals: list(it.arrivals, ("arrivals", MAX_BULK), Arrival::try_from)?,
             },
         })

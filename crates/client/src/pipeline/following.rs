@@ -8,7 +8,7 @@ use std::{
 };
 
 use kedge_api::{Outcome, Stage};
-use kedge_ledger::{Height, ShardId};
+use kedge_ledger::{Height, ShardId, Transfer};
 use kedge_service::{Answer, Recorded};
 use rustc_hash::FxHashMap;
 
@@ -25,6 +25,8 @@ pub(super) struct Following {
     /// The word of the present stream alone, so that a lie does not outlast the member that told it.
     final_height: Height,
     unfinal: BTreeMap<Height, Unfinal>,
+    /// Which committee acknowledged those. A rebuilt one gives their heights to other blocks.
+    rebuilds: u64,
     /// No deadline is earlier, by more than [`SWEEP`].
     sweep_at: Option<Instant>,
     /// Receipts to be waited for at their destinations.
@@ -58,7 +60,8 @@ struct Followed<S = Sink> {
     until: Stage,
     deadline: Instant,
     is_acknowledged: bool,
-    awaits_delivery: bool,
+    /// What its receipt carries, if it waits for that. A rebuilt shard gives lost tickets to others.
+    on_its_way: Option<Transfer>,
     final_at: Option<Instant>,
 }
 
@@ -87,19 +90,19 @@ impl<S: Borrow<Sink>> Followed<S> {
     }
 
     fn into_owned(self) -> Followed {
-        let Self { sink, tag, index, until, deadline, is_acknowledged, awaits_delivery, final_at } =
+        let Self { sink, tag, index, until, deadline, is_acknowledged, on_its_way, final_at } =
             self;
         let sink = sink.borrow().clone();
-        Followed { sink, tag, index, until, deadline, is_acknowledged, awaits_delivery, final_at }
+        Followed { sink, tag, index, until, deadline, is_acknowledged, on_its_way, final_at }
     }
 
     /// Reports it final, unless that has been done. Gives whether more is to come.
     fn finalize(&mut self, at: Instant, reports: &mut Reports) -> bool {
         if self.final_at.is_none() {
             self.final_at = Some(at);
-            self.report(EventKind::Final, at, !self.awaits_delivery, reports);
+            self.report(EventKind::Final, at, self.on_its_way.is_none(), reports);
         }
-        self.awaits_delivery
+        self.on_its_way.is_some()
     }
 }
 
@@ -111,6 +114,7 @@ impl Following {
             next_id: 0,
             final_height: Height(0),
             unfinal: BTreeMap::new(),
+            rebuilds: 0,
             sweep_at: None,
             watches: Vec::new(),
             lookups: Vec::new(),
@@ -143,7 +147,7 @@ impl Following {
                 until: submission.until,
                 deadline: submission.deadline,
                 is_acknowledged: false,
-                awaits_delivery: false,
+                on_its_way: None,
                 final_at: None,
             };
             self.next_id += 1;
@@ -187,6 +191,29 @@ impl Following {
         true
     }
 
+    pub(super) fn rebuilds(&self) -> u64 {
+        self.rebuilds
+    }
+
+    /// Takes the stream's word for which committee it is of. No order that another one acknowledged
+    /// can be told to be final by its height.
+    pub(super) fn set_rebuilds(&mut self, rebuilds: u64, at: Instant, out: &mut Reports) {
+        if std::mem::replace(&mut self.rebuilds, rebuilds) == rebuilds {
+            return;
+        }
+        for Unfinal { last_stage, ids } in std::mem::take(&mut self.unfinal).into_values() {
+            for Run { sink, tag, indices, .. } in last_stage {
+                let event = |index| Event { tag, index, at, last: true, kind: EventKind::Unknown };
+                indices.for_each(|index| out.push(&sink, event(index)));
+            }
+            for id in ids {
+                if self.orders.get(&id).is_some_and(|it| it.final_at.is_none()) {
+                    self.end(id, EventKind::Unknown, at, out);
+                }
+            }
+        }
+    }
+
     pub(super) fn stream_lost(&mut self) {
         self.final_height = Height(0);
     }
@@ -209,6 +236,9 @@ impl Following {
     /// The order's receipt has arrived. That proves it final, however late this shard says so.
     pub(super) fn delivered(&mut self, id: u64, arrival: Recorded, at: Instant, out: &mut Reports) {
         let Some(followed) = self.orders.get_mut(&id) else { return };
+        if arrival.record.received().copied() != followed.on_its_way {
+            return self.end(id, EventKind::Unknown, at, out);
+        }
         followed.finalize(at, out);
         if let Some((ticket, _)) = arrival.record.departure() {
             let deadline = followed.deadline;
@@ -267,8 +297,9 @@ impl Following {
         if is_done {
             return;
         }
-        if let (Stage::Credited, Some((ticket, _))) = (it.until, recorded.record.departure()) {
-            it.awaits_delivery = true;
+        if let (Stage::Credited, Some((ticket, receipt))) = (it.until, recorded.record.departure())
+        {
+            it.on_its_way = Some(*receipt.transfer());
             self.watches.push(Watch { ticket, route: self.shard, id, deadline: it.deadline });
         }
         // A record on another shard is from before a hand-over, which was final before its adoption.
@@ -278,7 +309,7 @@ impl Following {
         {
             self.sweep_by(it.deadline);
             let block = self.unfinal.entry(recorded.place.height).or_default();
-            if !it.awaits_delivery {
+            if it.on_its_way.is_none() {
                 return block.push_last_stage(&it);
             }
             block.ids.push(id);

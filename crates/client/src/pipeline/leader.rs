@@ -19,7 +19,7 @@ use futures_util::{
 };
 use kedge_api::{Error, HEARTBEAT, proto};
 use kedge_ledger::{Height, SEATS, Seat, ShardId};
-use kedge_service::{Refusal, Status};
+use kedge_service::{Counter, Refusal, Status};
 use tokio::{sync::mpsc, time::sleep};
 use tokio_stream::wrappers::UnboundedReceiverStream;
 
@@ -89,12 +89,24 @@ pub(super) struct Waits {
 pub(super) enum News {
     Answers(proto::Answers),
     /// Some member says that the shard is final up to here.
-    Final(Height),
+    Final {
+        height: Height,
+        rebuilds: u64,
+    },
     /// The stream is gone, and maybe another has taken its place.
     Lost,
     /// The token opens nothing, or cannot pay.
     Barred(Error),
     Nothing,
+}
+
+impl From<&Status> for News {
+    fn from(status: &Status) -> Self {
+        Self::Final {
+            height: status.anchored,
+            rebuilds: status.counters.get(Counter::RebuiltInEdition),
+        }
+    }
 }
 
 impl Leader {
@@ -232,7 +244,7 @@ impl Leader {
             None => self.resting_until <= Instant::now(),
         };
         if !is_successor {
-            return News::Final(status.anchored);
+            return News::from(&status);
         }
         self.access.network.favour(self.committee, seat);
         self.session = Some(self.open(seat, None, status.term));
@@ -243,7 +255,7 @@ impl Leader {
         let is_long_ago = |at: Instant| at.elapsed() >= OUT_OF_REACH;
         let Some(leader) = status.leader.filter(|it| is_long_ago(self.probed_at[it.index()]))
         else {
-            return News::Final(status.anchored);
+            return News::from(status);
         };
         let is_needed = match &mut self.session {
             Some(session) if session.term == status.term => {
@@ -255,7 +267,7 @@ impl Leader {
             None => self.resting_until <= Instant::now(),
         };
         if !is_needed {
-            return News::Final(status.anchored);
+            return News::from(status);
         }
         self.session = Some(self.open(leader, Some(follower), status.term));
         News::Lost

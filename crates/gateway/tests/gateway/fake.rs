@@ -113,7 +113,7 @@ impl World {
         self.anchor_quietly();
         for (shard, anchor) in self.shards.iter().zip(self.cuts.last().unwrap()) {
             let (height, main_height) = (anchor.header.height(), anchor.main_height());
-            shard.finality.send_replace(Finality { height, main_height });
+            shard.finality.send_replace(Finality { height, main_height, rebuilds: 0 });
         }
     }
 

@@ -3,12 +3,15 @@
 use std::{io, sync::Arc};
 
 use kedge_committee::Position;
-use kedge_ledger::{Height, ShardId, Threads};
-use kedge_shard::{CheckpointReader, Origin, Parent};
+use kedge_ledger::{AccountTable, Genesis, Height, ShardId, State, Threads};
+use kedge_shard::{Chain, CheckpointReader, Origin, Parent};
 use kedge_store::{Checkpoints, Result, StoreError};
 
 use super::write::write;
-use crate::kind::{Checkpoint, Kind, Loaded};
+use crate::{
+    OpenError,
+    kind::{Checkpoint, Kind, Loaded},
+};
 
 const BUFFER_BYTES: usize = 1 << 20;
 
@@ -32,6 +35,28 @@ pub(crate) struct Loader {
 pub(crate) enum Intake {
     Shard(ShardId, Box<CheckpointReader>, Arc<dyn Threads + Send>),
     Main(Vec<u8>),
+}
+
+impl StateSource {
+    /// The same, for a shard that may have been admitted since genesis, and so began with no accounts.
+    pub(crate) fn of(mut self, genesis: &Genesis, shard: ShardId) -> Self {
+        if genesis.registry.committee(shard).is_none() {
+            self.origin = Arc::new(|| Ok(AccountTable::default()));
+        }
+        self
+    }
+
+    /// The chain of `shard` before its first block.
+    pub(crate) fn first_chain(
+        &self,
+        genesis: &Genesis,
+        shard: ShardId,
+    ) -> std::result::Result<Chain, OpenError> {
+        let accounts = (self.origin)().map_err(OpenError::Origin)?;
+        let state = State::origin_from_table(shard, genesis.map(), accounts, &*self.threads);
+        let state = state.ok().filter(|it| genesis.origin(shard) == *it.summary());
+        Ok(Chain::origin(state.ok_or(OpenError::WrongOrigin)?))
+    }
 }
 
 impl Loader {

@@ -29,6 +29,7 @@ pub(crate) use self::{
     loader::Loader,
     outcome::CheckpointOutcome,
     serve::Served,
+    write::write,
 };
 use crate::{
     DiskSettings,

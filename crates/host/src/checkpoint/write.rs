@@ -17,7 +17,7 @@ pub(super) fn has_room(checkpoints: &Checkpoints, checkpoint: &Checkpoint) -> bo
 }
 
 /// Gives what the next checkpoint must know to build on this one, and the size of all its files.
-pub(super) fn write(mut draft: CheckpointDraft, checkpoint: Checkpoint) -> Result<(Parent, u64)> {
+pub(crate) fn write(mut draft: CheckpointDraft, checkpoint: Checkpoint) -> Result<(Parent, u64)> {
     let (position, height) = (checkpoint.position(), Height(checkpoint.slot()));
     let mut written = Parent { position, height, swept: None };
     let mut checkpoint = match checkpoint {

@@ -10,6 +10,7 @@ use super::{History, search::Budget};
 /// A reply from memory, whose archived arrivals are being looked up.
 pub(crate) struct Arrivals {
     final_height: Height,
+    rebuilds: u32,
     arrivals: Vec<Arrival>,
     /// The tickets that are yet to be looked up, each with its position in the reply.
     left: Vec<(usize, Ticket)>,
@@ -23,7 +24,7 @@ impl Arrivals {
         tickets: Vec<Ticket>,
         archived: Height,
     ) -> Option<Self> {
-        let Reply::Bulk(BulkReply::Progress { final_height, arrivals }) = reply else {
+        let Reply::Bulk(BulkReply::Progress { final_height, rebuilds, arrivals }) = reply else {
             return None;
         };
         let is_archived = |&(nth, _): &(usize, Ticket)| arrivals[nth] == Arrival::Archived;
@@ -31,6 +32,7 @@ impl Arrivals {
         let final_height = *final_height;
         (!left.is_empty()).then(|| Self {
             final_height,
+            rebuilds: *rebuilds,
             arrivals: arrivals.clone(),
             left,
             archived,
@@ -50,6 +52,6 @@ impl Arrivals {
             }
         }
         let (final_height, arrivals) = (self.final_height, mem::take(&mut self.arrivals));
-        Some(Reply::Bulk(BulkReply::Progress { final_height, arrivals }))
+        Some(Reply::Bulk(BulkReply::Progress { final_height, rebuilds: self.rebuilds, arrivals }))
     }
 }

@@ -25,6 +25,8 @@ use crate::{Effect, Job, Lane, effect::Outlet, job::Outcome};
 const MAX_QUERIES: usize = 256;
 /// The most steps that a lane is given at once. Those cannot be taken back.
 const MAX_RUNNING: usize = 8;
+/// The most questions that share the object store's lane. With more, none of them would end in time.
+const MAX_STORED_ROUND: usize = 3;
 /// How long a question waits for its first step. One that has begun keeps its turns.
 const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -68,11 +70,17 @@ impl Queue {
         self.waiting.len() + self.round.len() + self.running.len()
     }
 
-    /// While there is no `view`, the questions that need one are left for a later round.
-    fn begin_round(&mut self, view: impl Fn() -> Option<View>) {
+    /// While there is no `view`, the questions that need one are left for a later round. So are
+    /// those that have not begun, once the round has `most`.
+    fn begin_round(&mut self, view: impl Fn() -> Option<View>, most: usize) {
         let needs_view = self.waiting.iter().any(|it| it.search.needs_view());
         self.view = needs_view.then(view).flatten().map(Arc::new);
-        let can_run = |it: &mut Question| self.view.is_some() || !it.search.needs_view();
+        let begun = self.waiting.iter().filter(|it| it.expires.is_none()).count();
+        let mut places = begun..most;
+        let can_run = |it: &mut Question| {
+            (self.view.is_some() || !it.search.needs_view())
+                && (it.expires.is_none() || places.next().is_some())
+        };
         self.round.extend(self.waiting.extract_if(.., can_run));
     }
 
@@ -157,7 +165,8 @@ impl Queries {
         ] {
             queue.turn_away_expired(outlet, history);
             if queue.running.is_empty() && queue.round.is_empty() {
-                queue.begin_round(&view);
+                let most = if history.reaches_store { MAX_STORED_ROUND } else { MAX_QUERIES };
+                queue.begin_round(&view, most);
             }
             queue.hand_out(outlet, lane, history);
         }

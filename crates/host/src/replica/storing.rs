@@ -23,11 +23,7 @@ impl Replica {
     pub(crate) fn store_sealed(&mut self, outlet: &mut Outlet, chain: &Chain) {
         let is_leading = self.is_storing();
         if let Some(keeper) = &mut self.keeper {
-            keeper.advance_sealed(
-                outlet,
-                (chain.sealed().0, is_leading),
-                chain.unanchored_blocks(),
-            );
+            keeper.advance_sealed(outlet, chain, is_leading);
         }
     }
 

@@ -3,16 +3,18 @@
 //! A *base* is a checkpoint's stream, in pieces. It is checked against the anchored root when it is
 //! loaded, as a colleague's would be. Its folder is named after its block and its writer.
 
-use std::io::Read;
+use std::{io::Read, sync::Arc};
 
 use kedge_committee::Position;
-use kedge_ledger::Seat;
+use kedge_ledger::{Channel, Evidence, Seat, ShardId};
+use kedge_shard::{Chain, CheckpointReader};
 use kedge_store::{
     Checkpoints,
     objects::{ObjectError, Result, pack},
 };
 
-use super::{Shelf, progress::absent_if_lost};
+use super::{Shelf, progress::absent_if_lost, shelf::Object};
+use crate::StateSource;
 
 const PIECE_BYTES: u64 = 8 << 20;
 /// The newest, and one to fall back on.
@@ -61,6 +63,33 @@ impl Shelf {
             whole.extend(absent_if_lost(self.pieces_in(&folder))?.map(|_| (height, folder)));
         }
         Ok(whole)
+    }
+
+    /// Reads a base, and checks it against the anchored root.
+    pub(super) fn load_base(
+        &self,
+        folder: &str,
+        shard: ShardId,
+        source: &StateSource,
+    ) -> Result<Chain> {
+        let mut reader = CheckpointReader::new(source.origin.clone());
+        for count in 0..self.pieces_in(folder)? {
+            reader.push(&self.one_part(format!("{folder}/{count:06}"))?);
+        }
+        let chain = reader.finish(&self.kind.genesis, shard, &*source.threads);
+        chain.map_err(|error| ObjectError::Corrupt(format!("{folder} ({error})")))
+    }
+
+    /// The object that shows how many receipts have arrived, so that a rebuild need not keep them.
+    pub(super) fn settlements(&self, all: &[Arc<Evidence<Channel>>]) -> Object {
+        let name = self.name("settled");
+        let bytes = pack(&name, [borsh::to_vec(all).expect("writing to memory cannot fail")]);
+        (name, bytes)
+    }
+
+    /// What that object holds. It has not been checked.
+    pub(super) fn settled(&self) -> Result<Vec<Evidence<Channel>>> {
+        Ok(borsh::from_slice(&self.one_part(self.name("settled"))?).unwrap_or_default())
     }
 
     fn pieces_in(&self, folder: &str) -> Result<u32> {

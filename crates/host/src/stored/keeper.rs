@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use kedge_committee::Moment;
 use kedge_ledger::{Block, Format, Hash, MAJORITY, PublicKey, Roster, SEATS, Seat, SecretKey};
 use kedge_service::{Counter, Status};
-use kedge_shard::Parent;
+use kedge_shard::{Chain, Parent};
 use kedge_store::{
     Checkpoints, Heights,
     objects::{ObjectError, Result},
@@ -28,6 +28,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 /// The most sealed blocks that are stored at once, and the most that are remembered to be.
 const MAX_BODIES: usize = 8;
 const MAX_REMEMBERED: usize = 1024;
+/// Once in so many blocks, the store is shown which receipts have arrived.
+const SETTLED_BLOCKS: u64 = 16;
 const ADVICE: &str = "see docs/operating/object-store.md#alarms";
 
 /// How far a member's history may leave its disk.
@@ -166,26 +168,27 @@ impl Keeper {
         self.told = (through, newest);
     }
 
-    /// Stores the `unanchored` blocks, if this member leads, and lets their candidates go.
-    pub(crate) fn advance_sealed<'a>(
-        &mut self,
-        outlet: &mut Outlet,
-        (sealed, is_leading): (u64, bool),
-        unanchored: impl Iterator<Item = &'a Arc<Block>>,
-    ) {
-        self.gate.advance(outlet, sealed);
+    /// Stores the unanchored blocks, if this member leads, and lets their candidates go.
+    pub(crate) fn advance_sealed(&mut self, outlet: &mut Outlet, chain: &Chain, is_leading: bool) {
+        self.gate.advance(outlet, chain.sealed().0);
         if !is_leading || !self.sealing.is_due(outlet.now.moment) {
             return;
         }
         let is_new = |block: &&Arc<Block>| !self.bodies.contains_key(&block.header.height().0);
-        let blocks = Vec::from_iter(unanchored.filter(is_new).take(MAX_BODIES).cloned());
+        let blocks =
+            Vec::from_iter(chain.unanchored_blocks().filter(is_new).take(MAX_BODIES).cloned());
         if blocks.is_empty() {
             return;
         }
         self.sealing.is_busy = true;
-        let shelf = self.shelf.clone();
+        let is_round = |it: &Arc<Block>| it.header.height().0.is_multiple_of(SETTLED_BLOCKS);
+        let (shelf, settled) =
+            (self.shelf.clone(), blocks.iter().any(is_round).then(|| chain.settlements()));
         outlet.run(Lane::StoreSealed, move |_| {
-            let put = shelf.objects.put_all(blocks.iter().map(|it| shelf.body(it)).collect());
+            let settled = settled.map(|it| shelf.settlements(&it));
+            let put = shelf
+                .objects
+                .put_all(blocks.iter().map(|it| shelf.body(it)).chain(settled).collect());
             let headers = blocks.iter().map(|it| (it.header.height().0, it.header.hash()));
             StoreOutcome::Sealed(put.map(|()| headers.collect())).into()
         });

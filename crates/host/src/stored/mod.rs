@@ -8,6 +8,7 @@ mod gate;
 mod keeper;
 mod offload;
 mod progress;
+mod rebuilder;
 mod shelf;
 mod upload;
 
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use kedge_store::{Disk, objects::Objects};
 
+pub use self::rebuilder::{RebuildError, Rebuilder};
 pub(crate) use self::{
     gate::Gate,
     keeper::{Horizons, Keeper, Sight, StoreOutcome},

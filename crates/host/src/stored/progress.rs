@@ -79,22 +79,43 @@ impl Shelf {
         was: Option<StoreProgress>,
         (word, runs): (StoreProgress, &[RunRow]),
     ) -> Result<StoreProgress> {
-        let put = |name: String, part: Vec<u8>| {
-            let name = self.name(&name);
-            self.objects.put(name.clone(), pack(&name, [part]))
-        };
         let rows = borsh::to_vec(runs).expect("writing to memory cannot fail");
         // A member with an empty disk still stands by the list that it wrote before.
         let kept = was.map(|it| it.runs).filter(|_| runs.is_empty());
         let word = StoreProgress { runs: kept.unwrap_or_else(|| hash_of(&rows)), ..word };
         if !runs.is_empty() && was.is_none_or(|it| it.runs != word.runs) {
-            put(format!("members/{seat}-runs"), rows)?;
+            let name = self.name(&format!("members/{seat}-runs"));
+            self.objects.put(name.clone(), pack(&name, [rows]))?;
         }
         if was != Some(word) {
-            let signed = Signed::new(self.kind.genesis.id(), word, key);
-            put(format!("members/{seat}"), borsh::to_vec(&signed).expect("it is in memory"))?;
+            self.put_word(seat, key, word)?;
         }
         Ok(word)
+    }
+
+    /// Signs each seat's word again with its `new` key, if one of its `old` keys has signed it. The
+    /// index runs that the lost members vouched for would otherwise have to be made again.
+    pub(super) fn pass_words_on(
+        &self,
+        old: &[Vec<PublicKey>; SEATS],
+        new: [&SecretKey; SEATS],
+    ) -> Result<()> {
+        let mut words = [None; SEATS];
+        for age in 0..old.iter().map(Vec::len).max().unwrap_or(0) {
+            let found = self.words(old.each_ref().map(|keys| keys.get(age).copied()))?;
+            words.iter_mut().zip(*found.0).for_each(|(word, it)| *word = word.or(it));
+        }
+        for ((seat, word), key) in Seat::ALL.into_iter().zip(words).zip(new) {
+            word.map(|word| self.put_word(seat, key, word)).transpose()?;
+        }
+        Ok(())
+    }
+
+    fn put_word(&self, seat: Seat, key: &SecretKey, word: StoreProgress) -> Result<()> {
+        let (name, signed) =
+            (self.name(&format!("members/{seat}")), Signed::new(self.kind.genesis.id(), word, key));
+        self.objects
+            .put(name.clone(), pack(&name, [borsh::to_vec(&signed).expect("it is in memory")]))
     }
 
     /// The runs that three members list. No root covers a run's rows, so fewer would not do.

@@ -173,6 +173,11 @@ impl Record {
         }
     }
 
+    /// The transfer whose receipt it took in, if it took one in.
+    pub fn received(&self) -> Option<&Transfer> {
+        if let Self::Received(receipt, ..) = self { Some(receipt.transfer()) } else { None }
+    }
+
     /// The receipt that left here, if any did.
     pub fn departure(&self) -> Option<(Ticket, Receipt)> {
         match *self {

@@ -4,7 +4,9 @@ use std::{io, sync::Arc};
 
 use borsh::BorshSerialize;
 use kedge_committee::{Position, Seating};
-use kedge_ledger::{Anchor, BUCKETS, Hash, Height, Residents, Staging, StagingSnapshot, Tag};
+use kedge_ledger::{
+    Anchor, BUCKETS, Hash, Height, Residents, Signature, Staging, StagingSnapshot, Tag,
+};
 
 use super::layer::{Image, Layer};
 use crate::{RecentKeys, outbox::Outbox};
@@ -12,6 +14,8 @@ use crate::{RecentKeys, outbox::Outbox};
 pub(super) const VERSION: u8 = 5;
 /// The same, with the recent keys just after the version. It is written only if there are any.
 pub(super) const VERSION_WITH_KEYS: u8 = 6;
+/// The same, with the operator's signature before the keys. Only a rebuild makes one.
+pub(super) const VERSION_RESUMED: u8 = 7;
 
 /// What a block's members agree on at its seal, besides the state. Its header commits to this.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -27,6 +31,9 @@ pub(crate) struct Seal {
     pub(crate) staging: StagingSnapshot,
     #[borsh(skip)]
     pub(crate) keys: RecentKeys,
+    /// The operator's word for a seal that a rebuild has made up, and that no header has.
+    #[borsh(skip)]
+    pub(crate) resumption: Option<Signature>,
 }
 
 impl Seal {
@@ -38,6 +45,7 @@ impl Seal {
             unlogged: Vec::new(),
             staging: staging.snapshot(),
             keys: RecentKeys::default(),
+            resumption: None,
         }
     }
 
@@ -95,9 +103,10 @@ impl Checkpoint {
     /// Writes the end of its stream.
     pub fn write_head(&self, mut writer: &mut dyn io::Write) -> io::Result<()> {
         let Self { seal, anchor, outbox, departed, image } = self;
-        match seal.keys.hash() {
-            Some(_) => (VERSION_WITH_KEYS, &seal.keys).serialize(&mut writer)?,
-            None => VERSION.serialize(&mut writer)?,
+        match (seal.resumption, seal.keys.hash()) {
+            (Some(it), _) => (VERSION_RESUMED, it, &seal.keys).serialize(&mut writer)?,
+            (None, Some(_)) => (VERSION_WITH_KEYS, &seal.keys).serialize(&mut writer)?,
+            (None, None) => VERSION.serialize(&mut writer)?,
         }
         (seal, anchor, outbox, departed, &image.head).serialize(&mut writer)
     }

@@ -8,10 +8,12 @@ use kedge_ledger::{
 };
 
 use super::{
-    head::{Seal, VERSION, VERSION_WITH_KEYS},
+    head::{Seal, VERSION, VERSION_RESUMED, VERSION_WITH_KEYS},
     section::{self, OVER_ORIGIN},
 };
-use crate::{Chain, RecentKeys, chain::MAX_UNANCHORED, departed::Departed, outbox::Outbox};
+use crate::{
+    Chain, RecentKeys, Resumption, chain::MAX_UNANCHORED, departed::Departed, outbox::Outbox,
+};
 
 /// Gives a shard's starting accounts. They are needed until its checkpoints have swept every bucket.
 pub type Origin = Arc<dyn Fn() -> io::Result<AccountTable> + Send + Sync>;
@@ -26,7 +28,7 @@ pub enum CheckpointError {
     #[error("it needs the shard's starting accounts, which cannot be read: {0}")]
     Origin(io::Error),
     /// Another version of Kedge wrote it.
-    #[error("it is of version {0}, and this build reads only {VERSION} and {VERSION_WITH_KEYS}")]
+    #[error("it is of version {0}, and this build reads only {VERSION} to {VERSION_RESUMED}")]
     Version(u8),
     /// Its anchor is not valid.
     #[error("its anchor is not valid: {0}")]
@@ -90,9 +92,12 @@ impl CheckpointReader {
         threads: &dyn Threads,
     ) -> Result<Chain, CheckpointError> {
         let (mut accounts, mut head) = (self.accounts?, &self.unread[..]);
-        let keys = match u8::deserialize(&mut head)? {
-            VERSION => RecentKeys::default(),
-            VERSION_WITH_KEYS => RecentKeys::deserialize(&mut head)?,
+        let (resumption, keys) = match u8::deserialize(&mut head)? {
+            VERSION => (None, RecentKeys::default()),
+            VERSION_WITH_KEYS => (None, RecentKeys::deserialize(&mut head)?),
+            VERSION_RESUMED => {
+                <(_, _)>::deserialize(&mut head).map(|(it, keys)| (Some(it), keys))?
+            }
             version => return Err(CheckpointError::Version(version)),
         };
         let (position, seating, logged) = BorshDeserialize::deserialize(&mut head)?;
@@ -113,20 +118,26 @@ impl CheckpointReader {
             _ => return Err(CheckpointError::State),
         };
         let seal = Seal { logged, unlogged, keys, ..Seal::new(position, seating, &staging) };
-        if !anchor.header.matches_seal(seal.hash()) {
+        let is_vouched_for = match resumption {
+            Some(signature) => Resumption::of(&anchor.header, &seal).is_signed(genesis, signature),
+            None => anchor.header.matches_seal(seal.hash()),
+        };
+        if !is_vouched_for {
             return Err(CheckpointError::Seal);
         }
         if !outbox.is_whole(genesis, state.sealed().books()) {
             return Err(CheckpointError::Outbox);
         }
         let departed = Departed::restore(&outbox, departed).ok_or(CheckpointError::Outbox)?;
-        Ok(Chain::resume(
+        let mut chain = Chain::resume(
             state,
             (position, seating, staging),
             (logged, seal.unlogged, seal.keys),
             Some(anchor),
             (outbox, departed),
-        ))
+        );
+        chain.set_resumption(resumption);
+        Ok(chain)
     }
 
     fn apply(&mut self, mut bytes: &[u8]) -> Result<(), CheckpointError> {

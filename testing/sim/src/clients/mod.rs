@@ -85,6 +85,20 @@ impl Clients {
         self.agenda.add(at, Due::Attempt(errand));
     }
 
+    /// `shard` has been rebuilt up to block `last`, so all that it answered is sent again. Gives how
+    /// many of the records that clients were shown are lost.
+    #[cfg(test)]
+    pub(super) fn send_again(&mut self, now: Time, shard: ShardId, last: Height) -> usize {
+        let is_its = |errand: &Errand| matches!(errand, Errand::Follow(it) if it.source == shard);
+        self.attempts.retain(|_, errand| !is_its(errand));
+        self.agenda.retain(|due| !matches!(due, Due::Attempt(errand) if is_its(errand)));
+        self.acknowledged[shard.index()] = last;
+        for again in Vec::from_iter(self.submitted.extract_if(.., |it| it.0 == shard)) {
+            self.submit(now, again);
+        }
+        self.records.extract_if(.., |(at, it)| *at == shard && it.place.height > last).count()
+    }
+
     pub(super) fn unfinished(&self) -> impl Iterator<Item = &Errand> {
         let waiting = self.agenda.items().filter_map(|due| match due {
             Due::Attempt(errand) => Some(errand),

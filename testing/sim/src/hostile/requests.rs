@@ -251,7 +251,9 @@ impl<'a> Attacker<'a> {
             (home, self.request(world, id, home))
         };
         let committee = match request {
-            Request::Cut(_) | Request::Roster | Request::Amend(_) => Committee::Main,
+            Request::Cut(_) | Request::Anchors(_) | Request::Roster | Request::Amend(_) => {
+                Committee::Main
+            }
             Request::HandOver | Request::TakeLead | Request::Drain(_) | Request::Excuse(_)
                 if self.choices.one_in(3) =>
             {
@@ -481,7 +483,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::Query(Query::Salted { .. }) => "salted",
         Request::Query(Query::RecordEvidence(_)) => "record_evidence",
         Request::Query(Query::BalanceInclusion { .. }) => "balance_inclusion",
-        Request::Cut(_) => "cut",
+        Request::Cut(_) | Request::Anchors(_) => "cut",
         Request::Roster => "roster",
         Request::Amend(_) => "amend",
         Request::Inform(_) => "inform",

@@ -13,7 +13,7 @@ impl Judge<'_> {
             }
             (
                 Bulk::Arrivals(tickets) | Bulk::Watch { tickets, .. },
-                BulkReply::Progress { final_height, arrivals },
+                BulkReply::Progress { final_height, arrivals, .. },
             ) if tickets.len() == arrivals.len() => {
                 let is_final =
                     self.shard.block(*final_height).iter().all(|it| it.anchored.is_some());

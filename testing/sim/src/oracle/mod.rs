@@ -256,6 +256,24 @@ impl Oracle {
         self.logs.forget_elections();
     }
 
+    /// `shard` has been rebuilt up to block `last`. Of its answers so far, only those that showed final
+    /// blocks must still be true. Nothing that it has called final is forgotten.
+    #[cfg(test)]
+    pub(super) fn forget_after(&mut self, shard: ShardId, last: Height) -> Check {
+        let reported = self.final_height(shard).max(self.anchored_height(shard));
+        require!(reported <= last, "P2", "block {reported} of {shard} was final, and is lost");
+        for (_, answer) in self.exchanges.iter_mut().filter(|it| shard_of(it.0.node) == Some(shard))
+        {
+            let shown = answer.as_ref().map(records_in).unwrap_or_default();
+            let is_final = |it: &Recorded| it.place.height <= last;
+            let is_page = matches!(answer, Ok(Reply::Feed(_) | Reply::Statement(_)));
+            if shown.is_empty() || is_page || !shown.iter().all(is_final) {
+                *answer = Err(Refusal::CatchingUp.into());
+            }
+        }
+        Ok(())
+    }
+
     pub(super) fn synced(&mut self, node: NodeId, entry: &Entry) -> Check {
         for anchor in self.logs.synced(node, entry, &self.anchors)? {
             self.anchors.shown(&anchor, &self.logs)?;
@@ -301,6 +319,9 @@ impl Oracle {
 
     fn check_reply(&mut self, question: &Question, reply: &Reply) -> Check {
         match (reply, shard_of(question.node)) {
+            (Reply::Cut(all), _) if matches!(question.request, Request::Anchors(_)) => {
+                all.iter().try_for_each(|anchor| self.anchors.shown(anchor, &self.logs))
+            }
             (Reply::Cut(cut), _) => self.anchors.shown_cut(question, cut, &self.logs),
             (Reply::Openings { .. }, Some(shard)) => {
                 self.logs.check_opened(shard, question, &self.origins)
@@ -310,8 +331,11 @@ impl Oracle {
             }
             (reply, Some(shard)) => records_in(reply).iter().try_for_each(|recorded| {
                 self.logs.check_durable(shard, &recorded.record)?;
-                let finality =
-                    |main_height| Finality { height: recorded.place.height, main_height };
+                let finality = |main_height| Finality {
+                    height: recorded.place.height,
+                    main_height,
+                    rebuilds: 0,
+                };
                 recorded.anchored.map_or(Ok(()), |it| self.anchors.finalised(shard, finality(it)))
             }),
             _ => Ok(()),

@@ -42,7 +42,10 @@ impl Oracle {
             (_, Reply::Requests(found)) => found.iter().flatten().try_for_each(|it| {
                 self.logs.check_key(shard, it.request.id)?;
                 let Some(main_height) = it.anchored else { return Ok(()) };
-                self.anchors.check_final(shard, Finality { height: it.place.height, main_height })
+                self.anchors.check_final(
+                    shard,
+                    Finality { height: it.place.height, main_height, rebuilds: 0 },
+                )
             }),
             _ => Ok(()),
         }

@@ -76,6 +76,7 @@ impl Rosters {
             ) => {
                 self.overtaken.push(signed.body.clone());
             }
+            (Request::Anchors(_), _) => {}
             (_, Ok(Reply::Cut(cut))) => self.shown_cut(cut)?,
             _ => {}
         }

@@ -40,7 +40,7 @@ impl Run {
     }
 
     /// Makes an amendment. A machine whose key it replaces runs on, until it hears of that.
-    fn make(&mut self, growth: Growth) -> Check {
+    pub(super) fn make(&mut self, growth: Growth) -> Check {
         self.operator.begin(self.world.now, growth);
         self.weather("the amendment is not made", |run| Ok(run.operator.unfinished().is_none()))
     }

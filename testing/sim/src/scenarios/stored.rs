@@ -1,6 +1,7 @@
 //! History in the object store. A file holds four blocks here, and a full run of the index eight.
 
 mod faults;
+mod rebuilds;
 
 use std::time::Duration;
 

@@ -79,13 +79,15 @@ pub(super) struct Told {
 pub(super) struct Callers {
     pub(super) payees: Vec<AccountId>,
     pub(super) stories: BTreeMap<ScopedKey, Story>,
+    /// Whether a shard is being rebuilt, so that only what is called final must be true.
+    pub(super) may_lose: bool,
     unfinished: usize,
     dice: Dice,
 }
 
 impl Callers {
     pub(super) fn new(dice: Dice) -> Self {
-        Self { payees: Vec::new(), stories: BTreeMap::new(), unfinished: 0, dice }
+        Self { payees: Vec::new(), stories: BTreeMap::new(), may_lose: false, unfinished: 0, dice }
     }
 
     /// Thinks of a new key, and gives what will be tried with it, and when.
@@ -157,9 +159,13 @@ impl Callers {
                 story.may_be_used |= !matches!(wish, Wish::Read);
                 let anchored =
                     world.shards().into_iter().map(|shard| world.oracle.anchored_height(shard));
-                story.outcomes.push(Told { transfer: it, sent, anchored: anchored.collect() });
+                if it.is_final || !self.may_lose {
+                    story.outcomes.push(Told { transfer: it, sent, anchored: anchored.collect() });
+                }
             }
             (Answer::Failed(Failure::Unknown), _) => story.may_be_used = true,
+            (Answer::Failed(Failure::KeyReused), Wish::Pay(_)) if self.may_lose => {}
+            (Answer::Failed(Failure::NotFound), Wish::Read) if self.may_lose => {}
             (Answer::Failed(Failure::KeyReused), Wish::Pay(content)) => story.reused.push(content),
             (Answer::Failed(Failure::NotFound), Wish::Read) => {
                 require!(!attempt.was_told, "P7", "{attempt:?} is not found, after {story:?}");

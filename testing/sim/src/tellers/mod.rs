@@ -132,6 +132,16 @@ impl Tellers {
         }
     }
 
+    /// Begins or ends a time in which a shard loses what is not final. Callers forget all else.
+    #[cfg(test)]
+    pub(super) fn set_may_lose(&mut self, may_lose: bool) {
+        self.callers.may_lose = may_lose;
+        for story in self.callers.stories.values_mut().filter(|_| may_lose) {
+            story.outcomes.retain(|told| told.transfer.is_final);
+            story.reused.clear();
+        }
+    }
+
     pub(super) fn next_at(&self) -> Time {
         self.running.values().filter_map(Teller::deadline).fold(self.agenda.next_at(), Time::min)
     }

@@ -10,7 +10,7 @@ use std::{
 use futures_util::{StreamExt, future::join_all, stream};
 use kedge_client::{Client, EventKind, Fate, Outcome, Progress, Stage};
 use kedge_ledger::{SecretKey, ShardId, Ticket, Transfer};
-use kedge_service::Arrival;
+use kedge_service::{Arrival, Recorded};
 use tokio::time::sleep;
 
 use super::{
@@ -50,6 +50,9 @@ impl Follower<'_> {
         if lines.len() > 1 {
             is_late = self.until == Stage::Final && !self.await_finality(&mut lines).await;
             receipts = self.ask_about_receipts(&lines).await;
+            if !self.are_still_theirs(&receipts.credited, &mut lines).await {
+                receipts.credited.clear();
+            }
         }
         let reports = lines.into_iter().map(|line| self.report(line, &receipts, is_late));
         stream::iter(reports).buffer_unordered(MAX_UNDER_WAY).collect().await
@@ -58,16 +61,32 @@ impl Follower<'_> {
     /// Once an order is final, so are all of its payer's before it. Gives false at the timeout.
     async fn await_finality(&self, lines: &mut [Line<'_>]) -> bool {
         let unfinal = acknowledged(lines).filter(|(_, progress)| !progress.is_final);
-        let Some(last) = unfinal.map(|(transfer, _)| transfer).max_by_key(|it| it.nonce) else {
+        let Some((last, known)) = unfinal.max_by_key(|(transfer, _)| transfer.nonce) else {
             return true;
         };
+        let known = known.recorded;
         match self.resend(last).await {
+            // Its shard has been rebuilt, so each line is followed by itself.
+            Some(Fate::Acknowledged(now)) if !is_same(&now.recorded, &known) => true,
             Some(Fate::Acknowledged(Progress { is_final: true, .. })) => {
                 acknowledged(lines).for_each(|(_, progress)| progress.is_final = true);
                 true
             }
             fate => fate == Some(Fate::NotKept),
         }
+    }
+
+    /// Whether the `credited` tickets are those of `lines`. A rebuilt shard gives lost ones to others.
+    async fn are_still_theirs(&self, credited: &BTreeSet<Ticket>, lines: &mut [Line<'_>]) -> bool {
+        let is_in_doubt = |it: &Progress| {
+            !it.is_final
+                && it.recorded.record.departure().is_some_and(|it| credited.contains(&it.0))
+        };
+        let in_doubt = acknowledged(lines).filter(|(_, progress)| is_in_doubt(progress));
+        let Some((last, known)) = in_doubt.max_by_key(|(transfer, _)| transfer.nonce) else {
+            return true;
+        };
+        matches!(self.client.order(last.id()).await, Ok(Some(now)) if is_same(&now, &known.recorded))
     }
 
     async fn ask_about_receipts(&self, lines: &[Line<'_>]) -> Receipts {
@@ -171,6 +190,10 @@ impl Follower<'_> {
             }
         }
     }
+}
+
+fn is_same(now: &Recorded, known: &Recorded) -> bool {
+    Recorded { anchored: known.anchored, ..*now } == *known
 }
 
 fn acknowledged<'a>(lines: &'a mut [Line]) -> impl Iterator<Item = (Transfer, &'a mut Progress)> {

@@ -1,5 +1,6 @@
 //! Ledgers whose old history is only in an object store.
 
+mod rebuilding;
 mod s3;
 
 use std::{

@@ -1,0 +1,167 @@
+//! `kedge last-resort rebuild`, while clients pay across shards.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Command, Stdio},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    thread,
+    time::Duration,
+};
+
+use futures_util::future::join_all;
+use kedge_client::{Client, Fate, Progress, Stage};
+use kedge_ledger::{AccountId, Amount, Order, Orders, Signed, Transfer};
+use rustix::process::Signal;
+
+use crate::common::{Dev, Node, PATIENCE, Process, eventually, kedge, refuse, succeed};
+
+const PAYERS: u64 = 32;
+
+/// What clients have been told.
+#[derive(Default)]
+struct Load {
+    is_over: AtomicBool,
+    settled: AtomicU64,
+    unknown: AtomicU64,
+}
+
+impl Load {
+    /// Pays the next account, which is on the other shard. No two payments are alike, so one that is
+    /// lost is never made again, and another takes its nonce. Gives all that were called final.
+    async fn pay(&self, dev: &Dev, client: &Client, payer: u64) -> Vec<Progress> {
+        let [payer, payee] = [payer, payer + 1].map(|it| AccountId::new(it).unwrap());
+        let key = dev.cluster().trial.unwrap().key(payer);
+        let until = if payer.get() % 4 < 2 { Stage::Final } else { Stage::Credited };
+        let mut told = Vec::new();
+        for amount in (1..).take_while(|_| !self.is_over.load(SeqCst)) {
+            let Ok(Some(account)) = client.account(payer).await else { continue };
+            let transfer =
+                Transfer::new(payer, account.nonce, payee, Amount(amount), Default::default());
+            let orders =
+                Signed::new(client.genesis().id(), Orders(vec![Order::Pay(transfer)]), &key);
+            match client.submit(orders, until).await.remove(0) {
+                Fate::Acknowledged(progress) if progress.is_final => {
+                    self.settled.fetch_add(1, SeqCst);
+                    told.push(progress);
+                }
+                Fate::Unknown => _ = self.unknown.fetch_add(1, SeqCst),
+                _ => tokio::time::sleep(Duration::from_millis(200)).await,
+            }
+        }
+        told
+    }
+
+    async fn run_and_check(&self, dev: &Dev) {
+        let client = Client::connect(&dev.cluster()).unwrap().with_timeout(PATIENCE);
+        let told = join_all((1..=PAYERS).map(|payer| self.pay(dev, &client, payer))).await;
+        for Progress { recorded, delivery, .. } in told.concat() {
+            let id = recorded.record.order().unwrap().id();
+            let now = client.payment(id).await.unwrap().expect("a final payment is lost");
+            assert!(now.is_final, "{recorded:?}");
+            assert_eq!(
+                (now.recorded.record, now.recorded.place),
+                (recorded.record, recorded.place)
+            );
+            assert!(delivery.is_none_or(|it| Some(it.record) == now.delivery.map(|it| it.record)));
+        }
+    }
+
+    fn await_settled(&self, more: u64) {
+        let enough = self.settled.load(SeqCst) + more;
+        eventually("payments are settled", || (self.settled.load(SeqCst) >= enough).then_some(()));
+    }
+}
+
+fn named(dev: &Dev, prefix: &str) -> Vec<Node> {
+    dev.nodes().into_iter().filter(|it| it.name.starts_with(prefix)).collect()
+}
+
+fn rebuild(dev: &Dev) -> Command {
+    let mut command =
+        kedge("last-resort rebuild --accept-data-loss --shard 0 --dir . --data data".split(' '));
+    command.current_dir(dev.path());
+    command
+}
+
+/// Takes the machines of shard 0 away, with their keys and disks. Gives what would start them.
+fn take_away(dev: &Dev) -> Vec<Command> {
+    let aside = dev.path().join("old");
+    fs::create_dir(&aside).unwrap();
+    let take = |node: Node| {
+        let folder = aside.join(&node.name);
+        succeed(
+            Command::new("cp")
+                .arg("-r")
+                .arg(dev.path().join("nodes").join(&node.name))
+                .arg(&folder),
+        );
+        fs::rename(&node.data_dir, folder.join("data")).unwrap();
+        let mut command =
+            kedge([Path::new("node"), Path::new("--config"), &folder.join("node.toml")]);
+        command.stderr(Stdio::null());
+        command
+    };
+    named(dev, "shard-0").into_iter().map(take).collect()
+}
+
+#[test]
+fn a_shard_is_rebuilt_under_load_and_nothing_that_was_called_final_is_lost() {
+    let dev = Dev::start(&[
+        "--shards",
+        "2",
+        "--set",
+        "objects.base_blocks=5",
+        "--set",
+        "disk.checkpoint_log_bytes=20000",
+    ]);
+    let (load, ledger) = (Load::default(), dev.cluster().genesis.id());
+    thread::scope(|scope| {
+        let clients = scope
+            .spawn(|| tokio::runtime::Runtime::new().unwrap().block_on(load.run_and_check(&dev)));
+        let _ends = Ends(&load.is_over);
+        load.await_settled(300);
+        refuse(&mut rebuild(&dev), "stop it first");
+
+        // With the main shard paused, what is acknowledged from here on is not final.
+        named(&dev, "main").iter().for_each(|it| it.signal(Signal::STOP));
+        thread::sleep(Duration::from_secs(2));
+        named(&dev, "shard-0").iter().for_each(Node::kill);
+        named(&dev, "main").iter().for_each(|it| it.signal(Signal::CONT));
+        refuse(&mut rebuild(&dev), "is not empty");
+        let mut old = take_away(&dev);
+
+        let (objects, aside) = (dev.path().join("objects"), dev.path().join("aside"));
+        let history = objects.join(ledger.to_string()).join("shard-0");
+        fs::rename(&history, &aside).unwrap();
+        refuse(
+            &mut rebuild(&dev),
+            "block 1 of shard 0 is final, and the object store cannot give it",
+        );
+        fs::rename(&aside, &history).unwrap();
+        succeed(&mut rebuild(&dev));
+
+        // The old machines come back first, at their old addresses, and clients still trust them.
+        let back = Vec::from_iter(old.iter_mut().map(|it| Process(it.spawn().unwrap())));
+        thread::sleep(Duration::from_secs(5));
+        drop(back);
+        let _new = Vec::from_iter(named(&dev, "shard-0").iter().map(Node::restart));
+        succeed(&mut dev.command_line("wait"));
+        load.await_settled(300);
+        load.is_over.store(true, SeqCst);
+        clients.join().unwrap();
+        assert!(load.unknown.load(SeqCst) > 0, "nothing was at stake");
+        assert_eq!(dev.cluster().genesis.id(), ledger);
+        dev.ask("audit");
+        succeed(&mut dev.command_line("statement 2"));
+    });
+}
+
+/// Ends the load, however the test ends.
+struct Ends<'a>(&'a AtomicBool);
+
+impl Drop for Ends<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, SeqCst);
+    }
+}

@@ -1,0 +1,225 @@
+//! Making the disks of a shard's new committee from the object store. See docs/internals/rebuilding.md.
+//!
+//! It runs at the operator's, and not in a node. It never invents a block, and never goes back.
+
+use std::sync::Arc;
+
+use kedge_committee::{Ballot, Write};
+use kedge_ledger::{
+    Anchor, Checked, Clause, Edition, Genesis, HandOver, Height, NodeId, Piece, PublicKey,
+    Residents, Roster, SEATS, Seat, SecretKey, ShardId, check_pieces,
+};
+use kedge_shard::{AnchoredBlock, Replay, ReplayError};
+use kedge_store::{
+    Checkpoints, Disk, Log, StoreError,
+    objects::{ObjectError, Objects},
+};
+
+use super::{Shelf, progress::absent_if_lost};
+use crate::{
+    Identity, OpenError, Settings, StateSource,
+    checkpoint::write,
+    kind::{Checkpoint, Kind},
+};
+
+/// So many blocks are fetched at once, and have their signatures checked side by side.
+const STEP_BLOCKS: u64 = 16;
+/// Checking a block is taken to be as much work as so many hashes, which is worth a thread.
+const BLOCK_HASHES: usize = 1 << 14;
+
+/// Why a committee cannot be rebuilt.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages explain the variants")]
+pub enum RebuildError {
+    #[error("objects.url names no object store, so only a restore is left")]
+    NoStore,
+    #[error("the object store fails: {0}")]
+    Store(#[from] ObjectError),
+    #[error(
+        "block {height} of shard {shard} is final, and the object store cannot give it: {why}. \
+         Unless it is found, or the committee's own disks are, only a restore is left"
+    )]
+    Lacks { shard: ShardId, height: Height, why: ObjectError },
+    #[error("the store has no sound checkpoint to begin from, and {0}")]
+    Origin(OpenError),
+    #[error(transparent)]
+    Replay(#[from] ReplayError),
+    #[error("the main shard has shown no genuine anchor of this shard as late as block {0}")]
+    Anchor(Height),
+    #[error("the roster must give all five seats new keys before the committee is rebuilt")]
+    Unfenced,
+    #[error(transparent)]
+    Disk(#[from] StoreError),
+}
+
+/// A shard's state, as far as it has been replayed.
+pub struct Rebuilder {
+    shard: ShardId,
+    shelf: Shelf,
+    source: StateSource,
+    replay: Replay,
+    /// The genuine anchors that the main shard has shown, in order.
+    anchors: Vec<Anchor>,
+}
+
+impl Rebuilder {
+    /// Loads the newest base that is sound, or else the shard's starting accounts.
+    pub fn open(
+        (genesis, shard): (Arc<Genesis>, ShardId),
+        objects: Arc<dyn Objects>,
+        source: StateSource,
+    ) -> Result<Self, RebuildError> {
+        let kind = Kind { genesis: genesis.clone(), shard: Some(shard) };
+        let (shelf, source) = (Shelf::new(kind, objects), source.of(&genesis, shard));
+        let mut loaded =
+            shelf.bases()?.into_iter().map(|(_, folder)| shelf.load_base(&folder, shard, &source));
+        let chain = match loaded.find_map(|it| absent_if_lost(it).transpose()) {
+            Some(chain) => chain?,
+            None => source.first_chain(&genesis, shard).map_err(RebuildError::Origin)?,
+        };
+        drop(loaded);
+        let replay =
+            Replay::new(&genesis, chain, absent_if_lost(shelf.settled())?.unwrap_or_default());
+        Ok(Self { shard, shelf, source, replay, anchors: Vec::new() })
+    }
+
+    /// The last block that has been replayed.
+    pub fn height(&self) -> Height {
+        self.replay.height()
+    }
+
+    /// Takes the shard's newest anchors, as main members have shown them. Gives the newest block.
+    pub fn learn(&mut self, anchors: impl IntoIterator<Item = Anchor>) -> Height {
+        let is_genuine = |it: &Anchor| self.shelf.kind.is_anchor_of(it.header.height().0, it);
+        let anchors = Vec::from_iter(anchors.into_iter().filter(is_genuine));
+        self.anchors.extend(anchors);
+        self.anchors.sort_by_key(|it| it.header.height());
+        self.anchors.dedup_by_key(|it| it.header.height());
+        self.anchors.last().map(|it| it.header.height()).unwrap_or_default()
+    }
+
+    /// Replays some more of the blocks up to the newest anchor, and tells whether there were any.
+    pub fn step(&mut self) -> Result<bool, RebuildError> {
+        let (first, newest) = (self.height().next().0, self.learn([]));
+        let heights = Vec::from_iter((first..=newest.0).take(STEP_BLOCKS as usize));
+        let shown =
+            |height: u64| self.anchors.iter().find(|it| it.header.height().0 == height).cloned();
+        let (mut anchors, mut unstored) = (Vec::new(), Vec::new());
+        for (&height, stored) in heights.iter().zip(self.shelf.anchors(&heights)) {
+            let from_main = shown(height).filter(|_| stored.is_err());
+            unstored.extend(from_main.iter().map(|it| self.shelf.anchor(it)));
+            anchors.push(from_main.map_or(stored, Ok));
+        }
+        let blocks = heights.iter().zip(self.shelf.blocks(anchors));
+        let blocks = blocks.map(|(&height, block)| needed(self.shard, Height(height), block));
+        let blocks = blocks.collect::<Result<Vec<_>, _>>()?;
+        if !unstored.is_empty() {
+            self.shelf.objects.put_all(unstored)?;
+        }
+
+        let (genesis, threads) = (self.shelf.kind.genesis.clone(), self.source.threads.clone());
+        let check = |it: AnchoredBlock| (check_pieces(&genesis, it.block.pieces.clone()), it);
+        for (pieces, anchored) in (&*threads as &dyn kedge_ledger::Threads).map(
+            blocks.len() * BLOCK_HASHES,
+            blocks,
+            &check,
+        ) {
+            let arriving = self.arriving(&pieces)?;
+            self.replay.apply((&genesis, &*threads), anchored, pieces, &arriving)?;
+        }
+        Ok(!heights.is_empty())
+    }
+
+    /// Writes each new member's empty disk. The `roster` has given the five their keys, and the
+    /// main shard's anchors have been [learnt](Self::learn) since, and [replayed](Self::step).
+    pub fn finish(
+        &self,
+        (roster, operator): (&Roster, &SecretKey),
+        members: [(Identity, Arc<dyn Disk>); SEATS],
+        settings: &Settings,
+    ) -> Result<(), RebuildError> {
+        let anchor = self.anchors.last().filter(|it| it.header.height() == self.height());
+        let anchor = anchor.ok_or(RebuildError::Anchor(self.height()))?;
+        let editions = members.each_ref().map(|(it, _)| it.generation.key_edition());
+        let is_listed = |(it, _): &(Identity, _)| roster.key(it.node) == Some(it.key.public());
+        if editions.contains(&Edition(0)) || !members.iter().all(is_listed) {
+            return Err(RebuildError::Unfenced);
+        }
+        let fence = editions.into_iter().max().unwrap_or_default();
+        let generations = members.each_ref().map(|(it, _)| it.generation);
+        self.shelf
+            .pass_words_on(&self.keys_ever(roster), members.each_ref().map(|(it, _)| &it.key))?;
+
+        let (genesis, layer_accounts) = (&*self.shelf.kind.genesis, settings.disk.layer_accounts());
+        for (seat, (_, disk)) in Seat::ALL.into_iter().zip(members) {
+            let last = (anchor.clone(), fence);
+            let checkpoint =
+                self.replay.finish((genesis, operator), last, generations, layer_accounts)?;
+            let position = checkpoint.position();
+            let checkpoints = Checkpoints::open(disk.clone(), &settings.store)?;
+            let mut draft = checkpoints.draft(position);
+            draft.hurry();
+            write(draft, Checkpoint::Shard(checkpoint.into()))?;
+            // Without a vote the disk would count as wiped, and three of those start nothing.
+            let ballot = Some(Ballot { term: position.term, vote: Some(seat) });
+            let (id, entries) = Default::default();
+            let (mut log, ..) = Log::open(disk, &settings.store, position)?;
+            log.append(&[Write { id, reset: None, entries, ballot, committed: position }])?;
+        }
+        Ok(())
+    }
+
+    /// The accounts of the buckets that `pieces` may adopt, from the blocks that handed them over.
+    fn arriving(
+        &self,
+        pieces: &[Piece<Checked>],
+    ) -> Result<Vec<(HandOver, Residents)>, RebuildError> {
+        let inputs = pieces.iter().flat_map(|it| &it.inputs);
+        let mut arriving = Vec::new();
+        for shipment in inputs.filter_map(|it| it.sound().ok()?.shipment()) {
+            let is_due =
+                |it: &HandOver| shipment.claim.destination == self.shard && self.replay.awaits(it);
+            if !shipment.claim.hand_overs.iter().any(is_due) {
+                continue;
+            }
+            let kind = Kind { shard: Some(shipment.source), ..self.shelf.kind.clone() };
+            let theirs = Shelf::new(kind, self.shelf.objects.clone());
+            let found = theirs.blocks(theirs.anchors(&[shipment.height.0])).remove(0);
+            let block = needed(shipment.source, shipment.height, found)?.block;
+            let own = block
+                .hand_overs()
+                .filter(|(it, ..)| is_due(it) && shipment.claim.hand_overs.contains(it));
+            arriving.extend(own.map(|(it, _, accounts)| (it, accounts.clone())));
+        }
+        Ok(arriving)
+    }
+
+    /// Every key that each seat has had, the newest first. Any of them may have left a word in the store.
+    fn keys_ever(&self, roster: &Roster) -> [Vec<PublicKey>; SEATS] {
+        Seat::ALL.map(|seat| {
+            let node = NodeId::Shard(self.shard, seat);
+            let given = roster.since(Edition(0)).iter().rev().filter_map(|it| match &it.clause {
+                Clause::Key(of, mandate) if *of == node => Some(mandate.key),
+                Clause::Committee(of, members) if *of == self.shard => {
+                    Some(members.0.0[seat.index()])
+                }
+                _ => None,
+            });
+            given.chain(self.shelf.kind.genesis.registry.key(node)).collect()
+        })
+    }
+}
+
+/// Tells a block that the store lacks from a store that cannot be asked.
+fn needed(
+    shard: ShardId,
+    height: Height,
+    found: Result<AnchoredBlock, ObjectError>,
+) -> Result<AnchoredBlock, RebuildError> {
+    found.map_err(|why| match why {
+        ObjectError::Unavailable(_) => RebuildError::Store(why),
+        ObjectError::Missing(_) | ObjectError::Corrupt(_) => {
+            RebuildError::Lacks { shard, height, why }
+        }
+    })
+}

@@ -1,0 +1,229 @@
+//! A shard loses all five disks, and is rebuilt from the store.
+
+use std::sync::Arc;
+
+use kedge_host::{Identity, RebuildError, Rebuilder, StateSource};
+use kedge_ledger::{
+    Generation, Height, NodeId, Seat, ThisThread,
+    testing::{account, shard},
+};
+use kedge_service::{Counter, Reply, Request};
+use kedge_store::{Disk, MemoryDisk, objects::Weather};
+use rayon::prelude::*;
+
+use super::{Check, Committee, Plan, Run, committee, plan};
+use crate::{
+    agenda::{Time, millis, seconds},
+    plan::Growth,
+    scenarios::ticket,
+    world::{Soundness, Stop},
+};
+
+impl Run {
+    fn rebuildable(plan: Plan) -> Check<Self> {
+        let mut run = Self::started(plan)?;
+        run.make(Growth::Level)?;
+        Ok(run)
+    }
+
+    /// Gives the seats of shard 0 new keys. Their old machines are left as they are.
+    fn fence(&mut self) -> Check {
+        committee(0).members().into_iter().try_for_each(|node| self.make(Growth::Key(node)))
+    }
+
+    /// Replays all that the main shard has anchored of shard 0.
+    fn replay(&mut self) -> Check<Result<Rebuilder, RebuildError>> {
+        let mut anchors = Vec::new();
+        for seat in Seat::first(3) {
+            let reply = self.insist(NodeId::Main(seat), Request::Anchors(shard(0)))?;
+            let Reply::Cut(shown) = reply else { panic!("{reply:?}") };
+            anchors.extend(shown);
+        }
+        let state = self.world.fixture.origin(shard(0));
+        let origin = Arc::new(move || Ok(state.sealed().table()));
+        let source = StateSource { origin, threads: Arc::new(ThisThread) };
+        let genesis = Arc::new(self.world.fixture.genesis.clone());
+        let opened = Rebuilder::open((genesis, shard(0)), self.objects().shared(), source);
+        Ok(opened.and_then(|mut rebuilder| {
+            rebuilder.learn(anchors);
+            while rebuilder.step()? {}
+            Ok(rebuilder)
+        }))
+    }
+
+    /// Puts five new machines in place of those of shard 0, which has been fenced. Gives how many
+    /// acknowledged records are lost.
+    fn succeed(&mut self) -> Check<usize> {
+        let members = committee(0).members();
+        self.cut_power(&members)?;
+        let rebuilder = self.replay()?.unwrap_or_else(|error| panic!("{error}"));
+        let (keys, genesis) =
+            (self.world.fixture.keys, Arc::new(self.world.fixture.genesis.clone()));
+        let machines = members.map(|node| {
+            let edition = self.world.oracle.key_edition(node);
+            let (machine, generation) = (self.world.machine(node), Generation::of_key(edition));
+            (machine.key_edition, machine.generation) = (edition, generation);
+            (machine.disk, machine.soundness) = (MemoryDisk::default(), Soundness::Sound);
+            let identity = Identity {
+                genesis: genesis.clone(),
+                node,
+                generation,
+                key: keys.node(node, edition),
+            };
+            (identity, Arc::new(machine.disk.clone()) as Arc<dyn Disk>)
+        });
+        rebuilder
+            .finish((&self.world.roster, &keys.operator()), machines, &self.world.settings)
+            .unwrap();
+        self.world.oracle.forget_after(shard(0), rebuilder.height())?;
+        // Nothing that was written may have been left unsynced.
+        self.cut_power(&members)?;
+        members.into_iter().try_for_each(|node| self.world.start(node))?;
+        Ok(self.clients.send_again(self.world.now, shard(0), rebuilder.height()))
+    }
+
+    fn rebuild(&mut self) -> Check<usize> {
+        self.cut_power(&committee(0).members())?;
+        self.fence()?;
+        self.succeed()
+    }
+
+    fn finalise_all(&mut self) -> Check {
+        self.calm()?;
+        self.run_for(seconds(3))?;
+        self.await_all_final()
+    }
+}
+
+/// The audit reads every member's whole history, and adds up the money at every anchored height.
+#[test]
+fn a_shard_is_rebuilt_twice_under_load_and_loses_only_what_was_not_final() {
+    let story = |seed| -> Check<usize> {
+        let mut plan = Plan { load: Plan::draw(seed).load, ..plan(3) };
+        plan.setup.seed = seed;
+        let (mut run, mut lost) = (Run::rebuildable(plan)?, 0);
+        for _ in 0..2 {
+            run.clients.apply_load(run.world.now, run.world.now + seconds(10));
+            let calm = run.dice.millis(100..7000);
+            run.run_for(calm)?;
+            lost += run.rebuild()?;
+            run.run_loaded(seconds(2))?;
+            run.finalise_all()?;
+        }
+        run.audit().map(|()| lost)
+    };
+    let seeds = std::env::var("KEDGE_STORE_SEEDS").map_or(12, |it| it.parse().unwrap());
+    let story = |seed| story(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    assert!((0..seeds).into_par_iter().map(story).sum::<usize>() > 0, "nothing was at stake");
+}
+
+/// Calls wait through the rebuild, and their keys are sent again after it.
+#[test]
+fn no_key_is_used_twice_and_no_teller_calls_a_lost_payment_final() {
+    let story = |seed| -> Check {
+        let mut plan = Plan { tellers: true, ..Plan::quiet(2) }.with_store(4);
+        plan.setup.seed = seed;
+        let accounts = plan.setup.balances.len();
+        let mut run = Run::rebuildable(plan)?;
+        run.open_tellers_accounts(accounts)?;
+        run.finalise_all()?;
+        let payees = Vec::from_iter((0..4).map(account));
+        run.tellers.apply_load(&run.world, payees, run.world.now + seconds(10));
+        run.run_for(seconds(4))?;
+        run.tellers.set_may_lose(true);
+        run.rebuild()?;
+        // No call lasts longer.
+        run.run_for(seconds(11))?;
+        run.tellers.set_may_lose(false);
+        run.calm()?;
+        run.tellers.settle_every_key(run.world.now);
+        run.finalise_all()?;
+        run.audit()
+    };
+    let seeds = std::env::var("KEDGE_STORE_SEEDS").map_or(12, |it| it.parse().unwrap());
+    (0..seeds)
+        .into_par_iter()
+        .for_each(|seed| story(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}")));
+}
+
+#[test]
+fn receipts_and_buckets_on_their_way_in_and_out_arrive_once() -> Check {
+    let mut run = Run::rebuildable(plan(2))?;
+    run.clients.move_buckets(&run.world, &[account(1).bucket()], shard(0));
+    run.finalise_all()?;
+    run.world.network.separate(&committee(0).members(), &committee(1).members(), Time::MAX);
+    let sent = [ticket(run.pay(0, 3)?), ticket(run.pay(3, 0)?)];
+    run.clients.move_buckets(&run.world, &[account(2).bucket()], shard(1));
+    run.run_for(seconds(3))?;
+    assert!(!run.has_arrived(sent[0])? && !run.has_arrived(sent[1])?);
+
+    assert_eq!(run.rebuild()?, 0);
+    run.world.network.heal();
+    sent.into_iter().try_for_each(|it| run.await_arrival(it).map(drop))?;
+    run.run_loaded(seconds(2))?;
+    run.finalise_all()?;
+    run.audit()
+}
+
+/// The old machines are only cut off from the main shard. They hold a proved block when they come back.
+#[test]
+fn the_old_committee_anchors_nothing_once_it_is_fenced() -> Check {
+    let mut run = Run::rebuildable(plan(2))?;
+    run.pay(0, 1)?;
+    run.finalise_all()?;
+    let old = committee(0).members();
+    let others = [Committee::Main.members(), committee(1).members()].concat();
+    run.world.network.separate(&old, &others, Time::MAX);
+    let proofs = run.count(Counter::ProofsMade);
+    let doomed = run.pay(0, 1)?;
+    run.run_for(seconds(2))?;
+    assert!(run.count(Counter::ProofsMade) > proofs);
+    run.fence()?;
+    let before = run.replay()?.unwrap().height();
+    assert!(before < doomed.place.height);
+
+    run.world.network.heal();
+    run.run_for(seconds(10))?;
+    assert_eq!(run.replay()?.unwrap().height(), before);
+    assert!(run.succeed()? > 0);
+    run.finalise_all()?;
+    run.audit()
+}
+
+#[test]
+fn a_rebuild_that_lacks_a_final_block_stops_and_says_which() -> Check {
+    let mut run = Run::rebuildable(plan(2))?;
+    run.pay(0, 1)?;
+    run.finalise_all()?;
+    run.objects().set_weather(Weather::Down);
+    let unstored = run.pay(0, 1)?.place.height;
+    run.run_for(seconds(3))?;
+    run.cut_power(&committee(0).members())?;
+    assert!(matches!(run.replay()?, Err(RebuildError::Store(_))));
+    run.objects().set_weather(Weather::Fair);
+    let Err(RebuildError::Lacks { height, .. }) = run.replay()? else { panic!("it goes on") };
+    assert_eq!(height, unstored);
+    Ok(())
+}
+
+#[test]
+fn a_rebuild_passes_over_damaged_bases_and_a_new_member_can_be_emptied_at_once() -> Check {
+    let mut run = Run::rebuildable(plan(2))?;
+    run.write_lines(30)?;
+    run.run_for(seconds(8))?;
+    let bases = run.names("/bases/");
+    assert!(!bases.is_empty() && run.world.oracle.final_height(shard(0)) > Height(25));
+    for name in bases.iter().filter(|it| !it.ends_with("end")) {
+        run.objects().with(|all| all.get_mut(name).unwrap().truncate(9));
+    }
+    assert_eq!(run.rebuild()?, 0);
+    let emptied = committee(0).members()[4];
+    run.restart_empty(emptied)?;
+    run.calm()?;
+    assert!(run.counter(emptied, Counter::RebuiltInEdition) > 0);
+    run.world.stop(emptied, Stop::PowerLoss)?;
+    run.run_for(millis(100))?;
+    run.world.start(emptied)?;
+    run.write_lines(3)?;
+    run.finish()
+}
