@@ -1,6 +1,6 @@
 # The journal
 
-The journal says how Kedge came to be as it is. Entries describe the code of their time, and [the documentation](../docs/README.md) describes today's.
+The journal says how Kedge came to be as it is. Entries describe the code of their time, and [the documentation](../docs/README.md) describes today's. In an entry, "the design" and "the plan" mean what was intended before the work began.
 
 - `decisions/` has a file for each key design decision: the problem, every option that was tried with its numbers, why one was chosen, and the wrong guesses. When you add one, list it below.
 - [`bugs/`](bugs/README.md) has a file for each bug, and a table of how each ended.
@@ -20,6 +20,14 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 090 [What tellers carry](decisions/090-what-tellers-carry.md)
 - 091 [Busy payers give way at a full shard](decisions/091-busy-payers-give-way.md)
 - 098 [Answers that scripts act on](decisions/098-answers-that-scripts-act-on.md)
+- 161 [Names and holds are derived from the accounts, and leaders deal the slots](decisions/161-names-holds-and-slots.md)
+- 163 [A reader says that it knows currencies, or is refused them](decisions/163-readers-of-one-currency.md)
+- 166 [What a teller's key can do, and how money gets in without an issuer's](decisions/166-authority.md)
+- 167 [An import is made safe by ownership, and not by keys](decisions/167-import.md)
+- 171 [Calls of several steps are `async fn`s that the pure loop polls](decisions/171-procedures-in-the-tellers-loop.md)
+- 172 [Each request brings its own money to a till](decisions/172-tills.md)
+- 173 [What a teller does about members that are far, cut off or down](decisions/173-a-tellers-reach.md)
+- 176 [One stream of events](decisions/176-one-stream-of-events.md)
 
 ## Proofs and trees
 
@@ -47,6 +55,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 055 [Which garbled Raft messages break a promise](decisions/055-garbled-raft-messages.md)
 - 096 [A second bootstrap keeps the ledger's id](decisions/096-a-second-bootstrap.md)
 - 097 [Overwritten entries are saved beside the log](decisions/097-overwritten-entries.md)
+- 181 [A shard that has lost every disk is rebuilt, and the ledger goes on](decisions/181-rebuilding-a-committee.md)
 
 ## Leadership, links and regions
 
@@ -57,6 +66,8 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 062 [Three regions](decisions/062-regions.md)
 - 063 [How soon to excuse a silent seat](decisions/063-the-second-fault.md)
 - 064 [Each entry crosses a wide link once](decisions/064-crossing-once.md)
+- 201 [Who proves, and what a lost region did to it](decisions/201-who-proves.md)
+- 202 [Reads and bytes between regions](decisions/202-reads-and-bytes-between-regions.md)
 
 ## Shards and channels
 
@@ -80,12 +91,14 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 113 [A checkpoint adds one layer, and no base is ever rewritten at once](decisions/113-layered-checkpoints.md)
 - 114 [Accounts stay in shared pages, now packed, and hashing stays far from its floor](decisions/114-packed-pages.md)
 - 115 [Whole-ledger commands hold a bucket at a time](decisions/115-a-bucket-at-a-time.md)
+- 180 [History goes to an object store, and no payment waits for it](decisions/180-history-in-an-object-store.md)
 
 ## Upgrades
 
 - 080 [Ledgers that the release wrote are committed, and CI opens them](decisions/080-frozen-ledgers.md)
 - 081 [The upgrade from 9ce1192c is one write, after a trial start](decisions/081-upgrading-in-place.md)
 - 082 [Later upgrades roll, by levels](decisions/082-levels.md)
+- 188 [Rolling between two real builds](decisions/188-a-real-roll.md)
 
 ## Clients, security and overload
 
@@ -99,6 +112,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 050 [Storms and fairness](decisions/050-storms-and-fairness.md)
 - 093 [No command publishes a secret, or overwrites a file by mistake](decisions/093-secrets-and-files.md)
 - 095 [Real money, the treasury's key, and what `init` fixes for good](decisions/095-real-money-and-the-treasurys-key.md)
+- 187 [A new machine gets a new key, and only the ledger makes generations](decisions/187-new-keys.md)
 
 ## Speed
 
@@ -115,6 +129,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 122 [Signatures without IFMA](decisions/122-signatures-without-ifma.md)
 - 123 [Cheaper segments, verifiers and statement rows](decisions/123-segments-verifiers-and-rows.md)
 - 124 [Balance reads share their questions](decisions/124-shared-balance-reads.md)
+- 206 [Rehearsing the full-size run](decisions/206-rehearsing-the-full-size.md)
 
 ## Testing and tools
 
@@ -133,3 +148,6 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 155 [Checking keys, and the bugs that the checks catch](decisions/155-checking-keys.md)
 - 156 [The checkers restate the rules once](decisions/156-one-model.md)
 - 160 [One static binary, and a package that touches no service](decisions/160-packaging.md)
+- 162 [The model is given what was signed](decisions/162-checking-every-step.md)
+- 200 [Tests that passed only with their dice](decisions/200-tests-that-hung-on-their-dice.md)
+- 210 [Holds, refunds and events in the clients, the example and the console](decisions/210-money-in-the-clients.md)

@@ -5,8 +5,9 @@ Which file backs which published figure, and which figures have nothing behind t
 | file | backs | lacks |
 |---|---|---|
 | `full-target.jsonl` | the README's 200,000 and 1,000,000 a second, and the tables of [the full target](../performance.md#the-full-target) | audits; the number of accounts and machines |
-| `scaling.jsonl` | [Shards add speed](../performance.md#shards-add-speed), and the README's first plot | the same |
-| `growth.jsonl` | [What growing gives](../growth.md#what-it-gives), and the README's second plot | the same |
+| `rehearsal-2fe1068a.jsonl` | the README's 37,500 a second, and [the rehearsal in three regions](../../decisions/206-rehearsing-the-full-size.md) | the nodes' logs |
+| `scaling.jsonl` | [Shards add speed](../performance.md#shards-add-speed), and its plot | the same |
+| `growth.jsonl` | [What growing gives](../growth.md#what-it-gives), and its plot | the same |
 | `hour.jsonl` | [An hour](../performance.md#an-hour), with its audit | the commit; bytes on disk; the count of checkpoints |
 | `cpu.jsonl` | the runs without AVX-512 IFMA in [CPU a payment](../performance.md#cpu-a-payment), and the first table of [On one machine](../performance.md#on-one-machine), with audits | timelines and settings: it is a rounded extract of each record |
 | `storms.jsonl` | [A storm](../overload.md#a-storm) and [floods](../overload.md#floods-from-one-token): figures copied from what the scenarios printed | audits, but for their verdicts; timelines and plots |
@@ -26,7 +27,7 @@ Which file backs which published figure, and which figures have nothing behind t
 | `peers-trials.jsonl` | the later trials of [their settings](../peers.md#settings) | the earlier trials |
 | `traffic.jsonl` | [Traffic between nodes](../performance.md#traffic-between-nodes), and [journal 049](../../decisions/049-the-cost-of-a-channel.md) | connections, in the runs from before that change |
 | `tamper.json`, `tamper-bad-control.json` | [A million tampered blocks](../verification.md#a-million-tampered-blocks), and the run before it that failed | the commit, and the time taken |
-| `simulation*.json` | the counts of seeds in [guarantees.md](../../../docs/concepts/guarantees.md#the-promises) | |
+| `simulation*.json` | the counts of the simulator's seeds | |
 | `review.jsonl` | [The latest check](../fault-testing.md#the-latest-check): the summary of each ledger that `python -m testing.review` judged | the calls themselves; the trials made while the check was being widened |
 | `promises-*.txt` | [Every promise](../promises.md): the verdict of each run of `python -m testing.review.promises --save`, by commit. That of a869bad is of a debug build. Those of 2860f222 and 16a3422f each hold both halves, the second first, and the former has B22 broken. That of 61dc8030 has the same order, and D64 broken. That of 6f33e459 has nothing broken, in three parts: the second half's last 18 stories, the first half, and the second half's first 15, which was added by hand after the check crashed (PR63). [That of 102eb1fb](promises-102eb1fb.txt) is the latest. It has both halves, the second first, and nothing broken | the calls themselves; for 6f33e459, the output of the independent storm |
 | [`promises-898926de-independent.md`](promises-898926de-independent.md) | [Every promise](../promises.md): an independent tester's verdict on each, with 24 broken | its load, its checker, its aimed cases and their output |
@@ -42,7 +43,7 @@ These figures were copied by hand from output that was not kept. They can be mea
 - **The twelve runs of a249855 and 0eb0138** on one machine, in which the later code missed its target, and the run of 64 shards with cheap proofs.
 - **Every run in [failover.md](../failover.md) and [overload.md](../overload.md),** except those above, and those of [what growing costs](../growth.md#what-it-costs). Some have a plot.
 - **Every run in [fault-testing.md](../fault-testing.md) but the latest check,** and the removal of checks in [verification.md](../verification.md#every-check-is-needed-by-a-test).
-- PostgreSQL's 17,657 a second with early unlocking, which the README mentions.
+- PostgreSQL's 17,657 a second with early unlocking.
 - Every figure for how busy a virtual machine was, the stages of a payment's wait, and the costs behind
   [the estimate for 1,024 shards](../performance.md#what-would-limit-1024-shards).
 - Figures in passing, such as the bytes that an account takes, and those in the [journal](../..) that link to no file here.
