@@ -30,6 +30,8 @@ COIN = 777
 NEWCOMERS, NOBODY = 5000, 1_000_000
 #: A large bucket, and its first account. Some of its accounts pay and are paid, and most lie still.
 CROWD = 4000
+#: `kedge dev` has opened these for its teller.
+DEV_LANES = range(2**17, 2**17 + BUCKETS)
 #: These pay over gRPC, and trade with the crowd.
 CALLERS, STREAMER = [120, 121, 122], 123
 RICH = [STREAMER, CROWD, ATTACKED, LIBRARY, PAYROLL, SALTED, TILL, *FLOODERS]
@@ -52,7 +54,8 @@ class Clients:
         self.api, self.kedge, self.folder = api, kedge, folder
         self.rpc = Rpc(api.cluster_file, api.record)
         self.accounts, self.nonces = list(ACCOUNTS), defaultdict(int)
-        self.founders = range(CROWD, CROWD + crowd * BUCKETS, BUCKETS)
+        numbers = range(CROWD, CROWD + (crowd + 1) * BUCKETS, BUCKETS)
+        self.founders = [it for it in numbers if it not in DEV_LANES][:crowd]
         self.crowd = list(self.founders)
         self.busy = [self.crowd[(crowd - 1) * it // 60] for it in range(1, 61)]
         #: The busy ones that also pay: two of each owner's.

@@ -66,6 +66,7 @@ impl Outcome {
             Record::Declined(_, decline) => Self::Declined(*decline),
             Record::Cancelled(_)
             | Record::Opened(_)
+            | Record::OpenedIn(..)
             | Record::Requested(_)
             | Record::Changed(_)
             | Record::Issued(..) => Self::Cancelled,

@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures_util::FutureExt;
 use kedge_api::{Error, Malformed, proto::question::Feed};
-use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Place, Record, ShardId};
+use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Place, ShardId};
 use kedge_service::{
     Cursor, Line, List, Page, Query, Recorded, Refusal, Reply, Request, Section, Sections,
     Selection,
@@ -112,7 +112,7 @@ impl Client {
         }
     }
 
-    /// Up to `limit` of a shard's records, from `from` on. It has only the [plain](Record::is_plain) ones.
+    /// Up to `limit` of a shard's records, from `from` on. It has only the [plain](kedge_ledger::Record::is_plain) ones.
     pub async fn feed(
         &self,
         shard: ShardId,
@@ -313,7 +313,7 @@ fn is_empty_stay(page: &Page<Line, Cursor>, epoch: Epoch) -> bool {
 
 /// An account has no lines in the homes that its bucket left before it was opened.
 fn begins_with_opening(page: &Page<Line, Cursor>) -> bool {
-    page.items.first().is_some_and(|line| matches!(line.recorded.record, Record::Opened(_)))
+    page.items.first().is_some_and(|line| line.recorded.record.opening().is_some())
 }
 
 /// Marks whichever cursor a read has ended with. The caller has checked the one that it began with.

@@ -2,7 +2,7 @@
 
 use futures_util::future::try_join_all;
 use kedge_api::Error;
-use kedge_ledger::{Opening, Record};
+use kedge_ledger::Opening;
 use kedge_service::{Cursor, Opened, Refusal};
 
 use crate::Client;
@@ -43,7 +43,7 @@ impl Client {
                 page => page?,
             };
             match page.items.first() {
-                Some(line) => return Ok(line.recorded.record == Record::Opened(opening)),
+                Some(line) => return Ok(line.recorded.record.opening() == Some(opening)),
                 None if page.more => from = page.next,
                 None => return Ok(false),
             }

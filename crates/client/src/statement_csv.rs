@@ -46,7 +46,7 @@ pub fn csv_rows(account: AccountId, currency: Option<Currency>, lines: &[Line]) 
 
 fn describe(record: &Record, account: AccountId) -> (&'static str, Option<Transfer>) {
     match *record {
-        Record::Opened(_) => ("opened", None),
+        Record::Opened(_) | Record::OpenedIn(..) => ("opened", None),
         Record::Cancelled(_) => ("cancelled", None),
         Record::Declined(it, _) => ("declined", Some(it)),
         Record::Paid(it) | Record::Sent(it, _) if it.payer == account => ("paid", Some(it)),

@@ -208,7 +208,7 @@ fn count_earlier_holds(executed: &mut [Option<Executed>], records: &[Record]) {
         let Some(id) = made else { continue };
         let makes = |record: &Record| {
             record.postings().any(|it| it.account == id.payer && it.side == Side::Credit)
-                || matches!(record, Record::Opened(_))
+                || record.opening().is_some()
         };
         let from_end = own.len().saturating_sub(own.iter().position(makes).unwrap_or(0));
         let index = place.index.saturating_sub(from_end as u32);

@@ -12,8 +12,8 @@ use std::{
 
 use hashbrown::HashTable;
 use kedge_ledger::{
-    Account, AccountId, AccountName, Accounts, Amount, BUCKETS, BucketId, Residents, Snapshot,
-    Terms, Timestamp,
+    Account, AccountId, AccountName, Accounts, Amount, BUCKETS, BucketId, Currency, Residents,
+    Snapshot, Terms, Timestamp,
 };
 use kedge_service::Hold;
 
@@ -43,7 +43,7 @@ struct Bucket {
     /// A payer's slot, and then its hold's.
     by_payer: BTreeSet<(Slot, Slot)>,
     held: BTreeMap<Slot, Amount>,
-    ended: BTreeSet<Slot>,
+    ended: BTreeSet<(Currency, Slot)>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -67,7 +67,7 @@ impl AccountIndex {
             names.extend(self.name_line(at(id, slot), &account));
             match Live::kept_by(at(id, slot), &account) {
                 Some(hold) => live.push((slot, hold)),
-                None if account.terms.role.is_hold() => ended.push(slot),
+                None if account.terms.role.is_hold() => ended.push((account.terms.currency, slot)),
                 None => {}
             }
         }
@@ -118,9 +118,13 @@ impl AccountIndex {
         if let Some(before) = bucket.remove_hold(slot) {
             self.by_expiry.remove(&(before.expires, id));
         }
+        let ended = (account.terms.currency, slot);
         if let Some(hold) = Live::kept_by(id, account) {
+            bucket.ended.remove(&ended);
             bucket.add_hold(slot, hold);
             self.by_expiry.insert((hold.expires, id));
+        } else {
+            bucket.ended.insert(ended);
         }
     }
 
@@ -162,10 +166,16 @@ impl AccountIndex {
         lines.take_while(move |(expires, _)| *expires < now).map(|&(_, id)| id)
     }
 
-    /// The first slot of an ended hold from `slot` on, going round.
-    pub(crate) fn ended_hold(&self, bucket: BucketId, slot: Slot) -> Option<Slot> {
+    /// The first slot of an ended hold in `currency` from `slot` on, going round.
+    pub(crate) fn ended_hold(
+        &self,
+        bucket: BucketId,
+        currency: Currency,
+        slot: Slot,
+    ) -> Option<Slot> {
         let ended = &self.buckets.get(&bucket)?.ended;
-        ended.range(slot..).next().or(ended.first()).copied()
+        let from = |slot| ended.range((currency, slot)..=(currency, Slot::MAX)).next();
+        from(slot).or_else(|| from(0)).map(|&(_, slot)| slot)
     }
 
     pub(crate) fn live_holds(&self) -> u64 {
@@ -200,7 +210,6 @@ impl Live {
 
 impl Bucket {
     fn add_hold(&mut self, slot: Slot, hold: Live) {
-        self.ended.remove(&slot);
         self.live.insert(slot, hold);
         self.by_payer.insert((hold.payer, slot));
         let held = &mut self.held.entry(hold.payer).or_default().0;
@@ -208,7 +217,6 @@ impl Bucket {
     }
 
     fn remove_hold(&mut self, slot: Slot) -> Option<Live> {
-        self.ended.insert(slot);
         let hold = self.live.remove(&slot)?;
         self.by_payer.remove(&(hold.payer, slot));
         let rest = self.held.remove(&hold.payer).unwrap_or_default().saturating_sub(hold.amount);

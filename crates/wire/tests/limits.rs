@@ -66,7 +66,10 @@ fn longest_operation() -> u64 {
     let with_one_record = 1 + size_of::<Record>() as u64 + stamp + 2 * plain;
     let payment =
         marked(Record::Sent(transfer, ticket)) + marked(Record::Requested(requested)) + 2 * plain;
-    let opening = marked(Record::Opened(Opening { account: id, owner })) + paid + stamp + 2 * plain;
+    let opening = marked(Record::OpenedIn(Opening { account: id, owner }, Currency(1)))
+        + paid
+        + stamp
+        + 2 * plain;
     let altering = paid + marked(Record::Changed(id)) + plain + altered;
     with_one_record.max(payment).max(opening).max(altering)
 }

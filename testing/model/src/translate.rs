@@ -72,7 +72,7 @@ pub fn entry(it: Recorded) -> Entry {
 
 pub fn fact(record: Record) -> Fact {
     match record {
-        Record::Opened(it) => Fact::Opened(it.account.get(), it.owner.0),
+        Record::Opened(it) | Record::OpenedIn(it, _) => Fact::Opened(it.account.get(), it.owner.0),
         Record::Cancelled(it) => Fact::Cancelled(id(it)),
         Record::Declined(it, why) => Fact::Declined(transfer(it), decline(why)),
         Record::Paid(it) => Fact::Paid(transfer(it)),

@@ -127,9 +127,10 @@ fn another_currency_is_refused_to_a_reader_that_knows_one_and_shown_at_level_2()
     let csv = ledger.text(&format!("{saver}/statement.csv?level=2"), None);
     assert!(csv.contains(",balance,currency\n") && csv.ends_with(",250,250,1\n"), "{csv}");
     assert_eq!(succeed(&mut ledger.dev.command_line(&format!("statement {SAVER} --csv"))), csv);
-    assert_eq!(kinds(&ledger.get("shards/0/feed")["records"], "/kind"), ["opened"; 3]);
+    assert_eq!(kinds(&ledger.get("shards/0/feed")["records"], "/kind"), ["opened"]);
     let feed = kinds(&ledger.get("shards/0/feed?level=2")["records"], "/kind");
     assert_eq!(feed, ["opened", "issued", "opened", "opened", "paid"]);
+    assert_eq!(ledger.get("shards/0/feed?level=2")["records"][0]["currency"], 1);
 
     for subject in [format!("payment {ISSUER} 0"), format!("balance {SAVER}")] {
         assert_eq!(ledger.dev.ask(&format!("evidence {subject} -o shown"))["claim"]["currency"], 1);

@@ -175,7 +175,9 @@ impl From<record::HandOver> for HandOver {
 impl Event {
     /// A record that gRPC has only in the ledger's encoding. Its currency is shown beside it.
     fn of_whole(mut record: ledger::Record) -> Option<Self> {
-        use ledger::Record::{Changed, Declined, Issued, Paid, Received, Requested, Sent};
+        use ledger::Record::{
+            Changed, Declined, Issued, OpenedIn, Paid, Received, Requested, Sent,
+        };
         match &mut record {
             &mut Requested(ledger::Requested { id, outcome, .. }) => {
                 let (records, reason) = match outcome {
@@ -185,6 +187,7 @@ impl Event {
                 let (account, key) = (id.scope.get(), Hex(id.key.0.to_vec().into()));
                 return Some(Self::Requested { account, key, records, reason });
             }
+            &mut OpenedIn(opening, _) => record = ledger::Record::Opened(opening),
             Changed(account) => return Some(Self::Changed { account: account.get() }),
             Issued(account, _) => {
                 let amount = Amount(Currency::SUPPLY.0);

@@ -7,7 +7,7 @@ impl Record {
     #[inline]
     pub fn accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
         let subject = match *self {
-            Self::Opened(opening) => Some(opening.account),
+            Self::Opened(opening) | Self::OpenedIn(opening, _) => Some(opening.account),
             Self::Cancelled(id) => Some(id.payer),
             Self::Declined(it, _) | Self::Paid(it) | Self::Sent(it, _) => Some(it.payer),
             Self::Changed(id) | Self::Issued(id, _) => Some(id),

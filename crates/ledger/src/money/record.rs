@@ -11,7 +11,7 @@ use crate::{
 /// One thing that happened. A void input leaves none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Record {
-    /// An account was opened.
+    /// An account was opened in the first currency.
     Opened(Opening),
     /// A nonce was taken by a cancellation.
     Cancelled(OrderId),
@@ -33,6 +33,8 @@ pub enum Record {
     Changed(AccountId),
     /// An issuer's account was given the whole supply of its currency.
     Issued(AccountId, Currency),
+    /// An account was opened in another currency than the first.
+    OpenedIn(Opening, Currency),
 }
 
 /// Why a transfer moved no money.
@@ -104,6 +106,7 @@ impl Record {
                 Decline::InsufficientFunds | Decline::NoSuchPayee | Decline::DestinationBusy
             ),
             Self::Opened(_)
+            | Self::OpenedIn(..)
             | Self::Cancelled(_)
             | Self::Paid(_)
             | Self::Sent(..)
@@ -115,7 +118,7 @@ impl Record {
         is_known && self.currency() == Currency::FIRST
     }
 
-    /// The currency of its amount. It is the first if the record has no amount.
+    /// The currency of its amount, or of the account that it opened. Otherwise it is the first.
     #[inline]
     pub fn currency(&self) -> Currency {
         match self {
@@ -123,7 +126,7 @@ impl Record {
                 transfer.currency
             }
             Self::Received(receipt, ..) => receipt.transfer().currency,
-            Self::Issued(_, currency) => *currency,
+            Self::Issued(_, currency) | Self::OpenedIn(_, currency) => *currency,
             Self::Opened(_)
             | Self::Cancelled(_)
             | Self::HandedOver(..)
@@ -131,6 +134,11 @@ impl Record {
             | Self::Requested(_)
             | Self::Changed(_) => Currency::FIRST,
         }
+    }
+
+    /// The account that was opened here, if any was.
+    pub fn opening(&self) -> Option<Opening> {
+        if let Self::Opened(it) | Self::OpenedIn(it, _) = self { Some(*it) } else { None }
     }
 
     /// The use of a key that it records, if any.
@@ -148,6 +156,7 @@ impl Record {
                 Some(Order::Pay(transfer))
             }
             Self::Opened(_)
+            | Self::OpenedIn(..)
             | Self::Received(..)
             | Self::HandedOver(..)
             | Self::Adopted(..)
@@ -162,6 +171,7 @@ impl Record {
         match *self {
             Self::Received(_, ticket, _) | Self::Adopted(_, ticket) => Some(ticket),
             Self::Opened(_)
+            | Self::OpenedIn(..)
             | Self::Cancelled(_)
             | Self::Declined(..)
             | Self::Paid(_)
@@ -188,6 +198,7 @@ impl Record {
             }
             Self::Received(_, _, Delivery::Credited | Delivery::Refunded)
             | Self::Opened(_)
+            | Self::OpenedIn(..)
             | Self::Cancelled(_)
             | Self::Declined(..)
             | Self::Paid(_)
@@ -204,6 +215,7 @@ impl Record {
         match *self {
             Self::HandedOver(hand_over, ticket) => Some((hand_over, ticket)),
             Self::Opened(_)
+            | Self::OpenedIn(..)
             | Self::Cancelled(_)
             | Self::Declined(..)
             | Self::Paid(_)
@@ -238,6 +250,7 @@ impl Record {
             }
             Self::Received(_, _, Delivery::Returned(_) | Delivery::Forwarded(_))
             | Self::Opened(_)
+            | Self::OpenedIn(..)
             | Self::Cancelled(_)
             | Self::Declined(..)
             | Self::HandedOver(..)

@@ -6,8 +6,8 @@ use std::{
 };
 
 use kedge_ledger::{
-    AccountId, Appointment, Block, Currency, Delivery, Input, KeyedRequest, MainHeight, Nonce,
-    Order, OrderId, Outcome, Piece, Place, Receipt, Record, Screened, Stamp, Step,
+    AccountId, Block, Delivery, Input, KeyedRequest, MainHeight, Nonce, Order, OrderId, Outcome,
+    Piece, Place, Receipt, Record, Screened, Stamp, Step,
 };
 
 use super::{Alteration, Cause, Entry, Fact, Held, SECTION_BYTES, Section};
@@ -40,36 +40,20 @@ struct Reading<'a> {
     block: &'a Block,
     /// The nonces that owners cancelled. A batch takes its lane's nonce with the same record.
     cancelled: BTreeSet<OrderId>,
-    /// The currency of each account that the operator opened, unless that is the first.
-    currencies: BTreeMap<AccountId, Currency>,
     /// The nonce of each hold's account before its next release in this block.
     hold_nonces: BTreeMap<AccountId, Nonce>,
 }
 
 impl<'a> Reading<'a> {
     fn new(block: &'a Block) -> Self {
-        let (mut cancelled, mut currencies) = (BTreeSet::new(), BTreeMap::new());
-        // Only the first attempt to open an account has an effect, so it is noted last.
-        for input in block.pieces.iter().flat_map(|piece| &piece.inputs).rev() {
-            match input {
-                Input::Orders(signed) => {
-                    let cancels = signed.body.0.iter().filter(|it| matches!(it, Order::Cancel(_)));
-                    cancelled.extend(cancels.map(Order::id));
-                }
-                Input::Openings(signed) => {
-                    signed.body.0.iter().for_each(|it| _ = currencies.remove(&it.account));
-                }
-                Input::Appointments(signed) => {
-                    for appointment in signed.body.0.iter().rev() {
-                        if let Appointment::Open { opening, currency, .. } = appointment {
-                            currencies.insert(opening.account, *currency);
-                        }
-                    }
-                }
-                _ => {}
+        let mut cancelled = BTreeSet::new();
+        for input in block.pieces.iter().flat_map(|piece| &piece.inputs) {
+            if let Input::Orders(signed) = input {
+                let cancels = signed.body.0.iter().filter(|it| matches!(it, Order::Cancel(_)));
+                cancelled.extend(cancels.map(Order::id));
             }
         }
-        Self { block, cancelled, currencies, hold_nonces: BTreeMap::new() }
+        Self { block, cancelled, hold_nonces: BTreeMap::new() }
     }
 
     /// Of the requests with one key that passed screening, only the last can have used it. An
@@ -110,7 +94,7 @@ impl<'a> Reading<'a> {
     }
 
     /// What a record did that is no request's.
-    fn fact_of(&mut self, record: &Record) -> Option<Fact> {
+    fn fact_of(&self, record: &Record) -> Option<Fact> {
         Some(match *record {
             Record::Paid(transfer) => Fact::Paid(transfer),
             Record::Sent(transfer, _) => Fact::Sent(transfer),
@@ -122,15 +106,11 @@ impl<'a> Reading<'a> {
             }
             Record::Declined(transfer, why) => Fact::Declined(transfer, why),
             Record::Cancelled(id) => self.cancelled.contains(&id).then_some(Fact::Cancelled(id))?,
-            Record::Opened(opening) => {
-                let currency = self.currencies.get(&opening.account).copied();
-                Fact::Opened(opening, currency.unwrap_or_default())
+            Record::Opened(opening) | Record::OpenedIn(opening, _) => {
+                Fact::Opened(opening, record.currency())
             }
             Record::Changed(officer) => Fact::Changed(officer, Alteration::Dismissed),
-            Record::Issued(issuer, currency) => {
-                self.currencies.insert(issuer, currency);
-                Fact::Issued(issuer, currency)
-            }
+            Record::Issued(issuer, currency) => Fact::Issued(issuer, currency),
             Record::Received(_, _, Delivery::Returned(_) | Delivery::Forwarded(_))
             | Record::HandedOver(..)
             | Record::Adopted(..)
@@ -238,7 +218,7 @@ fn facts_of<'a>(step: &Step, records: &'a [Record]) -> Option<([Option<Fact>; 2]
         {
             payment(it)
         }
-        (Step::Hold { .. }, Record::Opened(_)) => {
+        (Step::Hold { .. }, Record::Opened(_) | Record::OpenedIn(..)) => {
             let ([held, _], rest) = facts_of(step, rest)?;
             return Some(([None, held], rest));
         }
@@ -256,7 +236,9 @@ fn facts_of<'a>(step: &Step, records: &'a [Record]) -> Option<([Option<Fact>; 2]
         (Step::Limit { limit, .. }, Record::Changed(id)) => {
             Fact::Changed(id, Alteration::Limit(limit))
         }
-        (Step::Open { currency, .. }, Record::Opened(opening)) => Fact::Opened(opening, currency),
+        (Step::Open { currency, .. }, Record::Opened(opening) | Record::OpenedIn(opening, _)) => {
+            Fact::Opened(opening, currency)
+        }
         (Step::Rekey(_, owner), Record::Changed(id)) => Fact::Changed(id, Alteration::Owner(owner)),
         (Step::Freeze(_, is), Record::Changed(id)) => Fact::Changed(id, Alteration::Frozen(is)),
         (Step::Close(_, is), Record::Changed(id)) => Fact::Changed(id, Alteration::Closed(is)),

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_ledger::{AccountId, BUCKETS, BucketId, KeyedRequest, Requests, Step};
+use kedge_ledger::{AccountId, BUCKETS, BucketId, Currency, KeyedRequest, Requests, Step};
 
 use crate::{AccountSettings, Chain};
 
@@ -19,7 +19,7 @@ pub(super) struct Dealer {
 /// Where the next searches begin.
 struct Cursors {
     empty: u32,
-    ended: u32,
+    ended: BTreeMap<Currency, u32>,
 }
 
 impl Dealer {
@@ -60,17 +60,19 @@ impl Dealer {
             return None;
         }
         let first = settings.first_dealt.saturating_sub(bucket.get()).div_ceil(BUCKETS as u64);
-        let start = Cursors { empty: first.try_into().ok()?, ended: 0 };
+        let start = Cursors { empty: first.try_into().ok()?, ended: BTreeMap::new() };
         let cursors = self.cursors.entry(bucket).or_insert(start);
-        if matches!(step, Step::Hold { .. }) {
+        if let Step::Hold { leg, .. } = step {
             if chain.index().live_holds() >= settings.live_holds {
                 return None;
             }
+            // An account keeps its currency, because readers take that for its past balances too.
+            let cursor = cursors.ended.get(&leg.currency).copied().unwrap_or_default();
             // The search goes round, so it meets a dealt slot only once it has dealt all the others.
-            let ended = chain.index().ended_hold(bucket, cursors.ended);
+            let ended = chain.index().ended_hold(bucket, leg.currency, cursor);
             let ended = ended.and_then(|slot| bucket.account(slot).ok());
             if let Some(account) = ended.filter(|it| !self.dealt.contains(it)) {
-                cursors.ended = account.slot().saturating_add(1);
+                cursors.ended.insert(leg.currency, account.slot().saturating_add(1));
                 return Some(account);
             }
         }

@@ -189,7 +189,7 @@ fn reason(rejection: Rejection) -> String {
 
 fn record_name(record: &Record) -> &'static str {
     match record {
-        Record::Opened(_) => "opened",
+        Record::Opened(_) | Record::OpenedIn(..) => "opened",
         Record::Cancelled(_) => "cancelled",
         Record::Declined(..) => "declined",
         Record::Paid(_) => "paid",

@@ -87,7 +87,9 @@ impl Logs {
 
     pub(super) fn check_durable(&self, shard: ShardId, record: &Record) -> Check {
         let item = match *record {
-            Record::Opened(opening) => Item::Opening(opening.account),
+            Record::Opened(opening) | Record::OpenedIn(opening, _) => {
+                Item::Opening(opening.account)
+            }
             Record::Cancelled(id) => Item::Order(id),
             Record::Declined(it, _) | Record::Paid(it) | Record::Sent(it, _) => {
                 let leg = Item::Leg(it.payer, it.reference.0);

@@ -258,7 +258,7 @@ fn timelines(past: &Past, shard: ShardId) -> BTreeMap<AccountId, Vec<(Instant, A
 
 fn path(record: &Record) -> Path {
     match record {
-        Record::Opened(_) => Path::RecordsOpened,
+        Record::Opened(_) | Record::OpenedIn(..) => Path::RecordsOpened,
         Record::Cancelled(_) => Path::RecordsCancelled,
         Record::Declined(_, Decline::InsufficientFunds) => Path::RecordsNoFunds,
         Record::Declined(_, Decline::NoSuchPayee) => Path::RecordsNoPayee,

@@ -142,7 +142,7 @@ impl Judge<'_> {
         let start = end - usize::from(count);
         let making = |at: Instant| {
             let payer = match self.shard.feed[at].record {
-                Record::Opened(opening) => {
+                Record::Opened(opening) | Record::OpenedIn(opening, _) => {
                     return Some(OrderId { payer: opening.account, nonce: Nonce(0) });
                 }
                 Record::Paid(transfer) => transfer.payee,

@@ -2,7 +2,7 @@
 
 use std::ops::{ControlFlow, Range};
 
-use kedge_ledger::{AccountId, Epoch, Height, Place, Record, Standing};
+use kedge_ledger::{AccountId, Epoch, Height, Place, Standing};
 use kedge_service::{Cursor, Line, MAX_PAGE, Page, Refusal, Selection};
 use kedge_store::runs::Direction;
 
@@ -156,7 +156,7 @@ impl Past<'_> {
         let is_first_home =
             window.cursor.epoch == Epoch(0) || window.since > start_of(stay.start.max(Height(1)));
         let (next, more) = match (oldest, obstacle) {
-            (Some(it), _) if matches!(it.record, Record::Opened(_)) => (Cursor::default(), false),
+            (Some(it), _) if it.record.opening().is_some() => (Cursor::default(), false),
             (Some(it), _) if is_full || obstacle.is_some() => (window.at(it.place), true),
             (_, Some(refusal)) => return Err(refusal),
             (_, None) if is_first_home => (window.at(window.since), false),
@@ -245,7 +245,7 @@ impl Records<'_> {
 }
 
 fn is_opening(line: &Line) -> bool {
-    matches!(line.recorded.record, Record::Opened(_))
+    line.recorded.record.opening().is_some()
 }
 
 fn start_of(height: Height) -> Place {

@@ -19,7 +19,10 @@ impl<A: PriorState> Execution<'_, A> {
     pub(super) fn create(&mut self, opening: Opening, terms: Terms) {
         let account = Account { terms, ..Account::new(opening.owner, Amount::ZERO) };
         self.slot(opening.account).set(Some(account));
-        self.block.records.push(Record::Opened(opening));
+        self.block.records.push(match terms.currency {
+            Currency::FIRST => Record::Opened(opening),
+            other => Record::OpenedIn(opening, other),
+        });
     }
 
     pub(super) fn appoint(&mut self, appointment: &Appointment) -> Result<(), Void> {
