@@ -18,6 +18,7 @@ RULES = {
     "delivery": ("P5", "B8 D6"),
     "arrives": ("P10", "B1 B8 B15 D21"),
     "decline": ("decline", "D5 D6"),
+    "currency": ("P4", "B48"),
 }
 
 
@@ -139,6 +140,16 @@ class Books:
     def lives_here(self, account, record):
         return self.homes[account % BUCKETS][0] == record["shard"]
 
+    def is_next(self, sequence, due):
+        return sequence == due
+
+    def takes(self, account, _record):
+        return account in self.histories
+
+    def counts(self, _account):
+        """Whether its balance is part of its bucket's total."""
+        return True
+
     def change(self, fact, account, amount=0, nonces=0):
         record, history = fact.record, self.histories.get(account)
         is_here = history and self.lives_here(account, record)
@@ -158,22 +169,22 @@ class Books:
 
     def send(self, fact, fields, amount, is_return=False):
         source, destination, sequence = name = ticket(fields)
-        is_next = source == fact.record["shard"] and sequence == self.given[source, destination]
+        is_next = source == fact.record["shard"] and self.is_next(sequence, self.given[source, destination])
         self.require(is_next, "once", "a receipt is not the next in its channel", fact.record)
-        self.given[source, destination] += 1
+        self.given[source, destination] = sequence + 1
         self.receipts[name] = Receipt(fact, amount, is_return)
 
     def arrive(self, fact, *same):
         record = fact.record
         source, destination, sequence = name = ticket(record["ticket"])
         receipt = self.receipts[name]
-        is_next = destination == record["shard"] and sequence == self.taken[source, destination]
+        is_next = destination == record["shard"] and self.is_next(sequence, self.taken[source, destination])
         self.require(is_next, "once", "a receipt was repeated or skipped", record)
         is_same = all(record[it] == receipt.sent.record.get(it) for it in same)
         self.require(is_same, "unchanged", "a receipt changed on its way", record)
         is_later = receipt.sent.height < fact.height
         self.require(is_later, "final first", "credited before final", record)
-        self.taken[source, destination] += 1
+        self.taken[source, destination] = sequence + 1
         receipt.arrived = fact
         return receipt
 
@@ -219,7 +230,7 @@ class Books:
         owed = order["payer" if receipt.is_return else "payee"]
         if not self.lives_here(owed, record):
             due = "forwarded"
-        elif owed in self.histories:
+        elif self.takes(owed, record):
             due = "credited"
         else:
             due = "refunded" if self.lives_here(order["payer"], record) else "returned"
@@ -236,7 +247,7 @@ class Books:
 
     def handed_over(self, fact, record):
         bucket = record["bucket"]
-        total = sum(self.histories[it][-1].balance for it in self.residents[bucket])
+        total = sum(self.histories[it][-1].balance for it in self.residents[bucket] if self.counts(it))
         is_right = self.homes[bucket] == (record["shard"], record["epoch"] - 1)
         is_right = is_right and total == int(record["total"])
         self.require(is_right, "hand-over", "a false hand-over", record)

@@ -11,6 +11,7 @@ import time
 import traceback
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -24,11 +25,18 @@ from .attempts import by_key
 from .callers import Callers
 from .case import Case
 from .judge import judge
-from .stories import STORIES, Storm
+from .market import falsify as market_lies
+from .market.imports import imports
+from .market.judge import judge as judge_market
+from .market.readers import Readers
+from .market.traders import Traders
+from .stories import STORIES as FAULTS
+from .stories import Storm
 from .tellers import Tellers
 from .upgrade import Upgrade
 
 SHARDS = 2
+STORIES = FAULTS | {"imports": imports}
 QUICK = ["tokens", "moves", "faults", "faults", "lost_indexes", "faults", "blackout"]
 WHOLE = [name for it in list(STORIES)[1:] for name in ("faults", "faults", it)] + QUICK
 
@@ -42,9 +50,14 @@ def exercise(ledger: Ledger, flags: argparse.Namespace) -> None:
     if flags.upgrade_from:
         upgrade = Upgrade(storm, flags.kedge)
         upgrade.use_old_ledger(callers)
-        stories.insert(0, ("upgrade", upgrade))
+        upgrade.run_under(callers)
     tellers.open()
-    roles = [*callers.roles(), lambda: callers.repeat(accountant.read_something, 0.1)]
+    traders = Traders(api, tellers)
+    traders.open()
+    readers, storm.traders = Readers(traders), list(traders.numbers.values())
+    paced = [(accountant.read_something, 0.1), (readers.audit, 2)]
+    paced += [(it, 0.2) for it in [*traders.steps(), *readers.steps()]]
+    roles = [*callers.roles(), *(partial(callers.repeat, *it) for it in paced)]
     with ThreadPoolExecutor(len(roles)) as threads:
         running = [threads.submit(it) for it in roles]
         try:
@@ -62,7 +75,10 @@ def exercise(ledger: Ledger, flags: argparse.Namespace) -> None:
         for role in running:
             role.result()
     callers.settle()
+    traders.settle()
+    readers.await_rest()
     accountant.close_books(SHARDS)
+    readers.close(accountant)
     tellers.processes.close()
     for log in [*ledger.folder.glob("logs/*"), *tellers.folder.glob("logs/*")]:
         panics = [it for it in log.read_text(errors="replace").splitlines() if "panicked" in it]
@@ -74,6 +90,11 @@ def run(flags: argparse.Namespace) -> None:
     ledger: Any = kind(flags.upgrade_from or flags.kedge, flags.dir / "ledger")
     # Small index files, so that keys are soon on the disk and their files are merged.
     ledger.settings["store"] = {"index_memtable_bytes": 65536}
+    if not flags.upgrade_from:
+        # All but the last seconds of history is left to the object store.
+        (store := flags.dir / "objects").mkdir()
+        ledger.settings["store"]["archive_segment_heights"] = 16
+        ledger.settings["objects"] = {"url": f'"{store}"', "local_blocks": 32, "sync_ms": 500}
     try:
         ledger.open(SHARDS)
         exercise(ledger, flags)
@@ -88,6 +109,12 @@ def print_counts(case: Case) -> None:
     )
     print("stories:", *(it["name"] for it in case.calls["story"]))
     print(f"{len(keys)} keys, {answers.total()} attempts:", dict(answers.most_common()))
+    deals = {it["key"]: it["deal"]["kind"] for it in case.calls["deal"]}
+    print("deals:", dict(Counter(deals.values())))
+    print(
+        "events:",
+        dict(Counter(it["type"] for all in case.calls["all events"] for it in all["events"])),
+    )
     print("books:", dict(Counter(it["kind"] for f in case.calls["feed"] for it in f["records"])))
 
 
@@ -95,13 +122,22 @@ def pronounce(flags: argparse.Namespace) -> int:
     """1 if a promise is broken, 2 if the run or the judge was at fault, and otherwise 0."""
     gc.set_threshold(10**6)  # A record is millions of small objects.
     lines = load(flags.dir)
-    case = judge([json.loads(it) for it in lines])
+    entries = [json.loads(it) for it in lines]
+    case, market = judge(entries), judge_market(entries)
     print_counts(case)
+    case.checks += market.checks
+    for promise, breaches in market.broken.items():
+        case.broken[promise] += breaches
     print_breaches(case.broken)
     print_promises(case.checks, case.broken, only_checked=True)
     if case.broken:
         return 1
-    return 0 if case.calls["closed"] and falsify.all_are_caught(lines, flags.quick) else 2
+    if not case.calls["all events"]:
+        return 2
+    caught = partial(falsify.all_are_caught, lines, may_be_short=flags.quick)
+    are_keyed_caught = caught(falsify.Forgery, judge, falsify.LIES)
+    are_market_caught = caught(market_lies.Forgery, judge_market, market_lies.LIES)
+    return 0 if are_keyed_caught and are_market_caught else 2
 
 
 def main() -> int:

@@ -7,7 +7,7 @@ from urllib.parse import urlencode
 
 from ..api import Api, until
 from .callers import moment
-from .cast import ACCOUNTS
+from .cast import ACCOUNTS, MARKET_FUNDS
 from .tellers import Json
 
 
@@ -54,7 +54,9 @@ class Accountant:
 
         def is_at_rest() -> bool:
             standings = self.api.read(None, "/balances", {"accounts": [0, *ACCOUNTS]})["standings"]
-            return sum(int(it["balance"]) for it in standings) == int(ledger["supply"])
+            return sum(int(it["balance"]) for it in standings) + MARKET_FUNDS == int(
+                ledger["supply"]
+            )
 
         until(is_at_rest, "all money to arrive and be final")
         for shard in range(ledger["shards"]):
@@ -65,12 +67,12 @@ class Accountant:
             self.api.record.write("feed", shard=shard, records=feeds[0])
         self.api.record.write("closed", supply=int(ledger["supply"]), first_shards=first_shards)
 
-    def final_feed(self, shard: int, node: str) -> list[Json]:
+    def final_feed(self, shard: int, node: str | None, query: str = "") -> list[Json]:
         """Nothing, until all of it is final."""
         records: list[Json] = []
         page: Json = {"next": "0.0", "more": True}
         while page["more"]:
-            path = f"/shards/{shard}/feed?from={page['next']}&limit=4096"
+            path = f"/shards/{shard}/feed?from={page['next']}&limit=4096{query}"
             page = self.api.read(None, path, node=node)
             records += page["records"]
         return records if all(it.get("anchored_height") for it in records) else []

@@ -10,6 +10,12 @@ from ..books import RULES, Books, Fact, Step
 from .tellers import Json
 
 
+class PlainBooks(Books):
+    def is_next(self, sequence: int, due: int) -> bool:
+        """Other currencies share the channels. The market's books have those, and allow no gap."""
+        return sequence >= due
+
+
 class Case:
     def __init__(self, entries: list[Json]) -> None:
         self.entries = entries
@@ -38,7 +44,7 @@ class Case:
         def require(holds: object, rule: str, what: str, got: Any) -> bool:
             return self.need(RULES[rule][1], holds, what, got)
 
-        self.books = Books(feeds, closed["supply"], closed["first_shards"], require)
+        self.books = PlainBooks(feeds, closed["supply"], closed["first_shards"], require)
         #: The debits that have each reference.
         self.debits: defaultdict[str, list[Fact]] = defaultdict(list)
         for feed in self.books.feeds.values():

@@ -13,5 +13,7 @@ SHOPS = [130, 131]
 STRANGERS = [1_000_000, 1_000_001]
 
 FUNDS = dict.fromkeys([*RICH, MIXED], 10**9) | dict.fromkeys(POOR, 2000)
+#: What the market gets of each currency. None of it comes to the accounts above.
+MARKET_FUNDS = 10**9
 PAYERS = list(FUNDS)
 ACCOUNTS = [*PAYERS, *SHOPS]

@@ -2,22 +2,41 @@
 
 import json
 from collections.abc import Callable, Iterator
+from functools import partial
+from multiprocessing import get_context
+from typing import TypeVar
 
 from .attempts import Attempt, by_key, legs_of
 from .callers import moment
-from .judge import judge
+from .case import Case
 from .tellers import Json
 
+PROCESSES = 4
+Judge = Callable[[list[Json]], Case]
 
-class Forgery:
+
+class Copy:
     """A copy of a record. A lie that finds nothing to change raises StopIteration."""
+
+    #: The large calls that its judge does not read.
+    UNREAD: tuple[str, ...] = ()
 
     def __init__(self, lines: list[str]) -> None:
         self.entries: list[Json] = [json.loads(it) for it in lines]
-        self.keys = list(by_key(self.entries).values())
 
     def calls(self, name: str) -> Iterator[Json]:
         return (it for it in self.entries if it["call"] == name)
+
+
+T = TypeVar("T", bound=Copy)
+
+
+class Forgery(Copy):
+    UNREAD = ("deal", "cancel deal", "whole feed", "all events", "read events")
+
+    def __init__(self, lines: list[str]) -> None:
+        super().__init__(lines)
+        self.keys = list(by_key(self.entries).values())
 
     def key(
         self, status: str = "credited", is_fit: Callable[[Json], object] = bool
@@ -183,18 +202,34 @@ LIES: dict[Callable[[Forgery], None], str] = {
 }
 
 
-def all_are_caught(lines: list[str], may_be_short: bool) -> bool:
+def is_caught(
+    lines: list[str], kind: type[T], judge: Judge, lie: Callable[[T], None], promise: str
+) -> bool | None:
+    """None if the lie cannot be told."""
+    forgery = kind(lines)
+    try:
+        lie(forgery)
+    except StopIteration:
+        return None
+    return promise in judge(forgery.entries).broken
+
+
+def all_are_caught(
+    lines: list[str],
+    kind: type[T],
+    judge: Judge,
+    lies: dict[Callable[[T], None], str],
+    may_be_short: bool,
+) -> bool:
     """A short record may have nothing that some lie could change."""
-    missed, untold = [], []
-    for lie, promise in LIES.items():
-        forgery = Forgery(lines)
-        try:
-            lie(forgery)
-        except StopIteration:
-            untold.append(lie.__name__)
-            continue
-        if promise not in judge(forgery.entries).broken:
-            missed.append(lie.__name__)
-    caught = len(LIES) - len(missed) - len(untold)
-    print(f"lies: {caught} caught, missed {missed}, not told {untold}")
+    unread = tuple(f'{{"call":"{it}"' for it in kind.UNREAD)
+    lines = [it for it in lines if not it.startswith(unread)]
+    with get_context("fork").Pool(PROCESSES) as pool:
+        work = partial(is_caught, lines, kind, judge)
+        results = pool.starmap(work, lies.items(), len(lies) // PROCESSES + 1)
+    missed, untold = (
+        [lie.__name__ for lie, it in zip(lies, results, strict=True) if it is wanted]
+        for wanted in (False, None)
+    )
+    print(f"lies: {results.count(True)} caught, missed {missed}, not told {untold}")
     return not missed and (may_be_short or not untold)

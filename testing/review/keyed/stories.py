@@ -1,6 +1,7 @@
 """What happens to the nodes and the tellers while the callers pay."""
 
 import random
+import shutil
 import signal
 import threading
 import time
@@ -24,15 +25,18 @@ class Storm(Faults):
         Faults.__init__(self, tellers.ledger, api)
         self.tellers = tellers
         self.deck.remove(self.liars)
+        #: The market's accounts, whose buckets move too.
+        self.traders: list[int] = []
 
     def operate(self, shards: int, over: threading.Event) -> None:
         def move(account: int) -> None:
             to = (self.home(account) + random.randrange(1, shards)) % shards
             self.ledger.cli("move", account, "--to", to, "--timeout", 2)
 
-        with ThreadPoolExecutor(4) as threads:
+        with ThreadPoolExecutor(6) as threads:
             while not over.wait(random.uniform(0, 0.4)):
-                list(threads.map(move, random.sample([*ACCOUNTS, *STRANGERS], 4)))
+                accounts = random.sample([*ACCOUNTS, *STRANGERS], 4)
+                list(threads.map(move, accounts + random.sample(self.traders, 2)))
 
     def herd(self, _shards: int, over: threading.Event) -> None:
         """There is no large bucket here, so this operator's thread hurts the tellers."""
@@ -125,6 +129,23 @@ def rot(storm: Storm) -> None:
     storm.kill(victims)
 
 
+def store_down(storm: Storm) -> None:
+    """The object store is gone for a while, and a member meanwhile loses its disk."""
+    store = storm.ledger.folder.with_name("objects")
+    if not store.exists():
+        return
+    away = store.rename(store.with_name("objects-away"))
+    with storm.operating():
+        storm.see_progress(0)
+        node = random.choice(storm.ledger.members(1))
+        storm.ledger.stop(node)
+        shutil.rmtree(storm.ledger.data(node))
+        storm.start(node)
+        a_while()
+        storm.see_progress(1)
+    away.rename(store)
+
+
 def growth(storm: Storm) -> None:
     """A shard is added, and gets its share of the buckets."""
     storm.ledger.grow(len(storm.ledger.status()))
@@ -132,7 +153,7 @@ def growth(storm: Storm) -> None:
     storm.ledger.insist("rebalance")
 
 
-OUTAGES = [blackout, old_home_down, main_down]
+OUTAGES = [blackout, old_home_down, main_down, store_down]
 BAD_DISKS = [lost_indexes, rot, full_disks]
 STORIES: dict[str, Callable[[Storm], None]] = {
     it.__name__: it for it in [faults, tokens, moves, *OUTAGES, *BAD_DISKS, growth]

@@ -94,7 +94,7 @@ class Tellers:
         """One attempt. If it was not even sent, its entry has `sent` false."""
         teller, connections = teller or random.choice(NAMES), vars(self.connections)
         headers = {"authorization": f"Bearer {token or self.token}".encode()}
-        if path == "/v1/transfers":
+        if path == "/v1/transfers" or call == "deal":
             headers["idempotency-key"] = about["key"].encode()
         began, sent, code, reply = time.monotonic(), False, None, None
         connection = connections.pop(teller, None) or http.client.HTTPSConnection(

@@ -1,9 +1,10 @@
-"""A ledger that the last release has used is upgraded in place, while keyed callers retry."""
+"""A ledger that the last release has used is upgraded in place, while a wallet retries."""
 
 import random
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .callers import Callers
@@ -32,7 +33,20 @@ class Upgrade:
             holds = "upgrade the nodes first" in said
             self.storm.record.expect(holds, "D100", "a new command is not told to wait", said)
 
-    def __call__(self, storm: Storm) -> None:
+    def run_under(self, callers: Callers) -> None:
+        """Tellers cannot be set up until the nodes are new, so only the wallet pays meanwhile."""
+        with ThreadPoolExecutor(1) as thread:
+            paying = thread.submit(callers.repeat, callers.wallet, 0.03)
+            try:
+                self.run(self.storm)
+            finally:
+                callers.over.set()
+            paying.result()
+        callers.over.clear()
+        self.storm.ledger.insist("upgrade")
+        self.storm.record.write("story", name="upgrade")
+
+    def run(self, storm: Storm) -> None:
         ledger, expect = storm.ledger, storm.record.expect
         nodes = random.sample(list(ledger.argv), len(ledger.argv))
         for node in nodes:

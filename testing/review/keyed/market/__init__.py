@@ -1,0 +1,1 @@
+"""Names, currencies, holds, refunds, controls and events, beside the keyed callers."""
