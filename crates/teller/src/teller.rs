@@ -342,7 +342,10 @@ impl Teller {
         let Some(item) = self.calls.get(id) else { return };
         let obstacle = self.shards.get(&item.shard).and_then(|view| view.obstacle);
         let end = match &item.used {
-            // A leg whose shard has not answered is in flight, as far as anybody can tell.
+            // A leg whose shard has not answered may have been credited, and a read must show that.
+            Some(_) if item.asking > 0 && !item.work.is_write() => {
+                End::Failed(Failure::Unavailable(obstacle))
+            }
             Some(used) if used.is_whole && item.has_reached() => End::Reached,
             Some(used) if used.is_whole => End::Unfinished,
             Some(_) if item.work.is_write() => End::Failed(Failure::Unknown),

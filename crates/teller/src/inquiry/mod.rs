@@ -23,8 +23,8 @@ use crate::{
 
 /// The least time between two questions about a silent shard's buckets.
 const MAP_INTERVAL: Duration = Duration::from_millis(500);
-/// A leg is called in flight once its payee's shard has been silent about it for this long, or has
-/// failed so many times in a row, which takes about as long.
+/// A write goes on without news of a leg once its payee's shard has been silent about it for this long,
+/// or has failed so many times in a row, which takes about as long. A read never does.
 const ARRIVAL_PATIENCE: (Duration, u8) = (Duration::from_secs(1), 16);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -219,8 +219,10 @@ impl Teller {
         let Inquiry { shard, topic, entries, began, .. } = self.close_inquiry(id);
         let is_silent = self.now >= began + ARRIVAL_PATIENCE.0;
         for entry in entries {
-            let retries = self.calls.get(entry.item).map_or(0, |item| item.retries);
-            if topic == Topic::Arrivals && (is_silent || retries >= ARRIVAL_PATIENCE.1) {
+            let is_overdue = self.calls.get(entry.item).is_some_and(|item| {
+                item.work.is_write() && (is_silent || item.retries >= ARRIVAL_PATIENCE.1)
+            });
+            if topic == Topic::Arrivals && is_overdue {
                 self.handle_arrival(entry, Arrival::Pending);
             } else {
                 self.retry(topic, entry);

@@ -149,10 +149,15 @@ async fn set_limit(
     let Some(source) = lender.filter(|&lender| lender != id.scope) else {
         return desk.write_or_replay((id, digest), Err(Failure::NoLender.into())).await;
     };
-    let borrower = desk.account(id.scope).await?.account;
+    let [borrower, funds] = desk.accounts([id.scope, source].map(Into::into)).await?;
+    let borrower = borrower.ok_or(Failure::NoSuchAccount(id.scope))?.account;
+    let funds = funds.map(|it| it.account).filter(|it| !it.terms.is_frozen);
+    let spare = funds.map(|it| it.balance.saturating_sub(it.terms.role.overdue()));
     let till = Till { source, is_for_credit: true };
     let errand = Errand { id, digest, till, currency: borrower.terms.currency };
     let need = match desk.custodian() {
+        // A racing change may first take back what is lent, so bring the whole limit if it is there.
+        Ok(custodian) if borrower.obeys(custodian) && spare >= Some(amount) => Ok(amount),
         Ok(custodian) if borrower.obeys(custodian) => {
             Ok(amount.saturating_sub(borrower.terms.role.lent()))
         }

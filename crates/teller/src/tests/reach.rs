@@ -62,13 +62,13 @@ fn a_follower_relays_to_a_leader_that_is_out_of_reach_until_it_is_back() {
 }
 
 #[test]
-fn a_retry_or_a_status_check_is_told_in_flight_while_the_payees_shard_is_down() {
+fn a_retry_is_told_of_its_debit_and_a_status_check_is_refused_while_the_payees_shard_is_down() {
     let task = pay(2, 1, 1, 5);
     let used = KeyStatus::Used(row_of(task.0.request().unwrap()));
     for reaction in [None, Some(Refusal::NoMajority)] {
         let mut rig = Rig::new();
-        let tasks = [task.clone(), Task::read_key(key_of(&task), false)];
-        let call = rig.call(tasks, WaitFor::Acknowledged);
+        let call = rig.call([task.clone()], WaitFor::Acknowledged);
+        let check = rig.call([Task::read_key(key_of(&task), false)], WaitFor::Acknowledged);
         let read = |node, request: &Request| match node {
             NodeId::Shard(at, _) if at == shard(1) => reaction.map(Err),
             _ => member(node, request, 5, used),
@@ -78,6 +78,8 @@ fn a_retry_or_a_status_check_is_told_in_flight_while_the_payees_shard_is_down() 
             let Answer::Transfer(transfer) = answer else { panic!("{answer:?}") };
             assert_eq!(transfer.legs[..], [LegStatus::InFlight]);
         }
+        rig.run(2000, read, execute);
+        assert!(matches!(rig.outcome(check), Err(Failure::Unavailable(_))));
     }
 }
 
