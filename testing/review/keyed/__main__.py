@@ -10,6 +10,7 @@ import tempfile
 import time
 import traceback
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -55,9 +56,13 @@ def exercise(ledger: Ledger, flags: argparse.Namespace) -> None:
     traders = Traders(api, tellers)
     traders.open()
     readers, storm.traders = Readers(traders), list(traders.numbers.values())
-    paced = [(accountant.read_something, 0.1), (readers.audit, 2)]
+    paced: list[tuple[Callable[[], object], float]] = [
+        (accountant.read_something, 0.1),
+        (readers.audit, 2),
+    ]
     paced += [(it, 0.2) for it in [*traders.steps(), *readers.steps()]]
-    roles = [*callers.roles(), *(partial(callers.repeat, *it) for it in paced)]
+    roles = callers.roles()
+    roles += [partial(callers.repeat, *it) for it in paced]
     with ThreadPoolExecutor(len(roles)) as threads:
         running = [threads.submit(it) for it in roles]
         try:

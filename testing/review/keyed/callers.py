@@ -87,7 +87,7 @@ class Callers:
         paced = [(it, 0.03) for it in [*steps, self.wallet]] + [(self.payroll, 0.4)]
         return [*(partial(self.repeat, *it) for it in paced), self.bookkeeper]
 
-    def repeat(self, step: Callable[[], None], pause_s: float) -> None:
+    def repeat(self, step: Callable[[], object], pause_s: float) -> None:
         while not self.over.wait(random.uniform(0, 2 * pause_s)):
             step()
 

@@ -14,10 +14,10 @@ class WholeBooks(Books):
         #: A feed does not say when these were closed, so the events judge their returns.
         self.closable = closable
         self.currencies: defaultdict[int, int] = defaultdict(int)
-        super().__init__(*rest)
+        Books.__init__(self, *rest)
 
     def opened(self, fact: Fact, record: Json) -> None:
-        super().opened(fact, record)
+        Books.opened(self, fact, record)
         self.currencies[record["account"]] = record.get("currency", 0)
 
     def issued(self, fact: Fact, record: Json) -> None:
@@ -34,7 +34,7 @@ class WholeBooks(Books):
         if amount:
             is_own = self.currencies[account] == fact.record.get("currency", 0)
             self.require(is_own, "currency", f"account {account} has another currency", fact.record)
-        super().change(fact, account, amount, nonces)
+        Books.change(self, fact, account, amount, nonces)
 
     def takes(self, account: int, record: Json) -> bool:
         if account in self.closable:
@@ -49,7 +49,9 @@ class WholeBooks(Books):
         total = 0
         for it in self.in_flight(height):
             if (record := it.sent.record)["kind"] == "handed_over":
-                own = (x for x in self.residents[record["bucket"]] if self.currencies[x] == currency)
+                own = (
+                    x for x in self.residents[record["bucket"]] if self.currencies[x] == currency
+                )
                 total += sum(step.balance for x in own if (step := self.at(x, height)))
             elif record.get("currency", 0) == currency:
                 total += it.amount

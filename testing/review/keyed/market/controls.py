@@ -25,9 +25,9 @@ def check_names(case: Market) -> None:
         if not is_transient(it["code"]):
             calls[it["body"]["name"]].append(it)
     openings = defaultdict(list)
-    for it in case.happenings:
-        if it.type == "account.opened":
-            openings[it.data.get("metadata", {}).get("name")].append(it.data)
+    for event in case.happenings:
+        if event.type == "account.opened":
+            openings[event.data.get("metadata", {}).get("name")].append(event.data)
     for name, entries in calls.items():
         if case.need("B46", len(openings[name]) == 1, "a name has not one account", name):
             account, code = (openings[name][0][it] for it in ("account", "currency"))

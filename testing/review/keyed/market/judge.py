@@ -102,8 +102,8 @@ class Deal:
         if self.kind == "update":
             field, value = next(iter(self.content.items()))
             due = [f"account.{UPDATES[field][bool(value)]}"] * self.is_done
-            got = [it.type for it in self.events if it.type.startswith("account.")]
-            self.need(ids, got == due, what)
+            made = [it.type for it in self.events if it.type.startswith("account.")]
+            self.need(ids, made == due, what)
             return
         told = [it["reply"] for it in self.told if it["reply"].get("legs") is not None]
         legs = self.legs if self.is_done and (self.kind != "sweep" or told[-1]["legs"]) else []
@@ -150,10 +150,10 @@ def check_holds(case: Market, deals: list[Deal]) -> None:
         due = [released.deal] if released.deal else []
         holds = [it.asked["key"] for it in winners] == due
         case.need("B50", holds, "a hold was not ended by the one key that was told so", life)
-        for it in winners:
-            it.need("B50", it.amount <= amount, "more was captured than held")
-            if it.kind == "capture":
-                it.need("D114", seconds(released.time) <= expiry, "captured after its time")
+        for deal in winners:
+            deal.need("B50", deal.amount <= amount, "more was captured than held")
+            if deal.kind == "capture":
+                deal.need("D114", seconds(released.time) <= expiry, "captured after its time")
         if not winners:
             case.need("D114", seconds(released.time) >= expiry, "it expired too soon", life)
         for deal in ends[hold]:
@@ -161,11 +161,12 @@ def check_holds(case: Market, deals: list[Deal]) -> None:
                 deal.need("B50", int(deal.content["amount"]) > amount, "it fits the hold", entry)
             if deal.verdict == "no_such_hold" and deal.events:
                 deal.need("B50", deal.events[0].index > released.index, "the hold had not ended")
-        status = {"capture": "captured", "release": "released"}[winners[0].kind] if winners else 0
-        finals[hold] = status or "expired", winners[0].told[0]["ended"] if winners else inf
+        finals[hold] = "expired", inf
+        for deal in winners:
+            finals[hold] = f"{deal.kind}d", deal.told[0]["ended"]
     for entry in case.calls["hold"]:
         if not is_transient(entry["code"]):
-            status, known = finals.get(entry["hold"], (None, inf))
+            status, known = finals.get(entry["hold"], ("none", inf))
             allowed = [status] if known < entry["began"] else [status, "held"]
             holds = entry["reply"]["status"] in allowed
             case.need("B50 D99", holds, "a hold's status is false", (entry, status), entry["ended"])

@@ -36,7 +36,7 @@ class Readers:
         low, high = RANGES.get(reader, RANGES["all"])
         query = f"from={self.cursors[reader]}&limit={random.choice([7, 300, 3000])}"
         entry = self.traders.call(None, "GET", f"/v1/events?{query}&buckets={low}-{high}")
-        reply = entry["reply"] if entry["code"] == 200 else {"events": [], "more": True}
+        reply: Json = entry["reply"] if entry["code"] == 200 else {"events": [], "more": True}
         if events := reply["events"]:
             self.cursors[reader] = random.choice([reply["next"], events[-1]["id"]])
         about = {"began": entry["began"], "code": entry["code"], "more": reply["more"]}

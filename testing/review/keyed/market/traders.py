@@ -213,7 +213,7 @@ class Traders:
         self.api.pay(CUSTODIAN, orders[:1], call="old owner")
 
         def attempt() -> bool:
-            return is_decided(states(self.api.pay(heir, orders[1:], call="new owner")))
+            return bool(is_decided(states(self.api.pay(heir, orders[1:], call="new owner"))))
 
         until(attempt, "a new owner's payment")
 
