@@ -3,6 +3,7 @@
 use std::borrow::Borrow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_locality::Room;
 use kedge_merkle::{Hash, Leaf, Leaves, Tag};
 
 /// Bytes that are not the one encoding of any value.
@@ -87,10 +88,9 @@ pub trait Format: BorshSerialize + BorshDeserialize {
 fn with_encoding<T: Format, R>(value: &T, then: impl FnOnce(&[u8]) -> R) -> R {
     const SHORT_BYTES: usize = 128;
     let mut short = [0; SHORT_BYTES];
-    let mut room = &mut short[..];
-    match (T::VERSION, value).serialize(&mut room).map(|()| SHORT_BYTES - room.len()) {
-        Ok(length) => then(&short[..length]),
-        Err(_) => {
+    match Room::fill(&mut short, |room| (T::VERSION, value).serialize(room)) {
+        Some(length) => then(&short[..length]),
+        None => {
             let length = encoded_length(&(T::VERSION, value)) as usize;
             then(&write(Vec::with_capacity(length), value))
         }
@@ -103,17 +103,22 @@ pub(crate) fn write<W: std::io::Write, T: Format>(mut buffer: W, value: &T) -> W
     buffer
 }
 
-/// Writes `fields`, which take exactly `BYTES`, at once. A writer checks its room at every write,
-/// which for a transfer or an account costs more than the copying does.
-#[inline(always)]
-pub(crate) fn write_at_once<const BYTES: usize>(
-    fields: impl BorshSerialize,
-    writer: &mut impl std::io::Write,
-) -> std::io::Result<()> {
-    let mut bytes = [0; BYTES];
-    fields.serialize(&mut &mut bytes[..])?;
-    writer.write_all(&bytes)
+/// Writes some fields' bytes, which are exactly so many, at once. A writer checks its room at every
+/// write, which for a transfer or an account costs more than the copying does.
+macro_rules! write_at_once {
+    ($writer:expr, $count:expr, $($field:expr),+ $(,)?) => {{
+        let mut bytes = [0; $count];
+        let mut rest = &mut bytes[..];
+        $(
+            let taken;
+            (taken, rest) = rest.split_first_chunk_mut().expect("they fit");
+            *taken = $field;
+        )+
+        debug_assert!(rest.is_empty());
+        $writer.write_all(&bytes)
+    }};
 }
+pub(crate) use write_at_once;
 
 /// How many bytes `value` takes up inside an encoding.
 pub fn encoded_length(value: &impl BorshSerialize) -> u64 {

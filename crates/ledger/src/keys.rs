@@ -105,7 +105,7 @@ impl SecretKey {
 
     /// Signs `value`, for one ledger only.
     pub fn sign<T: Format>(&self, ledger: LedgerId, value: &T) -> Signature {
-        let message = write_message(Vec::with_capacity(128), ledger, value);
+        let message = write_message(Vec::with_capacity(message_bytes(value)), ledger, value);
         Signature(to_bytes(&self.0.sign(T::NAME.as_bytes(), &message)))
     }
 }
@@ -121,6 +121,11 @@ pub(crate) fn write_name(mut bytes: Vec<u8>, name: &str) -> Vec<u8> {
     bytes.push(name.len() as u8);
     bytes.extend_from_slice(name.as_bytes());
     bytes
+}
+
+/// How much [`write_message`] appends.
+pub(crate) fn message_bytes<T: Format>(value: &T) -> usize {
+    size_of::<LedgerId>().saturating_add(format::encoded_length(&(T::VERSION, value)) as usize)
 }
 
 /// Appends the rest of the [`signing_bytes`].

@@ -17,7 +17,7 @@ use rand_chacha::ChaCha20Rng;
 use self::dalek::Equation;
 use crate::{
     Format, LedgerId, PublicKey, Signature,
-    keys::{from_bytes, write_message, write_name},
+    keys::{from_bytes, message_bytes, write_message, write_name},
 };
 
 /// A library that checks signatures. Both give the same answers.
@@ -93,6 +93,9 @@ impl SignatureBatch {
 
     /// Adds the claim that `key` signed `value`.
     pub fn add<T: Format>(&mut self, key: PublicKey, value: &T, signature: Signature) {
+        /// Room for the name, and for what follows the signing bytes.
+        const FRAME_BYTES: usize = 144;
+        self.transcript.reserve(message_bytes(value).saturating_add(FRAME_BYTES));
         let start = self.transcript.len();
         let transcript = write_name(std::mem::take(&mut self.transcript), T::NAME);
         let after_name = transcript.len();

@@ -7,8 +7,10 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod index;
+mod room;
 
 pub use index::{HashIndex, spread};
+pub use room::Room;
 
 /// So many items keep the memory busy, and what they need still fits in the first cache.
 pub const WINDOW: usize = 64;

@@ -8,6 +8,7 @@ use blake3::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
+use kedge_locality::Room;
 
 /// A 256-bit hash.
 #[derive(
@@ -204,15 +205,12 @@ impl Leaves {
 
     /// Adds the leaf that holds what `write` writes, unless that is 64 bytes or more. Tells whether it did.
     #[inline(always)]
-    pub fn push_short(&mut self, write: impl FnOnce(&mut &mut [u8]) -> io::Result<()>) -> bool {
+    pub fn push_short(&mut self, write: impl FnOnce(&mut Room) -> io::Result<()>) -> bool {
         let block = &mut self.blocks[self.waiting];
         *block = [0; 64];
         let [room @ .., count] = block;
-        let (length, mut unused) = (room.len(), &mut room[..]);
-        if write(&mut unused).is_err() {
-            return false;
-        }
-        *count = (length - unused.len()) as u8;
+        let Some(length) = Room::fill(room, write) else { return false };
+        *count = length as u8;
         self.places[self.waiting] = self.leaves.len();
         self.leaves.push(Leaf::ABSENT);
         self.waiting += 1;

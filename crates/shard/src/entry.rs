@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kedge_ledger::{
     Anchor, Certified, Channel, Checked, EditionEvidence, Evidence, Format, Genesis, Input, Parcel,
-    Piece, at_most, check_pieces, formats,
+    Piece, at_most, check_pieces, encoded_length, formats,
 };
 use kedge_wire::MAX_ITEMS;
 
@@ -50,8 +50,10 @@ impl Entry<Checked> {
 
     /// The encoding of the same entry unchecked, which is how the other members will read it.
     pub(crate) fn payload(&self) -> Bytes {
-        let bytes = borsh::to_vec(&(<Entry>::VERSION, self));
-        bytes.expect("writing to memory cannot fail").into()
+        let encoding = (<Entry>::VERSION, self);
+        let mut bytes = Vec::with_capacity(encoded_length(&encoding) as usize);
+        encoding.serialize(&mut bytes).expect("writing to memory cannot fail");
+        bytes.into()
     }
 
     /// Whether it is a piece in which checking found a flaw.

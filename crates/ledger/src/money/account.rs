@@ -31,7 +31,7 @@ impl BorshSerialize for Account {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { owner, balance, nonce, terms } = self;
         if terms.is_plain() {
-            write_at_once::<48>((owner.0, balance.0, nonce.0), writer)
+            write_at_once!(writer, 48, owner.0, balance.0.to_le_bytes(), nonce.0.to_le_bytes())
         } else {
             (owner, balance, nonce.0 | HAS_TERMS, terms).serialize(writer)
         }

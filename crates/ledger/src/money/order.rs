@@ -65,8 +65,9 @@ impl BorshSerialize for Transfer {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { payer, nonce, payee, amount, reference, currency } = self;
         let payer = payer.get() | u64::from(currency.0) << CURRENCY_SHIFT;
-        let words = (payer, nonce.0, payee.get(), amount.0, u128::from_le_bytes(reference.0));
-        write_at_once::<48>(words, writer)
+        let (payer, nonce) = (payer.to_le_bytes(), nonce.0.to_le_bytes());
+        let (payee, amount) = (payee.get().to_le_bytes(), amount.0.to_le_bytes());
+        write_at_once!(writer, 48, payer, nonce, payee, amount, reference.0)
     }
 }
 

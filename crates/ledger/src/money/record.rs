@@ -258,7 +258,8 @@ impl Record {
             | Self::Requested(_)
             | Self::Changed(_) => [None, None],
         };
-        postings.into_iter().flatten()
+        let [debit, credit] = postings;
+        debit.into_iter().chain(credit)
     }
 }
 

@@ -20,9 +20,11 @@ impl BorshSerialize for KeyedRequest {
     #[inline]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { id, second_key, digest, epoch, deadline, metadata, steps } = self;
-        let (key, digest) = (u128::from_le_bytes(id.key.0), u64::from_le_bytes(digest.0));
+        let scope = id.scope.get().to_le_bytes();
         match second_key {
-            None => write_at_once::<41>((id.scope, key, 0u8, digest, epoch), writer)?,
+            None => {
+                write_at_once!(writer, 41, scope, id.key.0, [0], digest.0, epoch.0.to_le_bytes())?
+            }
             Some(_) => (id, second_key, digest, epoch).serialize(writer)?,
         }
         deadline.serialize(writer)?;
@@ -32,8 +34,19 @@ impl BorshSerialize for KeyedRequest {
         }
         let [Step::Pay(leg)] = &steps[..] else { return steps[..].serialize(writer) };
         let Leg { payer, payee, currency, amount, reference } = leg;
-        let leg = (payer, payee, currency.0, amount, u128::from_le_bytes(reference.0));
-        write_at_once::<{ 5 + LEG_BYTES }>((1u32, PAY, leg), writer)
+        let [payer, payee, amount] = [payer.get(), payee.get(), amount.0].map(u64::to_le_bytes);
+        let (count, currency) = (1u32.to_le_bytes(), currency.0.to_le_bytes());
+        write_at_once!(
+            writer,
+            5 + LEG_BYTES,
+            count,
+            [PAY],
+            payer,
+            payee,
+            currency,
+            amount,
+            reference.0
+        )
     }
 }
 

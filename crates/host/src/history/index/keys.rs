@@ -9,7 +9,7 @@ use kedge_ledger::{
     Debit, Digest, Hash, Height, KeyUse, Leaves, Nonce, Outcome, Piece, Place, Record, ScopedKey,
     Sequence, ShardId, Tag,
 };
-use kedge_locality::WINDOW;
+use kedge_locality::{WINDOW, prefetch};
 use kedge_shard::{Adoption, AnchoredBlock};
 use kedge_store::runs::Batch;
 
@@ -72,10 +72,9 @@ pub(super) fn rows(AnchoredBlock { block, .. }: &AnchoredBlock) -> Batch {
     batch.reserve(batches.map(|it| it.screened.len()).sum(), USUAL_ROW_BYTES);
     loop {
         window.clear();
-        window.extend(all.by_ref().take(4 * WINDOW));
-        if window.is_empty() {
-            break;
-        }
+        window.extend(all.by_ref().take(WINDOW));
+        let Some((_, last)) = window.last() else { break };
+        block.records[last.place.index as usize..].chunks(2 * WINDOW).next().map(prefetch);
         for ((group, check), (_, used)) in fingerprints(window.iter().map(|it| it.0)).zip(&window) {
             batch.push(group, used.place.index, pack(&KeyRow::new(check, *used), buffer));
         }

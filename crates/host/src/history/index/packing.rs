@@ -5,6 +5,7 @@
 //! packed so, and one whose numbers each fill a word shrinks the most.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_locality::Room;
 use kedge_store::runs::MAX_VALUE_BYTES;
 
 const WORD_BYTES: usize = 8;
@@ -14,14 +15,20 @@ pub(super) const MAX_PLAIN_BYTES: usize = MAX_VALUE_BYTES / (PAIR_BYTES + 1) * P
 
 /// Packs `row` into `buffer`, and gives the part that it used.
 #[allow(clippy::arithmetic_side_effects, reason = "each number is a position in a small array")]
+#[inline]
 pub(super) fn pack<'a>(row: &impl BorshSerialize, buffer: &'a mut [u8; 256]) -> &'a [u8] {
     let mut plain = [0; MAX_PLAIN_BYTES];
-    let mut unused = &mut plain[..];
-    row.serialize(&mut unused).expect("no kind of row is longer");
-    let pairs = (MAX_PLAIN_BYTES - unused.len()).div_ceil(PAIR_BYTES);
+    let length = Room::fill(&mut plain, |room| row.serialize(room));
+    let pairs = length.expect("no kind of row is longer").div_ceil(PAIR_BYTES);
+    let mut pairs = &plain.as_chunks::<WORD_BYTES>().0.as_chunks::<2>().0[..pairs];
+    while let [earlier @ .., last] = pairs
+        && last.map(u64::from_le_bytes) == [0; 2]
+    {
+        pairs = earlier;
+    }
 
-    let (mut end, mut needed) = (0, 0);
-    for pair in &plain.as_chunks::<WORD_BYTES>().0.as_chunks::<2>().0[..pairs] {
+    let mut end = 0;
+    for pair in pairs {
         let [first, second] =
             pair.map(|word| WORD_BYTES - u64::from_le_bytes(word).leading_zeros() as usize / 8);
         let room = &mut buffer[end..][..1 + PAIR_BYTES];
@@ -29,9 +36,8 @@ pub(super) fn pack<'a>(row: &impl BorshSerialize, buffer: &'a mut [u8; 256]) -> 
         room[1..][..WORD_BYTES].copy_from_slice(&pair[0]);
         room[1 + first..][..WORD_BYTES].copy_from_slice(&pair[1]);
         end += 1 + first + second;
-        needed = if first + second > 0 { end } else { needed };
     }
-    &buffer[..needed]
+    &buffer[..end]
 }
 
 /// Reads a row back, unless the bytes are not one of this kind.
