@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Reads random balances over HTTP at one member of a fresh ledger, and prints what a read costs
-# the shard's committee in CPU time. It needs Linux and wrk.
+# the shard's committee in CPU time, without the proofs of the ledger's first blocks. It needs Linux and wrk.
 #
 #     scripts/reads.sh [CONNECTIONS...]
 set -euo pipefail
@@ -19,7 +19,8 @@ echo "request = function() return wrk.format(nil, '/v1/accounts/' .. math.random
 cpu_us() {
     "$kedge" status --cluster "$dir/ledger/cluster.toml" --json | python3 -c '
 import json, sys
-print(sum(it["status"]["counters"]["process_cpu_us"] for it in json.load(sys.stdin)["shards"][0]["members"]))'
+counters = [it["status"]["counters"] for it in json.load(sys.stdin)["shards"][0]["members"]]
+print(sum(it["process_cpu_us"] - it["proof_cpu_us"] for it in counters))'
 }
 for connections in "$@"; do
     before=$(cpu_us)
