@@ -10,7 +10,7 @@ use std::{
 
 use kedge_client::Client;
 use kedge_ledger::{AccountId, BucketMap, Nonce, OrderId};
-use kedge_service::Cursor;
+use kedge_service::Selection;
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
@@ -21,7 +21,7 @@ use tokio::{
 use super::{Plan, clock::Clock, driver::LAST_WORDS, plan::Payments};
 use crate::{FileError, Payment, report::ReadWaits};
 
-/// The lines that a page of a statement is asked for.
+/// A page of a statement is asked for so many of the newest lines.
 pub(super) const PAGE_LINES: u32 = 20;
 /// How long after a payment was due its status is checked.
 const STATUS_DELAY_US: u64 = 1_000_000;
@@ -101,9 +101,10 @@ impl Schedule {
                         Box::pin(client.payment(OrderId { payer, nonce })).await.is_ok()
                     }
                     Read::Statement => {
-                        Box::pin(client.statement(payer, Cursor::default(), PAGE_LINES))
-                            .await
-                            .is_ok()
+                        let newest = Selection { newest_first: true, ..Selection::default() };
+                        let page =
+                            client.selected_statement(payer, newest, newest.start(), PAGE_LINES);
+                        Box::pin(page).await.is_ok()
                     }
                 }
             }

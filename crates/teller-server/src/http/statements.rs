@@ -79,11 +79,15 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     let from = from.map_or(Ok(selection.start()), |text| text.parse());
     let from = from.map_err(|_| Problem::malformed("`from` must be an earlier page's `next`"))?;
     let limit = page_limit(limit)?;
-    let currency = caller.holder(account).await?.account.terms.currency;
+    let client = &caller.app.client;
+    // An account keeps its currency, so the two are read at once.
+    let (holder, page) = tokio::join!(
+        caller.holder(account),
+        client.selected_statement(account, selection, from, limit)
+    );
+    let (currency, mut page) = (holder?.account.terms.currency, page?);
     let known = caller.currencies_for([currency].into_iter()).await?;
 
-    let client = &caller.app.client;
-    let mut page = client.selected_statement(account, selection, from, limit).await?;
     let mut brought_forward =
         client.brought_forward(account, selection, from, &page).await?.map(Text);
     let mut lines = Vec::new();

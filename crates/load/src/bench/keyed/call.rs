@@ -91,7 +91,9 @@ impl Caller {
         let path = match read {
             Read::Balance => format!("/v1/accounts/{payer}"),
             Read::Status(key) => format!("/v1/accounts/{payer}/keys/{}", key.as_str()),
-            Read::Statement => format!("/v1/accounts/{payer}/statement?limit={PAGE_LINES}"),
+            Read::Statement => {
+                format!("/v1/accounts/{payer}/statement?order=desc&limit={PAGE_LINES}")
+            }
         };
         let turn = self.reads.fetch_add(1, Ordering::Relaxed);
         match self.tellers.get(turn, &path, Instant::now() + CALL_TIMEOUT).await {
