@@ -166,6 +166,9 @@ def test_an_exchange_debits_both_sides_or_neither(bank: Bank) -> None:
     assert bank.balances(*accounts) == [20, 80, 212, 88]
     refund = bank.write(f"transfers/{answers[0]['id']}/refunds", leg=0)
     assert summary(refund) == (409, "not_refundable")
+    assert bank.update(accounts[2], closed=True).ok
+    assert summary(exchange("closed", 21, 23)) == (409, "cannot_fund")
+    assert bank.balances(*accounts) == [20, 80, 212, 88]
 
 
 def test_a_hold_ends_once_and_says_how(bank: Bank) -> None:
@@ -249,6 +252,27 @@ def test_an_overdraft_is_lent_by_the_float_and_goes_back_to_it(bank: Bank) -> No
     assert bank.update(account, limit="0").ok
     assert (bank.figures(account), bank.balances(lender)) == ((10, 0, 0, 10), [500])
     assert bank.lines(account)[1:4] == [("limit_raised", 100), ("debit", 70), ("limit_lowered", 40)]
+
+
+def test_limits_that_race_leave_none_of_the_floats_money_behind(bank: Bank) -> None:
+    lender = bank.open("USD", 5000, "float:USD")
+    accounts = [bank.open("USD") for _ in range(4)]
+    for _ in range(2):
+        assert all(it.ok for it in at_once(4, lambda n: bank.update(accounts[n], limit="100")))
+        at_once(16, lambda n: bank.update(accounts[n // 4], limit=["0", "100"][n % 2]))
+    assert all(it.ok for it in at_once(4, lambda n: bank.update(accounts[n], limit="0")))
+    assert bank.balances(lender) == [5000]
+
+
+def test_a_token_that_cannot_read_is_shown_no_balance(ledger: Ledger, bank: Bank) -> None:
+    account = bank.open(funds=100)
+    command = [KEDGE, "teller", "token", "--config", ledger.folder / "teller", "open,freeze"]
+    blind = Bank(bank.url, subprocess.check_output(command, text=True).strip())
+    answers = (
+        blind.write("accounts", name=account[1:], currency="EUR"),
+        blind.update(account, frozen=False),
+    )
+    assert {summary(it) for it in answers} == {(403, "forbidden")}
 
 
 def test_a_token_for_one_account_reaches_no_other_by_any_route(ledger: Ledger, bank: Bank) -> None:

@@ -203,7 +203,7 @@ pub enum Failure {
     #[error("another request came first")]
     Overtaken,
     /// The dealer of an exchange, or the lender of an overdraft, cannot pay its part.
-    #[error("account {0} is short of that currency, or frozen, so it cannot pay its part")]
+    #[error("account {0} is short of that currency, frozen or closed, so it cannot pay its part")]
     CannotFund(AccountId),
     /// An overdraft has no lender.
     #[error(

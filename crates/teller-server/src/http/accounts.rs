@@ -76,6 +76,8 @@ pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
     let OpeningRequest { name: Text(name), currency, owner, metadata, wait_for, timeout_ms } =
         parse(&caller.body().await?)?;
     (caller.wait_for, caller.timeout) = (wait_for.0, timeout_ms.0);
+    // The answer shows the account, which may be an old one with money in it.
+    caller.may(Action::Read)?;
     if caller.permit.accounts.is_some() {
         return Err(Problem::new(Reason::Forbidden, "opening takes a token for all accounts"));
     }
@@ -92,6 +94,8 @@ pub(super) async fn update(mut caller: Caller) -> Result<Response, Problem> {
     let (request, keyed) = UpdateRequest::read(&mut caller).await?;
     let UpdateRequest { frozen: is_frozen, closed: is_closed, owner, limit, .. } = request;
     let needs = [
+        // The answer shows the account.
+        (Action::Read, true),
         (Action::Freeze, is_frozen.or(is_closed).is_some()),
         (Action::Rekey, owner.is_some()),
         (Action::Lend, limit.is_some()),

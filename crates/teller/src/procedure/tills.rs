@@ -22,8 +22,8 @@ use crate::{
 
 /// The middle of a till's name. A caller's name is a hash, and so never has it.
 const TAG: [u8; 8] = *b"\0a till\0";
-/// The most payments that are tried for one request, if the source's money keeps running out just then.
-const MAX_FILLS: u8 = 16;
+/// The most tries at one payment into or out of a till, if its payer keeps running short just then.
+const MAX_TRIES: u8 = 16;
 
 /// An account of the custodian's that keeps some of another account's money in one bucket.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,7 +143,8 @@ impl Errand {
         let name = self.till.name_in(self.id.scope.bucket());
         let [till, funds] = desk.accounts([name.into(), source.into()]).await?;
         let funds = funds.ok_or(Failure::NoSuchAccount(source))?.account;
-        if funds.terms.currency != currency {
+        // A closed source could not be given anything back.
+        if !funds.takes(currency) {
             return Err(Failure::CannotFund(source).into());
         }
         let till = match till {
@@ -161,7 +162,7 @@ impl Errand {
         {
             let funds = desk.account(source).await?.account;
             let spendable = funds.balance.saturating_sub(funds.terms.role.overdue());
-            if funds.terms.is_frozen || spendable < need || attempt == MAX_FILLS {
+            if funds.terms.is_frozen || spendable < need || attempt == MAX_TRIES {
                 // Another attempt's payment may be what emptied the source.
                 let Filling::Due(_) = self.filling(desk, till.id).await? else { break };
                 return Err(Failure::CannotFund(source).into());
@@ -178,12 +179,11 @@ impl Errand {
     /// Waits for a payment into the till that is on its way.
     async fn filling(self, desk: &Desk, till: AccountId) -> Result<Filling, Halt> {
         let desk = desk.until(WaitFor::Credited);
-        for attempt in 0..MAX_FILLS {
+        for attempt in 0..MAX_TRIES {
             match desk.replay(self.fill_key(attempt), self.digest).await.map_err(Halt::aside)? {
                 None => return Ok(Filling::Due(attempt)),
                 Some(Transfer { status: Status::Credited, content: Some(content), .. }) => {
-                    let back = desk.replay(self.withdrawal_key(till, attempt), self.digest).await;
-                    if back.map_err(Halt::aside)?.is_none() {
+                    if self.next_try(&desk, self.withdrawal_key(till, attempt)).await?.is_some() {
                         let amount = content.legs().next().map_or(Amount::ZERO, |it| it.amount);
                         return Ok(Filling::Done(attempt, amount));
                     }
@@ -191,7 +191,7 @@ impl Errand {
                 Some(_) => {}
             }
         }
-        Ok(Filling::Due(MAX_FILLS))
+        Ok(Filling::Due(MAX_TRIES))
     }
 
     /// Gives back what was brought for a request that is refused, as when its payee has just closed.
@@ -201,7 +201,7 @@ impl Errand {
         let [Some(till)] = desk.accounts([name.into()]).await? else { return Ok(()) };
         if let Filling::Done(attempt, amount) = self.filling(desk, till.id).await? {
             let id = self.withdrawal_key(till.id, attempt);
-            desk.write(self.payment(id, self.till.source, amount)).await?;
+            self.insist(desk, id, self.till.source, amount).await?;
         }
         Ok(())
     }
@@ -226,9 +226,47 @@ impl Errand {
         let amount = Amount(surplus.unsigned_abs().try_into().unwrap_or(u64::MAX));
         let id = ScopedKey { scope: payer, key: own_key("even up", &(self.id, self.digest)) };
         if amount != Amount::ZERO {
-            desk.write(self.payment(id, payee, amount)).await?;
+            self.insist(desk, id, payee, amount).await?;
         }
         Ok(())
+    }
+
+    /// Makes a payment once. A try can be declined or come back, as when a racing change of limit has
+    /// used the till's money and is about to replace it. Each try lasts until it is final, which gives
+    /// that time. While a party is frozen or closed, the tries are saved for a later attempt.
+    async fn insist(
+        self,
+        desk: &Desk,
+        id: ScopedKey,
+        payee: AccountId,
+        amount: Amount,
+    ) -> Result<(), Halt> {
+        let desk = desk.until(WaitFor::Settled);
+        while let Some(attempt @ ..MAX_TRIES) = self.next_try(&desk, id).await? {
+            let [from, to] = desk.accounts([id.scope, payee].map(Into::into)).await?;
+            if from.is_none_or(|it| it.account.terms.is_frozen)
+                || to.is_none_or(|it| !it.account.takes(self.currency))
+            {
+                break;
+            }
+            let paid = desk.write(self.payment(key_of_try(id, attempt), payee, amount)).await?;
+            if paid.status == Status::Credited {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// The number of the next try at the payment `id`, unless one has been credited.
+    async fn next_try(self, desk: &Desk, id: ScopedKey) -> Result<Option<u8>, Halt> {
+        for attempt in 0..MAX_TRIES {
+            match desk.replay(key_of_try(id, attempt), self.digest).await.map_err(Halt::aside)? {
+                None => return Ok(Some(attempt)),
+                Some(it) if it.status == Status::Credited => return Ok(None),
+                Some(_) => {}
+            }
+        }
+        Ok(Some(MAX_TRIES))
     }
 
     fn fill_key(self, attempt: u8) -> ScopedKey {
@@ -246,6 +284,10 @@ impl Errand {
         let step = Step::Pay(Leg { payer, payee, currency, amount, reference });
         KeyedRequest::new(id, self.digest, [step])
     }
+}
+
+fn key_of_try(ScopedKey { scope, key }: ScopedKey, attempt: u8) -> ScopedKey {
+    ScopedKey { scope, key: own_key("try", &(key, attempt)) }
 }
 
 impl Halt {
