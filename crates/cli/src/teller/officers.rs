@@ -82,7 +82,7 @@ pub(super) fn dismiss(args: DismissArgs) -> Result<()> {
             if row.is_empty() {
                 break;
             }
-            row.retain(|(_, account)| account.terms.role.rights() != Rights::default());
+            row.retain(|(_, account)| is_officer(account));
             let lanes = Vec::from_iter(row.iter().map(|&(lane, _)| Appointment::Dismiss(lane)));
             client.appoint(operator, &lanes).await?;
             (end, dismissed) = (end + u64::from(ROW), dismissed + lanes.len() as u64);
@@ -90,6 +90,18 @@ pub(super) fn dismiss(args: DismissArgs) -> Result<()> {
         ensure!(
             end > first,
             "account {first} does not exist; give the `first_lane` of teller.toml"
+        );
+        ensure!(
+            dismissed > 0,
+            "the accounts {first} to {} have no rights: they were dismissed already, or that is not \
+             the `first_lane` of teller.toml",
+            end - 1
+        );
+        let before = read(client, first.saturating_sub(1)..first).await?;
+        ensure!(
+            !before.iter().any(|(_, it)| Some(it.owner) == owner && is_officer(it)),
+            "the lanes from {first} on are dismissed, but those before them have the same key and \
+             still have their rights; give the first of them"
         );
         let value = json!({ "first_lane": first, "lanes": end - first, "dismissed": dismissed });
         output::print(args.target.json, &value, || {
@@ -101,6 +113,10 @@ pub(super) fn dismiss(args: DismissArgs) -> Result<()> {
             )
         })
     })
+}
+
+fn is_officer(account: &Account) -> bool {
+    account.terms.role.rights() != Rights::default()
 }
 
 /// Those of these accounts that exist.

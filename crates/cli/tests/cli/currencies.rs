@@ -100,4 +100,9 @@ fn tellers_can_open_and_freeze_until_they_are_dismissed_and_only_another_key_can
     assert_eq!(rights(&dev, FIRST + 8191), Some(Rights::default()));
     assert_eq!(rights(&dev, recovery), Some(Rights { recover: true, ..tellers }));
     refuse(&mut dev.command_line("teller init custody --key bank.key"), "was dismissed");
+
+    // A mistyped number must not pass for a dismissal.
+    refuse(&mut dev.command_line("teller dismiss 5"), "have no rights");
+    refuse(&mut dev.command_line(&format!("teller dismiss {}", recovery + 9)), "before them");
+    assert_eq!(dev.ask(&format!("teller dismiss {recovery}"))["dismissed"], 9);
 }
