@@ -56,7 +56,7 @@ def children_cpu_seconds():
 @contextlib.contextmanager
 def running_ledger(name):
     argv = [KEDGE, "dev", f"--dir={folder}/ledger", f"--shards={SHARDS}", f"--accounts={ACCOUNTS}"]
-    argv += [f"--balance={BALANCE}", f"--proof-ms={PROOF_MS}"]
+    argv += [f"--balance={BALANCE}", f"--proof-ms={PROOF_MS}", "--no-teller"]
     began = time.monotonic()
     with subprocess.Popen(argv, stdout=subprocess.PIPE, text=True) as dev:
         try:
