@@ -71,6 +71,8 @@ class Market:
             raise ValueError("a price is a number of cents, of 2 or more")
         payer, total = wallet(buyer, currency), price + POSTAGE
         # An order that the hold would refuse should change no money first.
+        if seller == buyer:
+            raise ValueError("a member cannot buy from itself")
         payee = self.teller.account(wallet(seller, currency)).id
         if pay_in not in ("", currency):
             cost = ceil(Fraction(total * WORTH[currency], WORTH[pay_in]))
