@@ -35,6 +35,8 @@ impl Counter {
         let token = secret.issue(&Permit { id: 0, expires_s: i64::MAX, actions, accounts: None });
         let app =
             App::new(client.clone(), teller, Events::start(cluster)?, secret, BTreeSet::new());
+        // Without the roster, answers leave the first currency's code out, and mean the same.
+        _ = app.directory.refresh().await;
         Ok(Self { routes: http::routes(Arc::new(app)), token })
     }
 

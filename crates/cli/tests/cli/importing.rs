@@ -81,6 +81,7 @@ fn an_import_pays_each_line_once_though_its_file_is_edited_and_its_ledger_restor
     dev.ask("backup backup");
     let (before, file) =
         (succeed(&mut dev.command_line("export --all")), dev.path().join("all.csv"));
+    let lost = dev.ask("account open late")["id"].clone();
     let old = dev.into_folder();
     let mut dev = restored(&old, "--genesis operator/genesis.bin");
     assert_eq!(succeed(&mut dev.command_line("export --all")), before);
@@ -89,6 +90,8 @@ fn an_import_pays_each_line_once_though_its_file_is_edited_and_its_ledger_restor
     refuse(&mut dev.command_line(&format!("import {}", file.display())), "line 5: account");
     succeed(kedge(["teller", "accept-restore", "--config"]).arg(dev.path().join("teller")));
     assert_eq!(dev.ask("hold list @alice")["holds"][0]["amount"], hold["amount"]);
+    // Any name of its bucket could otherwise get the lost account's number, and the payments to it.
+    assert_ne!(dev.ask("account open late")["id"], lost);
     assert_eq!((issued_euros(&dev), &dev.ask("audit")["ok"]), (json!("1405"), &json!(true)));
 }
 
@@ -182,6 +185,11 @@ fn the_command_line_does_all_that_a_teller_does() {
     refuse(&mut dev.command_line(&format!("transfer refund {capture} 201")), "only 200");
     dev.ask("transfer sweep @shop @float:EUR --currency EUR");
     assert_eq!(dev.ask("account limit @ann 100")["available"], "900");
+    let shown = dev.ask("balance @ann");
+    assert_eq!([&shown["accounts"][0]["balance"], &shown["accounts"][0]["owes"]], ["900", "100"]);
+    assert!(succeed(&mut dev.command_line("statement @ann")).contains(": 10.00 EUR from "));
+    assert!(succeed(&mut dev.command_line("balance @ann")).contains("9.00 EUR, and owes 1.00 EUR"));
+    assert_eq!(dev.ask("account show 1")["currency"], "USD");
     dev.ask("account freeze @ann");
     assert_eq!(code("transfer pay @ann @shop 1 --currency EUR"), 3);
     dev.ask("account unfreeze @ann");
