@@ -50,8 +50,8 @@ CASES = {
         ONE_SHARD, "--keyed --workload hot-payer --batch 32", 50_000, tellers=3, kills=True
     ),
     "wait-keyed": Case("--shards 2 --proof-segments 1", "--keyed --workload scatter", 6250),
-    "wait-peak": Case(FOUR_SHARDS, "--keyed --workload peak", 16_000, "0-31", "0-31", 2),
-    "marketplace": Case(FOUR_SHARDS, "--keyed --workload marketplace", 16_000, "0-31", "0-31", 2),
+    "wait-peak": Case(FOUR_SHARDS, "--keyed --workload peak", 8000, "0-31", "0-31", 2),
+    "marketplace": Case(FOUR_SHARDS, "--keyed --workload marketplace", 8000, "0-31", "0-31", 2),
     "wait-by-nonce": Case("--shards 2 --proof-segments 1", "--workload scatter", 6250),
 }
 
