@@ -11,10 +11,13 @@ use std::{
 };
 
 use kedge_client::Client;
+use kedge_ledger::{Amendment, Clause, Level, Signed};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::common::{BALANCE, Dev, Process, eventually, glance, kedge, money, refuse, succeed};
+use crate::common::{
+    BALANCE, Dev, PATIENCE, Process, eventually, glance, kedge, money, refuse, succeed,
+};
 
 /// Does for a ledger's nodes what systemd would.
 struct Fleet<'a> {
@@ -162,6 +165,38 @@ fn a_ledger_rolls_and_switches_through_crashes_and_only_then_gives_new_keys() {
 
     fleet.stop("verifier-5", Signal::TERM);
     succeed(&mut replace);
+}
+
+#[test]
+fn nodes_that_slept_through_the_switch_raise_themselves_and_none_takes_a_level_that_it_lacks() {
+    let dev = Dev::start(&[]);
+    let mut fleet = Fleet::at_level_two(&dev);
+    let (late, without) = (["main-4", "shard-0-4"], "--without main-4 --without shard-0-4");
+    under_load(&dev, || {
+        late.iter().for_each(|name| fleet.stop(name, Signal::TERM));
+        assert!(fleet.roll("").unwrap_err().contains("--without main-4"));
+        assert_eq!(fleet.roll(without).unwrap().len(), 13);
+        refuse(&mut dev.command_line("upgrade"), "--without main-4");
+        succeed(&mut dev.command_line(&format!("upgrade {without}")));
+        assert_eq!(late.map(|name| fleet.folder_version(name)), ["7"; 2]);
+        late.iter().for_each(|name| fleet.start(name));
+        dev.ask("wait");
+        assert_eq!(late.map(|name| fleet.folder_version(name)), ["8"; 2]);
+
+        // To the next level, this build is the old one.
+        let cluster = dev.cluster();
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let client = Client::connect(&cluster).unwrap().with_timeout(Duration::from_secs(3));
+            let edition = client.with_timeout(PATIENCE).roster().await.unwrap().roster.edition();
+            let clause = Clause::Level(Level(Level::highest().0 + 1));
+            let amendment = Amendment { edition: edition.next(), clause };
+            let operator = cluster.operator.as_ref().unwrap();
+            let signed = Signed::new(cluster.genesis.id(), amendment, operator);
+            assert!(client.amend(&signed).await.is_err());
+        });
+        assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 3 already"));
+    });
+    assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "8"));
 }
 
 #[test]
