@@ -1,11 +1,17 @@
 //! What a caller can be shown. A reader that knows one currency would take any other for it, so a
 //! caller must say that it knows more before it is shown an amount of another.
 
+use std::{future::pending, time::Duration};
+
 use kedge_api::{Error, LEVEL_HEADER, Malformed, proto::question::Feed};
 use kedge_client::Client;
 use kedge_ledger::{AccountId, Amount, Currency, Record, ShardId, Standing};
 use kedge_service::{Cursor, Line, Naming, Page, Recorded};
+use tokio::time::sleep;
 use tonic::Request;
+
+/// How long accounts' shards have to tell their currencies, before the main shard is asked too.
+const HEAD_START: Duration = Duration::from_millis(250);
 
 /// Whether a caller knows currencies, and the records and terms that came with them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,14 +100,21 @@ impl Sight {
     }
 }
 
-/// An account has its currency for life, so the present tells it for any height. On a ledger with one
-/// currency nobody is asked.
+/// An account has its currency for life, so the present tells it for any height. While its shard is
+/// silent, the main shard can still say that the ledger has only one. This node's roster may be old.
 async fn currencies(client: &Client, accounts: &[AccountId]) -> Result<Vec<Currency>, Error> {
-    if client.known_roster().currencies().all(|issue| issue.currency == Currency::FIRST) {
-        return Ok(vec![Currency::FIRST; accounts.len()]);
-    }
-    let holders =
-        client.holders(&Vec::from_iter(accounts.iter().copied().map(Naming::from))).await?;
+    let has_one_currency = async {
+        sleep(HEAD_START).await;
+        match client.roster().await {
+            Ok(it) if it.roster.currencies().all(|issue| issue.currency == Currency::FIRST) => {}
+            _ => pending().await,
+        }
+    };
+    let namings = Vec::from_iter(accounts.iter().copied().map(Naming::from));
+    let holders = tokio::select! {
+        holders = client.holders(&namings) => holders?,
+        () = has_one_currency => return Ok(vec![Currency::FIRST; accounts.len()]),
+    };
     Ok(holders
         .iter()
         .map(|it| it.map(|it| it.account.terms.currency).unwrap_or_default())
