@@ -9,11 +9,11 @@ An import must pay each opening balance once, after a crash, with an edited file
 | A new kind of input that opens and funds an account | The fewest steps. But it lets the operator move money that it does not own, and adds a hashed format. Not built. |
 | **Open the account for a key of the importer's. Then, in one request, pay it and rekey it to its owner** | Built. The second request is void once it has run, since its signer no longer owns the account. No rule changed. |
 
-The account's owner is the only record of progress, so two runs can race. A request takes up to 64 steps, so it funds 32 lines of a bucket. The file is sorted by bucket on disk for that, which also finds a repeated name without a set in memory.
+The account's owner is the only record of progress, so two runs can race. The file is sorted by bucket on disk, which also finds a repeated name without a set in memory.
 
 That was first thought to be the whole rule. But an owner can rekey its account to the importer's public key, and would be funded again by the next run.
-So an account counts as waiting only if it has taken no nonce, and has no money or a whole statement with no opening balance. That check is the command's, so it leaves one gap:
-with two runs at once, an owner that rekeys between one's funding and the other's.
+So an account counts as waiting only if it has taken no nonce, and has no money or a whole statement with no opening balance. That check is the command's, so it left one gap:
+with two runs at once, an owner that rekeys between one's funding and the other's. [222](222-races-with-closing-and-rekeying.md) closes it, after the runs below.
 
 A request debits only its own bucket, so the issuer fills a till in each. A crash can fill one twice. Every run ends by sweeping all tills back.
 

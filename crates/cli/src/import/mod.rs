@@ -1,11 +1,12 @@
 //! `kedge import`: customers and their opening balances, from a file.
 //!
-//! The ledger's state alone says how far an import has got, so no key need be remembered:
+//! The ledger's state alone says how far an import has got, so no key need be remembered for long:
 //!
 //! 1. An account is opened under its name, which members keep unique, for the **stager**. That is a key
 //!    which follows from the custodian's, and which only this command signs with.
 //! 2. One request pays the account its balance and gives it to its owner. The stager can sign that
-//!    only while it owns the account. `Owners::is_pending` sees to an account that is given back.
+//!    only while it owns the account. `Owners::is_pending` sees to an account that is given back, and
+//!    the request's key to one that is given back while another run is at work.
 //!
 //! A request debits only its own bucket, so the issuer first fills a **till** in each.
 

@@ -1,4 +1,4 @@
-//! Opening and funding the accounts. Every request here is safe to repeat under a new key.
+//! Opening and funding the accounts. Every request but a funding is safe to repeat under a new key.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -33,8 +33,17 @@ const PAUSE: Duration = Duration::from_millis(200);
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
 type TillId = (Currency, BucketId);
-/// A request's scope and steps.
-type Request = (AccountId, Vec<Step>);
+/// A request's scope, steps and key.
+type Request = (AccountId, Vec<Step>, Key);
+
+/// What is known of a request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    Done,
+    /// Its key is used, by a decline or by a request that may have been another run's.
+    KeyUsed,
+    Unknown,
+}
 
 /// The account that a currency's opening balances come from.
 pub(super) struct Issuer {
@@ -125,7 +134,11 @@ impl<'a> Work<'a> {
             }
             let sweep = |(&(currency, _), till): (&TillId, &Holder)| {
                 let (payee, reference) = (issuers[&currency], Reference::default());
-                (till.id, vec![Step::Sweep { payer: till.id, payee, currency, reference }])
+                (
+                    till.id,
+                    vec![Step::Sweep { payer: till.id, payee, currency, reference }],
+                    new_key(),
+                )
             };
             patience.note(tills.len()).await?;
             self.send(
@@ -140,6 +153,7 @@ impl<'a> Work<'a> {
 
     async fn import_chunk(&self, mut lines: Vec<Pending>) -> Result<Vec<(u64, String)>> {
         let (mut differences, mut patience) = (Vec::new(), Patience::new(self.timeout));
+        let mut keys_used = HashMap::new();
         while !lines.is_empty() {
             patience.note(lines.iter().map(|it| 1 + usize::from(it.1.is_none())).sum()).await?;
             let open = |(it, _): &Pending| {
@@ -151,12 +165,20 @@ impl<'a> Work<'a> {
             self.send(&self.officer, openings, WaitFor::Acknowledged, &mut patience).await?;
             lines = self.still_pending(lines, &mut differences).await?;
 
-            let (requests, groups) = self.fundings(&lines)?;
-            let are_done =
+            let staged = Vec::from_iter(lines.extract_if(.., |(_, account)| account.is_some()));
+            let staged = Vec::from_iter(staged.into_iter().filter_map(|it| Some((it.0, it.1?))));
+            let fund = |(customer, account): &(Customer, AccountId)| {
+                self.funding(customer, *account, keys_used.get(account).copied().unwrap_or(0))
+            };
+            let requests = staged.iter().map(fund).collect::<Result<_>>()?;
+            let fates =
                 self.send(&self.payer, requests, WaitFor::Acknowledged, &mut patience).await?;
-            let undone = groups.into_iter().zip(are_done).filter(|(_, is_done)| !is_done);
-            lines.retain(|(_, account)| account.is_none());
-            lines.extend(undone.flat_map(|(group, _)| group));
+            for ((customer, account), fate) in staged.into_iter().zip(fates) {
+                if fate != Fate::Done {
+                    *keys_used.entry(account).or_default() += u64::from(fate == Fate::KeyUsed);
+                    lines.push((customer, Some(account)));
+                }
+            }
         }
         Ok(differences)
     }
@@ -184,27 +206,15 @@ impl<'a> Work<'a> {
         Ok(pending)
     }
 
-    /// Requests that fund the staged ones of `lines`, each with the lines that it is for.
-    fn fundings(&self, lines: &[Pending]) -> Result<(Vec<Request>, Vec<Vec<Pending>>)> {
-        let most = MAX_STEPS.min(self.client.largest_batch().saturating_sub(2));
-        let (mut requests, mut groups) = (Vec::<Request>::new(), Vec::<Vec<_>>::new());
-        let mut filling = HashMap::new();
-        for &line @ (customer, account) in lines {
-            let Some(account) = account else { continue };
-            let till = self.tills.get(&(customer.currency, customer.name.bucket()));
-            let till =
-                *till.context("another import is running; run this again when it has ended")?;
-            let steps = funding(&customer, account, till, self.owners.of(&customer));
-            let at = filling.entry(till).or_insert(usize::MAX);
-            if requests.get(*at).is_none_or(|(_, earlier)| earlier.len() + steps.len() > most) {
-                *at = requests.len();
-                requests.push((till, Vec::new()));
-                groups.push(Vec::new());
-            }
-            requests[*at].1.extend(steps);
-            groups[*at].push(line);
-        }
-        Ok((requests, groups))
+    /// The request that funds a staged account.
+    ///
+    /// An owner can give its account back while another run's funding is on its way. So all runs take
+    /// the same keys in turn, and go on to the next only if the account still waits once one is used.
+    fn funding(&self, customer: &Customer, account: AccountId, keys_used: u64) -> Result<Request> {
+        let till = self.tills.get(&(customer.currency, customer.name.bucket()));
+        let till = *till.context("another import is running; run this again when it has ended")?;
+        let key = Key::of([account.get(), keys_used].map(u64::to_le_bytes).as_flattened());
+        Ok((till, funding_steps(customer, account, till, self.owners.of(customer)), key))
     }
 
     fn opening(&self, name: AccountName, currency: Currency, owner: PublicKey) -> Result<Request> {
@@ -212,29 +222,34 @@ impl<'a> Work<'a> {
         Ok((
             AccountId::new(self.lanes.start + offset)?,
             vec![Step::Open { owner, currency, name: Some(name) }],
+            new_key(),
         ))
     }
 
-    /// Tells of each request whether it is known to be done.
     async fn send(
         &self,
         teller: &Handle,
         requests: Vec<Request>,
         wait_for: WaitFor,
         patience: &mut Patience,
-    ) -> Result<Vec<bool>> {
+    ) -> Result<Vec<Fate>> {
         if requests.is_empty() {
             return Ok(Vec::new());
         }
-        let task = |(scope, steps)| Task::steps(scope, steps, Key(rand::random()).into());
+        let task = |(scope, steps, key): Request| Task::steps(scope, steps, key.into());
         let tasks = requests.into_iter().map(task).collect::<Result<_, _>>()?;
         let answers = teller.call(Call { tasks, wait_for, timeout: self.timeout }).await;
-        let is_done = |answer| {
+        let fate = |answer| {
             patience.obstacle = match answer {
-                Answer::Transfer(it) => match it.status {
-                    Status::Declined { reason, .. } => format!("a request was declined: {reason}"),
-                    _ => return Ok(true),
-                },
+                Answer::Transfer(it) => {
+                    if let Status::Declined { reason, .. } = it.status {
+                        patience.obstacle = format!("a request was declined: {reason}");
+                    } else if !it.replayed {
+                        return Ok(Fate::Done);
+                    }
+                    return Ok(Fate::KeyUsed);
+                }
+                Answer::Failed(Failure::KeyReused) => return Ok(Fate::KeyUsed),
                 Answer::Failed(why @ Failure::BadLane(_)) => bail!(why),
                 Answer::Failed(Failure::NotAllowed(lane)) if self.lanes.contains(&lane.get()) => {
                     bail!(Failure::NoOfficer)
@@ -242,15 +257,19 @@ impl<'a> Work<'a> {
                 Answer::Failed(why) => why.to_string(),
                 _ => "a payment between shards is late".into(),
             };
-            Ok(false)
+            Ok(Fate::Unknown)
         };
-        answers.into_iter().map(is_done).collect()
+        answers.into_iter().map(fate).collect()
     }
+}
+
+fn new_key() -> Key {
+    Key(rand::random())
 }
 
 /// The steps that give a staged account its balance, and then to its owner. Only the stager can sign
 /// them, and only while it owns the account.
-fn funding(
+fn funding_steps(
     customer: &Customer,
     account: AccountId,
     till: AccountId,
@@ -292,6 +311,7 @@ fn fills(
             requests.push((
                 payer,
                 vec![Step::Pay(Leg { payer, payee: till.id, currency, amount, reference })],
+                new_key(),
             ));
         }
     }

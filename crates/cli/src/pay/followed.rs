@@ -111,7 +111,7 @@ impl Followed {
             }
             EventKind::Expired if self.is_decided => return ("not final yet", String::new(), None),
             EventKind::Expired if self.awaits_payee => {
-                let detail = "it may be returned, as no shard has said that the payee exists";
+                let detail = "it may be returned, as no shard has said that the payee takes it";
                 return ("timed out", detail.into(), Some(Unpaid::Pending));
             }
             EventKind::Expired => return ("timed out", String::new(), Some(Unpaid::Pending)),

@@ -34,6 +34,7 @@ mod payouts;
 mod provision;
 mod proxy;
 mod pruned_payouts;
+mod races;
 mod recovery;
 mod replacing;
 mod resends;

@@ -1,0 +1,115 @@
+//! Commands that meet a change between what they check and what they do.
+
+use std::{
+    fs,
+    process::Command,
+    sync::{Arc, Mutex},
+};
+
+use kedge_client::Client;
+use kedge_ledger::{
+    Appointment, Currency, Input, NodeId, Opening, Openings, Rights, Seat, Signed,
+    testing::{account, shard},
+};
+use kedge_service::{Opened, Reply, Request};
+use tokio::runtime::Runtime;
+
+use crate::{
+    common::{Dev, PATIENCE, eventually, kedge, succeed},
+    proxy::{Proxy, run},
+};
+
+/// Holds up the questions that `is_cue`, until `work` has been done once. Tells whether it has.
+fn meanwhile(
+    proxy: &Proxy,
+    is_cue: fn(&Request) -> bool,
+    work: impl FnOnce() + Send + 'static,
+) -> impl Fn() -> bool {
+    let work = Arc::new(Mutex::new(Some(work)));
+    let left = work.clone();
+    proxy.edit(move |_, request| {
+        if is_cue(request) {
+            let mut work = work.lock().unwrap();
+            work.take().into_iter().for_each(|work| work());
+        }
+    });
+    move || left.lock().unwrap().is_none()
+}
+
+/// Makes commands as [`Dev::command_line`] does, on any thread.
+fn commands(dev: &Dev) -> impl Fn(&str) -> Command + Send + 'static {
+    let (folder, cluster) = (dev.path().to_owned(), dev.cluster_file());
+    move |line| {
+        let mut command = kedge(line.split(' '));
+        command.args(["--timeout", "100", "--cluster"]).arg(&cluster).current_dir(&folder);
+        command
+    }
+}
+
+fn new_key(dev: &Dev, file: &str) -> String {
+    succeed(kedge(["key", "new", file]).current_dir(dev.path())).trim().to_owned()
+}
+
+#[test]
+fn an_account_that_is_given_back_between_two_imports_fundings_is_funded_once() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    let (proxy, command, bob) = (Proxy::start(&dev), commands(&dev), new_key(&dev, "bob.key"));
+    let file = format!("name,currency,balance,owner\nbob,EUR,9,{bob}\n");
+    fs::write(dev.path().join("bob.csv"), file).unwrap();
+    // A funding's key is looked up once it is put together, and before it is sent.
+    let is_till = |it: &Request| matches!(it, Request::Keys(it) if it.keys.iter().any(|it| it.0.scope.get() >= 10_000_000_000));
+    let has_raced = meanwhile(&proxy, is_till, move || {
+        succeed(&mut command("import bob.csv"));
+        let export = succeed(&mut command("export --all"));
+        let mut euros = export.lines().filter(|it| it.contains(",EUR,"));
+        let till = euros.find(|it| !it.contains(&bob) && !it.starts_with("131071,")).unwrap();
+        let [till, stager] = [0, 4].map(|column| till.split(',').nth(column).unwrap());
+        succeed(&mut command(&format!("account rekey @bob --owner {stager} --key bob.key")));
+        succeed(&mut command(&format!("pay 131071 {till} 9 --currency EUR")));
+    });
+    let ending = run(&mut proxy.kedge("import bob.csv --timeout 100"));
+    assert!(has_raced() && ending.said.contains("may have had its balance"), "{ending}");
+    assert_eq!(dev.ask("account show @bob")["balance"], "9");
+}
+
+#[test]
+fn a_node_that_knows_one_currency_asks_an_accounts_shard_for_its_own() {
+    let (dev, runtime) = (Dev::start(&["--shards", "1"]), Runtime::new().unwrap());
+    let cluster = dev.cluster();
+    let opening = Opening { account: account(5000), owner: cluster.genesis.operator };
+    let (currency, rights) = (Currency(1), Rights::default());
+    let lines = [Appointment::Open { opening, currency, name: None, rights }];
+    let client = runtime.block_on(async { Client::connect(&cluster) }).unwrap();
+    let client = client.with_timeout(PATIENCE);
+    runtime.block_on(client.appoint(cluster.operator.as_ref().unwrap(), &lines)).unwrap();
+
+    let node = NodeId::Main(Seat::ALL[0]);
+    let mut curl = Command::new("curl");
+    curl.args(["-sk", "-H", &format!("Authorization: Bearer {}", cluster.token)]);
+    let address = client.node(node).address().unwrap();
+    let said = succeed(curl.arg(format!("https://{address}/v1/accounts/5000/statement")));
+    assert!(said.contains("is in currency 1"), "{said}");
+}
+
+#[test]
+fn a_member_answers_an_opening_by_the_present_owner_and_changes_nothing() {
+    let (dev, runtime) = (Dev::with_teller(&["--shards", "1"]), Runtime::new().unwrap());
+    let (cluster, owners) = (dev.cluster(), ["1.key", "2.key"].map(|it| new_key(&dev, it)));
+    dev.ask(&format!("open 5000 --owner {}", owners[0]));
+    dev.ask(&format!("account rekey 5000 --owner {} --key 1.key", owners[1]));
+    let client = runtime.block_on(async { Client::connect(&cluster) }).unwrap();
+    let answers = owners.each_ref().map(|owner| {
+        let lines = vec![Opening { account: account(5000), owner: owner.parse().unwrap() }];
+        let operator = cluster.operator.as_ref().unwrap();
+        let input = Input::Openings(Signed::new(cluster.genesis.id(), Openings(lines), operator));
+        let ask =
+            |seat| runtime.block_on(client.node(NodeId::Shard(shard(0), seat)).submit(&input));
+        match eventually("the leader answers", || Seat::ALL.into_iter().find_map(|it| ask(it).ok()))
+        {
+            Reply::Openings { results, .. } => results[0],
+            other => panic!("{other:?}"),
+        }
+    });
+    assert_eq!(answers, [Opened::Taken, Opened::Open]);
+    assert_eq!(dev.ask("account show 5000")["owner"], owners[1]);
+}
