@@ -7,6 +7,7 @@ use kedge_client::{Client, Cluster};
 use kedge_ledger::{
     AccountId, Amendment, Clause, Currency, Issue, Opening, PublicKey, Roster, Signed,
 };
+use kedge_service::Opened;
 use kedge_text::Cell;
 use serde_json::json;
 
@@ -158,7 +159,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         };
         match made.or(known.issue(wanted.currency).copied()) {
             Some(made) => ensure_same(&made, &wanted)?,
-            None => ensure_can_issue(&connection, &wanted).await?,
+            None => reserve_issuer(&connection, &wanted).await?,
         }
         define(cluster, client, made.unwrap_or(wanted), *timeout).await?;
         list(client, definition.target.json).await
@@ -172,7 +173,7 @@ pub(crate) async fn first(client: &Client, (code, decimals): ([u8; 8], u8)) -> R
     Ok(Issue { currency: Currency::FIRST, code, decimals, issuer })
 }
 
-/// Puts `issue` in the roster unless it is there, and waits until its issuer's account is open.
+/// Puts `issue` in the roster unless it is there, and waits until its issuer has the supply.
 pub(crate) async fn define(
     cluster: &Cluster,
     client: &Client,
@@ -189,7 +190,7 @@ pub(crate) async fn define(
         made.with_context(|| format!("{code} may not be defined yet; run this again"))?;
     }
     loop {
-        match client.account(account).await {
+        match client.account(account).await.map(|it| it.filter(|it| !issue.is_reserved_as(it))) {
             Ok(Some(issuer)) if issuer.terms.currency == issue.currency => return Ok(()),
             Ok(Some(_)) => bail!(
                 "account {account} was opened before {code} could be issued, so {code} will never \
@@ -230,8 +231,8 @@ fn ensure_same(made: &Issue, wanted: &Issue) -> Result<()> {
     Ok(())
 }
 
-/// The main shard cannot see accounts, and an amendment is for good.
-async fn ensure_can_issue(connection: &Connection, issue: &Issue) -> Result<()> {
+/// The main shard cannot see accounts, and an amendment is for good. So the issuer's is taken first.
+async fn reserve_issuer(connection: &Connection, issue: &Issue) -> Result<()> {
     let (client, account) = (&connection.client, issue.issuer.account);
     if issue.currency == Currency::FIRST {
         return Ok(());
@@ -239,10 +240,6 @@ async fn ensure_can_issue(connection: &Connection, issue: &Issue) -> Result<()> 
     ensure!(
         account.get() < DEFAULT_FIRST_LANE,
         "the issuer's number must be below {DEFAULT_FIRST_LANE}, or a teller could take it first"
-    );
-    ensure!(
-        client.account(account).await?.is_none(),
-        "account {account} is open, and an issuer must be new; choose another --issuer"
     );
     // A currency that the backup has, and the new roster not yet, would get a second supply.
     if client.genesis().is_restored() {
@@ -254,6 +251,11 @@ async fn ensure_can_issue(connection: &Connection, issue: &Issue) -> Result<()> 
             found.findings.join("\n  ")
         );
     }
+    ensure!(
+        client.appoint(operator_key(&connection.cluster)?, &[issue.reservation()]).await?
+            == [Opened::Open],
+        "account {account} is open, and an issuer must be new; choose another --issuer"
+    );
     Ok(())
 }
 
@@ -265,7 +267,10 @@ async fn list(client: &Client, json: bool) -> Result<()> {
         let decimals = currencies.issue(currency).map_or(0, |issue| issue.decimals);
         let supply =
             if currency == Currency::FIRST { client.genesis().supply } else { Currency::SUPPLY };
-        let left = client.account(issuer).await?.filter(|it| it.terms.currency == currency);
+        let is_reserved =
+            |it: &_| currencies.issue(currency).is_some_and(|issue| issue.is_reserved_as(it));
+        let left = client.account(issuer).await?;
+        let left = left.filter(|it| it.terms.currency == currency && !is_reserved(it));
         let issued = supply.saturating_sub(left.map_or(supply, |it| it.balance));
         values.push(json!({ "code": code, "decimals": decimals, "issuer": issuer, "issued": issued.to_string() }));
         rows.push([code.to_owned(), decimals.to_string(), issuer.to_string(), grouped(issued)]);

@@ -11,7 +11,7 @@ use kedge_ledger::{
     Appointment, Currency, Input, NodeId, Opening, Openings, Rights, Seat, Signed,
     testing::{account, shard},
 };
-use kedge_service::{Opened, Reply, Request};
+use kedge_service::{Bulk, Opened, Reply, Request};
 use tokio::runtime::Runtime;
 
 use crate::{
@@ -112,4 +112,56 @@ fn a_member_answers_an_opening_by_the_present_owner_and_changes_nothing() {
     });
     assert_eq!(answers, [Opened::Taken, Opened::Open]);
     assert_eq!(dev.ask("account show 5000")["owner"], owners[1]);
+}
+
+#[test]
+fn an_issuers_number_cannot_be_opened_while_its_currency_is_added() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (proxy, command) = (Proxy::start(&dev), commands(&dev));
+    let is_amendment = |it: &Request| matches!(it, Request::Amend(_));
+    let has_raced = meanwhile(&proxy, is_amendment, move || {
+        // Whatever these come to, the currency gets its money.
+        for line in ["open 5000", "cancel 5000 0", "pay 1 3 1 --wait final"] {
+            run(&mut command(line));
+        }
+        succeed(&mut command("audit"));
+    });
+    succeed(&mut proxy.kedge("currency add EUR --decimals 2 --issuer 5000 --timeout 100"));
+    assert!(has_raced());
+    dev.ask("currency add EUR --decimals 2");
+    let audit = dev.ask("backup backup");
+    assert_eq!(audit["currencies"][0]["balances"], i64::MAX.to_string());
+}
+
+#[test]
+fn no_wait_succeeds_with_a_payment_to_a_trial_account_that_is_closed() {
+    let dev = Dev::with_teller(&[]);
+    dev.ask("account close 2");
+    for stage in ["acknowledged", "final", "credited"] {
+        let ending = run(&mut dev.command_line(&format!("pay 1 2 5 --wait {stage}")));
+        assert_eq!(ending.code, 3, "{ending}");
+    }
+}
+
+#[test]
+fn a_wait_for_finality_does_not_succeed_if_the_payee_is_closed_after_it_was_seen_open() {
+    let dev = Dev::with_teller(&[]);
+    let proxy = Proxy::start(&dev);
+    dev.ask("open 5000");
+    dev.ask("account close 5000");
+    // The command is shown an open account in the payee's place, as it would have been a moment before.
+    proxy.edit(|_, request| {
+        let asked = match request {
+            Request::Account(id) => std::slice::from_mut(id),
+            Request::Bulk(Bulk::Accounts(ids)) => ids,
+            _ => return,
+        };
+        asked.iter_mut().filter(|id| id.get() == 5000).for_each(|id| *id = account(2));
+    });
+    let file = "payer,payee,amount,reference\n1,5000,5,a\n1,5000,5,b\n3,5000,5,c\n";
+    fs::write(dev.path().join("due.csv"), file).unwrap();
+    for what in ["1 5000 5", "--file due.csv"] {
+        let ending = run(&mut proxy.kedge(&format!("pay {what} --wait final --timeout 100")));
+        assert!(ending.code == 3 && !ending.said.contains("in flight\n"), "{ending}");
+    }
 }

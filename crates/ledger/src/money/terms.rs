@@ -4,7 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
 
 use super::key::shortened;
-use crate::{AccountId, Amount, BucketId, MAX_BATCH, Opening, Tag, Timestamp, at_most, formats};
+use crate::{
+    Account, AccountId, Amount, BucketId, MAX_BATCH, Opening, Tag, Timestamp, at_most, formats,
+};
 
 /// A kind of money. An account has one for life.
 #[derive(
@@ -54,12 +56,27 @@ pub struct Issue {
 impl Issue {
     /// An amount has at most 19 digits.
     const MAX_DECIMALS: u8 = 18;
+    const RESERVED: Rights = Rights { open: true, freeze: false, recover: false };
 
     /// The code as text, unless it is malformed.
     pub fn code(&self) -> Option<&str> {
         let code = str::from_utf8(&self.code).ok()?.trim_end_matches('\0');
         let is_legal = |letter: char| letter.is_ascii_uppercase() || letter.is_ascii_digit();
         (!code.is_empty() && code.chars().all(is_legal)).then_some(code)
+    }
+
+    /// Keeps the issuer's number from everybody else until the currency is issued.
+    ///
+    /// It makes an officer, because no step can change one, and no account can become one again.
+    pub fn reservation(&self) -> Appointment {
+        let (opening, currency) = (self.issuer, self.currency);
+        Appointment::Open { opening, currency, name: None, rights: Self::RESERVED }
+    }
+
+    /// Whether `account` is as the [reservation](Self::reservation) made it, and so has no supply yet.
+    pub fn is_reserved_as(&self, account: &Account) -> bool {
+        (account.owner, account.terms.currency, account.terms.role)
+            == (self.issuer.owner, self.currency, Role::Officer(Self::RESERVED))
     }
 
     /// Whether a ledger that has the `earlier` currencies can add this one.

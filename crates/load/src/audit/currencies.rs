@@ -75,10 +75,11 @@ impl BucketSink for Purses {
         for (_, account) in accounts.with_terms() {
             self.add(account.terms.currency, Total { count: 1, amount: account.balance.into() });
         }
-        for Issue { currency, issuer, .. } in self.issues.iter() {
+        for issue @ Issue { currency, issuer, .. } in self.issues.iter() {
             let account = accounts.get(issuer.account.slot());
             let is_issuer = |held| issuer.account.bucket() == bucket && held == *currency;
-            let account = account.filter(|it| is_issuer(it.terms.currency));
+            let account =
+                account.filter(|it| is_issuer(it.terms.currency) && !issue.is_reserved_as(it));
             self.unissued.extend(account.map(|it| (*currency, it.balance)));
         }
     }

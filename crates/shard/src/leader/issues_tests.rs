@@ -1,6 +1,6 @@
 //! A currency's supply is issued once, whoever leads and wherever its issuer lives.
 
-use kedge_ledger::{Clause, Issue, Opening, testing::account};
+use kedge_ledger::{Appointments, Clause, Opening, Role, testing::account};
 
 use super::*;
 use crate::chain::rig::*;
@@ -65,4 +65,20 @@ fn the_new_home_issues_what_the_old_one_logged_too_late() {
     assert!(old.finish_block().0.records.is_empty());
     new.execute(due(&mut issues, &new));
     assert_issued(&new);
+}
+
+#[test]
+fn a_reserved_issuer_gets_its_supply_once_and_loses_its_right() {
+    let (mut rig, mut issues) = (Rig::new(0), Issues::default());
+    amend(&mut rig);
+    let roster = rig.ledger.roster().roster.clone();
+    let lines = Appointments(roster.currencies().map(Issue::reservation).collect());
+    let signed = rig.ledger.sign(lines, &rig.ledger.keys.operator());
+    rig.execute(vec![Input::Appointments(signed)]);
+    let inputs = due(&mut issues, &rig);
+    rig.execute([inputs.clone(), inputs].concat());
+    assert_issued(&rig);
+    assert_eq!(rig.chain.account(account(ISSUERS[0])).unwrap().unwrap().terms.role, Role::Plain);
+    rig.context.now += RETRY;
+    assert_eq!(due(&mut issues, &rig), []);
 }

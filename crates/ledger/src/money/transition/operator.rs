@@ -46,7 +46,7 @@ impl<A: PriorState> Execution<'_, A> {
         Ok(())
     }
 
-    /// The roster gives a currency one issuer, whose account can be opened only once.
+    /// The roster gives a currency one issuer, whose account is opened, or stops being reserved, only once.
     pub(super) fn amend(&mut self, clause: &Clause) -> Result<(), Void> {
         if let Clause::Strike(keys) = *clause {
             let books = &mut self.block.books;
@@ -54,7 +54,14 @@ impl<A: PriorState> Execution<'_, A> {
         }
         let issue = clause.issue().filter(|issue| issue.currency != Currency::FIRST);
         let issue = issue.ok_or(Void::NotForShards)?;
-        self.open(&issue.issuer, Terms { currency: issue.currency, ..Terms::default() })?;
+        match self.resident(issue.issuer.account)?.after() {
+            Some(account) if issue.is_reserved_as(&account) => {
+                self.dismiss(issue.issuer.account)?
+            }
+            _ => {
+                self.open(&issue.issuer, Terms { currency: issue.currency, ..Terms::default() })?
+            }
+        }
         self.credit(issue.issuer.account, Currency::SUPPLY);
         self.block.records.push(Record::Issued(issue.issuer.account, issue.currency));
         Ok(())
