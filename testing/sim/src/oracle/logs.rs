@@ -25,7 +25,11 @@ enum Item {
     /// A leg has no nonce until it runs, so it is known by its payer and its reference.
     Leg(AccountId, [u8; 16]),
     Opening(AccountId),
-    /// Anything that is asked of an account by a step with no reference, or by a dismissal.
+    /// The end of a hold, which takes this nonce.
+    Release(OrderId),
+    /// What a change of limit may pay, from the first account to the second.
+    Loan(AccountId, AccountId),
+    /// A change of an account's owner or terms.
     Touch(AccountId),
     Receipt(Ticket),
     Header(Hash),
@@ -93,13 +97,13 @@ impl Logs {
             Record::Cancelled(id) => Item::Order(id),
             Record::Declined(it, _) | Record::Paid(it) | Record::Sent(it, _) => {
                 let leg = Item::Leg(it.payer, it.reference.0);
-                let is_leg = self.positions.contains_key(&(Committee::Shard(shard), leg));
-                let is_order = self
-                    .positions
-                    .contains_key(&(Committee::Shard(shard), Item::Unreferenced(it.id())));
+                let is_logged =
+                    |item| self.positions.contains_key(&(Committee::Shard(shard), item));
                 match it.reference.0 {
-                    _ if is_leg => leg,
-                    NO_REFERENCE if !is_order => Item::Touch(it.payer),
+                    _ if is_logged(leg) => leg,
+                    NO_REFERENCE if is_logged(Item::Unreferenced(it.id())) => Item::Order(it.id()),
+                    NO_REFERENCE if is_logged(Item::Release(it.id())) => Item::Release(it.id()),
+                    NO_REFERENCE => Item::Loan(it.payer, it.payee),
                     _ => Item::Order(it.id()),
                 }
             }
@@ -181,7 +185,10 @@ fn items_of_step(step: &Step) -> Vec<Item> {
         Step::Pay(Leg { payer, reference, .. })
         | Step::Hold { leg: Leg { payer, reference, .. }, .. }
         | Step::Sweep { payer, reference, .. } => vec![Item::Leg(payer, reference.0)],
-        Step::Release(_) | Step::Limit { .. } => step.payers().map(Item::Touch).collect(),
+        Step::Release(hold) => vec![Item::Release(hold)],
+        Step::Limit { account, till, .. } => {
+            vec![Item::Loan(account, till), Item::Loan(till, account), Item::Touch(account)]
+        }
         Step::Rekey(it, _) | Step::Freeze(it, _) | Step::Close(it, _) => vec![Item::Touch(it)],
         Step::Open { .. } => Vec::new(),
     }
