@@ -129,7 +129,7 @@ fn another_currency_is_refused_to_a_reader_that_knows_one_and_shown_at_level_2()
     assert_eq!(succeed(&mut ledger.dev.command_line(&format!("statement {SAVER} --csv"))), csv);
     assert_eq!(kinds(&ledger.get("shards/0/feed")["records"], "/kind"), ["opened"]);
     let feed = kinds(&ledger.get("shards/0/feed?level=2")["records"], "/kind");
-    assert_eq!(feed, ["opened", "issued", "opened", "opened", "paid"]);
+    assert_eq!(feed, ["opened", "changed", "issued", "opened", "opened", "paid"]);
     assert_eq!(ledger.get("shards/0/feed?level=2")["records"][0]["currency"], 1);
 
     for subject in [format!("payment {ISSUER} 0"), format!("balance {SAVER}")] {
