@@ -1,0 +1,35 @@
+# 221. Are the changed tests as strict as before?
+
+Somebody who wrote none of the changes read the diff of the existing tests since 6820112f. No fault test had a limit, timing or seed changed to make it pass. Two checks had become weaker, and are mended.
+
+## Mended
+
+| Test | What was lost | Now |
+|---|---|---|
+| The oracle's P1 | A release or a loan counted as durable if **any** earlier step about its payer was. | It must be that hold's release, or a change of limit between those two accounts. |
+| `levels.rs` | No test in CI had a node return after a switch, `--without` succeed, or a build meet a level that it lacks. | One test of real processes and one of links do those. Two real builds still meet only in `rolling.py`, which CI does not run. |
+
+## As strict
+
+| Change | Why |
+|---|---|
+| P1 no longer blames an order that has a reference for a record that has none | Seed 0 was traced. The record was the loan of a `Limit` in entry 78, on five disks. The order with that nonce was another payment, in an entry that one disk had. The oracle was wrong. |
+| P9 lets an acceptance go to any member | The prover that it names must still have sent that verifier a genuine proof. |
+| A deep lookup may omit an earlier home | Only if the bucket arrived before `since`. Other lookups are judged as before. |
+| The model's interpreter replaces the pay-only check | It checks the deadline, the decline and its step, the signer, and every record. A payment's nonce is checked too. The epoch is matched apart from the steps, which matters only if two requests share a lane's nonce, key and digest. |
+| An opening is judged by the present owner | That is the same unless the account was rekeyed. |
+| The oracle forgets answers at a rebuild | Only in those scenarios, and it first requires that no final block is lost. |
+| Hostile seeds play other scripts | No draw was removed, and a test still requires every kind to occur. The old kinds get 84 to 89% of their draws. |
+| The spare draw in `power.rs` is gone | The system was changed until the scenarios passed with their old limits ([200](200-tests-that-hung-on-their-dice.md)). |
+| Golden bytes | Against 9ce1192c, 26 lines differ, and against a908fe0b, 15. Those are messages, or are invented by driving a decoder that has new variants. The release's corpus has 64 encodings of each of those stored formats, and all keep their bytes. |
+| SE42, SE46, SE47, RE58 | `should_panic` is gone. The ways in which a replacement went untold are now shown to be refused. |
+| `Dev::start` has no teller | The released tests had none. No assertion changed. |
+| Editions, heights and three promise stories (b8e65b60) | The numbers follow a new ledger's first amendments. The story of forged rosters is stricter. Version 5 replaces 6 as the folder that is refused, since 6 is migrated. |
+| `keyed/callers.py` | It has one commit, so there is nothing to compare. `keyed/reads.py` lost an excuse. |
+
+## Weaker, and left so
+
+- **SE19.** The test asserted that the genesis alone refuses a forgery by three retired keys, and was marked as failing. It now passes, and asserts that only of a reader with the cluster file. The rest stays a known issue.
+- **The allocator.** At the release, a burst's pages had to be gone at once. They now have 8 s, because the product keeps them for 4 s on purpose. The step from 5 to 8 s came with the removal of the test's own `collect`, so the product must do that. The limit of 128 MiB is unchanged.
+- **Harsh seeds 63391, 62440 and 72408** are named for the bugs that they first showed. With the dice shifted, they are only three more storms.
+- **With an object store,** the simulator's clients accept `Used` for any resend, and not only for an evicted one.
