@@ -25,7 +25,7 @@ The main shard defines a currency, and the issuer's shard must then open its acc
 | The command submits the evidence | If it dies between the two steps, the currency is listed and has no money. |
 | **Any leader logs the evidence while its state lacks the issuer** | Built. An account opens once, so failovers, moves and a restore need no further rule. |
 
-The main shard cannot see accounts, so only the command refuses an issuer that is open. Its number is below those that tellers get, which leaves one race: the operator's own `kedge open` of that number in the same second.
+The main shard cannot see accounts, so only the command refuses an issuer that is open. Its number is below those that tellers get, which left one race: the operator's own `kedge open` of that number in the same second. [222](222-races-with-closing-and-rekeying.md) closes it.
 
 A restored ledger has issuers and an empty roster. `kedge bootstrap` defines the backup's currencies again. Until then the next currency would get a number that has money already, so on a restored ledger `kedge currency add` audits first.
 

@@ -50,7 +50,7 @@ pub(super) struct Followed {
     /// Set once its money has left the payer's shard.
     #[serde(skip)]
     pub(super) ticket: Option<Ticket>,
-    /// Whether it has reached its stage, and waits only for word that its payee exists.
+    /// Whether it has reached its stage, and waits only for word that its payee takes it.
     #[serde(skip)]
     pub(super) awaits_payee: bool,
     /// What to say in the end, if the usual words for its exit code would mislead.

@@ -1,58 +1,106 @@
-//! A payment between shards is acknowledged, and becomes final, whether or not its payee exists.
+//! A payment between shards is acknowledged, and becomes final, whether or not its payee takes it.
 //! A command that waits for no more than that must still not succeed with one that will come back.
+//!
+//! A payee can be closed until the money arrives. That is just after finality, so a wait for finality
+//! goes on until then. A wait for the acknowledgement ends once the payee is seen to be open after it.
 
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use kedge_client::{Client, Cluster, Error, EventKind, Outcome};
+use kedge_client::{Client, Cluster, Error, EventKind, Outcome, Stage};
 use kedge_ledger::{Currency, Ticket, Transfer};
 use kedge_service::{Recorded, Refusal};
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::turns::Turns;
 
 /// How often a payment that may come back is asked about.
 const POLL: Duration = Duration::from_millis(100);
 
-/// Whether the payee has held this currency since the genesis, so that no shard need be asked.
+/// How long a trial account's shard has to speak against a payment. Trials go on while it is down.
+const TRIAL_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Whether the payee is one that the genesis made for trials, and has this currency.
 pub(super) fn is_known(cluster: &Cluster, &Transfer { payee, currency, .. }: &Transfer) -> bool {
     let count = cluster.trial.filter(|_| currency == Currency::FIRST).map(|trial| trial.accounts);
     count.is_some_and(|it| payee.get() <= it && cluster.genesis.confirms_trial_accounts(it))
 }
 
-/// Gives nothing once the payment is sure to be credited. Otherwise it gives its end, or
-/// [`EventKind::Expired`] if neither is known by the deadline.
-pub(super) async fn inquire(
-    client: Client,
-    turns: Arc<Turns>,
-    transfer: Transfer,
-    ticket: Ticket,
-    deadline: Instant,
-) -> Option<EventKind> {
-    let ending = async {
-        loop {
-            if turns.ask(|| will_be_credited(&client, transfer, ticket)).await == Some(true) {
+/// A payment that has reached its stage, and is in flight.
+pub(super) struct Inquiry {
+    pub(super) client: Client,
+    pub(super) turns: Arc<Turns>,
+    pub(super) transfer: Transfer,
+    pub(super) ticket: Ticket,
+    pub(super) until: Stage,
+    /// Whether the payee [`is_known`].
+    pub(super) is_trial: bool,
+}
+
+impl Inquiry {
+    /// Gives nothing once the payment can be called made. Otherwise it gives its end, or
+    /// [`EventKind::Expired`] if neither is known by the deadline.
+    pub(super) async fn make(self, deadline: Instant) -> Option<EventKind> {
+        if self.is_trial {
+            let patience = TRIAL_PATIENCE.min(deadline.saturating_duration_since(Instant::now()));
+            let verdict = async {
+                loop {
+                    match self.prospect().await {
+                        Some(Prospect::Arriving) | None => sleep(POLL).await,
+                        Some(prospect) => return prospect,
+                    }
+                }
+            };
+            if !matches!(timeout(patience, verdict).await, Ok(Prospect::Doubtful)) {
                 return None;
             }
+        }
+        timeout_at(deadline.into(), self.ending()).await.unwrap_or(Some(EventKind::Expired))
+    }
+
+    async fn ending(&self) -> Option<EventKind> {
+        while self.prospect().await != Some(Prospect::Made) {
             // This waits for the payer's shard too, so it must not take the payee's turns.
-            match client.payment(transfer.id()).await.map(|it| it?.delivery) {
+            match self.client.payment(self.transfer.id()).await.map(|it| it?.delivery) {
                 Ok(Some(end)) if is_credit(&end) => return Some(EventKind::Credited(end)),
                 Ok(Some(end)) => return Some(EventKind::Returned(end)),
                 Err(Error::Refused(Refusal::NotKept)) => return Some(EventKind::NotKept),
                 Ok(None) | Err(_) => sleep(POLL).await,
             }
         }
-    };
-    timeout_at(deadline.into(), ending).await.unwrap_or(Some(EventKind::Expired))
+        None
+    }
+
+    /// Gives nothing while the payee's shard is silent.
+    async fn prospect(&self) -> Option<Prospect> {
+        let Self { client, transfer, .. } = self;
+        let ask = || async {
+            let payee = client.account(transfer.payee).await.ok()?;
+            if !payee.is_some_and(|it| it.takes(transfer.currency)) {
+                return Some(Prospect::Doubtful);
+            }
+            Some(match client.delivery(self.ticket).await.ok()? {
+                Some(arrival) if is_credit(&arrival) => Prospect::Made,
+                Some(_) => Prospect::Doubtful,
+                None if self.until == Stage::Acknowledged => Prospect::Made,
+                None => Prospect::Arriving,
+            })
+        };
+        self.turns.ask(ask).await
+    }
 }
 
-/// An account that takes the money before it arrives will get it, unless it is closed in between.
-async fn will_be_credited(client: &Client, transfer: Transfer, ticket: Ticket) -> Option<bool> {
-    let takes =
-        client.account(transfer.payee).await.ok()?.is_some_and(|it| it.takes(transfer.currency));
-    Some(takes && client.delivery(ticket).await.ok()?.as_ref().is_none_or(is_credit))
+/// What the payee's shard says of a payment.
+#[derive(PartialEq, Eq)]
+enum Prospect {
+    /// It can be called made.
+    Made,
+    /// The payee takes it so far.
+    Arriving,
+    /// Only its end can tell.
+    Doubtful,
 }
 
 fn is_credit(arrival: &Recorded) -> bool {

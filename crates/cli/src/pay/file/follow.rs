@@ -20,7 +20,10 @@ use super::{
 };
 use crate::{
     output::Unpaid,
-    pay::{MAX_UNDER_WAY, payee},
+    pay::{
+        MAX_UNDER_WAY,
+        payee::{self, Inquiry},
+    },
     target::Connection,
 };
 
@@ -49,7 +52,7 @@ impl Follower<'_> {
         let mut is_late = false;
         if lines.len() > 1 {
             is_late = self.until == Stage::Final && !self.await_finality(&mut lines).await;
-            receipts = self.ask_about_receipts(&lines).await;
+            receipts = self.ask_about_receipts(&lines, is_late).await;
             if !self.are_still_theirs(&receipts.credited, &mut lines).await {
                 receipts.credited.clear();
             }
@@ -89,19 +92,20 @@ impl Follower<'_> {
         matches!(self.client.order(last.id()).await, Ok(Some(now)) if is_same(&now, &known.recorded))
     }
 
-    async fn ask_about_receipts(&self, lines: &[Line<'_>]) -> Receipts {
+    async fn ask_about_receipts(&self, lines: &[Line<'_>], is_late: bool) -> Receipts {
+        let waits = self.until != Stage::Acknowledged && !is_late;
         let mut tickets = BTreeMap::<_, Vec<_>>::new();
         for (_, ending) in lines {
-            if let Ending::Signed { transfer, fate, earlier } = ending
+            if let Ending::Signed { fate, earlier, .. } = ending
                 && let Some(ticket) = ticket_of(fate)
-                && (self.until == Stage::Credited || (*earlier && self.may_return(transfer)))
+                && (waits || *earlier)
             {
                 tickets.entry(ticket.destination).or_default().push(ticket);
             }
         }
         let mut all = Receipts::default();
         for found in
-            join_all(tickets.into_iter().map(|(shard, it)| self.ask_shard(shard, it))).await
+            join_all(tickets.into_iter().map(|(shard, it)| self.ask_shard(shard, it, waits))).await
         {
             all.credited.extend(found.credited);
             all.late.extend(found.late);
@@ -109,7 +113,7 @@ impl Follower<'_> {
         all
     }
 
-    async fn ask_shard(&self, shard: ShardId, mut pending: Vec<Ticket>) -> Receipts {
+    async fn ask_shard(&self, shard: ShardId, mut pending: Vec<Ticket>, waits: bool) -> Receipts {
         let deadline = Instant::now() + self.connection.timeout;
         let mut credited = BTreeSet::new();
         while let Some(time_left) = deadline.checked_duration_since(Instant::now()) {
@@ -120,9 +124,7 @@ impl Follower<'_> {
                     {
                         match arrival {
                             Arrival::Credited => _ = credited.insert(ticket),
-                            Arrival::Pending if self.until == Stage::Credited => {
-                                pending.push(ticket)
-                            }
+                            Arrival::Pending if waits => pending.push(ticket),
                             _ => {}
                         }
                     }
@@ -161,7 +163,8 @@ impl Follower<'_> {
             report.note(&end, self.until);
             fate = end;
         }
-        if earlier && report.unpaid.is_none() && self.may_return(&transfer) {
+        // The payee was open when this run began, but may not have been before, or stay so.
+        if report.unpaid.is_none() && (earlier || self.until == Stage::Final) {
             Box::pin(self.ensure_no_return(&mut report, transfer, fate)).await;
         }
         report
@@ -172,16 +175,13 @@ impl Follower<'_> {
         self.client.submit(sign(self.client, transfer, &self.key), self.until).await.pop()
     }
 
-    /// The payee exists now, but an order from before this run may have found it missing.
-    fn may_return(&self, transfer: &Transfer) -> bool {
-        !payee::is_known(&self.connection.cluster, transfer)
-    }
-
     async fn ensure_no_return(&self, report: &mut Report<'_>, transfer: Transfer, mut fate: Fate) {
         let Some(ticket) = ticket_of(&fate) else { return };
         let client = self.connection.client.clone();
         let deadline = Instant::now() + self.connection.timeout;
-        match payee::inquire(client, Default::default(), transfer, ticket, deadline).await {
+        let is_trial = payee::is_known(&self.connection.cluster, &transfer);
+        let (turns, until) = (Default::default(), self.until);
+        match (Inquiry { client, turns, transfer, ticket, until, is_trial }).make(deadline).await {
             None => {}
             Some(EventKind::Expired) => report.unpaid = Some(Unpaid::Pending),
             Some(end) => {
