@@ -44,6 +44,13 @@ fn a_bucket_that_is_just_past_a_power_of_two_does_not_take_room_for_the_next() {
     assert!(bytes <= 135, "{bytes}");
 }
 
+/// A teller's lanes are such a row.
+#[test]
+fn one_row_of_accounts_far_beyond_the_others_does_not_multiply_their_room() {
+    let bytes = cost(1, (0..625_000).chain((1 << 21)..(1 << 21) + 4096));
+    assert!(bytes <= 145, "{bytes}");
+}
+
 #[test]
 fn an_account_with_a_random_number_takes_a_few_hundred_bytes() {
     for shards in [1, SHARDS] {

@@ -48,6 +48,10 @@ impl Sparse {
         before.unwrap_or(Hash::EMPTY)
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.leaves.is_empty()
+    }
+
     /// Whether it has a leaf at `position`.
     pub(crate) fn has(&self, position: Position) -> bool {
         self.leaves.contains_key(&position)
