@@ -12,7 +12,7 @@ from functools import partial
 
 import grpc
 
-from ..api import cancellation, is_decided, key_of, sign, states, transfer
+from ..api import cancellation, is_decided, key_of, payments, sign, states, transfer
 from ..rpc import pay_request, problem
 from .cast import HASTY, PROBED, SHARDS
 from .faults import Faults
@@ -55,11 +55,18 @@ class Doubts(Faults):
     def pay_beside_a_stranger(self, payer):
         own = transfer(payer, self.next_nonce(payer), PROBED[0], 1)
         other = random.choice([PROBED[(payer + 1) % 3], 3_000_001 + random.randrange(3)])
-        batch = random.sample([own, transfer(other, 0, payer, 1)], 2)
+        # A used nonce is told as a conflict to any signer, who may be a former owner. No other is.
+        free = self.next_nonce(other) if other in PROBED else 0
+        nonce = random.choice([0, free, free + 10**6])
+        batch = random.sample([own, stray := transfer(other, nonce, payer, 1)], 2)
         api, timeout_ms = random.choice([self.api, self.rpc]), random.choice([1, 30, 1500, 1500])
         entry = api.pay(key_of(payer), batch, timeout_ms=timeout_ms, call=None)
         if found := states(entry):
-            is_void = not is_decided([found[1 - batch.index(own)]])
+            told = payments(entry)[batch.index(stray)]
+            taker = told.get("record", {}).get("transfer", told.get("record", {}))
+            is_taken = (taker.get("payer"), taker.get("nonce")) == (other, nonce)
+            is_taken &= told["state"] == "conflict" and taker.get("reference") != stray["reference"]
+            is_void = is_taken or not is_decided([told["state"]])
             self.expect("D41", is_void, "an order of another's account was answered", entry)
         state = found[batch.index(own)] if found else entry["outcome"].replace("unsent", "refused")
         return self.see_who_won([own], [state])
