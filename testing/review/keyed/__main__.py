@@ -18,7 +18,7 @@ from typing import Any
 
 from ..api import Api, Record, load
 from ..keeper import keep
-from ..ledger import DevLedger, Ledger, NetworkedLedger
+from ..ledger import DevLedger, Ledger, NetworkedLedger, counters
 from ..promises.verdict import print_breaches, print_promises
 from . import falsify
 from .accountant import Accountant
@@ -84,6 +84,10 @@ def exercise(ledger: Ledger, flags: argparse.Namespace) -> None:
     readers.await_rest()
     accountant.close_books(SHARDS)
     readers.close(accountant)
+    if flags.evict:
+        counts = [it for shard in range(SHARDS) for it in counters(ledger.status()[shard]).values()]
+        evicted = sum(it["blocks_evicted"] for it in counts)
+        record.expect(evicted, "B59", "none of the history that was read had been evicted")
     tellers.processes.close()
     for log in [*ledger.folder.glob("logs/*"), *tellers.folder.glob("logs/*")]:
         panics = [it for it in log.read_text(errors="replace").splitlines() if "panicked" in it]
@@ -96,10 +100,12 @@ def run(flags: argparse.Namespace) -> None:
     # Small index files, so that keys are soon on the disk and their files are merged.
     ledger.settings["store"] = {"index_memtable_bytes": 65536}
     if not flags.upgrade_from:
-        # All but the last seconds of history is left to the object store.
         (store := flags.dir / "objects").mkdir()
-        ledger.settings["store"]["archive_segment_heights"] = 16
-        ledger.settings["objects"] = {"url": f'"{store}"', "local_blocks": 32, "sync_ms": 500}
+        ledger.settings["objects"] = {"url": f'"{store}"', "sync_ms": 500}
+    if flags.evict:
+        # A member indexes about one such table of stored blocks a second.
+        ledger.settings["store"] = {"index_memtable_bytes": 2**20, "archive_segment_heights": 16}
+        ledger.settings["objects"]["local_blocks"] = 32
     try:
         ledger.open(SHARDS)
         exercise(ledger, flags)
@@ -156,8 +162,10 @@ def main() -> int:
     add("--dir", type=path, help="the record's folder, which is then kept")
     add("--quick", action="store_true", help="a few stories, as in CI")
     add("--network", action="store_true", help="give each node a namespace, and cut links too")
-    add("--upgrade-from", type=path, help="begin with this program, a build of 9ce1192c")
     add("--judge", action="store_true", help="only judge the record that is in --dir")
+    add = parser.add_mutually_exclusive_group().add_argument
+    add("--evict", action="store_true", help="leave all but recent history to the object store")
+    add("--upgrade-from", type=path, help="begin with this program, a build of 9ce1192c")
     flags = parser.parse_args()
     if unknown := set(flags.stories) - set(STORIES):
         parser.error(f"no such story: {', '.join(unknown)}")
