@@ -36,4 +36,5 @@ The gateway now always asks an account's shard for its currency. If that is sile
 
 ## A member answers a repeated opening by the present owner
 
-That is what the schema says: `OPENED_TAKEN` is "the account exists with another owner". The answer is true when it is given, and the repeat changes nothing. It stays, with a test and a sentence in the manual.
+That is what the schema says: `OPENED_TAKEN` is "the account exists with another owner". The repeat changes nothing, so the rule stays, with a test and a sentence in the manual.
+The first guess was that such an answer is always true. The simulator then showed a deposed leader giving one from its old state, which is a fault of its own.

@@ -114,10 +114,13 @@ impl Node {
         kill_process(Pid::from_raw(self.pid).unwrap(), signal).unwrap();
     }
 
-    /// Whether that process is still there. An orphan that waits to be reaped is not.
+    /// Whether that process is still there. An orphan that waits to be reaped is not, once its last
+    /// thread has ended. The first is a zombie while the others still hold the folder and the ports.
     pub(crate) fn is_alive(&self) -> bool {
         let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).unwrap_or_default();
-        test_kill_process(Pid::from_raw(self.pid).unwrap()).is_ok() && !stat.contains(") Z ")
+        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).map_or(0, Iterator::count);
+        let has_ended = stat.contains(") Z ") && threads <= 1;
+        test_kill_process(Pid::from_raw(self.pid).unwrap()).is_ok() && !has_ended
     }
 
     /// Kills that process, and waits until it is quite gone.
@@ -154,8 +157,14 @@ impl Lines {
 
     /// Skips to the next line that holds `text`.
     pub(crate) fn expect(&self, text: &str) -> String {
-        let mut lines = std::iter::from_fn(|| self.0.recv_timeout(PATIENCE).ok());
-        lines.find(|line| line.contains(text)).unwrap_or_else(|| panic!("`{text}` was not printed"))
+        let mut skipped = Vec::new();
+        while let Ok(line) = self.0.recv_timeout(PATIENCE) {
+            if line.contains(text) {
+                return line;
+            }
+            skipped.push(line);
+        }
+        panic!("`{text}` was not printed, but only:\n{}", skipped.join("\n"))
     }
 }
 
