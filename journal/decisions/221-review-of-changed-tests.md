@@ -1,6 +1,6 @@
 # 221. Are the changed tests as strict as before?
 
-Somebody who wrote none of the changes read the diff of the existing tests since 6820112f. No fault test had a limit, timing or seed changed to make it pass. Two checks had become weaker, and are mended.
+Somebody who wrote none of the changes read the diff of the existing tests since 6820112f. No fault test had a limit, timing or seed changed to make it pass. Two checks had become weaker, and one helper was wrong.
 
 ## Mended
 
@@ -8,6 +8,7 @@ Somebody who wrote none of the changes read the diff of the existing tests since
 |---|---|---|
 | The oracle's P1 | A release or a loan counted as durable if **any** earlier step about its payer was. | It must be that hold's release, or a change of limit between those two accounts. |
 | `levels.rs` | No test in CI had a node return after a switch, `--without` succeed, or a build meet a level that it lacks. | One test of real processes and one of links do those. Two real builds still meet only in `rolling.py`, which CI does not run. |
+| `Node::is_alive` | Nothing, but it called a node gone while some threads held its folder. A process of 40 threads was a zombie with live threads 10 times in 10. | It waits for the last thread. |
 
 ## As strict
 
@@ -21,15 +22,19 @@ Somebody who wrote none of the changes read the diff of the existing tests since
 | The oracle forgets answers at a rebuild | Only in those scenarios, and it first requires that no final block is lost. |
 | Hostile seeds play other scripts | No draw was removed, and a test still requires every kind to occur. The old kinds get 84 to 89% of their draws. |
 | The spare draw in `power.rs` is gone | The system was changed until the scenarios passed with their old limits ([200](200-tests-that-hung-on-their-dice.md)). |
-| Golden bytes | Against 9ce1192c, 26 lines differ, and against a908fe0b, 15. Those are messages, or are invented by driving a decoder that has new variants. The release's corpus has 64 encodings of each of those stored formats, and all keep their bytes. |
+| Golden bytes | Against 9ce1192c, 26 lines differ. They are messages, or are invented by driving a decoder that has new variants. The release's corpus has 64 encodings of each of those stored formats, and all keep their bytes. Against a908fe0b, so do 37 lines that follow from an opening in a second currency, which has a new record. Its leaders refused such openings, so no folder has one. |
+| A status check is refused while the payee's shard is down, and the plain feed has fewer openings | The old assertions were of the wrong answers. |
+| The keyed check allows gaps in the plain feed's tickets | The whole feed allows none. |
 | SE42, SE46, SE47, RE58 | `should_panic` is gone. The ways in which a replacement went untold are now shown to be refused. |
 | `Dev::start` has no teller | The released tests had none. No assertion changed. |
 | Editions, heights and three promise stories (b8e65b60) | The numbers follow a new ledger's first amendments. The story of forged rosters is stricter. Version 5 replaces 6 as the folder that is refused, since 6 is migrated. |
-| `keyed/callers.py` | It has one commit, so there is nothing to compare. `keyed/reads.py` lost an excuse. |
+| `keyed/callers.py` | Only an annotation has changed since its first commit. `keyed/reads.py` lost an excuse. |
 
 ## Weaker, and left so
 
 - **SE19.** The test asserted that the genesis alone refuses a forgery by three retired keys, and was marked as failing. It now passes, and asserts that only of a reader with the cluster file. The rest stays a known issue.
 - **The allocator.** At the release, a burst's pages had to be gone at once. They now have 8 s, because the product keeps them for 4 s on purpose. The step from 5 to 8 s came with the removal of the test's own `collect`, so the product must do that. The limit of 128 MiB is unchanged.
 - **Harsh seeds 63391, 62440 and 72408** are named for the bugs that they first showed. With the dice shifted, they are only three more storms.
+- **The keyed check's upgrade** has only a wallet paying, since tellers can no longer be set up on old nodes.
+- **`bench --check --keyed`** passes a new account with a used nonce and no balance, as an ended hold is.
 - **With an object store,** the simulator's clients accept `Used` for any resend, and not only for an evicted one.
