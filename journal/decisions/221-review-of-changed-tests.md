@@ -22,7 +22,7 @@ Somebody who wrote none of the changes read the diff of the existing tests since
 | The oracle forgets answers at a rebuild | Only in those scenarios, and it first requires that no final block is lost. |
 | Hostile seeds play other scripts | No draw was removed, and a test still requires every kind to occur. The old kinds get 84 to 89% of their draws. |
 | The spare draw in `power.rs` is gone | The system was changed until the scenarios passed with their old limits ([200](200-tests-that-hung-on-their-dice.md)). |
-| Golden bytes | Against 9ce1192c, 26 lines differ. They are messages, or are invented by driving a decoder that has new variants. The release's corpus has 64 encodings of each of those stored formats, and all keep their bytes. Against a908fe0b, so do 37 lines that follow from an opening in a second currency, which has a new record. Its leaders refused such openings, so no folder has one. |
+| Golden bytes | Against 9ce1192c, 26 lines differ. They are messages, or are invented by driving a decoder that has new variants. The release's corpus has 64 encodings of each of those stored formats, and all keep their bytes. Against a908fe0b, 15 such lines differ, and 34 that follow from an opening in a second currency, which has a new record. Its leaders refused such openings, so no folder has one. |
 | A status check is refused while the payee's shard is down, and the plain feed has fewer openings | The old assertions were of the wrong answers. |
 | The keyed check allows gaps in the plain feed's tickets | The whole feed allows none. |
 | SE42, SE46, SE47, RE58 | `should_panic` is gone. The ways in which a replacement went untold are now shown to be refused. |
