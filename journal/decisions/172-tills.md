@@ -16,6 +16,11 @@ If the source is short, the call is refused and its key stays free. Recording a 
 **What the simulator found.** In 3 of 96 storms a till was not empty at the end. An exchange had filled it, and was then refused because its payee had just been closed. The key stayed free, so nothing
 ever evened the till up. A refusal now gives the money back, and a later attempt brings it anew.
 
+**What real processes found.** With 24 callers, killed tellers and accounts that kept closing, 9 tills held money after 2,863 requests, though each was sent until it had an answer. Six were refused
+exchanges, on a build without the mend above. In the others the payment back had failed, and it had only one key: the dealer was closed, or a racing change of limit had emptied the till. That payment
+now has 16 tries, and a closed source is refused before it pays in. Two tills of 2,935 requests were then left, both because the dealer was closed within 0.1 s of paying in. Answering 503 until the till is
+empty was passed over, since a dealer can be closed for good.
+
 **What it does not give.** If a teller stops after the payment in, and the caller never sends the request again, the money stays in the source's till. Nothing sweeps it back. Two changes of one
 account's limit that race can leave a till short for a moment, and another request at that till is then declined.
 
