@@ -264,6 +264,7 @@ async fn list(client: &Client, json: bool) -> Result<()> {
     let (mut values, mut rows) = (Vec::new(), Vec::new());
     for currency in currencies.all() {
         let (code, issuer) = (currencies.code(currency), currencies.issuer(currency));
+        let Currency(number) = currency;
         let decimals = currencies.issue(currency).map_or(0, |issue| issue.decimals);
         let supply =
             if currency == Currency::FIRST { client.genesis().supply } else { Currency::SUPPLY };
@@ -272,10 +273,16 @@ async fn list(client: &Client, json: bool) -> Result<()> {
         let left = client.account(issuer).await?;
         let left = left.filter(|it| it.terms.currency == currency && !is_reserved(it));
         let issued = supply.saturating_sub(left.map_or(supply, |it| it.balance));
-        values.push(json!({ "code": code, "decimals": decimals, "issuer": issuer, "issued": issued.to_string() }));
-        rows.push([code.to_owned(), decimals.to_string(), issuer.to_string(), grouped(issued)]);
+        values.push(json!({ "number": number, "code": code, "decimals": decimals, "issuer": issuer, "issued": issued.to_string() }));
+        rows.push([
+            number.to_string(),
+            code.to_owned(),
+            decimals.to_string(),
+            issuer.to_string(),
+            grouped(issued),
+        ]);
     }
-    let for_people = || table(["code", ">decimals", ">issuer", ">issued"], rows);
+    let for_people = || table([">number", "code", ">decimals", ">issuer", ">issued"], rows);
     output::print(json, &json!({ "currencies": values }), for_people)
 }
 

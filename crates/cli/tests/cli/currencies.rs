@@ -52,7 +52,7 @@ fn a_currency_is_issued_once_though_its_shard_was_stopped_and_the_ledger_is_rest
     let listed = dev.ask("currency add JPY --decimals 0");
     assert_eq!(
         listed["currencies"][2],
-        json!({ "code": "JPY", "decimals": 0, "issuer": 1001, "issued": "0" })
+        json!({ "number": 2, "code": "JPY", "decimals": 0, "issuer": 1001, "issued": "0" })
     );
 
     let backup = dev.ask("backup backup");
