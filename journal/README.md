@@ -28,6 +28,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 172 [Each request brings its own money to a till](decisions/172-tills.md)
 - 173 [What a teller does about members that are far, cut off or down](decisions/173-a-tellers-reach.md)
 - 176 [One stream of events](decisions/176-one-stream-of-events.md)
+- 222 [Five races that came with closing, rekeying and currencies](decisions/222-races-with-closing-and-rekeying.md)
 
 ## Proofs and trees
 
@@ -92,6 +93,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 114 [Accounts stay in shared pages, now packed, and hashing stays far from its floor](decisions/114-packed-pages.md)
 - 115 [Whole-ledger commands hold a bucket at a time](decisions/115-a-bucket-at-a-time.md)
 - 180 [History goes to an object store, and no payment waits for it](decisions/180-history-in-an-object-store.md)
+- 225 [A restored ledger deals its accounts from a fresh range](decisions/225-numbers-after-a-restore.md)
 
 ## Upgrades
 
@@ -129,7 +131,11 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 122 [Signatures without IFMA](decisions/122-signatures-without-ifma.md)
 - 123 [Cheaper segments, verifiers and statement rows](decisions/123-segments-verifiers-and-rows.md)
 - 124 [Balance reads share their questions](decisions/124-shared-balance-reads.md)
+- 191 [Executing and hashing: overlapping the cache misses](decisions/191-overlapping-cache-misses.md)
+- 192 [Shorter rows, made faster](decisions/192-shorter-rows.md)
+- 193 [What a payment costs now, and what is left](decisions/193-what-is-left.md)
 - 206 [Rehearsing the full-size run](decisions/206-rehearsing-the-full-size.md)
+- 217 [Places for reads](decisions/217-places-for-reads.md)
 
 ## Testing and tools
 
@@ -151,3 +157,6 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 162 [The model is given what was signed](decisions/162-checking-every-step.md)
 - 200 [Tests that passed only with their dice](decisions/200-tests-that-hung-on-their-dice.md)
 - 210 [Holds, refunds and events in the clients, the example and the console](decisions/210-money-in-the-clients.md)
+- 211 [The workload `marketplace`](decisions/211-the-marketplace-workload.md)
+- 214 [Check the new kinds of deal from outside](decisions/214-checking-the-market.md)
+- 221 [Are the changed tests as strict as before?](decisions/221-review-of-changed-tests.md)
