@@ -19,6 +19,7 @@ RULES = {
     "arrives": ("P10", "B1 B8 B15 D21"),
     "decline": ("decline", "D5 D6"),
     "currency": ("P4", "B48"),
+    "plain": ("feed", "D118"),
 }
 
 

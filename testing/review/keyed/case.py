@@ -15,6 +15,11 @@ class PlainBooks(Books):
         """Other currencies share the channels. The market's books have those, and allow no gap."""
         return sequence >= due
 
+    def cancelled(self, fact: Fact, record: Json) -> None:
+        what = "a plain feed has a cancellation for an account that it never opened"
+        if self.require(record["payer"] in self.histories, "plain", what, record):
+            Books.cancelled(self, fact, record)
+
 
 class Case:
     def __init__(self, entries: list[Json]) -> None:
