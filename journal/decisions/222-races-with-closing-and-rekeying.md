@@ -18,7 +18,7 @@ The wallets promise nothing before `credited`, and needed no change.
 ## Two imports funded a customer twice
 
 Its owner gave the account back to the importer between their requests. An owner can restore any state that a step can test, so the ledger's keys now decide. All runs fund an account under the same series of keys, and take the next only if the account still waits after one is used.
-The price is a request for each line, where 32 lines shared one.
+The price is a request for each line, where 32 lines shared one. 200,000 lines took 27 s before and 25 s after, and the command 4.3 and 4.9 s of CPU. That is one run each, at a load of over 300 on 32 cores.
 
 ## An opening took an issuer's number
 
