@@ -1,6 +1,6 @@
 //! What a member asks of whoever drives it.
 
-use kedge_ledger::{AccountId, Height, NodeId, Order, OrderId, Ticket};
+use kedge_ledger::{AccountId, Checked, Height, NodeId, Order, OrderId, Ticket};
 use kedge_service::{Answer, Failure, Finality, Reply, RequestId};
 use kedge_wire::Message;
 
@@ -20,6 +20,9 @@ pub enum Action {
     /// Refuse a submission for want of this account, once a linearizable read has confirmed that.
     /// A deposed leader may simply not have heard of it.
     ConfirmAbsent(RequestId, AccountId),
+    /// Have [`Member::read_confirmed`](crate::Member::read_confirmed) answer this, after a
+    /// linearizable read. A deposed leader may not have heard that an account has a new owner.
+    Confirm(RequestId, Checked),
     /// Run this, and hand back the result. There is one at a time.
     Check(CheckJob),
     /// Run this, and hand back the result. There is one at a time.

@@ -211,6 +211,16 @@ impl Liars {
 
     /// Spoils a transfer's reference, or the ledger's id in the main log. The append still decodes.
     fn corrupt(&self, to: NodeId, message: &mut Message) -> bool {
+        if let Message::Relayed(Relayed::Packed(packed)) = message {
+            let Some(mut whole) = packed.clone().unpacked().map(Message::Committee) else {
+                return false;
+            };
+            let is_corrupted = self.corrupt(to, &mut whole);
+            if is_corrupted && let Message::Committee(append) = &whole {
+                *message = append.packed().map_or(whole, |it| Relayed::Packed(it).into());
+            }
+            return is_corrupted;
+        }
         let is_append =
             matches!(message, Message::Committee(it) if it.kind() == MessageKind::Append);
         let mark = if matches!(to, NodeId::Main(_)) { &self.ledger.0.0[..] } else { &MARK };

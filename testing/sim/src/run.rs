@@ -8,9 +8,9 @@
 //! 5. Sometimes a **divergence**: one member is fed a false entry, and must rebuild itself.
 //! 6. An **audit**, after which the oracle judges the whole history.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use kedge_ledger::{MAJORITY, NodeId, SEATS, ShardId, testing::account};
+use kedge_ledger::{MAJORITY, NodeId, Record, SEATS, ShardId, Ticket, testing::account};
 use kedge_service::{Counter, Failure, Outlook, Readiness, Request, RequestId};
 
 use super::{
@@ -245,8 +245,20 @@ impl Run {
         self.await_all_final()
     }
 
-    /// No caller waits for the block of a credit, and the audit needs every block to be final.
+    /// No caller waits for a return, or for the block of a credit. The audit needs every receipt to
+    /// have arrived, and every block to be final.
     pub(super) fn await_all_final(&mut self) -> Check {
+        let end = self.world.now + PATIENCE;
+        while let Some(ticket) = self.await_present_blocks()? {
+            require!(self.world.now < end, "P10", "{ticket:?} never arrives");
+            self.run_for(GLANCE)?;
+        }
+        self.calm()
+    }
+
+    /// Waits until every record so far is final, and gives a receipt that they show in flight.
+    fn await_present_blocks(&mut self) -> Check<Option<Ticket>> {
+        let mut records = Vec::new();
         for shard in self.world.shards() {
             let feed = self.feed(Committee::Shard(shard).members()[0])?;
             let last = feed.last().map(|recorded| recorded.place.height).unwrap_or_default();
@@ -254,8 +266,11 @@ impl Run {
                 let is_open = run.world.oracle.final_height(shard) < last;
                 is_open.then(|| format!("block {last} of shard {shard} is not final"))
             })?;
+            records.extend(feed.into_iter().map(|recorded| recorded.record));
         }
-        self.calm()
+        let arrived = BTreeSet::from_iter(records.iter().filter_map(Record::arrival));
+        let mut sent = records.iter().filter_map(Record::departure).map(|(ticket, _)| ticket);
+        Ok(sent.find(|ticket| !arrived.contains(ticket)))
     }
 
     fn siege(&mut self) -> Check {

@@ -233,6 +233,10 @@ impl Admission {
         let (id, mut awaited) = (submission.id, Vec::new());
         match self.judge(context, chain, room, &submission.input) {
             Err(Refusal::NoSuchAccount(account)) => context.act(Action::ConfirmAbsent(id, account)),
+            Err(Refusal::NotOwner(_))
+            | Ok((Novelty::Applied, Asked::Openings(_) | Asked::Appointments(_))) => {
+                context.act(Action::Confirm(id, submission.input));
+            }
             Err(refusal) => context.fail(id, refusal),
             Ok((Novelty::Early(gap), _)) => self.early.hold(context, submission, gap),
             Ok((Novelty::Applied, asked)) => Waiter::new(id, asked).answer(context, chain),

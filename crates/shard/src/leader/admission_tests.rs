@@ -46,6 +46,12 @@ impl Leader {
     fn answer(&self, wanted: RequestId) -> Option<Result<Reply, Failure>> {
         self.rig.context.actions.iter().find_map(|action| match action {
             Action::Answer(id, answer) if *id == wanted => Some(answer.clone()),
+            Action::Confirm(id, input) if *id == wanted => {
+                match crate::leader::answer_confirmed(&self.rig.chain, *id, input.as_ref()) {
+                    Action::Answer(_, answer) => Some(answer),
+                    other => panic!("{other:?}"),
+                }
+            }
             _ => None,
         })
     }
@@ -162,6 +168,24 @@ fn an_order_that_was_paid_gets_its_first_answer_after_a_rekey_and_a_new_one_is_r
     let again = leader.submit(paid);
     let Some(Ok(Reply::Orders(answers))) = leader.answer(again) else { panic!("no answer") };
     assert!(matches!(answers[..], [Answer::Replayed(_)]), "{answers:?}");
+}
+
+/// The rekey is applied between the submissions and their reads, as on a leader that was deposed.
+#[test]
+fn what_depends_on_an_owner_is_answered_by_the_state_after_a_read() {
+    let mut leader = Leader::new();
+    let (ledger, operator) = (&leader.rig.ledger, leader.rig.ledger.keys.operator());
+    let opening = Opening { account: account(PAYER), owner: operator.public() };
+    let opening = Input::Openings(ledger.sign(Openings(vec![opening]), &operator));
+    let orders = Orders(vec![Order::Pay(transfer(PAYER, 1, PAYEE, 1))]);
+    let order = Input::Orders(ledger.sign(orders, &operator));
+    let [opening, order] = [opening, order].map(|it| leader.submit(it));
+    leader.submit_batch(0, &[doing("rekey", [Step::Rekey(account(PAYER), operator.public())])]);
+    assert_eq!(leader.commit(), 1);
+
+    let Some(Ok(Reply::Openings { results, .. })) = leader.answer(opening) else { panic!("none") };
+    assert_eq!(results, [Opened::Open]);
+    assert_eq!(leader.answer(order).unwrap().err(), Some(Refusal::NotYet.into()));
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! What orders and openings are answered, once the log has had its say.
 
-use kedge_ledger::{Opening, Order};
+use kedge_ledger::{Input, Opening, Order, OrderId};
 use kedge_service::{Answer, Opened, Refusal, Reply, RequestId};
 
+use super::appointments;
 use crate::{Action, Chain, Recall, chain::Lookup};
 
 /// Gives nothing unless every nonce is taken, or its payer lives elsewhere. Outcomes that have left
@@ -32,6 +33,26 @@ pub(super) fn answer_orders(
     } else {
         Action::Recall(id, Recall::Orders(orders.into_iter().zip(answers).collect()))
     })
+}
+
+/// Answers an [`Action::Confirm`] by the state as it is now, or has the submission sent again.
+pub(crate) fn answer_confirmed(chain: &Chain, id: RequestId, input: &Input) -> Action {
+    let refuse = |refusal: Refusal| Action::Answer(id, Err(refusal.into()));
+    let not_owner = |order: OrderId, signer| {
+        let payer = chain.account(order.payer).ok()??;
+        let is_foreign = order.nonce >= payer.nonce && !payer.obeys(signer);
+        is_foreign.then(|| refuse(Refusal::NotOwner(order.payer)))
+    };
+    let answer = match input {
+        Input::Orders(it) => it.body.0.iter().find_map(|order| not_owner(order.id(), it.signer)),
+        Input::Requests(it) => not_owner(it.signed.body.lane, it.signed.signer),
+        Input::Openings(it) => answer_openings(chain, id, &it.body.0),
+        Input::Appointments(it) => {
+            appointments::results(chain, &it.body.0).map(|all| answer_opened(chain, id, all))
+        }
+        Input::Bundle(_) | Input::Move(_) | Input::Homes(_) | Input::Amended(_) => None,
+    };
+    answer.unwrap_or_else(|| refuse(Refusal::NotYet))
 }
 
 /// Gives nothing unless every account is open here.

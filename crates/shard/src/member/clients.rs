@@ -5,7 +5,7 @@ use kedge_ledger::{Checked, Epoch, Height, Home, OrderId, Ticket};
 use kedge_service::{Refusal, Reply, RequestId};
 
 use super::{Member, not_leading};
-use crate::{Action, Recall, chain::Lookup};
+use crate::{Action, Recall, chain::Lookup, leader::answer_confirmed};
 
 impl Member {
     /// Takes orders, openings or a move from a client.
@@ -60,6 +60,11 @@ impl Member {
             let home = Home { shard: ticket.destination, epoch: Epoch(0) };
             self.context.fail(id, Refusal::Elsewhere(home));
         }
+    }
+
+    /// Answers an [`Action::Confirm`]. The caller sees to it that the read is linearizable.
+    pub fn read_confirmed(&mut self, id: RequestId, input: &Checked) {
+        self.context.act(answer_confirmed(&self.chain, id, input.as_ref()));
     }
 
     fn answer(&mut self, id: RequestId, lookup: Lookup, recall: Recall) {
