@@ -52,3 +52,20 @@ A teller's lanes lie at slot 512 of buckets that have 153 accounts. A tree's arr
 | Blocks of 524,288 operations | They would double the longest proof and message that every node must accept. The leader's core takes 1.0 µs, so a million a second would still be out of reach. |
 | Longer rounds under heavy load | About 4%, by estimate. `block.group_commit_us` already does it. |
 | Signatures without IFMA, and rounds at light load | Nothing was found beyond [122](122-signatures-without-ifma.md) and 120. |
+
+## As it stands, at 506d37dd
+
+The runs above had two changes that were later dropped, and no object store. These three alternate runs, without IFMA, are of the code as it was kept, with the store of `kedge dev`.
+Every balance was right. The release's cores waited for the host for under half a second in each run. CPU is in µs a payment, and waits are p99 in ms.
+
+| | 9ce1192c | 506d37dd |
+|---|---|---|
+| Seconds for which the cores waited for the host | 0.3, 0.3, 0.4 | 10.4, 0.3, 78.9 |
+| `bulk` at 300,000: CPU | 26.4, 25.2, 24.8 | 26.1, 18.2, 23.6 |
+| final | 2,335, 2,370, 2,208 | 1,928, 1,199, 1,405 |
+| `peak` at 60,000: CPU | 265, 264, 261 | 205, 194, 218 |
+| credit | 1,333, 1,353, 1,330 | 1,143, 1,145, 2,132 |
+| `keyed.py --seconds 12 batches=250000`: final | | 4,248, 1,895, 9,830 |
+| CPU of the nodes, with proofs | | 42.5, 34.6, 46.6 |
+
+Only the new build's runs were kept waiting, in two of three. Its runs were longer, but the build itself may be a cause, for instance by what it writes to the store. That was not separated.
