@@ -29,6 +29,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 173 [What a teller does about members that are far, cut off or down](decisions/173-a-tellers-reach.md)
 - 176 [One stream of events](decisions/176-one-stream-of-events.md)
 - 222 [Five races that came with closing, rekeying and currencies](decisions/222-races-with-closing-and-rekeying.md)
+- 229 [A deposed leader does not say who owns an account](decisions/229-a-deposed-leader-and-owners.md)
 
 ## Proofs and trees
 
