@@ -233,6 +233,10 @@ fn a_renewal_that_is_killed_leaves_a_folder_that_its_node_starts_from() {
 
 /// Every file of a ledger's folder, but for drafts. Those that are the same at each run have their text.
 fn contents(ledger: &Path) -> BTreeMap<PathBuf, Option<String>> {
+    // A restore draws this setting at random. Every file must still have the topology's value.
+    let topology = fs::read_to_string(ledger.join("operator/topology.toml")).unwrap_or_default();
+    let drawn = topology.lines().find(|line| line.starts_with("first_dealt"));
+    let mask = |text: String| drawn.map_or(text.clone(), |it| text.replace(it, "first_dealt"));
     let (mut found, mut folders) = (BTreeMap::new(), vec![ledger.to_owned()]);
     while let Some(folder) = folders.pop() {
         for path in fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()) {
@@ -240,7 +244,7 @@ fn contents(ledger: &Path) -> BTreeMap<PathBuf, Option<String>> {
             let is_steady =
                 ["node.toml", "peers.toml", "topology.toml", "settled.csv"].contains(&name);
             if !name.starts_with(".tmp") {
-                let text = is_steady.then(|| fs::read_to_string(&path).unwrap());
+                let text = is_steady.then(|| mask(fs::read_to_string(&path).unwrap()));
                 found.insert(path.strip_prefix(ledger).unwrap().to_owned(), text);
             }
             folders.extend(path.is_dir().then_some(path));

@@ -218,6 +218,13 @@ impl World {
         Ok(match *request {
             Request::Submit(ref checked) => self.execute(home(node), checked.as_ref(), mood)?,
             Request::Account(id) => Reply::Account(shard.state.account(id)),
+            Request::Catalog(Catalog::Accounts(ref namings)) => {
+                let holder = |naming: &Naming| {
+                    let Naming::Number(id) = *naming else { return None };
+                    Some(Holder { id, account: shard.state.account(id)?, held: Default::default() })
+                };
+                Reply::Catalog(CatalogReply::Accounts(namings.iter().map(holder).map(Ok).collect()))
+            }
             Request::Order(id) => Reply::Record(shard.order(id)),
             Request::AwaitDelivery(ticket) | Request::Delivery(ticket) => {
                 Reply::Record(shard.records().find(|it| it.record.arrival() == Some(ticket)))
