@@ -38,3 +38,12 @@ Somebody who wrote none of the changes read the diff of the existing tests since
 - **The keyed check's upgrade** has only a wallet paying, since tellers can no longer be set up on old nodes.
 - **`bench --check --keyed`** passes a new account with a used nonce and no balance, as an ended hold is.
 - **With an object store,** the simulator's clients accept `Used` for any resend, and not only for an evicted one.
+
+## A second reader, after the last changes
+
+- The restore's kill test masks the one setting that is now drawn at random, and still fails if the files disagree about it. It is as strict.
+- The liar and the wait for receipts of [229](229-a-deposed-leader-and-owners.md) hide no lost receipt. A receipt in flight at the end now gets the usual 90 s.
+- The allowances for an object store and a rebuild apply only to the scenarios that have one.
+
+**One failure is unexplained.** `a_pruned_batch_is_refused_whole_while_two_members_are_paused` left 1,207 of 2,000 orders unanswered after its 20 s, once, at a load average of about 200.
+The pacing of reads at starved members is the likely cause. The test is unchanged. It took 8 to 11 s in all in seven further runs.
