@@ -101,6 +101,7 @@ impl Chain {
         let arrival = |&ticket: &Ticket| match self.delivery(ticket) {
             Lookup::NotYet => Arrival::Pending,
             Lookup::Found(found) => Arrival::of(&found.record).unwrap_or(Arrival::Archived),
+            Lookup::Archived if self.credited.contains(ticket) => Arrival::Credited,
             Lookup::Archived => Arrival::Archived,
         };
         let arrivals = tickets.iter().map(arrival).collect();

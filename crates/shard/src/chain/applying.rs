@@ -100,7 +100,9 @@ impl Chain {
     /// Lets go of the anchored blocks that the archive now has.
     pub(crate) fn release(&mut self, through: Height) {
         while self.archived < through.min(self.finality().height) {
-            self.recent.pop_front();
+            if let Some(left) = self.recent.pop_front().filter(|it| it.directory.has_arrivals()) {
+                self.credited.extend(&left.block.records);
+            }
             self.archived = self.archived.next();
         }
     }
