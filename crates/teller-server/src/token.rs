@@ -110,7 +110,9 @@ impl TokenSecret {
     /// What a token allows at `now_s`, in seconds since 1970.
     pub fn check(&self, token: &str, now_s: i64) -> Result<Permit, TokenError> {
         let open = || {
-            let bytes = hex::decode(token.strip_prefix(PREFIX)?).ok()?;
+            let digits = token.strip_prefix(PREFIX)?;
+            let mut bytes = vec![0; digits.len() / 2];
+            hex::decode_to_slice(digits, &mut bytes).ok()?;
             let (body, code) = bytes.split_last_chunk::<{ blake3::OUT_LEN }>()?;
             // A `blake3::Hash` is compared in constant time.
             (blake3::keyed_hash(&self.0, body) == *code).then(|| borsh::from_slice(body).ok())?

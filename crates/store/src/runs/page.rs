@@ -16,6 +16,8 @@ use super::{Row, RowId};
 use crate::frame::{self, Frame};
 
 const SEGMENT_HEAD_BYTES: usize = 10;
+/// Few rows take less.
+const SHORT_ROW_BYTES: usize = 12;
 
 /// The error for bytes that fail a check.
 pub(super) fn damage() -> io::Error {
@@ -76,6 +78,7 @@ impl<'a> Segment<'a> {
 
 impl<'a> Row<'a> {
     /// Takes a row off the front of `bytes`.
+    #[inline(always)]
     pub(super) fn take(bytes: &mut &'a [u8]) -> io::Result<Self> {
         let (height, rest) = decode::u64(bytes).map_err(|_| damage())?;
         let (index, rest) = decode::u32(rest).map_err(|_| damage())?;
@@ -86,7 +89,7 @@ impl<'a> Row<'a> {
     }
 
     pub(super) fn take_all(mut bytes: &'a [u8]) -> io::Result<Vec<Self>> {
-        let mut rows = Vec::new();
+        let mut rows = Vec::with_capacity(bytes.len() / SHORT_ROW_BYTES);
         while !bytes.is_empty() {
             rows.push(Self::take(&mut bytes)?);
         }
