@@ -19,6 +19,11 @@ use crate::{
 
 /// The longest rest between two tries. The first is a millisecond, and each is twice the last.
 const MAX_BACKOFF: Duration = Duration::from_millis(100);
+/// Questions of one topic that are not full go this far apart on average, over all shards. Payees are
+/// everywhere, so each teller has few tasks for each shard, and would make a call for nearly every one.
+const TOPIC_GAP: Duration = Duration::from_millis(1);
+/// A shard shares in that for so long after its last question, which is also the longest that one waits.
+const SHARING: Duration = Duration::from_millis(100);
 
 /// What a shard is asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -165,6 +170,16 @@ impl Teller {
         }
     }
 
+    pub(super) fn review_gaps(&mut self) {
+        self.inquiries.gaps.clear();
+        for (&(_, topic), line) in &self.inquiries.lines {
+            // Deliveries come a block at a time.
+            if topic != Topic::Deliveries && self.now < line.window.last_sent() + SHARING {
+                *self.inquiries.gaps.entry(topic).or_default() += TOPIC_GAP;
+            }
+        }
+    }
+
     /// One question's worth of a line, if it is time to ask one.
     fn next_entries(&mut self, shard: ShardId, topic: Topic) -> Option<Vec<Entry>> {
         // A backlog is left in this line, where payers take turns and no lookup grows stale.
@@ -177,6 +192,9 @@ impl Teller {
         let line = self.inquiries.lines.get_mut(&(shard, topic))?;
         let length = if skips_busy { line.queue.shared_len() } else { line.queue.len() };
         let mut due = line.window.opens_at(window, length >= most).filter(|_| length > 0)?;
+        if let Some(&gap) = self.inquiries.gaps.get(&topic).filter(|_| length < most) {
+            due = due.max(line.window.last_sent() + gap.min(SHARING));
+        }
         if topic == Topic::Deliveries {
             let leader = &self.shards.entry(shard).or_default().leader;
             due = due.max(leader.paused_until);

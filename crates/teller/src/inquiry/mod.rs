@@ -33,6 +33,8 @@ pub(crate) struct InquiryId(u64);
 #[derive(Default)]
 pub(crate) struct Inquiries {
     lines: BTreeMap<(ShardId, Topic), Line>,
+    /// The least time between two questions of a topic to one shard, unless the second is full.
+    gaps: BTreeMap<Topic, Duration>,
     /// What rests after a setback, by the time at which it joins a line again.
     resting: BTreeMap<Time, Vec<(Topic, Entry)>>,
     open: BTreeMap<InquiryId, Inquiry>,
@@ -163,6 +165,7 @@ impl Teller {
 
     /// Asks one more member wherever those that were asked are slow.
     pub(crate) fn review_inquiries(&mut self) {
+        self.review_gaps();
         let now = self.now;
         let slow = self.inquiries.open.iter().filter(|(_, inquiry)| inquiry.hedge_at <= now);
         for id in Vec::from_iter(slow.map(|(&id, _)| id)) {

@@ -94,3 +94,33 @@ fn one_members_word_that_an_operator_is_needed_reaches_the_caller() {
     rig.run(2100, |node, _| refusal(node), execute);
     assert_eq!(rig.outcome(call), Err(Failure::Unavailable(Some(Refusal::NeedsOperator))));
 }
+
+#[test]
+fn status_checks_of_payees_on_many_shards_share_their_calls() {
+    let mut rig = Rig::on(testing::Setup::new(64, [100; 64]).build().genesis, false);
+    let tasks = Vec::from_iter((1..64).map(|payee| pay(0, payee as usize, payee, 5)));
+    let rows = BTreeMap::from_iter(tasks.iter().zip(1..).map(|(task, payee)| {
+        let first = Some(Debit { nonce: Nonce(0), sent: Some((shard(payee), Sequence(0))) });
+        (key_of(task), KeyUse { first, ..row_of(task.0.request().unwrap()) })
+    }));
+    let mut to_payees = 0;
+    let mut read = |node, request: &Request| {
+        let mut reply = honest(node, request);
+        match (request, &mut reply) {
+            (Request::Keys(lookup), Some(Ok(Reply::Keys(report)))) => {
+                report.keys = lookup.keys.iter().map(|it| KeyStatus::Used(rows[&it.0])).collect();
+            }
+            _ => to_payees += 1,
+        }
+        reply
+    };
+    let mut checks = tasks.iter().cycle().map(|it| Task::read_key(key_of(it), false));
+    let mut calls = Vec::new();
+    for _ in 0..1000 {
+        calls.extend((&mut checks).take(10).map(|it| rig.call([it], WaitFor::Acknowledged)));
+        rig.run(1, &mut read, execute);
+    }
+    rig.run(100, &mut read, execute);
+    assert!(calls.iter().all(|&it| rig.outcome(it) == Ok((Status::Credited, false))));
+    assert!(to_payees < 1500, "10,000 checks took {to_payees} calls");
+}
