@@ -20,7 +20,7 @@ use crate::{flaws::Flaws, output};
 /// How many lines are dealt with together, and how many such chunks at once.
 pub(super) const CHUNK_LINES: usize = 8192;
 pub(super) const CHUNKS_AT_ONCE: usize = 8;
-/// The most accounts whose statements are read, and the most new numbers that are tried with other zeros.
+/// The most new numbers that are tried with other zeros.
 const MAX_SAMPLE: usize = 1024;
 const STATEMENTS_AT_ONCE: usize = 32;
 /// An opening balance is nearly always among an account's first lines.
@@ -59,7 +59,7 @@ pub(super) struct Survey {
     pub(super) sums: BTreeMap<Currency, Sums>,
     /// The lines whose accounts are open, and not as they say.
     pub(super) differences: Flaws,
-    /// How many open accounts have another balance now, and were not compared further.
+    /// How many open accounts have another balance now, and no statement that goes back to their first.
     pub(super) uncompared: u64,
     changed: Vec<(Customer, AccountId)>,
     new_numbers: Vec<Customer>,
@@ -105,8 +105,8 @@ impl Survey {
             if !pending.is_empty() {
                 survey.pending.push(spool.append(pending.into_iter()).with_context(no_room)?);
             }
+            survey.compare_statements(client).await?;
         }
-        survey.compare_statements(client).await?;
         Ok(survey)
     }
 
@@ -145,8 +145,7 @@ impl Survey {
             match owners.difference(&customer, &holder) {
                 Some(difference) => self.differences.add(customer.line, difference),
                 None if balance(&holder) == customer.balance.into() => {}
-                None if self.changed.len() < MAX_SAMPLE => self.changed.push((customer, holder.id)),
-                None => self.uncompared += 1,
+                None => self.changed.push((customer, holder.id)),
             }
             return None;
         }

@@ -96,6 +96,21 @@ fn an_import_pays_each_line_once_though_its_file_is_edited_and_its_ledger_restor
 }
 
 #[test]
+fn every_edited_balance_is_found_however_many_there_are() {
+    const LINES: usize = 1030;
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    for (file, balance) in [("first.csv", 5), ("edited.csv", 6)] {
+        let lines = String::from_iter((0..LINES).map(|it| format!("c{it},EUR,{balance}\n")));
+        write(&dev, file, format!("name,currency,balance\n{lines}"));
+    }
+    dev.ask("import first.csv");
+    let said = dev.command_line("import edited.csv --dry-run --json").output().unwrap();
+    let mut values = serde_json::Deserializer::from_slice(&said.stdout).into_iter::<Value>();
+    assert_eq!(values.next().unwrap().unwrap()["differing"], LINES);
+    assert!(!said.status.success());
+}
+
+#[test]
 fn a_bad_file_is_refused_whole_and_each_bad_line_is_named() {
     let dev = Dev::with_teller(&["--shards", "1"]);
     let (owner, secret) =
