@@ -138,7 +138,7 @@ def test_an_account_is_found_by_its_name_with_its_terms_and_each_amount_in_its_c
     figures = "Balance −26.55 EUR · held 2.50 EUR · overdraft limit 200.00 EUR · available 170.95 EUR"
     expect(detail.locator(".figures")).to_contain_text(f"{figures} · frozen")
     expect(detail.locator(".holds tbody tr")).to_contain_text(["2.50 EURaccount"])
-    lines = ["terms changed", "−150.00 EUR170.95 EUR", "+123.45 EUR"]
+    lines = ["terms changed", "−150.00 EUR170.95 EUR", "held in account", "+123.45 EUR"]
     expect(detail.locator(".statement tbody tr")).to_contain_text(lines)
     expect(detail).not_to_contain_text("USD")
     page.set_viewport_size({"width": 390, "height": 844})

@@ -2,7 +2,7 @@
 
 import { money } from "./money.js";
 import { ask, el, link, table } from "./parts.js";
-import { account, reference, time, words } from "./search.js";
+import { account, holdStep, reference, time, words } from "./search.js";
 
 const PAGE_LINES = 25;
 const COLUMNS = ["Time", "Payment", "What", "Reference", ">Amount", ">Balance"];
@@ -24,7 +24,8 @@ export async function accountDetail(name, from) {
   const it = await ask(`/console/accounts/${name}`);
   const { number, currency } = it;
   const page = await kept(`/v1/accounts/${number}`, from);
-  const rows = page.lines.map((each) => line(it, each));
+  const steps = await Promise.all(page.lines.map((each) => holdStep(each.record)));
+  const rows = page.lines.map((each, index) => line(it, each, steps[index]));
   const content = [
     el("h2", `Account ${number}`, name !== String(number) && ` · ${decodeURIComponent(name)}`),
     figures(it),
@@ -78,11 +79,13 @@ function holds({ holds, has_more_holds, currency }) {
 }
 
 /** A declined payment can be in another currency than its payer. */
-function line({ number, currency }, { record, change, balance }) {
+function line({ number, currency }, { record, change, balance }, step) {
   const { payer, nonce, payee, amount, reference: hex } = record.transfer ?? record;
   const payment = nonce != null && link(`payment/${payer}/${nonce}`, `${payer}/${nonce}`);
   let what = record.kind === "changed" ? "terms changed" : words(record.kind);
   if (record.reason) what = `declined: ${words(record.reason)}`;
+  else if (step === "Hold") what = ["held in ", account(payee)];
+  else if (step === "Release") what = ["released from ", account(payer)];
   else if (record.kind === "received" && (record.is_return || record.delivery === "refunded"))
     what = ["returned from ", account(payee)];
   else if (record.transfer && payer === payee) what = "to itself";

@@ -5,6 +5,8 @@ import { ask, duration, el, link, whole } from "./parts.js";
 
 /** How long to wait for both shards of a payment, before asking only the payer's. */
 const BOTH_SHARDS_MS = 2000;
+const BUCKETS = 4096;
+const roles = new Map();
 
 export const account = (number) =>
   link(`account/${number}`, number === 0 ? "the treasury" : `account ${number}`);
@@ -18,6 +20,22 @@ export function reference(hex = "") {
   const bytes = (hex.match(/../g) ?? []).map((pair) => parseInt(pair, 16));
   const text = String.fromCharCode(...bytes).replace(/\0+$/, "");
   return text && el("code", /^[ -~]+$/.test(text) ? text : hex);
+}
+
+/** Whether a record placed a hold or ended one. A hold is an account in its payer's bucket. */
+export async function holdStep({ kind, transfer }) {
+  if (kind !== "paid" || (transfer.payer - transfer.payee) % BUCKETS !== 0) return null;
+  if (await isHold(transfer.payee)) return "Hold";
+  return (await isHold(transfer.payer)) ? "Release" : null;
+}
+
+/** An account keeps that role for good, so each is asked about once. */
+function isHold(number) {
+  if (!roles.has(number)) {
+    roles.set(number, ask(`/console/accounts/${number}`));
+    roles.get(number).catch(() => roles.delete(number));
+  }
+  return roles.get(number).then((it) => it.role === "hold");
 }
 
 /** A payment is most often looked for when the shard that it is going to is down. */
@@ -34,7 +52,8 @@ async function find(path) {
 
 export async function paymentDetail(payer, nonce) {
   const payment = await find(`/v1/payments/${payer}/${nonce}`);
-  const heading = el("h2", `Payment ${payer}/${nonce}`);
+  const what = (payment.record && (await holdStep(payment.record))) ?? "Payment";
+  const heading = el("h2", `${what} ${payer}/${nonce}`);
   if (!payment.record)
     return { content: [heading, el("p.quiet", "Nothing has taken this nonce so far.")] };
   const content = [heading, el("p", summary(payment.record)), el("ol.way", steps(payment))];
@@ -66,16 +85,18 @@ export async function keyDetail(scope, key) {
   const transfers = used.records.map((it) => it.transfer).filter(Boolean);
   const only = used.records.length === 1 && transfers[0];
   const way = only && (await paymentDetail(only.payer, only.nonce));
-  const item = (record) => {
+  const item = async (record) => {
     const { payer, nonce } = record.transfer ?? {};
     if (!record.transfer) return el("li", account(record.account), ` ${record.kind}`);
-    return el("li", link(`payment/${payer}/${nonce}`, `${payer}/${nonce}`), " ", summary(record));
+    const id = link(`payment/${payer}/${nonce}`, `${payer}/${nonce}`);
+    const step = await holdStep(record);
+    return el("li", id, " ", step && `${step} of `, summary(record));
   };
   const content = [
     heading,
     el("p", el("b", outcome), ` at ${time(used)} · ${used.is_final ? "final" : "not final yet"}`),
     used.metadata && el("p.metadata", el("code", used.metadata)),
-    way ? way.content : el("ul", used.records.map(item)),
+    way ? way.content : el("ul", await Promise.all(used.records.map(item))),
   ];
   return { content, isSettled: used.is_final && (!way || way.isSettled) };
 }
