@@ -69,15 +69,20 @@ struct Definition {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Currencies(Vec<Issue>);
 
+impl From<Vec<Issue>> for Currencies {
+    fn from(mut issues: Vec<Issue>) -> Self {
+        issues.sort_by_key(|issue| issue.currency);
+        Self(issues)
+    }
+}
+
 impl Currencies {
     pub(crate) async fn read(client: &Client) -> Result<Self> {
         Ok(Self::of(&client.roster().await?.roster))
     }
 
     pub(crate) fn of(roster: &Roster) -> Self {
-        let mut issues = Vec::from_iter(roster.currencies().copied());
-        issues.sort_by_key(|issue| issue.currency);
-        Self(issues)
+        Vec::from_iter(roster.currencies().copied()).into()
     }
 
     /// The first currency has none until it is named.

@@ -1,6 +1,7 @@
 //! `kedge payment`: what became of one order.
 
 use anyhow::Result;
+use futures_util::future::OptionFuture;
 use kedge_client::Progress;
 use serde_json::json;
 
@@ -24,8 +25,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
             });
         };
         let Progress { recorded, is_final, delivery, .. } = progress;
+        let view = |it| RecordedView::read(&connection.client, it);
         let (recorded, delivery) =
-            (RecordedView::from(&recorded), delivery.as_ref().map(RecordedView::from));
+            (view(&recorded).await, OptionFuture::from(delivery.as_ref().map(view)).await);
         let outcome = progress.outcome().to_string();
         let value = json!({
             "payer": id.payer, "nonce": id.nonce, "outcome": outcome,

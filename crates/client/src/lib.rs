@@ -25,6 +25,7 @@ mod anchored;
 mod catalog;
 mod client;
 mod cluster;
+mod currencies;
 mod detour;
 mod hearsay;
 mod homes;

@@ -1,6 +1,6 @@
 //! A statement as CSV, for spreadsheets and for accounting programs.
 
-use kedge_ledger::{AccountId, Currency, Record, Reference, Transfer};
+use kedge_ledger::{AccountId, Record, Reference, Transfer};
 use kedge_service::Line;
 
 use crate::format_time;
@@ -13,8 +13,8 @@ pub fn csv_header(has_currency: bool) -> String {
     )
 }
 
-/// One row for each of `account`'s `lines`. Each ends in the number of its `currency`, if that is given.
-pub fn csv_rows(account: AccountId, currency: Option<Currency>, lines: &[Line]) -> Vec<u8> {
+/// One row for each of `account`'s `lines`. Each ends in its `currency`, if that is given.
+pub fn csv_rows(account: AccountId, currency: Option<&str>, lines: &[Line]) -> Vec<u8> {
     let mut writer = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
     for Line { recorded, balance } in lines {
         let (kind, transfer) = describe(&recorded.record, account);
@@ -36,7 +36,7 @@ pub fn csv_rows(account: AccountId, currency: Option<Currency>, lines: &[Line]) 
             balance.0,
         );
         let written = match currency {
-            Some(Currency(number)) => writer.serialize((row, number)),
+            Some(code) => writer.serialize((row, code)),
             None => writer.serialize(row),
         };
         written.expect("writing to memory cannot fail");

@@ -125,7 +125,11 @@ fn another_currency_is_refused_to_a_reader_that_knows_one_and_shown_at_level_2()
     assert!(ledger.text(&format!("{saver}/statement?limit=1"), None).contains("`level=2`"));
     assert!(ledger.text(&format!("{saver}/statement.csv"), None).contains("`level=2`"));
     let csv = ledger.text(&format!("{saver}/statement.csv?level=2"), None);
-    assert!(csv.contains(",balance,currency\n") && csv.ends_with(",250,250,1\n"), "{csv}");
+    assert!(csv.contains(",balance,currency\n") && csv.ends_with(",250,250,EUR\n"), "{csv}");
+    for command in [format!("payment {ISSUER} 0"), "follow 0 --all --limit 6".into()] {
+        let said = |flags| succeed(&mut ledger.dev.command_line(&format!("{command}{flags}")));
+        assert!(said("").contains("2.50 EUR from") && said(" --json").contains("\"EUR\""));
+    }
     assert_eq!(succeed(&mut ledger.dev.command_line(&format!("statement {SAVER} --csv"))), csv);
     assert_eq!(kinds(&ledger.get("shards/0/feed")["records"], "/kind"), ["opened"]);
     let feed = kinds(&ledger.get("shards/0/feed?level=2")["records"], "/kind");

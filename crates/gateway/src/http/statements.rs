@@ -121,7 +121,8 @@ async fn csv_page(
         .await?;
     let currency = guest.sight.statement_currency(&client, account, &page.items).await?;
     guest.sight.filter(&mut page.items);
-    let rows = csv_rows(account, (guest.sight == Sight::Whole).then_some(currency), &page.items);
+    let code = client.currency_code(currency).await;
+    let rows = csv_rows(account, (guest.sight == Sight::Whole).then_some(&code), &page.items);
     guest.pay_for_reply(rows.len()).await?;
     let next = proto::StatementRequest { from: Some(page.next.into()), ..request };
     Ok((rows, page.more.then_some(next)))
