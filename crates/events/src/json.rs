@@ -90,11 +90,7 @@ impl Wording {
         let id = |id| Some(Text(Marked(id, self.mark)));
         let first = cause.and_then(|cause| cause.first).map(TransferId::Nonce);
         let key = || cause.and_then(|cause| id(TransferId::Key(cause.key)));
-        // Any signer can set a second key. What does not go back to the leg's payer is no refund.
-        let refund_of = |payee| {
-            let leg = refunded_leg(cause?.second_key?).filter(|leg| leg.payer == payee)?;
-            id(TransferId::Nonce(leg))
-        };
+        let refund_of = |leg| id(TransferId::Nonce(refunded_leg(cause?.second_key?, &leg)?));
         let reason = |why: kedge_ledger::Decline| Some(why.to_string().replace(' ', "_"));
         match event.fact {
             Fact::Paid(it) | Fact::Sent(it) | Fact::Credited(it) | Fact::Returned(it) => Data {
@@ -103,7 +99,7 @@ impl Wording {
                 hold: cause
                     .and_then(|cause| cause.released)
                     .map(|(payer, it)| self.hold(payer, it)),
-                refund_of: refund_of(it.payee),
+                refund_of: refund_of(leg_of(it)),
                 ..self.payment(leg_of(it))
             },
             Fact::Declined(it, why) => Data {
@@ -116,7 +112,7 @@ impl Wording {
                 transfer: key(),
                 leg: Some(event.leg),
                 reason: reason(why),
-                refund_of: leg.and_then(|leg| refund_of(leg.payee)),
+                refund_of: leg.and_then(refund_of),
                 ..leg.map(|leg| self.payment(leg)).unwrap_or_default()
             },
             Fact::Cancelled(it) => Data { transfer: id(TransferId::Nonce(it)), ..Data::default() },
@@ -179,7 +175,7 @@ pub fn decode_metadata(bytes: &[u8]) -> Option<Value> {
     (!bytes.is_empty()).then(|| serde_json::from_slice(bytes).unwrap_or_else(as_text))
 }
 
-fn leg_of(Transfer { payer, payee, currency, amount, reference, .. }: Transfer) -> Leg {
+pub(crate) fn leg_of(Transfer { payer, payee, currency, amount, reference, .. }: Transfer) -> Leg {
     Leg { payer, payee, currency, amount, reference }
 }
 

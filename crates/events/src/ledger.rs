@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kedge_client::Client;
 use kedge_ledger::{Hash, MainHeight, OrderId, Place, ShardId, Timestamp};
-use kedge_service::Section;
+use kedge_service::{Recorded, Section};
 use parking_lot::Mutex;
 
 use crate::{Error, Horizon, Source, Stream, Wording};
@@ -54,9 +54,7 @@ impl Source for Ledger {
         Ok(self.client.sections(shard, from).await?)
     }
 
-    async fn locate(&self, id: OrderId) -> Result<(ShardId, Place), Error> {
-        let denied = || kedge_client::Error::BadReply(format!("a member denies payment {id}"));
-        let recorded = self.client.order(id).await?.ok_or_else(denied)?;
-        Ok((recorded.shard, recorded.place))
+    async fn order(&self, id: OrderId) -> Result<Option<Recorded>, Error> {
+        Ok(self.client.order(id).await?)
     }
 }

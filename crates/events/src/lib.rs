@@ -34,6 +34,7 @@ mod json;
 mod ledger;
 mod merge;
 mod reader;
+mod refunds;
 mod stream;
 
 pub use cursor::{Position, Start};
@@ -43,4 +44,5 @@ pub use json::{Wording, decode_metadata};
 pub use ledger::Ledger;
 pub use merge::Horizon;
 pub use reader::Reader;
+pub use refunds::claimed_leg;
 pub use stream::{Source, Stream};

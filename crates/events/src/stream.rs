@@ -7,7 +7,7 @@ use futures_util::{
     future::{BoxFuture, Shared},
 };
 use kedge_ledger::{MainHeight, OrderId, Place, ShardId, Timestamp, Transfer};
-use kedge_service::{Fact, Refusal, Section};
+use kedge_service::{Fact, Recorded, Refusal, Section};
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
@@ -18,6 +18,7 @@ use crate::{
     Error, Filter, Horizon, Position, Reader, Start,
     cache::{Cache, Origin},
     merge::Merge,
+    refunds,
 };
 
 /// The most questions that one shard has from this process at once.
@@ -45,8 +46,8 @@ pub trait Source: Send + Sync + 'static {
         from: Place,
     ) -> impl Future<Output = Answer<Vec<Section>>> + Send;
 
-    /// Where the record is that took a nonce, which is known to be taken.
-    fn locate(&self, id: OrderId) -> impl Future<Output = Answer<(ShardId, Place)>> + Send;
+    /// The record that took a nonce, if one has.
+    fn order(&self, id: OrderId) -> impl Future<Output = Answer<Option<Recorded>>> + Send;
 }
 
 /// A ledger's events, for any number of readers. Its work runs on the runtime of those that call it.
@@ -168,19 +169,24 @@ impl<S: Source> Stream<S> {
         let new = || Arc::new(Semaphore::new(FETCHES_PER_SHARD));
         let turns = self.turns.lock().entry(shard).or_insert_with(new).clone();
         let _turn = timeout(TURN_TIMEOUT, turns.acquire()).await.map_err(|_| silent(shard))?;
-        let sections = self.source.sections(shard, start).await?;
-        let sections = Vec::from_iter(sections.into_iter().map(Arc::new));
-        let first = sections.first().cloned().ok_or(Error::Disagreement(shard))?;
-        for section in sections {
+        let mut first = None;
+        for section in self.source.sections(shard, start).await? {
+            let section = match refunds::without_false_claims(&self.source, section).await {
+                Ok(section) => Arc::new(section),
+                Err(error) => return first.ok_or(error),
+            };
+            first.get_or_insert_with(|| section.clone());
             self.cache.lock().add(shard, section, self.started.elapsed());
         }
-        Ok(first)
+        first.ok_or(Error::Disagreement(shard))
     }
 
     /// Reads the block that sent `transfer`. That brings all its other debits into the cache, and
     /// their credits come next.
     pub(crate) async fn origin(self: &Arc<Self>, transfer: Transfer) -> Answer<Origin> {
-        let (shard, place) = self.source.locate(transfer.id()).await?;
+        let id = transfer.id();
+        let denied = || kedge_client::Error::BadReply(format!("a member denies payment {id}"));
+        let Recorded { shard, place, .. } = self.source.order(id).await?.ok_or_else(denied)?;
         let mut section = self.section(shard, Place { index: 0, ..place }).await?;
         while section.start < section.next && section.next <= place {
             section = self.section(shard, section.next).await?;

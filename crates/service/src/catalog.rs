@@ -34,6 +34,11 @@ pub enum Catalog {
         /// The most holds to give.
         limit: u32,
     },
+    /// The shard's [tills](Till) that have money, by number. Gives [`CatalogReply::Tills`].
+    Tills {
+        /// The last till on the page before.
+        after: Option<AccountId>,
+    },
 }
 
 /// The answer to a [`Catalog`] question. A [`Home`] says that the bucket lives on another shard.
@@ -47,6 +52,8 @@ pub enum CatalogReply {
     Holds(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<Result<HoldState, Home>>),
     /// Part of a list of live holds.
     Page(HoldPage),
+    /// Part of a list of tills, which goes on if this has [`MAX_BULK`].
+    Tills(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<Holder>),
 }
 
 /// How a caller refers to an account.
@@ -98,6 +105,35 @@ impl Holder {
     /// What the account can spend.
     pub fn available(&self) -> Amount {
         self.account.balance.saturating_sub(self.account.terms.role.overdue())
+    }
+}
+
+/// An account of a custodian's that keeps some of another account's money in one bucket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Till {
+    /// Whose money it keeps.
+    pub source: AccountId,
+    /// Whether it lends to overdrafts. If not, it pays exchanges.
+    pub is_for_credit: bool,
+}
+
+impl Till {
+    /// The middle of a till's name. A caller's name is a hash, and so never has it.
+    const TAG: [u8; 8] = *b"\0a till\0";
+
+    /// The till that has this name, if it is a till's.
+    pub fn named(AccountName(name): AccountName) -> Option<Self> {
+        let number = u128::from_be_bytes(name) as u64;
+        let source = AccountId::new(number << 24 >> 24).ok()?;
+        (name[2..10] == Self::TAG).then_some(Self { source, is_for_credit: name[10] == 1 })
+    }
+
+    /// The till's name in `bucket`.
+    pub fn name_in(self, bucket: BucketId) -> AccountName {
+        let mut name = u128::from(self.source.get()).to_be_bytes();
+        name[2..10].copy_from_slice(&Self::TAG);
+        name[10] = self.is_for_credit.into();
+        AccountName(name).in_bucket(bucket)
     }
 }
 

@@ -25,7 +25,7 @@ mod status;
 mod waits;
 
 pub use bulk::{Arrival, Bulk, BulkReply, MAX_BULK, WATCH_TIMEOUT};
-pub use catalog::{Catalog, CatalogReply, Hold, HoldPage, HoldState, Holder, Naming};
+pub use catalog::{Catalog, CatalogReply, Hold, HoldPage, HoldState, Holder, Naming, Till};
 pub use counters::{Counter, Counters};
 pub use cursor::{Cursor, ForeignCursor, List, Mark};
 pub use events::{Alteration, Cause, Entry, Fact, Held, MAX_SECTIONS, Section, Sections};

@@ -15,7 +15,7 @@ use kedge_ledger::{
     Account, AccountId, AccountName, Accounts, Amount, BUCKETS, BucketId, Currency, Residents,
     Snapshot, Terms, Timestamp,
 };
-use kedge_service::Hold;
+use kedge_service::{Hold, Till};
 
 /// The most that a name takes here, just after its table has grown.
 const NAME_BYTES: u64 = 21;
@@ -31,6 +31,7 @@ pub(crate) struct AccountIndex {
     /// Only those with a name or a hold.
     buckets: BTreeMap<BucketId, Bucket>,
     by_expiry: BTreeSet<(Timestamp, AccountId)>,
+    tills: BTreeSet<AccountId>,
     /// Officers choose names, so the hash function has a secret seed. Only speed depends on it.
     hasher: ahash::RandomState,
 }
@@ -65,6 +66,7 @@ impl AccountIndex {
         let (mut names, mut live, mut ended) = (Vec::new(), Vec::new(), Vec::new());
         for (slot, account) in accounts.with_terms() {
             names.extend(self.name_line(at(id, slot), &account));
+            self.note_till(at(id, slot), &account);
             match Live::kept_by(at(id, slot), &account) {
                 Some(hold) => live.push((slot, hold)),
                 None if account.terms.role.is_hold() => ended.push((account.terms.currency, slot)),
@@ -99,6 +101,7 @@ impl AccountIndex {
     }
 
     pub(crate) fn remove_bucket(&mut self, id: BucketId) {
+        self.tills.retain(|till| till.bucket() != id);
         for (slot, hold) in self.buckets.remove(&id).unwrap_or_default().live {
             self.by_expiry.remove(&(hold.expires, at(id, slot)));
         }
@@ -107,6 +110,7 @@ impl AccountIndex {
     /// Takes in an account as it is now. A name never changes, and a hold's account stays one.
     pub(crate) fn update(&mut self, id: AccountId, account: &Account) {
         let slot = id.slot();
+        self.note_till(id, account);
         if let Some(line) = self.name_line(id, account) {
             let names = &mut self.buckets.entry(id.bucket()).or_default().names;
             names.entry(spread(line.0), |it| *it == line, |it| spread(it.0)).or_insert(line);
@@ -166,6 +170,12 @@ impl AccountIndex {
         lines.take_while(move |(expires, _)| *expires < now).map(|&(_, id)| id)
     }
 
+    /// The tills, in order.
+    pub(crate) fn tills(&self, after: Option<AccountId>) -> impl Iterator<Item = AccountId> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        self.tills.range((start, Bound::Unbounded)).copied()
+    }
+
     /// The first slot of an ended hold in `currency` from `slot` on, going round.
     pub(crate) fn ended_hold(
         &self,
@@ -189,6 +199,12 @@ impl AccountIndex {
             it.names.len() as u64 * (NAME_BYTES + TERMS_BYTES) + holds * (HOLD_BYTES + TERMS_BYTES)
         };
         self.buckets.values().map(of).sum()
+    }
+
+    fn note_till(&mut self, id: AccountId, account: &Account) {
+        if account.terms.name.and_then(Till::named).is_some() {
+            self.tills.insert(id);
+        }
     }
 
     fn name_line(&self, id: AccountId, account: &Account) -> Option<(u32, Slot)> {

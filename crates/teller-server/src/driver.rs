@@ -117,6 +117,7 @@ impl Driver {
                 () = &mut timer, if deadline.is_some() => {}
             }
             let now = Instant::now();
+            self.teller.handle_wall_clock(crate::expiry::now());
             messages.drain(..).for_each(|message| self.handle(now, message));
             self.teller.advance(now - self.start);
             while let Some(output) = self.teller.poll() {

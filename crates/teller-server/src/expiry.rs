@@ -1,10 +1,12 @@
-//! Releasing the holds that have expired. Every teller does, and they meet on the same keys.
+//! Releasing the holds that have expired, and the money that is left in tills. Every teller does, and
+//! they meet on the same keys.
 
 use std::time::Duration;
 
 use kedge_client::Client;
 use kedge_ledger::{ShardId, Timestamp};
-use kedge_teller::{Call, Task, WaitFor};
+use kedge_service::MAX_BULK;
+use kedge_teller::{Answer, Call, Leftovers, Task, WaitFor};
 use tokio::{task::JoinSet, time::sleep};
 
 use crate::Handle;
@@ -20,17 +22,34 @@ pub(crate) async fn release_due_holds(teller: &Handle, client: &Client) -> ! {
     loop {
         let shards = ShardId::first(client.known_roster().committees.len());
         for shard in shards.skip(watchers.len()) {
-            watchers.spawn(watch(teller.clone(), shard));
+            let teller = teller.clone();
+            watchers.spawn(async move {
+                tokio::join!(watch_holds(&teller, shard), watch_tills(&teller, shard))
+            });
         }
         sleep(INTERVAL).await;
     }
 }
 
-async fn watch(teller: Handle, shard: ShardId) {
+async fn watch_holds(teller: &Handle, shard: ShardId) {
     loop {
         sleep(INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
         let tasks = vec![Task::release_due(shard, now())];
         teller.call(Call { tasks, wait_for: WaitFor::Acknowledged, timeout: TIMEOUT }).await;
+    }
+}
+
+async fn watch_tills(teller: &Handle, shard: ShardId) {
+    let call =
+        |tasks| teller.call(Call { tasks, wait_for: WaitFor::Acknowledged, timeout: TIMEOUT });
+    let mut leftovers = Leftovers::default();
+    loop {
+        sleep(Leftovers::INTERVAL.mul_f64(rand::random_range(1.0..1.2))).await;
+        if let Some(Answer::Tills(tills)) = call(vec![Task::read_tills(shard)]).await.next() {
+            for tasks in leftovers.note(&tills, now()).chunks(MAX_BULK) {
+                call(tasks.to_vec()).await;
+            }
+        }
     }
 }
 

@@ -28,6 +28,8 @@ pub enum Answer {
     Hold(Box<HoldReport>),
     /// Some holds.
     Holds(HoldPage),
+    /// The tills that have money.
+    Tills(Vec<Holder>),
     /// The leg that was looked for.
     Leg(Box<FoundLeg>),
     /// A leg's refunds.
@@ -197,7 +199,9 @@ pub enum Failure {
     #[error("that leg has not been credited yet")]
     NotCredited,
     /// The leg can never be refunded.
-    #[error("that leg was not paid, is part of an exchange or a refund, or has 1,000 refunds")]
+    #[error(
+        "that leg was not paid, is part of a refund or of a complete exchange, or has 1,000 refunds"
+    )]
     NotRefundable,
     /// Another request has used a write's second key. Only a procedure is told this.
     #[error("another request came first")]

@@ -35,7 +35,11 @@ impl Content {
         };
         let KeyedRequest { mut steps, metadata, second_key, .. } = request;
         let payments = take_payments(&mut steps, &effects.records);
-        let detail = Detail { kind, refund_of: second_key.and_then(refunded_leg), effects };
+        let refund_of = match (&steps[..], second_key) {
+            ([Step::Pay(payment)], Some(key)) => refunded_leg(key, payment),
+            _ => None,
+        };
+        let detail = Detail { kind, refund_of, effects };
         (Self { steps, metadata, detail: Some(Box::new(detail)) }, payments)
     }
 
@@ -59,7 +63,12 @@ impl Content {
         self.steps.iter().find_map(of_step).or_else(|| Some(self.released()?.currency))
     }
 
-    /// The leg that it refunds.
+    /// Takes it for a plain transfer, since it does not [pay back](crate::pays_back) what it claims to.
+    pub fn deny_refund(&mut self) {
+        self.detail = None;
+    }
+
+    /// The leg that it claims to refund.
     pub fn refund_of(&self) -> Option<OrderId> {
         self.detail.as_ref()?.refund_of
     }

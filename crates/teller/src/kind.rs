@@ -1,7 +1,7 @@
 //! Telling the calls apart by what the ledger keeps of them: their digests, keys and steps.
 
 use borsh::BorshSerialize;
-use kedge_ledger::{AccountId, Digest, Key, KeyedRequest, Nonce, OrderId, Step};
+use kedge_ledger::{Digest, Key, KeyedRequest, Leg, Nonce, OrderId, Record, Step};
 use strum::VariantArray;
 
 /// The first twelve bits of a digest that has its [`Kind`] in the next four.
@@ -75,11 +75,19 @@ pub(crate) fn refund_key(leg: OrderId, position: u16) -> Key {
     Key(bits.to_be_bytes())
 }
 
-/// The leg that a request with this second key refunds, if it is a refund.
-pub fn refunded_leg(second_key: Key) -> Option<OrderId> {
+/// The leg that a payment with this second key claims to refund. Any signer can set a second key, so
+/// the claim counts only if the payment [`pays_back`] that leg.
+pub fn refunded_leg(second_key: Key, payment: &Leg) -> Option<OrderId> {
     let bits = u128::from_be_bytes(second_key.0);
-    let payer = AccountId::new((bits << 8 >> 88) as u64).ok()?;
-    (second_key.0[0] == REFUND_TAG).then_some(OrderId { payer, nonce: Nonce((bits >> 16) as u64) })
+    let leg = OrderId { payer: payment.payee, nonce: Nonce((bits >> 16) as u64) };
+    (second_key == refund_key(leg, bits as u16)).then_some(leg)
+}
+
+/// Whether `payment` goes from the payee of the leg with this `debit` to its payer, and is no larger.
+pub fn pays_back(payment: &Leg, debit: &Record) -> bool {
+    let (Record::Paid(leg) | Record::Sent(leg, _)) = debit else { return false };
+    (payment.payer, payment.payee, payment.currency) == (leg.payee, leg.payer, leg.currency)
+        && payment.amount <= leg.amount
 }
 
 fn encode(content: &impl BorshSerialize) -> Vec<u8> {

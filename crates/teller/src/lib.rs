@@ -44,12 +44,13 @@ mod window;
 pub use answer::{Answer, Failure, LegStatus, Status, Transfer, TransferId};
 pub use calls::{Answers, CallId};
 pub use content::Content;
-pub use kind::{Kind, refunded_leg};
+pub use kedge_service::Till;
+pub use kind::{Kind, pays_back, refunded_leg};
 pub use lanes::{Custodian, Keyring};
 pub use marked::{Marked, OtherLedger};
 pub use procedure::{
-    Capture, Change, CreditLine, Ending, FoundLeg, HoldId, HoldReport, Keyed, LegId, NewAccount,
-    Refund, Refunds, Till, account_name,
+    Capture, Change, CreditLine, Ending, FoundLeg, HoldId, HoldReport, Keyed, Leftovers, LegId,
+    NewAccount, Refund, Refunds, account_name,
 };
 pub use task::{Call, InvalidPayment, Payment, Payout, Task, WaitFor};
 pub use teller::{Event, Output, Question, QuestionId, Response, Setup, Teller, Unsigned};

@@ -1,5 +1,9 @@
 //! How much a teller holds. A task past a limit fails at once as [`Failure::Full`](crate::Failure::Full).
 
+use std::time::Duration;
+
+/// The longest that a call may be given.
+pub const MAX_TIMEOUT: Duration = Duration::from_secs(60);
 /// The most tasks that are unanswered. A payment counts once for each leg, and once more for each
 /// [`METADATA_UNIT_BYTES`] of metadata. It is two and a half seconds at 400,000 a second.
 pub const MAX_OPEN: usize = 1 << 20;

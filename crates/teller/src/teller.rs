@@ -8,7 +8,7 @@ use std::{
 
 use kedge_ledger::{
     BucketId, BucketMap, Genesis, Input, LedgerId, NodeId, Requests, Seat, SecretKey, ShardId,
-    Signed,
+    Signed, Timestamp,
 };
 use kedge_service::{Counters, Naming, Refusal, Reply, Request};
 use rand::SeedableRng;
@@ -149,6 +149,7 @@ pub(crate) struct ShardView {
 /// calls [`advance`](Self::advance), and then [`poll`](Self::poll) until that gives nothing.
 pub struct Teller {
     pub(crate) now: Time,
+    pub(crate) wall_clock: Timestamp,
     pub(crate) genesis: Arc<Genesis>,
     /// Each bucket's shard. It is only a guess, which lookups correct.
     pub(crate) homes: Vec<ShardId>,
@@ -173,6 +174,7 @@ impl Teller {
     pub fn new(Setup { genesis, map, keyring, accepts_restore, seed }: Setup) -> Self {
         Self {
             now: Time::ZERO,
+            wall_clock: Timestamp(0),
             refuses_keys: genesis.is_restored() && !accepts_restore,
             calls: Calls::new(TransferId::mark_on(&genesis)),
             genesis,
@@ -190,6 +192,11 @@ impl Teller {
             wake_at: None,
             questions: VecDeque::new(),
         }
+    }
+
+    /// Notes the time of day, for the calls that follow.
+    pub fn handle_wall_clock(&mut self, now: Timestamp) {
+        self.wall_clock = now;
     }
 
     /// Takes a call. Exactly one [`Output::Answer`] follows, by its timeout.

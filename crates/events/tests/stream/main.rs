@@ -1,6 +1,7 @@
 //! The stream against real blocks of random requests, while buckets move and every answer may fail.
 
 mod history;
+mod refunds;
 mod shapes;
 mod source;
 

@@ -1,7 +1,7 @@
 //! A [`History`], as nodes that are slow and often fail would give it.
 
 use kedge_events::{Horizon, Source};
-use kedge_service::{Refusal, Section};
+use kedge_service::{Recorded, Refusal, Section};
 use parking_lot::Mutex;
 
 use super::*;
@@ -77,13 +77,14 @@ impl Source for Replay {
         Ok(all.take(1 + further as usize).collect())
     }
 
-    async fn locate(&self, id: OrderId) -> Result<(ShardId, Place), Error> {
-        let found = self.0.blocks.iter().flatten().find_map(|(block, _)| {
+    async fn order(&self, id: OrderId) -> Result<Option<Recorded>, Error> {
+        let found = self.0.blocks.iter().flatten().find_map(|(block, anchored)| {
             let is_it = |record: &Record| record.order().is_some_and(|order| order.id() == id);
             let index = block.records.iter().position(is_it)? as u32;
-            Some((block.header.shard(), Place { height: block.header.height(), index }))
+            let place = Place { height: block.header.height(), index };
+            Recorded::at(block.header.shard(), place, (&block.records, &block.stamps), *anchored)
         });
-        self.call(found.map(|(shard, _)| shard)).await?;
-        Ok(found.unwrap())
+        self.call(found.map(|it| it.shard)).await?;
+        Ok(found)
     }
 }

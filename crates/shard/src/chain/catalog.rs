@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use kedge_ledger::{
-    AccountId, AccountName, Accounts, Appointment, Checked, Home, Input, OrderId, Piece, Record,
-    Screened, Step,
+    AccountId, AccountName, Accounts, Amount, Appointment, Checked, Home, Input, OrderId, Piece,
+    Record, Screened, Step,
 };
 use kedge_service::{
     Catalog, CatalogReply, Hold, HoldPage, HoldState, Holder, MAX_BULK, Naming, Refusal,
@@ -30,6 +30,11 @@ impl Chain {
             }
             Catalog::Due { now, after, limit } => {
                 CatalogReply::Page(self.page(self.index.due(now, after), limit))
+            }
+            Catalog::Tills { after } => {
+                let tills = self.index.tills(after).filter_map(|id| self.holder(id.into()).ok()?);
+                let filled = tills.filter(|till| till.account.balance != Amount::ZERO);
+                CatalogReply::Tills(filled.take(MAX_BULK).collect())
             }
         })
     }

@@ -3,9 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{http::StatusCode, response::Response};
+use kedge_events::claimed_leg;
 use kedge_ledger::{AccountId, AccountName, Currency, Key, ScopedKey};
 use kedge_service::Naming;
-use kedge_teller::{Answer, Call, Failure, Status, Task, Transfer, WaitFor};
+use kedge_teller::{
+    Answer, Call, Content, Failure, Kind, Status, Task, Transfer, WaitFor, pays_back,
+};
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -209,7 +212,22 @@ impl Caller {
 
     /// Shows a transfer that was read, or whose key was to be cancelled.
     pub(super) async fn show(&self, answer: Answer) -> Result<Response, Problem> {
-        self.show_with(StatusCode::OK, &transfer_in(answer)).await
+        let mut transfer = transfer_in(answer);
+        if let Some(content) = &mut transfer.content
+            && self.is_false_refund(content).await?
+        {
+            content.deny_refund();
+        }
+        self.show_with(StatusCode::OK, &transfer).await
+    }
+
+    /// A payer that signs for itself can call any payment a refund.
+    async fn is_false_refund(&self, content: &Content) -> Result<bool, Problem> {
+        let Some((id, payment)) = content.refund_of().zip(content.legs().next()) else {
+            return Ok(content.kind() == Some(Kind::Refund));
+        };
+        let leg = claimed_leg(self.app.client.order(id).await.map_err(Into::into))?;
+        Ok(!leg.is_some_and(|leg| pays_back(payment, &leg.record)))
     }
 
     /// Shows the outcome of a write.

@@ -2,6 +2,7 @@
 
 mod lines;
 mod ranking;
+mod witnesses;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -48,6 +49,8 @@ struct Inquiry {
     entries: Vec<Entry>,
     request: Request,
     replies: Vec<(Seat, Reply)>,
+    /// Whether it goes on until two members have given the same reply.
+    needs_witness: bool,
     /// How often each member has been asked, and whether it owes or has given a reply.
     attempts: [u8; SEATS],
     is_engaged: [bool; SEATS],
@@ -68,12 +71,14 @@ impl Teller {
         self.inquiries.lines.entry((shard, topic)).or_default().window.start(self.now);
         self.inquiries.count += 1;
         let (id, now) = (InquiryId(self.inquiries.count), self.now);
+        let needs_witness = self.needs_witness(topic, &entries, &request);
         let inquiry = Inquiry {
             shard,
             topic,
             entries,
             request,
             replies: Vec::new(),
+            needs_witness,
             attempts: [0; SEATS],
             is_engaged: [false; SEATS],
             has_pruned: [false; SEATS],
@@ -82,7 +87,7 @@ impl Teller {
             hedge_at: now,
         };
         self.inquiries.open.insert(id, inquiry);
-        (0..topic.members()).for_each(|_| self.ask_next(id));
+        (0..topic.members() + usize::from(needs_witness)).for_each(|_| self.ask_next(id));
         if let Some(seat) = self.shard(shard).ranking.of(topic).next_to_sample(now) {
             self.ask_member(id, seat);
         }
@@ -127,6 +132,9 @@ impl Teller {
         let Some(inquiry) = self.inquiries.open.get_mut(&id) else { return };
         match response {
             Some(Ok(reply)) if fits(shard, &inquiry.request, &reply) => {
+                if inquiry.needs_witness {
+                    return self.handle_testimony(id, seat, reply);
+                }
                 inquiry.replies.push((seat, reply));
                 if inquiry.replies.len() == inquiry.topic.members() {
                     let Inquiry { topic, entries, replies, .. } = self.close_inquiry(id);
@@ -323,7 +331,8 @@ fn fits(shard: ShardId, request: &Request, reply: &Reply) -> bool {
         (Request::Catalog(question), Reply::Catalog(reply)) => match (question, reply) {
             (Catalog::Accounts(asked), CatalogReply::Accounts(found)) => asked.len() == found.len(),
             (Catalog::Holds(asked), CatalogReply::Holds(found)) => asked.len() == found.len(),
-            (Catalog::HoldsOf { .. } | Catalog::Due { .. }, CatalogReply::Page(_)) => true,
+            (Catalog::HoldsOf { .. } | Catalog::Due { .. }, CatalogReply::Page(_))
+            | (Catalog::Tills { .. }, CatalogReply::Tills(_)) => true,
             _ => false,
         },
         (

@@ -5,12 +5,12 @@ use kedge_ledger::{
     AccountId, AccountName, Amount, Currency, Digest, KeyedRequest, PublicKey, ScopedKey, Step,
     Steps,
 };
-use kedge_service::Holder;
+use kedge_service::{Holder, Till};
 
 use super::{
     Keyed,
     desk::{Desk, Halt},
-    tills::{Errand, Till},
+    tills::Errand,
 };
 use crate::{
     Answer, Failure, InvalidPayment, Kind, Status, Task, Transfer, kind::own_key, task::request,
@@ -104,8 +104,10 @@ pub(super) async fn open(desk: &Desk, account: NewAccount) -> Result<(Holder, bo
     for _ in 0..MAX_OPENINGS {
         match desk.write(opening.clone()).await {
             Ok(Transfer { content, replayed, .. }) => {
-                let made = content.and_then(|it| it.made()).ok_or(Failure::NameTaken)?;
-                return Ok((desk.account(made.payer).await?, replayed));
+                content.and_then(|it| it.made()).ok_or(Failure::NameTaken)?;
+                // The number chooses who is paid, so it is not taken from one member's answer.
+                let [made] = desk.accounts([name.into()]).await?;
+                return Ok((made.ok_or(Failure::Unavailable(None))?, replayed));
             }
             Err(Halt::Failed(Failure::NameTaken | Failure::KeyReused)) => {}
             Err(Halt::Failed(Failure::NotAllowed(_))) => return Err(Failure::NoOfficer.into()),

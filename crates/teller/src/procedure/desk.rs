@@ -10,6 +10,7 @@ use std::{
 
 use kedge_ledger::{
     AccountId, BUCKETS, BucketId, Digest, KeyedRequest, OrderId, PublicKey, ScopedKey, ShardId,
+    Timestamp,
 };
 use kedge_service::{
     Executed, HoldState, Holder, Naming, Query, Recorded, Refusal, Reply, Request,
@@ -42,6 +43,8 @@ pub(super) struct Desk {
     tray: Arc<Mutex<Tray>>,
     /// How far the caller's own request is followed.
     pub(super) wait_for: WaitFor,
+    /// When the procedure began, by the teller's wall clock.
+    pub(super) began: Timestamp,
     custodian: Option<(PublicKey, Range<u64>)>,
     shards: usize,
 }
@@ -65,8 +68,9 @@ impl Desk {
         wait_for: WaitFor,
         custodian: Option<(PublicKey, Range<u64>)>,
         shards: usize,
+        began: Timestamp,
     ) -> Self {
-        Self { tray: Arc::default(), wait_for, custodian, shards }
+        Self { tray: Arc::default(), wait_for, began, custodian, shards }
     }
 
     pub(super) fn take_order(&self) -> Order {

@@ -9,6 +9,7 @@
 mod accounts;
 mod desk;
 mod holds;
+mod leftovers;
 mod refunds;
 mod tills;
 
@@ -25,8 +26,8 @@ use self::desk::{Desk, Halt, Order};
 pub use self::{
     accounts::{Change, CreditLine, NewAccount, account_name},
     holds::{Capture, Ending, HoldId, HoldReport},
+    leftovers::Leftovers,
     refunds::{FoundLeg, LegId, Refund, Refunds},
-    tills::Till,
 };
 use crate::{
     Answer, Answers, CallId, Failure, InvalidPayment, Task, Teller, Time, WaitFor,
@@ -102,7 +103,7 @@ impl Task {
 impl Teller {
     pub(crate) fn start(&mut self, id: ItemId, wait_for: WaitFor, expires: Time) {
         let Some(Work::Run(procedure)) = self.calls.get(id).map(|item| &item.work) else { return };
-        let desk = Desk::new(wait_for, self.lanes.custodian(), self.shard_count);
+        let desk = Desk::new(wait_for, self.lanes.custodian(), self.shard_count, self.wall_clock);
         let (body, is_write) = ((procedure.start)(desk.clone()), procedure.is_write);
         self.proceed(id, Running { body, desk, is_write, expires, call: None, has_written: false });
     }

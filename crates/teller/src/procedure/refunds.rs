@@ -2,6 +2,7 @@
 //!
 //! A leg's refunds form a list. Each has its position in that list as its second key, and is written
 //! only by a teller that has read all before it. Two that race meet on one key, and the loser reads on.
+//! Each amount, and each reason not to count one, is the word of two members.
 
 use kedge_ledger::{
     Amount, Currency, Height, Leg, Order, OrderId, Record, Reference, ScopedKey, ShardId, Step,
@@ -14,7 +15,7 @@ use super::{
 };
 use crate::{
     Answer, Content, Failure, InvalidPayment, Kind, Status, Task, Transfer,
-    kind::refund_key,
+    kind::{pays_back, refund_key},
     task::{Target, Work, request},
 };
 
@@ -36,8 +37,10 @@ pub struct FoundLeg {
     /// The payment.
     pub payment: kedge_ledger::Transfer,
     debit: Recorded,
-    /// The legs of an exchange and of a refund are not.
+    /// A refund's leg is not.
     is_refundable: bool,
+    /// In an exchange, the debit of the other leg, which must have come back.
+    counterpart: Option<Record>,
 }
 
 /// A payment back.
@@ -113,11 +116,12 @@ async fn find(desk: Desk, LegId { transfer, position }: LegId) -> Result<Answer,
     let Some((&record, Some(Order::Pay(payment)))) = record.map(|it| (it, it.order())) else {
         return Err(Failure::NoSuchLeg.into());
     };
-    let is_refundable = matches!(kind, None | Some(Kind::Sweep | Kind::Capture))
+    let is_refundable = matches!(kind, None | Some(Kind::Sweep | Kind::Capture | Kind::Exchange))
         && !matches!(record, Record::Declined(..))
         && payment.payer != payment.payee;
     let debit = Recorded { record, ..recorded };
-    Ok(Answer::Leg(Box::new(FoundLeg { payment, debit, is_refundable })))
+    let counterpart = legs.into_iter().find(|&it| it != record && kind == Some(Kind::Exchange));
+    Ok(Answer::Leg(Box::new(FoundLeg { payment, debit, is_refundable, counterpart })))
 }
 
 async fn pay_back(desk: Desk, (refund, keyed): (Refund, Keyed)) -> Result<Answer, Halt> {
@@ -153,12 +157,13 @@ impl FoundLeg {
         if !self.is_refundable {
             return Err(Failure::NotRefundable);
         }
-        let mut last = self.debit;
-        while let Some((ticket, _)) = last.record.departure() {
-            let arrival = desk.record(Target::Shard(ticket.destination), Request::Delivery(ticket));
-            last = arrival.await?.ok_or(Failure::NotCredited)?;
+        if let Some(other) = self.counterpart
+            && !has_come_back(desk, other).await?
+        {
+            return Err(Failure::NotRefundable);
         }
-        if Arrival::of(&last.record) == Some(Arrival::Returned) {
+        let last = arrival_of(desk, self.debit.record).await?.unwrap_or(self.debit);
+        if is_return(&last) {
             return Err(Failure::NotRefundable);
         }
         Ok((last.shard, last.place.height))
@@ -168,6 +173,27 @@ impl FoundLeg {
         let scope = self.payment.payee;
         ScopedKey { scope, key: refund_key(self.payment.id(), position as u16) }
     }
+}
+
+/// The record with which the money of `debit` came to rest, unless it never left its shard.
+async fn arrival_of(desk: &Desk, debit: Record) -> Result<Option<Recorded>, Failure> {
+    let Record::Sent(payment, mut ticket) = debit else { return Ok(None) };
+    // A rebuilt shard uses the tickets of its lost payments again.
+    let is_own = |it: &Recorded| it.record.received() == Some(&payment);
+    loop {
+        let found = desk.record(Target::Shard(ticket.destination), Request::Delivery(ticket));
+        let arrival = found.await?.filter(is_own).ok_or(Failure::NotCredited)?;
+        let Some((onward, _)) = arrival.record.departure() else { return Ok(Some(arrival)) };
+        ticket = onward;
+    }
+}
+
+async fn has_come_back(desk: &Desk, debit: Record) -> Result<bool, Failure> {
+    Ok(arrival_of(desk, debit).await?.as_ref().is_some_and(is_return))
+}
+
+fn is_return(arrival: &Recorded) -> bool {
+    Arrival::of(&arrival.record) == Some(Arrival::Returned)
 }
 
 impl Refunds {
@@ -189,21 +215,41 @@ impl Refunds {
             for result in desk.transfers(positions.map(read).collect()).await {
                 match result {
                     Err(Halt::Failed(Failure::NotFound)) => return Ok(()),
-                    refund => self.add(refund?),
+                    refund => self.add(desk, leg, refund?).await?,
                 }
             }
         }
         Ok(())
     }
 
-    fn add(&mut self, refund: Transfer) {
-        if !matches!(refund.status, Status::Declined { .. } | Status::Returned) {
-            for leg in refund.content.iter().flat_map(Content::legs) {
-                self.refunded = Amount(self.refunded.0.saturating_add(leg.amount.0));
-                self.refundable = self.refundable.saturating_sub(leg.amount);
+    async fn add(
+        &mut self,
+        desk: &Desk,
+        leg: &FoundLeg,
+        mut refund: Transfer,
+    ) -> Result<(), Failure> {
+        if let Some(content) = &mut refund.content {
+            let payment = content.legs().next().filter(|_| content.refund_of().is_some());
+            match (payment.filter(|it| pays_back(it, &leg.debit.record)), content.records()) {
+                (None, _) => content.deny_refund(),
+                (Some(&Leg { amount, .. }), &[debit]) => {
+                    // The status is one member's word.
+                    let is_back = refund.status == Status::Returned
+                        && match has_come_back(desk, debit).await {
+                            Err(Failure::NotCredited) => false,
+                            found => found?,
+                        };
+                    if !is_back {
+                        self.refunded = Amount(self.refunded.0.saturating_add(amount.0));
+                        self.refundable = self.refundable.saturating_sub(amount);
+                    }
+                }
+                // It was declined, and so has no record.
+                (Some(_), _) => {}
             }
         }
         self.all.push(refund);
+        Ok(())
     }
 
     /// The amount of the next refund.

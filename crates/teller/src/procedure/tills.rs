@@ -2,13 +2,17 @@
 //!
 //! A request debits only its own bucket. So the other account, the **source**, has a **till** there.
 //! The source first puts in what the request needs, and afterwards gets back what it did not use.
-//! Each request brings its own money, so none is declined for another's sake. If a teller stops
-//! between these steps, the money waits in the source's till until the request is sent again.
+//! Each request brings its own money, so none is declined for another's sake.
+//!
+//! All that is in a till is its source's. A request has a claim to what it brought only for a while,
+//! and whatever is left for longer [goes back](super::leftovers). A later attempt brings the money anew.
+
+use std::time::Duration;
 
 use kedge_ledger::{
-    AccountId, AccountName, Amount, BucketId, Currency, Digest, KeyedRequest, Leg, Reference,
-    ScopedKey, Step,
+    AccountId, Amount, Currency, Digest, KeyedRequest, Leg, OrderId, Reference, ScopedKey, Step,
 };
+use kedge_service::Till;
 
 use super::{
     Keyed, NewAccount,
@@ -16,23 +20,16 @@ use super::{
     desk::{Desk, Halt},
 };
 use crate::{
-    Answer, Failure, InvalidPayment, Kind, LegStatus, Status, Task, Transfer, WaitFor,
-    kind::own_key, task::request,
+    Answer, Failure, InvalidPayment, Kind, LegStatus, Status, Task, Transfer, TransferId, WaitFor,
+    kind::own_key, limits::MAX_TIMEOUT, task::request,
 };
 
-/// The middle of a till's name. A caller's name is a hash, and so never has it.
-const TAG: [u8; 8] = *b"\0a till\0";
-/// The most tries at one payment into or out of a till, if its payer keeps running short just then.
-const MAX_TRIES: u8 = 16;
-
-/// An account of the custodian's that keeps some of another account's money in one bucket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Till {
-    /// Whose money it keeps.
-    pub source: AccountId,
-    /// Whether it lends to overdrafts. If not, it pays exchanges.
-    pub is_for_credit: bool,
-}
+/// A call counts on money that it finds in a till only if that was sent so lately.
+const CLAIM: Duration = Duration::from_secs(30);
+/// No call spends money, or gives it back, that has been in a till for longer.
+pub(super) const LONGEST_STAY: Duration = CLAIM.saturating_add(MAX_TIMEOUT);
+/// The most payments into a till for one request.
+const MAX_FILLS: u8 = 16;
 
 /// A caller's request that a till pays for.
 #[derive(Clone, Copy)]
@@ -43,28 +40,12 @@ pub(super) struct Errand {
     pub(super) currency: Currency,
 }
 
-/// How far an errand's till has been filled.
-enum Filling {
-    /// The number of the try, and what it brought.
-    Done(u8, Amount),
-    /// The number of the next try.
-    Due(u8),
-}
-
-impl Till {
-    /// The till that has this name, if it is a till's.
-    pub fn named(AccountName(name): AccountName) -> Option<Self> {
-        let number = u128::from_be_bytes(name) as u64;
-        let source = AccountId::new(number << 24 >> 24).ok()?;
-        (name[2..10] == TAG).then_some(Self { source, is_for_credit: name[10] == 1 })
-    }
-
-    fn name_in(self, bucket: BucketId) -> AccountName {
-        let mut name = u128::from(self.source.get()).to_be_bytes();
-        name[2..10].copy_from_slice(&TAG);
-        name[10] = self.is_for_credit.into();
-        AccountName(name).in_bucket(bucket)
-    }
+/// One of an errand's payments into its till.
+#[derive(Clone, Copy)]
+struct Fill {
+    number: u8,
+    /// What it brought, or nothing if it has yet to be made.
+    amount: Amount,
 }
 
 impl Task {
@@ -101,7 +82,7 @@ async fn exchange(desk: Desk, (sell, buy, keyed): (Leg, Leg, Keyed)) -> Result<A
 }
 
 impl Errand {
-    /// Fills the till with what the request will `need`, writes the request, and evens the till up.
+    /// Fills the till with what the request will `need`, writes the request, and gives the rest back.
     pub(super) async fn run(
         self,
         desk: &Desk,
@@ -118,16 +99,12 @@ impl Errand {
         match outcome {
             // The till had just what such an exchange has paid out.
             Ok(it) if it.status == Status::Credited => Ok(it),
-            Ok(it) => match self.even_up(desk, Some(&it)).await {
+            Ok(it) => match self.give_back(desk, Some(&it)).await {
                 Err(halt) if halt.is_transient() => Err(Halt::Unfinished(Box::new(it))),
                 _ => Ok(it),
             },
             Err(Halt::Failed(why)) if !why.is_transient() => {
-                let tidied = match why {
-                    Failure::KeyReused => self.even_up(desk, None).await,
-                    _ => self.withdraw(desk).await,
-                };
-                match tidied {
+                match self.give_back(desk, None).await {
                     Err(halt) if halt.is_transient() => Err(Failure::Unavailable(None).into()),
                     _ => Err(why.into()),
                 }
@@ -136,8 +113,36 @@ impl Errand {
         }
     }
 
-    /// Gives the till, once the money is in it.
+    /// Gives the till, once the money is in it or another attempt has used the caller's key.
     async fn fill(self, desk: &Desk, need: Amount) -> Result<AccountId, Halt> {
+        let (till, source) = (self.open_till(desk).await?, self.till.source);
+        if need == Amount::ZERO {
+            return Ok(till);
+        }
+        let mut fill = self.claim(desk, till, 0, CLAIM).await?;
+        while fill.number < MAX_FILLS {
+            let has_arrived = fill.amount != Amount::ZERO || {
+                let payment = self.payment(self.fill_key(fill.number), till, need);
+                let funds = desk.account(source).await?;
+                let can_pay = !funds.account.terms.is_frozen && funds.available() >= need;
+                let id = (payment.id, self.digest);
+                let made = can_pay.then_some(payment).ok_or(Failure::CannotFund(source).into());
+                let paid = desk.until(WaitFor::Credited).write_or_replay(id, made).await;
+                paid.map_err(Halt::aside)?.status == Status::Credited
+            };
+            // A request that finds its till short is declined, and that would use the caller's key.
+            if has_arrived
+                && (desk.account(till).await?.account.balance >= need
+                    || desk.replay(self.id, self.digest).await?.is_some())
+            {
+                return Ok(till);
+            }
+            fill = self.claim(desk, till, fill.number + 1, CLAIM).await?;
+        }
+        Err(Failure::CannotFund(source).into())
+    }
+
+    async fn open_till(self, desk: &Desk) -> Result<AccountId, Halt> {
         let (Self { till: Till { source, .. }, currency, .. }, custodian) =
             (self, desk.custodian()?);
         let name = self.till.name_in(self.id.scope.bucket());
@@ -157,125 +162,74 @@ impl Errand {
         if !till.account.obeys(custodian) || !till.account.takes(currency) {
             return Err(Failure::NotAllowed(till.id).into());
         }
-        while need != Amount::ZERO
-            && let Filling::Due(attempt) = self.filling(desk, till.id).await?
-        {
-            let funds = desk.account(source).await?.account;
-            let spendable = funds.balance.saturating_sub(funds.terms.role.overdue());
-            if funds.terms.is_frozen || spendable < need || attempt == MAX_TRIES {
-                // Another attempt's payment may be what emptied the source.
-                let Filling::Due(_) = self.filling(desk, till.id).await? else { break };
-                return Err(Failure::CannotFund(source).into());
-            }
-            let payment = self.payment(self.fill_key(attempt), till.id, need);
-            let paid = desk.until(WaitFor::Credited).write(payment).await.map_err(Halt::aside)?;
-            if paid.status == Status::Credited {
-                break;
-            }
-        }
         Ok(till.id)
     }
 
-    /// Waits for a payment into the till that is on its way.
-    async fn filling(self, desk: &Desk, till: AccountId) -> Result<Filling, Halt> {
-        let desk = desk.until(WaitFor::Credited);
-        for attempt in 0..MAX_TRIES {
-            match desk.replay(self.fill_key(attempt), self.digest).await.map_err(Halt::aside)? {
-                None => return Ok(Filling::Due(attempt)),
-                Some(Transfer { status: Status::Credited, content: Some(content), .. }) => {
-                    if self.next_try(&desk, self.withdrawal_key(till, attempt)).await?.is_some() {
-                        let amount = content.legs().next().map_or(Amount::ZERO, |it| it.amount);
-                        return Ok(Filling::Done(attempt, amount));
-                    }
+    /// The first fill from number `first` on whose money is still the errand's, or else the next to
+    /// make. It waits for one that is on its way.
+    async fn claim(
+        self,
+        desk: &Desk,
+        till: AccountId,
+        first: u8,
+        max_age: Duration,
+    ) -> Result<Fill, Halt> {
+        let read = async |id, wait_for| {
+            desk.until(wait_for).replay(id, self.digest).await.map_err(Halt::aside)
+        };
+        for number in first..MAX_FILLS {
+            let Some(found) = read(self.fill_key(number), WaitFor::Acknowledged).await? else {
+                return Ok(Fill { number, amount: Amount::ZERO });
+            };
+            let is_fresh = match (found.status, found.id) {
+                (Status::InFlight, _) => {
+                    let arrived = read(self.fill_key(number), WaitFor::Credited).await?;
+                    arrived.is_some_and(|it| it.status == Status::Credited)
                 }
-                Some(_) => {}
+                (Status::Credited, TransferId::Nonce(id)) => age_of(desk, id).await? < max_age,
+                _ => false,
+            };
+            if is_fresh && read(self.back_key(till, number), WaitFor::Settled).await?.is_none() {
+                let leg = found.content.as_ref().and_then(|it| it.legs().next());
+                return Ok(Fill { number, amount: leg.map_or(Amount::ZERO, |it| it.amount) });
             }
         }
-        Ok(Filling::Due(MAX_TRIES))
+        Ok(Fill { number: MAX_FILLS, amount: Amount::ZERO })
     }
 
-    /// Gives back what was brought for a request that is refused, as when its payee has just closed.
-    /// The caller's key is still free, so a later attempt fills the till anew.
-    async fn withdraw(self, desk: &Desk) -> Result<(), Halt> {
+    /// Gives the source what the errand has left in the till, so that it need not wait for that.
+    async fn give_back(self, desk: &Desk, outcome: Option<&Transfer>) -> Result<(), Halt> {
         let name = self.till.name_in(self.id.scope.bucket());
         let [Some(till)] = desk.accounts([name.into()]).await? else { return Ok(()) };
-        if let Filling::Done(attempt, amount) = self.filling(desk, till.id).await? {
-            let id = self.withdrawal_key(till.id, attempt);
-            self.insist(desk, id, self.till.source, amount).await?;
-        }
-        Ok(())
-    }
-
-    /// Leaves the till as it was before the errand. The caller's key is used by now, so the sum is fixed.
-    async fn even_up(self, desk: &Desk, outcome: Option<&Transfer>) -> Result<(), Halt> {
-        let name = self.till.name_in(self.id.scope.bucket());
-        let [Some(till)] = desk.accounts([name.into()]).await? else { return Ok(()) };
-        let mut surplus = match self.filling(desk, till.id).await? {
-            Filling::Done(_, amount) => i128::from(amount.0),
-            Filling::Due(_) => 0,
-        };
-        if let Some(Transfer { content: Some(content), legs, .. }) = outcome {
+        let fill = self.claim(desk, till.id, 0, LONGEST_STAY).await?;
+        let mut surplus = i128::from(fill.amount.0);
+        // What an old request put into the till may have gone back already.
+        if let Some(Transfer { content: Some(content), legs, replayed, .. }) = outcome
+            && let Some(first) = content.records().iter().find_map(|it| it.order())
+            && (!replayed
+                || fill.amount != Amount::ZERO
+                || age_of(desk, first.id()).await? < LONGEST_STAY)
+        {
             surplus += content.records().iter().map(|it| it.change_to(till.id)).sum::<i128>();
             let legs = content.legs().zip(legs).filter(|(leg, _)| leg.payer == till.id);
             let returned = legs.filter(|(_, status)| **status == LegStatus::Returned);
             surplus += returned.map(|(leg, _)| i128::from(leg.amount.0)).sum::<i128>();
         }
-        // It is short only if two changes of one account's limit have raced.
-        let (payer, payee) =
-            if surplus > 0 { (till.id, self.till.source) } else { (self.till.source, till.id) };
-        let amount = Amount(surplus.unsigned_abs().try_into().unwrap_or(u64::MAX));
-        let id = ScopedKey { scope: payer, key: own_key("even up", &(self.id, self.digest)) };
-        if amount != Amount::ZERO {
-            self.insist(desk, id, payee, amount).await?;
+        if let Ok(amount @ 1..) = u64::try_from(surplus) {
+            let id = self.back_key(till.id, fill.number);
+            let payment = self.payment(id, self.till.source, Amount(amount));
+            desk.until(WaitFor::Settled).write(payment).await?;
         }
         Ok(())
     }
 
-    /// Makes a payment once. A try can be declined or come back, as when a racing change of limit has
-    /// used the till's money and is about to replace it. Each try lasts until it is final, which gives
-    /// that time. While a party is frozen or closed, the tries are saved for a later attempt.
-    async fn insist(
-        self,
-        desk: &Desk,
-        id: ScopedKey,
-        payee: AccountId,
-        amount: Amount,
-    ) -> Result<(), Halt> {
-        let desk = desk.until(WaitFor::Settled);
-        while let Some(attempt @ ..MAX_TRIES) = self.next_try(&desk, id).await? {
-            let [from, to] = desk.accounts([id.scope, payee].map(Into::into)).await?;
-            if from.is_none_or(|it| it.account.terms.is_frozen)
-                || to.is_none_or(|it| !it.account.takes(self.currency))
-            {
-                break;
-            }
-            let paid = desk.write(self.payment(key_of_try(id, attempt), payee, amount)).await?;
-            if paid.status == Status::Credited {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    /// The number of the next try at the payment `id`, unless one has been credited.
-    async fn next_try(self, desk: &Desk, id: ScopedKey) -> Result<Option<u8>, Halt> {
-        for attempt in 0..MAX_TRIES {
-            match desk.replay(key_of_try(id, attempt), self.digest).await.map_err(Halt::aside)? {
-                None => return Ok(Some(attempt)),
-                Some(it) if it.status == Status::Credited => return Ok(None),
-                Some(_) => {}
-            }
-        }
-        Ok(Some(MAX_TRIES))
-    }
-
-    fn fill_key(self, attempt: u8) -> ScopedKey {
-        let key = own_key("fill", &(self.id, self.digest, attempt));
+    fn fill_key(self, number: u8) -> ScopedKey {
+        let key = own_key("fill", &(self.id, self.digest, number));
         ScopedKey { scope: self.till.source, key }
     }
 
-    fn withdrawal_key(self, till: AccountId, attempt: u8) -> ScopedKey {
-        ScopedKey { scope: till, key: own_key("withdraw", &(self.id, self.digest, attempt)) }
+    fn back_key(self, till: AccountId, number: u8) -> ScopedKey {
+        ScopedKey { scope: till, key: own_key("give back", &(self.id, self.digest, number)) }
     }
 
     /// It has the errand's digest, since two attempts may differ on the amount.
@@ -286,8 +240,9 @@ impl Errand {
     }
 }
 
-fn key_of_try(ScopedKey { scope, key }: ScopedKey, attempt: u8) -> ScopedKey {
-    ScopedKey { scope, key: own_key("try", &(key, attempt)) }
+/// How long before this call a payment was made.
+async fn age_of(desk: &Desk, payment: OrderId) -> Result<Duration, Failure> {
+    Ok(Duration::from_micros(desk.began.0.saturating_sub(desk.order(payment).await?.time.0)))
 }
 
 impl Halt {

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{Account, AccountId, Amount, BucketId, Home, OrderId, Role, Timestamp};
-use kedge_service::{Catalog, CatalogReply, Hold, HoldPage, HoldState, Holder, MAX_BULK, Naming};
+use kedge_service::{
+    Catalog, CatalogReply, Hold, HoldPage, HoldState, Holder, MAX_BULK, Naming, Till,
+};
 
 use super::{answers::Judge, model::Instant};
 
@@ -52,6 +54,13 @@ impl Judge<'_> {
                     true => page.holds.len() == length(limit) && !rest.is_empty(),
                     false => rest.iter().all(|it| it.expires >= LONG_AGO),
                 }
+            }
+            (&Catalog::Tills { after }, CatalogReply::Tills(shown)) => {
+                let tills = accounts.iter().filter(|&(&id, it)| {
+                    let is_till = it.terms.name.and_then(Till::named).is_some();
+                    is_till && it.balance != Amount::ZERO && Some(id) > after
+                });
+                tills.filter_map(|(&id, _)| holder(accounts, id.into())).eq(shown.iter().copied())
             }
             _ => false,
         }

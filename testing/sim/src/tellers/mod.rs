@@ -3,6 +3,7 @@
 mod callers;
 mod check;
 mod market;
+mod tills;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
@@ -12,7 +13,7 @@ use kedge_ledger::{
 };
 use kedge_service::{Reply, Request, RequestId};
 use kedge_teller::{
-    CallId, Custodian, Event, Keyring, Output, Question, QuestionId, Setup, Teller,
+    Answer, Call, CallId, Custodian, Event, Keyring, Output, Question, QuestionId, Setup, Teller,
 };
 
 use self::{
@@ -50,6 +51,8 @@ enum Due {
 enum Wish {
     Attempt(Attempt),
     Errand(Errand),
+    /// A call that is made once.
+    Chore(Call),
 }
 
 pub(super) struct Tellers {
@@ -67,6 +70,8 @@ pub(super) struct Tellers {
     agenda: Agenda<Due>,
     questions: BTreeMap<RequestId, (Process, QuestionId)>,
     calls: BTreeMap<(Process, CallId), Wish>,
+    /// The answer to the last chore.
+    chore: Option<Answer>,
     dice: Dice,
 }
 
@@ -100,6 +105,7 @@ impl Tellers {
             agenda: Agenda::default(),
             questions: BTreeMap::new(),
             calls: BTreeMap::new(),
+            chore: None,
             dice,
         }
     }
@@ -182,8 +188,10 @@ impl Tellers {
                 let call = match &mut wish {
                     Wish::Attempt(attempt) => self.callers.call(attempt),
                     Wish::Errand(errand) => self.market.call(world, *errand),
+                    Wish::Chore(call) => call.clone(),
                 };
                 let teller = self.running.get_mut(&process).expect("it was just picked");
+                teller.handle_wall_clock(market::wall_clock(world));
                 self.calls.insert((process, teller.handle_call(now, call)), wish);
                 woken = Some(process);
             }
@@ -228,6 +236,10 @@ impl Tellers {
                     let is_definite = match &wish {
                         Wish::Attempt(attempt) => self.callers.hear(world, attempt, answer),
                         Wish::Errand(errand) => self.market.hear(world, *errand, answer),
+                        Wish::Chore(_) => {
+                            self.chore = Some(answer);
+                            Ok(true)
+                        }
                     }?;
                     if !is_definite {
                         self.agenda.add(world.now + self.dice.millis(0..200), Due::Call(wish));
@@ -336,6 +348,7 @@ impl Run {
             self.tellers.schedule_errands();
             self.calm()?;
         }
+        self.empty_tills()?;
         self.await_all_final()
     }
 

@@ -173,6 +173,6 @@ fn is_fair(failure: Failure) -> bool {
     }
 }
 
-fn wall_clock(world: &World) -> Timestamp {
+pub(super) fn wall_clock(world: &World) -> Timestamp {
     world.machines.values().next().expect("there are nodes").clock.read(world.now).wall
 }

@@ -1,0 +1,55 @@
+//! Reading history on two members' word, where it decides how much is paid.
+
+use kedge_ledger::{SEATS, Seat};
+use kedge_service::{Executed, Recorded, Reply, Request};
+
+use super::{Entry, Inquiry, InquiryId, Topic};
+use crate::{Event, Teller, task::Work};
+
+impl Teller {
+    /// A procedure acts on the records that it reads. A plain read only shows them.
+    pub(super) fn needs_witness(
+        &mut self,
+        topic: Topic,
+        entries: &[Entry],
+        request: &Request,
+    ) -> bool {
+        let is_refund = |entry: &Entry| {
+            self.calls.get(entry.item).is_some_and(|it| matches!(it.work, Work::ReadOldKey { .. }))
+        };
+        match topic {
+            Topic::Single => !matches!(request, Request::Catalog(_)),
+            Topic::Content => entries.iter().any(is_refund),
+            _ => false,
+        }
+    }
+
+    /// Takes a reply once another member has given the same. While replies differ, one more is asked.
+    pub(super) fn handle_testimony(&mut self, id: InquiryId, seat: Seat, reply: Reply) {
+        let inquiry = self.inquiries.open.get_mut(&id).expect("it is open");
+        if inquiry.replies.iter().any(|(_, earlier)| agree(earlier, &reply)) {
+            let Inquiry { shard, topic, entries, .. } = self.close_inquiry(id);
+            return self.handle_replies(shard, topic, entries, vec![(seat, reply)]);
+        }
+        inquiry.replies.push((seat, reply));
+        match inquiry.replies.len() {
+            1 => return,
+            SEATS => self.give_up(id),
+            _ => self.ask_next(id),
+        }
+        self.counters.count(Event::Disagreements);
+    }
+}
+
+/// Anchors are left out, since one member hears of them before another.
+fn agree(one: &Reply, other: &Reply) -> bool {
+    let record = |it: &Option<Recorded>| it.map(|it| Recorded { anchored: None, ..it });
+    let request = |it: &Option<Executed>| it.clone().map(|it| Executed { anchored: None, ..it });
+    match (one, other) {
+        (Reply::Record(one), Reply::Record(other)) => record(one) == record(other),
+        (Reply::Requests(one), Reply::Requests(other)) => {
+            one.iter().map(request).eq(other.iter().map(request))
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,102 @@
+//! Giving sources the money that has been left in their tills, as when a teller stopped in mid-call.
+//!
+//! A request's money is in a till for no longer than its claim and one call. So the least that a till
+//! has had for longer than that is no request's. This goes by balances and names alone, and so also
+//! works on a restored ledger, which has no history or keys. A mistake only gives a source its own money.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kedge_ledger::{
+    AccountId, AccountName, Amount, Digest, Leg, Reference, ShardId, Step, Timestamp,
+};
+use kedge_service::{Catalog, CatalogReply, Holder, MAX_BULK, Reply, Request, Till};
+
+use super::{
+    desk::{Desk, Halt},
+    tills::LONGEST_STAY,
+};
+use crate::{
+    Answer, Failure, Task,
+    kind::own_key,
+    task::{Target, request},
+};
+
+/// How long money lies in a till before it goes back. The last part allows for clocks that differ.
+const PATIENCE_S: u64 = LONGEST_STAY.as_secs() + 30;
+/// The most tills of one shard that are watched at once. The rest wait until those are empty.
+const MAX_TILLS: usize = 1 << 16;
+
+/// What one teller has seen lying in one shard's tills.
+#[derive(Debug, Default)]
+pub struct Leftovers(BTreeMap<AccountName, Lying>);
+
+#[derive(Clone, Copy, Debug)]
+struct Lying {
+    least: Amount,
+    /// Looks are counted, and not time, so that an outage does not pass for a long watch.
+    looks: u64,
+}
+
+impl Leftovers {
+    /// The least rest between two looks.
+    pub const INTERVAL: Duration = Duration::from_secs(5);
+
+    /// Takes the answer to [`Task::read_tills`], and gives the payments that are due.
+    pub fn note(&mut self, tills: &[Holder], now: Timestamp) -> Vec<Task> {
+        let (before, mut due) = (std::mem::take(&mut self.0), Vec::new());
+        for Holder { account, .. } in tills {
+            let Some(name) = account.terms.name else { continue };
+            let first = Lying { least: account.balance, looks: 0 };
+            let Lying { least, looks } = before.get(&name).copied().unwrap_or(first);
+            let least = least.min(account.balance);
+            if looks * Self::INTERVAL.as_secs() < PATIENCE_S {
+                self.0.insert(name, Lying { least, looks: looks + 1 });
+            } else {
+                due.push(Task::procedure((name, least, now), give_back));
+            }
+        }
+        due
+    }
+}
+
+impl Task {
+    /// Lists the tills of `shard` that have money, which gives [`Answer::Tills`].
+    pub fn read_tills(shard: ShardId) -> Self {
+        Self::procedure(shard, read_tills).reading()
+    }
+}
+
+async fn read_tills(desk: Desk, shard: ShardId) -> Result<Answer, Halt> {
+    let mut tills = Vec::<Holder>::new();
+    loop {
+        let question = Request::Catalog(Catalog::Tills { after: tills.last().map(|it| it.id) });
+        let reply = desk.ask(Target::Shard(shard), question).await?;
+        let Reply::Catalog(CatalogReply::Tills(page)) = reply else { unreachable!() };
+        tills.extend(&page);
+        if page.len() < MAX_BULK || tills.len() >= MAX_TILLS {
+            return Ok(Answer::Tills(tills));
+        }
+    }
+}
+
+/// The list was one member's word. Two agree on which account has a name, and the name says who is paid.
+async fn give_back(
+    desk: Desk,
+    (name, least, now): (AccountName, Amount, Timestamp),
+) -> Result<Answer, Halt> {
+    let payee: AccountId = Till::named(name).ok_or(Failure::NoSuchName)?.source;
+    let [till, source] = desk.accounts([name.into(), payee.into()]).await?;
+    let Holder { id: payer, account, .. } = till.ok_or(Failure::NoSuchName)?;
+    let (currency, amount) = (account.terms.currency, least.min(account.balance));
+    if amount == Amount::ZERO || !account.obeys(desk.custodian()?) || account.terms.is_frozen {
+        return Err(Failure::CannotFund(payer).into());
+    }
+    if !source.is_some_and(|it| it.account.takes(currency)) {
+        return Err(Failure::NoSuchPayee(payee).into());
+    }
+    // Tellers that come at once meet on one key.
+    let key = own_key("leftovers", &(now.0 / 1_000_000 / PATIENCE_S));
+    let step = Step::Pay(Leg { payer, payee, currency, amount, reference: Reference::default() });
+    let payment = request(payer, Digest::of(&key.0), [step], key.into());
+    Ok(Answer::Transfer(desk.write(payment).await?))
+}

@@ -1,0 +1,122 @@
+//! Refunds, while one member lies about history.
+
+use super::*;
+use crate::{Kind, LegId, kind::refund_key};
+
+/// What the members say of the payment 2-0 of 100 to account 1, and of its one refund of 60.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Story {
+    True,
+    LargerLeg,
+    SmallerRefund,
+    DeclinedRefund,
+    ReturnedRefund,
+    /// The payment is the first leg of an exchange.
+    Exchange {
+        is_whole: bool,
+    },
+}
+
+fn ticket(source: u64, sequence: u64) -> Ticket {
+    Ticket { source: shard(source), destination: shard(1 - source), sequence: Sequence(sequence) }
+}
+
+fn tell(story: Story, node: NodeId, request: &Request) -> Reaction {
+    let NodeId::Shard(home, _) = node else { unreachable!() };
+    let paid = if story == Story::LargerLeg { 500 } else { 100 };
+    let refunded = if story == Story::SmallerRefund { 1 } else { 60 };
+    let legs = [(2, 1, paid), (4, 3, 9), (1, 2, refunded)].map(|it| testing::leg(it.0, it.1, it.2));
+    let tickets = [ticket(0, 0), ticket(0, 1), ticket(1, 0)];
+    let transfers = legs.map(|leg| leg.with(Nonce(0)));
+    let debit = |at: usize| Record::Sent(transfers[at], tickets[at]);
+    let arrival = |asked: Ticket| {
+        let at = tickets.iter().position(|&it| it == asked).unwrap();
+        let is_back = [(2, Story::ReturnedRefund), (1, Story::Exchange { is_whole: false })];
+        let how =
+            if is_back.contains(&(at, story)) { Delivery::Refunded } else { Delivery::Credited };
+        Record::Received(Receipt::Credit(transfers[at]), asked, how)
+    };
+    let (place, time, anchored) = (Place { height: Height(3), index: 2 }, Timestamp(0), None);
+    let found =
+        |record| Reply::Record(Some(Recorded { record, shard: home, place, time, anchored }));
+    let second_key = refund_key(transfers[0].id(), 0);
+    let (kind, own) = match story {
+        _ if home == shard(1) => (Kind::Refund, 2..3),
+        Story::Exchange { .. } => (Kind::Exchange, 0..2),
+        _ => (Kind::Update, 0..1),
+    };
+    let id = ScopedKey { scope: legs[own.start].payer, key: Key([7; 16]) };
+    let mut made =
+        KeyedRequest::new(id, kind.digest(&0), own.clone().map(|at| Step::Pay(legs[at])));
+    made.second_key = (kind == Kind::Refund).then_some(second_key);
+    Some(Ok(match request {
+        Request::Order(_) => found(debit(0)),
+        Request::Delivery(ticket) => found(arrival(*ticket)),
+        Request::Query(Query::Requests { .. }) => {
+            let (outcome, records) = match (story, kind) {
+                (Story::DeclinedRefund, Kind::Refund) => {
+                    (Outcome::Declined { step: 0, why: Decline::InsufficientFunds }, Vec::new())
+                }
+                _ => (Outcome::Done { records: own.len() as u8 }, own.map(debit).collect()),
+            };
+            let (request, made) = (made, None);
+            Reply::Requests(vec![Some(kedge_service::Executed {
+                request,
+                outcome,
+                place,
+                records,
+                made,
+                time,
+                anchored,
+            })])
+        }
+        Request::DeepKeys(DeepLookup { lookup, .. }) => {
+            let status = |id: ScopedKey| match id.key == second_key {
+                true => KeyStatus::Used(KeyUse { place, ..row_of(&made) }),
+                false => UNUSED,
+            };
+            let keys = lookup.keys.iter().map(|it| status(it.0)).collect();
+            let seen = Seen { shard: home, rebuilds: 0, height: Height(9) };
+            Reply::Keys(KeyReport { seen, finality: Finality::default(), keys })
+        }
+        Request::Bulk(Bulk::Arrivals(asked)) => {
+            let arrivals = asked.iter().map(|&it| Arrival::of(&arrival(it)).unwrap()).collect();
+            Reply::Bulk(BulkReply::Progress { final_height: Height(9), rebuilds: 0, arrivals })
+        }
+        _ => return honest(node, request),
+    }))
+}
+
+/// What is left to refund, if the member in each seat tells its story.
+fn refundable(story_of: impl Fn(Seat) -> Story) -> u64 {
+    let mut rig = Rig::new();
+    let mut answer = |task| {
+        let call = rig.call([task], WaitFor::Acknowledged);
+        rig.run(500, |node, it| tell(story_of(node.seat().unwrap()), node, it), execute);
+        rig.answers[&call][0].clone()
+    };
+    let transfer = OrderId { payer: account(2), nonce: Nonce(0) };
+    let found = answer(Task::find_leg(LegId { transfer, position: Some(0) }));
+    let Answer::Leg(leg) = found else { panic!("{found:?}") };
+    let listed = answer(Task::read_refunds(*leg));
+    let Answer::Refunds(refunds) = listed else { panic!("{listed:?}") };
+    refunds.refundable.0
+}
+
+#[test]
+fn one_lying_member_cannot_raise_what_is_left_to_refund() {
+    use Story::{DeclinedRefund, LargerLeg, ReturnedRefund, SmallerRefund, True};
+    for lie in [True, LargerLeg, SmallerRefund, DeclinedRefund, ReturnedRefund] {
+        assert_eq!(refundable(|_| lie) > 40, lie != True, "{lie:?} from all");
+        for liar in Seat::ALL {
+            let left = refundable(|seat| if seat == liar { lie } else { True });
+            assert_eq!(left, 40, "{lie:?} from {liar:?}");
+        }
+    }
+}
+
+#[test]
+fn a_leg_of_an_exchange_can_be_refunded_only_if_the_other_has_come_back() {
+    assert_eq!(refundable(|_| Story::Exchange { is_whole: true }), 0);
+    assert_eq!(refundable(|_| Story::Exchange { is_whole: false }), 40);
+}
