@@ -8,7 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::network::Committee;
 
 /// The most questions that one committee is asked at a time.
-const AT_ONCE: usize = 16;
+pub(crate) const AT_ONCE: usize = 16;
 
 /// Clones share their lines.
 #[derive(Clone, Debug, Default)]

@@ -1,17 +1,22 @@
 //! Finding out what took an order's nonce, when the leader's answer does not say enough.
 
-use std::time::Instant;
+use std::{sync::Arc, time::Instant};
 
 use kedge_api::Error;
-use kedge_ledger::Order;
+use kedge_ledger::{AccountId, Order, OrderId};
 use kedge_service::{Answer, Query, Refusal, Reply, Request};
-use tokio::time::sleep;
+use rustc_hash::FxHashMap;
+use tokio::{sync::OnceCell, time::sleep};
 
 use super::{
     route::{Message, TICK},
     watches::Watch,
 };
-use crate::{access::Access, network::Committee, turns::Turns};
+use crate::{
+    access::Access,
+    network::Committee,
+    turns::{AT_ONCE, Turns},
+};
 
 /// An order whose nonce was taken before the attempt that was answered.
 pub(super) struct Lookup {
@@ -29,6 +34,30 @@ pub(super) struct LookupTurns {
     records: Turns,
     /// These have their own, so that a lookup which is half done does not wait behind all the rest.
     salts: Turns,
+}
+
+/// The last of many orders of one payer that are to be looked up. Nonces are taken in order, and
+/// blocks are pruned in order. So if the payer's only home has pruned this order, it has pruned all.
+pub(super) struct LastOrder {
+    id: OrderId,
+    is_pruned: OnceCell<bool>,
+}
+
+impl LastOrder {
+    /// That of each payer who has more of `lookups` than can be made at once.
+    pub(super) fn by_payer(lookups: &[Lookup]) -> FxHashMap<AccountId, Arc<Self>> {
+        let mut ids = Vec::from_iter(lookups.iter().map(|it| it.order.id()));
+        ids.sort_unstable_by_key(|id| (id.payer, id.nonce));
+        let groups = ids.chunk_by(|a, b| a.payer == b.payer).filter(|it| it.len() > AT_ONCE);
+        let entry = |&id: &OrderId| (id.payer, Arc::new(Self { id, is_pruned: OnceCell::new() }));
+        groups.filter_map(<[_]>::last).map(entry).collect()
+    }
+
+    /// A later home of a bucket never calls an order pruned, but points to the earlier ones.
+    async fn is_pruned(&self, access: &Access) -> bool {
+        let ask = async || access.order_at_home(self.id).await == Err(Refusal::NotKept.into());
+        *self.is_pruned.get_or_init(ask).await
+    }
 }
 
 /// Asks the whole committee for an arrival that its leader no longer keeps.
@@ -51,9 +80,19 @@ pub(super) async fn find_arrival(watch: Watch, access: Access, turns: LookupTurn
 
 impl Lookup {
     /// Asks for as long as asking may help.
-    pub(super) async fn run(self, access: Access, turns: LookupTurns) -> Message {
+    pub(super) async fn run(
+        self,
+        access: Access,
+        turns: LookupTurns,
+        last: Option<Arc<LastOrder>>,
+    ) -> Message {
         // With a shorter timeout, it would lose its place in a long line.
         let access = access.within(self.deadline.saturating_duration_since(Instant::now()));
+        if let Some(last) = last
+            && last.is_pruned(&access.taking(&turns.records)).await
+        {
+            return Message::NotKept(self.id);
+        }
         loop {
             match self.ask(&access, &turns).await {
                 Ok(Some(message)) => return message,

@@ -1,0 +1,38 @@
+use std::future::pending;
+
+use kedge_api::Grant;
+use kedge_ledger::testing::{Keys, Setup, account, shard};
+
+use super::*;
+
+/// How many of ten reads begin at a silent member that used to answer, while the rest give `refusal`.
+async fn begun_at_a_silent_member(errand: Errand, refusal: Refusal) -> usize {
+    let genesis = Arc::from(Setup::new(1, []).build().genesis);
+    let network = Network::new(genesis, "", &BTreeMap::new()).unwrap();
+    let grant = Grant { id: 0, scope: Scope::Pay };
+    let token = Token::issue(network.genesis.id(), &Keys::new(0).operator(), grant);
+    let access = Access::new(network, &token, Duration::from_secs(60));
+    let (committee, silent) = (Committee::Shard(shard(0)), Seat::ALL[1]);
+    access.network.favour(committee, silent);
+    let (silent, mut count) = (committee.member(silent), 0);
+    for _ in 0..10 {
+        let asked = &Mutex::new(Vec::new());
+        let attempt = |member: Member| async move {
+            asked.lock().push(member.id());
+            if member.id() == silent { pending().await } else { Err::<(), _>(refusal.into()) }
+        };
+        assert_eq!(access.persist(committee, errand, attempt).await, Err(refusal.into()));
+        count += usize::from(asked.lock()[0] == silent);
+    }
+    count
+}
+
+/// CL108.
+#[tokio::test(start_paused = true)]
+async fn only_the_first_of_many_refusals_waits_for_a_silent_member() {
+    for errand in [Errand::Read, Errand::Page, Errand::Search] {
+        for refusal in [Refusal::NotKept, Refusal::Earlier, Refusal::NoSuchAccount(account(1))] {
+            assert_eq!(begun_at_a_silent_member(errand, refusal).await, 1, "{refusal}");
+        }
+    }
+}
