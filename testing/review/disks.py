@@ -110,7 +110,7 @@ def leave_free(ledger, members, free_bytes):
         until(lambda: resize(ledger.data(it)), "a volume to be resized")
 
 
-def full(faults, committee):
+def full(faults, committee, meanwhile=lambda: None):
     """Two disks fill to the last byte, the leader's first. Then three go below their reserve."""
     ledger, members = faults.ledger, random.sample(faults.ledger.members(committee), 5)
     shard = 0 if committee == "main" else committee
@@ -141,6 +141,7 @@ def full(faults, committee):
         time.sleep(4)
         ledger.insist("status", succeeded=lambda done: done.returncode == 1)
         faults.api.read("account", "/accounts/0", account=0, node=members[0])
+        meanwhile()
         faults.record.write("outage", committee=committee, began=began)
         leave_free(ledger, members[:3], 4 * RESERVE_BYTES)
         faults.see_progress(committee)

@@ -46,3 +46,10 @@ def keep():
     if (code := os.waitstatus_to_exitcode(ended[1])) < 0:
         print(f"The check itself ended by signal {-code}, and has no verdict.", file=sys.stderr)
     sys.exit(2 if code < 0 else code)
+
+
+def enter_namespace():
+    """Runs this program again with a network and mounts of its own, and returns only there."""
+    if "REVIEW_NAMESPACE" not in os.environ:
+        os.environ["REVIEW_NAMESPACE"] = "1"
+        os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--mount", *sys.orig_argv])

@@ -28,6 +28,7 @@ def shell(*command):
     done = subprocess.run(list(map(str, command)), capture_output=True, text=True)
     if done.returncode:
         raise RuntimeError(f"{command} failed: {done.stderr}")
+    return done.stdout
 
 
 def committee_of(node):
@@ -211,12 +212,15 @@ class NetworkedLedger(Ledger):
         )
         self.start(node)
 
+    def topology(self, committees):
+        return topology(committees, self.settings)
+
     def open(self, shards, make=("init",)):
         committees = [[self.new_machine() for _ in range(5)] for _ in range(shards + 1)]
         path = self.folder.with_suffix(".toml")
-        path.write_text(topology(committees, self.settings))
+        path.write_text(self.topology(committees))
         shell(self.kedge, *make, path, "--dir", self.folder)
-        shutil.copytree(self.folder, self.unused_copy)
+        shell("cp", "-a", self.folder, self.unused_copy)
         names = ["main", *(f"shard-{it}" for it in range(shards))]
         for name, hosts in zip(names, committees):
             for seat, host in enumerate(hosts):

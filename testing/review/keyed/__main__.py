@@ -3,7 +3,6 @@
 import argparse
 import gc
 import json
-import os
 import shutil
 import sys
 import tempfile
@@ -17,14 +16,19 @@ from pathlib import Path
 from typing import Any
 
 from ..api import Api, Record, load
-from ..keeper import keep
+from ..keeper import enter_namespace, keep
 from ..ledger import DevLedger, Ledger, NetworkedLedger, counters
 from ..promises.verdict import print_breaches, print_promises
+from ..wide import judge as wide
+from ..wide.ledger import WideLedger
+from ..wide.stories import STORIES as WIDE
+from ..wide.webhooks import Webhooks
 from . import falsify
 from .accountant import Accountant
 from .attempts import by_key
 from .callers import Callers
 from .case import Case
+from .cast import WAITERS
 from .judge import judge
 from .market import falsify as market_lies
 from .market.imports import imports
@@ -40,20 +44,23 @@ SHARDS = 2
 STORIES = FAULTS | {"imports": imports}
 QUICK = ["tokens", "moves", "faults", "faults", "lost_indexes", "faults", "blackout"]
 WHOLE = [name for it in list(STORIES)[1:] for name in ("faults", "faults", it)] + QUICK
+ALL_STORIES = STORIES | WIDE
 
 
 def exercise(ledger: Ledger, flags: argparse.Namespace) -> None:
     record = Record(flags.dir / "record.jsonl")
-    stories = [(it, STORIES[it]) for it in flags.stories or (QUICK if flags.quick else WHOLE)]
+    usual = QUICK if flags.quick else ["faults", *WIDE, "faults"] if flags.wide else WHOLE
+    stories = [(it, ALL_STORIES[it]) for it in flags.stories or usual]
     api, tellers = Api(ledger.cluster_file, record), Tellers(ledger, record)
-    callers, accountant, storm = Callers(api, tellers), Accountant(api), Storm(api, tellers)
-    callers.open_accounts()
+    callers = Callers(api, tellers)
+    accountant, storm = Accountant(api, callers.wary), Storm(callers)
+    callers.open_accounts(WAITERS if flags.wide else ())
     if flags.upgrade_from:
         upgrade = Upgrade(storm, flags.kedge)
         upgrade.use_old_ledger(callers)
         upgrade.run_under(callers)
     tellers.open()
-    traders = Traders(api, tellers)
+    traders = Traders(api, tellers, callers.wary)
     traders.open()
     readers, storm.traders = Readers(traders), list(traders.numbers.values())
     paced: list[tuple[Callable[[], object], float]] = [
@@ -61,6 +68,9 @@ def exercise(ledger: Ledger, flags: argparse.Namespace) -> None:
         (readers.audit, 2),
     ]
     paced += [(it, 0.2) for it in [*traders.steps(), *readers.steps()]]
+    if flags.wide:
+        webhooks = Webhooks(ledger, record, storm.traders[:4])
+        paced.append((webhooks.crash, 10))
     roles = callers.roles()
     roles += [partial(callers.repeat, *it) for it in paced]
     with ThreadPoolExecutor(len(roles)) as threads:
@@ -83,8 +93,10 @@ def exercise(ledger: Ledger, flags: argparse.Namespace) -> None:
     traders.settle()
     readers.await_rest()
     accountant.close_books(SHARDS)
-    readers.close(accountant)
-    if flags.evict:
+    events = readers.close(accountant)
+    if flags.wide:
+        webhooks.finish(events)
+    if flags.evict or flags.wide:
         counts = [it for shard in range(SHARDS) for it in counters(ledger.status()[shard]).values()]
         evicted = sum(it["blocks_evicted"] for it in counts)
         record.expect(evicted, "B59", "none of the history that was read had been evicted")
@@ -95,14 +107,17 @@ def exercise(ledger: Ledger, flags: argparse.Namespace) -> None:
 
 
 def run(flags: argparse.Namespace) -> None:
-    kind = NetworkedLedger if flags.network else DevLedger
+    kind = WideLedger if flags.wide else NetworkedLedger if flags.network else DevLedger
     ledger: Any = kind(flags.upgrade_from or flags.kedge, flags.dir / "ledger")
     # Small index files, so that keys are soon on the disk and their files are merged.
     ledger.settings["store"] = {"index_memtable_bytes": 65536}
-    if not flags.upgrade_from:
+    if flags.wide:
+        # A rebuild needs a store that has every final block, also on a busy machine.
+        ledger.settings["objects"] |= {"sync_ms": 500, "wait_ms": 4000}
+    elif not flags.upgrade_from:
         (store := flags.dir / "objects").mkdir()
         ledger.settings["objects"] = {"url": f'"{store}"', "sync_ms": 500}
-    if flags.evict:
+    if flags.evict or flags.wide:
         # A member indexes about one such table of stored blocks a second.
         ledger.settings["store"] = {"index_memtable_bytes": 2**20, "archive_segment_heights": 16}
         ledger.settings["objects"]["local_blocks"] = 32
@@ -134,11 +149,15 @@ def pronounce(flags: argparse.Namespace) -> int:
     gc.set_threshold(10**6)  # A record is millions of small objects.
     lines = load(flags.dir)
     entries = [json.loads(it) for it in lines]
-    case, market = judge(entries), judge_market(entries)
+    if flags.wide:
+        entries = wide.without_what_may_be_lost(entries)
+        lines = [json.dumps(it, separators=(",", ":")) for it in entries]
+    case = judge(entries)
     print_counts(case)
-    case.checks += market.checks
-    for promise, breaches in market.broken.items():
-        case.broken[promise] += breaches
+    for other in (judge_market(entries), wide.judge(entries)):
+        case.checks += other.checks
+        for promise, breaches in other.broken.items():
+            case.broken[promise] += breaches
     print_breaches(case.broken)
     print_promises(case.checks, case.broken, only_checked=True)
     if case.broken:
@@ -148,7 +167,8 @@ def pronounce(flags: argparse.Namespace) -> int:
     caught = partial(falsify.all_are_caught, lines, may_be_short=flags.quick)
     are_keyed_caught = caught(falsify.Forgery, judge, falsify.LIES)
     are_market_caught = caught(market_lies.Forgery, judge_market, market_lies.LIES)
-    return 0 if are_keyed_caught and are_market_caught else 2
+    are_wide_caught = not flags.wide or caught(wide.Forgery, wide.judge, wide.LIES)
+    return 0 if are_keyed_caught and are_market_caught and are_wide_caught else 2
 
 
 def main() -> int:
@@ -157,24 +177,24 @@ def main() -> int:
 
     parser = argparse.ArgumentParser(prog="python -m testing.review.keyed")
     add = parser.add_argument
-    add("stories", nargs="*", help=f"only these, in this order: {', '.join(STORIES)}")
+    add("stories", nargs="*", help=f"only these, in this order: {', '.join(ALL_STORIES)}")
     add("--kedge", type=path, default="target/release/kedge", help="the program under review")
     add("--dir", type=path, help="the record's folder, which is then kept")
     add("--quick", action="store_true", help="a few stories, as in CI")
     add("--network", action="store_true", help="give each node a namespace, and cut links too")
     add("--judge", action="store_true", help="only judge the record that is in --dir")
     add = parser.add_mutually_exclusive_group().add_argument
+    add("--wide", action="store_true", help="three regions, S3, rebuilds and webhooks")
     add("--evict", action="store_true", help="leave all but recent history to the object store")
     add("--upgrade-from", type=path, help="begin with this program, a build of 9ce1192c")
     flags = parser.parse_args()
-    if unknown := set(flags.stories) - set(STORIES):
+    if unknown := set(flags.stories) - set(ALL_STORIES if flags.wide else STORIES):
         parser.error(f"no such story: {', '.join(unknown)}")
     if flags.judge:
         return pronounce(flags)
     keep()
-    if flags.network and "REVIEW_NAMESPACE" not in os.environ:
-        os.environ["REVIEW_NAMESPACE"] = "1"
-        os.execvp("unshare", ["unshare", "--map-root-user", "--net", "--mount", *sys.orig_argv])
+    if flags.network or flags.wide:
+        enter_namespace()
     is_kept = bool(flags.dir)
     flags.dir = flags.dir or Path(tempfile.mkdtemp(prefix="kedge-keyed-"))
     flags.dir.mkdir(exist_ok=True)

@@ -1,23 +1,26 @@
 """Reads statements and closing balances at the nodes, and at last copies the feeds."""
 
 import random
+import threading
 import time
 from functools import partial
 from urllib.parse import urlencode
 
 from ..api import Api, until
 from .callers import moment
-from .cast import ACCOUNTS, MARKET_FUNDS
+from .cast import ACCOUNTS, MARKET_FUNDS, WAITERS
 from .tellers import Json
 
 
 class Accountant:
-    def __init__(self, api: Api) -> None:
-        self.api = api
+    def __init__(self, api: Api, wary: threading.Event) -> None:
+        self.api, self.wary = api, wary
         #: The times of some lines of each account, so that periods begin and end exactly on lines.
         self.times_us: dict[int, list[int]] = {it: [] for it in ACCOUNTS}
 
     def read_something(self) -> None:
+        if self.wary.is_set():
+            return
         account = random.choice(ACCOUNTS)
         self.listing(account, "desc")
         if times := self.times_us[account]:
@@ -53,7 +56,8 @@ class Accountant:
         ledger = self.api.read(None, "/ledger")
 
         def is_at_rest() -> bool:
-            standings = self.api.read(None, "/balances", {"accounts": [0, *ACCOUNTS]})["standings"]
+            body = {"accounts": [0, *ACCOUNTS, *WAITERS]}
+            standings = self.api.read(None, "/balances", body)["standings"]
             return sum(int(it["balance"]) for it in standings) + MARKET_FUNDS == int(
                 ledger["supply"]
             )

@@ -3,7 +3,7 @@
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from functools import partial
@@ -71,13 +71,15 @@ class Callers:
         #: Each key and content that may be sent again, and each that was given up.
         self.old: list[tuple[str, Json]] = []
         self.abandoned: list[tuple[str, Json]] = []
+        #: Set around a rebuild, when cursors and ids that are not final may be lost.
+        self.wary = threading.Event()
 
-    def open_accounts(self) -> None:
-        for account in ACCOUNTS:
+    def open_accounts(self, more: Sequence[int] = ()) -> None:
+        for account in [*ACCOUNTS, *more]:
             openings = [{"account": account, "owner": public(CUSTODIAN)}]
             body = sign(self.api.ledger_id, self.api.operator_key(), "openings", openings)
             self.api.read(None, "/accounts", body)
-        for nonce, (account, amount) in enumerate(FUNDS.items()):
+        for nonce, (account, amount) in enumerate((FUNDS | dict.fromkeys(more, 1000)).items()):
             flags = ["--nonce", nonce, "--salt", "5f" * 16, "--wait", "acknowledged"]
             self.tellers.ledger.insist("pay", TREASURY, account, amount, *flags)
 
@@ -184,6 +186,8 @@ class Callers:
         cursors = dict.fromkeys(ACCOUNTS, "")
         while not self.over.wait(0.05):
             account = random.choice(ACCOUNTS)
+            if self.wary.is_set():
+                continue
             if (entry := self.page(account, cursors[account], 200))["code"] == 200:
                 cursors[account] = entry["reply"]["next"]
 

@@ -9,6 +9,8 @@ POOR = [110, 111, 112, 113]
 MIXED = 120
 #: These are only paid.
 SHOPS = [130, 131]
+#: Only a wide ledger has these. Each has one caller, who waits through a rebuild.
+WAITERS = range(200, 212)
 #: These are never opened.
 STRANGERS = [1_000_000, 1_000_001]
 

@@ -174,12 +174,13 @@ class KeyJudge:
         for debit, (end, status), claim in zip(self.debits, ends, said, strict=False):
             debit.known = min(debit.known, ended)
             self.need("D95", claim in (status, "in_flight"), "a leg's wrong status", attempt)
-            if end and claim != "in_flight":
+            if end and claim != "in_flight" and not attempt.entry.get("may_lose_credits"):
                 end.known = min(end.known, ended)
         if outcome["is_final"]:
             self.case.finals.append((ended, self.debits[0].height))
         if not attempt.is_write and outcome["status"] == "in_flight":
-            earlier = [got["status"] for it, got in self.shown if it.entry["ended"] < began]
+            lasting = [it for it in self.shown if not it[0].entry.get("may_lose_credits")]
+            earlier = [got["status"] for it, got in lasting if it.entry["ended"] < began]
             self.need("D99", set(earlier) <= {"in_flight"}, "in flight once more", attempt)
 
     def check_problem(self, attempt: Attempt) -> None:

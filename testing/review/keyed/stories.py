@@ -9,21 +9,23 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from .. import disks
-from ..api import Api
+from ..api import until
+from ..books import BUCKETS
 from ..faults import Faults, a_while
 from ..impostor import flip
 from ..ledger import NetworkedLedger
 from . import guards
+from .callers import Callers
 from .cast import ACCOUNTS, STRANGERS
-from .tellers import NAMES, Tellers
+from .tellers import NAMES, insist
 
 
 class Storm(Faults):
     """The main check's faults, with the callers' buckets as the ones that move."""
 
-    def __init__(self, api: Api, tellers: Tellers) -> None:
-        Faults.__init__(self, tellers.ledger, api)
-        self.tellers = tellers
+    def __init__(self, callers: Callers) -> None:
+        Faults.__init__(self, callers.tellers.ledger, callers.api)
+        self.callers, self.tellers = callers, callers.tellers
         self.deck.remove(self.liars)
         #: The market's accounts, whose buckets move too.
         self.traders: list[int] = []
@@ -67,8 +69,23 @@ def moves(storm: Storm) -> None:
 
 def full_disks(storm: Storm) -> None:
     """Two disks of a shard fill up, and then three go below their reserve. It needs --network."""
+    shard = random.randrange(2)
+
+    def heights() -> tuple[int, int]:
+        status = storm.ledger.status()[shard]
+        return status["sealed"], status["anchored"]
+
+    def meanwhile() -> None:
+        until(lambda: len(set(heights())) == 1, "a shard that is short of disk to finish its work")
+        before = heights()
+        account = next(it for it in range(BUCKETS) if storm.home(it) == shard)
+        read = insist(lambda: storm.tellers.balance(account, None))
+        time.sleep(5)
+        holds = heights()[0] <= before[0] + 1 and read["code"] in (200, 404)
+        storm.record.expect(holds, "D39", "it grows, or serves no read", (before, heights(), read))
+
     if isinstance(storm.ledger, NetworkedLedger):
-        disks.full(storm, random.randrange(2))
+        disks.full(storm, shard, meanwhile)
 
 
 def tokens(storm: Storm) -> None:

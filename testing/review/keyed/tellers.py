@@ -8,10 +8,12 @@ import ssl
 import threading
 import time
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
 from ..api import BROKEN, Record, key_of, until
+from ..evidence import digest
 from ..ledger import Ledger
 
 Json = dict[str, Any]
@@ -55,11 +57,11 @@ class Tellers:
         self.ports: dict[str, int] = {}
         self.connections = threading.local()
 
-    def open(self) -> None:
+    def open(self, secret: bytes = CUSTODIAN.private_bytes_raw()) -> None:
         """They get one row of lanes between them, so they also race for lanes."""
         key = self.folder.with_name("custodian.key")
         key.touch(0o600)
-        key.write_text(CUSTODIAN.private_bytes_raw().hex())
+        key.write_text(secret.hex())
         self.ledger.insist("teller", "init", self.folder, "--key", key, "--rows", 1)
         self.tls = ssl.create_default_context(cafile=self.folder / "teller.pem")
         self.token = self.issue("read,pay,cancel")["token"]
@@ -70,6 +72,18 @@ class Tellers:
                 "teller", "--config", self.folder, *flags
             )
             self.start(name)
+
+    def open_for_trial_accounts(self) -> None:
+        seed = bytes.fromhex((self.ledger.folder / "operator/accounts.seed").read_text())
+        self.open(digest(b"kedge/derived-key", seed + (1).to_bytes(8, "little")))
+
+    def files(self) -> list[Path]:
+        """One for each teller, as `kedge bench --teller` takes it."""
+        about = {"token": self.token, "authority": str(self.folder / "teller.pem")}
+        for name, port in self.ports.items():
+            text = json.dumps(about | {"url": f"https://127.0.0.1:{port}"})
+            (self.folder / f"{name}.json").write_text(text)
+        return [self.folder / f"{it}.json" for it in NAMES]
 
     def start(self, name: str) -> None:
         self.processes.start(name)

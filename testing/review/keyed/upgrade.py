@@ -57,12 +57,16 @@ class Upgrade:
         # Against the manual, some go first and meet old colleagues. Some crash as they migrate.
         for group in (nodes[:7], nodes[7:]):
             time.sleep(3)
+            stopped = time.monotonic()
             ledger.stop(*group, number=random.choice([signal.SIGTERM, signal.SIGKILL]))
             for node in group[::2]:
                 ledger.start(node)
                 time.sleep(random.uniform(0, 0.2))
                 ledger.stop(node)
             storm.start(*group)
+        storm.callers.wallet()
+        pause_s = time.monotonic() - stopped
+        expect(pause_s < 30, "B42", "payments were not back in 30 s", pause_s)
         storm.heal()
         expect(storm.api.read(None, "/ledger")["ledger_id"] == storm.api.ledger_id, "B40", "new id")
         before, after = (

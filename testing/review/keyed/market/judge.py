@@ -6,7 +6,7 @@ from math import inf
 
 from ...api import payments
 from ...books import Fact
-from ..cast import ACCOUNTS
+from ..cast import ACCOUNTS, WAITERS
 from ..tellers import Json, is_transient
 from . import controls, stream
 from .stream import Market
@@ -211,7 +211,7 @@ def check_strays(case: Market) -> None:
     """At rest, only tills and the import's accounts have no name that the traders know."""
     issuers = {it["issuer"] for it in case.calls["currencies"][0]["listed"]}
     imported = {it["account"] for it in case.calls["imported"]}
-    known = {*ACCOUNTS, *issuers, *case.numbers.values(), *imported}
+    known = {*ACCOUNTS, *WAITERS, *issuers, *case.numbers.values(), *imported}
     for account, steps in case.whole.histories.items():
         if account not in known and len(steps) > 1:
             case.need(

@@ -94,7 +94,7 @@ class Readers:
         page = self.api.read(None, f"/shards/{shard}/feed?from={block}.0&limit=4096&level=2")
         return all(it.get("anchored_height") for it in page["records"])
 
-    def close(self, accountant: Accountant) -> None:
+    def close(self, accountant: Accountant) -> list[Json]:
         """Once all is at rest, copies the whole feeds and the whole stream."""
         for shard in range(self.api.read(None, "/ledger")["shards"]):
             feed = until(partial(accountant.final_feed, shard, None, "&level=2"), "a whole feed")
@@ -108,3 +108,4 @@ class Readers:
         for reader in self.cursors:
             until(partial(self.page, reader), "the last events")
         self.api.record.write("all events", events=events)
+        return events

@@ -2,6 +2,7 @@
 
 import json
 import random
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -31,8 +32,8 @@ def at_once(*acts: Callable[[], Json]) -> list[Json]:
 
 
 class Traders:
-    def __init__(self, api: Api, tellers: Tellers) -> None:
-        self.api, self.tellers = api, tellers
+    def __init__(self, api: Api, tellers: Tellers, wary: threading.Event) -> None:
+        self.api, self.tellers, self.wary = api, tellers, wary
         self.numbers: dict[str, int] = {}
         #: The first attempt at each key.
         self.deals: list[Json] = []
@@ -73,7 +74,11 @@ class Traders:
     def open_account(self, name: str, code: str) -> Json:
         body = {"name": name, "currency": code, "metadata": {"name": name}}
         body |= {"wait_for": "acknowledged"}
-        return insist(lambda: self.call("sign up", "POST", "/v1/accounts", body=body))
+        return insist(lambda: self.call("sign up", "POST", "/v1/accounts", body=body | self.care()))
+
+    def care(self) -> Json:
+        """Around a rebuild, traders build only on what is final."""
+        return {"wait_for": "settled"} if self.wary.is_set() else {}
 
     def deal(self, kind: str, scope: str, path: str, body: Json, **about: object) -> Json:
         """Its key is also its metadata. At times two replicas send it, or a third cancels it."""
@@ -89,7 +94,7 @@ class Traders:
     def send(self, deal: Json) -> Json:
         def attempt() -> Json:
             method = "PATCH" if deal["kind"] == "update" else "POST"
-            body = deal["content"] | patience() | deal.get("waits", {})
+            body = deal["content"] | patience() | deal.get("waits", {}) | self.care()
             return self.call("deal", method, deal["path"], body=body, key=deal["key"], deal=deal)
 
         return insist(attempt)

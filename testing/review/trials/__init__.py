@@ -1,0 +1,1 @@
+"""Promises that each need a small ledger of their own."""

@@ -1,0 +1,147 @@
+"""Restores, retentions, large ledgers, stopped committees and wrong clocks."""
+
+import os
+import shutil
+import subprocess
+import time
+from collections.abc import Callable
+
+from ..api import until
+from ..keyed.tellers import NAMES, Json, insist
+from ..promises.hardware import Hardware
+from .trial import Trial, TrialLedger, payment, report, tried
+
+
+def tellers_after_a_restore(trial: Trial) -> None:
+    def expect(code: int, reason: str | None, attempt: Callable[[], Json]) -> None:
+        entry = insist(attempt)
+        reply = entry["reply"].get("transfers", [{}])[0].get("error", entry["reply"])
+        got = reply["status"] if "reason" in reply else entry["code"], reply.get("reason")
+        trial.expect("D107", got == (code, reason), f"a restored teller did not say {code}", got)
+
+    def pay_old_key() -> Json:
+        return tellers.pay("old", payment(1, 2))
+
+    backup = trial.folder / "backup"
+    with trial.running(2) as old:
+        (tellers := trial.tellers).open_for_trial_accounts()
+        insist(pay_old_key)
+        old.insist("backup", backup)
+    new = tellers.ledger = TrialLedger(trial.kedge, trial.folder / "restored")
+    try:
+        new.open(1, make=("restore", "--genesis", old.genesis, backup))
+        key = tellers.folder.with_name("custodian.key")
+        new.insist("teller", "init", tellers.folder, "--key", key, "--rows", 1)
+        list(map(tellers.start, NAMES))
+        expect(401, "token_invalid", pay_old_key)
+        tellers.token, old_token = tellers.issue("read,pay,cancel")["token"], tellers.token
+        expect(409, "restored_ledger", pay_old_key)
+        expect(409, "restored_ledger", lambda: tellers.pay("new", payment(1, 2)))
+        expect(409, "restored_ledger", lambda: tellers.status(1, "old"))
+        expect(409, "restored_ledger", lambda: tellers.cancel(1, "old", {}))
+        batch = {"transfers": [payment(1, 2, key="old")]}
+        expect(409, "restored_ledger", lambda: tellers.batch(batch))
+        new.insist("teller", "accept-restore", "--config", tellers.folder)
+        tellers.processes.stop(*NAMES)
+        list(map(tellers.start, NAMES))
+        expect(401, "token_invalid", lambda: tellers.balance(1, token=old_token))
+        expect(200, None, lambda: tellers.pay("new", payment(1, 2)))
+        left = insist(lambda: tellers.balance(1))["reply"]["balance"]
+        trial.expect("D107", left == str(10**9 - 2), "a refused key paid", left)
+    finally:
+        tellers.processes.close()
+        new.close()
+
+
+def retentions(trial: Trial) -> None:
+    """Members ask for eight blocks. Payments by nonce come first, and then one by key."""
+
+    def load() -> None:
+        report(trial.bench("--workload", "peak", "--rate", 100, "--seconds", 8))
+
+    def is_kept() -> bool:
+        calls = (trial.api.call(None, "/shards/0/feed?from=0.0", node=it) for it in members)
+        return not any((it["reply"] or {}).get("reason") == "pruned" for it in calls)
+
+    settings: Json = {"disk": {"retention_blocks": 8}, "store": {"archive_segment_heights": 4}}
+    with trial.running(1, block={"interval_ms": 100}, **settings) as ledger:
+        members = ledger.members(0)
+        load()
+        trial.expect("D108", is_kept(), "history was pruned with no signature", "nothing pruned")
+        trial.tellers.open_for_trial_accounts()
+        first = insist(lambda: trial.tellers.pay("key", payment(1, 2)))["reply"]
+        ledger.insist("retention", 8)
+        load()
+        tried(not is_kept(), "pruning")
+        ledger.stop(*members)
+        for node in members:
+            for path in ledger.data(node).glob("index-*"):
+                path.unlink()
+            ledger.start(node)
+        again = insist(lambda: trial.tellers.pay("key", payment(1, 2)))["reply"]
+        holds = again == first | {"replayed": True}
+        trial.expect("D108", holds, "a retention took a key's block", again)
+
+
+def peak_bytes(ledger: TrialLedger, *words: object) -> int:
+    environment = os.environ | {"KEDGE_CLUSTER": str(ledger.cluster_file)}
+    quiet = subprocess.DEVNULL
+    child = subprocess.Popen(ledger.command(*words), env=environment, stdout=quiet, stderr=quiet)
+    _, status, usage = os.wait4(child.pid, 0)
+    tried(status == 0, f"success of {words}")
+    return usage.ru_maxrss * 1024
+
+
+def a_large_ledger(trial: Trial) -> None:
+    """One shard of the target. A few payments between a few accounts are then checkpointed."""
+    accounts, made = 16_000_000, trial.folder / "made"
+    with trial.running(1, accounts, disk={"checkpoint_log_bytes": 65536}) as ledger:
+        rows = (f"{it * 2000},{it % 50 + 1},99,1\n" for it in range(5000))
+        (trace := trial.folder / "trace.csv").write_text("at_us,from,to,amount\n" + "".join(rows))
+        report(trial.bench("--trace", trace))
+        files = until(lambda: list(ledger.data("shard-0-0").glob("checkpoint-*")), "a checkpoint")
+        size = max(files, key=lambda it: it.stat().st_mtime).stat().st_size
+        trial.expect("B39", size < accounts / 10, "a checkpoint is large", f"{size} bytes")
+        backup, topology = trial.folder / "backup", ledger.folder.with_suffix(".toml")
+        commands: list[list[object]] = [["audit"], ["export"], ["backup", backup]]
+        commands += [["restore", backup, topology, "--dir", made, "--genesis", ledger.genesis]]
+        for words in [*commands, ["init", topology, "--dir", made]]:
+            peak = peak_bytes(ledger, *words)
+            trial.expect("B39", peak < 2e9, "it needs 2 GB", f"{words[0]}: {peak // 10**6} MB")
+            shutil.rmtree(made, ignore_errors=True)
+
+
+def a_committee_needs_an_operator(trial: Trial) -> None:
+    """One machine dies in a power cut."""
+    with trial.running(1) as ledger:
+        trial.tellers.open_for_trial_accounts()
+        ledger.stop(*(members := ledger.members(0)))
+        for node in members[1:]:
+            ledger.start(node)
+        time.sleep(20)
+        said = {
+            "status": ledger.cli("status").stdout,
+            "pay": ledger.cli("pay", 1, 2, 1, "--timeout", 10).stderr,
+            "teller": str(trial.tellers.pay("key", payment(1, 2, timeout_ms=10_000))["reply"]),
+        }
+        for client, text in said.items():
+            trial.expect("B66", "kedge switched-off" in text, f"{client} names no command", text)
+        ledger.insist("switched-off", members[0])
+        reply = insist(lambda: trial.tellers.pay("key", payment(1, 2)))["reply"]
+        trial.expect("B66", reply["status"] == "credited", "the command did not help", reply)
+
+
+def a_clock_is_past_its_certificate(trial: Trial) -> None:
+    with trial.running(1) as ledger:
+        ledger.stop(node := "shard-0-1")
+        Hardware(ledger).turn([node], "clock_offset_s", 10 * 365 * 86400)
+        ledger.start(node)
+        done = ledger.cli("wait", node, "--timeout", 60)
+        trial.expect("D94", not done.returncode, "it did not join", done.stderr)
+        alarms = {it["name"]: it["status"]["alarms"] for it in ledger.status()[0]["members"]}
+        holds = [name for name, it in alarms.items() if "clock" in str(it)] == [node]
+        trial.expect("D94", holds, "not just that node doubts its clock", alarms)
+
+
+TRIALS = [tellers_after_a_restore, retentions, a_committee_needs_an_operator]
+TRIALS += [a_clock_is_past_its_certificate, a_large_ledger]

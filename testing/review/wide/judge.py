@@ -1,0 +1,164 @@
+"""What a rebuild may take back, and the judgement of rebuilds, the store and webhooks."""
+
+from collections import defaultdict
+from collections.abc import Callable
+
+from ..keyed.case import Case
+from ..keyed.falsify import Copy
+from ..keyed.market.readers import digest
+from ..keyed.tellers import Json
+
+NO_ANSWER: Json = {"code": None, "reply": None, "outcome": "unknown"}
+UNKNOWN: Json = {"status": 504, "reason": "unknown", "outcome": "unknown", "retry_after_ms": 0}
+#: The calls whose answers can rest on blocks that are not final.
+UNPROVED = {"transfer", "cancel key", "read key", "read transfer", "balance", "pay", "new owner"}
+UNPROVED |= {"deal", "cancel deal", "sign up", "account", "hold", "refunds"}
+
+
+def without_what_may_be_lost(entries: list[Json]) -> list[Json]:
+    """A rebuild loses what its shard had acknowledged and not made final, and nothing else.
+
+    Such answers become unknown. Final ones stand, as do those about the other shard's accounts,
+    refusals that call themselves passing, and every answer from the new machines' start on.
+    """
+    for rebuilt in [it for it in entries if it["call"] == "rebuilt"]:
+        for entry in entries:
+            if rebuilt["began"] <= entry["ended"] <= rebuilt["ended"]:
+                forgive(entry, rebuilt["spared"])
+    return entries
+
+
+def forgive(entry: Json, spared: list[int]) -> None:
+    body, reply = entry.get("body") or {}, entry.get("reply") or {}
+
+    def stands(payer: object, answer: Json) -> bool:
+        is_refusal = answer.get("outcome") == "refused" and "retry_after_ms" in answer
+        is_final = answer.get("transfer", answer).get("is_final")
+        return bool(is_refusal or is_final or str(payer) in map(str, spared))
+
+    # The debit can be final while the credit that the answer shows is not.
+    entry["may_lose_credits"] = True
+    if entry["call"] == "batch" and entry["code"] == 200:
+        for at, (item, it) in enumerate(zip(body["transfers"], reply["transfers"], strict=True)):
+            if not stands(item["from"], it.get("error", it)):
+                reply["transfers"][at] = {"key": item["key"], "error": UNKNOWN}
+    elif entry["call"] in UNPROVED:
+        waited = entry.get("body") is not None and entry["code"] in (200, 402)
+        waited = waited and body.get("wait_for", "settled") in ("final", "settled")
+        payer = body.get("from") or entry.get("payer") or entry.get("account")
+        if not waited and not stands(payer, reply):
+            entry.update(NO_ANSWER, lost=reply)
+
+
+def judge(entries: list[Json]) -> Case:
+    case = Case(entries)
+    if case.calls["all events"]:
+        check_rebuilds(case)
+        check_store(case)
+        for it in case.calls["webhooks ended"]:
+            check_webhooks(case, it["accounts"])
+    return case
+
+
+def check_rebuilds(case: Case) -> None:
+    records = (it for feed in case.calls["feed"] for it in feed["records"])
+    paid = {it["transfer"]["reference"] for it in records if it["kind"] in ("paid", "sent")}
+    for it in case.calls["waited"]:
+        holds = not it["is_told_paid"] or it["reference"] in paid
+        what = f"a {it['client']} called a lost payment final or credited"
+        case.need("D120", holds, what, it, it["ended"])
+    for it in case.calls["old machine"]:
+        holds = not it["is_acknowledged"] or it["reference"] in paid
+        case.need("D77", holds, "an old machine acknowledged a payment", it, it["ended"])
+        holds = holds or not it["is_final"]
+        case.need("B58 D121", holds, "an old machine made a payment final", it, it["ended"])
+    last = max((it["ended"] for it in case.calls["rebuilt"]), default=0)
+    for it in case.calls["transfer"]:
+        reply = it["reply"] or {}
+        if it["ended"] < last and reply.get("is_final") and reply["status"] == "credited":
+            holds = all(leg["reference"] in paid for leg in reply["legs"])
+            case.need("B6 B61", holds, "a rebuild lost a final payment", it, it["ended"])
+
+
+def check_store(case: Case) -> None:
+    finals = [it for it in case.calls["transfer"] if (it["reply"] or {}).get("is_final")]
+    finals = [it for it in finals if not it["reply"]["replayed"]]
+    for fault in case.calls["store failed"]:
+        holds = any(fault["began"] < it["began"] < it["ended"] < fault["ended"] for it in finals)
+        case.need("B59 D122", holds, "nothing became final without the store", fault)
+
+
+def check_webhooks(case: Case, accounts: list[str]) -> None:
+    events = case.calls["all events"][0]["events"]
+    events = [it for it in events if it["data"]["account"] in accounts]
+    digests = {it["id"]: digest(it) for it in events}
+    firsts: dict[str, float] = {}
+    for it in case.calls["webhook"]:
+        holds = it["due"] in it["signature"].split() and digests.get(it["id"]) == it["digest"]
+        case.need("B57", holds, "a webhook is not a signed, true event", it, it["ended"])
+        if it["code"] == 204:
+            firsts.setdefault(it["id"], it["ended"])
+    latest: defaultdict[str, float] = defaultdict(float)
+    for it in events:
+        if case.need("B57", it["id"] in firsts, "an event was never delivered", it):
+            account, when = it["data"]["account"], firsts[it["id"]]
+            case.need("D123", when > latest[account], "webhooks are out of order", it, when)
+            latest[account] = when
+
+
+class Forgery(Copy):
+    UNREAD = ("deal", "cancel deal", "whole feed", "batch", "read events", "page")
+
+
+def a_lost_payment_called_final(forgery: Forgery) -> None:
+    next(forgery.calls("waited")).update(is_told_paid=True, reference="ff" * 16)
+
+
+def an_old_machine_acknowledges(forgery: Forgery) -> None:
+    next(forgery.calls("old machine")).update(is_acknowledged=True, reference="ff" * 16)
+
+
+def an_old_machine_anchors(forgery: Forgery) -> None:
+    an_old_machine_acknowledges(forgery)
+    next(forgery.calls("old machine"))["is_final"] = True
+
+
+def a_final_payment_lost(forgery: Forgery) -> None:
+    rebuilt = next(forgery.calls("rebuilt"))
+    replies = (it["reply"] for it in forgery.calls("transfer") if it["ended"] > rebuilt["began"])
+    reply = next(it for it in replies if it and it.get("is_final") and it["status"] == "credited")
+    reply["legs"][0]["reference"] = "ff" * 16
+
+
+def finality_waits_for_the_store(forgery: Forgery) -> None:
+    fault = next(forgery.calls("store failed"))
+    for it in forgery.calls("transfer"):
+        if it["began"] > fault["began"]:
+            it["ended"] = max(it["ended"], fault["ended"])
+
+
+def a_false_signature(forgery: Forgery) -> None:
+    next(forgery.calls("webhook"))["signature"] = "v1,AAAA"
+
+
+def a_webhook_dropped(forgery: Forgery) -> None:
+    name = next(forgery.calls("webhook"))["id"]
+    for it in forgery.calls("webhook"):
+        it["code"] = 500 if it["id"] == name else it["code"]
+
+
+def webhooks_in_reverse(forgery: Forgery) -> None:
+    for it in forgery.calls("webhook"):
+        it["ended"] = 1e12 - it["ended"]
+
+
+LIES: dict[Callable[[Forgery], None], str] = {
+    a_lost_payment_called_final: "D120",
+    an_old_machine_acknowledges: "D77",
+    an_old_machine_anchors: "D121",
+    a_final_payment_lost: "B61",
+    finality_waits_for_the_store: "D122",
+    a_false_signature: "B57",
+    a_webhook_dropped: "B57",
+    webhooks_in_reverse: "D123",
+}
