@@ -28,7 +28,7 @@ from .accountant import Accountant
 from .attempts import by_key
 from .callers import Callers
 from .case import Case
-from .cast import WAITERS
+from .cast import ACCOUNTS, WAITERS
 from .judge import judge
 from .market import falsify as market_lies
 from .market.imports import imports
@@ -49,7 +49,7 @@ ALL_STORIES = STORIES | WIDE
 
 def exercise(ledger: Ledger, flags: argparse.Namespace) -> None:
     record = Record(flags.dir / "record.jsonl")
-    usual = QUICK if flags.quick else ["faults", *WIDE, "faults"] if flags.wide else WHOLE
+    usual = QUICK if flags.quick else [*WIDE, "imports", "faults"] if flags.wide else WHOLE
     stories = [(it, ALL_STORIES[it]) for it in flags.stories or usual]
     api, tellers = Api(ledger.cluster_file, record), Tellers(ledger, record)
     callers = Callers(api, tellers)
@@ -85,12 +85,18 @@ def exercise(ledger: Ledger, flags: argparse.Namespace) -> None:
                     if role.done():
                         role.result()
                 time.sleep(1)
+        except RuntimeError:
+            traceback.print_exc()  # The callers may take minutes to give up.
+            raise
         finally:
             callers.over.set()
         for role in running:
             role.result()
     callers.settle()
     traders.settle()
+    readers.await_rest()
+    known = {*ACCOUNTS, *WAITERS, *traders.issuers, *traders.numbers.values(), *storm.imported}
+    readers.await_empty_tills(known)
     readers.await_rest()
     accountant.close_books(SHARDS)
     events = readers.close(accountant)

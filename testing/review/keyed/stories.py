@@ -29,6 +29,7 @@ class Storm(Faults):
         self.deck.remove(self.liars)
         #: The market's accounts, whose buckets move too.
         self.traders: list[int] = []
+        self.imported: list[int] = []
 
     def operate(self, shards: int, over: threading.Event) -> None:
         def move(account: int) -> None:

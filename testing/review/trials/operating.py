@@ -54,7 +54,7 @@ def tellers_after_a_restore(trial: Trial) -> None:
 
 
 def retentions(trial: Trial) -> None:
-    """Members ask for eight blocks. Payments by nonce come first, and then one by key."""
+    """Members ask for eight blocks: first with no signature, and then inside the key window."""
 
     def load() -> None:
         report(trial.bench("--workload", "peak", "--rate", 100, "--seconds", 8))
@@ -64,22 +64,25 @@ def retentions(trial: Trial) -> None:
         return not any((it["reply"] or {}).get("reason") == "pruned" for it in calls)
 
     settings: Json = {"disk": {"retention_blocks": 8}, "store": {"archive_segment_heights": 4}}
-    with trial.running(1, block={"interval_ms": 100}, **settings) as ledger:
+    block = {"interval_ms": 100}
+    with trial.running(1, 1000, block=block | {"key_window_hours": 0}, **settings) as ledger:
         members = ledger.members(0)
         load()
         trial.expect("D108", is_kept(), "history was pruned with no signature", "nothing pruned")
+        ledger.insist("retention", 8)
+        until(lambda: not is_kept(), "pruning")
+    with trial.running(1, block=block, **settings) as ledger:
+        ledger.insist("retention", 8)
         trial.tellers.open_for_trial_accounts()
         first = insist(lambda: trial.tellers.pay("key", payment(1, 2)))["reply"]
-        ledger.insist("retention", 8)
         load()
-        tried(not is_kept(), "pruning")
         ledger.stop(*members)
         for node in members:
             for path in ledger.data(node).glob("index-*"):
                 path.unlink()
             ledger.start(node)
         again = insist(lambda: trial.tellers.pay("key", payment(1, 2)))["reply"]
-        holds = again == first | {"replayed": True}
+        holds = again == first | {"replayed": True} and is_kept()
         trial.expect("D108", holds, "a retention took a key's block", again)
 
 

@@ -24,7 +24,7 @@ def old_machines_restart(storm: Storm) -> None:
 
 
 def old_machines_wake(storm: Storm) -> None:
-    """They were frozen, and wake as a whole committee that still has its leader."""
+    """They were frozen and out of reach, and wake as a whole committee that still has its leader."""
     Rebuild(storm, shard=0, are_killed=False).run()
 
 
@@ -56,7 +56,8 @@ class Rebuild:
             waiting += [threads.submit(self.wait_through, it) for it in WAITERS]
             time.sleep(1.5)
             olds = self.lose_machines()
-            self.rebuild()
+            with ledger.unplugged(olds):
+                self.rebuild()
             self.record.write("rebuilt", began=began, spared=spared)
             self.start_new_machines()
             self.bring_back(olds, old_client)

@@ -29,4 +29,5 @@ def imports(storm: Storm) -> None:
         ledger.insist(*words)
     for name, due in balances.items():
         reply = insist(partial(storm.tellers.call, None, "GET", f"/v1/accounts/@{name}"))["reply"]
+        storm.imported.append(int(reply["id"]))
         storm.record.write("imported", account=int(reply["id"]), due=due, shown=reply["balance"])

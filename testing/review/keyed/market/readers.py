@@ -1,5 +1,6 @@
 """Readers of the event stream, of audits and of past balances. They judge nothing."""
 
+import csv
 import http.client
 import json
 import random
@@ -93,6 +94,16 @@ class Readers:
     def is_final(self, shard: int, block: int) -> bool:
         page = self.api.read(None, f"/shards/{shard}/feed?from={block}.0&limit=4096&level=2")
         return all(it.get("anchored_height") for it in page["records"])
+
+    def await_empty_tills(self, known: set[int]) -> None:
+        """Tellers return what is left in a till within five minutes. If not, the judge says so."""
+
+        def are_empty() -> bool:
+            rows = csv.DictReader(self.tellers.ledger.insist("export", "--all").splitlines())
+            return all(it["balance"] == "0" or int(it["account"]) in known for it in rows)
+
+        with suppress(TimeoutError):
+            until(are_empty, "the tills to empty")
 
     def close(self, accountant: Accountant) -> list[Json]:
         """Once all is at rest, copies the whole feeds and the whole stream."""

@@ -44,6 +44,7 @@ class Traders:
         ledger.insist("currency", "name", FIRST, "--decimals", 2)
         listed = json.loads(ledger.insist("currency", "add", SECOND, "--decimals", 2, "--json"))
         issuer = listed["currencies"][-1]["issuer"]
+        self.issuers = [int(it["issuer"]) for it in listed["currencies"]]
         self.tellers.record.write("currencies", listed=listed["currencies"])
 
         def knows_it(teller: str) -> bool:
