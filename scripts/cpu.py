@@ -52,7 +52,8 @@ def sample(kedge, cluster, pid):
         "generator": sum(map(int, ticks)) * 1e6 / os.sysconf("SC_CLK_TCK"),
         "proofs": proofs,
     }
-    return time.time(), used, {name: (peak, budgets[name]) for name, peak in peaks.items()}
+    memory = {name: (peak, budgets[name]) for name, peak in peaks.items() if budgets[name]}
+    return time.time(), used, memory
 
 
 def nodes_in(value):

@@ -4,6 +4,7 @@
 #     scripts/peak.sh [SHARDS [ACCOUNTS [RATE [SECONDS [WORKLOAD [more flags for kedge dev]]]]]]
 #
 # The whole record, with its audit, is added to $RESULTS, or else to target/results/peak.jsonl.
+# With $KILL_LEADER_AFTER, the first shard's leader is killed after so many seconds.
 # It uses only commands that the baseline commit has, so any later version can be timed against it.
 set -euo pipefail
 command="scripts/peak.sh $*"
@@ -26,6 +27,13 @@ status=0
 bench=$!
 "$(dirname "$0")/cpu.py" "$kedge" "$dir/ledger/cluster.toml" "$bench" "$dir/report.json" >"$dir/cpu.json" &
 sampler=$!
+if [ -n "${KILL_LEADER_AFTER:-}" ]; then
+    sleep "$KILL_LEADER_AFTER"
+    "$kedge" status --cluster "$dir/ledger/cluster.toml" --json | python3 -c '
+import json, os, signal, sys
+pids = {node["name"]: node["pid"] for node in json.load(open(sys.argv[1]))}
+os.kill(pids[json.load(sys.stdin)["shards"][0]["leader"]], signal.SIGKILL)' "$dir/ledger/nodes.json"
+fi
 wait "$bench" || status=$?
 wait "$sampler" || echo null >"$dir/cpu.json"
 [ -s "$dir/report.json" ] || exit "$status"
