@@ -16,9 +16,9 @@ use tokio::{
 use super::{Size, load::BALANCE};
 use crate::{
     local::{
-        fleet::{Fleet, Shape},
+        fleet::{Fleet, Shape, zone},
         kedge_binary,
-        kernel::PacketLoss,
+        kernel::packets::Packets,
         network::{Condition, Dialler, Network},
     },
     record::ailment,
@@ -123,10 +123,34 @@ impl Ledger {
         Ok(())
     }
 
-    /// Has the kernel drop this share of the packets that a node sends, to peers and to clients.
-    pub(super) fn lose_packets(&self, node: NodeId, share: f64) -> Result<PacketLoss> {
-        let clients: SocketAddrV4 = self.direct[&node].parse()?;
-        PacketLoss::begin(clients, self.network()?.relay_host(node), share)
+    /// All that a node sends, to peers and to clients.
+    pub(super) fn packets_of(&self, node: NodeId) -> Result<Vec<Packets>> {
+        let served = Packets::to(vec![self.fleet.lock().host], self.ports(&[node])?);
+        Ok(vec![self.dialled(&[node], &self.nodes())?, served.answers()])
+    }
+
+    /// All that the nodes of one zone send to those of another.
+    pub(super) fn packets_between(&self, zones: [usize; 2]) -> Result<Vec<Packets>> {
+        let [from, to] = zones.map(|wanted| {
+            let nodes = self.nodes().into_iter();
+            Vec::from_iter(nodes.filter(|it| it.seat().map_or(0, zone) == wanted))
+        });
+        Ok(vec![self.dialled(&from, &to)?, self.dialled(&to, &from)?.answers()])
+    }
+
+    fn dialled(&self, from: &[NodeId], to: &[NodeId]) -> Result<Packets> {
+        let network = self.network()?;
+        Ok(Packets::to(from.iter().map(|&it| network.relay_host(it)).collect(), self.ports(to)?))
+    }
+
+    /// A node serves its peers one port below its clients.
+    fn ports(&self, nodes: &[NodeId]) -> Result<Vec<u16>> {
+        let mut ports = Vec::new();
+        for node in nodes {
+            let port = self.direct[node].parse::<SocketAddrV4>()?.port();
+            ports.extend([port - 1, port]);
+        }
+        Ok(ports)
     }
 
     /// Undoes whichever fault a node has.

@@ -104,6 +104,11 @@ impl Samples {
 
     /// The same, counted from the last round before this time.
     pub fn elections_since(&self, seconds: f64) -> u64 {
+        self.elections_by_committee(seconds).sum()
+    }
+
+    /// The same, for each committee.
+    pub fn elections_by_committee(&self, seconds: f64) -> impl Iterator<Item = u64> {
         let first = self.0.partition_point(|&(at_s, _)| at_s < seconds).saturating_sub(1);
         let mut terms = std::collections::BTreeMap::<_, (u64, u64)>::new();
         let samples = self.0[first..].iter().flat_map(|(_, round)| round);
@@ -112,7 +117,7 @@ impl Samples {
             let (_, last) = terms.entry(shard).or_insert((status.term, status.term));
             *last = status.term.max(*last);
         }
-        terms.values().map(|(first, last)| last - first).sum()
+        terms.into_values().map(|(first, last)| last - first)
     }
 
     /// Each node that was seen to lead in a later term than the first round's leaders, and when.

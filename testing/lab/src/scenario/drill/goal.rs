@@ -31,6 +31,8 @@ pub(super) enum Goal {
     LongestCredit(u32),
     /// The committees' terms rise by at most this in all. An election that nobody wins counts too.
     Elections(u32),
+    /// The same for each committee.
+    ElectionsInEach(u32),
     /// The struck shard acknowledges a new payment within so many milliseconds of its recovery.
     WritesResume(u32),
     /// All that it could have proved by then is final within so many milliseconds.
@@ -97,6 +99,10 @@ impl Goal {
             Self::Elections(most) => {
                 let elections = run.samples.elections_since(WARM_UP) as f64;
                 report.at_most("changes of leader", elections, most.into(), "");
+            }
+            Self::ElectionsInEach(most) => {
+                let elections = run.samples.elections_by_committee(WARM_UP).fold(0, u64::max);
+                report.at_most("changes of any one leader", elections as f64, most.into(), "");
             }
             Self::WritesResume(ms) => {
                 let what = "from the start of the processes to an acknowledgement";

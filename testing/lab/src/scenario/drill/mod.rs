@@ -6,6 +6,7 @@
 
 mod goal;
 mod trouble;
+mod wide;
 
 use anyhow::Result;
 use kedge_ledger::ShardId;
@@ -14,6 +15,7 @@ use kedge_load::Workload;
 use self::{
     goal::{Goal, Measured},
     trouble::{AWAY, Loss, Part, Script, Slowness, Trouble},
+    wide::WideLinks,
 };
 use super::{Calm, Flags, Load, Plot, Report, Run, Size};
 
@@ -58,6 +60,12 @@ pub(super) enum Drill {
     RegionLost,
     /// The same, and a survivor is killed and started after 10 s of that.
     RegionSecondFault,
+    /// As `regions`, and the leaders' region loses a fifth of its packets each way. It needs `tc` and a user namespace.
+    RegionLossy,
+    /// As `regions`, and the two regions of two seats cannot reach each other.
+    RegionsApart,
+    /// As `regions`, and each link between two carries only 100 bytes a payment. It needs `tc` and a user namespace.
+    RegionsCongested,
     /// The followers of every shard are restarted cleanly, one after another.
     FollowerRestarts,
     /// Every node is restarted cleanly, one after another.
@@ -89,6 +97,8 @@ impl Drill {
             let goals = &[AckNearCalm(25), CreditNearCalm(5), Elections(1)];
             row(Trouble::Slow(part, how), 20.0, 3.0, goals)
         };
+        let wide = |how, goals| row(Trouble::Regions(Loss::Links(how)), 25.0, 10.0, goals);
+        let settles = &[ElectionsInEach(2), LongestCredit(10_000)];
         match self {
             Self::Calm => row(Trouble::None, 300.0, 0.0, &[CreditTail(5), Elections(0)]),
             Self::LeaderDisk => slow(Part::Leader, Slowness::Disk),
@@ -129,6 +139,9 @@ impl Drill {
             Self::RegionSecondFault => {
                 row(Trouble::Regions(Loss::AndSurvivor), AWAY.into(), 10.0, &[WritesResume(2000)])
             }
+            Self::RegionLossy => wide(WideLinks::Lossy, settles),
+            Self::RegionsApart => wide(WideLinks::Cut, settles),
+            Self::RegionsCongested => wide(WideLinks::Congested, &[ElectionsInEach(2)]),
             Self::FollowerRestarts => {
                 row(Trouble::FollowerRestarts, 32.0, -IN_FLIGHT, &[CreditNearCalm(5)])
             }
@@ -150,7 +163,11 @@ impl Drill {
     }
 
     pub(super) fn needs_namespace(self) -> bool {
-        matches!(self.row().trouble, Trouble::Slow(_, Slowness::Disk | Slowness::Loss))
+        matches!(
+            self.row().trouble,
+            Trouble::Slow(_, Slowness::Disk | Slowness::Loss)
+                | Trouble::Regions(Loss::Links(WideLinks::Lossy | WideLinks::Congested))
+        )
     }
 
     pub(super) async fn play(self, flags: &Flags) -> Result<Report> {
@@ -200,6 +217,7 @@ impl Row {
             full.rate = 4700.0 * f64::from(full.shards);
             quick.seconds = self.seconds;
             for size in [&mut full, &mut quick] {
+                size.clients_relayed = false;
                 size.settings.push("links.added_round_trips_ms=[20,60,70]".into());
             }
         }

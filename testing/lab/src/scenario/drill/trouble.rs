@@ -9,11 +9,11 @@ use kedge_ledger::{NodeId, ShardId};
 use kedge_service::{Counter, Readiness, Status};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::WARM_UP;
+use super::{WARM_UP, wide::WideLinks};
 use crate::{
     local::{
         fleet::zone,
-        kernel::SlowSyncs,
+        kernel::{SlowSyncs, packets::PacketLoss},
         network::{Condition, Dialler},
     },
     scenario::{Fault, Report, Size, Stage},
@@ -64,6 +64,7 @@ pub(super) enum Loss {
     None,
     Leaders,
     AndSurvivor,
+    Links(WideLinks),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -103,8 +104,13 @@ pub(super) struct Script<'a> {
 
 impl Trouble {
     pub(super) fn needs_relays(self) -> bool {
-        use Slowness::{Delay, Loss};
-        matches!(self, Self::Slow(_, Delay | Loss) | Self::Distance | Self::CutOffFromMain)
+        matches!(
+            self,
+            Self::Slow(_, Slowness::Delay | Slowness::Loss)
+                | Self::Regions(Loss::Links(_))
+                | Self::Distance
+                | Self::CutOffFromMain
+        )
     }
 }
 
@@ -117,6 +123,7 @@ impl Script<'_> {
         }
         match trouble {
             Trouble::None | Trouble::Regions(Loss::None) => {}
+            Trouble::Regions(Loss::Links(how)) => how.afflict(self.end + OVERHANG, self).await?,
             Trouble::Regions(loss) => return self.lose_region(loss).await,
             Trouble::FollowerRestarts => self.follower_restarts().await?,
             Trouble::Slow(part, slowness) => self.slow(part, slowness).await?,
@@ -314,7 +321,7 @@ async fn slow_disk(stage: &Stage, node: NodeId, until: f64) -> Result<u64> {
 }
 
 async fn lose(stage: &Stage, node: NodeId, until: f64) -> Result<u64> {
-    let loss = stage.ledger.lose_packets(node, PACKET_LOSS)?;
+    let loss = PacketLoss::random(&stage.ledger.packets_of(node)?, PACKET_LOSS)?;
     stage.at(until).await;
     loss.end()
 }
