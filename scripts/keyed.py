@@ -21,6 +21,7 @@ TWELVE_CORES = (
     "--set=disk.checkpoint_log_bytes=268435456 --set=runtime.signature_threads=3 "
     "--set=runtime.workers=2 --set=runtime.prover_processors=3"
 )
+SHAPE = "--custodial --accounts 625000 --balance 1000000000"
 ONE_SHARD = f"--shards 1 --proof-segments 1 {TWELVE_CORES}"
 FOUR_SHARDS = "--shards 4 --proof-segments 1"
 
@@ -36,6 +37,7 @@ class Case:
     teller_cores: str = "0-11"
     tellers: int = 1
     kills: bool = False
+    idle_s: int = 0
 
 
 CASES = {
@@ -103,9 +105,9 @@ def start_tellers(stack: ExitStack, kedge: str, case: Case, folder: Path) -> lis
 def measure(kedge: str, case: Case, rate: int, seconds: int, folder: Path) -> dict[str, object]:
     """One run, on a new ledger."""
     with ExitStack() as stack:
-        shape = "--custodial --accounts 625000 --balance 1000000000"
-        dev = f"{kedge} dev --dir {folder}/ledger {shape} {case.dev}"
+        dev = f"{kedge} dev --dir {folder}/ledger {SHAPE} {case.dev}"
         stack.enter_context(running(case.cores, dev, folder / "dev.log", "ready:"))
+        time.sleep(case.idle_s)
         folder /= "ledger"
         tellers = start_tellers(stack, kedge, case, folder)
         nodes = {it["name"]: it["pid"] for it in json.loads((folder / "nodes.json").read_text())}
@@ -128,7 +130,10 @@ def measure(kedge: str, case: Case, rate: int, seconds: int, folder: Path) -> di
 
         shown = ["offered", "credited", "refused", "unknown", "refusals", "final_per_s"]
         line = {key: round(report[key]) for key in shown} | {"ok": report["check"]["ok"]}
-        line |= {f"{it}_p99": report[it]["p99"] for it in ("ack_ms", "final_ms", "credit_ms")}
+        waits = [
+            it for it in ("ack_ms", "final_ms", "credit_ms", "status_ms") if report[it]["count"]
+        ]
+        line |= {f"{it}_p99": report[it]["p99"] for it in waits}
         for name, pids in () if case.kills else groups.items():
             used_us = (cpu_seconds(pids) - before[name]) * 1e6
             line[f"{name}_us"] = round(used_us / report["offered"], 1)

@@ -8,6 +8,7 @@ pub mod crowd;
 mod findings;
 pub mod history;
 mod local;
+pub mod old_keys;
 pub mod record;
 pub mod scenario;
 pub mod tamper;

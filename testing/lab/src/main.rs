@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use kedge_lab::{chaos, check, crowd, progress_bar, publish, record, scenario, tamper};
+use kedge_lab::{chaos, check, crowd, old_keys, progress_bar, publish, record, scenario, tamper};
 use kedge_sim as sim;
 
 /// Tries to break Kedge, and exits with failure if it does.
@@ -37,6 +37,8 @@ enum Tool {
     Record(record::Options),
     /// Test a recorded history against every promise.
     Check(check::Options),
+    /// Generate the index files of a week of idempotency keys, to time a ledger that has them.
+    OldKeys(old_keys::Options),
 }
 
 fn main() -> anyhow::Result<ExitCode> {
@@ -60,5 +62,6 @@ fn main() -> anyhow::Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
         Tool::Check(options) => publish(&check::run(&options)?, json),
+        Tool::OldKeys(options) => old_keys::run(&options).map(|()| ExitCode::SUCCESS),
     }
 }
