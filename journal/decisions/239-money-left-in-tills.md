@@ -16,4 +16,6 @@ These were reasoned, and only the last was built. Members list their tills that 
 
 **Deleted.** The 16 tries of the payment back, and the topping up of a short till. One try is enough now that something else finishes the job.
 
+**On real processes,** in one run of a debug build at a load of 300 to 400: 16 callers sent 265 exchanges and changes of limit to a teller that was killed ten times, and resent none. Nine tills held 9,030. All was back after 262 s, and after 147 s on a ledger restored from a backup of that state. Then every request was sent again. None was declined, and the dealers and the float were right to the unit. Money that comes during a watch waits for the next, and another teller's payment can cost one more, so the manual says ten minutes.
+
 **What it does not give.** A closed account takes no payment, so its money waits until it is open again. A dealer with just enough for one exchange gets `cannot_fund` for a resend that comes after 30 s and before the money is back.

@@ -4,8 +4,8 @@ use std::{fs, process::Command};
 
 use kedge_client::{Client, ClusterFile, Fate, Stage};
 use kedge_ledger::{
-    Amount, Appointment, Currency, Digest, KeyedRequest, NodeId, Opening, Order, OrderId, Orders,
-    Requests, Rights, Seat, SecretKey, Signed, Step, Timestamp, Transfer,
+    Amount, Appointment, Currency, Digest, Key, KeyedRequest, NodeId, Opening, Order, OrderId,
+    Orders, Outcome, Requests, Rights, Seat, SecretKey, Signed, Step, Timestamp, Transfer,
     testing::{account, key, leg, shard, transfer},
 };
 use kedge_service::{HoldState, KeyLookup, Opened, Reply, Request};
@@ -26,10 +26,14 @@ struct Ledger {
 }
 
 impl Ledger {
-    fn start() -> Self {
-        let (dev, runtime) = (Dev::start(&[]), Runtime::new().unwrap());
+    fn on(dev: Dev) -> Self {
+        let runtime = Runtime::new().unwrap();
         let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
-        let ledger = Self { dev, runtime, client: client.with_timeout(PATIENCE) };
+        Self { dev, runtime, client: client.with_timeout(PATIENCE) }
+    }
+
+    fn start() -> Self {
+        let ledger = Self::on(Dev::start(&[]));
         let owner = ledger.owner(ISSUER).public();
         ledger.dev.ask(&format!("currency add EUR --decimals 2 --issuer {ISSUER} --owner {owner}"));
         let rights = Rights { open: true, freeze: true, recover: true };
@@ -50,20 +54,25 @@ impl Ledger {
 
     /// Has the request done in a batch on `lane`, and gives the hold that it made.
     fn request(&self, lane: u64, scope: u64, text: &str, step: Step) -> Option<OrderId> {
+        self.send(lane, &KeyedRequest::new(key(scope, text), Digest::default(), [step]))
+    }
+
+    fn send(&self, lane: u64, request: &KeyedRequest) -> Option<OrderId> {
         let members = Seat::ALL.map(|seat| self.client.node(NodeId::Shard(shard(0), seat)));
         let attempt = async || {
             let lookup = Request::Keys(KeyLookup { keys: Vec::new(), fresh: true });
             let Ok(Reply::Keys(report)) = members[0].ask(lookup).await else { return None };
             let nonce = self.client.account(account(lane)).await.ok()??.nonce;
-            let requests = vec![KeyedRequest::new(key(scope, text), Digest::default(), [step])];
+            let requests = vec![request.clone()];
             let id = OrderId { payer: account(lane), nonce };
             let body = Requests { lane: id, seen: report.seen, requests };
             let input = Signed::new(self.client.genesis().id(), body, &self.owner(lane)).into();
             for member in &members {
                 if let Ok(Reply::Batch(answer)) = member.submit(&input).await
-                    && let kedge_service::Fate::Used { effects, .. } = &answer.ran?.fates[0]
+                    && let kedge_service::Fate::Used { row, effects, .. } = &answer.ran?.fates[0]
                 {
-                    return Some(effects.as_ref().expect("it is done").made);
+                    assert!(matches!(row.outcome, Outcome::Done { .. }));
+                    return Some(effects.as_ref().and_then(|it| it.made));
                 }
             }
             None
@@ -138,6 +147,19 @@ fn another_currency_is_refused_to_a_reader_that_knows_one_and_shown_at_level_2()
 
     for subject in [format!("payment {ISSUER} 0"), format!("balance {SAVER}")] {
         assert_eq!(ledger.dev.ask(&format!("evidence {subject} -o shown"))["claim"]["currency"], 1);
+    }
+}
+
+#[test]
+fn a_payer_that_signs_for_itself_cannot_pass_a_payment_off_as_a_strangers_refund() {
+    let ledger = Ledger::on(Dev::with_teller(&["--shards", "1"]));
+    ledger.dev.ask("pay 1 2 10 --wait final");
+    let second_key = Some(Key((0xf1u128 << 120 | 1 << 80).to_be_bytes()));
+    for (payer, shown) in [(2, json!("1-0")), (3, Value::Null)] {
+        let back =
+            KeyedRequest::new(key(payer, "back"), Digest::default(), [Step::Pay(leg(payer, 1, 4))]);
+        ledger.send(payer, &KeyedRequest { second_key, ..back });
+        assert_eq!(ledger.dev.ask(&format!("transfer show {payer}-1"))["refund_of"], shown);
     }
 }
 

@@ -30,6 +30,7 @@ use axum::{
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use kedge_client::Client;
 use kedge_service::Mark;
+pub(crate) use kedge_teller::limits::MAX_TIMEOUT;
 use kedge_teller::{Failure, TransferId, WaitFor, limits::Limit};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -44,8 +45,6 @@ use crate::{
 
 /// How long a call waits, unless it says otherwise.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The longest that a call may ask to wait.
-pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(60);
 /// The largest body. A full batch with the longest keys and metadata takes under half of it.
 const MAX_BODY_BYTES: usize = 4 << 20;
 /// The most bytes of all the bodies that are being read.

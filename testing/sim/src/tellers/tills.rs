@@ -11,7 +11,7 @@ use crate::{
     run::Run,
 };
 
-/// The manual promises that money goes back within five minutes.
+/// One teller alone gives all money back within five minutes.
 const MAX_LOOKS: u64 = 300 / Leftovers::INTERVAL.as_secs();
 
 type Watch = BTreeMap<ShardId, Leftovers>;
