@@ -130,9 +130,7 @@ def measure(kedge: str, case: Case, rate: int, seconds: int, folder: Path) -> di
 
         shown = ["offered", "credited", "refused", "unknown", "refusals", "final_per_s"]
         line = {key: round(report[key]) for key in shown} | {"ok": report["check"]["ok"]}
-        waits = [
-            it for it in ("ack_ms", "final_ms", "credit_ms", "status_ms") if report[it]["count"]
-        ]
+        waits = [it for it in ("ack_ms", "final_ms", "credit_ms", "status_ms") if it in report]
         line |= {f"{it}_p99": report[it]["p99"] for it in waits}
         for name, pids in () if case.kills else groups.items():
             used_us = (cpu_seconds(pids) - before[name]) * 1e6
