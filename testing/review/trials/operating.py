@@ -3,12 +3,17 @@
 import os
 import shutil
 import subprocess
+import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 from ..api import until
+from ..keyed.cast import MARKET_FUNDS
+from ..keyed.market.traders import Traders
 from ..keyed.tellers import NAMES, Json, insist
 from ..promises.hardware import Hardware
+from ..promises.timing import within
 from .trial import Trial, TrialLedger, payment, report, tried
 
 
@@ -102,9 +107,12 @@ def a_large_ledger(trial: Trial) -> None:
         rows = (f"{it * 2000},{it % 50 + 1},99,1\n" for it in range(5000))
         (trace := trial.folder / "trace.csv").write_text("at_us,from,to,amount\n" + "".join(rows))
         report(trial.bench("--trace", trace))
-        files = until(lambda: list(ledger.data("shard-0-0").glob("checkpoint-*")), "a checkpoint")
-        size = max(files, key=lambda it: it.stat().st_mtime).stat().st_size
-        trial.expect("B39", size < accounts / 10, "a checkpoint is large", f"{size} bytes")
+        disk, whole = ledger.data("shard-0-0"), ledger.folder / "nodes/shard-0-0/accounts.bin"
+        until(lambda: list(disk.glob("checkpoint-0*")), "a checkpoint")
+        ledger.stop("shard-0-0")
+        # Beside what changed, the documents give each checkpoint a 64th of the buckets.
+        sizes = max(it.stat().st_size for it in disk.glob("checkpoint-*")), whole.stat().st_size
+        trial.expect("B39", sizes[0] < sizes[1] / 50, "a checkpoint is large", sizes)
         backup, topology = trial.folder / "backup", ledger.folder.with_suffix(".toml")
         commands: list[list[object]] = [["audit"], ["export"], ["backup", backup]]
         commands += [["restore", backup, topology, "--dir", made, "--genesis", ledger.genesis]]
@@ -146,5 +154,35 @@ def a_clock_is_past_its_certificate(trial: Trial) -> None:
         trial.expect("D94", holds, "not just that node doubts its clock", alarms)
 
 
+def an_exchange_is_abandoned(trial: Trial) -> None:
+    """Its teller dies while the dealer's money is on its way to a till, and nobody resends."""
+
+    def spent() -> int:
+        return MARKET_FUNDS // 4 - int(insist(lambda: tellers.balance(dealer))["reply"]["balance"])
+
+    def send(teller: str) -> Json:
+        return traders.call("deal", "POST", "/v1/exchanges", body=body, key="fx", teller=teller)
+
+    with trial.running(2) as ledger, ThreadPoolExecutor(1) as thread:
+        (tellers := trial.tellers).open_for_trial_accounts()
+        (traders := Traders(trial.api, tellers, threading.Event())).open()
+        traders.deposit("ann:USD", 100)
+        dealer = traders.numbers["dealer:GBP"]
+        for shard, account in enumerate([dealer, traders.numbers["ann:USD"]]):
+            ledger.insist("move", account, "--to", shard)
+        body = {"sell": traders.side("ann:USD", "dealer:USD", 10)}
+        body["buy"] = traders.side("dealer:GBP", "ann:GBP", 7)
+        ledger.insist("proof-cost", 5000)
+        thread.submit(send, NAMES[0])
+        until(spent, "the dealer to pay the till")
+        tellers.processes.stop(NAMES[0])
+        began = time.monotonic()
+        ledger.insist("proof-cost", 30)
+        is_back = within(600, lambda: not spent())
+        trial.expect("D124", is_back, "it stays in the till", f"{time.monotonic() - began:.0f} s")
+        got = [insist(lambda: send(NAMES[1]))["reply"]["status"] for _ in range(2)], spent()
+        trial.expect("D124", got == (["credited"] * 2, 7), "a late resend did not pay once", got)
+
+
 TRIALS = [tellers_after_a_restore, retentions, a_committee_needs_an_operator]
-TRIALS += [a_clock_is_past_its_certificate, a_large_ledger]
+TRIALS += [a_clock_is_past_its_certificate, a_large_ledger, an_exchange_is_abandoned]

@@ -72,6 +72,11 @@ def check_rebuilds(case: Case) -> None:
         case.need("D77", holds, "an old machine acknowledged a payment", it, it["ended"])
         holds = holds or not it["is_final"]
         case.need("B58 D121", holds, "an old machine made a payment final", it, it["ended"])
+    for it in case.calls["old read"]:
+        holds = (
+            it["outcome"] != "answered" or it["reply"]["account"]["account"]["nonce"] > it["used"]
+        )
+        case.need("D7 D77", holds, "an old machine gave a stale read", it, it["ended"])
     last = max((it["ended"] for it in case.calls["rebuilt"]), default=0)
     for it in case.calls["transfer"]:
         reply = it["reply"] or {}
@@ -123,6 +128,12 @@ def an_old_machine_anchors(forgery: Forgery) -> None:
     next(forgery.calls("old machine"))["is_final"] = True
 
 
+def an_old_machine_reads(forgery: Forgery) -> None:
+    next(forgery.calls("old read")).update(
+        outcome="answered", reply={"account": {"account": {"nonce": 0}}}
+    )
+
+
 def a_final_payment_lost(forgery: Forgery) -> None:
     rebuilt = next(forgery.calls("rebuilt"))
     replies = (it["reply"] for it in forgery.calls("transfer") if it["ended"] > rebuilt["began"])
@@ -156,6 +167,7 @@ LIES: dict[Callable[[Forgery], None], str] = {
     a_lost_payment_called_final: "D120",
     an_old_machine_acknowledges: "D77",
     an_old_machine_anchors: "D121",
+    an_old_machine_reads: "D7",
     a_final_payment_lost: "B61",
     finality_waits_for_the_store: "D122",
     a_false_signature: "B57",

@@ -44,7 +44,9 @@ class Rebuild:
             list(threads.map(lambda it: ledger.insist("move", it, "--to", homes[it]), homes))
             spared = [it for it in ACCOUNTS if storm.home(it) != self.shard and it not in movers]
             moves = [["move", it, "--to", 1 - storm.home(it), "--timeout", 2] for it in movers]
-            old_client = Api(ledger.cluster_file, self.record)
+            old_client = Rpc(ledger.cluster_file, self.record)
+            for node in self.members:  # It reads the authority's file at its first call.
+                old_client.call(None, "Node/Ask", {"status": {}}, node=node)
             storm.callers.wary.set()
             for shard in (1 - self.shard, self.shard):
                 began = time.monotonic()
@@ -96,6 +98,7 @@ class Rebuild:
         self.record.expect(fresh.ledger_id == storm.api.ledger_id, "B61", "a new identity")
         vars(storm.api).update(vars(fresh))
         storm.rpc = Rpc(ledger.cluster_file, self.record)
+        ledger.insist("proof-cost", 30, "--shard", self.shard)
 
     def wait_through(self, payer: int) -> None:
         """One call, by a teller, a node's front door or the command, that outlasts the rebuild."""
@@ -125,8 +128,11 @@ class Rebuild:
             done = self.ledger.cli("pay", payer, payee, 1, *flags)
             note(client="command", is_told_paid=not done.returncode, got=done.stdout + done.stderr)
 
-    def bring_back(self, olds: list[str], client: Api) -> None:
+    def bring_back(self, olds: list[str], client: Rpc) -> None:
         """A client with the old files calls them. What they say of its orders is judged later."""
+        api, payer = self.storm.api, WAITERS[1]
+        used = api.read(None, f"/accounts/{payer}")["nonce"]
+        api.settle(CUSTODIAN, [transfer(payer, used, SHOPS[0], 1)], call=None)
         for old in olds:
             if self.are_killed:
                 self.ledger.start_retired(old)
@@ -144,6 +150,7 @@ class Rebuild:
                     is_final=any(it.get("is_final") for it in payments(entry)),
                     got=json.dumps(entry),
                 )
+                client.call("old read", "Node/Ask", {"account": payer}, node=node, used=used)
                 time.sleep(0.3)
 
         with ThreadPoolExecutor(5) as threads:

@@ -83,7 +83,7 @@ def check_reads(case: Market) -> None:
             answers[scope].append((it["ended"], own[0]))
     states = {it: [(x.index, x.after.shown()) for x in case.of_account[it]] for it in answers}
     for entry in case.calls["account"]:
-        if not is_transient(entry["code"]):
+        if "teller" in entry and not is_transient(entry["code"]):
             account, reply = entry["account"], entry["reply"]
             least = max((it for when, it in answers[account] if when < entry["began"]), default=0)
             due: list[Json] = [it for index, it in states.get(account, []) if index >= least]

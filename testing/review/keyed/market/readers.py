@@ -10,6 +10,7 @@ from contextlib import closing, suppress
 from functools import partial
 
 from ...api import BROKEN, until
+from ...promises.timing import within
 from ..accountant import Accountant
 from ..tellers import NAMES, Json, insist
 from .traders import Traders
@@ -96,14 +97,13 @@ class Readers:
         return all(it.get("anchored_height") for it in page["records"])
 
     def await_empty_tills(self, known: set[int]) -> None:
-        """Tellers return what is left in a till within five minutes. If not, the judge says so."""
+        """Tellers return what is left in a till within ten minutes. If not, the judge says so."""
 
         def are_empty() -> bool:
             rows = csv.DictReader(self.tellers.ledger.insist("export", "--all").splitlines())
             return all(it["balance"] == "0" or int(it["account"]) in known for it in rows)
 
-        with suppress(TimeoutError):
-            until(are_empty, "the tills to empty")
+        within(600, are_empty)
 
     def close(self, accountant: Accountant) -> list[Json]:
         """Once all is at rest, copies the whole feeds and the whole stream."""
