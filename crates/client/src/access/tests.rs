@@ -5,13 +5,18 @@ use kedge_ledger::testing::{Keys, Setup, account, shard};
 
 use super::*;
 
-/// How many of ten reads begin at a silent member that used to answer, while the rest give `refusal`.
-async fn begun_at_a_silent_member(errand: Errand, refusal: Refusal) -> usize {
+/// It knows no address, so no member ever answers its probes.
+fn access() -> Access {
     let genesis = Arc::from(Setup::new(1, []).build().genesis);
     let network = Network::new(genesis, "", &BTreeMap::new()).unwrap();
     let grant = Grant { id: 0, scope: Scope::Pay };
     let token = Token::issue(network.genesis.id(), &Keys::new(0).operator(), grant);
-    let access = Access::new(network, &token, Duration::from_secs(60));
+    Access::new(network, &token, Duration::from_secs(60))
+}
+
+/// How many of ten reads begin at a silent member that used to answer, while the rest give `refusal`.
+async fn begun_at_a_silent_member(errand: Errand, refusal: Refusal) -> usize {
+    let access = access();
     let (committee, silent) = (Committee::Shard(shard(0)), Seat::ALL[1]);
     access.network.favour(committee, silent);
     let (silent, mut count) = (committee.member(silent), 0);
@@ -34,5 +39,24 @@ async fn only_the_first_of_many_refusals_waits_for_a_silent_member() {
         for refusal in [Refusal::NotKept, Refusal::Earlier, Refusal::NoSuchAccount(account(1))] {
             assert_eq!(begun_at_a_silent_member(errand, refusal).await, 1, "{refusal}");
         }
+    }
+}
+
+/// A write whose first attempt ends as `first` after `takes`, while the second is refused for good.
+async fn hedged_write(takes: Duration, first: Result<(), Error>) -> Result<(), Error> {
+    let first = &Mutex::new(Some(first));
+    let attempt = |_| async move {
+        let Some(ending) = first.lock().take() else { return Err(Refusal::TooLarge.into()) };
+        sleep(takes).await;
+        ending
+    };
+    access().persist(Committee::Shard(shard(0)), Errand::Write, attempt).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_write_waits_for_its_attempt_at_a_slow_member_and_not_at_a_silent_one() {
+    for ending in [Err(Refusal::TooLarge.into()), Err(Error::Unknown), Ok(())] {
+        assert_eq!(hedged_write(2 * HEDGE, ending.clone()).await, ending);
+        assert_eq!(hedged_write(20 * HEDGE, ending).await, Err(Error::Unknown));
     }
 }
