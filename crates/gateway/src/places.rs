@@ -65,6 +65,8 @@ impl Places {
             Request::Query(Query::Statement { limit, .. }) => {
                 (&self.disk, (*limit as usize).div_ceil(LINES_PER_PLACE).clamp(1, ON_DISK / 4))
             }
+            // It looks through the blocks in memory, and then up in the index.
+            Request::Query(Query::Taken(_)) => (&self.disk, 4),
             // It reads one block.
             Request::Query(Query::Requests { .. }) => (&self.disk, 8),
             Request::Query(_) => (&self.searches, 1),
