@@ -1,16 +1,20 @@
 //! A ledger with a retention says what it has pruned, and goes on without it.
 
-use std::{fs, io, time::Duration};
+use std::{collections::BTreeSet, fs, io, sync::mpsc, time::Duration};
 
 use kedge_client::{Client, Fate, Stage};
 use kedge_ledger::{
     Order, Orders, Signed,
     testing::{account, transfer},
 };
+use kedge_service::{Cursor, Query, Refusal, Request};
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
 
-use crate::common::{self, BALANCE, Dev, eventually, refuse, succeed};
+use crate::{
+    common::{self, BALANCE, Dev, eventually, refuse, succeed},
+    proxy::Proxy,
+};
 
 fn pruning() -> Dev {
     let settings = [
@@ -184,6 +188,50 @@ fn a_pruned_batch_is_refused_whole_while_two_members_are_paused() {
     dev.ask("pay 6 6 1");
     let left = unrefused(Duration::from_secs(20));
     assert!(left == 0, "{left} orders were left without an answer");
+}
+
+/// Sends the first hundred orders of account 2, and tells which were refused as no longer kept.
+fn send_a_hundred(dev: &Dev, proxy: &Proxy) -> Vec<u64> {
+    let (cluster, client) = (dev.cluster(), proxy.client().with_timeout(common::PATIENCE));
+    let orders = Orders((0..100).map(|nonce| Order::Pay(transfer(2, nonce, 4, 1))).collect());
+    let batch = Signed::new(cluster.genesis.id(), orders, &cluster.trial.unwrap().key(account(2)));
+    let submit = async { client.with_patience(common::PATIENCE).submit(batch, Stage::Final).await };
+    let fates = proxy.runtime.block_on(submit);
+    assert!(
+        fates.iter().all(|it| matches!(it, Fate::Acknowledged(_) | Fate::NotKept)),
+        "{fates:?}"
+    );
+    (0..).zip(fates).filter(|(_, fate)| *fate == Fate::NotKept).map(|(nonce, _)| nonce).collect()
+}
+
+#[test]
+fn only_the_last_order_of_a_pruned_batch_is_looked_up() {
+    let dev = pruning();
+    let (proxy, (note, asked)) = (Proxy::start(&dev), mpsc::channel());
+    assert!(send_a_hundred(&dev, &proxy).is_empty());
+    age_past(&dev, 6, block_of(&dev, "2 99", "record"));
+    proxy.fail(move |_, request| {
+        if let Request::Order(id) = request {
+            let _ = note.send(id.nonce.0);
+        }
+        None
+    });
+    assert_eq!(send_a_hundred(&dev, &proxy), Vec::from_iter(0..100));
+    assert_eq!(BTreeSet::from_iter(asked.try_iter()), [99].into());
+}
+
+/// Each home prunes by itself, so an earlier one may keep what is older than a later one keeps.
+#[test]
+fn after_a_move_a_pruned_order_says_nothing_of_earlier_ones() {
+    let dev = Dev::start(&[]);
+    let proxy = Proxy::start(&dev);
+    assert!(send_a_hundred(&dev, &proxy).is_empty());
+    dev.ask("move 2 --to 1");
+    proxy.fail(|_, request| {
+        let is_late = matches!(request, Request::Query(Query::Taken(id)) if id.nonce.0 >= 90);
+        is_late.then(|| Refusal::Pruned(Cursor::default()).into())
+    });
+    assert_eq!(send_a_hundred(&dev, &proxy), Vec::from_iter(90..100));
 }
 
 #[test]
