@@ -12,6 +12,7 @@ use std::{
 };
 
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 use crate::common::{Process, eventually};
 
@@ -30,6 +31,7 @@ pub(super) enum Fault {
 
 pub(super) struct S3 {
     _server: Process,
+    _reserved: Vec<TcpSocket>,
     folder: TempDir,
     relay_port: u16,
     fault: Arc<Mutex<Fault>>,
@@ -39,6 +41,16 @@ fn listen() -> (TcpListener, u16) {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     let port = listener.local_addr().unwrap().port();
     (listener, port)
+}
+
+/// The server takes seconds to listen on all its ports. It can do so on one that is reserved like
+/// this, and meanwhile the system gives that port to no other test.
+fn reserve() -> (TcpSocket, u16) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    let port = socket.local_addr().unwrap().port();
+    (socket, port)
 }
 
 impl S3 {
@@ -58,9 +70,10 @@ impl S3 {
         weed.args(["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]);
         let flags = ["s3", "master", "volume", "filer"]
             .map(|it| [format!("-{it}.port"), format!("-{it}.port.grpc")]);
-        let ports = Vec::from_iter(flags.into_iter().flatten().map(|flag| (flag, listen())));
-        let port = ports[0].1.1;
-        weed.args(ports.into_iter().map(|(flag, (_, port))| format!("{flag}={port}")));
+        let flags = flags.as_flattened();
+        let (reserved, ports): (_, Vec<_>) = flags.iter().map(|_| reserve()).unzip();
+        let port = ports[0];
+        weed.args(flags.iter().zip(ports).map(|(flag, port)| format!("{flag}={port}")));
         let log = fs::File::create(folder.path().join("weed.log")).unwrap();
         weed.current_dir(&folder).stdout(Stdio::null()).stderr(log);
         let mut server = Process(weed.spawn().expect("these tests need SeaweedFS: see .ci/run"));
@@ -82,7 +95,7 @@ impl S3 {
                 }
             }
         });
-        Self { _server: server, folder, relay_port, fault }
+        Self { _server: server, _reserved: reserved, folder, relay_port, fault }
     }
 
     pub(super) fn set(&self, fault: Fault) {
