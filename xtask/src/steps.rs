@@ -125,8 +125,9 @@ fn test(shell: &Shell) -> Result<()> {
 }
 
 /// The simulator reads no real clock, so it can make do with the cores that the tests leave idle.
+/// Each sweep has a thread for every core, so together they would outweigh provers at a lesser niceness.
 fn simulate(shell: &Shell, flags: &str) -> Result<()> {
-    shell.run(&format!("nice target/release/kedge-lab sim {flags}"))
+    shell.run(&format!("nice -n 19 target/release/kedge-lab sim {flags}"))
 }
 
 fn pytest(shell: &Shell, folder: &str) -> Result<()> {
