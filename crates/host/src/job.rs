@@ -123,6 +123,8 @@ pub(crate) enum Outcome {
     RosterKept(bool),
     Queried(RequestId, Stepped),
     LookedUp(LookedUp),
+    /// No block up to this one is in the key window, by the times in them.
+    KeysLapsed(kedge_ledger::Height),
 }
 
 /// The result of one of a replica's jobs.

@@ -2,12 +2,15 @@
 //!
 //! Every keyed payment waits for a lookup, so lookups have a lane to themselves. Status checks share
 //! it, but get only part of its queue, and so are refused before payments are.
+//!
+//! A block leaves the window only when both a count of blocks and the clock say so. The count is too
+//! low once the block interval has been raised, and the clock can be wrong.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use kedge_ledger::{BucketMap, Height, ShardId};
+use kedge_ledger::{BucketMap, Height, ShardId, Timestamp};
 use kedge_service::{DeepLookup, Gauges, KeyLookup, KeyReport, Refusal, Reply, RequestId};
-use kedge_shard::Chain;
+use kedge_shard::{Chain, Settings};
 
 use crate::{
     Lane,
@@ -28,7 +31,11 @@ const LEAST_KEYS: usize = 16;
 pub(crate) struct KeyLookups {
     history: Arc<History>,
     first_homes: BucketMap,
-    window_blocks: u64,
+    window: Duration,
+    counted_blocks: u64,
+    /// The last block that is too old for the window by the clock.
+    lapsed: Height,
+    is_dating: bool,
     waiting_keys: usize,
     stored_keys: usize,
 }
@@ -49,21 +56,52 @@ pub(crate) struct LookedUp {
 }
 
 impl KeyLookups {
-    pub(crate) fn new(history: Arc<History>, first_homes: BucketMap, window_blocks: u64) -> Self {
-        Self { history, first_homes, window_blocks, waiting_keys: 0, stored_keys: 0 }
+    pub(crate) fn new(history: Arc<History>, first_homes: BucketMap, settings: &Settings) -> Self {
+        Self {
+            history,
+            first_homes,
+            window: settings.key_window(),
+            counted_blocks: settings.key_window_blocks(),
+            lapsed: Height(0),
+            is_dating: false,
+            waiting_keys: 0,
+            stored_keys: 0,
+        }
     }
 
-    /// The last block that no lookup needs any more.
-    pub(crate) fn last_unneeded(&self, chain: &Chain) -> u64 {
-        let first = chain.first_block_with_keys(self.window_blocks);
-        first.map_or(u64::MAX, |first| first.0.saturating_sub(1))
+    /// Finds out how far back the window reaches by the clock.
+    pub(crate) fn date_window(&mut self, outlet: &mut Outlet, chain: &Chain) {
+        if self.is_dating || !(1..chain.blocks_after(Height(0))).contains(&self.counted_blocks) {
+            return;
+        }
+        self.is_dating = true;
+        let start = Timestamp(outlet.now.wall.0.saturating_sub(self.window.as_micros() as u64));
+        let (history, archived) = (self.history.clone(), chain.archived());
+        outlet.run(Lane::Keys, move |_| Outcome::KeysLapsed(history.last_lapsed(archived, start)));
+    }
+
+    pub(crate) fn handle_lapsed(&mut self, height: Height) {
+        (self.lapsed, self.is_dating) = (height, false);
+    }
+
+    /// The last block that no lookup needs any more, by the count alone.
+    pub(crate) fn last_uncounted(&self, chain: &Chain) -> u64 {
+        last_unneeded(chain, self.counted_blocks)
+    }
+
+    fn window_blocks(&self, chain: &Chain) -> u64 {
+        match self.counted_blocks {
+            0 => 0,
+            counted => counted.max(chain.blocks_after(self.lapsed)),
+        }
     }
 
     /// The last block that may be pruned. A key that was used on another shard needs its arrival here,
     /// and its bucket's adoption, so the whole window stays. Blocks up to `missing` are gone already.
     pub(crate) fn last_prunable(&self, chain: &Chain, missing: u64) -> u64 {
-        let before_window = chain.archived().0.saturating_sub(self.window_blocks);
-        before_window.max(missing).min(self.last_unneeded(chain))
+        let window_blocks = self.window_blocks(chain);
+        let before_window = chain.archived().0.saturating_sub(window_blocks);
+        before_window.max(missing).min(last_unneeded(chain, window_blocks))
     }
 
     pub(crate) fn start(
@@ -74,7 +112,8 @@ impl KeyLookups {
         lookup: KeyLookup,
         depth: Depth,
     ) {
-        if self.window_blocks == 0 {
+        let window_blocks = self.window_blocks(chain);
+        if window_blocks == 0 {
             return outlet.refuse(id, Refusal::Unsupported);
         }
         if chain.is_in_doubt() {
@@ -94,11 +133,11 @@ impl KeyLookups {
         let weight = lookup.keys.len().max(LEAST_KEYS);
         self.waiting_keys += weight;
         let search = match depth {
-            Depth::Window => chain.search_keys(lookup, self.window_blocks),
+            Depth::Window => chain.search_keys(lookup, window_blocks),
             Depth::Deep { since } => chain.search_keys_deeply(DeepLookup { lookup, since }),
         };
         // Rows from before the window may be slow to read, and must not hold payments up.
-        let first_needed = chain.first_block_with_keys(self.window_blocks);
+        let first_needed = chain.first_block_with_keys(window_blocks);
         let is_old = first_needed.is_some_and(|first| search.first_block() < first);
         let (history, first_homes) = (self.history.clone(), self.first_homes.clone());
         outlet.run(if is_old { Lane::Query } else { Lane::Keys }, move |_| {
@@ -141,4 +180,8 @@ impl KeyLookups {
     pub(crate) fn gauge(&self, gauges: &mut Gauges) {
         gauges.set("key_lookups", self.waiting_keys as u64, MAX_WAITING_KEYS as u64);
     }
+}
+
+fn last_unneeded(chain: &Chain, window_blocks: u64) -> u64 {
+    chain.first_block_with_keys(window_blocks).map_or(u64::MAX, |first| first.0.saturating_sub(1))
 }

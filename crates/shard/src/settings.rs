@@ -19,11 +19,16 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// How many blocks a lookup of idempotency keys searches. It counts blocks, so that no wrong
+    /// How long an idempotency key is honoured at least.
+    pub fn key_window(&self) -> Duration {
+        Duration::from_hours(self.block.key_window_hours.into())
+    }
+
+    /// The fewest blocks that a lookup of keys searches. It counts blocks, so that no wrong
     /// clock can have a key forgotten. A new leader or a full block can seal before the interval is
     /// over, so there is a sixteenth to spare.
     pub fn key_window_blocks(&self) -> u64 {
-        let window = Duration::from_hours(self.block.key_window_hours.into());
+        let window = self.key_window();
         let blocks = (window.as_millis() as u64).div_ceil(self.block.interval_ms.max(1).into());
         blocks.saturating_add(blocks.div_ceil(16))
     }

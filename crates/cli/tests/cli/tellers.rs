@@ -261,7 +261,19 @@ fn a_restored_ledger_takes_no_old_token_and_no_key_until_the_operator_accepts_it
     assert_eq!(read("5000-1")["reason"], "restored_ledger");
 }
 
-/// The window counts blocks, so a restart with a long interval makes it 32 blocks for an hour.
+/// A library that sets a process's clock two hours ahead.
+const LATER: &str = "
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec += 7200;
+    return result;
+}";
+
+/// After a restart with a long interval, an hour counts as 32 blocks. The clock keeps the others in the
+/// window, and once it has gone on, the count still keeps those 32.
 #[test]
 fn pruning_stops_at_the_key_window_and_each_key_in_it_is_paid_once() {
     let settings = [
@@ -277,13 +289,26 @@ fn pruning_stops_at_the_key_window_and_each_key_in_it_is_paid_once() {
     let pay = |key| eventually("a key has its outcome", || teller.pay(key));
     let ids = Vec::from_iter((0..48).map(pay));
 
-    let _members = [0, 1, 2, 3, 4].map(|seat| {
+    let restart = |seat: usize, preload: &Path| {
         let mut node = dev.node(&format!("shard-0-{seat}"));
-        node.kill();
         node.argv.extend(["--set", "block.interval_ms=120000"].map(String::from));
+        node.argv.splice(..0, ["env".into(), format!("LD_PRELOAD={}", preload.display())]);
         let process = node.restart();
         succeed(&mut dev.kedge(&["wait", &node.name]));
         process
+    };
+    let members = [0, 1, 2, 3, 4].map(|seat| {
+        dev.node(&format!("shard-0-{seat}")).kill();
+        (seat, restart(seat, Path::new("")))
+    });
+    assert_eq!(Vec::from_iter((0..48).map(pay)), ids);
+
+    fs::write(dev.path().join("later.c"), LATER).unwrap();
+    let flags = ["-shared", "-fPIC", "later.c", "-o", "later.so"];
+    succeed(Command::new("cc").args(flags).current_dir(dev.path()));
+    let _members = members.map(|(seat, process)| {
+        drop(process);
+        restart(seat, &dev.path().join("later.so"))
     });
     eventually("every member has pruned", || {
         let status = dev.kedge(&["status", "--json"]).output().ok()?.stdout;

@@ -2,11 +2,21 @@
 
 use std::ops::RangeInclusive;
 
-use kedge_ledger::{Height, KeyUse, ScopedKey};
+use kedge_ledger::{Height, KeyUse, ScopedKey, Timestamp};
 use kedge_service::Refusal;
 use kedge_shard::{Adoption, KeyArchive};
 
 use super::History;
+
+impl History {
+    /// The last block up to `archived` that is known to be wholly from before `time`, or whose keys
+    /// have left the disk already.
+    pub(crate) fn last_lapsed(&self, archived: Height, time: Timestamp) -> Height {
+        let earlier = self.lookups(archived).last_piece_before(time).ok().flatten();
+        let by_time = earlier.map_or(0, |it| it.height.0.saturating_sub(1));
+        Height(by_time.max(self.index().last_stored_key_block())).max(self.pruned())
+    }
+}
 
 impl KeyArchive for History {
     fn pruned(&self) -> Height {

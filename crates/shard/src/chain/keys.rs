@@ -86,6 +86,11 @@ impl Chain {
         Some(self.recent_keys.first_keyed()?.max(self.window_start(window_blocks)))
     }
 
+    /// How many closed blocks come after `height`.
+    pub fn blocks_after(&self, height: Height) -> u64 {
+        self.closed().since(height)
+    }
+
     fn window_start(&self, window_blocks: u64) -> Height {
         Height(self.closed().0.saturating_sub(window_blocks)).next()
     }
