@@ -7,7 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Bound,
+    ops::{Bound, Range},
 };
 
 use hashbrown::HashTable;
@@ -176,16 +176,17 @@ impl AccountIndex {
         self.tills.range((start, Bound::Unbounded)).copied()
     }
 
-    /// The first slot of an ended hold in `currency` from `slot` on, going round.
+    /// The first slot of an ended hold in `currency` from `slot` on, going round `within` some.
     pub(crate) fn ended_hold(
         &self,
         bucket: BucketId,
         currency: Currency,
         slot: Slot,
+        within: Range<Slot>,
     ) -> Option<Slot> {
         let ended = &self.buckets.get(&bucket)?.ended;
-        let from = |slot| ended.range((currency, slot)..=(currency, Slot::MAX)).next();
-        from(slot).or_else(|| from(0)).map(|&(_, slot)| slot)
+        let from = |slot| ended.range((currency, slot)..(currency, within.end)).next();
+        from(slot).or_else(|| from(within.start)).map(|&(_, slot)| slot)
     }
 
     pub(crate) fn live_holds(&self) -> u64 {

@@ -68,8 +68,9 @@ fn names_and_holds_are_found_after_a_restart_and_only_at_the_home_of_their_bucke
         assert_eq!([None, Some(at(2))].map(of), [(vec![2], true), (vec![3], false)]);
         assert_eq!(chain.hold(hold_id(4, 0)), Ok(HoldState::Ended));
         assert_eq!(chain.hold(hold_id(4, 1)), Ok(HoldState::Unknown));
-        let ended =
-            |currency| chain.index.ended_hold(at(0).bucket(), kedge_ledger::Currency(currency), 9);
+        let ended = |currency| {
+            chain.index.ended_hold(at(0).bucket(), kedge_ledger::Currency(currency), 9, 0..99)
+        };
         assert_eq!([0, 1].map(ended), [Some(4), None]);
     };
     check(&first.chain);

@@ -259,7 +259,7 @@ impl Admission {
                     self.batches.add(chain, signed);
                 }
                 let mut input = submission.input;
-                input.deal(|batch| self.dealer.deal(&context.settings.accounts, chain, batch));
+                input.deal(|batch| self.dealer.deal(context, chain, batch));
                 let dealt = input.as_ref().batch().into_iter().flat_map(Batch::dealt).collect();
                 self.draft(input);
                 self.wait(Waiter { id, asked, reserved, dealt });

@@ -1,8 +1,9 @@
 //! Batches of keyed requests, alone and among orders by nonce.
 
 use kedge_ledger::{
-    Appointments, Currency, Digest, KeyedRequest, Openings, Rights, Step, Unused,
-    testing::{account, key, leg, request, transfer},
+    Appointments, Clause, Currency, Digest, KeyedRequest, Level, NodeId, Openings, Rights, Seat,
+    Step, Unused,
+    testing::{account, key, leg, request, shard, transfer},
 };
 use kedge_service::{Answer, BatchAnswer, Fate, Opened};
 
@@ -246,6 +247,51 @@ fn the_slots_of_ended_holds_are_dealt_again_each_to_one_request_and_holds_have_a
 
     leader.rig.context.settings.accounts.live_holds = 3;
     assert_eq!(leader.make(&[&[f]]), [None]);
+}
+
+/// The leader is one of the rebuilt shard, or of another that has been given its bucket.
+#[test]
+fn no_account_or_hold_gets_the_id_of_one_that_a_rebuild_has_lost() {
+    for rebuilt in [0, 1].map(shard) {
+        let mut told = Vec::new();
+        for rebuilds in 0..5 {
+            let mut leader = Leader { rig: Rig::with_officers(0), ..Leader::new() };
+            let payer = account(PAYER).bucket().account(FIRST_SLOT).unwrap();
+            leader.make(&[&[hold("final", 1, 0)]]);
+            leader.make(&[&[doing("end", [Step::Release(OrderId { payer, nonce: Nonce(0) })])]]);
+
+            let Rig { ledger, context, .. } = &mut leader.rig;
+            ledger.amend(Clause::Level(Level::NEW_KEYS));
+            for seat in Seat::ALL.repeat(rebuilds) {
+                let edition = ledger.roster().roster.edition().next();
+                ledger.amend(ledger.new_key(NodeId::Shard(rebuilt, seat), edition));
+            }
+            context.roster = ledger.roster().roster;
+            for slot in leader.make(&[&[leader.rig.opening("a", None), hold("b", 1, 0)]]) {
+                assert!(slot.is_some() && !told.contains(&slot), "{slot:?} after {told:?}");
+                told.push(slot);
+            }
+        }
+    }
+}
+
+#[test]
+fn an_opening_is_not_told_that_a_tellers_account_with_its_number_and_owner_is_its_own() {
+    let mut leader = Leader { rig: Rig::with_officers(0), ..Leader::new() };
+    leader.make(&[&[leader.rig.opening("a", Some(name("ada")))]]);
+    let (ledger, bucket) = (&leader.rig.ledger, account(PAYER).bucket());
+    let (owner, operator) = (ledger.keys.owner(account(PAYER)).public(), ledger.keys.operator());
+    let opening = Opening { account: bucket.account(FIRST_SLOT).unwrap(), owner };
+    let (currency, name, rights) = Default::default();
+    let appointment = Appointment::Open { opening, currency, name, rights };
+    for input in [
+        Input::Openings(ledger.sign(Openings(vec![opening]), &operator)),
+        Input::Appointments(ledger.sign(Appointments(vec![appointment]), &operator)),
+    ] {
+        let id = leader.submit(input);
+        let Some(Ok(Reply::Openings { results, .. })) = leader.answer(id) else { panic!("none") };
+        assert_eq!(results, [Opened::Taken]);
+    }
 }
 
 #[test]

@@ -2,17 +2,25 @@
 //!
 //! The transition function checks each slot, so a wrong one costs its request a retry and nothing
 //! more. A new leader therefore needs nothing from the last: it looks at the accounts.
+//!
+//! A rebuild loses accounts and holds whose numbers callers have, and nobody knows which. So every
+//! shard then goes on in a fresh range, since any of them can come to have the rebuilt one's buckets.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use kedge_ledger::{AccountId, BUCKETS, BucketId, Currency, KeyedRequest, Requests, Step};
 
-use crate::{AccountSettings, Chain};
+use crate::{AccountSettings, Chain, context::Context};
 
 #[derive(Default)]
 pub(super) struct Dealer {
     /// The slots of requests that are not yet applied.
     dealt: BTreeSet<AccountId>,
+    /// The roster's renewals when the cursors were set.
+    renewals: u32,
     cursors: BTreeMap<BucketId, Cursors>,
 }
 
@@ -26,10 +34,17 @@ impl Dealer {
     /// A slot for each request that needs one, by position. The slots stay apart until [`take_back`](Self::take_back).
     pub(super) fn deal(
         &mut self,
-        settings: &AccountSettings,
+        context: &Context,
         chain: &Chain,
         batch: &Requests,
     ) -> Vec<(u16, u32)> {
+        let (roster, settings) = (&context.roster, &context.settings.accounts);
+        if roster.edition().0 < chain.finality().rebuilds.into() {
+            return Vec::new();
+        }
+        if std::mem::replace(&mut self.renewals, roster.renewals()) != self.renewals {
+            self.cursors.clear();
+        }
         let deal = |(position, request): (u16, &KeyedRequest)| {
             let step = request.steps.iter().find(|step| step.needs_slot())?;
             let account = self.choose(settings, chain, request.id.scope.bucket(), step)?;
@@ -60,16 +75,17 @@ impl Dealer {
             return None;
         }
         let first = settings.first_dealt.saturating_sub(bucket.get()).div_ceil(BUCKETS as u64);
-        let start = Cursors { empty: first.try_into().ok()?, ended: BTreeMap::new() };
+        let range = range_after(self.renewals, first.min(BucketId::SLOTS.into()) as u32);
+        let start = Cursors { empty: range.start, ended: BTreeMap::new() };
         let cursors = self.cursors.entry(bucket).or_insert(start);
         if let Step::Hold { leg, .. } = step {
             if chain.index().live_holds() >= settings.live_holds {
                 return None;
             }
             // An account keeps its currency, because readers take that for its past balances too.
-            let cursor = cursors.ended.get(&leg.currency).copied().unwrap_or_default();
+            let cursor = cursors.ended.get(&leg.currency).copied().unwrap_or(range.start);
             // The search goes round, so it meets a dealt slot only once it has dealt all the others.
-            let ended = chain.index().ended_hold(bucket, leg.currency, cursor);
+            let ended = chain.index().ended_hold(bucket, leg.currency, cursor, range);
             let ended = ended.and_then(|slot| bucket.account(slot).ok());
             if let Some(account) = ended.filter(|it| !self.dealt.contains(it)) {
                 cursors.ended.insert(leg.currency, account.slot().saturating_add(1));
@@ -83,6 +99,16 @@ impl Dealer {
         cursors.empty = end_of_run(cursors.empty, is_taken);
         bucket.account(cursors.empty).ok()
     }
+}
+
+/// The slots that are dealt after so many `renewals`. Each range is the upper half of an earlier one:
+/// they begin at 0, 1/2, 1/4, 3/4, 1/8 and so on of the way from `first` to the last slot.
+fn range_after(renewals: u32, first: u32) -> Range<u32> {
+    let room = BucketId::SLOTS.saturating_sub(first);
+    let offset = u64::from(room).saturating_mul(renewals.reverse_bits().into()) >> u32::BITS;
+    let start = first.saturating_add(offset as u32);
+    let halvings = u32::BITS.saturating_sub(renewals.leading_zeros());
+    start..start.saturating_add(room >> halvings)
 }
 
 /// A free slot from `start` on, which is `start` or follows a taken one. It looks at a number of slots
