@@ -1,4 +1,7 @@
 //! From a key's outcome to the answer: its content, its block's finality, and its receipts' arrivals.
+//!
+//! A rebuilt shard gives the tickets of its lost blocks to other payments. So an arrival shows only that
+//! the ticket's block is final, and the ticket's source must say after that whose it is.
 
 use std::collections::BTreeMap;
 
@@ -31,6 +34,8 @@ pub(crate) struct Used {
     is_final: bool,
     /// Which of the shard's committees it was found in. A rebuilt one gives its place to another.
     rebuilds: u32,
+    /// Whether one of its tickets was delivered before it was seen to be final.
+    has_early_arrival: bool,
     replayed: bool,
     /// Whether nothing needs reading from its block, or that has been done.
     pub(crate) is_whole: bool,
@@ -40,11 +45,20 @@ pub(crate) struct Used {
 }
 
 /// Where one leg's money is.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 enum Whereabouts {
-    Sent(Ticket),
+    Sent(Ticket, Option<Box<Detour>>),
     Credited,
     Returned,
+}
+
+/// What is known of a leg that has been returned or forwarded.
+#[derive(Debug)]
+struct Detour {
+    /// The debit's own ticket.
+    first: Ticket,
+    /// The ticket that its way ended at, when that was last followed.
+    last: Option<Ticket>,
 }
 
 /// The tasks that wait for one shard's blocks to be final.
@@ -118,6 +132,16 @@ impl Teller {
         self.pursue(id);
     }
 
+    /// Begins to read the transfer of a record that has just been found.
+    pub(crate) fn read_record(&mut self, id: ItemId) {
+        let Some(Item { work: Work::ReadRecord(recorded), used, .. }) = self.calls.get(id) else {
+            return;
+        };
+        let rebuilds = self.shards.entry(recorded.shard).or_default().unfinal.rebuilds;
+        *used = Used::of_order(recorded).map(|it| Used { rebuilds, is_whole: false, ..it });
+        self.enqueue(Topic::Content, id.into());
+    }
+
     /// Takes what a block holds of a request. A payment by nonce belongs to none.
     pub(crate) fn handle_content(
         &mut self,
@@ -127,6 +151,9 @@ impl Teller {
     ) {
         let Some(item) = self.calls.get(id) else { return };
         let mut used = match (executed, &item.work) {
+            (Some(it), Work::ReadRecord(lost)) if !it.records.contains(&lost.record) => {
+                return self.calls.fail(id, Failure::NotFound);
+            }
             (Some(it), work)
                 if work.key().is_none_or(|key| it.request.keys().any(|it| it == key)) =>
             {
@@ -138,7 +165,6 @@ impl Teller {
             },
             _ => return self.retry(Topic::Content, id.into()),
         };
-        used.rebuilds = self.shards.entry(shard).or_default().unfinal.rebuilds;
         if let Some(known) = &item.used {
             used.rebuilds = known.rebuilds;
             (used.is_final, used.replayed) = (used.is_final || known.is_final, known.replayed);
@@ -161,7 +187,7 @@ impl Teller {
         let Some(item @ Item { used: Some(used), .. }) = self.calls.get(id).map(|it| &*it) else {
             return;
         };
-        if item.has_reached() {
+        if item.has_reached() && !used.has_early_arrival {
             self.calls.end(id, End::Reached);
         } else if used.is_final {
             self.ask_about_receipts(id, Topic::Deliveries);
@@ -214,12 +240,15 @@ impl Teller {
             Some(height) <= final_height || ids.iter().rev().all(|&id| self.calls.get(id).is_none())
         });
         for id in Vec::from_iter(over).into_iter().flat_map(|(_, ids)| ids) {
-            let Some(Item { used: Some(used), .. }) = self.calls.get(id) else { continue };
+            let Some(Item { used: Some(used), work, .. }) = self.calls.get(id) else { continue };
             if used.rebuilds == rebuilds {
                 used.is_final = true;
-                self.pursue(id);
+                let has_arrival = std::mem::take(&mut used.has_early_arrival);
+                if has_arrival { self.catch_up(id) } else { self.pursue(id) }
             } else {
-                self.calls.fail(id, Failure::Unknown);
+                let why =
+                    if work.is_write() { Failure::Unknown } else { Failure::Unavailable(None) };
+                self.calls.fail(id, why);
             }
         }
     }
@@ -251,18 +280,24 @@ impl Teller {
         let Some(Item { used: Some(used), asking, .. }) = self.calls.get(entry.item) else {
             return;
         };
-        // Only a final debit is ever delivered.
-        used.is_final |= arrival != Arrival::Pending;
         let leg = &mut used.legs[usize::from(entry.leg)];
-        match arrival {
-            Arrival::Pending => {}
-            Arrival::Credited => *leg = Whereabouts::Credited,
-            Arrival::Returned => *leg = Whereabouts::Returned,
-            Arrival::Onward(ticket) => {
-                *leg = Whereabouts::Sent(ticket);
+        let Whereabouts::Sent(ticket, detour) = leg else { unreachable!("it was asked about") };
+        match (arrival, detour) {
+            (Arrival::Pending, _) => {}
+            _ if !used.is_final => used.has_early_arrival = true,
+            (Arrival::Archived, _) => return self.enqueue(Topic::Recall, entry),
+            (Arrival::Onward(next), detour) => {
+                let first = std::mem::replace(ticket, next);
+                detour.get_or_insert_with(|| Box::new(Detour { first, last: None }));
                 return self.enqueue(Topic::Arrivals, entry);
             }
-            Arrival::Archived => return self.enqueue(Topic::Recall, entry),
+            // The end is this leg's if its way still leads there.
+            (_, Some(detour)) if detour.last != Some(*ticket) => {
+                detour.last = Some(std::mem::replace(ticket, detour.first));
+                return self.enqueue(Topic::Arrivals, entry);
+            }
+            (Arrival::Credited, _) => *leg = Whereabouts::Credited,
+            (Arrival::Returned, _) => *leg = Whereabouts::Returned,
         }
         *asking -= 1;
         if *asking == 0 {
@@ -281,7 +316,7 @@ impl Item {
     /// Whether its outcome has come as far as it waits for.
     pub(crate) fn has_reached(&self) -> bool {
         let Some(used) = &self.used else { return false };
-        let is_credited = !used.legs.iter().any(|leg| matches!(leg, Whereabouts::Sent(_)));
+        let is_credited = !used.legs.iter().any(|leg| matches!(leg, Whereabouts::Sent(..)));
         match self.wait_for {
             WaitFor::Acknowledged => true,
             WaitFor::Final => used.is_final,
@@ -290,10 +325,15 @@ impl Item {
         }
     }
 
+    /// Whether a leg that it would show in flight may have arrived before it was asked about.
+    pub(crate) fn may_be_behind(&self) -> bool {
+        self.asking > 0 || self.used.as_ref().is_some_and(|used| used.has_early_arrival)
+    }
+
     /// The receipt that carries this leg's money, if it is in flight.
     pub(crate) fn ticket(&self, leg: u8) -> Option<Ticket> {
         match self.used.as_ref()?.legs.get(usize::from(leg))? {
-            Whereabouts::Sent(ticket) => Some(*ticket),
+            Whereabouts::Sent(ticket, _) => Some(*ticket),
             Whereabouts::Credited | Whereabouts::Returned => None,
         }
     }
@@ -309,7 +349,7 @@ impl Item {
 
 impl Whereabouts {
     fn after(record: &Record) -> Self {
-        record.departure().map_or(Self::Credited, |(ticket, _)| Self::Sent(ticket))
+        record.departure().map_or(Self::Credited, |(ticket, _)| Self::Sent(ticket, None))
     }
 }
 
@@ -317,7 +357,7 @@ impl Used {
     fn new(key: ScopedKey, shard: ShardId, row: KeyUse, later: &[Debit]) -> Self {
         let whereabouts = |debit: &Debit| match debit.sent {
             Some((destination, sequence)) => {
-                Whereabouts::Sent(Ticket { source: shard, destination, sequence })
+                Whereabouts::Sent(Ticket { source: shard, destination, sequence }, None)
             }
             None => Whereabouts::Credited,
         };
@@ -328,6 +368,7 @@ impl Used {
             place: row.place,
             outcome: row.outcome,
             is_final: false,
+            has_early_arrival: false,
             rebuilds: 0,
             replayed: false,
             is_whole: true,
@@ -359,7 +400,7 @@ impl Used {
         let debits = row.first.iter().chain(later).zip(&self.legs);
         let record = |(leg, (debit, whereabouts)): (&Leg, (&Debit, &Whereabouts))| match whereabouts
         {
-            Whereabouts::Sent(ticket) => Record::Sent(leg.with(debit.nonce), *ticket),
+            Whereabouts::Sent(ticket, _) => Record::Sent(leg.with(debit.nonce), *ticket),
             Whereabouts::Credited | Whereabouts::Returned => Record::Paid(leg.with(debit.nonce)),
         };
         Effects { records: legs_of(&request.steps).zip(debits).map(record).collect(), made: None }
@@ -380,6 +421,7 @@ impl Used {
             place,
             outcome,
             is_final: anchored.is_some(),
+            has_early_arrival: false,
             rebuilds: 0,
             replayed: false,
             is_whole: true,
@@ -394,7 +436,7 @@ impl Used {
     /// The answer, given what the task itself `asked` for.
     pub(crate) fn into_transfer(self, asked: Option<Content>, mark: Option<Mark>) -> Transfer {
         let legs = SmallVec::from_iter(self.legs.iter().map(|leg| match leg {
-            Whereabouts::Sent(_) => LegStatus::InFlight,
+            Whereabouts::Sent(..) => LegStatus::InFlight,
             Whereabouts::Credited => LegStatus::Credited,
             Whereabouts::Returned => LegStatus::Returned,
         }));

@@ -231,6 +231,7 @@ impl Teller {
             _ if is_shed => self.calls.fail(id, Failure::Full(Limit::Reads)),
             (Err(limit), _) => self.calls.fail(id, Failure::Full(limit)),
             _ if now >= expires => self.expire(id),
+            (Ok(()), Some(Topic::Content)) => self.read_record(id),
             (Ok(()), Some(topic)) => self.enqueue(topic, id.into()),
             (Ok(()), None) => self.start(id, wait_for, expires),
         }
@@ -350,7 +351,7 @@ impl Teller {
         let obstacle = self.shards.get(&item.shard).and_then(|view| view.obstacle);
         let end = match &item.used {
             // A leg whose shard has not answered may have been credited, and a read must show that.
-            Some(_) if item.asking > 0 && !item.work.is_write() => {
+            Some(_) if item.may_be_behind() && !item.work.is_write() => {
                 End::Failed(Failure::Unavailable(obstacle))
             }
             Some(used) if used.is_whole && item.has_reached() => End::Reached,

@@ -1,6 +1,7 @@
 //! The loop against scripted members. The simulator runs it against real ones.
 
 mod reach;
+mod rebuilds;
 mod refunds;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};

@@ -14,7 +14,7 @@ use super::{
     desk::{Desk, Halt},
 };
 use crate::{
-    Answer, Content, Failure, InvalidPayment, Kind, Status, Task, Transfer,
+    Answer, Content, Failure, InvalidPayment, Kind, Status, Task, Transfer, WaitFor,
     kind::{pays_back, refund_key},
     task::{Target, Work, request},
 };
@@ -133,6 +133,7 @@ async fn pay_back(desk: Desk, (refund, keyed): (Refund, Keyed)) -> Result<Answer
     if let Some(outcome) = desk.replay(id, digest).await? {
         return Ok(Answer::Transfer(outcome));
     }
+    leg.outlast_rebuilds(&desk).await?;
     let (mut refunds, since) = (Refunds::of(&leg), leg.credit(&desk).await);
     loop {
         let next = async {
@@ -167,6 +168,19 @@ impl FoundLeg {
             return Err(Failure::NotRefundable);
         }
         Ok((last.shard, last.place.height))
+    }
+
+    /// A leg within one shard is credited before it is final. A refund that waited through a rebuild
+    /// would then pay back what was never paid.
+    async fn outlast_rebuilds(&self, desk: &Desk) -> Result<(), Failure> {
+        if self.debit.anchored.is_some() || !matches!(self.debit.record, Record::Paid(_)) {
+            return Ok(());
+        }
+        match desk.until(WaitFor::Final).transfer(Work::ReadRecord(self.debit.into())).await {
+            Ok(_) => Ok(()),
+            Err(Halt::Unfinished(_)) => Err(Failure::Unavailable(None)),
+            Err(Halt::Failed(why)) => Err(why),
+        }
     }
 
     fn key_of_refund(&self, position: usize) -> ScopedKey {

@@ -1,0 +1,76 @@
+//! Calls that wait while a shard is rebuilt, and gives its lost tickets to other payments.
+
+use super::*;
+use crate::{LegId, Refund};
+
+fn progress(rebuilds: u32, arrivals: Vec<Arrival>) -> Reaction {
+    Some(Ok(Reply::Bulk(BulkReply::Progress { final_height: Height(9), rebuilds, arrivals })))
+}
+
+#[test]
+fn a_payment_that_was_not_seen_final_is_not_called_credited_by_its_ticket_alone() {
+    let task = pay(2, 1, 1, 5);
+    let request = task.0.request().unwrap();
+    let used = KeyStatus::Used(row_of(request));
+    for (rebuilds, outcomes) in [
+        (0, [Ok((Status::Credited, true)), Ok((Status::Credited, false))]),
+        (6, [Err(Failure::Unknown), Err(Failure::Unavailable(None))]),
+    ] {
+        let mut rig = Rig::new();
+        let repeat = rig.call([task.clone()], WaitFor::Settled);
+        let check = rig.call([Task::read_key(request.id, false)], WaitFor::Acknowledged);
+        let read = |node, request: &Request| match request {
+            Request::Bulk(Bulk::Watch { height: Some(_), .. }) => progress(rebuilds, Vec::new()),
+            _ => member(node, request, 5, used),
+        };
+        rig.run(100, read, execute);
+        assert_eq!([repeat, check].map(|call| rig.outcome(call)), outcomes);
+    }
+}
+
+#[test]
+fn a_returned_leg_is_not_called_credited_because_another_payment_got_its_ticket_back() {
+    let mut rig = Rig::new();
+    let call = rig.call([pay(2, 1, 1, 5)], WaitFor::Settled);
+    let [lost, new] =
+        [7, 8].map(|it| Ticket { source: shard(1), destination: shard(0), sequence: Sequence(it) });
+    let mut way_back = lost;
+    let mut arrival = |&ticket: &Ticket| match ticket {
+        _ if ticket == lost => Arrival::Credited,
+        _ if ticket == new => Arrival::Returned,
+        _ => Arrival::Onward(std::mem::replace(&mut way_back, new)),
+    };
+    let read = |node, request: &Request| match request {
+        Request::Bulk(Bulk::Arrivals(tickets) | Bulk::Watch { tickets, .. }) => {
+            progress(0, tickets.iter().map(&mut arrival).collect())
+        }
+        _ => honest(node, request),
+    };
+    rig.run(100, read, execute);
+    assert_eq!(rig.outcome(call), Ok((Status::Returned, false)));
+}
+
+#[test]
+fn a_payment_within_a_shard_is_not_refunded_if_a_rebuild_has_lost_it() {
+    let transfer = testing::transfer(2, 0, 4, 5);
+    let (record, place) = (Record::Paid(transfer), Place { height: Height(3), index: 0 });
+    let recorded = Recorded { record, shard: shard(0), place, time: Timestamp(0), anchored: None };
+    for (rebuilds, refunds) in [(0, 1), (6, 0)] {
+        let read = |node, request: &Request| match request {
+            Request::Order(_) => Some(Ok(Reply::Record(Some(recorded)))),
+            Request::Query(Query::Requests { .. }) => Some(Ok(Reply::Requests(vec![None]))),
+            Request::DeepKeys(deep) => honest(node, &Request::Keys(deep.lookup.clone())),
+            Request::Bulk(Bulk::Watch { .. }) => progress(rebuilds, Vec::new()),
+            _ => honest(node, request),
+        };
+        let mut rig = Rig::new();
+        let id = LegId { transfer: transfer.id(), position: None };
+        let call = rig.call([Task::find_leg(id)], WaitFor::Acknowledged);
+        rig.run(100, read, execute);
+        let Answer::Leg(leg) = &rig.answers[&call][0] else { panic!("no leg was found") };
+        let refund = Refund { leg: **leg, amount: None, reference: Reference::default() };
+        rig.call([Task::refund(refund, Key([1; 16]).into()).unwrap()], WaitFor::Acknowledged);
+        rig.run(500, read, execute);
+        assert_eq!(rig.sent.len(), refunds);
+    }
+}
