@@ -181,3 +181,13 @@ def test_files_are_read_as_windows_saves_them(tmp_path, encoding):
     assert kedge.Key.load(tmp_path / "key").public == kedge.Key(bytes([7] * 32)).public
     (tmp_path / "cluster").write_text('authority = "key"\r\ntoken = "é"\r\n[nodes]\r\n', encoding)
     assert kedge.Cluster.load(tmp_path / "cluster").token == "é"
+
+
+def test_a_wallet_does_not_take_a_twin_for_its_payment_that_a_rebuild_has_lost():
+    def after_rebuild():
+        is_salted = len(sent[-1][1]) == 2
+        return lost_to("sent") if is_salted else states("credited")
+
+    client, sent = scripted(states("in_flight", "conflict"), after_rebuild)
+    with pytest.raises(kedge.Conflict):
+        kedge.Wallet(client, 1, KEY).pay(2, 5)

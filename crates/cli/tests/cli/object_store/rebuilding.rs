@@ -10,11 +10,12 @@ use std::{
 };
 
 use futures_util::future::join_all;
-use kedge_client::{Client, Fate, Progress, Stage};
-use kedge_ledger::{AccountId, Amount, Order, Orders, Signed, Transfer};
+use kedge_client::{Client, Fate, PayError, Progress, Stage, Wallet};
+use kedge_ledger::{AccountId, Amount, Order, Orders, Signed, Transfer, testing::account};
 use rustix::process::Signal;
+use tokio::runtime::Runtime;
 
-use crate::common::{Dev, Node, PATIENCE, Process, eventually, kedge, refuse, succeed};
+use crate::common::{BALANCE, Dev, Node, PATIENCE, Process, eventually, kedge, refuse, succeed};
 
 const PAYERS: u64 = 32;
 
@@ -117,8 +118,7 @@ fn a_shard_is_rebuilt_under_load_and_nothing_that_was_called_final_is_lost() {
     ]);
     let (load, ledger) = (Load::default(), dev.cluster().genesis.id());
     thread::scope(|scope| {
-        let clients = scope
-            .spawn(|| tokio::runtime::Runtime::new().unwrap().block_on(load.run_and_check(&dev)));
+        let clients = scope.spawn(|| Runtime::new().unwrap().block_on(load.run_and_check(&dev)));
         let _ends = Ends(&load.is_over);
         load.await_settled(300);
         refuse(&mut rebuild(&dev), "stop it first");
@@ -155,6 +155,48 @@ fn a_shard_is_rebuilt_under_load_and_nothing_that_was_called_final_is_lost() {
         dev.ask("audit");
         succeed(&mut dev.command_line("statement 2"));
     });
+}
+
+#[test]
+fn wallets_go_on_after_a_rebuild_and_new_accounts_get_fresh_numbers() {
+    let (dev, runtime) = (Dev::with_teller(&["--shards", "2"]), Runtime::new().unwrap());
+    let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
+    let client = client.with_timeout(4 * PATIENCE).with_patience(PATIENCE);
+    let wallet = client.wallet(account(2), dev.cluster().trial.unwrap().key(account(2)));
+    let pay = |amount| runtime.block_on(wallet.pay(account(3), Amount(amount), Default::default()));
+    dev.ask("pay 4 6 1 --wait final");
+
+    // Nothing becomes final from here on, and the store gets all that has.
+    named(&dev, "main").iter().for_each(|it| it.signal(Signal::STOP));
+    dev.ask("pay 2 4 1 --wait acknowledged");
+    let lost = pay(5).unwrap();
+    let last = runtime.block_on(lost.wait(Stage::Acknowledged)).unwrap().recorded.place.height;
+    let blocks = dev.path().join(format!("objects/{}/shard-0/blocks", client.genesis().id()));
+    eventually("the store has every block", || {
+        let stored = succeed(Command::new("ls").arg("-R").arg(&blocks));
+        let heights = stored.lines().filter_map(|it| it.split_once('-')?.0.parse().ok());
+        let heights = Vec::<u64>::from_iter(heights);
+        (1..=last.0).all(|it| heights.contains(&it)).then_some(())
+    });
+    named(&dev, "shard-0").iter().for_each(Node::kill);
+    named(&dev, "main").iter().for_each(|it| it.signal(Signal::CONT));
+    succeed(&mut dev.command_line("pay 1 5 1 --wait final"));
+    take_away(&dev);
+    succeed(rebuild(&dev).args(["--timeout", "100"]));
+    let _new = Vec::from_iter(named(&dev, "shard-0").iter().map(Node::restart));
+    succeed(&mut dev.command_line("wait"));
+
+    let id = lost.transfer().id();
+    assert_eq!(runtime.block_on(lost.wait(Stage::Credited)), Err(PayError::Unknown(id)));
+    // This takes the nonce that the command's payment has left free.
+    thread::sleep(Wallet::NONCE_LIFE);
+    runtime.block_on(pay(7).unwrap().wait(Stage::Credited)).unwrap();
+    let resent = async { wallet.resend(id.nonce).unwrap().wait(Stage::Credited).await };
+    runtime.block_on(resent).unwrap();
+    assert_eq!(dev.ask("balance 3")["accounts"][0]["balance"], (BALANCE + 12).to_string());
+
+    let opened = dev.ask("account open ada --currency EUR");
+    assert!(opened["id"].as_str().unwrap().parse::<u64>().unwrap() > 1 << 39, "{opened}");
 }
 
 /// Ends the load, however the test ends.
