@@ -18,3 +18,10 @@ def test_a_secret_key_is_refused_as_an_owner(bank, tmp_path):
             bank.client.open_accounts(bank.operator, kedge.Opening(account=777_777, owner=secret))
     opening = kedge.Opening(account=777_777, owner=bank.key.public)
     assert bank.client.open_accounts(bank.operator, opening) == [True]
+
+
+def test_a_public_key_that_is_saved_beside_its_secret_is_not_loaded_as_one(tmp_path):
+    (key := kedge.Key.generate()).save(tmp_path / "alice.key")
+    (tmp_path / "public.key").write_text(key.public.hex())
+    with pytest.raises(kedge.InvalidArgument, match="holds the public key of"):
+        kedge.Key.load(tmp_path / "public.key")

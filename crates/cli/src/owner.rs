@@ -36,7 +36,7 @@ pub(crate) fn parse(text: &str, cluster: &Cluster) -> Result<PublicKey> {
         !is_secret_of(cluster, owner.0),
         "--owner is one of this ledger's own secrets, so nothing was sent"
     );
-    if let Some((file, _)) = key_files().find(|(_, seed)| *seed == owner.0) {
+    if let Some((file, _)) = key_files(Path::new(".")).find(|(_, seed)| *seed == owner.0) {
         bail!(
             "--owner is the secret key in {0}, so nothing was sent; `kedge key show {0}` prints \
              its public key",
@@ -48,7 +48,9 @@ pub(crate) fn parse(text: &str, cluster: &Cluster) -> Result<PublicKey> {
 
 /// Tells cheaply whether an owner is one of the secrets that a command on `cluster` can see.
 pub(crate) fn known_secrets(cluster: &Cluster) -> impl Fn(PublicKey) -> bool + use<> {
-    let seeds = key_files().map(|(_, seed)| seed).chain(cluster.trial.map(|trial| trial.seed));
+    let seeds = key_files(Path::new("."))
+        .map(|(_, seed)| seed)
+        .chain(cluster.trial.map(|trial| trial.seed));
     let seeds = BTreeSet::from_iter(seeds);
     move |owner| seeds.contains(&owner.0)
 }
@@ -57,10 +59,22 @@ pub(crate) fn known_secrets(cluster: &Cluster) -> impl Fn(PublicKey) -> bool + u
 /// too, and then anybody could spend from them.
 pub(crate) fn read_secret(file: &Path) -> Result<[u8; 32]> {
     let seed = read_seed(file)?;
+    if !PublicKey(seed).is_valid() {
+        return Ok(seed);
+    }
+    let folders = [Path::new("."), file.parent().unwrap_or(file)];
+    let is_its_secret = |it: &(_, _)| SecretKey::from_seed(it.1).public().0 == seed;
+    if let Some((secret, _)) = folders.into_iter().flat_map(key_files).find(is_its_secret) {
+        bail!(
+            "{} seems to hold a public key, that of {}; give that file",
+            file.display(),
+            secret.display()
+        );
+    }
     let is_kept_secret = file.extension().is_none_or(|it| it != "pub")
         && file.metadata().is_ok_and(|it| is_private(&it));
     ensure!(
-        is_kept_secret || !PublicKey(seed).is_valid(),
+        is_kept_secret,
         "{} seems to hold a public key, and anybody could spend with a secret made of that. If it \
          is a secret key, keep it in a file of mode 600 whose name does not end in .pub",
         file.display()
@@ -79,8 +93,8 @@ fn is_secret_of(cluster: &Cluster, seed: [u8; 32]) -> bool {
 }
 
 /// Only `*.key` counts, because a saved public key, such as `alice.pub`, has the same form.
-fn key_files() -> impl Iterator<Item = (PathBuf, [u8; 32])> {
-    let entries = fs::read_dir(".").into_iter().flatten().take(MAX_ENTRIES).flatten();
+fn key_files(folder: &Path) -> impl Iterator<Item = (PathBuf, [u8; 32])> + use<> {
+    let entries = fs::read_dir(folder).into_iter().flatten().take(MAX_ENTRIES).flatten();
     entries
         .map(|entry| entry.path())
         .filter(|path| path.extension().is_some_and(|extension| extension == "key"))

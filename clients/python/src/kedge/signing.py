@@ -4,6 +4,7 @@ import os
 import secrets
 import struct
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal, Self
 
@@ -41,11 +42,14 @@ class Key:
         if Path(path).suffix == ".pub":
             raise InvalidArgument(f"{path} is named as a public key; give the secret key's file")
         try:
-            return cls(bytes.fromhex(read_text(path)))
+            key = cls(secret := bytes.fromhex(read_text(path)))
         except OSError as error:
             raise InvalidArgument(f"cannot read a key: {error}") from None
         except (ValueError, InvalidArgument):
             raise InvalidArgument(f"{path} is not a key; `kedge key new` makes one") from None
+        if _is_curve_point(secret) and (own := _secret_of(secret, Path(path).parent)):
+            raise InvalidArgument(f"{path} holds the public key of {own}; give that file")
+        return key
 
     def save(self, path: str | Path) -> None:
         """Writes a new file that only its owner can read. It never replaces one."""
@@ -68,6 +72,16 @@ class Key:
             "signer": self.public.hex(),
             "signature": signature.hex(),
         }
+
+
+def _secret_of(public: bytes, folder: Path) -> Path | None:
+    """The `*.key` file in the folder that has this public key, if any."""
+    for path in folder.glob("*.key"):
+        with suppress(OSError, ValueError, InvalidArgument):
+            is_key_sized = 64 <= path.stat().st_size <= 66
+            if is_key_sized and Key(bytes.fromhex(read_text(path))).public == public:
+                return path
+    return None
 
 
 def _is_curve_point(encoded: bytes) -> bool:

@@ -59,7 +59,12 @@ fn a_saved_public_key_is_not_taken_for_a_secret() {
         kedge(["key", "show", file.to_str().unwrap()])
     };
     let public = succeed(kedge(["key", "new", "new.key"]).current_dir(&folder));
-    for (name, mode) in [("alice.pub", PUBLIC), ("alice.pub", SECRET), ("public.key", PUBLIC)] {
+    for (name, mode) in [
+        ("alice.pub", PUBLIC),
+        ("alice.pub", SECRET),
+        ("public.key", PUBLIC),
+        ("public.key", SECRET),
+    ] {
         refuse(&mut show(name, &public, mode), "seems to hold a public key");
     }
 
