@@ -1,8 +1,8 @@
 //! A payment between shards is acknowledged, and becomes final, whether or not its payee takes it.
 //! A command that waits for no more than that must still not succeed with one that will come back.
 //!
-//! A payee can be closed until the money arrives. That is just after finality, so a wait for finality
-//! goes on until then. A wait for the acknowledgement ends once the payee is seen to be open after it.
+//! A payee can be closed until the money arrives. So every wait goes on until then, unless the payee is
+//! a trial account: trials pay while shards are stopped, and must be told of the stage that they ask for.
 
 use std::{
     sync::Arc,
@@ -10,7 +10,7 @@ use std::{
 };
 
 use kedge_client::{Client, Cluster, Error, EventKind, Outcome, Stage};
-use kedge_ledger::{Currency, Ticket, Transfer};
+use kedge_ledger::{Currency, Order, Ticket, Transfer};
 use kedge_service::{Recorded, Refusal};
 use tokio::time::{sleep, timeout, timeout_at};
 
@@ -63,7 +63,13 @@ impl Inquiry {
     async fn ending(&self) -> Option<EventKind> {
         while self.prospect().await != Some(Prospect::Made) {
             // This waits for the payer's shard too, so it must not take the payee's turns.
-            match self.client.payment(self.transfer.id()).await.map(|it| it?.delivery) {
+            let payment = self.client.payment(self.transfer.id()).await;
+            let own = Some(Order::Pay(self.transfer));
+            // A rebuild has lost it, and another order has its nonce.
+            if matches!(payment, Ok(Some(it)) if it.recorded.record.order() != own) {
+                return Some(EventKind::Unknown);
+            }
+            match payment.map(|it| it?.delivery) {
                 Ok(Some(end)) if is_credit(&end) => return Some(EventKind::Credited(end)),
                 Ok(Some(end)) => return Some(EventKind::Returned(end)),
                 Err(Error::Refused(Refusal::NotKept)) => return Some(EventKind::NotKept),
@@ -82,9 +88,10 @@ impl Inquiry {
                 return Some(Prospect::Doubtful);
             }
             Some(match client.delivery(self.ticket).await.ok()? {
+                Some(other) if other.record.received() != Some(transfer) => Prospect::Doubtful,
                 Some(arrival) if is_credit(&arrival) => Prospect::Made,
                 Some(_) => Prospect::Doubtful,
-                None if self.until == Stage::Acknowledged => Prospect::Made,
+                None if self.is_trial && self.until == Stage::Acknowledged => Prospect::Made,
                 None => Prospect::Arriving,
             })
         };

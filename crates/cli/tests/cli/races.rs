@@ -8,7 +8,8 @@ use std::{
 
 use kedge_client::Client;
 use kedge_ledger::{
-    Appointment, Currency, Input, NodeId, Opening, Openings, Rights, Seat, Signed,
+    Appointment, Currency, Input, NodeId, Nonce, Opening, Openings, Place, Rights, Seat, SecretKey,
+    Signed,
     testing::{account, shard},
 };
 use kedge_service::{Bulk, Opened, Reply, Request};
@@ -92,6 +93,33 @@ fn a_node_that_knows_one_currency_asks_an_accounts_shard_for_its_own() {
 }
 
 #[test]
+fn a_plain_feed_has_the_cancellations_of_the_first_currency_only() {
+    let (dev, runtime) = (Dev::start(&["--shards", "1"]), Runtime::new().unwrap());
+    let (cluster, key) = (dev.cluster(), SecretKey::from_seed([7; 32]));
+    let lines = [0, 1].map(|currency| Appointment::Open {
+        opening: Opening { account: account(5000 + u64::from(currency)), owner: key.public() },
+        currency: Currency(currency),
+        name: None,
+        rights: Rights::default(),
+    });
+    runtime.block_on(async {
+        let client = Client::connect(&cluster).unwrap().with_timeout(PATIENCE);
+        client.appoint(cluster.operator.as_ref().unwrap(), &lines).await.unwrap();
+        for line in lines {
+            client.wallet(line.account(), key.clone()).cancel(Nonce(0)).await.unwrap();
+        }
+        let plain = client.feed(shard(0), Place::default(), 100).await.unwrap();
+        let whole = client.whole_feed(shard(0), Place::default(), 100).await.unwrap();
+        let payers = [plain, whole].map(|page| {
+            Vec::from_iter(
+                page.items.iter().filter_map(|it| Some(it.record.order()?.id().payer.get())),
+            )
+        });
+        assert_eq!(payers, [vec![5000], vec![5000, 5001]]);
+    });
+}
+
+#[test]
 fn a_member_answers_an_opening_by_the_present_owner_and_changes_nothing() {
     let (dev, runtime) = (Dev::with_teller(&["--shards", "1"]), Runtime::new().unwrap());
     let (cluster, owners) = (dev.cluster(), ["1.key", "2.key"].map(|it| new_key(&dev, it)));
@@ -144,7 +172,7 @@ fn no_wait_succeeds_with_a_payment_to_a_trial_account_that_is_closed() {
 }
 
 #[test]
-fn a_wait_for_finality_does_not_succeed_if_the_payee_is_closed_after_it_was_seen_open() {
+fn no_wait_succeeds_if_the_payee_is_closed_after_it_was_seen_open() {
     let dev = Dev::with_teller(&[]);
     let proxy = Proxy::start(&dev);
     dev.ask("open 5000");
@@ -158,10 +186,13 @@ fn a_wait_for_finality_does_not_succeed_if_the_payee_is_closed_after_it_was_seen
         };
         asked.iter_mut().filter(|id| id.get() == 5000).for_each(|id| *id = account(2));
     });
-    let file = "payer,payee,amount,reference\n1,5000,5,a\n1,5000,5,b\n3,5000,5,c\n";
-    fs::write(dev.path().join("due.csv"), file).unwrap();
-    for what in ["1 5000 5", "--file due.csv"] {
-        let ending = run(&mut proxy.kedge(&format!("pay {what} --wait final --timeout 100")));
-        assert!(ending.code == 3 && !ending.said.contains("in flight\n"), "{ending}");
+    for stage in ["final", "acknowledged"] {
+        let lines = format!("1,5000,5,a{stage}\n1,5000,5,b{stage}\n3,5000,5,c{stage}\n");
+        let file = format!("payer,payee,amount,reference\n{lines}");
+        fs::write(dev.path().join("due.csv"), file).unwrap();
+        for what in ["1 5000 5", "--file due.csv"] {
+            let ending = run(&mut proxy.kedge(&format!("pay {what} --wait {stage} --timeout 100")));
+            assert!(ending.code == 3 && !ending.said.contains("in flight\n"), "{ending}");
+        }
     }
 }

@@ -242,7 +242,7 @@ fn a_stream_asks_a_dead_shard_about_few_of_its_payees_at_once() {
         }
     });
     (0..5).for_each(|seat| dev.node(&format!("shard-0-{seat}")).kill());
-    let mut stream = proxy.kedge("pay --stdin --wait acknowledged --timeout 400");
+    let mut stream = proxy.kedge("pay --stdin --wait final --timeout 400");
     stream.stderr(Stdio::null());
     let mut stream = Process(stream.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
     let mut lines = stream.0.stdin.take().unwrap();

@@ -93,7 +93,8 @@ impl Follower<'_> {
     }
 
     async fn ask_about_receipts(&self, lines: &[Line<'_>], is_late: bool) -> Receipts {
-        let waits = self.until != Stage::Acknowledged && !is_late;
+        let is_real = |(_, ending): &Line| matches!(ending, Ending::Signed { transfer, .. } if !self.is_trial(transfer));
+        let waits = !is_late && (self.until != Stage::Acknowledged || lines.iter().any(is_real));
         let mut tickets = BTreeMap::<_, Vec<_>>::new();
         for (_, ending) in lines {
             if let Ending::Signed { fate, earlier, .. } = ending
@@ -164,10 +165,16 @@ impl Follower<'_> {
             fate = end;
         }
         // The payee was open when this run began, but may not have been before, or stay so.
-        if report.unpaid.is_none() && (earlier || self.until == Stage::Final) {
+        if report.unpaid.is_none()
+            && (earlier || self.until == Stage::Final || !self.is_trial(&transfer))
+        {
             Box::pin(self.ensure_no_return(&mut report, transfer, fate)).await;
         }
         report
+    }
+
+    fn is_trial(&self, transfer: &Transfer) -> bool {
+        payee::is_known(&self.connection.cluster, transfer)
     }
 
     /// The same transfer again has no effect, and is followed like the first.
@@ -179,7 +186,7 @@ impl Follower<'_> {
         let Some(ticket) = ticket_of(&fate) else { return };
         let client = self.connection.client.clone();
         let deadline = Instant::now() + self.connection.timeout;
-        let is_trial = payee::is_known(&self.connection.cluster, &transfer);
+        let is_trial = self.is_trial(&transfer);
         let (turns, until) = (Default::default(), self.until);
         match (Inquiry { client, turns, transfer, ticket, until, is_trial }).make(deadline).await {
             None => {}
