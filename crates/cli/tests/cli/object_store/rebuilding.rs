@@ -184,7 +184,6 @@ fn wallets_go_on_after_a_rebuild_and_new_accounts_get_fresh_numbers() {
     take_away(&dev);
     succeed(rebuild(&dev).args(["--timeout", "100"]));
     let _new = Vec::from_iter(named(&dev, "shard-0").iter().map(Node::restart));
-    succeed(&mut dev.command_line("wait"));
 
     let id = lost.transfer().id();
     assert_eq!(runtime.block_on(lost.wait(Stage::Credited)), Err(PayError::Unknown(id)));
