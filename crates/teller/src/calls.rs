@@ -154,7 +154,12 @@ impl Calls {
             None => Ok(()),
         };
         let item = Item {
-            wait_for: if work.is_write() { wait_for } else { WaitFor::Acknowledged },
+            wait_for: match work {
+                // Only a write that depends on a transfer has a read wait for it.
+                Work::ReadRecord(_) if !is_read => wait_for,
+                _ if work.is_write() => wait_for,
+                _ => WaitFor::Acknowledged,
+            },
             is_in_backlog: request.is_some(),
             is_read,
             work,

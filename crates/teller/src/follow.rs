@@ -48,6 +48,8 @@ pub(crate) struct Used {
 #[derive(Debug)]
 enum Whereabouts {
     Sent(Ticket, Option<Box<Detour>>),
+    /// Its ticket has been credited, and is its own if its block turns out to be final.
+    Unconfirmed,
     Credited,
     Returned,
 }
@@ -244,6 +246,10 @@ impl Teller {
             if used.rebuilds == rebuilds {
                 used.is_final = true;
                 let has_arrival = std::mem::take(&mut used.has_early_arrival);
+                for leg in used.legs.iter_mut().filter(|it| matches!(it, Whereabouts::Unconfirmed))
+                {
+                    *leg = Whereabouts::Credited;
+                }
                 if has_arrival { self.catch_up(id) } else { self.pursue(id) }
             } else {
                 let why =
@@ -284,7 +290,12 @@ impl Teller {
         let Whereabouts::Sent(ticket, detour) = leg else { unreachable!("it was asked about") };
         match (arrival, detour) {
             (Arrival::Pending, _) => {}
-            _ if !used.is_final => used.has_early_arrival = true,
+            _ if !used.is_final => {
+                used.has_early_arrival = true;
+                if arrival == Arrival::Credited {
+                    *leg = Whereabouts::Unconfirmed;
+                }
+            }
             (Arrival::Archived, _) => return self.enqueue(Topic::Recall, entry),
             (Arrival::Onward(next), detour) => {
                 let first = std::mem::replace(ticket, next);
@@ -316,7 +327,10 @@ impl Item {
     /// Whether its outcome has come as far as it waits for.
     pub(crate) fn has_reached(&self) -> bool {
         let Some(used) = &self.used else { return false };
-        let is_credited = !used.legs.iter().any(|leg| matches!(leg, Whereabouts::Sent(..)));
+        let is_credited = !used
+            .legs
+            .iter()
+            .any(|leg| matches!(leg, Whereabouts::Sent(..) | Whereabouts::Unconfirmed));
         match self.wait_for {
             WaitFor::Acknowledged => true,
             WaitFor::Final => used.is_final,
@@ -334,7 +348,7 @@ impl Item {
     pub(crate) fn ticket(&self, leg: u8) -> Option<Ticket> {
         match self.used.as_ref()?.legs.get(usize::from(leg))? {
             Whereabouts::Sent(ticket, _) => Some(*ticket),
-            Whereabouts::Credited | Whereabouts::Returned => None,
+            _ => None,
         }
     }
 
@@ -401,7 +415,7 @@ impl Used {
         let record = |(leg, (debit, whereabouts)): (&Leg, (&Debit, &Whereabouts))| match whereabouts
         {
             Whereabouts::Sent(ticket, _) => Record::Sent(leg.with(debit.nonce), *ticket),
-            Whereabouts::Credited | Whereabouts::Returned => Record::Paid(leg.with(debit.nonce)),
+            _ => Record::Paid(leg.with(debit.nonce)),
         };
         Effects { records: legs_of(&request.steps).zip(debits).map(record).collect(), made: None }
     }
@@ -436,7 +450,7 @@ impl Used {
     /// The answer, given what the task itself `asked` for.
     pub(crate) fn into_transfer(self, asked: Option<Content>, mark: Option<Mark>) -> Transfer {
         let legs = SmallVec::from_iter(self.legs.iter().map(|leg| match leg {
-            Whereabouts::Sent(..) => LegStatus::InFlight,
+            Whereabouts::Sent(..) | Whereabouts::Unconfirmed => LegStatus::InFlight,
             Whereabouts::Credited => LegStatus::Credited,
             Whereabouts::Returned => LegStatus::Returned,
         }));
