@@ -12,6 +12,9 @@ from .ledger import Ledger
 from .record import Record
 from .stories import STORIES
 
+# It has the shop that pays by nonce. Later clients no longer come with that example.
+FIRST_LEDGER = Path(__file__).parent / "9ce1192c/whole.tar.xz"
+
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
@@ -37,12 +40,13 @@ def main() -> None:
 def freeze(story: Callable[[Ledger, Record], None], ledger: Ledger, python: Path) -> None:
     caches = shutil.ignore_patterns("__pycache__")
     shutil.copytree(python / "src/kedge", ledger.folder / "python/kedge", ignore=caches)
-    shutil.copy(python / "examples/shop.py", ledger.folder)
+    subprocess.run(["tar", "-xf", FIRST_LEDGER, "-C", ledger.folder, "./shop.py"], check=True)
     record = Record(ledger)
     story(ledger, record)
     record.write()
     # These name the paths and processes of this run, and `kedge dev` writes them at each start.
     (ledger.folder / "ledger/nodes.json").unlink()
+    (ledger.folder / "ledger/teller.json").unlink(missing_ok=True)
     shutil.rmtree(ledger.folder / "ledger/logs")
     shutil.rmtree(ledger.folder / "ledger/pids")
 

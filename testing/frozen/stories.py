@@ -57,7 +57,9 @@ def whole(ledger: Ledger, record: Record) -> None:
 
 def pruned(ledger: Ledger, record: Record) -> None:
     """Has a retention, by which the shards and the main shard have deleted their oldest blocks."""
-    with ledger.running(f"{SMALL} {SMALL_FILES} --set disk.retention_blocks=64"):
+    retention = "--set disk.retention_blocks=64 --set block.key_window_hours=0"
+    with ledger.running(f"{SMALL} {SMALL_FILES} {retention}"):
+        ledger.kedge("retention 64")
         pay_a_file_that_will_be_forgotten(ledger, record)
         load(ledger, "peak")
         record.save_cursors()
