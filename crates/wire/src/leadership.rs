@@ -33,9 +33,9 @@ pub enum Reach {
 /// What a member is to its own committee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Office {
-    /// It has no committee or hears no leader, so to hear it is not to hear a committee.
+    /// It has no committee or follows no leader, so to hear it is not to hear a committee.
     Stray,
-    /// It hears a leader.
+    /// It hears a leader and stores its entries, so it can answer in its place.
     Follower,
     /// It leads.
     Leader,

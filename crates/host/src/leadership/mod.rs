@@ -132,6 +132,12 @@ impl Leadership {
         self.surveys.roster = roster;
     }
 
+    /// A leader that does not hear this member soon sends it no more entries.
+    fn keeps_up_with(&self, leader: Seat) -> bool {
+        let Condition { stores_entries, is_halted, .. } = self.report.condition;
+        stores_entries && !is_halted && self.meter.is_linked(leader)
+    }
+
     pub(crate) fn handle_message(
         &mut self,
         outlet: &mut Outlet,
@@ -150,9 +156,9 @@ impl Leadership {
             }
             (_, Message::Reach(it)) => {
                 let office = match committee.leader() {
-                    None => Office::Stray,
                     Some(leader) if leader == self.seat => Office::Leader,
-                    Some(_) => Office::Follower,
+                    Some(leader) if self.keeps_up_with(leader) => Office::Follower,
+                    _ => Office::Stray,
                 };
                 // A drained main member goes on verifying.
                 let is_spared = self.is_spared && self.report.condition.lags;

@@ -136,6 +136,31 @@ fn credits_get_round_a_stale_follower_when_the_leaders_miss_each_other() -> Chec
     run.require_credits()
 }
 
+/// The leader has the highest priority, so hearing fewer nodes than its colleagues is no reason to go.
+#[test]
+fn a_leader_that_hears_only_a_stale_member_of_another_committee_hands_over() -> Check {
+    for other in [committee(0), Committee::Main] {
+        for fault in ["hung log", "mute", "full disk"] {
+            eprintln!("{other:?}, {fault}");
+            let mut run = Run::started(Plan { priorities: [1, 0, 0, 0, 0], ..Plan::quiet(2) })?;
+            let preferred = committee(1).members()[0];
+            run.wait_for(|run| {
+                (run.world.leader(committee(1)) != Some(preferred)).then(|| "another leads".into())
+            })?;
+            let (leader, [stale, sound @ ..]) = run.leader_and_followers(other)?;
+            match fault {
+                "hung log" => run.world.machine(stale).log_stalled_until = Time::MAX / 2,
+                "mute" => run.world.network.cut(&[stale], &[leader], Time::MAX),
+                _ => run.world.machine(stale).leave_free(0),
+            }
+            run.world.network.separate(&[preferred], &[&sound[..], &[leader]].concat(), Time::MAX);
+            run.require_credits()?;
+            run.wait_for(|run| run.unfinished_payment(None))?;
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn credits_get_round_a_stale_follower_when_their_leader_has_a_fast_clock() -> Check {
     let mut run = Run::started(Plan::quiet(2))?;
