@@ -29,6 +29,7 @@ impl Run {
     /// The answers are kept like any others, so the oracle checks that they all agree.
     pub(super) fn audit(&mut self) -> Check {
         self.world.trace("the audit", format_args!("begins"));
+        self.read_events()?;
         let mut feeds = Vec::new();
         for shard in self.world.shards() {
             let mut feed = Vec::new();
@@ -92,6 +93,27 @@ impl Run {
                     Reply::Departure(Some((_, next))) => home = next,
                     reply => require!(epoch == last, "P3", "{member} denies a move: {reply:?}"),
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads every final block as the stream of events does, each time from any member.
+    fn read_events(&mut self) -> Check {
+        for shard in self.world.shards() {
+            let last = self.world.oracle.final_height(shard);
+            let mut from = Place { height: Height(1), index: 0 };
+            while from.height <= last {
+                let member = NodeId::Shard(shard, self.any_keeper());
+                from = match self.insist(member, Request::Query(Query::Events(from)))? {
+                    Reply::Events(ref it)
+                        if let Some(end) = it.0.last()
+                            && end.next > from =>
+                    {
+                        end.next
+                    }
+                    reply => broken!("contract", "{reply:?} is no events after {from}"),
+                };
             }
         }
         Ok(())

@@ -90,6 +90,11 @@ pub struct Options {
     // change to leadership or to timeouts. See journal/decisions/062-regions.md.
     #[arg(long, conflicts_with_all = ["hostile", "harsh"])]
     pub regions: bool,
+    /// Put tellers, every kind of request and an object store through harsh storms.
+    // Off by default, because a seed takes several times as long. Turn it on for a further run after
+    // any change to keys or to the store. See journal/decisions/261-the-last-sweeps.md.
+    #[arg(long, conflicts_with_all = ["hostile", "harsh", "regions"])]
+    pub mixed: bool,
     /// How many seeds to run at once [default: one for each core].
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
@@ -103,6 +108,7 @@ pub fn run(options: &Options, progress: &ProgressBar) -> Report {
         Options { hostile: true, .. } => (play_hostile, " --hostile"),
         Options { harsh: true, .. } => (play_harsh, " --harsh"),
         Options { regions: true, .. } => (play_in_regions, " --regions"),
+        Options { mixed: true, .. } => (play_mixed, " --mixed"),
         _ => (play_storm, ""),
     };
     let (sender, outcomes) = mpsc::channel();
@@ -143,6 +149,18 @@ fn play_in_regions(seed: u64, trace: bool) -> Outcome {
 
 fn play_harsh(seed: u64, trace: bool) -> Outcome {
     Run::new(harsh::plan(seed), trace).play()
+}
+
+fn play_mixed(seed: u64, trace: bool) -> Outcome {
+    let mut plan = harsh::plan(seed);
+    // A ledger that prunes within seconds takes no keys.
+    if plan.keepers == kedge_ledger::SEATS {
+        plan = plan.with_tellers(50).with_bank(35).with_market(50);
+    }
+    if seed.is_multiple_of(2) {
+        plan = plan.with_store(seed % 3);
+    }
+    Run::new(plan, trace).play()
 }
 
 fn play_hostile(seed: u64, trace: bool) -> Outcome {

@@ -6,8 +6,8 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use kedge_ledger::{
-    Amendment, AmendmentError, Clause, Currency, Issue, NodeId, Opening, Roster, RosterEvidence,
-    Seat, Signed, testing::location,
+    Amendment, AmendmentError, Clause, NodeId, Roster, RosterEvidence, Seat, Signed,
+    testing::location,
 };
 use kedge_service::{Failure, Refusal, Reply, Request, RequestId};
 
@@ -121,11 +121,7 @@ impl Operator {
             Growth::Shard => keys.next_committee(&roster),
             Growth::Verifier => keys.next_verifier(&roster),
             Growth::Relocation => self.relocation(&roster),
-            Growth::Currency => {
-                let issuer = Opening { account: bank::issuer(), owner: bank::key_of(0).public() };
-                let (currency, code) = (Currency(1), *b"EUR\0\0\0\0\0");
-                Clause::Currency(Issue { currency, code, decimals: 2, issuer })
-            }
+            Growth::Currency => Clause::Currency(bank::euros()),
             Growth::Retention(blocks) => Clause::Retention(blocks),
             #[cfg(test)]
             Growth::Level => Clause::Level(kedge_ledger::Level::highest()),

@@ -197,13 +197,12 @@ impl Plan {
     }
 
     /// Gives it an object store, and so short a window on the disks that most of history leaves them.
-    #[cfg(test)]
     pub(super) fn with_store(mut self, local_blocks: u64) -> Self {
         let Settings { objects, block, store, .. } = &mut self.settings;
         (objects.local_blocks, objects.sync_ms, objects.base_blocks) = (local_blocks, 500, 10);
         store.index_file_heights = 8;
         // No run outlasts a window of keys, and no rows leave within one.
-        block.key_window_hours *= u32::from(self.tellers);
+        block.key_window_hours *= u32::from(self.tellers || self.bank || self.market);
         Self { has_store: true, ..self }
     }
 

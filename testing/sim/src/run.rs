@@ -88,6 +88,15 @@ impl Run {
         self.run_for(length)
     }
 
+    /// The plan's faults strike for this long, under load.
+    pub(super) fn storm(&mut self, length: Duration) -> Check {
+        self.nemesis.begin(self.world.now);
+        match self.plan.harshness.clone() {
+            Some(harshness) => self.harsh_storm(length, &harshness.troubles),
+            None => self.run_loaded(length),
+        }
+    }
+
     pub(super) fn run_for(&mut self, length: Duration) -> Check {
         self.run_until(self.world.now + length, |_| false).map(drop)
     }
@@ -197,11 +206,7 @@ impl Run {
     fn play_phases(&mut self) -> Check {
         let lull = self.dice.millis(0..600);
         self.run_for(lull)?;
-        self.nemesis.begin(self.world.now);
-        match self.plan.harshness.clone() {
-            Some(harshness) => self.harsh_storm(self.plan.storm, &harshness.troubles)?,
-            None => self.run_loaded(self.plan.storm)?,
-        }
+        self.storm(self.plan.storm)?;
         if self.plan.siege {
             self.siege()?;
         }
@@ -237,10 +242,10 @@ impl Run {
         self.open_tellers_accounts(self.plan.setup.balances.len())?;
         let payees = (0..16).map(|_| self.clients.wallets.any_account()).collect();
         self.tellers.apply_load(&self.world, payees, self.world.now + self.plan.storm);
-        self.nemesis.begin(self.world.now);
-        self.run_loaded(self.plan.storm)?;
+        self.storm(self.plan.storm)?;
         self.calm()?;
         self.tellers.settle_every_key(self.world.now);
+        self.tellers.send_voids(&self.world);
         self.calm()?;
         self.await_all_final()
     }

@@ -8,17 +8,17 @@ mod requests;
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    AccountId, Appointment, Appointments, BucketId, Currency, Input, NodeId, Nonce, Opening,
-    OrderId, Requests, Rights, SEATS, Seat, ShardId, Signed, Unused, check_inputs,
-    testing::account,
+    AccountId, Appointment, Appointments, BucketId, Currency, Height, Input, NodeId, Nonce,
+    Opening, OrderId, Place, Requests, Rights, SEATS, Seat, ShardId, Signed, Timestamp, Unused,
+    check_inputs, testing::account,
 };
 use kedge_service::{
-    BatchAnswer, CatalogReply, DeepLookup, Failure, Fate, KeyLookup, KeyReport, KeyStatus, Query,
-    Refusal, Reply, Request, RequestId,
+    BatchAnswer, Catalog, CatalogReply, DeepLookup, Failure, Fate, KeyLookup, KeyReport, KeyStatus,
+    Query, Refusal, Reply, Request, RequestId,
 };
 
 use self::requests::{Book, CUSTOMERS, LANES};
-pub(super) use self::requests::{issuer, key_of};
+pub(super) use self::requests::{euros, issuer, key_of};
 use super::{
     agenda::{Agenda, Time, millis},
     coverage::Path,
@@ -180,6 +180,9 @@ impl Bank {
                         let query = Request::Query(Query::Requests { height, indexes });
                         let seat = self.dice.pick(&Seat::ALL);
                         self.ask(world, (shard, seat), query, Asked::Other);
+                        let height = Height(height.0.saturating_sub(self.dice.within(0..6)));
+                        let events = Request::Query(Query::Events(Place { height, ..row.place }));
+                        self.ask(world, (shard, seat), events, Asked::Other);
                     }
                 }
                 Fate::Unused(Unused::NameTaken) => world.paths.count(Path::NamesRefused),
@@ -217,21 +220,41 @@ impl Run {
         for bucket in BucketId::first(BUCKETS) {
             self.open_bank_accounts(bucket)?;
         }
+        // `kedge currency` always reserves the issuer's number first. The ledger does not demand it.
+        if self.bank.dice.percent(75) {
+            self.appoint(euros().reservation());
+        }
         self.calm()?;
         self.operator.begin(self.world.now, Growth::Currency);
         self.bank.storm_until = self.world.now + length;
         self.bank.agenda.add(self.world.now, ());
-        self.nemesis.begin(self.world.now);
-        self.run_loaded(length)?;
+        self.storm(length)?;
         self.calm()?;
         // The issuer's shard may hear of the currency only now.
         let member = NodeId::Shard(self.clients.home_of(issuer().bucket()).shard, Seat::ALL[0]);
         let end = self.world.now + super::run::PATIENCE;
-        while let Reply::Account(None) = self.insist(member, Request::Account(issuer()))? {
+        while let Reply::Account(found) = self.insist(member, Request::Account(issuer()))?
+            && found.is_none_or(|it| euros().is_reserved_as(&it))
+        {
             super::oracle::require!(self.world.now < end, "liveness", "no currency is issued");
             self.run_for(millis(100))?;
         }
-        self.await_all_final()
+        self.await_all_final()?;
+        // The bank asks mostly where its buckets are. A former home must list no holds either.
+        for member in self.world.nodes().into_iter().filter(|it| matches!(it, NodeId::Shard(..))) {
+            let all = Catalog::Due { now: Timestamp(u64::MAX), after: None, limit: 100 };
+            self.insist(member, Request::Catalog(all))?;
+        }
+        Ok(())
+    }
+
+    /// Has the operator sign `appointment`, and a client see it through.
+    pub(super) fn appoint(&mut self, appointment: Appointment) {
+        let shard = self.clients.home_of(appointment.account().bucket()).shard;
+        let fixture = &self.world.fixture;
+        let signed = fixture.sign(Appointments(vec![appointment]), &fixture.keys.operator());
+        let checked = check_inputs(&fixture.genesis, [Input::Appointments(signed)]).remove(0);
+        self.clients.submit(self.world.now, (shard, checked));
     }
 
     fn open_bank_accounts(&mut self, bucket: BucketId) -> Check {
@@ -241,12 +264,7 @@ impl Run {
         let customers = CUSTOMERS.map(|(slot, currency)| (slot, 0, currency, Rights::default()));
         for (slot, owner, currency, rights) in lanes.into_iter().chain(customers) {
             let opening = Opening { account: at(bucket, slot), owner: key_of(owner).public() };
-            let all =
-                Appointments(vec![Appointment::Open { opening, currency, name: None, rights }]);
-            let fixture = &self.world.fixture;
-            let input = Input::Appointments(fixture.sign(all, &fixture.keys.operator()));
-            let checked = check_inputs(&fixture.genesis, [input]).remove(0);
-            self.clients.submit(self.world.now, (shard, checked));
+            self.appoint(Appointment::Open { opening, currency, name: None, rights });
         }
         self.calm()?;
         for (slot, _) in CUSTOMERS.into_iter().filter(|it| it.1 == Currency::FIRST) {

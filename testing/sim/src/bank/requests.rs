@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    Account, AccountId, AccountName, Amount, BucketId, Currency, Decline, Digest, Epoch, Key,
-    KeyedRequest, Leg, Order, OrderId, Orders, Outcome, Reference, Rights, ScopedKey, SecretKey,
-    Signed, Step, Timestamp, testing::account,
+    Account, AccountId, AccountName, Amount, BucketId, Currency, Decline, Digest, Epoch, Issue,
+    Key, KeyedRequest, Leg, Opening, Order, OrderId, Orders, Outcome, Reference, Rights, ScopedKey,
+    SecretKey, Signed, Step, Timestamp, testing::account,
 };
 use kedge_service::{Catalog, Effects, Naming};
 
@@ -37,6 +37,11 @@ pub(crate) fn key_of(owner: u8) -> SecretKey {
 /// The account that the second currency comes from.
 pub(crate) fn issuer() -> AccountId {
     at(account(0).bucket(), 120)
+}
+
+pub(crate) fn euros() -> Issue {
+    let issuer = Opening { account: issuer(), owner: key_of(0).public() };
+    Issue { currency: EUROS, code: *b"EUR\0\0\0\0\0", decimals: 2, issuer }
 }
 
 pub(super) struct Book {

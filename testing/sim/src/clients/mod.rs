@@ -89,13 +89,23 @@ impl Clients {
     /// many of the records that clients were shown are lost.
     #[cfg(test)]
     pub(super) fn send_again(&mut self, now: Time, shard: ShardId, last: Height) -> usize {
-        let is_its = |errand: &Errand| matches!(errand, Errand::Follow(it) if it.source == shard);
-        self.attempts.retain(|_, errand| !is_its(errand));
-        self.agenda.retain(|due| !matches!(due, Due::Attempt(errand) if is_its(errand)));
+        self.wallets.lose_openings(shard, last);
         self.acknowledged[shard.index()] = last;
         for again in Vec::from_iter(self.submitted.extract_if(.., |it| it.0 == shard)) {
             self.submit(now, again);
         }
+        let is_rival = |it: &kedge_ledger::Opening| {
+            self.wallets.owner_of_lost(it.account).is_some_and(|owner| owner != it.owner)
+        };
+        let is_moot = |errand: &Errand| match errand {
+            Errand::Follow(ticket) => ticket.source == shard,
+            Errand::Submit { input, .. } if let Input::Openings(it) = input.as_ref() => {
+                it.body.0.iter().any(is_rival)
+            }
+            _ => false,
+        };
+        self.attempts.retain(|_, errand| !is_moot(errand));
+        self.agenda.retain(|due| !matches!(due, Due::Attempt(errand) if is_moot(errand)));
         self.records.extract_if(.., |(at, it)| *at == shard && it.place.height > last).count()
     }
 
@@ -180,10 +190,10 @@ impl Clients {
                 }
             }
             Some(Ok(Reply::Orders(answers)))
-                if answers.contains(&Answer::Used)
-                    && !may_prune
+                if !may_prune
                     // No submission waits for the store, so an evicted outcome is asked for apart.
-                    && world.store.is_none()
+                    && (errand.orders().zip(answers))
+                        .any(|(id, it)| *it == Answer::Used && !world.has_evicted(shard, id))
                     && matches!(&errand, Errand::Submit { input, .. } if !self.has_moved(input)) =>
             {
                 errand.commit();
@@ -203,6 +213,9 @@ impl Clients {
             Some(Err(Failure::Refused(
                 Refusal::NoMajority | Refusal::CatchingUp | Refusal::NeedsOperator,
             ))) => self.try_another(shard),
+            // Its opening is being sent again too. The oracle judges whether the refusal is true.
+            Some(Err(Failure::Refused(Refusal::NoSuchAccount(id))))
+                if self.wallets.owner_of_lost(*id).is_some() => {}
             Some(Err(Failure::Refused(refusal))) => {
                 let is_for_now = refusal.retry_after().is_some_and(|wait| !wait.is_zero());
                 require!(is_for_now, "refusals", "{errand:?} is refused for good: {refusal}");
@@ -298,10 +311,10 @@ impl Clients {
             self.read_back(world, shard, last);
         }
         if let (Some(_), Errand::Submit { input, .. }) = (errand.account(), errand) {
-            if let (Input::Openings(signed), Reply::Openings { results, .. }) =
+            if let (Input::Openings(signed), Reply::Openings { results, height }) =
                 (input.as_ref(), reply)
             {
-                self.wallets.opened(&signed.body.0, results);
+                self.wallets.opened(&signed.body.0, results, *height);
             }
             self.submitted.push((shard, input));
         }

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    AccountId, Amount, BUCKETS, BucketId, BucketMap, Checked, Genesis, Home, Input, Nonce, Opening,
-    Openings, Order, OrderId, Orders, PublicKey, Reference, SecretKey, ShardId, Signed, Transfer,
-    check_inputs,
+    AccountId, Amount, BUCKETS, BucketId, BucketMap, Checked, Genesis, Height, Home, Input, Nonce,
+    Opening, Openings, Order, OrderId, Orders, PublicKey, Reference, SecretKey, ShardId, Signed,
+    Transfer, check_inputs,
     testing::{Fixture, account},
 };
 use kedge_service::Opened;
@@ -25,6 +25,10 @@ struct Wallet {
     account: AccountId,
     owner: PublicKey,
     next_nonce: Nonce,
+    /// The first block by which the account was said to be open.
+    opened_by: Height,
+    /// Whether a rebuild lost that block, so that the account has to be opened again.
+    was_lost: bool,
 }
 
 /// What makes an order unacceptable.
@@ -62,6 +66,8 @@ impl Wallets {
             account,
             owner: key.public(),
             next_nonce: Nonce(0),
+            opened_by: Height(0),
+            was_lost: false,
         };
         // They share buckets with the others, some of them from far off.
         let missing = |number: u64| account(number + (BUCKETS as u64) * (1 << (5 * number)));
@@ -143,23 +149,46 @@ impl Wallets {
         let account =
             if self.dice.percent(80) { self.dice.pick(&self.missing) } else { self.any_account() };
         let owner = self.wallets[self.dice.skewed_index(self.wallets.len())].owner;
+        let owner = self.owner_of_lost(account).unwrap_or(owner);
         let openings = Openings(vec![Opening { account, owner }]);
         let signed = Signed::new(self.genesis.id(), openings, &self.operator);
         (self.home(account), self.check(Input::Openings(signed)))
     }
 
-    pub(super) fn opened(&mut self, openings: &[Opening], results: &[Opened]) {
+    pub(super) fn opened(&mut self, openings: &[Opening], results: &[Opened], height: Height) {
         for (&Opening { account, owner }, result) in openings.iter().zip(results) {
             let is_ours = *result == Opened::Open && self.keys.contains_key(&owner);
-            if is_ours && self.wallets.iter().all(|it| it.account != account) {
-                self.wallets.push(Wallet { account, owner, next_nonce: Nonce(0) });
+            match self.wallets.iter_mut().find(|it| it.account == account) {
+                _ if !is_ours => {}
+                Some(known) => known.opened_by = known.opened_by.min(height),
+                None => self.wallets.push(Wallet {
+                    account,
+                    owner,
+                    next_nonce: Nonce(0),
+                    opened_by: height,
+                    was_lost: false,
+                }),
             }
         }
     }
 
+    /// `shard` has lost its blocks after `last`.
+    #[cfg(test)]
+    pub(super) fn lose_openings(&mut self, shard: ShardId, last: Height) {
+        for wallet in &mut self.wallets {
+            wallet.was_lost |=
+                self.map.shard_of(wallet.account) == shard && wallet.opened_by > last;
+        }
+    }
+
+    /// The owner of an account whose opening was lost. Its orders are signed already, so it must get it back.
+    pub(super) fn owner_of_lost(&self, account: AccountId) -> Option<PublicKey> {
+        self.wallets.iter().find(|it| it.was_lost && it.account == account).map(|it| it.owner)
+    }
+
     /// Orders that no leader may accept.
     pub(super) fn unacceptable(&mut self) -> (ShardId, Checked) {
-        let Wallet { account: payer, owner, next_nonce } =
+        let Wallet { account: payer, owner, next_nonce, .. } =
             self.wallets[self.dice.index(self.wallets.len())];
         let (id, payee) = (OrderId { payer, nonce: next_nonce }, self.any_account());
         let flaw = self.dice.pick(&Flaw::ALL);
@@ -183,7 +212,7 @@ impl Wallets {
     }
 
     fn take_nonce(&mut self, wallet: usize) -> (OrderId, PublicKey) {
-        let Wallet { account, owner, next_nonce } = &mut self.wallets[wallet];
+        let Wallet { account, owner, next_nonce, .. } = &mut self.wallets[wallet];
         let nonce = std::mem::replace(next_nonce, next_nonce.next());
         (OrderId { payer: *account, nonce }, *owner)
     }

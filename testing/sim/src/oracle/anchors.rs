@@ -30,6 +30,8 @@ pub(super) struct Anchors {
     cuts: BTreeMap<MainHeight, Vec<Height>>,
     /// The salted batches of each block. No feed shows them.
     salted: BTreeMap<(ShardId, Height), Vec<SaltedBatch>>,
+    /// The lowest block that was proved with an order for each nonce.
+    pub(super) first_blocks: BTreeMap<OrderId, Height>,
 }
 
 impl Anchors {
@@ -46,6 +48,7 @@ impl Anchors {
             main_blocks: BTreeMap::new(),
             cuts: BTreeMap::new(),
             salted: BTreeMap::new(),
+            first_blocks: BTreeMap::new(),
             genesis,
         }
     }
@@ -66,6 +69,10 @@ impl Anchors {
         self.headers.get(&(shard, height)).map(|(header, _)| header)
     }
 
+    pub(super) fn anchored_in(&self, shard: ShardId, height: Height) -> Option<MainHeight> {
+        self.headers.get(&(shard, height)).map(|&(_, main_height)| main_height)
+    }
+
     pub(super) fn is_valid(&self, anchor: &Anchor) -> bool {
         self.valid.contains(&anchor.hash()) || anchor.check(&self.genesis).is_ok()
     }
@@ -83,6 +90,10 @@ impl Anchors {
     pub(super) fn proved(&mut self, Proof { header, segments, .. }: &Proof) {
         let salted = self.salted.entry((header.shard(), header.height())).or_default();
         for input in segments.iter().flat_map(|it| &it.pieces).flat_map(|it| &it.inputs) {
+            for order in input.orders().into_iter().flat_map(|signed| &signed.body.0) {
+                let first = self.first_blocks.entry(order.id()).or_insert(header.height());
+                *first = header.height().min(*first);
+            }
             if let Input::Orders(signed) = input
                 && signed.body.is_salted()
                 && let [order, Order::Pay(salt)] = signed.body.0[..]

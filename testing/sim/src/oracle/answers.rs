@@ -149,6 +149,7 @@ impl Judge<'_> {
                 | Query::InFlightAt { height, .. }
                 | Query::Included { height, .. }
                 | Query::Salted { height, .. }
+                | Query::Events(Place { height, .. })
                 | Query::RecordEvidence(Place { height, .. })
                 | Query::BalanceInclusion { height, .. } => height > self.question.final_height,
                 _ => false,
@@ -158,7 +159,11 @@ impl Judge<'_> {
             }
             (
                 Refusal::NoSuchRecord,
-                &Request::Query(Query::Included { height, .. } | Query::Salted { height, .. }),
+                &Request::Query(
+                    Query::Included { height, .. }
+                    | Query::Salted { height, .. }
+                    | Query::Events(Place { height, .. }),
+                ),
             ) => height == Height(0),
             _ => true,
         })
@@ -290,6 +295,7 @@ impl Judge<'_> {
             (Query::Statement { selection, .. }, _) if *selection != Default::default() => {
                 holds(true)
             }
+            (&Query::Events(from), Reply::Events(sections)) => self.sections(from, sections),
             (Query::FirstSince(_), _) => holds(true),
             (&Query::Statement { account, from, limit, .. }, Reply::Statement(page)) => {
                 self.statement((account, from, limit), page)

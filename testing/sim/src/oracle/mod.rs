@@ -24,6 +24,7 @@ mod answers;
 mod bulk;
 mod burns;
 mod catalog;
+mod events;
 mod logs;
 mod model;
 mod moves;
@@ -35,8 +36,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kedge_committee::Entry;
 use kedge_ledger::{
-    Account, AccountId, Amendment, Clause, Edition, Height, Input, MainHeight, NodeId, Roster,
-    ShardId, testing::Fixture,
+    Account, AccountId, Amendment, Clause, Edition, Height, Input, MainHeight, NodeId, OrderId,
+    Roster, ShardId, testing::Fixture,
 };
 use kedge_proof::Cost;
 use kedge_service::{
@@ -144,6 +145,11 @@ impl Oracle {
     /// The last block of `shard` for which an anchor exists, whether or not anybody has been told.
     pub(super) fn anchored_height(&self, shard: ShardId) -> Height {
         self.anchors.height(shard)
+    }
+
+    /// The block that took a nonce, once it is proved.
+    pub(super) fn block_of(&self, id: OrderId) -> Option<Height> {
+        self.anchors.first_blocks.get(&id).copied()
     }
 
     /// The highest anchored height that any node has reported.

@@ -60,8 +60,11 @@ impl Wishes {
         }
     }
 
-    /// The operator has signed for a currency, and so for its issuer's account.
-    pub(super) fn issued(&mut self, Issue { currency, issuer: opening, .. }: Issue) {
+    /// The operator has signed for a currency, and so for its issuer's account or the end of its reservation.
+    pub(super) fn issued(&mut self, issue @ Issue { currency, issuer: opening, .. }: Issue) {
+        if self.appointments.contains(&issue.reservation()) {
+            return self.appointments.push(Appointment::Dismiss(opening.account));
+        }
         let (name, rights) = Default::default();
         self.appointments.push(Appointment::Open { opening, currency, name, rights });
     }

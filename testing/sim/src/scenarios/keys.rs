@@ -1,7 +1,7 @@
 //! Ways to pay a key twice that the tellers' storms seldom reach. Account 0 pays, and is its own lane.
 
 use kedge_ledger::{
-    Input, NodeId, Nonce, OrderId, Unused, check_inputs,
+    Input, MAJORITY, NodeId, Nonce, OrderId, Unused, check_inputs,
     testing::{account, key, leg, request},
 };
 use kedge_service::{BatchAnswer, Fate, KeyLookup, KeyStatus, Refusal, Reply, Request};
@@ -73,5 +73,30 @@ fn a_lookup_is_worthless_once_its_bucket_has_been_away() -> Check {
     }
     assert_eq!(run.fate_of(leader, batch)?, Fate::Unused(Unused::Moved));
     run.run_for(seconds(2))?;
+    run.finish()
+}
+
+#[test]
+fn a_retention_that_is_shorter_than_the_window_costs_no_member_a_key() -> Check {
+    let mut plan = Plan { keepers: MAJORITY, ..Plan::quiet(1) };
+    plan.settings.block.key_window_hours = 1;
+    plan.settings.disk.retention_blocks = 3;
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    let mut run = Run::started(plan)?;
+    let leader = run.leader(committee(0))?;
+    let batch = run.sign_rent(leader)?;
+    let Fate::Used { row, .. } = run.fate_of(leader, batch)? else { panic!("it is not paid") };
+    for _ in 0..20 {
+        run.pay(1, 2)?;
+        run.run_for(millis(500))?;
+    }
+    run.run_for(seconds(5))?;
+
+    for member in committee(0).members() {
+        match run.call(member, lookup())? {
+            Some(Ok(Reply::Keys(report))) => assert_eq!(report.keys, [KeyStatus::Used(row)]),
+            other => panic!("{member} meets a lookup with {other:?}"),
+        }
+    }
     run.finish()
 }

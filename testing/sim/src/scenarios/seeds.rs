@@ -20,6 +20,7 @@ fn every_promise_holds_in_a_few_dozen_storms() {
         hostile: false,
         harsh: false,
         regions: false,
+        mixed: false,
         threads: None,
     };
     let report = run(&options, &ProgressBar::hidden());
@@ -103,6 +104,7 @@ fn every_promise_holds_in_a_dozen_harsh_storms() {
         hostile: false,
         harsh: true,
         regions: false,
+        mixed: false,
         threads: None,
     };
     let report = run(&options, &ProgressBar::hidden());
@@ -136,6 +138,7 @@ fn no_hostile_request_breaks_anything_in_a_few_dozen_scripts() {
         hostile: true,
         harsh: false,
         regions: false,
+        mixed: false,
         threads: None,
     };
     let report = run(&options, &ProgressBar::hidden());

@@ -3,7 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use kedge_ledger::{AccountId, Amount, Currency, Height, Key, Reference, ScopedKey, Timestamp};
+use kedge_ledger::{
+    AccountId, Amount, Currency, Height, Key, Reference, ScopedKey, Timestamp, testing::account,
+};
 use kedge_teller::{Answer, Call, Failure, LegStatus, Payment, Payout, Task, Transfer, WaitFor};
 
 use super::payers;
@@ -53,6 +55,8 @@ enum Wish {
     /// A cancellation that waits for whatever outcome the key has to be settled.
     Settle,
     Read,
+    /// A payment that can leave no record, and must be refused in this way.
+    Void(Failure),
 }
 
 /// All that callers have done with one key, and been told of it.
@@ -127,11 +131,28 @@ impl Callers {
         self.stories.keys().map(|&id| Attempt::new(id, Wish::Settle)).collect()
     }
 
+    /// Payments from an account that is somebody else's, and from one that does not exist.
+    pub(super) fn void_attempts(&mut self, world: &World) -> [Attempt; 2] {
+        let (foreign, missing) = (account(0), account(1 << 38));
+        [(foreign, Failure::NotOwner(foreign)), (missing, Failure::NoSuchAccount(missing))].map(
+            |(scope, failure)| {
+                let id = ScopedKey { scope, key: Key::of(b"void") };
+                let to = payers().next().expect("there are payers");
+                let legs = vec![Payout { to, amount: Amount(1), reference: reference_of(id) }];
+                let contents = vec![Payment { legs, deadline: None, ..self.content(world, id) }];
+                self.stories.insert(id, Story { contents, ..Story::default() });
+                self.unfinished += 1;
+                Attempt::new(id, Wish::Void(failure))
+            },
+        )
+    }
+
     pub(super) fn call(&mut self, attempt: &mut Attempt) -> Call {
         let story = &self.stories[&attempt.id];
         attempt.was_told = !story.outcomes.is_empty();
         let task = match attempt.wish {
             Wish::Pay(content) => Task::pay(story.contents[content].clone()).expect("it is valid"),
+            Wish::Void(_) => Task::pay(story.contents[0].clone()).expect("it is valid"),
             Wish::Cancel | Wish::Settle => Task::cancel(attempt.id),
             Wish::Read => Task::read_key(attempt.id, self.dice.percent(50)),
         };
@@ -171,6 +192,7 @@ impl Callers {
                 require!(!attempt.was_told, "P7", "{attempt:?} is not found, after {story:?}");
             }
             (Answer::Failed(Failure::NoSuchPayee(_)), Wish::Pay(_)) => {}
+            (Answer::Failed(failure), Wish::Void(due)) if failure == due => {}
             (answer, _) if is_definite => broken!("keys", "{attempt:?} gets {answer:?}"),
             _ => {}
         }

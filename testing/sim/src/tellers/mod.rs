@@ -8,8 +8,8 @@ mod tills;
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use kedge_ledger::{
-    AccountId, Appointment, Appointments, BUCKETS, Currency, Input, NodeId, Opening, Openings,
-    Rights, Seat, SecretKey, check_inputs, testing::account,
+    AccountId, Appointment, BUCKETS, Currency, Input, NodeId, Opening, Openings, Rights, Seat,
+    SecretKey, check_inputs, testing::account,
 };
 use kedge_service::{Reply, Request, RequestId};
 use kedge_teller::{
@@ -124,6 +124,13 @@ impl Tellers {
     pub(super) fn settle_every_key(&mut self, now: Time) {
         for attempt in self.callers.last_attempts() {
             self.agenda.add(now, Due::Call(Wish::Attempt(attempt)));
+        }
+    }
+
+    /// Has callers send what is void. A teller that sent it again and again would never answer them.
+    pub(super) fn send_voids(&mut self, world: &World) {
+        for attempt in self.callers.void_attempts(world) {
+            self.agenda.add(world.now, Due::Call(Wish::Attempt(attempt)));
         }
     }
 
@@ -324,12 +331,7 @@ impl Run {
         let customers = market::accounts().map(|(id, currency)| (id, currency, Rights::default()));
         for (id, currency, rights) in lanes.chain(customers) {
             let opening = Opening { account: id, owner: custodian_key().public() };
-            let all =
-                Appointments(vec![Appointment::Open { opening, currency, name: None, rights }]);
-            let fixture = &self.world.fixture;
-            let input = Input::Appointments(fixture.sign(all, &fixture.keys.operator()));
-            let checked = check_inputs(&fixture.genesis, [input]).remove(0);
-            self.clients.submit(self.world.now, (self.clients.home_of(id.bucket()).shard, checked));
+            self.appoint(Appointment::Open { opening, currency, name: None, rights });
         }
         self.calm()?;
         let funded = market::accounts().filter(|it| it.1 == Currency::FIRST).map(|it| it.0);
@@ -340,8 +342,7 @@ impl Run {
             count_events(&mut self.world, &teller);
         }
         self.tellers.apply_load(&self.world, Vec::new(), self.world.now + length);
-        self.nemesis.begin(self.world.now);
-        self.run_loaded(length)?;
+        self.storm(length)?;
         self.calm()?;
         // An outcome that is heard only now can lead to further deals.
         while self.tellers.market.settle_every_deal(self.world.now) {

@@ -3,7 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_host::Lane;
-use kedge_ledger::NodeId;
+use kedge_ledger::{NodeId, OrderId, ShardId};
+use kedge_service::Counter;
 use kedge_store::objects::{MemoryObjects, Weather};
 
 use super::{Committee, World};
@@ -67,6 +68,15 @@ impl Store {
 }
 
 impl World {
+    /// Whether some member of `shard` has left the block that took a nonce to the store.
+    pub(crate) fn has_evicted(&self, shard: ShardId, id: OrderId) -> bool {
+        let Some(height) = self.oracle.block_of(id) else { return false };
+        let members = Committee::Shard(shard).members().into_iter();
+        let mut running = members.filter_map(|member| self.status(member));
+        self.store.is_some()
+            && running.any(|it| it.counters.get(Counter::BlocksEvicted) >= height.0)
+    }
+
     /// How long a job that has just run waited for the store, which had had so many `calls` before.
     pub(super) fn wait_for_store(
         &self,

@@ -153,9 +153,11 @@ impl Market {
     ) {
         let id = ScopedKey { scope, key: Key::of(format!("deal {}", self.deals.len()).as_bytes()) };
         let contents = [0, 1].map(|more| make(id, more).expect("it is valid"));
-        let (told, changed, reused, has_sequel, is_settled) = Default::default();
-        self.deals
-            .insert(id, Deal { subject, contents, told, changed, reused, has_sequel, is_settled });
+        let (told, changed, reused, has_sequel, is_settled, was_told) = Default::default();
+        self.deals.insert(
+            id,
+            Deal { subject, contents, told, changed, reused, has_sequel, is_settled, was_told },
+        );
 
         let (first, misuse) = (Errand::Write(id, 0), Errand::Write(id, 1));
         self.due.push((world.now, first));

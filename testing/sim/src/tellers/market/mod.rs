@@ -55,6 +55,8 @@ struct Deal {
     reused: Vec<usize>,
     has_sequel: bool,
     is_settled: bool,
+    /// Whether a backend had been told its outcome before it was settled. Nothing may refuse it then.
+    was_told: bool,
 }
 
 pub(super) struct Market {
@@ -83,6 +85,7 @@ impl Market {
     pub(super) fn settle_every_deal(&mut self, now: Time) -> bool {
         for (&id, deal) in &mut self.deals {
             if !std::mem::replace(&mut deal.is_settled, true) {
+                deal.was_told = !deal.told.is_empty() || !deal.changed.is_empty();
                 self.due.extend([0, 1].map(|content| (now, Errand::Settle(id, content))));
             }
         }
@@ -141,6 +144,9 @@ impl Market {
             (Answer::Hold(report), Errand::ReadHold(id), _) => self.holds.push((id, *report)),
             (Answer::Holds(_), Errand::ReleaseDue(_), _) => {}
             (Answer::Failed(Failure::NotFound), Errand::Read(_), _) => {}
+            (Answer::Failed(failure), _, Some(deal)) if is_definite && deal.was_told => {
+                broken!("keys", "{errand:?} is refused with {failure:?}, after {deal:?}")
+            }
             (Answer::Failed(failure), ..) if is_fair(failure) => self.refusals.push(failure),
             (answer, ..) if is_definite => broken!("keys", "{errand:?} gets {answer:?}"),
             _ => {}

@@ -1,0 +1,100 @@
+//! Holds the sections that the stream of events is made of against the feed.
+
+use kedge_ledger::{AccountId, Delivery, Outcome, Place, Receipt, Record, ScopedKey};
+use kedge_service::{Entry, Fact, Section, Sections};
+
+use super::{answers::Judge, model::Instant};
+
+impl Judge<'_> {
+    /// The sections follow each other, starting at `from`.
+    pub(super) fn sections(&self, from: Place, Sections(all): &Sections) -> Option<Instant> {
+        let follow = |at, it: &Section| (it.start == at && self.is_whole(it)).then_some(it.next);
+        let end = all.iter().try_fold(from, follow)?;
+        (end > from).then(|| self.shard.instant_of(end))
+    }
+
+    /// Its block is final, and each of its records has the entry that it should, if any.
+    fn is_whole(&self, section: &Section) -> bool {
+        let mut entries = section.entries.iter().peekable();
+        let mut span = self.shard.instant_of(section.start)..self.shard.instant_of(section.next);
+        let are_true = span.all(|at| {
+            let truth = self.shard.feed[at];
+            truth.place.height == section.start.height
+                && match entries.next_if(|it| it.index == truth.place.index) {
+                    Some(Entry { time, fact, cause, .. }) => {
+                        (*time, cause.as_ref().map(|it| it.key)) == (truth.time, self.cause(at))
+                            && self.tells(fact, at)
+                    }
+                    None => self.may_be_silent(at),
+                }
+        });
+        are_true
+            && entries.next().is_none()
+            && self.anchors.anchored_in(self.shard.id, section.start.height)
+                == Some(section.anchored)
+    }
+
+    /// The key of the request that left the record at this position of the feed.
+    fn cause(&self, at: usize) -> Option<ScopedKey> {
+        let mut later = self.shard.feed[at..].iter().enumerate();
+        let (distance, end) = later.find_map(|(it, next)| Some((it, next.record.requested()?)))?;
+        let own = if let Outcome::Done { records } = end.outcome { records } else { 0 };
+        (distance <= own.into()).then_some(end.id)
+    }
+
+    fn is_hold(&self, id: AccountId, instant: Instant) -> bool {
+        self.shard.account_at(id, instant).is_some_and(|it| it.terms.role.is_hold())
+    }
+
+    fn tells(&self, fact: &Fact, at: usize) -> bool {
+        let record = self.shard.feed[at].record;
+        match (fact, record) {
+            (&(Fact::Paid(told) | Fact::Lent(told)), Record::Paid(it)) => {
+                told == it && !self.is_hold(it.payer, at) && !self.is_hold(it.payee, at + 1)
+            }
+            (&Fact::Released(told), Record::Paid(it)) => told == it && self.is_hold(it.payer, at),
+            (Fact::Held(held), Record::Paid(it)) => {
+                let nonce = self.shard.account_at(it.payee, at + 1).map(|hold| hold.nonce);
+                (held.leg.payer, held.leg.amount) == (it.payer, it.amount)
+                    && (held.hold.payer, Some(held.hold.nonce)) == (it.payee, nonce)
+                    && self.is_hold(it.payee, at + 1)
+            }
+            (&Fact::Sent(told), Record::Sent(it, _))
+            | (
+                &Fact::Credited(told),
+                Record::Received(Receipt::Credit(it), _, Delivery::Credited),
+            ) => told == it,
+            (&Fact::Returned(told), Record::Received(receipt, ..)) => {
+                told == *receipt.transfer() && record.change_to(told.payer) > 0
+            }
+            (&Fact::Declined(told, why), _) => record == Record::Declined(told, why),
+            (&Fact::Cancelled(id), _) => record == Record::Cancelled(id),
+            (&Fact::RequestDeclined(scope, _, told), Record::Requested(it)) => {
+                scope == it.id.scope
+                    && matches!(it.outcome, Outcome::Declined { why, .. } if why == told)
+            }
+            (&Fact::KeyCancelled(scope), Record::Requested(it)) => {
+                (scope, Outcome::Done { records: 0 }) == (it.id.scope, it.outcome)
+            }
+            (&Fact::Opened(told, currency), Record::Opened(it) | Record::OpenedIn(it, _)) => {
+                (told, currency) == (it, record.currency())
+            }
+            (&Fact::Changed(id, _), _) => record == Record::Changed(id),
+            (&Fact::Issued(id, currency), _) => record == Record::Issued(id, currency),
+            _ => false,
+        }
+    }
+
+    /// A feed does not tell an owner's cancellation from a batch that takes its lane's nonce.
+    fn may_be_silent(&self, at: usize) -> bool {
+        match self.shard.feed[at].record {
+            Record::Cancelled(_)
+            | Record::HandedOver(..)
+            | Record::Adopted(..)
+            | Record::Received(_, _, Delivery::Returned(_) | Delivery::Forwarded(_)) => true,
+            Record::Requested(it) => matches!(it.outcome, Outcome::Done { .. }),
+            Record::Opened(it) | Record::OpenedIn(it, _) => self.is_hold(it.account, at + 2),
+            _ => false,
+        }
+    }
+}
