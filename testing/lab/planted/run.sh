@@ -10,6 +10,8 @@
 #     COMMIT   what to plant them in; HEAD by default
 #     STEPS    which of "sim tests chaos" to run
 #     SEEDS    the simulator's seeds
+#     CRATES   build and run only the unit tests of these, such as "sim shard". It implies STEPS=tests
+#     TESTS    run only the tests that have one of these words in their names
 #     THREADS  how many seeds or tests to run at once
 #     SCRATCH  a folder in which to keep the copy, its build and the logs; without it, none is kept
 set -euo pipefail
@@ -31,6 +33,12 @@ export CARGO_TARGET_DIR=$SCRATCH/target CARGO_PROFILE_DEV_DEBUG=false
 lab=$CARGO_TARGET_DIR/debug/kedge-lab
 targets=(--package=kedge-{cli,committee,host,lab,ledger,proof,shard,sim,store,teller})
 targets+=(--lib --test={committee,ledger,checks,model,requests})
+build=(cargo build "${targets[@]}" --bins)
+if [ -n "${CRATES:-}" ]; then
+    STEPS=tests targets=(--lib)
+    for crate in $CRATES; do targets+=(--package="kedge-$crate"); done
+    build=(cargo test --no-run "${targets[@]}")
+fi
 
 # Each step prints what it found. A line that starts with "caught" is a test's own verdict, and a
 # step that breaks down in any other way catches nothing.
@@ -41,8 +49,8 @@ sim() {
 }
 
 tests() {
-    cargo test --no-fail-fast "${targets[@]}" -- --test-threads "$THREADS" >"$log" 2>&1 &&
-        echo "all pass" && return
+    cargo test --no-fail-fast "${targets[@]}" -- --test-threads "$THREADS" ${TESTS:-} \
+        >"$log" 2>&1 && echo "all pass" && return
     sed -n 's/^test \(.*\) \.\.\. FAILED$/caught by \1/p' "$log" | sort | grep . || tail -n 3 "$log"
 }
 
@@ -69,7 +77,7 @@ try() {
         problem "the patch no longer applies, so nothing was tested. $mend"
         return
     fi
-    if ! cargo build "${targets[@]}" --bins 2>"$SCRATCH/logs/$bug.build"; then
+    if ! "${build[@]}" 2>"$SCRATCH/logs/$bug.build"; then
         tail -n 30 "$SCRATCH/logs/$bug.build"
         problem "it does not build, so nothing was tested. $mend"
         return
