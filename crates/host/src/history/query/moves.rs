@@ -31,8 +31,12 @@ impl Past<'_> {
         if let Some(height) = height {
             self.shifts(None, self.sealed(height)?)?.iter().rev().for_each(|it| map.undo(&it.1));
         }
-        let populations = BucketId::first(BUCKETS).map(|id| self.view.snapshot.population(id));
-        Ok(Reply::Map { map, populations: populations.collect() })
+        let sealed = BucketId::first(BUCKETS).map(|id| self.view.snapshot.population(id));
+        let mut populations = Vec::from_iter(sealed);
+        for (bucket, residents) in &self.view.adopted {
+            populations[bucket.index()] = residents.count();
+        }
+        Ok(Reply::Map { map, populations })
     }
 
     pub(super) fn stay(&self, bucket: BucketId, epoch: Epoch) -> Result<Stay> {
