@@ -86,6 +86,7 @@ impl Outbound {
             traffic,
             watches_colleague,
             caller,
+            suspect: None,
             queue,
             ends: ends.clone(),
             complaint: None,
@@ -203,6 +204,9 @@ struct Link {
     watches_colleague: bool,
     /// Changes whenever the peer dials us, which shows that it is worth dialling.
     caller: watch::Receiver<Option<Instance>>,
+    /// The last process that was left because another called in its name. If it is reached again, that
+    /// caller was a twin or a thief, whose calls must not keep cutting the link.
+    suspect: Option<Instance>,
     queue: Queue,
     ends: Ends,
     /// The last failure that was logged. It is not logged again.
@@ -271,7 +275,10 @@ impl Link {
             Err(error) = hang_up(reader) => Err(error),
             error = endpoint.fence.cuts(self.peer, hello.generation) => Err(error),
             error = endpoint.revocation(self.peer, certified) => Err(error),
-            () = restart(&mut self.caller, hello.instance) => Err(LinkError::Restarted),
+            () = restart(&mut self.caller, hello.instance), if self.suspect != Some(hello.instance) => {
+                self.suspect = Some(hello.instance);
+                Err(LinkError::Restarted)
+            }
             result = write => result,
         }
     }
