@@ -11,3 +11,6 @@ After [230](230-a-refusal-is-an-answer.md), the tests of the command ran whole t
 | None | CI's four sweeps have 128 threads. At a niceness of 10 they weigh as much as 14 ordinary threads, beside the tests' provers at 5. | They run at 19. |
 
 The review's other failure is in [231](231-no-leader-behind-forged-links.md).
+
+**Not mended.** `payments_go_on_and_no_old_answer_changes_while_s3…` once waited 120 s in vain for the first index file to be evicted, at a load of 300. The blocks had gone, but merges were 100 heights behind.
+The shortest span is always merged first, so while merges lag, no file becomes full, and only full ones leave.
