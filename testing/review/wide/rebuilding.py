@@ -73,7 +73,10 @@ class Rebuild:
     def lose_machines(self) -> list[str]:
         for node in self.members:
             self.ledger.send(node, signal.SIGKILL if self.are_killed else signal.SIGSTOP)
-        return list(map(self.ledger.retire, self.members))
+        olds, logs = list(map(self.ledger.retire, self.members)), self.ledger.folder / "logs"
+        for node, old in zip(self.members, olds, strict=True):
+            (logs / f"{node}.log").rename(logs / f"{old}.log")
+        return olds
 
     def rebuild(self) -> None:
         ledger = self.ledger

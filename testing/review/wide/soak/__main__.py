@@ -89,9 +89,16 @@ class Soak:
         print(time.strftime("%T"), name, flush=True)
         before, began = leads(), time.monotonic() - BEFORE_S
         pause = getattr(self.episodes, name)()
+        undone = time.monotonic()
         self.ledger.wait()
+        healed_s = time.monotonic() - undone
         elections = max((it - old).total() for it, old in zip(leads(), before, strict=True))
-        span = {"began": began, "ended": time.monotonic() + AFTER_S, "pause": pause}
+        span = {
+            "began": began,
+            "ended": time.monotonic() + AFTER_S,
+            "pause": pause,
+            "healed_s": healed_s,
+        }
         return {"name": name, "elections": elections, "load": os.getloadavg()[0], **span}
 
     def watch(self) -> None:

@@ -77,7 +77,7 @@ def print_figures(case: Case) -> None:
     print("\nEach time that an episode was run, with the load average:")
     for name in dict.fromkeys(it["name"] for it in case.calls["story"]):
         print(name)
-        for figure in ("longest_ms", "pause_ms", "elections", "load"):
+        for figure in ("longest_ms", "pause_ms", "elections", "healed_s", "load"):
             values = (it[figure] for it in case.calls["story"] if it["name"] == name)
             print(f"  {figure:26}", *(f"{it:7.0f}" for it in values))
     print("\nEach lap. Waits are of its calm parts. Sizes are the largest median, in MB:")
