@@ -113,6 +113,10 @@ def check_plain_feeds(case: Market) -> None:
     for feed in case.calls["feed"]:
         records = (it.record for it in case.whole.feeds[feed["shard"]])
         due = [it for it in records if "currency" not in it and it["kind"] not in NEW_KINDS]
+        # A cancellation names no currency, and has that of its account.
+        due = [
+            it for it in due if it["kind"] != "cancelled" or not case.whole.currencies[it["payer"]]
+        ]
         unequal = [it for it in zip(feed["records"], due, strict=False) if it[0] != it[1]]
         case.need("D118", not unequal, "a plain feed is not the first currency's", unequal[:1])
     for entry in case.calls["plain balances"]:
