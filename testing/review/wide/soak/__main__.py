@@ -16,11 +16,11 @@ from ...api import Record, load
 from ...keeper import enter_namespace, keep
 from ...keyed import falsify
 from ...keyed.tellers import Json, Tellers
-from ...ledger import counters
+from ...ledger import counters, statuses
 from ...promises.verdict import print_breaches, print_promises
 from ..ledger import WideLedger
 from . import judge
-from .episodes import LAP, OTHERS, Episodes
+from .episodes import FAULT_S, LAP, OTHERS, Episodes
 from .load import SHARDS, Load
 
 #: An episode answers for the payments that are due this long before it, and after it has healed.
@@ -57,6 +57,8 @@ class Soak:
         threading.Thread(target=self.watch, daemon=True).start()
         for _ in range(self.flags.laps):
             self.lap()
+        self.ledger.wait()
+        self.record.write("ended")
 
     def lap(self) -> None:
         names = self.flags.episodes or LAP.split()
@@ -66,14 +68,15 @@ class Soak:
         for turn, name in enumerate(names):
             due = paying.began + 20 + turn * (paying.end - paying.began - 30) / len(names)
             time.sleep(max(0, max(due, rested) - time.monotonic()))
+            if time.monotonic() + FAULT_S + AFTER_S > paying.end:
+                print(self.record.write("skipped", name=name))
+                continue
             stories.append(self.tell(name))
             calm.append((rested, stories[-1]["began"]))
             rested = stories[-1]["ended"]
-        if rested > paying.end:
-            raise RuntimeError("the load ended before the episodes did")
         books = paying.finish()
         for it in stories:
-            span = it["began"], it["ended"]
+            span = it["began"], min(it["ended"], paying.end)
             pause_ms = paying.pause_ms(*(it.pop("pause") or span))
             self.record.write("story", **it, **paying.waits(span), pause_ms=pause_ms)
         waits = paying.waits(*calm, (rested, paying.end))
@@ -90,7 +93,7 @@ class Soak:
         before, began = leads(), time.monotonic() - BEFORE_S
         pause = getattr(self.episodes, name)()
         undone = time.monotonic()
-        self.ledger.wait()
+        self.episodes.heal()
         healed_s = time.monotonic() - undone
         elections = max((it - old).total() for it, old in zip(leads(), before, strict=True))
         span = {
@@ -104,7 +107,13 @@ class Soak:
     def watch(self) -> None:
         while True:
             sizes: dict[str, Json] = {"memory": {}, "disk": {}, "index": {}, "budget": {}}
+            sick = []
             for committee in self.ledger.status().values():
+                sick += [
+                    it["node"]
+                    for it in statuses(committee).values()
+                    if it["readiness"] != "healthy"
+                ]
                 for node, it in counters(committee).items():
                     sizes["budget"] |= {node: size} if (size := it["process_budget_bytes"]) else {}
             for name, pid in (self.ledger.pids | self.tellers.processes.pids).items():
@@ -116,7 +125,7 @@ class Soak:
                     with suppress(OSError):
                         files = self.ledger.data(node).glob(pattern)
                         sizes[kind][node] = sum(it.stat().st_blocks * 512 for it in files)
-            self.record.write("sample", **sizes)
+            self.record.write("sample", sick=sick, **sizes)
             time.sleep(10)
 
 
@@ -129,7 +138,8 @@ def pronounce(flags: argparse.Namespace) -> int:
     # A lie shows nothing about a promise that is broken without it.
     lies = {lie: it for lie, it in judge.LIES.items() if it not in case.broken}
     are_caught = falsify.all_are_caught(lines, falsify.Copy, judge.judge, lies, may_be_short=True)
-    return 1 if case.broken else 0 if are_caught and len(case.calls["lap"]) == flags.laps else 2
+    is_whole = case.calls["ended"] and not case.calls["skipped"]
+    return 1 if case.broken else 0 if are_caught and is_whole else 2
 
 
 def main() -> int:

@@ -1,17 +1,19 @@
 """One fault each. Only seats 0 and 2 and one teller are killed, so the others can show a leak."""
 
+import itertools
 import shutil
 import signal
 import subprocess
 import time
 
 from ...api import Record, until
-from ...ledger import Ledger, counters
+from ...ledger import Ledger, counters, statuses
 from .. import s3
 from ..ledger import WideLedger
 
 FAULT_S = 20
-LAP = """leader_is_killed leader_is_paused leader_is_cut_off disk_is_emptied teller_is_killed
+EMPTIED = "shard-1-2"
+LAP = """leader_is_killed leader_is_paused leader_is_cut_off follower_is_killed teller_is_killed
     buckets_move store_fails region_dies leader_is_drained leader_is_slow two_regions_part
     region_is_lossy region_is_congested survivor_crashes"""
 OTHERS = ["calm", "fleet_rolls", "store_is_down_for_an_hour"]
@@ -20,6 +22,7 @@ OTHERS = ["calm", "fleet_rolls", "store_is_down_for_an_hour"]
 class Episodes:
     def __init__(self, ledger: WideLedger, tellers: Ledger, record: Record, rate: int) -> None:
         self.ledger, self.tellers, self.record, self.rate = ledger, tellers, record, rate
+        self.kills = itertools.count()
 
     def leader(self, shard: int) -> str:
         return str(until(lambda: self.ledger.status()[shard]["leader"], "a leader"))
@@ -67,10 +70,20 @@ class Episodes:
         self.record.expect(holds, "D61", "a drained member was given work", (leader, got))
         self.ledger.insist("drain", leader, "--undo")
 
-    def disk_is_emptied(self) -> None:
-        self.ledger.stop(node := "shard-1-2")
-        shutil.rmtree(self.ledger.data(node))
-        self.ledger.start(node)
+    def follower_is_killed(self) -> None:
+        """Twice it loses its disk too. It indexes the store for minutes, beside later faults."""
+        self.ledger.stop(EMPTIED)
+        if next(self.kills) < 2:
+            shutil.rmtree(self.ledger.data(EMPTIED))
+        self.ledger.start(EMPTIED)
+
+    def heal(self) -> None:
+        def votes() -> bool:
+            said = statuses(self.ledger.status()[1]).get(EMPTIED, {})
+            return str(said.get("readiness")).startswith(("filling", "healthy"))
+
+        self.ledger.wait(*(it for it in self.ledger.argv if it != EMPTIED))
+        until(votes, f"{EMPTIED} to catch up")
 
     def teller_is_killed(self) -> None:
         self.tellers.stop("teller-1")

@@ -19,7 +19,7 @@ LIMITS = [
     ("leader_is_killed", "longest_ms", 3500, "D83"),
     ("leader_is_paused", "longest_ms", 3500, "D83"),
     ("leader_is_cut_off", "longest_ms", 3500, "D83"),
-    ("disk_is_emptied", "longest_ms", 3500, "D83"),
+    ("follower_is_killed", "longest_ms", 3500, "D83"),
     ("leader_is_killed", "pause_ms", 600, "D83"),
     ("leader_is_paused", "pause_ms", 1000, "D83"),
     ("leader_is_cut_off", "pause_ms", 1000, "D83"),
@@ -27,7 +27,8 @@ LIMITS = [
     ("calm", "elections", 0, "D84"),
 ]
 #: How much more the last lap may have than the first of the second half, and still be level.
-LEVEL = {"memory": 1.1, "disk": 1.1, "waits": 1.25}
+LEVEL = {"memory": 1.1, "disk": 1.1, "disk without the index": 1.1, "waits": 1.25}
+KEY_WINDOW_S = 3600 * 17 / 16
 WAITS = ["keyed_p99_ms", "nonce_p99_ms", "ack_p99_ms"]
 
 
@@ -62,8 +63,22 @@ def usual(case: Case, lap: Json, kind: str) -> dict[str, float]:
     return {name: median(it[name] for it in samples if name in it) for name in names}
 
 
+def has_outlasted_keys(case: Case) -> bool:
+    """The index must keep every row of the key window, and so grows for that long."""
+    laps = case.calls["lap"]
+    return bool(laps and laps[len(laps) // 2]["began"] - laps[0]["began"] > KEY_WINDOW_S)
+
+
 def check_levels(case: Case, earlier: Json, last: Json) -> None:
+    for it in case.calls["sample"]:
+        it["disk without the index"] = {
+            node: it["disk"][node] - size
+            for node, size in it["index"].items()
+            if node in it["disk"]
+        }
     for kind, factor in LEVEL.items():
+        if kind == "disk" and not has_outlasted_keys(case):
+            continue
         before, after = (
             {it: lap[it] for it in WAITS} if kind == "waits" else usual(case, lap, kind)
             for lap in (earlier, last)
@@ -85,12 +100,17 @@ def print_figures(case: Case) -> None:
     print(f"  {'credited':26}", *(f"{it['outcomes'].get('credited', 0):7}" for it in laps))
     for figure in [*WAITS, "load"]:
         print(f"  {figure:26}", *(f"{it[figure]:7.0f}" for it in laps))
+    sick = [it["ended"] for it in case.calls["sample"] if it.get("sick")]
+    counts = (sum(lap["began"] < it < lap["ended"] for it in sick) for lap in laps)
+    print(f"  {'seconds with a sick node':26}", *(f"{10 * it:7}" for it in counts))
     for kind in ("memory", "disk", "index"):
         sizes = [usual(case, it, kind) for it in laps]
         for role in ("main", "shard", "teller"):
             own = [[it for name, it in each.items() if name.startswith(role)] for each in sizes]
             if all(map(any, own)):
                 print(f"  {f'{kind} of {role}':26}", *(f"{max(it) / 1e6:7.0f}" for it in own))
+    if not has_outlasted_keys(case):
+        print("The index's size is NOT judged. It grows for a key window, so that takes 14 laps.")
 
 
 Lie = Callable[[Copy], None]
