@@ -77,6 +77,11 @@ def check_rebuilds(case: Case) -> None:
             it["outcome"] != "answered" or it["reply"]["account"]["account"]["nonce"] > it["used"]
         )
         case.need("D7 D77", holds, "an old machine gave a stale read", it, it["ended"])
+    names: dict[str, str] = {}
+    for it in case.calls["opening"] + case.calls["sign up"]:
+        if it["code"] == 200:
+            holds = names.setdefault(it["reply"]["id"], it["body"]["name"]) == it["body"]["name"]
+            case.need("D127", holds, "two names got one number", it, it["ended"])
     last = max((it["ended"] for it in case.calls["rebuilt"]), default=0)
     for it in case.calls["transfer"]:
         reply = it["reply"] or {}
@@ -134,6 +139,11 @@ def an_old_machine_reads(forgery: Forgery) -> None:
     )
 
 
+def a_number_dealt_twice(forgery: Forgery) -> None:
+    replies = (it["reply"] for it in forgery.calls("opening") if it["code"] == 200)
+    next(replies)["id"] = next(replies)["id"]
+
+
 def a_final_payment_lost(forgery: Forgery) -> None:
     rebuilt = next(forgery.calls("rebuilt"))
     replies = (it["reply"] for it in forgery.calls("transfer") if it["ended"] > rebuilt["began"])
@@ -168,6 +178,7 @@ LIES: dict[Callable[[Forgery], None], str] = {
     an_old_machine_acknowledges: "D77",
     an_old_machine_anchors: "D121",
     an_old_machine_reads: "D7",
+    a_number_dealt_twice: "D127",
     a_final_payment_lost: "B61",
     finality_waits_for_the_store: "D122",
     a_false_signature: "B57",

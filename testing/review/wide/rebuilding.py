@@ -33,6 +33,7 @@ class Rebuild:
         self.storm, self.ledger, self.record = storm, storm.ledger, storm.record
         self.shard, self.are_killed = shard, are_killed
         self.members: list[str] = self.ledger.members(shard)
+        self.token = storm.tellers.issue("open,read")["token"]
 
     def run(self) -> None:
         storm, ledger = self.storm, self.ledger
@@ -56,19 +57,25 @@ class Rebuild:
             waiting = [threads.submit(ledger.cli, *it) for it in moves]
             time.sleep(0.7)
             waiting += [threads.submit(self.wait_through, it) for it in WAITERS]
-            time.sleep(1.5)
+            list(threads.map(self.open_account, range(100)))
+            time.sleep(1)
             olds = self.lose_machines()
             with ledger.unplugged(olds):
                 self.rebuild()
             self.record.write("rebuilt", began=began, spared=spared)
             self.start_new_machines()
             self.bring_back(olds, old_client)
+            list(threads.map(self.open_account, range(400)))
             for it in waiting:
                 it.result()
         ledger.scrap(olds)
         for old in olds:
             shutil.rmtree(ledger.retired[old][ledger.retired[old].index("--data") + 1])
         storm.callers.wary.clear()
+
+    def open_account(self, _: int) -> None:
+        body = {"name": random.randbytes(8).hex(), "wait_for": "acknowledged", "timeout_ms": 1000}
+        self.storm.tellers.call("opening", "POST", "/v1/accounts", body, token=self.token)
 
     def lose_machines(self) -> list[str]:
         for node in self.members:
