@@ -170,7 +170,7 @@ def pronounce(flags: argparse.Namespace) -> int:
         return 1
     if not case.calls["all events"]:
         return 2
-    caught = partial(falsify.all_are_caught, lines, may_be_short=flags.quick)
+    caught = partial(falsify.all_are_caught, lines, may_be_short=flags.quick or flags.stories)
     are_keyed_caught = caught(falsify.Forgery, judge, falsify.LIES)
     are_market_caught = caught(market_lies.Forgery, judge_market, market_lies.LIES)
     are_wide_caught = not flags.wide or caught(wide.Forgery, wide.judge, wide.LIES)

@@ -3,6 +3,7 @@
 import random
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from urllib.parse import urlencode
 
@@ -62,10 +63,14 @@ class Accountant:
                 ledger["supply"]
             )
 
+        def copy(shard: int, seat: int) -> list[Json]:
+            node = f"shard-{shard}-{seat}"
+            return list(until(partial(self.final_feed, shard, node), f"{node}'s feed"))
+
         until(is_at_rest, "all money to arrive and be final")
-        for shard in range(ledger["shards"]):
-            nodes = [f"shard-{shard}-{seat}" for seat in range(5)]
-            feeds = [until(partial(self.final_feed, shard, it), f"{it}'s feed") for it in nodes]
+        with ThreadPoolExecutor(5 * ledger["shards"]) as threads:
+            copies = [threads.map(partial(copy, it), range(5)) for it in range(ledger["shards"])]
+        for shard, feeds in enumerate(map(list, copies)):
             holds = all(it == feeds[0] for it in feeds)
             self.api.record.expect(holds, "D16 B18", "members' feeds differ", shard)
             self.api.record.write("feed", shard=shard, records=feeds[0])
