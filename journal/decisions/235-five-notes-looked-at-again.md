@@ -24,6 +24,10 @@ A new kind of record would change blocks that are already written. The gateway a
 
 The note was out of date. Tellers and imports name every account that they open, and an opening that meets a named account is answered `taken`. A test now says so.
 
+## A used key was refused for its payee
+
+A run of the keyed check broke B26 once in 10,781 times. A signer's lookup may be behind, which screening makes up for. But a refusal for a payee is never screened, so the teller now reads the key linearizably before it refuses.
+
 ## What no program can know
 
 - **`1,2,1250,4999`.** These are also the bytes of 1,250 for invoice 4999, as a spreadsheet saves it. Refusing one refuses the other.

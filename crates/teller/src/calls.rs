@@ -42,6 +42,8 @@ pub(crate) struct Item {
     /// The earlier home that is to be asked next.
     pub(crate) earlier: Option<Home>,
     pub(crate) has_checked_payees: bool,
+    /// The payee for whom it is refused, unless its key turns out to be used.
+    pub(crate) unpayable: Option<AccountId>,
     /// How many of its legs are being asked about.
     pub(crate) asking: u8,
     pub(crate) retries: u8,
@@ -167,6 +169,7 @@ impl Calls {
             clearance: None,
             earlier: None,
             has_checked_payees: false,
+            unpayable: None,
             asking: 0,
             retries: 0,
             in_doubt: 0,

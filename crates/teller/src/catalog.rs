@@ -18,6 +18,9 @@ impl Teller {
     /// leg would come back, and no shard checks a hold's payee, so those are looked for first.
     pub(crate) fn check_payees(&mut self, id: ItemId) {
         let Some(item) = self.calls.get(id) else { return };
+        if let Some(payee) = item.unpayable {
+            return self.calls.fail(id, Failure::NoSuchPayee(payee));
+        }
         let (Some(request), Some(clearance)) = (item.work.request(), item.clearance) else {
             return;
         };
@@ -61,9 +64,14 @@ impl Teller {
     pub(crate) fn handle_payee(&mut self, entry: Entry, found: Result<Option<Account>, Home>) {
         let Some(found) = self.agreed(Topic::Payees, entry, (found, found), |_| ()) else { return };
         let Some(item) = self.calls.get(entry.item) else { return };
+        if item.unpayable.is_some() {
+            return;
+        }
         let (payee, currency) = item.payee(entry.leg).expect("it was asked about");
         if !found.is_some_and(|it| it.takes(currency)) {
-            return self.calls.fail(entry.item, Failure::NoSuchPayee(payee));
+            // The members that called the key unused may have been behind.
+            item.unpayable = Some(payee);
+            return self.enqueue(Topic::KeyRead, entry.item.into());
         }
         item.asking -= 1;
         if item.asking == 0 {

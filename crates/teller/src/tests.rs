@@ -221,6 +221,31 @@ fn one_member_that_invents_an_outcome_or_a_height_is_not_believed() {
 }
 
 #[test]
+fn a_used_key_is_not_refused_for_its_payee_on_the_word_of_members_that_are_behind() {
+    let (amount, reference) = (Amount(5), Reference::default());
+    let legs = [1, 3].map(|to| Payout { to: account(to), amount, reference });
+    let (from, key, (currency, deadline, metadata)) =
+        (account(2), Key([1; 16]), Default::default());
+    let task = Task::pay(Payment { from, key, currency, legs, deadline, metadata }).unwrap();
+    let other = KeyStatus::Used(row_of(pay(2, 1, 4, 5).0.request().unwrap()));
+    for (status, failure) in
+        [(other, Failure::KeyReused), (UNUSED, Failure::NoSuchPayee(account(1)))]
+    {
+        let mut rig = Rig::new();
+        let call = rig.call([task.clone()], WaitFor::Settled);
+        let read = |node, request: &Request| match request {
+            Request::Keys(lookup) if lookup.fresh => member(node, request, 5, status),
+            Request::Bulk(Bulk::Accounts(all)) => {
+                Some(Ok(Reply::Bulk(BulkReply::Accounts(vec![Ok(None); all.len()]))))
+            }
+            _ => honest(node, request),
+        };
+        rig.run(100, read, execute);
+        assert_eq!((rig.outcome(call), rig.sent.len()), (Err(failure), 0));
+    }
+}
+
+#[test]
 fn nothing_is_signed_until_the_earlier_home_has_answered() {
     let task = pay(2, 1, 4, 5);
     let earlier = Some(Home { shard: shard(1), epoch: Epoch(0) });
