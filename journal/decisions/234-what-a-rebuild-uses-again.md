@@ -28,6 +28,11 @@ A refund compares the arrival with its leg. Within one shard it waits for the le
 The Python wallet dropped its salt once it was acknowledged, so a twin that got the lost nonce passed for its payment. It now keeps the salt.
 The Rust wallet was told `Unknown` and could not resend, and its later payments waited for ever behind the lost nonces. It now lists such a payment as unsettled, and takes the other lost nonces again.
 
+## An old committee that wakes
+
+Five members that were only frozen went on confirming stale reads, 37 s after they woke beside the main shard. Their certificates were revoked, so no roster reached them, and only a colleague's hello could tell a machine that it was replaced.
+Main members' hellos now say so too, and three are believed. The first form compared that with the seat's generation, and so retired stand-ins. It now goes by the certificate's. An old committee that is cut off from the main shard cannot know.
+
 ## What is left
 
 **A transfer's id is its payer and nonce, and is used again.** Lost nonces must be free, since owners' signed orders wait for them.

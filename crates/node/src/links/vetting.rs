@@ -40,7 +40,7 @@ impl Endpoint {
         if self.tls.is_expired() {
             return Err(LinkError::OwnExpired);
         }
-        self.fence.hear(peer, hello).map(|()| certified)
+        self.fence.hear(peer, hello, self.tls.certified).map(|()| certified)
     }
 
     /// Waits until the roster revokes the certificates of `peer` that have this generation.
