@@ -1,6 +1,9 @@
 //! Turning a checkpoint's stream into a chain, whether it comes from the disk or from a colleague.
 
-use std::{io, sync::Arc};
+use std::{
+    io::{self, Read},
+    sync::Arc,
+};
 
 use kedge_committee::Position;
 use kedge_ledger::{AccountTable, Genesis, Height, ShardId, State, Threads};
@@ -13,7 +16,8 @@ use crate::{
     kind::{Checkpoint, Kind, Loaded},
 };
 
-const BUFFER_BYTES: usize = 1 << 20;
+/// So much is parsed at once, which is some dozens of buckets for threads to share.
+const BATCH_BYTES: u64 = 8 << 20;
 
 /// What a shard's member needs, besides its disk, to build its state.
 #[derive(Clone)]
@@ -74,8 +78,11 @@ impl Loader {
     pub(crate) fn load_newest(&self, checkpoints: &Checkpoints) -> Result<Option<Loaded>> {
         for position in checkpoints.list() {
             let load = |stream: &mut dyn io::Read| {
-                let mut intake = self.begin();
-                io::copy(&mut io::BufReader::with_capacity(BUFFER_BYTES, stream), &mut intake)?;
+                let (mut intake, mut batch) = (self.begin(), Vec::new());
+                while stream.take(BATCH_BYTES).read_to_end(&mut batch)? > 0 {
+                    intake.push(&batch);
+                    batch.clear();
+                }
                 self.check(intake, position)
             };
             match checkpoints.read(position, load) {
@@ -147,19 +154,8 @@ impl Loader {
 impl Intake {
     pub(crate) fn push(&mut self, bytes: &[u8]) {
         match self {
-            Self::Shard(_, reader, _) => reader.push(bytes),
+            Self::Shard(_, reader, threads) => reader.push(bytes, &**threads),
             Self::Main(all) => all.extend_from_slice(bytes),
         }
-    }
-}
-
-impl io::Write for Intake {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.push(bytes);
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
     }
 }

@@ -74,7 +74,7 @@ impl Shelf {
     ) -> Result<Chain> {
         let mut reader = CheckpointReader::new(source.origin.clone());
         for count in 0..self.pieces_in(folder)? {
-            reader.push(&self.one_part(format!("{folder}/{count:06}"))?);
+            reader.push(&self.one_part(format!("{folder}/{count:06}"))?, &*source.threads);
         }
         let chain = reader.finish(&self.kind.genesis, shard, &*source.threads);
         chain.map_err(|error| ObjectError::Corrupt(format!("{folder} ({error})")))

@@ -241,7 +241,7 @@ impl Rig {
         checkpoint.write_head(&mut bytes).unwrap();
         let origin = self.ledger.origin(self.context.shard);
         let mut reader = CheckpointReader::new(Arc::new(move || Ok(origin.sealed().table())));
-        reader.push(&bytes);
+        reader.push(&bytes, &ThisThread);
         reader.finish(&self.ledger.genesis, self.context.shard, &ThisThread)
     }
 }

@@ -118,7 +118,7 @@ impl Story {
         let origin = has_origin.then(|| self.ledger.origin(shard(0)).sealed().table());
         let origin = move || origin.clone().ok_or_else(|| std::io::Error::other("it is gone"));
         let mut reader = CheckpointReader::new(Arc::new(origin));
-        stream.chunks(997).for_each(|piece| reader.push(piece));
+        stream.chunks(997).for_each(|piece| reader.push(piece, &ThisThread));
         reader.finish(&self.ledger.genesis, shard(0), &ThisThread)
     }
 
@@ -141,6 +141,22 @@ fn each_checkpoint_writes_a_small_part_of_the_state_and_yet_loads_whole() {
             story.assert_loads();
         }
     }
+}
+
+/// Then one batch has changes to a bucket from before its turn in the sweep, and from after it.
+#[test]
+fn all_layers_can_be_read_in_one_batch() {
+    let mut story = Story::new();
+    for round in 0..70 {
+        story.traffic(round);
+        let nonce = story.executor.account(account(4000)).unwrap().nonce.0;
+        story.block([story.ledger.pay(transfer(4000, nonce, 2, 1))]);
+        story.checkpoint();
+    }
+    let mut reader = CheckpointReader::new(Arc::new(|| Err(std::io::Error::other("it is gone"))));
+    reader.push(&story.stream(), &ThisThread);
+    let chain = reader.finish(&story.ledger.genesis, shard(0), &ThisThread).unwrap();
+    assert_eq!(chain.last_anchor().unwrap().header.state, *story.trees.summary());
 }
 
 #[test]

@@ -78,8 +78,8 @@ impl CheckpointReader {
     }
 
     /// Takes the next bytes. What is wrong with them is told at the [finish](Self::finish).
-    pub fn push(&mut self, bytes: &[u8]) {
-        if let Err(error) = self.apply(bytes) {
+    pub fn push(&mut self, bytes: &[u8], threads: &dyn Threads) {
+        if let Err(error) = self.apply(bytes, threads) {
             self.accounts = Err(error);
         }
     }
@@ -140,7 +140,7 @@ impl CheckpointReader {
         Ok(chain)
     }
 
-    fn apply(&mut self, mut bytes: &[u8]) -> Result<(), CheckpointError> {
+    fn apply(&mut self, mut bytes: &[u8], threads: &dyn Threads) -> Result<(), CheckpointError> {
         let (Ok(accounts), Some((&first, rest))) = (&mut self.accounts, bytes.split_first()) else {
             return Ok(());
         };
@@ -149,7 +149,7 @@ impl CheckpointReader {
             (self.is_over_origin, bytes) = (true, rest);
         }
         self.unread.extend_from_slice(bytes);
-        let left = section::apply_all(accounts, &self.unread)?.len();
+        let left = section::apply_all(accounts, &self.unread, threads)?.len();
         self.unread.drain(..self.unread.len() - left);
         Ok(())
     }

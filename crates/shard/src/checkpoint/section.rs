@@ -3,15 +3,19 @@
 //! A section is a [`Kind`] (u8), a length (u32) and that many bytes, which begin with a bucket (u16).
 //! Other numbers are varints, and a slot is written as its distance from the one before.
 
-use std::io;
+use std::{collections::BTreeMap, io, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_ledger::{Account, AccountTable, Amount, BUCKETS, BucketId, Nonce, Residents, Standing};
+use kedge_ledger::{
+    Account, AccountTable, Amount, BUCKETS, BucketId, Nonce, Residents, Standing, Threads,
+};
 use unsigned_varint::{decode, encode};
 
 const HEADER_BYTES: usize = 5;
 /// A section ends once it is this long, so that a reader need hold little.
 const SECTION_BYTES: usize = 256 << 10;
+/// About what a plain account takes.
+const ROW_BYTES: usize = 50;
 
 /// No version of a checkpoint's head is one of these.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -98,36 +102,63 @@ impl<'a> SectionWriter<'a> {
 }
 
 /// Applies the whole sections that `bytes` begins with, and gives what follows them.
-pub(super) fn apply_all<'a>(table: &mut AccountTable, mut bytes: &'a [u8]) -> io::Result<&'a [u8]> {
+pub(super) fn apply_all<'a>(
+    table: &mut AccountTable,
+    mut bytes: &'a [u8],
+    threads: &dyn Threads,
+) -> io::Result<&'a [u8]> {
+    let accounts = bytes.len() / ROW_BYTES;
+    // Only the sections of one bucket must be applied in order, so threads can share the buckets.
+    let mut pending = BTreeMap::<BucketId, Vec<Section>>::new();
     while let Some((header, rest)) = bytes.split_first_chunk::<HEADER_BYTES>()
         && let Ok((kind, length)) = borsh::from_slice::<(Kind, u32)>(header)
-        && let Some((body, later)) = rest.split_at_checked(length as usize)
+        && let Some((mut body, later)) = rest.split_at_checked(length as usize)
     {
-        apply(table, kind, body)?;
+        let bucket = BucketId::deserialize(&mut body)?;
+        match kind {
+            Kind::Clear => {
+                let count = take_number(&mut body)?.min(BUCKETS as u64) as usize;
+                for id in buckets_from(bucket.get()).take(count) {
+                    pending.remove(&id);
+                    *table.bucket_mut(id) = Residents::default();
+                }
+            }
+            Kind::Accounts => pending.entry(bucket).or_default().push(Section::Accounts(body)),
+            Kind::Balances => pending.entry(bucket).or_default().push(Section::Balances(body)),
+        }
         bytes = later;
+    }
+
+    let work = pending.into_iter().map(|(id, all)| (id, mem::take(table.bucket_mut(id)), all));
+    let apply = |(id, mut residents, sections): (BucketId, Residents, Vec<Section>)| {
+        sections.iter().try_for_each(|it| it.apply(&mut residents)).map(|()| (id, residents))
+    };
+    for applied in threads.map(accounts, work.collect(), &apply) {
+        let (id, residents) = applied?;
+        *table.bucket_mut(id) = residents;
     }
     Ok(bytes)
 }
 
-fn apply(table: &mut AccountTable, kind: Kind, mut body: &[u8]) -> io::Result<()> {
-    let bucket = BucketId::deserialize(&mut body)?;
-    let accounts = table.bucket_mut(bucket);
-    match kind {
-        Kind::Clear => {
-            let count = take_number(&mut body)?.min(BUCKETS as u64) as usize;
-            let cleared = buckets_from(bucket.get()).take(count);
-            cleared.for_each(|id| *table.bucket_mut(id) = Residents::default());
-            Ok(())
+/// The rows of a section that changes one bucket.
+enum Section<'a> {
+    Accounts(&'a [u8]),
+    Balances(&'a [u8]),
+}
+
+impl Section<'_> {
+    fn apply(&self, accounts: &mut Residents) -> io::Result<()> {
+        match self {
+            Self::Accounts(body) => each_row(body, |slot, row| {
+                accounts.set(slot, Some(Account::deserialize(row)?));
+                Ok(())
+            }),
+            Self::Balances(body) => each_row(body, |slot, row| {
+                let (balance, nonce) = (Amount(take_number(row)?), Nonce(take_number(row)?));
+                accounts.set_standing(slot, Standing { balance, nonce });
+                Ok(())
+            }),
         }
-        Kind::Accounts => each_row(body, |slot, row| {
-            accounts.set(slot, Some(Account::deserialize(row)?));
-            Ok(())
-        }),
-        Kind::Balances => each_row(body, |slot, row| {
-            let (balance, nonce) = (Amount(take_number(row)?), Nonce(take_number(row)?));
-            accounts.set_standing(slot, Standing { balance, nonce });
-            Ok(())
-        }),
     }
 }
 

@@ -41,7 +41,7 @@ fn encode(checkpoint: &Checkpoint) -> Vec<u8> {
 
 fn read(genesis: &Genesis, bytes: &[u8]) -> Result<Chain, CheckpointError> {
     let mut reader = CheckpointReader::new(Arc::new(|| Ok(AccountTable::default())));
-    reader.push(bytes);
+    reader.push(bytes, &ThisThread);
     reader.finish(genesis, shard(1), &ThisThread)
 }
 

@@ -135,7 +135,7 @@ impl Forger {
     fn without_layers(&self, shard: ShardId, stream: &[u8]) -> Option<Vec<u8>> {
         let origin = self.origins.get(shard.index()).map(Snapshot::table).unwrap_or_default();
         let mut reader = CheckpointReader::new(Arc::new(move || Ok(origin.clone())));
-        reader.push(stream);
+        reader.push(stream, &ThisThread);
         let (chain, mut head) =
             (reader.finish(&self.genesis, shard, &ThisThread).ok()?, Vec::new());
         chain.as_checkpoint(u64::MAX)?.write_head(&mut head).ok()?;

@@ -97,7 +97,7 @@ impl World {
         let (origin, mut bytes) = (self.fixture.origin(shard), Vec::new());
         let mut reader = CheckpointReader::new(Arc::new(move || Ok(origin.sealed().table())));
         stream.read_to_end(&mut bytes)?;
-        reader.push(&bytes);
+        reader.push(&bytes, &ThisThread);
         let chain = reader.finish(&self.genesis, shard, &ThisThread).map_err(io::Error::other)?;
         Ok(Some(chain.archived().0))
     }
