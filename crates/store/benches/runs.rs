@@ -91,7 +91,7 @@ fn fill(
 fn lines(parent: &Path, blocks: u64, traffic: &str, account: fn(&mut SmallRng) -> u64) {
     println!("two lines of 48 bytes for each payment, {traffic} traffic");
     let ((disk, _folder), mut random) = (disk_in(parent), SmallRng::seed_from_u64(1));
-    let layout = Settings::default().index_layout(Settings::default().index_cache_bytes);
+    let layout = Settings::default().lines_layout();
     let table = fill(&disk, layout, (blocks, PAYMENTS), |_, batch| {
         (0..2 * PAYMENTS).for_each(|line| batch.push(account(&mut random), line / 2, &[7; 48]));
     });

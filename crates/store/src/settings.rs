@@ -92,6 +92,13 @@ impl Settings {
         }
     }
 
+    /// The layout of the table of lines. They are most of what a member writes, and no payment
+    /// probes their filters, so more files are merged at once: by default a line is written three times.
+    pub fn lines_layout(&self) -> Layout {
+        let layout = self.index_layout(self.index_cache_bytes);
+        Layout { fan_in: layout.fan_in * layout.fan_in.isqrt(), ..layout }
+    }
+
     /// Checks that every setting is in range. Each store does this when it is opened.
     pub fn check(&self) -> Result<()> {
         let ranges = [

@@ -52,13 +52,11 @@ impl Index {
     ) -> Result<Self> {
         let owner = (genesis.id(), shard, rows::VERSION);
         let owner = borsh::to_vec(&owner).expect("writing to memory cannot fail");
-        let open = |name, filter_bytes| {
-            Table::open(disk.clone(), name, &owner, settings.index_layout(filter_bytes))
-        };
+        let open = |name, layout| Table::open(disk.clone(), name, &owner, layout);
         Ok(Self {
             shard,
-            lines: open("index-lines", settings.index_cache_bytes)?,
-            keys: open("index-keys", settings.index_key_cache_bytes)?,
+            lines: open("index-lines", settings.lines_layout())?,
+            keys: open("index-keys", settings.index_layout(settings.index_key_cache_bytes))?,
             place,
             stored: Default::default(),
             buffer_bytes: settings.index_memtable_bytes,
