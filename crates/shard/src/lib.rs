@@ -85,7 +85,7 @@ pub use prover::{ProveJob, Proved};
 pub use recent_keys::RecentKeys;
 pub use sealing::{Hashed, SealJob};
 pub use settings::{AccountSettings, BlockSettings, LimitSettings, Settings};
-pub use view::{AnchoredBlock, SealedBlock, View};
+pub use view::{AnchoredBlock, OpenCopy, SealedBlock, View};
 pub use warrant::Warrant;
 
 /// How many blocks a prover may have yet to execute. One that has been away holds the whole log long

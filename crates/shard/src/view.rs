@@ -4,8 +4,8 @@ use std::{iter, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Anchor, Batch, Block, BucketId, BucketMap, Format, Height, MainHeight, Record, Residents,
-    SaltedBatch, Snapshot, Stamp, formats,
+    Anchor, Batch, Block, BucketId, BucketMap, Format, Height, MainHeight, OpenBlock, Piece,
+    Record, Residents, SaltedBatch, Snapshot, Stamp, formats,
 };
 
 /// A final block: the first part of a record of the archive. The [others](Block::parts) follow it.
@@ -75,16 +75,69 @@ pub struct View {
     pub blocks: Vec<SealedBlock>,
     /// The state after the last of them.
     pub snapshot: Snapshot,
-    /// The open block's records.
-    pub open_records: Vec<Record>,
-    /// The open block's times.
-    pub open_stamps: Vec<Stamp>,
-    /// The open block's salted batches.
-    pub open_salted: Vec<SaltedBatch>,
-    /// The open block's batches of keyed requests.
-    pub open_batches: Vec<Batch>,
+    /// The block that is growing.
+    pub open: Arc<OpenCopy>,
     /// The map, with the open block.
     pub open_map: BucketMap,
     /// The buckets that the open block has adopted, as they came.
     pub adopted: Vec<(BucketId, Residents)>,
+}
+
+/// What queries need of the open block. That block only grows, so one copy serves view after view.
+#[derive(Clone, Debug, Default)]
+pub struct OpenCopy {
+    /// Its records.
+    pub records: Vec<Record>,
+    /// Their times.
+    pub stamps: Vec<Stamp>,
+    /// Its salted batches.
+    pub salted: Vec<SaltedBatch>,
+    /// Its batches of keyed requests.
+    pub batches: Vec<Batch>,
+    /// How many of its pieces have been copied.
+    pieces: usize,
+}
+
+impl OpenCopy {
+    /// Adds what `open` has gained. A view that still shares the copy keeps it as it was.
+    pub(crate) fn catch_up(self: &mut Arc<Self>, open: &OpenBlock) -> Arc<Self> {
+        let new = &open.pieces()[self.pieces..];
+        if !new.is_empty() {
+            let copy = Arc::make_mut(self);
+            copy.records.extend_from_slice(&open.records()[copy.records.len()..]);
+            copy.stamps.extend_from_slice(&open.stamps()[copy.stamps.len()..]);
+            copy.salted.extend(new.iter().flat_map(Piece::salted_batches));
+            copy.batches.extend(new.iter().flat_map(Piece::batches).cloned());
+            copy.pieces = open.pieces().len();
+        }
+        self.clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::chain::rig::Rig;
+
+    #[test]
+    fn a_view_has_the_open_block_of_its_own_instant_whatever_views_came_before() {
+        let [mut watched, mut unwatched] = [0, 0].map(Rig::new);
+        watched.pay("a");
+        let held = watched.chain.view().unwrap();
+        let first = held.open.records.clone();
+        for key in ["b", "c", "d"] {
+            watched.pay(key);
+            drop(watched.chain.view());
+        }
+        ["a", "b", "c", "d"].into_iter().for_each(|key| unwatched.pay(key));
+
+        let [grown, whole] = [&watched, &unwatched].map(|it| it.chain.view().unwrap().open);
+        assert_eq!((&grown.records, &grown.stamps), (&whole.records, &whole.stamps));
+        assert_eq!((&grown.batches, grown.batches.len()), (&whole.batches, 4));
+        assert_eq!((&held.open.records, held.open.batches.len()), (&first, 1));
+
+        watched.finish_block();
+        assert_eq!(watched.chain.view().unwrap().open.records, []);
+        watched.pay("e");
+        assert_eq!(watched.chain.view().unwrap().open.records.len(), first.len());
+    }
 }

@@ -53,10 +53,7 @@ impl Shard {
             archived: Height(BLOCKS),
             blocks: Vec::new(),
             snapshot: state.sealed().clone(),
-            open_records: Vec::new(),
-            open_stamps: Vec::new(),
-            open_salted: Default::default(),
-            open_batches: Default::default(),
+            open: Default::default(),
             open_map: ledger.genesis.map(),
             adopted: Vec::new(),
         };

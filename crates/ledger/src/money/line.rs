@@ -6,7 +6,21 @@ impl Record {
     /// The accounts whose statements have this record, each once.
     #[inline]
     pub fn accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
-        let subject = match *self {
+        let subject = self.subject();
+        let others = self.postings().map(|it| it.account).filter(move |&it| Some(it) != subject);
+        subject.into_iter().chain(others)
+    }
+
+    /// Whether this is a line of `account`'s statement.
+    #[inline]
+    pub fn concerns(&self, account: AccountId) -> bool {
+        self.subject() == Some(account) || self.postings().any(|it| it.account == account)
+    }
+
+    /// The account whose line this is even if no money moved.
+    #[inline]
+    fn subject(&self) -> Option<AccountId> {
+        match *self {
             Self::Opened(opening) | Self::OpenedIn(opening, _) => Some(opening.account),
             Self::Cancelled(id) => Some(id.payer),
             Self::Declined(it, _) | Self::Paid(it) | Self::Sent(it, _) => Some(it.payer),
@@ -14,14 +28,7 @@ impl Record {
             Self::Received(..) | Self::HandedOver(..) | Self::Adopted(..) | Self::Requested(_) => {
                 None
             }
-        };
-        let others = self.postings().map(|it| it.account).filter(move |&it| Some(it) != subject);
-        subject.into_iter().chain(others)
-    }
-
-    /// Whether this is a line of `account`'s statement.
-    pub fn concerns(&self, account: AccountId) -> bool {
-        self.accounts().any(|it| it == account)
+        }
     }
 
     /// What it added to `account`'s balance. A debit is negative.

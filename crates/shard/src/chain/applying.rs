@@ -143,6 +143,7 @@ impl Chain {
         let Size { operations, bytes } = closed.block().size();
         self.unlogged.push_back(bytes.max(operations.saturating_mul(OPERATION_BYTES)));
         let directory = Box::new(self.open_directory.take());
+        self.open_copy.take();
         self.recent_keys.close(self.closed(), &directory.keys);
         let checkpoint = self.note_seal(position, &closed);
         let mut foreseen = BTreeSet::new();

@@ -23,10 +23,7 @@ fn a_stay_whose_start_is_lost_does_not_begin_at_genesis() {
         archived: Height(2),
         blocks: Vec::new(),
         snapshot: State::empty(shard(0), map.clone()).sealed().clone(),
-        open_records: Vec::new(),
-        open_stamps: Vec::new(),
-        open_salted: Default::default(),
-        open_batches: Default::default(),
+        open: Default::default(),
         open_map: map,
         adopted: Vec::new(),
     };

@@ -206,7 +206,7 @@ impl Past<'_> {
 
     fn exists(&self, account: AccountId) -> bool {
         self.before_open(account).is_some()
-            || self.view.open_records.iter().any(|record| record.concerns(account))
+            || self.view.open.records.iter().any(|record| record.concerns(account))
     }
 
     /// Refuses if lines of `account` from block `height` on may be pruned. One that was opened since
