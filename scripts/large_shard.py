@@ -2,7 +2,8 @@
 """Measures shards of 16 million accounts, each at 16,000 payments a second.
 
 `size` compares one with a shard of 625,000, and restarts a member. `reads` shows what readers cost
-the payments of two. It needs Linux, `wrk`, 32 GB of memory, and a disk that is otherwise idle.
+the payments of two. `history` reads pages, and again at ten times the history. It needs Linux,
+`wrk`, 32 GB of memory, and a disk that is otherwise idle.
 """
 
 import argparse
@@ -22,7 +23,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
-RATE, SMALL, SEATS = 16_000, 625_000, 5
+RATE, PAGES, SMALL, SEATS = 16_000, 2000, 625_000, 5
 # `kedge dev` lengthens the first two, which are put back to a real ledger's.
 FLAGS = "--set=block.group_commit_us=2000 --set=gateway.batch_wait_us=4000 --balance=1000000000"
 FLOOD = """request = function()
@@ -99,6 +100,25 @@ class Ledger:
         p99s = {name: it["p99"] for name, it in found.items() if it and it["count"]}
         show(case, cpu_us=round(cpu_us, 1), bytes=round(written), **p99s)
 
+    def query_ns(self) -> list[int]:
+        """The CPU time of each member's threads for reads of the past."""
+        return [
+            sum(
+                int((thread / "schedstat").read_text().split()[0])
+                for thread in Path(f"/proc/{member['pid']}/task").iterdir()
+                if "query" in (thread / "comm").read_text()
+            )
+            for member in self.members.values()
+        ]
+
+    def pages(self, case: str) -> None:
+        """Adds 2,000 pages a second, and prints what one costs, and the busiest member's share."""
+        before = self.query_ns()
+        self.bench(case, f"{self.zipf} --seed=1 --reads=0,0,{PAGES / RATE}")
+        used = [now - then for now, then in zip(self.query_ns(), before, strict=True)]
+        page_us = round(sum(used) / 1000 / PAGES / self.seconds)
+        show(case, page_us=page_us, share=round(max(used) / sum(used), 2))
+
     def is_ready(self, name: str) -> bool:
         """Whether a member answers clients."""
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -166,8 +186,17 @@ def size(options: argparse.Namespace) -> None:
             ledger.bench(f"{accounts} even", even)
             show(str(accounts), peak_mb=max(peak_mb(it["pid"]) for it in ledger.members.values()))
             if accounts != SMALL:
-                ledger.bench("2000 pages a second", f"{ledger.zipf} --reads=0,0,0.125")
+                ledger.pages("pages")
                 restart(ledger)
+
+
+def history(options: argparse.Namespace) -> None:
+    """The same payers' pages, early and late."""
+    with started(options, f"--shards=1 --accounts={options.accounts}") as ledger:
+        for case, spans in (("early", 1), ("late", 13)):
+            seconds = spans * options.seconds
+            ledger.kedge(f"bench --workload=peak --seed=1 --rate={RATE} --seconds={seconds}")
+            ledger.pages(case)
 
 
 def reads(options: argparse.Namespace) -> None:
@@ -195,7 +224,7 @@ def reads(options: argparse.Namespace) -> None:
 
 def main() -> None:
     """Runs the measurement that is named."""
-    cases = {"size": size, "reads": reads}
+    cases = {"size": size, "reads": reads, "history": history}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("case", choices=cases)
     parser.add_argument("--kedge", default="target/release/kedge")
