@@ -70,11 +70,6 @@ impl Table {
         self.catalog.lock().covered.first_absent_from(height.max(1))
     }
 
-    /// The lowest height that has been added, and is not below `height`.
-    pub fn first_present_from(&self, height: u64) -> Option<u64> {
-        self.catalog.lock().covered.first_from(height)
-    }
-
     /// The highest height that has not been added, and is not above `height`, or else 0.
     pub fn last_missing_through(&self, height: u64) -> u64 {
         self.catalog.lock().covered.last_absent_through(height)
