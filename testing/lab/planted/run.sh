@@ -10,7 +10,7 @@
 #     COMMIT   what to plant them in; HEAD by default
 #     STEPS    which of "sim tests chaos" to run
 #     SEEDS    the simulator's seeds
-#     CRATES   build and run only the unit tests of these, such as "sim shard". It implies STEPS=tests
+#     CRATES   build and run only the tests of these, such as "sim shard". It implies STEPS=tests
 #     TESTS    run only the tests that have one of these words in their names
 #     THREADS  how many seeds or tests to run at once
 #     SCRATCH  a folder in which to keep the copy, its build and the logs; without it, none is kept
@@ -35,7 +35,7 @@ targets=(--package=kedge-{cli,committee,host,lab,ledger,proof,shard,sim,store,te
 targets+=(--lib --test={committee,ledger,checks,model,requests})
 build=(cargo build "${targets[@]}" --bins)
 if [ -n "${CRATES:-}" ]; then
-    STEPS=tests targets=(--lib)
+    STEPS=tests targets=(--tests)
     for crate in $CRATES; do targets+=(--package="kedge-$crate"); done
     build=(cargo test --no-run "${targets[@]}")
 fi
