@@ -1,10 +1,13 @@
 //! Ways to pay a key twice that the tellers' storms seldom reach. Account 0 pays, and is its own lane.
 
 use kedge_ledger::{
-    Input, MAJORITY, NodeId, Nonce, OrderId, Unused, check_inputs,
-    testing::{account, key, leg, request},
+    Digest, Input, KeyedRequest, MAJORITY, NodeId, Nonce, OrderId, Step, Timestamp, Unused,
+    check_inputs,
+    testing::{account, key, leg},
 };
-use kedge_service::{BatchAnswer, Fate, KeyLookup, KeyStatus, Refusal, Reply, Request};
+use kedge_service::{
+    BatchAnswer, Catalog, CatalogReply, Fate, KeyLookup, KeyStatus, Refusal, Reply, Request,
+};
 
 use super::{Check, Plan, Run, committee, refusal};
 use crate::agenda::{millis, seconds};
@@ -16,9 +19,17 @@ fn lookup() -> Request {
 impl Run {
     /// Looks the key up at `leader`, and signs its payment.
     fn sign_rent(&mut self, leader: NodeId) -> Check<Input> {
+        self.sign_step(leader, Step::Pay(leg(0, 2, 5)))
+    }
+
+    fn sign_step(&mut self, leader: NodeId, step: Step) -> Check<Input> {
         let Reply::Keys(report) = self.insist(leader, lookup())? else { panic!("it is no report") };
         let lane = OrderId { payer: account(0), nonce: Nonce(0) };
-        Ok(self.world.fixture.batch(lane, report.seen, [request(key(0, "rent"), [leg(0, 2, 5)])]))
+        Ok(self.world.fixture.batch(
+            lane,
+            report.seen,
+            [KeyedRequest::new(key(0, "rent"), Digest::default(), [step])],
+        ))
     }
 
     fn fate_of(&mut self, leader: NodeId, batch: Input) -> Check<Fate> {
@@ -96,6 +107,28 @@ fn a_retention_that_is_shorter_than_the_window_costs_no_member_a_key() -> Check 
         match run.call(member, lookup())? {
             Some(Ok(Reply::Keys(report))) => assert_eq!(report.keys, [KeyStatus::Used(row)]),
             other => panic!("{member} meets a lookup with {other:?}"),
+        }
+    }
+    run.finish()
+}
+
+#[test]
+fn a_hold_is_due_only_where_its_bucket_has_gone() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    let leader = run.leader(committee(0))?;
+    let batch = run.sign_step(leader, Step::Hold { leg: leg(0, 2, 5), expires: Timestamp(1) })?;
+    run.fate_of(leader, batch)?;
+    run.begin_move(1);
+    run.await_epoch(1, 1)?;
+    run.calm()?;
+
+    let due = Request::Catalog(Catalog::Due { now: Timestamp(2), after: None, limit: 10 });
+    for (shard, holds) in [(0, 0), (1, 1)] {
+        for member in committee(shard).members() {
+            match run.insist(member, due.clone())? {
+                Reply::Catalog(CatalogReply::Page(page)) => assert_eq!(page.holds.len(), holds),
+                other => panic!("{other:?} is no list of holds"),
+            }
         }
     }
     run.finish()
