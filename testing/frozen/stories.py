@@ -92,6 +92,7 @@ def holed(ledger: Ledger, record: Record) -> None:
         (lost,) = ledger.folder.glob(f"ledger/data/shard-0-{seat}/archive-000000000017-*")
         lost.unlink()
     with ledger.running():
+        ledger.ask("accept-loss shard-0 17 32")
         eventually("the hole is known", lambda: "gap" in feed(ledger, 0))
         record.ledger_at_rest(oldest_height=settle(ledger) - 20)
 
