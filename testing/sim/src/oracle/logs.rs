@@ -225,9 +225,11 @@ fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
             let accounts = signed.body.0.iter().map(|it| it.account());
             accounts.flat_map(|it| [Item::Opening(it), Item::Touch(it)]).collect()
         }
-        Input::Amended(evidence) => Vec::from_iter(
-            evidence.amendment.clause.issue().map(|it| Item::Opening(it.issuer.account)),
-        ),
+        // An issue opens its issuer, or ends a reservation that another shard may have logged.
+        Input::Amended(evidence) => {
+            let issuer = evidence.amendment.clause.issue().map(|it| it.issuer.account);
+            issuer.into_iter().flat_map(|it| [Item::Opening(it), Item::Touch(it)]).collect()
+        }
         Input::Homes(_) => Vec::new(),
         Input::Bundle(bundle) => {
             let source = bundle.source;
