@@ -76,7 +76,7 @@ def pruned(ledger: Ledger, record: Record) -> None:
 
 
 def holed(ledger: Ledger, record: Record) -> None:
-    """All five members of shard 0 have lost the archive file of its blocks 17 to 32."""
+    """All five members of shard 0, and the object store, have lost its blocks 17 to 32."""
     with ledger.running(f"{SMALL} {SMALL_FILES}"):
         while ledger.ask("status")["shards"][0]["sealed"] < 18:
             ledger.ask("pay 2 1 3")
@@ -91,6 +91,9 @@ def holed(ledger: Ledger, record: Record) -> None:
     for seat in range(5):
         (lost,) = ledger.folder.glob(f"ledger/data/shard-0-{seat}/archive-000000000017-*")
         lost.unlink()
+    for height in range(17, 33):
+        for stored in ledger.folder.glob(f"ledger/objects/**/shard-0/blocks/**/{height:012}*"):
+            stored.unlink()
     with ledger.running():
         ledger.ask("accept-loss shard-0 17 32")
         eventually("the hole is known", lambda: "gap" in feed(ledger, 0))
