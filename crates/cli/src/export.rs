@@ -32,7 +32,7 @@ use crate::{
 pub(crate) struct Args {
     #[command(flatten)]
     reading: audit::Args,
-    /// Print the accounts of every currency, with their owners, names and terms
+    /// Print the accounts of every currency, with their owners, names' hashes and terms
     #[arg(long)]
     all: bool,
 }

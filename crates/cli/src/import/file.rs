@@ -31,6 +31,8 @@ pub(super) struct Customer {
     pub(super) name: AccountName,
     /// If the name is a number, its value and its count of digits.
     pub(super) digits: Option<(u64, u8)>,
+    /// If the name is a longer number than a spreadsheet keeps, whether its other digits are zeros.
+    pub(super) may_be_rounded: Option<bool>,
     pub(super) currency: Currency,
     /// Below zero, it is a debt.
     pub(super) balance: i64,
@@ -180,6 +182,7 @@ impl<'a> Layout<'a> {
             line: row.line,
             name: parse_unspoilt_name(name)?,
             digits: name.parse().ok().map(|value| (value, name.len() as u8)),
+            may_be_rounded: may_be_rounded(name),
             currency: currency.context("it has no currency")?,
             balance,
             limit: Amount(limit.ok().context("its limit is below zero")?),
@@ -197,6 +200,12 @@ fn parse_balance(text: &str) -> Result<i64> {
     text.parse().ok().with_context(|| {
         format!("`{text}` is no amount: give whole minor units with no marks, such as 1250 or -300")
     })
+}
+
+fn may_be_rounded(name: &str) -> Option<bool> {
+    const KEPT_DIGITS: usize = 15;
+    let is_long_number = name.len() > KEPT_DIGITS && name.bytes().all(|it| it.is_ascii_digit());
+    is_long_number.then(|| name.trim_end_matches('0').len() <= KEPT_DIGITS)
 }
 
 /// A row of totals would be imported as a customer, and one whose long number has been rounded would

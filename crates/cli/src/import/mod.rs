@@ -56,7 +56,8 @@ pub(crate) struct Args {
     /// An issuer's secret key, once for each [default: its key from operator/accounts.seed]
     #[arg(long, value_name = "FILE")]
     key: Vec<PathBuf>,
-    /// Take names that differ only in leading zeros, such as 007 and 7, for different customers
+    /// Take names that differ only in leading zeros, such as 007 and 7, for different customers,
+    /// and long numbers that end in zeros as they are
     // It lets such names be imported in separate runs. Off by default, because a spreadsheet drops
     // those zeros, and each customer would be funded again. See journal/decisions/167-import.md.
     #[arg(long)]

@@ -63,6 +63,10 @@ pub(super) struct Survey {
     pub(super) uncompared: u64,
     changed: Vec<(Customer, AccountId)>,
     new_numbers: Vec<Customer>,
+    /// A line whose new name may be a rounded number.
+    rounded_line: Option<u64>,
+    /// A long number has kept its last digits, so no spreadsheet has rounded the column.
+    has_whole_number: bool,
 }
 
 impl Survey {
@@ -111,8 +115,15 @@ impl Survey {
     }
 
     /// Finds new names that are open already with more or fewer leading zeros, as happens when a file is
-    /// saved again by a spreadsheet. That changes every such name, so a sample shows it.
+    /// saved again by a spreadsheet. That changes every such name, so a sample shows it. Long numbers
+    /// lose their last digits instead, which shows in the file alone.
     pub(super) async fn find_lookalikes(&self, client: &Client, flaws: &mut Flaws) -> Result<()> {
+        if let Some(line) = self.rounded_line.filter(|_| !self.has_whole_number) {
+            let flaw = "a spreadsheet may have rounded this name, since no name has a digit but 0 \
+                        after its 15th. Export that column again as text, or if the names are \
+                        right, add --distinct-zeros";
+            flaws.add(line, flaw.to_owned());
+        }
         let mut spellings = Vec::new();
         for Customer { line, digits, .. } in &self.new_numbers {
             let Some((value, own_width)) = *digits else { continue };
@@ -141,6 +152,11 @@ impl Survey {
         sums.savings += u128::from(customer.savings());
         sums.debts += u128::from(customer.debt());
         sums.limits += u128::from(customer.limit);
+        match customer.may_be_rounded {
+            Some(false) => self.has_whole_number = true,
+            Some(true) if holder.is_none() => self.rounded_line = Some(customer.line),
+            _ => {}
+        }
         if let Some(holder) = holder.filter(|_| !is_pending) {
             match owners.difference(&customer, &holder) {
                 Some(difference) => self.differences.add(customer.line, difference),

@@ -54,6 +54,11 @@ fn an_import_pays_each_line_once_though_its_file_is_edited_and_its_ledger_restor
     refuse(&mut dev.command_line("import edited.csv --currency EUR"), "line 4: account");
     write(&dev, "resaved.csv", "name,currency,balance\n42,EUR,1\n");
     refuse(&mut dev.command_line("import resaved.csv"), "`0042` is open already");
+    write(&dev, "cards.csv", "name,balance\n4000123412341234,0\n4000123412349990,0\n");
+    dev.ask("import cards.csv --currency EUR");
+    write(&dev, "cards.csv", "name,balance\n4000123412341230,0\n4000123412349990,0\n");
+    refuse(&mut dev.command_line("import cards.csv --currency EUR"), "line 2: a spreadsheet may");
+    dev.ask("import cards.csv --currency EUR --distinct-zeros --dry-run");
     assert_eq!(issued_euros(&dev), "1405");
 
     // An owner who gives its account back to the importer is not funded again.
