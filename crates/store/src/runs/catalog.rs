@@ -1,5 +1,6 @@
 //! Which runs a table has at one instant, and which of them are to be merged next.
 
+use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -78,10 +79,12 @@ impl Catalog {
         stretches().find(|it| self.is_complete(it, layout.flush_heights))
     }
 
-    /// The files that are due to become one, and take at most `spare_bytes`: those of the shortest
-    /// span that is complete, and is crowded or full.
+    /// The files that are due to become one, and take at most `spare_bytes`: those of a full span
+    /// that is complete, or else of the shortest that is complete and crowded. Only full runs leave
+    /// for the object store, so they must not wait behind a backlog of shorter merges.
     pub(super) fn next_merge(&self, layout: &Layout, spare_bytes: u64) -> Option<&[Entry]> {
-        (1..=layout.full_heights.ilog2()).map(|power| 1 << power).find_map(|span| {
+        let shorter = (1..layout.full_heights.ilog2()).map(|power| 1 << power);
+        iter::once(layout.full_heights).chain(shorter).find_map(|span| {
             let least = if span == layout.full_heights { 2 } else { layout.fan_in };
             self.stretches(span).find(|it| {
                 it.len() >= least

@@ -133,15 +133,18 @@ impl Table {
         }
     }
 
-    /// Does one piece of the work that is due, and tells whether there was any. That is a flush of
-    /// what is in memory, a step of a merge, or the loading of a filter. It does nothing that needs
-    /// more than `spare_bytes` of the disk. After a failure it may be called again.
+    /// Does some of the work that is due, and tells whether there was any. That is a flush of what
+    /// is in memory and a step of a merge, each with a filter to load, so that none starves another.
+    /// It does nothing that needs more than `spare_bytes` of the disk. After a failure it may be
+    /// called again.
     pub fn maintain(&self, spare_bytes: u64) -> Result<bool> {
         let mut merge = self.merge.lock();
         self.remove_doomed()?;
-        let has_worked = self.flush(spare_bytes)?
-            || self.load_a_filter()?
-            || self.merge_files(&mut merge, spare_bytes)?;
+        let flushed_bytes = self.flush(spare_bytes)?;
+        let has_worked = flushed_bytes.is_some()
+            | self.load_a_filter()?
+            | self.merge_files(&mut merge, spare_bytes - flushed_bytes.unwrap_or(0))?
+            | self.load_a_filter()?;
         self.remove_doomed()?;
         Ok(has_worked)
     }
@@ -185,12 +188,14 @@ impl Table {
         Ok(())
     }
 
-    fn flush(&self, spare_bytes: u64) -> Result<bool> {
+    /// Tells how many bytes left memory, if a flush was due.
+    fn flush(&self, spare_bytes: u64) -> Result<Option<u64>> {
         let catalog = self.catalog();
         let due = catalog.next_flush(&self.layout).filter(|it| size_bytes(it) <= spare_bytes);
-        let Some(mut flush) = due.map(|inputs| self.new_merge(inputs)) else { return Ok(false) };
+        let Some(inputs) = due else { return Ok(None) };
+        let mut flush = self.new_merge(inputs);
         while !self.step(&mut flush)? {}
-        Ok(true)
+        Ok(Some(size_bytes(inputs)))
     }
 
     fn merge_files(&self, under_way: &mut Option<Merge>, spare_bytes: u64) -> Result<bool> {

@@ -94,6 +94,21 @@ fn a_full_run_has_the_same_bytes_however_it_came_about() {
 }
 
 #[test]
+fn runs_become_full_while_blocks_come_as_fast_as_they_are_flushed() {
+    let [plain, hurried] = [(); 2].map(|()| MemoryDisk::new());
+    fill(&open(&plain, SMALL), 1..=160, 10).unwrap();
+    let table = open(&hurried, Layout { flush_heights: 1, ..SMALL });
+    for height in 1..=192 {
+        add(&table, height, 10);
+        table.maintain(u64::MAX).unwrap();
+    }
+    assert_eq!(hurried.list().unwrap()[..10], plain.list().unwrap());
+    for name in plain.list().unwrap() {
+        assert!(contents(&plain, &name) == contents(&hurried, &name));
+    }
+}
+
+#[test]
 fn a_search_finds_any_row_of_a_busy_group_in_a_few_reads() {
     let disk = MemoryDisk::new();
     let table = open(&disk, Layout { page_bytes: 4096, ..SMALL });
