@@ -189,7 +189,7 @@ impl Errand {
                 (Status::Credited, TransferId::Nonce(id)) => age_of(desk, id).await? < max_age,
                 _ => false,
             };
-            if is_fresh && read(self.back_key(till, number), WaitFor::Settled).await?.is_none() {
+            if is_fresh && !self.is_given_back(desk, till, number).await? {
                 let leg = found.content.as_ref().and_then(|it| it.legs().next());
                 return Ok(Fill { number, amount: leg.map_or(Amount::ZERO, |it| it.amount) });
             }
@@ -215,12 +215,24 @@ impl Errand {
             let returned = legs.filter(|(_, status)| **status == LegStatus::Returned);
             surplus += returned.map(|(leg, _)| i128::from(leg.amount.0)).sum::<i128>();
         }
+        // What the request itself put in went back with the first payment back.
+        let brought = i128::from(fill.amount.0);
+        for number in 0..fill.number {
+            if surplus > brought && self.is_given_back(desk, till.id, number).await? {
+                surplus = brought;
+            }
+        }
         if let Ok(amount @ 1..) = u64::try_from(surplus) {
             let id = self.back_key(till.id, fill.number);
             let payment = self.payment(id, self.till.source, Amount(amount));
             desk.until(WaitFor::Settled).write(payment).await?;
         }
         Ok(())
+    }
+
+    async fn is_given_back(self, desk: &Desk, till: AccountId, number: u8) -> Result<bool, Halt> {
+        let (desk, id) = (desk.until(WaitFor::Settled), self.back_key(till, number));
+        Ok(desk.replay(id, self.digest).await.map_err(Halt::aside)?.is_some())
     }
 
     fn fill_key(self, number: u8) -> ScopedKey {

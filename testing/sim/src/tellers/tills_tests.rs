@@ -108,3 +108,26 @@ fn a_till_that_is_always_in_use_gives_back_what_was_left_and_no_exchange_is_decl
     assert_eq!((run.look_at_tills(&mut watch)?, run.funds_of(issuer())?), (0, before - 260));
     Ok(())
 }
+
+#[test]
+fn a_lowered_limit_that_is_sent_again_leaves_another_requests_money_in_the_till() -> Check {
+    let limit = |key, amount| {
+        let limit = Some(CreditLine { amount: Amount(amount), lender: Some(id(LENDER)) });
+        update(key, BORROWER, Change { limit, ..Change::default() })
+    };
+    for is_late in [false, true] {
+        let mut run = Run::quiet_market()?;
+        run.status_of(limit(1, 20))?;
+        if is_late {
+            run.cut_short(limit(2, 5))?;
+            run.run_for(Duration::from_secs(35))?;
+        }
+        run.status_of(limit(2, 5))?;
+        run.cut_short(limit(3, 18))?;
+        for _ in 0..3 {
+            assert_eq!(run.status_of(limit(2, 5))?, Status::Done);
+            assert_eq!(run.look_at_tills(&mut Watch::new())?, 18);
+        }
+    }
+    Ok(())
+}
