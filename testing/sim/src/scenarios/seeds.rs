@@ -57,7 +57,11 @@ fn tellers_pay_each_key_once_in_a_dozen_storms() {
 
 #[test]
 fn a_marketplaces_calls_each_happen_once_in_a_dozen_storms() {
-    let play = |seed| Run::new(Plan::draw(seed).with_market(100), false).play();
+    let play = |seed| {
+        let mut run = Run::new(Plan::draw(seed).with_market(100), false);
+        run.tellers.are_clocks_still = true;
+        run.play()
+    };
     let outcomes = Vec::from_iter((0..12).map(play));
     for (seed, outcome) in outcomes.iter().enumerate() {
         assert_eq!(outcome.failure, None, "seed {seed}");

@@ -72,6 +72,8 @@ pub(super) struct Tellers {
     calls: BTreeMap<(Process, CallId), Wish>,
     /// The answer to the last chore.
     chore: Option<Answer>,
+    /// Whether their wall clocks stand still. No resend is late then, so resends alone must empty the tills.
+    pub(super) are_clocks_still: bool,
     dice: Dice,
 }
 
@@ -106,6 +108,7 @@ impl Tellers {
             questions: BTreeMap::new(),
             calls: BTreeMap::new(),
             chore: None,
+            are_clocks_still: false,
             dice,
         }
     }
@@ -198,7 +201,9 @@ impl Tellers {
                     Wish::Chore(call) => call.clone(),
                 };
                 let teller = self.running.get_mut(&process).expect("it was just picked");
-                teller.handle_wall_clock(market::wall_clock(world));
+                if !self.are_clocks_still {
+                    teller.handle_wall_clock(market::wall_clock(world));
+                }
                 self.calls.insert((process, teller.handle_call(now, call)), wish);
                 woken = Some(process);
             }
@@ -349,7 +354,9 @@ impl Run {
             self.tellers.schedule_errands();
             self.calm()?;
         }
-        self.empty_tills()?;
+        if !self.tellers.are_clocks_still {
+            self.empty_tills()?;
+        }
         self.await_all_final()
     }
 
