@@ -30,6 +30,9 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 176 [One stream of events](decisions/176-one-stream-of-events.md)
 - 222 [Five races that came with closing, rekeying and currencies](decisions/222-races-with-closing-and-rekeying.md)
 - 229 [A deposed leader does not say who owns an account](decisions/229-a-deposed-leader-and-owners.md)
+- 235 [Wrong answers that had been left as notes](decisions/235-five-notes-looked-at-again.md)
+- 239 [Money that lies in a till goes back by itself](decisions/239-money-left-in-tills.md)
+- 240 [What a refund goes by](decisions/240-what-a-refund-goes-by.md)
 
 ## Proofs and trees
 
@@ -58,6 +61,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 096 [A second bootstrap keeps the ledger's id](decisions/096-a-second-bootstrap.md)
 - 097 [Overwritten entries are saved beside the log](decisions/097-overwritten-entries.md)
 - 181 [A shard that has lost every disk is rebuilt, and the ledger goes on](decisions/181-rebuilding-a-committee.md)
+- 234 [What a rebuild uses again](decisions/234-what-a-rebuild-uses-again.md)
 
 ## Leadership, links and regions
 
@@ -70,6 +74,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 064 [Each entry crosses a wide link once](decisions/064-crossing-once.md)
 - 201 [Who proves, and what a lost region did to it](decisions/201-who-proves.md)
 - 202 [Reads and bytes between regions](decisions/202-reads-and-bytes-between-regions.md)
+- 231 [Why the main shard had no leader behind forged links](decisions/231-no-leader-behind-forged-links.md)
 
 ## Shards and channels
 
@@ -95,6 +100,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 115 [Whole-ledger commands hold a bucket at a time](decisions/115-a-bucket-at-a-time.md)
 - 180 [History goes to an object store, and no payment waits for it](decisions/180-history-in-an-object-store.md)
 - 225 [A restored ledger deals its accounts from a fresh range](decisions/225-numbers-after-a-restore.md)
+- 250 [A large shard, measured for an hour](decisions/250-a-large-shard-for-an-hour.md)
 
 ## Upgrades
 
@@ -116,6 +122,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 093 [No command publishes a secret, or overwrites a file by mistake](decisions/093-secrets-and-files.md)
 - 095 [Real money, the treasury's key, and what `init` fixes for good](decisions/095-real-money-and-the-treasurys-key.md)
 - 187 [A new machine gets a new key, and only the ledger makes generations](decisions/187-new-keys.md)
+- 230 [A refusal is an answer too](decisions/230-a-refusal-is-an-answer.md)
 
 ## Speed
 
@@ -137,6 +144,10 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 193 [What a payment costs now, and what is left](decisions/193-what-is-left.md)
 - 206 [Rehearsing the full-size run](decisions/206-rehearsing-the-full-size.md)
 - 217 [Places for reads](decisions/217-places-for-reads.md)
+- 244 [Single calls with their reads](decisions/244-single-calls-with-reads.md)
+- 245 [What the object store costs, and where `peak` goes with IFMA](decisions/245-the-store-and-ifma.md)
+- 273 [Calls to payees' shards](decisions/273-calls-to-payees-shards.md)
+- 274 [The full-size run](decisions/274-the-full-size-run.md)
 
 ## Testing and tools
 
@@ -161,3 +172,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 211 [The workload `marketplace`](decisions/211-the-marketplace-workload.md)
 - 214 [Check the new kinds of deal from outside](decisions/214-checking-the-market.md)
 - 221 [Are the changed tests as strict as before?](decisions/221-review-of-changed-tests.md)
+- 232 [Other failures by chance](decisions/232-other-failures-by-chance.md)
+- 261 [What fresh seeds and the last planted bugs showed](decisions/261-the-last-sweeps.md)
+- 264 [Using Kedge from the docs alone](decisions/264-from-the-docs-alone.md)
+- 266 [A review of tills, rebuilds and changed tests](decisions/266-review-of-tills-and-changed-tests.md)
