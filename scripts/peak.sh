@@ -53,6 +53,6 @@ for wait in ("ack_ms", "final_ms", "credit_ms"):
 if cpu:
     print(*(f"cpu_us_{name}={cpu[name]}" for name in ("nodes", "generator", "proofs")))
     busiest = sorted((name for name in cpu if "." in name), key=cpu.get, reverse=True)[:16]
-    print(*(f"{name}={cpu[name]}" for name in [*busiest, "faults", "peak_mb", "budget_mb"]))
+    print(*(f"{name}={cpu.get(name)}" for name in [*busiest, "faults", "peak_mb", "budget_mb"]))
 PYTHON
 exit "$status"
