@@ -12,15 +12,16 @@ Json = dict[str, Any]
 MODULUS = 1 << 128
 
 
-def fingerprint(parts: list[Json]) -> int | None:
-    """That of all accounts, if the parts are complete and hold the whole supply."""
+def census(results: Path, start: int) -> list[Json]:
+    """The parts of the census after a run, or none unless all are there."""
+    parts = [json.loads(it.read_text()) for it in results.rglob(f"{start}/census-*.json")]
     names = sorted(it["part"] for it in parts)
-    is_complete = names == sorted(f"{it + 1}/{len(parts)}" for it in range(len(parts)))
-    if (
-        parts
-        and is_complete
-        and sum(int(it["balances"]) for it in parts) == int(parts[0]["supply"])
-    ):
+    return parts if names == sorted(f"{it + 1}/{len(parts)}" for it in range(len(parts))) else []
+
+
+def fingerprint(parts: list[Json]) -> int | None:
+    """That of all accounts, if the parts hold the whole supply."""
+    if parts and sum(int(it["balances"]) for it in parts) == int(parts[0]["supply"]):
         return sum(int(it["fingerprint"], 16) for it in parts) % MODULUS
     return None
 
@@ -75,13 +76,13 @@ def costs(results: Path, start: int, loads: list[Json]) -> Json:
 def report(kedge: str, results: Path) -> bool:
     """Prints a line of JSON for each run, and tells whether every balance was right.
 
-    `balances_right` is null for a run with no census after it. The next census covers it too.
+    `balances_right` is null for a run with no whole census after it. The next one covers it too.
     """
     starts = {int(it.parent.name) for it in results.rglob("*.json") if it.parent.name.isdigit()}
     expected: int | None = None
     verdicts = []
     for start in sorted(starts):
-        parts = [json.loads(it.read_text()) for it in results.rglob(f"{start}/census-*.json")]
+        parts = census(results, start)
         found = fingerprint(parts)
         if loads := merged(kedge, list(results.rglob(f"{start}/load-*.json"))):
             line: Json = {"start": start, "loads": loads}

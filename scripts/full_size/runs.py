@@ -77,5 +77,7 @@ def count(machine: Machine) -> None:
     fronts, out = machine.plan.fronts, machine.out / str(start)
     out.mkdir(exist_ok=True)
     number = fronts.index(machine.host) + 1
-    census = machine.ask(f"bench-census {machine.cluster} --part {number}/{len(fronts)}")
+    # A shard from another region can take longer than the default minute.
+    line = f"bench-census {machine.cluster} --timeout 600 --part {number}/{len(fronts)}"
+    census = machine.ask(line)
     (out / f"census-{number}.json").write_text(census)
