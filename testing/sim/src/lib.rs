@@ -41,6 +41,7 @@ mod run;
 #[cfg(test)]
 mod scenarios;
 mod tellers;
+mod watch;
 mod world;
 
 use std::{
@@ -57,10 +58,10 @@ use anyhow::{Context, ensure};
 use indicatif::ProgressBar;
 
 pub use self::report::{Reach, Report};
-use self::{plan::Plan, report::Outcome, run::Run};
+use self::{plan::Plan, report::Outcome, run::Run, watch::Watch};
 
-/// A seed takes well under a second. After this long, some call into a host is never returning.
-const HUNG: Duration = Duration::from_secs(300);
+/// Whenever no seed has ended for this long, a sweep looks for one that hangs.
+const LULL: Duration = Duration::from_secs(1);
 
 /// What to run.
 #[derive(Clone, Debug, clap::Args)]
@@ -117,13 +118,21 @@ pub fn run(options: &Options, progress: &ProgressBar) -> Report {
     loop {
         for seed in seeds.by_ref().take(threads - running.len()) {
             let sender = sender.clone();
-            thread::spawn(move || sender.send((seed, run_seed(play, seed, trace))).is_ok());
-            running.insert(seed, Instant::now());
+            let work = move || drop(sender.send((seed, run_seed(play, seed, trace))));
+            running.insert(seed, Watch::spawn(work));
         }
-        let Some((&oldest, since)) = running.first_key_value() else { return report };
-        let (seed, outcome) = outcomes
-            .recv_timeout(HUNG.saturating_sub(since.elapsed()))
-            .unwrap_or_else(|_| (oldest, Outcome::aborted("livelock: it never ended".into())));
+        if running.is_empty() {
+            return report;
+        }
+        let hung = || {
+            let now = Instant::now();
+            let seed =
+                running.iter_mut().find_map(|(&seed, it)| it.is_hung(now).then_some(seed))?;
+            Some((seed, Outcome::aborted("livelock: it never ended".into())))
+        };
+        let Some((seed, outcome)) = outcomes.recv_timeout(LULL).ok().or_else(hung) else {
+            continue;
+        };
         if running.remove(&seed).is_some() {
             report.add(seed, outcome);
             progress.inc(1);
