@@ -3,7 +3,7 @@
 import os
 import time
 
-from ..api import is_decided, key_of, states, transfer
+from ..api import is_decided, key_of, payments, states, transfer
 from ..runbook import CONSENT
 from .cast import PATIENT, PROBED
 from .stage import HEALS_S, Stage, story
@@ -13,7 +13,14 @@ class Apart(Stage):
     def pay(self, count=1, stage="acknowledged"):
         """It gives the last payment's reference, which the log has as it is."""
         orders = [transfer(PATIENT, self.nonce + it, PROBED[0], 1) for it in range(count)]
-        self.within(20, lambda: is_decided(states(self.api.pay(key_of(PATIENT), orders, stage))))
+
+        def is_there():
+            """A call whose time is up answers before its stage."""
+            entry = self.api.pay(key_of(PATIENT), orders, stage)
+            is_early = stage == "final" and not all(it.get("is_final") for it in payments(entry))
+            return is_decided(states(entry)) and not is_early
+
+        self.within(20, is_there)
         self.nonce += count
         return bytes.fromhex(orders[-1]["reference"])
 

@@ -110,7 +110,9 @@ def teller_is_stopped(storm: Storm) -> None:
         tellers.processes.stop(name, number=signal.SIGTERM)
         for it in answers:
             if it["ended"] > signalled:
-                storm.record.expect(it["code"] in (200, 402), "D106", "a call was dropped", it)
+                has_waited = it["code"] and "transfer" in it["reply"]
+                holds = it["code"] in (200, 402) or (has_waited and it["ended"] - it["began"] >= 60)
+                storm.record.expect(holds, "D106", "a call was dropped, or cut short", it)
     codes = [it.wait() for it in tellers.processes.children if it.pid == process]
     storm.record.expect(codes[-1] == 0, "D106", "a teller did not exit cleanly", codes)
     ledger.insist("proof-cost", 30)

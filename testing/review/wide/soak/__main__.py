@@ -58,6 +58,7 @@ class Soak:
         for _ in range(self.flags.laps):
             self.lap()
         self.ledger.wait()
+        self.episodes.await_store()
         self.record.write("ended")
 
     def lap(self) -> None:

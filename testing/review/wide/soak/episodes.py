@@ -101,13 +101,18 @@ class Episodes:
                 time.sleep(8)
 
     def store_is_down_for_an_hour(self) -> None:
-        def has_caught_up() -> bool:
-            nodes = [it for each in self.ledger.status().values() for it in counters(each).values()]
-            return not any(it["blocks_not_stored"] for it in nodes)
-
         with self.ledger.store.failing("down"):
             time.sleep(3600)
-        until(has_caught_up, "the store to catch up")
+
+    def await_store(self) -> None:
+        """No pace is promised, but what the store lacks must keep falling, down to nothing."""
+
+        def lacking() -> int:
+            nodes = [it for each in self.ledger.status().values() for it in counters(each).values()]
+            return sum(it["blocks_not_stored"] for it in nodes)
+
+        while count := lacking():
+            until(lambda: lacking() < count, f"the store to take more of {count} blocks")
 
     def region_dies(self) -> None:
         with self.ledger.unplugged(self.ledger.region(self.ledger.leading_zone())):

@@ -129,7 +129,8 @@ class Over:
 def grow(copy: Copy, kind: str) -> None:
     if len(laps := list(copy.calls("lap"))) < 4:
         raise StopIteration
-    laps[-1]["ack_p99_ms"] *= 10 if kind == "waits" else 1
+    if kind == "waits":
+        laps[-1]["ack_p99_ms"] = 1.5 * laps[len(laps) // 2]["ack_p99_ms"]
     for it in copy.calls("sample"):
         if it["ended"] > laps[-1]["began"] and "shard-0-1" in it.get(kind, {}):
             it[kind]["shard-0-1"] *= 1.5
