@@ -27,7 +27,7 @@ impl Market {
     ) -> Check {
         let mut done = Vec::new();
         for (&id, deal) in &self.deals {
-            let legs = debits_of(id, records);
+            let legs = debits_of(id, deal.subject, records);
             let outcome = used.get(&id).and_then(|(request, it)| {
                 Some((request.steps.is_empty(), it.record.requested()?.outcome))
             });
@@ -201,11 +201,13 @@ fn judge_refunds(done: &[(Subject, Legs)], records: &[Record]) -> Check {
     Ok(())
 }
 
-/// The payment into a hold has its reference too, and is no leg.
-fn debits_of(id: ScopedKey, records: &[Record]) -> Legs {
+/// The payment into a hold has its reference too, and is no leg. Any other debit is one, whoever is
+/// paid: the refund of an exchange's second leg goes to a till.
+fn debits_of(id: ScopedKey, subject: Subject, records: &[Record]) -> Legs {
     let is_known = |payee| super::accounts().any(|(account, _)| account == payee);
+    let is_leg = |payee| subject != Subject::Hold || is_known(payee);
     let debit = |(record, status): (Record, _)| match record.order()? {
-        Order::Pay(debit) if is_known(debit.payee) => Some((debit, status)),
+        Order::Pay(debit) if is_leg(debit.payee) => Some((debit, status)),
         _ => None,
     };
     legs_of(id, records).into_iter().filter_map(debit).collect()
