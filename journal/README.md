@@ -173,6 +173,9 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 214 [Check the new kinds of deal from outside](decisions/214-checking-the-market.md)
 - 221 [Are the changed tests as strict as before?](decisions/221-review-of-changed-tests.md)
 - 232 [Other failures by chance](decisions/232-other-failures-by-chance.md)
+- 233 [Starved merges, and a starved seed](decisions/233-starved-merges-and-starved-seeds.md)
+- 257 [Check regions, the store and rebuilds from outside](decisions/257-regions-the-store-and-rebuilds-from-outside.md)
 - 261 [What fresh seeds and the last planted bugs showed](decisions/261-the-last-sweeps.md)
+- 262 [seeds of the final sweep](decisions/262-two-seeds-of-the-final-sweep.md)
 - 264 [Using Kedge from the docs alone](decisions/264-from-the-docs-alone.md)
 - 266 [A review of tills, rebuilds and changed tests](decisions/266-review-of-tills-and-changed-tests.md)
