@@ -75,6 +75,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 201 [Who proves, and what a lost region did to it](decisions/201-who-proves.md)
 - 202 [Reads and bytes between regions](decisions/202-reads-and-bytes-between-regions.md)
 - 231 [Why the main shard had no leader behind forged links](decisions/231-no-leader-behind-forged-links.md)
+- 254 [Bad links between regions, on real processes](decisions/254-wide-links-on-real-processes.md)
 
 ## Shards and channels
 
@@ -146,6 +147,8 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 217 [Places for reads](decisions/217-places-for-reads.md)
 - 244 [Single calls with their reads](decisions/244-single-calls-with-reads.md)
 - 245 [What the object store costs, and where `peak` goes with IFMA](decisions/245-the-store-and-ifma.md)
+- 255 [Timing a shard with 500 million keys](decisions/255-a-week-of-keys.md)
+- 256 [The last figures on one machine](decisions/256-the-last-figures-on-one-machine.md)
 - 273 [Calls to payees' shards](decisions/273-calls-to-payees-shards.md)
 - 274 [The full-size run](decisions/274-the-full-size-run.md)
 

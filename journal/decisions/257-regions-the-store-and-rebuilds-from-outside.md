@@ -28,8 +28,7 @@
 | D69, which is the open PR43 | Two tokens got 19,272 and 12,728 orders. |
 | B44 | A lossy region caused three elections in two of six tries. |
 | D61 | A leader that ran a sixth of the time stayed in two of four, at loads above 600. |
-| B22 | While proofs lagged, the longest credits by thirds took [9.6, 25.3, 29.3]
-credits got slower: the longest by thirds, in s s. |
+| B22 | While proofs lagged, the longest credits by thirds took 9.6, 25.3 and 29.3 s. |
 | B45, B60, B63, D83 | In the soak's first four laps, a dead region cost up to 8.9 s, a lossy one 11.7, a second fault 10.2, and one machine 6.7. |
 
 All but D69 depend on time, and the soak's calm p99 was already 4 to 5 s. So the machine may be the cause, and they are not shown to hold. With proofs of 1 s, one lap was starved throughout, and in another a dead region cost 8.6 s at a load of 112.
