@@ -99,10 +99,13 @@ impl Logs {
                 let leg = Item::Leg(it.payer, it.reference.0);
                 let is_logged =
                     |item| self.positions.contains_key(&(Committee::Shard(shard), item));
+                // Clients also try to release ordinary accounts, which pays nothing.
+                let is_release =
+                    is_logged(Item::Release(it.id())) && !is_logged(Item::Opening(it.payer));
                 match it.reference.0 {
                     _ if is_logged(leg) => leg,
                     NO_REFERENCE if is_logged(Item::Unreferenced(it.id())) => Item::Order(it.id()),
-                    NO_REFERENCE if is_logged(Item::Release(it.id())) => Item::Release(it.id()),
+                    NO_REFERENCE if is_release => Item::Release(it.id()),
                     NO_REFERENCE => Item::Loan(it.payer, it.payee),
                     _ => Item::Order(it.id()),
                 }
