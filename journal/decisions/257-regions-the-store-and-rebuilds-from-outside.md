@@ -33,7 +33,7 @@
 
 All but D69 depend on time, and the soak's calm p99 was already 4 to 5 s. So the machine may be the cause, and they are not shown to hold. With proofs of 1 s, one lap was starved throughout, and in another a dead region cost 8.6 s at a load of 112.
 
-The soak's first 40 minutes credited 2,400,254 payments, with every balance right. By lap, a member had up to 148, 172, 164 and 164 MB of memory, and 94, 134, 173 and 216 MB on disk. The index grows for the whole key window, which is at least 64 minutes, so an hour cannot show the whole disk level. The rest was level.
+The soak's first 40 minutes credited 2,400,254 payments, with every balance right. By lap, a member had up to 148, 172, 164 and 164 MB of memory, and 94, 134, 173 and 216 MB on disk. The index grows for the whole key window, which is at least 64 minutes, so an hour cannot show the whole disk level. The rest was level. The whole hour credited 3,599,335 payments, with every balance right, and [its verdict](../runs/results/soak-71e6aae3.txt) has all six laps.
 
 | Not checked | Why |
 |---|---|
