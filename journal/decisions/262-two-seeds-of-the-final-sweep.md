@@ -12,3 +12,4 @@ It now skips such a debit only in a deal that makes a hold. In any other deal a 
 
 The oracle said that a release was acknowledged on two disks. It was wrong. A change of limit had taken the first nonce of an ordinary account, and a client then asked to release that account and nonce as if they were a hold.
 Both kinds of payment have no reference, so the oracle put the older record down to the release, which was still being replicated and could pay nothing. It now puts no payment of an account that the operator opened down to a release, and so checks the change of limit's own entry.
+A first form took any opening for the operator's. A second reader saw that holds are opened too, so it would have failed every true release.

@@ -25,6 +25,8 @@ enum Item {
     /// A leg has no nonce until it runs, so it is known by its payer and its reference.
     Leg(AccountId, [u8; 16]),
     Opening(AccountId),
+    /// An opening by the operator, which is never that of a hold.
+    Ordinary(AccountId),
     /// The end of a hold, which takes this nonce.
     Release(OrderId),
     /// What a change of limit may pay, from the first account to the second.
@@ -101,7 +103,7 @@ impl Logs {
                     |item| self.positions.contains_key(&(Committee::Shard(shard), item));
                 // Clients also try to release ordinary accounts, which pays nothing.
                 let is_release =
-                    is_logged(Item::Release(it.id())) && !is_logged(Item::Opening(it.payer));
+                    is_logged(Item::Release(it.id())) && !is_logged(Item::Ordinary(it.payer));
                 match it.reference.0 {
                     _ if is_logged(leg) => leg,
                     NO_REFERENCE if is_logged(Item::Unreferenced(it.id())) => Item::Order(it.id()),
@@ -207,7 +209,8 @@ fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
             orders.chain(unreferenced.map(|it| Item::Unreferenced(it.id()))).collect()
         }
         Input::Openings(signed) => {
-            signed.body.0.iter().map(|it| Item::Opening(it.account)).collect()
+            let accounts = signed.body.0.iter().map(|it| it.account);
+            accounts.flat_map(|it| [Item::Opening(it), Item::Ordinary(it)]).collect()
         }
         Input::Move(order) => order
             .signed
