@@ -25,7 +25,7 @@ enum Item {
     /// A leg has no nonce until it runs, so it is known by its payer and its reference.
     Leg(AccountId, [u8; 16]),
     Opening(AccountId),
-    /// An opening by the operator, which is never that of a hold.
+    /// An account that the operator opens or changes, which is never a hold.
     Ordinary(AccountId),
     /// The end of a hold, which takes this nonce.
     Release(OrderId),
@@ -229,7 +229,9 @@ fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
         }
         Input::Appointments(signed) => {
             let accounts = signed.body.0.iter().map(|it| it.account());
-            accounts.flat_map(|it| [Item::Opening(it), Item::Touch(it)]).collect()
+            accounts
+                .flat_map(|it| [Item::Opening(it), Item::Ordinary(it), Item::Touch(it)])
+                .collect()
         }
         // An issue opens its issuer, or ends a reservation that another shard may have logged.
         Input::Amended(evidence) => {
