@@ -1,15 +1,15 @@
 # Every bug that was known at 38db579, or has been found since
 
 A row is one file of this journal, and ids that share a row share a cause. The gaps in the numbering are ids that were merged or not used. TO4 was a fault in the first fix of RE3, which was taken out.
-Those that are not fixed come first. Each of them is in the [known issues](../../docs/reference/known-issues.md), and each but SE19 and PR63 has a test that is expected to fail.
+Those that are not fixed come first. Each of them is in the [known issues](../../docs/reference/known-issues.md), and each but SE19 has a test that is expected to fail.
 
 | End state | Means | Rows |
 |---|---|--:|
 | not reached | No fix was built. The file may say what one would take. | 5 |
 | tried and failed | A fix was built and taken out. | 4 |
 | impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 5 |
-| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 26 |
-| fixed | The file says what the fix cost, and which tests defend it. | 369 |
+| narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 25 |
+| fixed | The file says what the fix cost, and which tests defend it. | 370 |
 
 | Bug | What went wrong | End state |
 |---|---|---|
@@ -52,7 +52,6 @@ Those that are not fixed come first. Each of them is in the [known issues](../..
 | [SE18](se18-revoked-token-at-a-lone-node.md) | A node that is cut off takes a revoked token | narrowed; the rest is impossible |
 | [ST6](st6-false-log-entry.md) | A false log entry was answered from | narrowed; the rest is impossible |
 | [VA30](va30-a-disk-that-has-just-filled.md) | A bucket that is sent to a shard whose disks have just filled is frozen | narrowed; the rest is impossible |
-| [PR63](pr63-the-check-crashed-in-protobuf.md) | The check of the promises crashed in Python's protobuf library | narrowed; the cause of the crash was not found |
 | [CL1](cl1-refused-resend.md) | A refused resend said that the payment would never be made | fixed |
 | [CL2](cl2-cancel-too-late.md) | `kedge cancel` ended alike for "paid" and for "nothing is known" | fixed |
 | [CL3](cl3-lost-salt.md) | The salt and the nonce died with the process | fixed |
@@ -259,6 +258,7 @@ Those that are not fixed come first. Each of them is in the [known issues](../..
 | [PR56](pr56-a-drained-member-alone-has-room-and-links.md) | The lead goes to and fro if the only member with room that reaches the main shard is drained | fixed |
 | [PR57](pr57-hearing-a-main-member-that-is-cut-off.md) | To hear a main member that is itself cut off counts as hearing the main shard | fixed |
 | [PR58](pr58-the-only-willing-follower-is-cut-off.md) | A bucket stays frozen while a short shard's only willing follower is cut off | fixed |
+| [PR63](pr63-the-check-crashed-in-protobuf.md) | The check of the promises crashed in Python's protobuf library | fixed |
 | [PR64](pr64-a-test-that-needed-speed.md) | A test of the front door failed on a starved machine | fixed |
 | [RE1](re1-added-shard-called-pruned.md) | What an added shard kept was called pruned, and was paid again | fixed |
 | [RE2](re2-confirmation-never-lapsed.md) | `--after-pruning` waived the check for ever | fixed |

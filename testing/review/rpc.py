@@ -8,6 +8,7 @@ import re
 import struct
 import time
 from contextlib import suppress
+from functools import cache
 
 # Before the import. This program forks only to run others, lost connections are no news, and names
 # must be looked up as they are for HTTP.
@@ -30,6 +31,17 @@ OPTIONS = {
     "grpc.initial_reconnect_backoff_ms": 100,
     "grpc.max_reconnect_backoff_ms": 200,
 }
+
+
+@cache
+def class_of(descriptor):
+    """It keeps every class, from the innermost outwards. The library keeps none, and gives one out
+    even while the garbage collector is clearing it, which ends in a segmentation fault (PR63).
+    """
+    for field in descriptor.fields:
+        if field.message_type:
+            class_of(field.message_type)
+    return GetMessageClass(descriptor)
 
 
 def marked(cursor, ledger):
@@ -122,7 +134,7 @@ def problem(failure):
 
 class Rpc(Api):
     def __init__(self, cluster_file, record):
-        self.channels, self.schema = {}, None
+        self.channels, self.schema, self.challenges = {}, None, {}
         super().__init__(cluster_file, record)
 
     def channel(self, node):
@@ -147,7 +159,7 @@ class Rpc(Api):
         service, _, name = method.rpartition("/")
         service = self.schema.FindServiceByName(f"kedge.v1.{service or 'Ledger'}")
         about = service.methods_by_name[name]
-        request, response = map(GetMessageClass, (about.input_type, about.output_type))
+        request, response = map(class_of, (about.input_type, about.output_type))
         # On the wire, every call is a stream each way.
         call = self.channel(node).stream_stream(
             f"/{service.full_name}/{name}", request.SerializeToString, response.FromString
@@ -161,7 +173,7 @@ class Rpc(Api):
 
     def failure(self, error):
         """With no `Failure` among the details, the outcome is unknown."""
-        failure = GetMessageClass(self.schema.FindMessageTypeByName("kedge.v1.Failure"))()
+        failure = class_of(self.schema.FindMessageTypeByName("kedge.v1.Failure"))()
         status = rpc_status.from_call(error)
         if status and any(it.Unpack(failure) for it in status.details):
             return problem(plain(failure))
@@ -195,6 +207,7 @@ class Rpc(Api):
             return refusal.get("reason") == "unsigned" and refusal
 
         refusal = until(challenge, f"{node} to ask for a signature")
+        self.challenges[node] = refusal["subject"]
 
         def signature(key, name, body):
             kind = f"kedge/{name}".encode()
@@ -206,7 +219,7 @@ class Rpc(Api):
         name = struct.pack(
             "<BHB" if kind == "shard" else "<BB", kind == "shard", *map(int, numbers)
         )
-        message = GetMessageClass(self.schema.FindMessageTypeByName("kedge.v1.Question"))
+        message = class_of(self.schema.FindMessageTypeByName("kedge.v1.Question"))
         text, key = message(**question).SerializeToString(), key_of("instructions")
         signer, addressee = bytes.fromhex(public(key)), name + struct.pack("<Q", refusal["subject"])
         # The operator's own token is number 0.
@@ -214,12 +227,19 @@ class Rpc(Api):
         signed = signature(key, "instruction", addressee + struct.pack("<I", len(text)) + text)
         return question | {"signature": (b"\1" + signer + delegation + signed).hex()}
 
-    def instruct(self, node, question, timeout=4):
+    def instruct(self, node, question, timeout=4, retries=5):
         """Gives a member an instruction past the command's own checks, and fails if it cannot."""
         question = question if "signature" in question else self.authorize(node, question)
-        entry = self.call(None, "Node/Ask", question, node=node, timeout=timeout)
-        if (entry["reply"] or {}).get("reason") == "unsigned":
+        reply = self.call(None, "Node/Ask", question, node=node, timeout=timeout)["reply"] or {}
+        if reply.get("reason") != "unsigned":
+            return
+        if reply["subject"] == self.challenges[node]:
             raise RuntimeError(f"{node} did not take the signature on {question}")
+        if not retries:
+            raise RuntimeError(f"{node} keeps changing its challenge")
+        # Another instruction, such as `kedge lead`, has used the challenge up.
+        unsigned = {name: it for name, it in question.items() if name != "signature"}
+        self.instruct(node, unsigned, timeout, retries - 1)
 
     def write(self, call, node, began, outcome, reply, **about):
         return self.record.write(
