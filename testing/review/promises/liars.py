@@ -67,25 +67,29 @@ class Doors:
                 body = await reader.readexactly(int.from_bytes(head[:3], "big"))
                 if writer.is_closing():
                     break
-                if head[3] == DATA and len(body) > PREFIX_BYTES and random.random() < self.shares[way]:
-                    body, self.altered = flip(body, PREFIX_BYTES), self.altered + 1
+                if head[3] == DATA and len(body) > PREFIX_BYTES and (lie := self.alter(body, way)) != body:
+                    body, self.altered = lie, self.altered + 1
                 writer.write(head + body)
         writer.close()
 
-    async def listen(self, node):
+    def alter(self, body, way):
+        return flip(body, PREFIX_BYTES) if random.random() < self.shares[way] else body
+
+    async def listen(self, node, listener=None, behind=None):
         server = context(self.folder, node, ssl.PROTOCOL_TLS_SERVER)
         client = ssl.create_default_context(cafile=self.api.file("authority"))
         server.verify_mode = ssl.CERT_NONE
         for it in server, client:
             it.set_alpn_protocols(["h2"])
-        host, port = self.api.cluster["nodes"][node].rsplit(":", 1)
+        host, port = behind or self.api.cluster["nodes"][node].rsplit(":", 1)
 
         async def serve(reader, writer):
             self.tasks.append(asyncio.current_task())  # The loop does not keep it alive.
             back, onward = await asyncio.open_connection(host, port, ssl=client, server_hostname=node)
             await asyncio.gather(self.pass_on(reader, onward, 0), self.pass_on(back, writer, 1))
 
-        self.servers.append(await asyncio.start_server(serve, "127.0.0.1", 0, ssl=server))
+        listener = listener or socket.create_server(("127.0.0.1", 0))
+        self.servers.append(await asyncio.start_server(serve, sock=listener, ssl=server))
         return f"127.0.0.1:{self.servers[-1].sockets[0].getsockname()[1]}"
 
     @contextmanager
@@ -101,20 +105,24 @@ class Doors:
             self.loop.call_soon_threadsafe(it.close)
 
 
+def send_as(api, sender, node, kind, body, timeout):
+    """The node has read it once it hangs up, since a frame of noise comes behind it."""
+    raw = socket.create_connection(peer_address(api, node), timeout)
+    tls = context(api.cluster_file.parent, sender)
+    with suppress(ConnectionError), tls.wrap_socket(raw, server_hostname=node) as stream:
+        theirs = receive(stream, HELLO_BYTES)
+        noise = theirs[:1] + b"\xee"
+        # Their version, ledger and clock; any instance; control traffic; no generations.
+        stream.sendall(theirs[:34] + b"instance\1" + bytes(48) + theirs[-8:])
+        for it in bytes([theirs[0], KINDS.index(kind)]) + body, noise:
+            stream.sendall(struct.pack("<I", len(it)) + it)
+        while stream.recv(4096):
+            pass
+
+
 class Liars(Rollbacks):
     def gossip(self, node, sender, roster):
-        """The node has read it once it hangs up, since a frame of noise comes behind it."""
-        raw = socket.create_connection(peer_address(self.api, node), self.limit(5))
-        tls = context(self.ledger.folder, sender)
-        with suppress(ConnectionError), tls.wrap_socket(raw, server_hostname=node) as stream:
-            theirs = receive(stream, HELLO_BYTES)
-            noise = theirs[:1] + b"\xee"
-            # Their version, ledger and clock; any instance; control traffic; no generations.
-            stream.sendall(theirs[:34] + b"instance\1" + bytes(48) + theirs[-8:])
-            for it in bytes([theirs[0], KINDS.index("gossip"), ROSTER]) + roster[1:], noise:
-                stream.sendall(struct.pack("<I", len(it)) + it)
-            while stream.recv(4096):
-                pass
+        send_as(self.api, sender, node, "gossip", bytes([ROSTER]) + roster[1:], self.limit(5))
 
     def own_status(self, node):
         def ask():

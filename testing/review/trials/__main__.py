@@ -11,10 +11,11 @@ from ..api import Record, load
 from ..keeper import enter_namespace, keep
 from ..keyed.judge import judge
 from ..promises.verdict import print_promises
-from . import operating, overload
+from . import operating, overload, refunds, stolen_keys
 from .trial import Trial
 
-TRIALS = {it.__name__: it for it in [*operating.TRIALS, *overload.TRIALS]}
+PARTS = [operating.TRIALS, overload.TRIALS, refunds.TRIALS, stolen_keys.TRIALS]
+TRIALS = {it.__name__: it for part in PARTS for it in part}
 
 
 def main() -> int:

@@ -11,7 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 from ..api import until
 from ..keyed.cast import MARKET_FUNDS
 from ..keyed.market.traders import Traders
+from ..keyed.rolling import Fleet
 from ..keyed.tellers import NAMES, Json, insist
+from ..ledger import shell
 from ..promises.hardware import Hardware
 from ..promises.timing import within
 from .trial import Trial, TrialLedger, payment, report, tried
@@ -184,5 +186,21 @@ def an_exchange_is_abandoned(trial: Trial) -> None:
         trial.expect("D124", got == (["credited"] * 2, 7), "a late resend did not pay once", got)
 
 
+def dev_on_two_cores(trial: Trial) -> None:
+    """Its shards and proofs are the defaults, as in the README."""
+    cores, ledger = os.sched_getaffinity(0), Fleet(trial.kedge, trial.kedge, trial.folder / "dev")
+    os.sched_setaffinity(0, sorted(cores)[-2:])
+    try:
+        shell("ip", "link", "set", "lo", "up")
+        ledger.open_with_tellers()
+        for words in ["pay", 1, 2, 250], ["audit"]:
+            done = ledger.cli(*words)
+            trial.expect("D66", not done.returncode, "it failed", done.stdout + done.stderr)
+    finally:
+        os.sched_setaffinity(0, cores)
+        ledger.close()
+
+
 TRIALS = [tellers_after_a_restore, retentions, a_committee_needs_an_operator]
 TRIALS += [a_clock_is_past_its_certificate, a_large_ledger, an_exchange_is_abandoned]
+TRIALS += [dev_on_two_cores]
