@@ -15,6 +15,8 @@ import subprocess
 import sys
 import threading
 from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cache, partial
 from pathlib import Path
@@ -22,6 +24,8 @@ from pathlib import Path
 from .ledger import committee_of
 
 HELLO_BYTES = 2 + 32 + 8 + 1 + 8 + 5 * 8 + 8
+#: Where a hello says what its link carries, and the value for heartbeats, votes, entries and probes.
+TRAFFIC_BYTE, CONSENSUS = 2 + 32 + 8, 0
 #: A frame is its length, a version, and the index of one of these.
 KINDS = [
     "committee", "catch-up", "shard", "main", "verifier", "gossip", "reach", "newest anchor",
@@ -74,6 +78,34 @@ def peer_address(api, node):
     return host, int(port) - 1
 
 
+class Forger:
+    """Sends forgeries in one name, and dials again whenever the node has hung up.
+
+    The true message waits for that handshake, except on a consensus link. A node hangs up on every
+    outsider there, so a busy machine would hold heartbeats back for longer and longer.
+    """
+
+    def __init__(self, dial: Callable, forged: Counter, is_awaited: bool) -> None:
+        self.dial, self.forged, self.is_awaited = dial, forged, is_awaited
+        self.thread = ThreadPoolExecutor(1)
+        self.stream: ssl.SSLSocket | None = None
+        self.last: Future | None = None
+
+    def forge(self, frame: bytes, kind: str) -> None:
+        if self.is_awaited or (self.last and self.last.done() and self.stream):
+            self.send(frame, kind)
+        else:
+            self.last = self.thread.submit(self.send, frame, kind)
+
+    def send(self, frame: bytes, kind: str) -> None:
+        try:
+            self.stream = stream = self.stream or self.dial()[0]
+            stream.sendall(frame)
+            self.forged[kind] += 1
+        except OSError:
+            self.stream = None
+
+
 class Tap:
     """Each has a process of its own. Most forgeries end their link, and five taps that shared one
     interpreter spent so long on handshakes that a busy machine's members could not keep a leader.
@@ -101,11 +133,20 @@ class Tap:
         return stream, receive(stream, HELLO_BYTES)
 
     def serve(self, raw):
-        with suppress(OSError), self.server.wrap_socket(raw, server_side=True) as caller:
+        with suppress(OSError), ExitStack() as link:
+            caller = link.enter_context(self.server.wrap_socket(raw, server_side=True))
             sender = caller.getpeercert()["subjectAltName"][0][1]
             hello, forgers = receive(caller, HELLO_BYTES), {}
             onward, answer = self.dial(sender, hello)
             caller.sendall(answer)
+
+            def forge(name: str, frame: bytes, kind: str) -> None:
+                if name not in forgers:
+                    dial = partial(self.dial, name, hello)
+                    forgers[name] = Forger(dial, self.forged, hello[TRAFFIC_BYTE] != CONSENSUS)
+                    link.callback(forgers[name].thread.shutdown, wait=False, cancel_futures=True)
+                forgers[name].forge(frame, kind)
+
             # The same seat of another committee, or any other node at all.
             others = [it for it in self.nodes if it not in (sender, self.node)]
             outsiders = [it for it in others if committee_of(it) != committee_of(self.node)]
@@ -116,22 +157,13 @@ class Tap:
                 frame = length + receive(caller, *struct.unpack("<I", length))
                 if (kind := kind_of(frame)) == "segment":
                     head, rest = frame[:SEGMENT_HEAD_BYTES], frame[SEGMENT_HEAD_BYTES:]
-                    self.forge(forgers, hello, sender, flip(head, 7) + rest, "segment, misplaced")
+                    forge(sender, flip(head, 7) + rest, "segment, misplaced")
                 if kind not in REPLICATION:
-                    self.forge(forgers, hello, sender, flip(frame, 7), f"{kind}, altered")
-                    self.forge(forgers, hello, anybody, frame, f"{kind}, in another's name")
+                    forge(sender, flip(frame, 7), f"{kind}, altered")
+                    forge(anybody, frame, f"{kind}, in another's name")
                 elif random.random() < 0.1:
-                    self.forge(forgers, hello, double, flip(frame, 7), f"{kind}, from outside")
+                    forge(double, flip(frame, 7), f"{kind}, from outside")
                 onward.sendall(frame)
-
-    def forge(self, forgers, hello, name, frame, kind):
-        try:
-            if name not in forgers:
-                forgers[name], _ = self.dial(name, hello)
-            forgers[name].sendall(frame)
-            self.forged[kind] += 1
-        except OSError:
-            forgers.pop(name, None)
 
 
 @contextmanager
