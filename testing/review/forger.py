@@ -34,6 +34,8 @@ SMALL_POINTS = [
 STATES = {"paid": "credited", "sent": "in_flight"}
 #: What a member may tell a caller who has to find the leader for itself.
 DETOURS = {"elsewhere", "earlier", "wrong_role"}
+#: These are sound signatures by another key, as a former owner's are.
+STRANGERS = {"a key of small order", "a twisted key"}
 
 
 def number(data):
@@ -72,6 +74,16 @@ def unpack(item):
     state = "conflict" if answer.get("conflict") else STATES.get(record["kind"], record["kind"])
     payment = {"state": state, "record": record, "replayed": answer.get("replayed", False)}
     return "answered", {"payments": [payment]}
+
+
+def has_lost_its_nonce(order, reply):
+    """Once a nonce is used, any signer is told what took it, so that a resend outlives a rekey."""
+    [payment] = reply.get("payments", [{}])
+    if payment.get("state") != "conflict":
+        return False
+    taker = payment["record"]["transfer"]
+    is_same = [taker[it] == order[it] for it in ("payer", "nonce", "amount")]
+    return is_same == [True, True, False]
 
 
 class Forger:
@@ -203,6 +215,7 @@ class Forger:
             self.rpc.write("pay", node, began, outcome, reply, orders=body["orders"])
         elif reply and reply.get("reason") not in EXCUSES:
             is_refused = reply.get("reason") in ("bad_signature", "not_owner", "weak_key")
+            is_refused |= kind in STRANGERS and has_lost_its_nonce(body["orders"][0], reply)
             self.record.expect(is_refused, "signature", f"{kind} must be refused", reply)
             self.counts[f"signature: {kind}"] += 1
 
