@@ -14,7 +14,7 @@ It happened again at 0f77c639, after the same story. `faulthandler` then showed 
 
 The check makes its message classes by reflection, and protobuf 7.37.1 remembers them without keeping them alive. So a full collection frees them whenever no call is open. If that collection also closes a socket, it lets other threads run, after it has chosen its garbage and before it has cleared it. A thread that starts a call just then is given a doomed class, and its message loses its type while it is being read.
 
-Sixteen lines of Python do that with 900 sockets in a cycle. They crashed four times in four, and under gdb at address 0x18, as the first crash did. Both real crashes came straight after the story that opens the most sockets.
+Sixteen lines of Python do that with 900 sockets in a cycle. They crashed four times in four, and under gdb at address 0x18, as the first crash did. Both real crashes came straight after a story that opens many sockets.
 
 The nodes ran on because only a `finally` in the check's own interpreter stopped them.
 

@@ -3,7 +3,7 @@
 NEW must have a higher level than OLD. The nodes and two tellers go forward, back and forward again.
 Then the level is switched through crashes, with one old node in each committee, and a main member
 and a shard's member get new keys. It fails unless every payment is credited exactly once, and every
-step's credit p99 is within the limit.
+step's credit p99 is within the limit. With --same-level, it stops before the switch.
 """
 
 import argparse
@@ -17,6 +17,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -24,6 +25,7 @@ from urllib.parse import urlsplit
 
 from ..api import until
 from ..ledger import DevLedger
+from ..promises.verdict import print_promises
 from .tellers import free_port
 
 Step = tuple[str, float, float]
@@ -175,10 +177,14 @@ def exercise(fleet: Fleet, flags: argparse.Namespace) -> tuple[list[Step], Any]:
     def steady() -> None:
         time.sleep(10)
 
+    def forward() -> None:
+        fleet.roll(fleet.new)
+
     time.sleep(start - time.time())
     steps: list[Step] = []
     plan: list[Callable[[], None]] = [steady, fleet.forward, fleet.back, fleet.forward_again]
-    for step in [*plan, fleet.switch, fleet.late_nodes_return, fleet.new_keys]:
+    plan += [fleet.switch, fleet.late_nodes_return, fleet.new_keys]
+    for step in [steady, forward, fleet.back, forward] if flags.same_level else plan:
         require(load.poll() is None, "the load has ended")
         began = time.time() - start
         step()
@@ -207,7 +213,11 @@ def pronounce(steps: list[Step], report: Any, flags: argparse.Namespace) -> bool
     print(f"{len(credited)} of {report['offered']} credited, check {report['check']['ok']}")
     print(f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores")
     print(f"worst p99 {worst_ms} ms")
-    return bool(is_exact and worst_ms <= flags.p99_ms)
+    is_quick = worst_ms <= flags.p99_ms
+    verdicts = {"B43": is_exact} | ({} if flags.same_level else {"B64": is_exact and is_quick})
+    broken = {promise: [worst_ms] for promise, holds in verdicts.items() if not holds}
+    print_promises(Counter(list(verdicts)), broken, only_checked=True)
+    return bool(is_exact and is_quick)
 
 
 def main() -> int:
@@ -219,6 +229,7 @@ def main() -> int:
     )
     parser.add_argument("old", type=path, help="the earlier build of `kedge`")
     parser.add_argument("new", type=path, help="the later one")
+    parser.add_argument("--same-level", action="store_true", help="only roll, with no switch")
     parser.add_argument("--rate", type=int, default=1000, help="payments a second")
     parser.add_argument("--seconds", type=int, default=150, help="the load must outlast the steps")
     parser.add_argument("--p99-ms", type=int, default=1500, help="the limit for each step")

@@ -59,9 +59,13 @@ def print_breaches(broken):
         print(f"  in {dict(Counter(it[0] for it in cases))}\n  first: {str(cases[0][1])[:1500]}")
 
 
-def print_promises(checks, broken, only_checked=False):
+def listed_promises():
     listed = (ROOT / "testing/review/promises.md").read_text()
-    texts = dict(re.findall(r"^\| ([BD]\d+) \| (.*?) \|", listed, re.M))
+    return dict(re.findall(r"^\| ([BD]\d+) \| (.*?) \|", listed, re.M))
+
+
+def print_promises(checks, broken, only_checked=False):
+    texts = listed_promises()
     print()
     for key in sorted(checks if only_checked else {*texts, *checks}, key=number):
         result = f"BROKEN {len(broken[key])} of" if key in broken else "held"
