@@ -112,6 +112,11 @@ impl Client {
         }
     }
 
+    /// Whether `account` has ever lived on another shard.
+    pub async fn has_moved(&self, account: AccountId) -> Result<bool, Error> {
+        self.access.has_moved(account.bucket()).await
+    }
+
     /// Up to `limit` of a shard's records, from `from` on. It has only the [plain](kedge_ledger::Record::is_plain) ones.
     pub async fn feed(
         &self,

@@ -9,15 +9,21 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use ahash::AHashMap;
 use kedge_ledger::{OrderId, Place, ShardId};
-use kedge_service::{Cause, Entry, Fact, Section};
+use kedge_service::{Cause, Entry, Fact};
+
+use crate::{event::Blocks, refunds::Checked};
 
 /// A reader that keeps up has no use for anything older.
 const LIFETIME: Duration = Duration::from_secs(20);
 /// What a debit takes in its table, which may be less than half full.
 const ORIGIN_BYTES: usize = 80;
 
-/// The request that sent a payment, if one did, and which of its legs that was.
-pub(crate) type Origin = (Option<Arc<Cause>>, u8);
+/// The request that sent a payment, if one did, which of its legs that was, and where.
+pub(crate) type Origin = (Option<Arc<Cause>>, u8, Blocks);
+
+pub(crate) fn origin_in(section: &Checked, entry: &Entry) -> Origin {
+    (entry.cause.clone(), entry.leg, section.blocks_of(entry))
+}
 
 struct Stay {
     key: (ShardId, Place),
@@ -26,8 +32,9 @@ struct Stay {
 }
 
 pub(crate) struct Cache {
-    sections: AHashMap<(ShardId, Place), Arc<Section>>,
-    origins: AHashMap<OrderId, Origin>,
+    sections: AHashMap<(ShardId, Place), Arc<Checked>>,
+    /// Each debit's section, and its position among the entries.
+    origins: AHashMap<OrderId, (Arc<Checked>, usize)>,
     /// Oldest first.
     stays: VecDeque<Stay>,
     size_bytes: usize,
@@ -40,12 +47,13 @@ impl Cache {
         Self { sections, origins, stays, size_bytes: 0, limit_bytes }
     }
 
-    pub(crate) fn section(&self, shard: ShardId, start: Place) -> Option<&Arc<Section>> {
+    pub(crate) fn section(&self, shard: ShardId, start: Place) -> Option<&Arc<Checked>> {
         self.sections.get(&(shard, start))
     }
 
-    pub(crate) fn origin(&self, id: OrderId) -> Option<&Origin> {
-        self.origins.get(&id)
+    pub(crate) fn origin(&self, id: OrderId) -> Option<Origin> {
+        let (section, at) = self.origins.get(&id)?;
+        Some(origin_in(section, &section.entries[*at]))
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
@@ -53,12 +61,12 @@ impl Cache {
     }
 
     /// Adds a section, and drops the oldest until the rest are within the limits.
-    pub(crate) fn add(&mut self, shard: ShardId, section: Arc<Section>, now: Duration) {
+    pub(crate) fn add(&mut self, shard: ShardId, section: Arc<Checked>, now: Duration) {
         let key = (shard, section.start);
         if !self.sections.contains_key(&key) {
             let mut size_bytes = section.size_bytes();
-            for (id, entry) in debits(&section) {
-                self.origins.insert(id, (entry.cause.clone(), entry.leg));
+            for (id, at) in debits(&section) {
+                self.origins.insert(id, (section.clone(), at));
                 size_bytes += ORIGIN_BYTES;
             }
             self.size_bytes += size_bytes;
@@ -81,9 +89,9 @@ impl Cache {
     }
 }
 
-fn debits(section: &Section) -> impl Iterator<Item = (OrderId, &Entry)> {
-    section.entries.iter().filter_map(|entry| match entry.fact {
-        Fact::Sent(transfer) => Some((transfer.id(), entry)),
+fn debits(section: &Checked) -> impl Iterator<Item = (OrderId, usize)> {
+    section.entries.iter().enumerate().filter_map(|(at, entry)| match entry.fact {
+        Fact::Sent(transfer) => Some((transfer.id(), at)),
         _ => None,
     })
 }

@@ -5,7 +5,7 @@
 
 use std::{ops::RangeInclusive, str::FromStr, sync::Arc};
 
-use kedge_ledger::{AccountId, BUCKETS, Currency, Timestamp, Transfer};
+use kedge_ledger::{AccountId, BUCKETS, Currency, Height, ShardId, Timestamp, Transfer};
 use kedge_service::{Alteration, Cause, Entry, Fact};
 
 use crate::Position;
@@ -27,6 +27,15 @@ pub struct Event {
     pub cause: Option<Arc<Cause>>,
     /// Which of that request's legs it is.
     pub leg: u8,
+    /// The blocks that its ids go by.
+    pub(crate) blocks: Blocks,
+}
+
+/// Where a transfer was debited, and where the leg that it refunds was.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Blocks {
+    pub(crate) debit: (ShardId, Height),
+    pub(crate) refunded: Option<(ShardId, Height)>,
 }
 
 /// An event's `type`.
@@ -106,9 +115,10 @@ impl Event {
         account: AccountId,
         is_second: bool,
         entry: &Entry,
+        blocks: Blocks,
     ) -> Self {
         let Entry { time, fact, cause, leg, .. } = entry.clone();
-        Self { position, time, account, fact, is_second, cause, leg }
+        Self { position, time, account, fact, is_second, cause, leg, blocks }
     }
 
     /// The account of each event that a record makes, and whether that is its second.

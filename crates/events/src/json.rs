@@ -2,9 +2,11 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use kedge_ledger::{AccountId, Currency, Genesis, Issue, LedgerId, Leg, OrderId, Transfer};
+use kedge_ledger::{
+    AccountId, Currency, Genesis, Issue, LedgerId, Leg, OrderId, Rebuilds, Transfer,
+};
 use kedge_service::{Alteration, Fact, Mark};
-use kedge_teller::{HoldId, Marked, TransferId, refunded_leg};
+use kedge_teller::{FullId, HoldId, Marked, TransferId, refunded_leg};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
@@ -16,6 +18,7 @@ pub struct Wording {
     ledger: LedgerId,
     mark: Option<Mark>,
     codes: BTreeMap<Currency, String>,
+    rebuilds: Rebuilds,
 }
 
 /// The layout that Standard Webhooks recommends, with an id.
@@ -34,7 +37,7 @@ struct Data<'a> {
     anchored_height: u64,
     change: Option<Number<i128>>,
     currency: Option<&'a str>,
-    transfer: Option<Text<Marked<TransferId>>>,
+    transfer: Option<Text<Marked<FullId>>>,
     leg: Option<u8>,
     from: Option<Number<u64>>,
     to: Option<Number<u64>>,
@@ -42,7 +45,7 @@ struct Data<'a> {
     reference: Option<String>,
     reason: Option<String>,
     hold: Option<Text<Marked<HoldId>>>,
-    refund_of: Option<Text<Marked<TransferId>>>,
+    refund_of: Option<Text<Marked<FullId>>>,
     expires_at: Option<Text<jiff::Timestamp>>,
     owner: Option<String>,
     limit: Option<Number<u64>>,
@@ -60,7 +63,17 @@ impl Wording {
     pub fn new<'a>(genesis: &Genesis, currencies: impl IntoIterator<Item = &'a Issue>) -> Self {
         let code = |issue: &Issue| Some((issue.currency, issue.code()?.to_owned()));
         let codes = currencies.into_iter().filter_map(code).collect();
-        Self { ledger: genesis.id(), mark: TransferId::mark_on(genesis), codes }
+        Self {
+            ledger: genesis.id(),
+            mark: TransferId::mark_on(genesis),
+            codes,
+            rebuilds: Rebuilds::default(),
+        }
+    }
+
+    /// The same, for a ledger that has had these `rebuilds`.
+    pub fn after(self, rebuilds: Rebuilds) -> Self {
+        Self { rebuilds, ..self }
     }
 
     /// An event's id, or a cursor.
@@ -87,10 +100,15 @@ impl Wording {
 
     fn particulars(&self, event: &Event) -> Data<'_> {
         let cause = event.cause.as_deref();
-        let id = |id| Some(Text(Marked(id, self.mark)));
+        let id_in =
+            |block, id| Text(Marked(FullId::new(id, self.rebuilds.behind(block)), self.mark));
+        let id = |id| Some(id_in(event.blocks.debit, id));
         let first = cause.and_then(|cause| cause.first).map(TransferId::Nonce);
         let key = || cause.and_then(|cause| id(TransferId::Key(cause.key)));
-        let refund_of = |leg| id(TransferId::Nonce(refunded_leg(cause?.second_key?, &leg)?));
+        let refund_of = |leg| {
+            let (block, second_key) = (event.blocks.refunded?, cause?.second_key?);
+            Some(id_in(block, TransferId::Nonce(refunded_leg(second_key, &leg)?)))
+        };
         let reason = |why: kedge_ledger::Decline| Some(why.to_string().replace(' ', "_"));
         match event.fact {
             Fact::Paid(it) | Fact::Sent(it) | Fact::Credited(it) | Fact::Returned(it) => Data {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_client::Client;
-use kedge_ledger::{Hash, MainHeight, OrderId, Place, ShardId, Timestamp};
+use kedge_ledger::{Hash, MainHeight, OrderId, Place, Rebuilds, ShardId, Timestamp};
 use kedge_service::{Recorded, Section};
 use parking_lot::Mutex;
 
@@ -36,11 +36,12 @@ impl Source for Ledger {
     async fn horizon(&self, at: Option<MainHeight>) -> Result<Horizon, Error> {
         let cut = self.client.cut(at).await?;
         let registry = cut.anchors.first().map(|anchor| anchor.main.block.registry);
-        // A currency has its code in the roster before any block has its money.
+        // The roster has a currency or a rebuild before any block has its money or its committee.
         if at.is_none() && self.wording.lock().1 != registry {
             let evidence = self.client.roster().await?;
             let wording = Wording::new(self.client.genesis(), evidence.roster.currencies());
-            *self.wording.lock() = (Arc::new(wording), registry);
+            *self.wording.lock() =
+                (Arc::new(wording.after(Rebuilds::of(&evidence.roster))), registry);
         }
         let heights = cut.anchors.iter().map(|anchor| anchor.header.height()).collect();
         Ok(Horizon { anchored: cut.height, heights })

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use kedge_ledger::{Place, ShardId};
-use kedge_service::Section;
 
 use crate::{
     Error, Event, Filter, Position, Source, Stream,
     merge::{Merge, Turn},
+    refunds::Checked,
 };
 
 /// The most records that one call looks at, so that a narrow filter cannot hold a thread for long.
@@ -77,7 +77,7 @@ impl<S: Source> Reader<S> {
     async fn take(
         &mut self,
         shard: ShardId,
-        section: &Section,
+        section: &Checked,
         limit: usize,
     ) -> Result<Vec<Event>, Error> {
         let read = self.merge.position();
@@ -96,7 +96,13 @@ impl<S: Source> Reader<S> {
                 }
                 reached = position(entry.index, is_second);
                 if reached > read && self.filter.passes(account) {
-                    events.push(Event::new(reached, account, is_second, entry));
+                    events.push(Event::new(
+                        reached,
+                        account,
+                        is_second,
+                        entry,
+                        section.blocks_of(entry),
+                    ));
                 }
             }
         }
@@ -118,8 +124,8 @@ impl<S: Source> Reader<S> {
     async fn find_origins(&self, events: &mut [Event]) -> Result<usize, Error> {
         let Some(first) = events.first_mut() else { return Ok(0) };
         if let Some(&transfer) = first.arrival() {
-            let cached = self.stream.cache.lock().origin(transfer.id()).cloned();
-            (first.cause, first.leg) = match cached {
+            let cached = self.stream.cache.lock().origin(transfer.id());
+            (first.cause, first.leg, first.blocks) = match cached {
                 Some(origin) => origin,
                 None => self.stream.origin(transfer).await?,
             };
@@ -128,7 +134,7 @@ impl<S: Source> Reader<S> {
         for (count, event) in events.iter_mut().enumerate().skip(1) {
             if let Some(transfer) = event.arrival() {
                 let Some(origin) = cache.origin(transfer.id()) else { return Ok(count) };
-                (event.cause, event.leg) = origin.clone();
+                (event.cause, event.leg, event.blocks) = origin;
             }
         }
         Ok(events.len())

@@ -1,39 +1,59 @@
 //! Any signer can give its payment a refund's second key, so each is held against the leg that it names.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, ops::Deref};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kedge_ledger::{Leg, OrderId};
+use kedge_ledger::{Height, Leg, OrderId, ShardId};
 use kedge_service::{Entry, Fact, Recorded, Refusal, Section};
 use kedge_teller::{pays_back, refunded_leg};
 
-use crate::{Error, Source, json::leg_of};
+use crate::{Error, Source, event::Blocks, json::leg_of};
 
 /// The most legs that are looked up at once for one section.
 const LOOKUPS_AT_ONCE: usize = 16;
 
-/// Takes the second key from each entry that claims to be a refund, and cannot be shown to be one.
-pub(crate) async fn without_false_claims(
+/// A section whose claims of refunds have been checked.
+pub(crate) struct Checked {
+    shard: ShardId,
+    section: Section,
+    /// For each true refund's index, the block of its leg.
+    refunded: BTreeMap<u32, (ShardId, Height)>,
+}
+
+impl Checked {
+    pub(crate) fn blocks_of(&self, entry: &Entry) -> Blocks {
+        let refunded = self.refunded.get(&entry.index).copied();
+        Blocks { debit: (self.shard, self.start.height), refunded }
+    }
+}
+
+impl Deref for Checked {
+    type Target = Section;
+
+    fn deref(&self) -> &Section {
+        &self.section
+    }
+}
+
+/// Finds the leg of each entry that claims to be a refund, and can be shown to be one.
+pub(crate) async fn check(
     source: &impl Source,
-    mut section: Section,
-) -> Result<Section, Error> {
+    shard: ShardId,
+    section: Section,
+) -> Result<Checked, Error> {
     let anchored = section.anchored;
-    let entries = section.entries.iter().enumerate();
-    let claims = Vec::from_iter(entries.filter_map(|(at, entry)| Some((at, claim_in(entry)?))));
-    let check = |(at, (id, payment))| async move {
+    let entries = section.entries.iter();
+    let claims = Vec::from_iter(entries.filter_map(|entry| Some((entry.index, claim_in(entry)?))));
+    let check = |(index, (id, payment))| async move {
         // A leg that is made later must not change an event that has been read.
         let is_earlier = |leg: &Recorded| leg.anchored.is_some_and(|it| it <= anchored);
         let leg = claimed_leg(source.order(id).await)?.filter(is_earlier);
-        Ok::<_, Error>((at, leg.is_some_and(|leg| pays_back(&payment, &leg.record))))
+        let leg = leg.filter(|leg| pays_back(&payment, &leg.record));
+        Ok::<_, Error>(leg.map(|leg| (index, leg.block())))
     };
-    let mut verdicts = stream::iter(claims).map(check).buffer_unordered(LOOKUPS_AT_ONCE);
-    while let Some((at, is_true)) = verdicts.try_next().await? {
-        let entry: &mut Entry = &mut section.entries[at];
-        if let (Some(cause), false) = (&mut entry.cause, is_true) {
-            Arc::make_mut(cause).second_key = None;
-        }
-    }
-    Ok(section)
+    let verdicts = stream::iter(claims).map(check).buffer_unordered(LOOKUPS_AT_ONCE);
+    let refunded = verdicts.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
+    Ok(Checked { shard, section, refunded })
 }
 
 /// What a search for the leg that a payment claims to refund has `found`. A signer can name any leg,

@@ -16,9 +16,9 @@ use tokio::{
 
 use crate::{
     Error, Filter, Horizon, Position, Reader, Start,
-    cache::{Cache, Origin},
+    cache::{Cache, Origin, origin_in},
     merge::Merge,
-    refunds,
+    refunds::{self, Checked},
 };
 
 /// The most questions that one shard has from this process at once.
@@ -29,7 +29,7 @@ const TURN_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 type Answer<T> = Result<T, Error>;
-type Fetch = Shared<BoxFuture<'static, Answer<Arc<Section>>>>;
+type Fetch = Shared<BoxFuture<'static, Answer<Arc<Checked>>>>;
 
 /// Where blocks and cuts come from. Each call ends in bounded time.
 pub trait Source: Send + Sync + 'static {
@@ -135,7 +135,7 @@ impl<S: Source> Stream<S> {
         self: &Arc<Self>,
         shard: ShardId,
         start: Place,
-    ) -> Answer<Arc<Section>> {
+    ) -> Answer<Arc<Checked>> {
         match self.ask_for(shard, start) {
             Ok(section) => Ok(section),
             Err(fetch) => fetch.await,
@@ -148,7 +148,7 @@ impl<S: Source> Stream<S> {
         self: &Arc<Self>,
         shard: ShardId,
         start: Place,
-    ) -> Result<Arc<Section>, Fetch> {
+    ) -> Result<Arc<Checked>, Fetch> {
         let mut fetches = self.fetches.lock();
         if let Some(section) = self.cache.lock().section(shard, start) {
             return Ok(section.clone());
@@ -165,13 +165,13 @@ impl<S: Source> Stream<S> {
         Err(fetches.entry((shard, start)).or_insert_with(begin).clone())
     }
 
-    async fn fetch(&self, shard: ShardId, start: Place) -> Answer<Arc<Section>> {
+    async fn fetch(&self, shard: ShardId, start: Place) -> Answer<Arc<Checked>> {
         let new = || Arc::new(Semaphore::new(FETCHES_PER_SHARD));
         let turns = self.turns.lock().entry(shard).or_insert_with(new).clone();
         let _turn = timeout(TURN_TIMEOUT, turns.acquire()).await.map_err(|_| silent(shard))?;
         let mut first = None;
         for section in self.source.sections(shard, start).await? {
-            let section = match refunds::without_false_claims(&self.source, section).await {
+            let section = match refunds::check(&self.source, shard, section).await {
                 Ok(section) => Arc::new(section),
                 Err(error) => return first.ok_or(error),
             };
@@ -194,7 +194,7 @@ impl<S: Source> Stream<S> {
         let found = section.entries.binary_search_by_key(&place.index, |entry| entry.index);
         let entry = found.ok().map(|at| &section.entries[at]);
         let entry = entry.filter(|entry| entry.fact == Fact::Sent(transfer));
-        entry.map(|entry| (entry.cause.clone(), entry.leg)).ok_or(Error::Disagreement(shard))
+        entry.map(|entry| origin_in(&section, entry)).ok_or(Error::Disagreement(shard))
     }
 }
 

@@ -97,6 +97,11 @@ pub struct Recorded {
 }
 
 impl Recorded {
+    /// The block that it is in.
+    pub fn block(&self) -> (ShardId, Height) {
+        (self.shard, self.place.height)
+    }
+
     /// The record at `place`, given the records and times of its block.
     pub fn at(
         shard: ShardId,

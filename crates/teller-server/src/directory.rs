@@ -1,9 +1,10 @@
-//! What a teller remembers so that a call need not ask: the currencies, and which account has a name.
+//! What a teller remembers so that a call need not ask: the roster, and which account has a name.
 
 use std::{sync::Arc, time::Duration};
 
 use kedge_client::{Client, Error};
-use kedge_ledger::{AccountId, AccountName, Currency, Edition, Issue};
+use kedge_ledger::{AccountId, AccountName, Currency, Edition, Issue, MainHeight, Rebuilds, Seen};
+use kedge_service::Recorded;
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
 
@@ -17,22 +18,26 @@ const NO_CODE: &str = "XXX";
 pub(crate) struct Directory {
     client: Client,
     currencies: RwLock<Arc<Currencies>>,
+    /// They are good for all that is anchored up to here.
+    read_at: RwLock<MainHeight>,
     /// A name is its account's for good, unless a rebuilt committee loses the opening. A rebuild
     /// changes the roster, so they are all forgotten whenever that changes.
     pub(crate) names: Cache<AccountName, AccountId>,
 }
 
-/// The currencies of one edition of the roster.
+/// The currencies of one edition of the roster, and the rebuilds that ids go by.
 #[derive(Default)]
 pub(crate) struct Currencies {
     edition: Option<Edition>,
     pub(crate) issues: Vec<Issue>,
+    pub(crate) rebuilds: Rebuilds,
 }
 
 impl Directory {
     pub(crate) fn new(client: &Client) -> Self {
         let client = client.with_timeout(ROSTER_INTERVAL);
-        Self { client, currencies: RwLock::default(), names: Cache::new(MAX_NAMES) }
+        let (currencies, read_at) = Default::default();
+        Self { client, currencies, read_at, names: Cache::new(MAX_NAMES) }
     }
 
     /// The currencies, read again unless they are `enough`.
@@ -41,7 +46,23 @@ impl Directory {
         enough: impl Fn(&Currencies) -> bool,
     ) -> Result<Arc<Currencies>, Error> {
         let known = self.currencies.read().clone();
-        if enough(&known) { Ok(known) } else { self.refresh().await }
+        if enough(&known) {
+            return Ok(known);
+        }
+        // While the main shard is down, another node may have shown a roster that will do.
+        let shown =
+            |error| Some(self.currencies.read().clone()).filter(|it| enough(it)).ok_or(error);
+        Box::pin(self.refresh()).await.or_else(shown)
+    }
+
+    /// An edition that has the rebuilds before a record that has just been read. The record's shard
+    /// says which that is, so that reads do not need the main shard.
+    pub(crate) async fn as_of(&self, recorded: &Recorded) -> Result<Arc<Currencies>, Error> {
+        if recorded.anchored.is_some_and(|anchored| anchored <= *self.read_at.read()) {
+            return Ok(self.currencies.read().clone());
+        }
+        let needed = Box::pin(self.client.edition_at(recorded.shard)).await?;
+        self.currencies(|known| known.edition.unwrap_or_default() >= needed).await
     }
 
     pub(crate) async fn keep_fresh(&self) -> ! {
@@ -61,11 +82,13 @@ impl Directory {
         let roster = self.client.known_roster();
         let (edition, mut known) = (Some(roster.edition()), self.currencies.write());
         if edition > known.edition {
-            *known =
-                Arc::new(Currencies { edition, issues: roster.currencies().copied().collect() });
+            let (issues, rebuilds) =
+                (roster.currencies().copied().collect(), Rebuilds::of(&roster));
+            *known = Arc::new(Currencies { edition, issues, rebuilds });
             self.names.clear();
         }
-        newest.map(|_| known.clone())
+        *self.read_at.write() = newest?.main.block.height;
+        Ok(known.clone())
     }
 }
 
@@ -82,6 +105,11 @@ impl Currencies {
     /// Whether an answer can show `currency`. One with no code would be taken for the first.
     pub(crate) fn can_show(&self, currency: Currency) -> bool {
         currency == Currency::FIRST || self.code(currency).is_some()
+    }
+
+    /// Whether it has the rebuild of the committee that showed `block`.
+    pub(crate) fn can_name(&self, block: Seen) -> bool {
+        self.edition.unwrap_or_default().0 >= block.rebuilds.into()
     }
 
     /// The name of the account that lends to overdrafts.

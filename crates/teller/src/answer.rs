@@ -2,7 +2,9 @@
 
 use std::{fmt, str::FromStr};
 
-use kedge_ledger::{AccountId, Amount, Decline, Genesis, Key, OrderId, ScopedKey};
+use kedge_ledger::{
+    AccountId, Amount, Decline, Genesis, Height, Key, OrderId, ScopedKey, Seen, ShardId,
+};
 use kedge_service::{HoldPage, Holder, Mark, Refusal};
 use smallvec::SmallVec;
 
@@ -45,6 +47,10 @@ pub struct Transfer {
     pub id: TransferId,
     /// On a restored ledger, its mark. That ledger uses the nonces of lost payments again.
     pub mark: Option<Mark>,
+    /// Its block, and which of that shard's committees showed it.
+    pub block: Seen,
+    /// The block of the leg that it refunds, once that has been found.
+    pub refunded_block: Option<(ShardId, Height)>,
     /// Where the money is.
     pub status: Status,
     /// Whether its block on the payer's shard is proved and anchored.

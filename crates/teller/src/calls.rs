@@ -299,6 +299,12 @@ impl Calls {
 }
 
 impl Answers {
+    /// The block of the transfer whose committee was rebuilt last.
+    pub fn newest_committee(&self) -> Option<kedge_ledger::Seen> {
+        let blocks = self.0.as_slice().iter().filter_map(|item| Some(item.used.as_ref()?.block()));
+        blocks.max_by_key(|block| block.rebuilds)
+    }
+
     /// The limit that the first task ran into, if every task ran into one.
     pub fn limit_on_all(&self) -> Option<Limit> {
         let limit = |item: &Item| match item.end {

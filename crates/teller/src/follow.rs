@@ -447,6 +447,10 @@ impl Used {
         })
     }
 
+    pub(crate) fn block(&self) -> Seen {
+        Seen { shard: self.shard, rebuilds: self.rebuilds, height: self.place.height }
+    }
+
     /// The answer, given what the task itself `asked` for.
     pub(crate) fn into_transfer(self, asked: Option<Content>, mark: Option<Mark>) -> Transfer {
         let legs = SmallVec::from_iter(self.legs.iter().map(|leg| match leg {
@@ -454,6 +458,7 @@ impl Used {
             Whereabouts::Credited => LegStatus::Credited,
             Whereabouts::Returned => LegStatus::Returned,
         }));
+        let block = self.block();
         let content = self.content.map(|it| *it).or(asked);
         let status = match (self.outcome, content.as_ref().and_then(Content::kind)) {
             (Outcome::Done { .. }, Some(kind)) if !kind.pays() => Status::Done,
@@ -467,6 +472,16 @@ impl Used {
         };
         let content = content.filter(|_| status != Status::Cancelled);
         let Self { id, is_final, replayed, .. } = self;
-        Transfer { id, mark, status, is_final, replayed, legs, content }
+        Transfer {
+            id,
+            mark,
+            block,
+            refunded_block: None,
+            status,
+            is_final,
+            replayed,
+            legs,
+            content,
+        }
     }
 }

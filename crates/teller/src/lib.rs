@@ -47,7 +47,7 @@ pub use content::Content;
 pub use kedge_service::Till;
 pub use kind::{Kind, pays_back, refunded_leg};
 pub use lanes::{Custodian, Keyring};
-pub use marked::{Marked, OtherLedger};
+pub use marked::{FullId, Marked, OtherLedger};
 pub use procedure::{
     Capture, Change, CreditLine, Ending, FoundLeg, HoldId, HoldReport, Keyed, Leftovers, LegId,
     NewAccount, Refund, Refunds, account_name,

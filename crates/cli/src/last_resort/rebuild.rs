@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use kedge_client::Client;
-use kedge_ledger::{Anchor, Level, MAJORITY, NodeId, SEATS, Seat, ShardId};
+use kedge_ledger::{Anchor, Clause, Level, Loss, MAJORITY, NodeId, SEATS, Seat, ShardId};
 use kedge_node::{Assignment, Config, Rebuilder, begin_rebuild, file, finish_rebuild};
 use kedge_service::{Reply, Request};
 use tokio::time::{Instant, sleep};
@@ -51,6 +51,7 @@ pub(super) fn run(args: &Args) -> Result<()> {
         let [a, b, c, d, e] = members.map(|node| args.config(&ledger, node));
         let configs = [a?, b?, c?, d?, e?];
         let (roster, operator) = args.office.run(&mut ledger, async |session| {
+            session.amend(Clause::Loss(Loss::of_rebuild(args.shard, rebuilder.height()))).await?;
             Ok((session.client.known_roster(), session.operator.clone()))
         })?;
         Ok(finish_rebuild(&rebuilder, (&roster, &operator), &configs)?)

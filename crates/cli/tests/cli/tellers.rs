@@ -18,14 +18,14 @@ use crate::{
     treasury::restored,
 };
 
-struct Teller {
+pub(crate) struct Teller {
     process: Process,
     url: String,
     token: String,
 }
 
 impl Teller {
-    fn start(folder: &Path) -> Self {
+    pub(crate) fn start(folder: &Path) -> Self {
         let mut command = kedge(["teller", "--listen", "127.0.0.1:0", "--config"]);
         let mut process = Process(command.arg(folder).stderr(Stdio::piped()).spawn().unwrap());
         let line = Lines::of(process.0.stderr.take().unwrap()).expect("serves callers at ");
@@ -34,7 +34,7 @@ impl Teller {
     }
 
     /// The body of the answer to a call over plain HTTP, if one comes.
-    fn call(&self, route: &str, key: &str, body: &str) -> Option<String> {
+    pub(crate) fn call(&self, route: &str, key: &str, body: &str) -> Option<String> {
         let mut socket = TcpStream::connect(self.url.trim_start_matches("http://")).ok()?;
         let (token, length, mut answer) = (&self.token, body.len(), String::new());
         let head = format!("Authorization: Bearer {token}\r\nIdempotency-Key: {key}");

@@ -145,7 +145,8 @@ impl Rebuilder {
         if editions.contains(&Edition(0)) || !members.iter().all(is_listed) {
             return Err(RebuildError::Unfenced);
         }
-        let fence = editions.into_iter().max().unwrap_or_default();
+        // Whoever has this edition knows of the rebuild, and of the last block that it kept.
+        let fence = roster.edition();
         let generations = members.each_ref().map(|(it, _)| it.generation);
         self.shelf
             .pass_words_on(&self.keys_ever(roster), members.each_ref().map(|(it, _)| &it.key))?;

@@ -5,7 +5,7 @@ use std::{fmt, marker::PhantomData, time::Duration};
 use jiff::{SignedDuration, civil, fmt::temporal::Pieces};
 use kedge_ledger::{AccountId, AccountName, Amount, Key, PublicKey, Reference, Timestamp};
 use kedge_service::Naming;
-use kedge_teller::{HoldId, Marked, OtherLedger, TransferId, WaitFor, account_name};
+use kedge_teller::{FullId, HoldId, Marked, OtherLedger, WaitFor, account_name};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::Value;
 
@@ -151,7 +151,7 @@ impl From<OtherLedger> for Problem {
     }
 }
 
-impl Field for Marked<TransferId> {
+impl Field for Marked<FullId> {
     const EXPECTED: &str = "a transfer's id, such as \"17-4\"";
 
     fn parse(text: &str) -> Option<Self> {

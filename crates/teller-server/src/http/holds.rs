@@ -7,7 +7,7 @@ use kedge_events::decode_metadata;
 use kedge_ledger::{AccountId, Amount, Currency, Leg, Reference, ScopedKey};
 use kedge_service::{Hold, Mark, Naming};
 use kedge_teller::{
-    Answer, Capture, Ending, HoldId, HoldReport, Marked, Status, Task, Transfer, TransferId,
+    Answer, Capture, Ending, FullId, HoldId, HoldReport, Marked, Status, Task, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -75,7 +75,7 @@ struct HoldView<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     captured: Option<Text<Amount>>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    capture: Option<Text<Marked<TransferId>>>,
+    capture: Option<Text<Marked<FullId>>>,
     #[serde(flatten)]
     written: Option<Written>,
 }
@@ -154,18 +154,18 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     let known = caller.currencies_for([currency].into_iter()).await?;
     let view = match *report {
         HoldReport::Live(hold) => HoldView::live(&hold, mark, &known),
-        HoldReport::Ended { amount, currency, time, ending } => {
+        HoldReport::Ended { amount, currency, recorded, ending } => {
             let view = HoldView::released(Marked(id, mark), (amount, currency), &known);
-            let view = HoldView { ended_at: Some(rfc_3339(time)), ..view };
+            let view = HoldView { ended_at: Some(rfc_3339(recorded.time)), ..view };
             match ending {
                 Ending::Released => view,
                 Ending::Expired => HoldView { status: "expired", ..view },
-                Ending::Captured { transfer, amount } => HoldView {
-                    status: "captured",
-                    captured: Some(Text(amount)),
-                    capture: Some(Text(Marked(TransferId::Nonce(transfer), mark))),
-                    ..view
-                },
+                Ending::Captured { transfer, amount } => {
+                    let rebuild = caller.rebuild_behind(&recorded).await?;
+                    let id = FullId::new(TransferId::Nonce(transfer), rebuild);
+                    let (captured, capture) = (Some(Text(amount)), Some(Text(Marked(id, mark))));
+                    HoldView { status: "captured", captured, capture, ..view }
+                }
             }
         }
     };

@@ -4,6 +4,7 @@ mod accounts;
 mod events;
 mod fields;
 mod holds;
+mod ids;
 mod places;
 mod problem;
 mod reads;

@@ -1,9 +1,9 @@
 //! Reading what came of a key or a transfer.
 
 use axum::response::Response;
-use kedge_teller::{Answer, Failure, Marked, Task, TransferId};
+use kedge_teller::{Answer, Failure, FullId, Marked, Task, TransferId};
 
-use super::{Caller, Problem, fields::Text};
+use super::{Caller, Problem, fields::Text, writes::transfer_in};
 
 pub(super) async fn key(mut caller: Caller) -> Result<Response, Problem> {
     let task = Task::read_key(caller.scoped_key().await?, false);
@@ -11,16 +11,20 @@ pub(super) async fn key(mut caller: Caller) -> Result<Response, Problem> {
 }
 
 pub(super) async fn transfer(mut caller: Caller) -> Result<Response, Problem> {
-    let Text(id) = caller.path::<Text<Marked<TransferId>>>().await?;
-    let is_covered = caller.permit.covers(id.0.payer());
+    let Text(id) = caller.path::<Text<Marked<FullId>>>().await?;
+    let is_covered = caller.permit.covers(id.0.id.payer());
     let read = async {
-        let task = match id.on(caller.app.mark())? {
-            TransferId::Key(key) => Task::read_key(key, true),
-            TransferId::Nonce(order) => {
-                Task::read_record(caller.app.client.order(order).await?.ok_or(Failure::NotFound)?)
-            }
+        let id = id.on(caller.app.mark())?;
+        let order = match id.id {
+            TransferId::Key(key) => return caller.run(Task::read_key(key, true)).await,
+            TransferId::Nonce(order) => order,
         };
-        caller.run(task).await
+        let recorded = caller.app.client.order(order).await?.ok_or(Failure::NotFound)?;
+        let mut transfer = transfer_in(caller.run(Task::read_record(recorded)).await?);
+        caller.ensure_names(id, &recorded).await?;
+        // A record does not tell the loop which committee showed it.
+        transfer.block.rebuilds = id.rebuild.map_or(0, |edition| edition.0 as u32);
+        Ok(Answer::Transfer(transfer))
     };
     // The id of a line from a hold or a till begins with that account, and not with the payer's.
     match read.await {

@@ -2,7 +2,7 @@
 
 use axum::{http::StatusCode, response::Response};
 use kedge_ledger::{AccountId, Amount, MAX_STEPS, Reference, ScopedKey};
-use kedge_teller::{Answer, Failure, FoundLeg, LegId, Marked, Refund, Task, TransferId};
+use kedge_teller::{Answer, Failure, FoundLeg, FullId, LegId, Marked, Refund, Task, TransferId};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -59,7 +59,7 @@ pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
         found.all.retain(|refund| !refund.legs.is_empty());
         found.all.iter_mut().flat_map(|it| &mut it.content).for_each(|it| it.metadata.clear());
     }
-    let known = caller.currencies_for([found.currency].into_iter()).await?;
+    let known = caller.known_for([found.currency].into_iter(), &found.all).await?;
     let list = RefundList {
         refunds: found.all.iter().map(|refund| TransferView::new(refund, &known)).collect(),
         refunded: Text(found.refunded),
@@ -79,8 +79,9 @@ impl Caller {
         if position.is_some_and(|it| usize::from(it) >= MAX_STEPS) {
             return Err(Problem::malformed(format!("`leg` must be below {MAX_STEPS}")));
         }
-        let Text(id) = self.path::<Text<Marked<TransferId>>>().await?;
-        let found = match id.on(self.app.mark())? {
+        let Text(id) = self.path::<Text<Marked<FullId>>>().await?;
+        let id = id.on(self.app.mark())?;
+        let found = match id.id {
             TransferId::Nonce(transfer) => {
                 self.run(Task::find_leg(LegId { transfer, position })).await
             }
@@ -88,6 +89,7 @@ impl Caller {
         };
         match found {
             Ok(Answer::Leg(leg)) if parties(&leg).iter().any(|&it| self.permit.covers(it)) => {
+                self.ensure_names(id, &leg.debit).await.map_err(|it| self.conceal(it))?;
                 Ok(*leg)
             }
             Ok(_) => Err(Problem::uncovered()),

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::{http::StatusCode, response::Response};
 use kedge_ledger::{AccountId, Amount, Currency, Delivery, Receipt, Record, Transfer};
-use kedge_service::{Line, Mark, Selection};
-use kedge_teller::{Answer, Call, Marked, Task, Till, TransferId};
+use kedge_service::{Line, Selection};
+use kedge_teller::{Answer, Call, FullId, Marked, Task, Till};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -54,7 +54,7 @@ struct StatementView<'a> {
 struct LineView {
     kind: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
-    transfer: Option<Text<Marked<TransferId>>>,
+    transfer: Option<Text<Marked<FullId>>>,
     from: Text<AccountId>,
     to: Text<AccountId>,
     amount: Text<Amount>,
@@ -93,7 +93,9 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     let mut lines = Vec::new();
     for pages in 1..=MAX_PAGES {
         let (helpers, mark) = (helpers_in(&caller, account, &page.items).await?, caller.app.mark());
-        lines.extend(page.items.iter().filter_map(|it| LineView::new(account, mark, &helpers, it)));
+        for (line, id) in page.items.iter().zip(caller.ids_of(account, &page.items).await?) {
+            lines.extend(LineView::new(account, id.map(|id| Marked(id, mark)), &helpers, line));
+        }
         let left = limit.saturating_sub(lines.len() as u32);
         if left == 0 || !page.more || pages == MAX_PAGES {
             break;
@@ -149,7 +151,7 @@ impl LineView {
     /// The line, if it changed `account`'s balance.
     fn new(
         account: AccountId,
-        mark: Option<Mark>,
+        id: Option<Marked<FullId>>,
         helpers: &Helpers,
         &Line { recorded, balance }: &Line,
     ) -> Option<Self> {
@@ -170,10 +172,9 @@ impl LineView {
             }
             _ => return None,
         };
-        let id = Text(Marked(TransferId::Nonce(transfer.id()), mark));
         Some(Self {
             kind,
-            transfer: (!matches!(recorded.record, Record::Issued(..))).then_some(id),
+            transfer: id.map(Text),
             from: Text(transfer.payer),
             to: Text(transfer.payee),
             amount: Text(transfer.amount),

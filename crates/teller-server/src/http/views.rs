@@ -2,7 +2,9 @@
 
 use kedge_events::decode_metadata;
 use kedge_ledger::{AccountId, Amount, Decline};
-use kedge_teller::{Content, HoldId, Kind, LegStatus, Marked, Status, Transfer, TransferId};
+use kedge_teller::{
+    Content, FullId, HoldId, Kind, LegStatus, Marked, Status, Transfer, TransferId,
+};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
@@ -17,7 +19,7 @@ pub(super) struct TransferView<'a> {
     /// Only in a batch.
     #[serde(skip_serializing_if = "Option::is_none")]
     key: Option<&'a str>,
-    id: Text<Marked<TransferId>>,
+    id: Text<Marked<FullId>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     kind: Option<&'static str>,
     status: &'static str,
@@ -33,7 +35,7 @@ pub(super) struct TransferView<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     hold: Option<Text<Marked<HoldId>>>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    refund_of: Option<Text<Marked<TransferId>>>,
+    refund_of: Option<Text<Marked<FullId>>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     legs: Option<Legs<'a>>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -61,7 +63,7 @@ impl<'a> TransferView<'a> {
     }
 
     pub(super) fn new(transfer: &'a Transfer, known: &'a Currencies) -> Self {
-        let &Transfer { id, mark, status, is_final, replayed, ref content, .. } = transfer;
+        let &Transfer { id, mark, block, status, is_final, replayed, ref content, .. } = transfer;
         let (leg, reason) = match status {
             Status::Declined { leg, reason } => (Some(leg), Some(decline_word(reason))),
             _ => (None, None),
@@ -71,10 +73,12 @@ impl<'a> TransferView<'a> {
         let payer = content.and_then(Content::released).map_or(id.payer(), |it| it.payee);
         // The legs of an exchange have one each.
         let currency = content.and_then(Content::currency).filter(|_| kind != Some(Kind::Exchange));
-        let refund_of = content.and_then(Content::refund_of).map(TransferId::Nonce);
+        let refunded = content.and_then(Content::refund_of).zip(transfer.refunded_block);
+        let refund_of = refunded
+            .map(|(leg, block)| FullId::new(TransferId::Nonce(leg), known.rebuilds.behind(block)));
         Self {
             key: None,
-            id: Text(Marked(id, mark)),
+            id: Text(Marked(FullId::new(id, known.rebuilds.behind_seen(block)), mark)),
             kind: kind.map(Into::into),
             status: status_word(status),
             reason,

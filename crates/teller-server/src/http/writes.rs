@@ -1,11 +1,11 @@
 //! What every write shares: its key, its wait, the accounts that it names, and its answer.
 
-use std::{sync::Arc, time::Duration};
+use std::{slice, sync::Arc, time::Duration};
 
 use axum::{http::StatusCode, response::Response};
 use kedge_events::claimed_leg;
 use kedge_ledger::{AccountId, AccountName, Currency, Key, ScopedKey};
-use kedge_service::Naming;
+use kedge_service::{Naming, Recorded};
 use kedge_teller::{
     Answer, Call, Content, Failure, Kind, Status, Task, Transfer, WaitFor, pays_back,
 };
@@ -171,10 +171,29 @@ impl Caller {
         &self,
         shown: impl Iterator<Item = Currency> + Clone,
     ) -> Result<Arc<Currencies>, Problem> {
-        let enough = |known: &Currencies| shown.clone().all(|it| known.can_show(it));
+        self.known_for(shown, &[]).await
+    }
+
+    /// The same, for an answer that also has the ids of `transfers`.
+    pub(super) async fn known_for(
+        &self,
+        shown: impl Iterator<Item = Currency> + Clone,
+        transfers: &[Transfer],
+    ) -> Result<Arc<Currencies>, Problem> {
+        self.known_with(|known| {
+            shown.clone().all(|it| known.can_show(it))
+                && transfers.iter().all(|it| known.can_name(it.block))
+        })
+        .await
+    }
+
+    pub(super) async fn known_with(
+        &self,
+        enough: impl Fn(&Currencies) -> bool + Copy,
+    ) -> Result<Arc<Currencies>, Problem> {
         let found = self.app.directory.currencies(enough).await.ok().filter(|it| enough(it));
         let reason = if self.head.method.is_safe() { Reason::Unavailable } else { Reason::Unknown };
-        found.ok_or_else(|| Problem::new(reason, "the currency's code cannot be read just now"))
+        found.ok_or_else(|| Problem::new(reason, "the ledger's roster cannot be read just now"))
     }
 
     pub(super) fn time_left(&self) -> Duration {
@@ -185,7 +204,8 @@ impl Caller {
         let call = Call { tasks: vec![task], wait_for: self.wait_for, timeout: self.time_left() };
         match self.app.teller.call(call).await.next().expect("it has one task") {
             Answer::Unfinished(transfer) => {
-                let currencies = self.currencies_for(currencies_of(&transfer)).await?;
+                let currencies =
+                    self.known_for(currencies_of(&transfer), slice::from_ref(&transfer)).await?;
                 Err(Problem::unfinished(transfer, currencies))
             }
             Answer::Failed(failure) => Err(failure.into()),
@@ -214,20 +234,25 @@ impl Caller {
     pub(super) async fn show(&self, answer: Answer) -> Result<Response, Problem> {
         let mut transfer = transfer_in(answer);
         if let Some(content) = &mut transfer.content
-            && self.is_false_refund(content).await?
+            && (content.refund_of().is_some() || content.kind() == Some(Kind::Refund))
         {
-            content.deny_refund();
+            match Box::pin(self.leg_refunded_by(content)).await? {
+                Some(leg) => transfer.refunded_block = Some(leg.block()),
+                None => content.deny_refund(),
+            }
         }
         self.show_with(StatusCode::OK, &transfer).await
     }
 
     /// A payer that signs for itself can call any payment a refund.
-    async fn is_false_refund(&self, content: &Content) -> Result<bool, Problem> {
+    async fn leg_refunded_by(&self, content: &Content) -> Result<Option<Recorded>, Problem> {
         let Some((id, payment)) = content.refund_of().zip(content.legs().next()) else {
-            return Ok(content.kind() == Some(Kind::Refund));
+            return Ok(None);
         };
         let leg = claimed_leg(self.app.client.order(id).await.map_err(Into::into))?;
-        Ok(!leg.is_some_and(|leg| pays_back(payment, &leg.record)))
+        let Some(leg) = leg.filter(|leg| pays_back(payment, &leg.record)) else { return Ok(None) };
+        self.known_as_of(&leg).await?;
+        Ok(Some(leg))
     }
 
     /// Shows the outcome of a write.
@@ -254,7 +279,7 @@ impl Caller {
         status: StatusCode,
         transfer: &Transfer,
     ) -> Result<Response, Problem> {
-        let currencies = self.currencies_for(currencies_of(transfer)).await?;
+        let currencies = self.known_for(currencies_of(transfer), slice::from_ref(transfer)).await?;
         Ok(respond(status, &TransferView::new(transfer, &currencies), TRANSFER_BYTES))
     }
 }

@@ -55,8 +55,8 @@ pub enum HoldReport {
         amount: Amount,
         /// The currency of that.
         currency: Currency,
-        /// When it ended, by the shard's clock.
-        time: Timestamp,
+        /// The record of its release.
+        recorded: Recorded,
         /// How it did.
         ending: Ending,
     },
@@ -230,7 +230,7 @@ async fn read(desk: Desk, id: HoldId) -> Result<Answer, Halt> {
                 None => Ending::Released,
             };
             let (amount, currency) = (release.amount, release.currency);
-            HoldReport::Ended { amount, currency, time: recorded.time, ending }
+            HoldReport::Ended { amount, currency, recorded, ending }
         }
     };
     Ok(Answer::Hold(Box::new(report)))

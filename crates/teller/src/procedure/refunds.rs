@@ -36,7 +36,8 @@ pub struct LegId {
 pub struct FoundLeg {
     /// The payment.
     pub payment: kedge_ledger::Transfer,
-    debit: Recorded,
+    /// Its record on the payer's shard.
+    pub debit: Recorded,
     /// A refund's leg is not.
     is_refundable: bool,
     /// In an exchange, the debit of the other leg, which must have come back.
@@ -79,7 +80,15 @@ impl Task {
         if refund.amount == Some(Amount::ZERO) {
             return Err(InvalidPayment::ZeroAmount);
         }
-        Ok(Self::procedure((refund, keyed), pay_back))
+        Ok(Self::procedure((refund, keyed), |desk, (refund, keyed)| async move {
+            match pay_back(desk, refund, keyed).await {
+                Ok(it) => Ok(Answer::Transfer(refund.leg.refunded_by(it))),
+                Err(Halt::Unfinished(it)) => {
+                    Err(Halt::Unfinished(refund.leg.refunded_by(*it).into()))
+                }
+                Err(halt) => Err(halt),
+            }
+        }))
     }
 
     /// Lists a leg's refunds, which gives [`Answer::Refunds`].
@@ -124,14 +133,14 @@ async fn find(desk: Desk, LegId { transfer, position }: LegId) -> Result<Answer,
     Ok(Answer::Leg(Box::new(FoundLeg { payment, debit, is_refundable, counterpart })))
 }
 
-async fn pay_back(desk: Desk, (refund, keyed): (Refund, Keyed)) -> Result<Answer, Halt> {
+async fn pay_back(desk: Desk, refund: Refund, keyed: Keyed) -> Result<Transfer, Halt> {
     let Refund { leg, amount, reference } = refund;
     let kedge_ledger::Transfer { payer: payee, payee: payer, currency, .. } = leg.payment;
     let id = ScopedKey { scope: payer, key: keyed.key };
     let asked = (leg.payment.id(), amount, reference, keyed.deadline, &keyed.metadata);
     let digest = Kind::Refund.digest(&asked);
     if let Some(outcome) = desk.replay(id, digest).await? {
-        return Ok(Answer::Transfer(outcome));
+        return Ok(outcome);
     }
     leg.outlast_rebuilds(&desk).await?;
     let (mut refunds, since) = (Refunds::of(&leg), leg.credit(&desk).await);
@@ -147,7 +156,7 @@ async fn pay_back(desk: Desk, (refund, keyed): (Refund, Keyed)) -> Result<Answer
         let next = next.await;
         match desk.write_or_replay((id, digest), next).await {
             Err(Halt::Failed(Failure::Overtaken)) => {}
-            outcome => return Ok(Answer::Transfer(outcome?)),
+            outcome => return outcome,
         }
     }
 }
@@ -181,6 +190,10 @@ impl FoundLeg {
             Err(Halt::Unfinished(_)) => Err(Failure::Unavailable(None)),
             Err(Halt::Failed(why)) => Err(why),
         }
+    }
+
+    fn refunded_by(&self, refund: Transfer) -> Transfer {
+        Transfer { refunded_block: Some(self.debit.block()), ..refund }
     }
 
     fn key_of_refund(&self, position: usize) -> ScopedKey {
@@ -262,7 +275,7 @@ impl Refunds {
                 (Some(_), _) => {}
             }
         }
-        self.all.push(refund);
+        self.all.push(leg.refunded_by(refund));
         Ok(())
     }
 

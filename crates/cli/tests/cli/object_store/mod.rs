@@ -1,5 +1,6 @@
 //! Ledgers whose old history is only in an object store.
 
+mod lost_ids;
 mod rebuilding;
 mod s3;
 

@@ -11,7 +11,7 @@ use std::{
 
 use futures_util::future::join_all;
 use kedge_client::{Client, Fate, PayError, Progress, Stage, Wallet};
-use kedge_ledger::{AccountId, Amount, Order, Orders, Signed, Transfer, testing::account};
+use kedge_ledger::{AccountId, Amount, Order, OrderId, Orders, Signed, Transfer, testing::account};
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
 
@@ -74,11 +74,11 @@ impl Load {
     }
 }
 
-fn named(dev: &Dev, prefix: &str) -> Vec<Node> {
+pub(super) fn named(dev: &Dev, prefix: &str) -> Vec<Node> {
     dev.nodes().into_iter().filter(|it| it.name.starts_with(prefix)).collect()
 }
 
-fn rebuild(dev: &Dev) -> Command {
+pub(super) fn rebuild(dev: &Dev) -> Command {
     let mut command =
         kedge("last-resort rebuild --accept-data-loss --shard 0 --dir . --data data".split(' '));
     command.current_dir(dev.path());
@@ -86,7 +86,7 @@ fn rebuild(dev: &Dev) -> Command {
 }
 
 /// Takes the machines of shard 0 away, with their keys and disks. Gives what would start them.
-fn take_away(dev: &Dev) -> Vec<Command> {
+pub(super) fn take_away(dev: &Dev) -> Vec<Command> {
     let aside = dev.path().join("old");
     fs::create_dir(&aside).unwrap();
     let take = |node: Node| {
@@ -104,6 +104,21 @@ fn take_away(dev: &Dev) -> Vec<Command> {
         command
     };
     named(dev, "shard-0").into_iter().map(take).collect()
+}
+
+/// Waits until the store has the blocks of shard 0, up to that of `order`.
+pub(super) fn await_stored(dev: &Dev, order: OrderId) {
+    let runtime = Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
+    let found = runtime.block_on(client.with_timeout(PATIENCE).order(order));
+    let last = found.unwrap().unwrap().place.height;
+    let blocks = dev.path().join(format!("objects/{}/shard-0/blocks", client.genesis().id()));
+    eventually("the store has every block", || {
+        let stored = succeed(Command::new("ls").arg("-R").arg(&blocks));
+        let heights = stored.lines().filter_map(|it| it.split_once('-')?.0.parse().ok());
+        let heights = Vec::<u64>::from_iter(heights);
+        (1..=last.0).all(|it| heights.contains(&it)).then_some(())
+    });
 }
 
 #[test]
@@ -170,14 +185,8 @@ fn wallets_go_on_after_a_rebuild_and_new_accounts_get_fresh_numbers() {
     named(&dev, "main").iter().for_each(|it| it.signal(Signal::STOP));
     dev.ask("pay 2 4 1 --wait acknowledged");
     let lost = pay(5).unwrap();
-    let last = runtime.block_on(lost.wait(Stage::Acknowledged)).unwrap().recorded.place.height;
-    let blocks = dev.path().join(format!("objects/{}/shard-0/blocks", client.genesis().id()));
-    eventually("the store has every block", || {
-        let stored = succeed(Command::new("ls").arg("-R").arg(&blocks));
-        let heights = stored.lines().filter_map(|it| it.split_once('-')?.0.parse().ok());
-        let heights = Vec::<u64>::from_iter(heights);
-        (1..=last.0).all(|it| heights.contains(&it)).then_some(())
-    });
+    runtime.block_on(lost.wait(Stage::Acknowledged)).unwrap();
+    await_stored(&dev, lost.transfer().id());
     named(&dev, "shard-0").iter().for_each(Node::kill);
     named(&dev, "main").iter().for_each(|it| it.signal(Signal::CONT));
     succeed(&mut dev.command_line("pay 1 5 1 --wait final"));
