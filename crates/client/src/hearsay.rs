@@ -33,6 +33,11 @@ enum Word {
     Error(Discriminant<Error>),
 }
 
+/// The error that has another member asked.
+pub(crate) fn unconfirmed(member: NodeId) -> Error {
+    Error::Unreachable(format!("no second member has confirmed the answer of {member}"))
+}
+
 impl Hearsay {
     /// Fails, so that another member is asked, if `reply` is so far only the word of `member`.
     pub(crate) fn weigh(&self, member: NodeId, reply: &Reply) -> Result<(), Error> {
@@ -54,7 +59,7 @@ impl Hearsay {
         if self.is_seconded(member, word) {
             return Ok(());
         }
-        Err(Error::Unreachable(format!("no second member has confirmed the answer of {member}")))
+        Err(unconfirmed(member))
     }
 
     /// Turns an error that would end or steer the read into one that does not, unless another member

@@ -44,6 +44,7 @@ mod rekeyed;
 mod resolver;
 mod retired;
 mod roster;
+mod sections;
 mod statement_csv;
 mod survey;
 mod times;

@@ -6,8 +6,7 @@ use futures_util::FutureExt;
 use kedge_api::{Error, Malformed, proto::question::Feed};
 use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Place, ShardId};
 use kedge_service::{
-    Cursor, Line, List, Page, Query, Recorded, Refusal, Reply, Request, Section, Sections,
-    Selection,
+    Cursor, Line, List, Page, Query, Recorded, Refusal, Reply, Request, Selection,
 };
 
 use crate::{
@@ -148,18 +147,6 @@ impl Client {
         let attempt = |member: Member| async move { member.feed_at(level, from, limit).await };
         let read = self.access.persist(self.committee(shard).await?, Errand::Search, attempt).await;
         mark(read, |it| self.cursor(shard, it.place))
-    }
-
-    /// What some of a shard's final blocks did, from `from` on. The sections have no gap.
-    pub async fn sections(&self, shard: ShardId, from: Place) -> Result<Vec<Section>, Error> {
-        let accept = |reply| {
-            let Reply::Events(Sections(sections)) = reply else { return None };
-            let is_whole = sections.first()?.start == from
-                && sections.is_sorted_by(|left, right| left.next == right.start);
-            is_whole.then_some(sections)
-        };
-        let request = Request::Query(Query::Events(from));
-        self.access.read(self.committee(shard).await?, request, accept).await
     }
 
     /// Goes back from home to home, past those that have no lines.

@@ -56,6 +56,6 @@ impl Source for Ledger {
     }
 
     async fn order(&self, id: OrderId) -> Result<Option<Recorded>, Error> {
-        Ok(self.client.order(id).await?)
+        Ok(self.client.wary().order(id).await?)
     }
 }

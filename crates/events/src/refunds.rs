@@ -45,11 +45,13 @@ pub(crate) async fn check(
     let entries = section.entries.iter();
     let claims = Vec::from_iter(entries.filter_map(|entry| Some((entry.index, claim_in(entry)?))));
     let check = |(index, (id, payment))| async move {
-        // A leg that is made later must not change an event that has been read.
-        let is_earlier = |leg: &Recorded| leg.anchored.is_some_and(|it| it <= anchored);
-        let leg = claimed_leg(source.order(id).await)?.filter(is_earlier);
-        let leg = leg.filter(|leg| pays_back(&payment, &leg.record));
-        Ok::<_, Error>(leg.map(|leg| (index, leg.block())))
+        let leg = claimed_leg(source.order(id).await)?;
+        let Some(leg) = leg.filter(|leg| pays_back(&payment, &leg.record)) else { return Ok(None) };
+        // A leg that is made later must not change an event that has been read. Members hear of
+        // anchors at different times, so it takes a cut to show that.
+        let is_earlier = leg.anchored.is_some_and(|it| it <= anchored)
+            || source.horizon(Some(anchored)).await?.covers(leg.shard, leg.place);
+        Ok::<_, Error>(is_earlier.then_some((index, leg.block())))
     };
     let verdicts = stream::iter(claims).map(check).buffer_unordered(LOOKUPS_AT_ONCE);
     let refunded = verdicts.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();

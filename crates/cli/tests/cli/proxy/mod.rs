@@ -45,12 +45,14 @@ pub(crate) enum Treatment {
 
 type OnOrders = dyn Fn(&Orders) -> Treatment + Send + Sync;
 type OnQuestion = dyn Fn(NodeId, &mut Request) + Send + Sync;
+type OnReply = dyn Fn(NodeId, &mut Reply) + Send + Sync;
 type Excuse = dyn Fn(NodeId, &Request) -> Option<Error> + Send + Sync;
 
 #[derive(Default)]
 struct Script {
     on_orders: Mutex<Option<Arc<OnOrders>>>,
     on_question: Mutex<Option<Arc<OnQuestion>>>,
+    on_reply: Mutex<Option<Arc<OnReply>>>,
     excuse: Mutex<Option<Arc<Excuse>>>,
     download_excuse: Mutex<Option<Arc<Excuse>>>,
     held: Mutex<Vec<Signed<Orders>>>,
@@ -120,6 +122,11 @@ impl Proxy {
     /// Has `edit` see each question first. It may block.
     pub(crate) fn edit(&self, edit: impl Fn(NodeId, &mut Request) + Send + Sync + 'static) {
         *self.script.on_question.lock().unwrap() = Some(Arc::new(edit));
+    }
+
+    /// Has `edit` see each reply first.
+    pub(crate) fn edit_replies(&self, edit: impl Fn(NodeId, &mut Reply) + Send + Sync + 'static) {
+        *self.script.on_reply.lock().unwrap() = Some(Arc::new(edit));
     }
 
     /// Makes one member a liar: the first that is asked a question which `lie` changes. Clients
@@ -289,6 +296,13 @@ impl Node for Front {
             let Ok(Reply::Status(mut status)) = reply.try_into() else { panic!("no status") };
             (status.leading, status.term, status.anchored) = (true, 1 << 60, Height(1 << 60));
             return Ok(Response::new(Reply::Status(status).try_into().unwrap()));
+        }
+        let edit = self.script.on_reply.lock().unwrap().clone();
+        if let Some(edit) = edit {
+            let reply = self.behind.clone().ask(self.edited(&call)).await?.into_inner();
+            let mut reply = Reply::try_from(reply).unwrap();
+            edit(self.node, &mut reply);
+            return Ok(Response::new(reply.try_into().unwrap()));
         }
         match self.script.frozen.get().filter(|(node, _)| is_status && *node == self.node) {
             Some((_, status)) => Ok(Response::new(status.clone())),
