@@ -30,6 +30,17 @@ That is worse than the unequal shares, so it was taken out.
 
 To give the charge back after the refusal was not built: a token whose batches never fit would have the first turn for ever, and its signatures checked for nothing.
 
+## A second attempt, not taken
+
+A leader can admit the one batch that crosses `limits.transfer_proof_ms`, where it now refuses it. That is one line in `Room::admits`. The builds ran in turn at 17a45b4b, with `python -m testing.review.trials two_tokens_flood`.
+
+| | without the attempt | with it |
+|---|--:|--:|
+| The luckier token's share, in three runs | 62%, 63%, 68% | 50%, 50%, 51% |
+| The longest credit, with proofs of 15 ms a transfer, in one run | 12.5 s | 15.8 s |
+
+That setting caps a block so that credits have a bound. A block could pass it by a whole batch, and a batch that meets the block's own limit would still be refused and charged for. The credit wait matters more than the shares, so the cap stays.
+
 ## Tests
 
 `tokens_share_a_full_shard_equally_however_they_batch` is expected to fail. Its stand-in for a shard counts orders, and refuses a batch that does not fit, as a leader does.
