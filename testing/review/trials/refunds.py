@@ -93,6 +93,39 @@ def a_member_lies_about_refunds(trial: Trial) -> None:
             tried(refunded(race(liars, lie)[1]) > LEG, "excess when all five lied")
 
 
+def all_events(trial: Trial, teller: str | None = None) -> Iterator[Json]:
+    page: Json = {"more": True, "next": "beginning"}
+    while page["more"]:
+        path = f"/v1/events?from={page['next']}"
+        page = insist(partial(trial.tellers.call, None, "GET", path, teller=teller))["reply"]
+        yield from page["events"]
+
+
+def a_member_lies_about_events(trial: Trial) -> None:
+    """Each has its turn with a new block. The last turn is for all five, whose lie must work."""
+    payers = itertools.count(10, 2)
+
+    def shown(liars: list[Liar]) -> set[int]:
+        payer = next(payers)
+        insist(lambda: tellers.pay("leg", payment(payer, payer + 1, amount=str(LEG))))
+        for it in liars:
+            it.lie = LIES[0]
+        events = [it["data"] for teller in NAMES for it in all_events(trial, teller)]
+        for it in liars:
+            it.lie = ()
+        return {int(it["amount"]) for it in events if it.get("from") == str(payer)}
+
+    with trial.running(1) as ledger:
+        liars = [Liar(trial, it) for it in ledger.members(0)]
+        (tellers := trial.tellers).open_for_trial_accounts()
+        tellers.token = tellers.issue("read,pay,events")["token"]
+        for liar in liars * 2:
+            amounts = sorted(shown([liar]))
+            trial.expect("D129", amounts == [LEG], "an event has a false amount", amounts)
+        tried(any(it.altered for it in liars), "lie by one member")
+        tried(shown(liars) == {LIES[0][1]}, "false event when all five lied")
+
+
 def claim_refund(trial: Trial, rpc: Rpc, leg: str, position: int, paid: Json) -> None:
     """The owner of an account of shard 0 makes a payment, with a refund's second key."""
     secret = trial.tellers.folder.with_name("custodian.key").read_text()
@@ -154,16 +187,13 @@ def payments_claim_to_be_refunds(trial: Trial) -> None:
             claim_refund(trial, rpc, claimed, position, payment(payer, payee, amount=amount))
         insist(lambda: tellers.pay("last", payment(2, 1)))
         by_key = [read(f"/v1/accounts/{it[1]}/keys/{it[3]}") for it in claims]
-        pages = [read("/v1/events?from=beginning")]
-        while pages[-1]["more"]:
-            pages.append(read(f"/v1/events?from={pages[-1]['next']}"))
         views = {
             "by key": by_key,
             "by id": [read(f"/v1/transfers/{it['id']}") for it in by_key],
             "the leg's list": read(f"/v1/transfers/{leg}/refunds"),
-            "events": pages,
+            "events": list(all_events(trial)),
         }
-        tried("'11'" in str(pages), "event of the last claim")
+        tried("'11'" in str(views["events"]), "event of the last claim")
         for name, view in views.items():
             shown = set(shown_as_refunds(view))
             trial.expect(
@@ -171,4 +201,4 @@ def payments_claim_to_be_refunds(trial: Trial) -> None:
             )
 
 
-TRIALS = [a_member_lies_about_refunds, payments_claim_to_be_refunds]
+TRIALS = [a_member_lies_about_refunds, a_member_lies_about_events, payments_claim_to_be_refunds]

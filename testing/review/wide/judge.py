@@ -82,6 +82,10 @@ def check_rebuilds(case: Case) -> None:
         if it["code"] == 200:
             holds = names.setdefault(it["reply"]["id"], it["body"]["name"]) == it["body"]["name"]
             case.need("D127", holds, "two names got one number", it, it["ended"])
+    for it in case.calls["old id"]:
+        was, now = ([leg["reference"] for leg in it[at].get("legs", [])] for at in ("was", "reply"))
+        holds = now == was or it["code"] == 404
+        case.need("D128", holds, "a lost id names another transfer", it, it["ended"])
     last = max((it["ended"] for it in case.calls["rebuilt"]), default=0)
     for it in case.calls["transfer"]:
         reply = it["reply"] or {}
@@ -144,6 +148,10 @@ def a_number_dealt_twice(forgery: Forgery) -> None:
     next(replies)["id"] = next(replies)["id"]
 
 
+def an_id_used_twice(forgery: Forgery) -> None:
+    next(forgery.calls("old id")).update(code=200, reply={"legs": [{"reference": "ff" * 16}]})
+
+
 def a_final_payment_lost(forgery: Forgery) -> None:
     rebuilt = next(forgery.calls("rebuilt"))
     replies = (it["reply"] for it in forgery.calls("transfer") if it["ended"] > rebuilt["began"])
@@ -179,6 +187,7 @@ LIES: dict[Callable[[Forgery], None], str] = {
     an_old_machine_anchors: "D121",
     an_old_machine_reads: "D7",
     a_number_dealt_twice: "D127",
+    an_id_used_twice: "D128",
     a_final_payment_lost: "B61",
     finality_waits_for_the_store: "D122",
     a_false_signature: "B57",

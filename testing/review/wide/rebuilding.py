@@ -13,7 +13,7 @@ from ..keyed.callers import new_key, new_leg
 from ..keyed.cast import ACCOUNTS, POOR, RICH, SHOPS, WAITERS
 from ..keyed.market.traders import reference
 from ..keyed.stories import Storm
-from ..keyed.tellers import CUSTODIAN
+from ..keyed.tellers import CUSTODIAN, Json, insist
 from ..rpc import Rpc
 from .ledger import with_zones
 
@@ -57,6 +57,7 @@ class Rebuild:
             waiting = [threads.submit(ledger.cli, *it) for it in moves]
             time.sleep(0.7)
             waiting += [threads.submit(self.wait_through, it) for it in WAITERS]
+            unproved = threads.map(self.pay_in_haste, range(20))
             list(threads.map(self.open_account, range(100)))
             time.sleep(1)
             olds = self.lose_machines()
@@ -68,6 +69,7 @@ class Rebuild:
             list(threads.map(self.open_account, range(400)))
             for it in waiting:
                 it.result()
+            self.read_by_old_ids([it["reply"] for it in unproved if it["code"] == 200])
         ledger.scrap(olds)
         for old in olds:
             shutil.rmtree(ledger.retired[old][ledger.retired[old].index("--data") + 1])
@@ -76,6 +78,19 @@ class Rebuild:
     def open_account(self, _: int) -> None:
         body = {"name": random.randbytes(8).hex(), "wait_for": "acknowledged", "timeout_ms": 1000}
         self.storm.tellers.call("opening", "POST", "/v1/accounts", body, token=self.token)
+
+    def pay_in_haste(self, _: int) -> Json:
+        key, body = new_key(), {"from": str(RICH[0]), **new_leg(RICH[0]), "to": str(SHOPS[0])}
+        entry = self.storm.tellers.pay(key, body | {"wait_for": "acknowledged", "timeout_ms": 1000})
+        self.storm.callers.abandoned.append((key, body))
+        return entry
+
+    def read_by_old_ids(self, transfers: list[Json]) -> None:
+        """Their payer has used the lost nonces again by now."""
+        for it in transfers:
+            path = f"/v1/transfers/{it['id']}"
+            entry = insist(partial(self.storm.tellers.call, None, "GET", path))
+            self.record.write("old id", was=it, code=entry["code"], reply=entry["reply"])
 
     def lose_machines(self) -> list[str]:
         for node in self.members:
