@@ -6,10 +6,12 @@
 //! A block leaves the window only when both a count of blocks and the clock say so. The count is too
 //! low once the block interval has been raised, and the clock can be wrong.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use kedge_ledger::{BucketMap, Height, ShardId, Timestamp};
-use kedge_service::{DeepLookup, Gauges, KeyLookup, KeyReport, Refusal, Reply, RequestId};
+use kedge_service::{
+    DeepLookup, KeyLookup, KeyReport, Readiness, Refusal, Reply, RequestId, Status,
+};
 use kedge_shard::{Chain, Settings};
 
 use crate::{
@@ -87,6 +89,12 @@ impl KeyLookups {
     /// The last block that no lookup needs any more, by the count alone.
     pub(crate) fn last_uncounted(&self, chain: &Chain) -> u64 {
         last_unneeded(chain, self.counted_blocks)
+    }
+
+    /// The archived blocks of the window, by the count alone.
+    pub(crate) fn counted_window(&self, chain: &Chain) -> RangeInclusive<u64> {
+        let archived = chain.archived().0;
+        archived.saturating_sub(self.counted_blocks).saturating_add(1)..=archived
     }
 
     fn window_blocks(&self, chain: &Chain) -> u64 {
@@ -177,8 +185,31 @@ impl KeyLookups {
         outlet.answer(done.id, done.report.map(Reply::Keys));
     }
 
-    pub(crate) fn gauge(&self, gauges: &mut Gauges) {
-        gauges.set("key_lookups", self.waiting_keys as u64, MAX_WAITING_KEYS as u64);
+    /// A member that lacks keys of its window is not healthy, so a change of the window that is rolled
+    /// out waits for it, while the others answer.
+    pub(crate) fn report(&self, chain: &Chain, status: &mut Status) {
+        status.gauges.set("key_lookups", self.waiting_keys as u64, MAX_WAITING_KEYS as u64);
+        if status.readiness != Readiness::Healthy || self.counted_blocks == 0 {
+            return;
+        }
+        let pruned_blocks = self.history.pruned().0.saturating_sub(self.last_uncounted(chain));
+        let absent_runs = self.history.absent_key_runs(self.counted_window(chain));
+        let awaited = if pruned_blocks > 0 {
+            status.alarms.push(format!(
+                "its key window reaches {pruned_blocks} pruned blocks, so it refuses payments by \
+                 key; see docs/operating/retention.md#a-longer-key-window"
+            ));
+            format!(
+                "{pruned_blocks} pruned blocks to leave its key window; lower block.key_window_hours"
+            )
+        } else if absent_runs > 0 {
+            format!(
+                "{absent_runs} files of its key window from the object store, and room for them"
+            )
+        } else {
+            return;
+        };
+        (status.readiness, status.waiting_for) = (Readiness::FillingHistory, Some(awaited));
     }
 }
 

@@ -102,7 +102,7 @@ impl MainRole {
         let newest = chain.certified().map_or(0, slot_of);
         self.replica.set_horizons(|kept| Horizons {
             blocks: newest.saturating_sub(kept.saturating_mul(shards)),
-            rows: 0,
+            ..Horizons::default()
         });
         if let Some(logged) = chain.roster_from(Default::default())
             && let Some(kept) = self.replica.retention(&logged.main.block)

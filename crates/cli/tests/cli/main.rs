@@ -20,6 +20,7 @@ mod importing;
 mod index;
 mod interruptions;
 mod intruders;
+mod key_window;
 mod keys;
 mod leaders;
 mod levels;

@@ -45,7 +45,7 @@ impl Teller {
     }
 
     /// The id of a payment of 1 from account 1 to account 2, if the answer is that it is credited.
-    fn pay(&self, key: u64) -> Option<String> {
+    pub(crate) fn pay(&self, key: u64) -> Option<String> {
         let body = r#"{"from": "1", "to": "2", "amount": "1", "timeout_ms": 50000}"#;
         let answer = self.call("POST /v1/transfers", &key.to_string(), body)?;
         let answer: Value = serde_json::from_str(&answer).ok()?;

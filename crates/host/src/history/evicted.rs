@@ -112,16 +112,31 @@ impl History {
         self.index.as_ref().map_or(Ok(None), |index| index.copy_a_run(through, share))
     }
 
-    /// Takes runs in the store in place of any rows here.
-    pub(crate) fn rely_on(&self, mut rows: Vec<RunRow>) -> Result<()> {
+    /// Takes runs in the store in place of any rows here, but for the keys after block `through`.
+    pub(crate) fn rely_on(&self, mut rows: Vec<RunRow>, through: u64) -> Result<()> {
         let Some(index) = &self.index else { return Ok(()) };
         rows.retain(|row| row.last() <= self.evicted());
         let has_changed = index.adopt(rows, self.pruned().0);
         if has_changed {
             self.evicted.note(self.evicted(), &self.stored_runs())?;
         }
-        index.forget_stored();
+        index.forget_stored(through);
         Ok(())
+    }
+
+    /// How many runs of the key `window` are only in the store. They left while the window was shorter.
+    pub(crate) fn absent_key_runs(&self, window: RangeInclusive<u64>) -> usize {
+        self.index().absent_keys(window).len()
+    }
+
+    /// Fetches one run of the key `window` that is only in the store, and tells whether it did.
+    pub(crate) fn take_back_keys(
+        &self,
+        window: RangeInclusive<u64>,
+        spare_bytes: u64,
+    ) -> objects::Result<bool> {
+        let Some(index) = &self.index else { return Ok(false) };
+        index.absent_keys(window).first().map_or(Ok(false), |run| index.take_back(run, spare_bytes))
     }
 
     pub(crate) fn stored_runs(&self) -> Vec<RunRow> {

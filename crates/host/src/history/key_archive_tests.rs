@@ -118,7 +118,7 @@ fn keys_in_the_object_store_are_found_there_or_refused_and_never_called_unused()
     let history = open();
     history.evict(32).unwrap();
     while let Some(run) = history.copy_a_run(32, 0.0).unwrap() {
-        history.rely_on(vec![run]).unwrap();
+        history.rely_on(vec![run], 32).unwrap();
     }
     while history.maintain_index(u64::MAX) {}
     assert!(!disk.list().unwrap().iter().any(|name| name.contains("-000000000017-")));
@@ -141,4 +141,36 @@ fn keys_in_the_object_store_are_found_there_or_refused_and_never_called_unused()
         objects.set_weather(Weather::Fair);
         assert_finds_all(&deep);
     }
+}
+
+#[test]
+fn keys_come_back_from_the_object_store_for_a_longer_window_and_stay_until_it_has_passed() {
+    let ((kind, disk, _), objects) = (keyed(&Settings::tiny()), MemoryObjects::default());
+    let storage = Storage { disk: disk.shared(), objects: Some(objects.shared()) };
+    let open = || History::open_with(&kind, &storage, &Settings::tiny()).unwrap();
+    let history = open();
+    history.evict(32).unwrap();
+    while let Some(run) = history.copy_a_run(32, 0.0).unwrap() {
+        history.rely_on(vec![run], 32).unwrap();
+    }
+    assert_eq!(history.take_back_keys(33..=BLOCKS, u64::MAX), Ok(false));
+    assert_eq!(history.take_back_keys(1..=BLOCKS, 1), Ok(false), "the disk has no room");
+    for weather in [Weather::Down, Weather::Empty, Weather::Garbling] {
+        objects.set_weather(weather);
+        assert!(history.take_back_keys(1..=BLOCKS, u64::MAX).is_err(), "{weather:?}");
+        assert_eq!(history.find_keys(&[key(0, 5)], ALL), Err(Refusal::HistoryIncomplete));
+        objects.set_weather(Weather::Fair);
+        history.recheck_stored();
+    }
+    while history.take_back_keys(1..=BLOCKS, u64::MAX).unwrap() {}
+    while history.maintain_index(u64::MAX) {}
+    assert_eq!(history.damage_found(), 0);
+
+    objects.set_weather(Weather::Down);
+    let history = open();
+    history.rely_on(Vec::new(), 0).unwrap();
+    while history.index_more(BLOCKS) > 0 {}
+    assert_finds_all(&history);
+    history.rely_on(Vec::new(), 32).unwrap();
+    assert!(history.absent_key_runs(1..=BLOCKS) > 0);
 }

@@ -3,7 +3,7 @@
 //! The leader stores each block as soon as it is sealed, and its anchor once it is final. Any other
 //! member steps in if that stops. Each member checks and evicts for itself.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use kedge_committee::Moment;
 use kedge_ledger::{Block, Format, Hash, MAJORITY, PublicKey, Roster, SEATS, Seat, SecretKey};
@@ -33,10 +33,12 @@ const SETTLED_BLOCKS: u64 = 16;
 const ADVICE: &str = "see docs/operating/object-store.md#alarms";
 
 /// How far a member's history may leave its disk.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Horizons {
     pub(crate) blocks: u64,
     pub(crate) rows: u64,
+    /// The keys of these blocks must come back if they have left.
+    pub(crate) key_window: Option<RangeInclusive<u64>>,
 }
 
 /// What the keeper must know of the rest of its member.
@@ -45,6 +47,8 @@ pub(crate) struct Sight {
     pub(crate) top: u64,
     pub(crate) is_leading: bool,
     pub(crate) is_short_of_disk: bool,
+    /// The disk's free space beyond its reserve.
+    pub(crate) spare_bytes: u64,
     pub(crate) checkpoint: Parent,
 }
 
@@ -380,7 +384,8 @@ impl Keeper {
             seat: self.seat,
             words: self.words.clone(),
             are_words_fresh: std::mem::take(&mut self.are_words_fresh),
-            horizons: self.horizons,
+            horizons: self.horizons.clone(),
+            spare_bytes: sight.spare_bytes,
             fillable: if sight.is_short_of_disk { 0 } else { sight.top },
             is_leading: sight.is_leading,
             base: is_base_due.then(|| (self.checkpoints.clone(), position, height.0)),

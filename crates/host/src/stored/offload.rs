@@ -43,6 +43,7 @@ pub(super) struct Offload {
     pub(super) horizons: Horizons,
     /// Holes up to here may be filled from the store.
     pub(super) fillable: u64,
+    pub(super) spare_bytes: u64,
     pub(super) is_leading: bool,
     /// The checkpoint to store, and its block, if one is due.
     pub(super) base: Option<(Arc<Checkpoints>, Position, u64)>,
@@ -63,9 +64,10 @@ type Step = fn(&mut Offload, &mut kedge_store::Result<()>) -> Result<bool>;
 impl Offload {
     /// Does a step of each kind of work. One that fails keeps no other from its turn.
     pub(super) fn run(mut self) -> Offloaded {
-        let steps: [Step; 6] = [
+        let steps: [Step; 7] = [
             Self::evict_blocks,
             Self::evict_rows,
+            Self::take_back_keys,
             Self::fill,
             Self::index,
             Self::store_base,
@@ -128,8 +130,13 @@ impl Offload {
         let share = self.seat.index() as f64 / SEATS as f64;
         let rows = Vec::from_iter(self.history.copy_a_run(through, share)?);
         let has_copied = !rows.is_empty();
-        *disk = self.history.rely_on(rows);
+        *disk = self.history.rely_on(rows, self.horizons.rows);
         Ok(has_copied)
+    }
+
+    fn take_back_keys(&mut self, _: &mut kedge_store::Result<()>) -> Result<bool> {
+        let Some(window) = self.horizons.key_window.clone() else { return Ok(false) };
+        self.history.take_back_keys(window, self.spare_bytes)
     }
 
     /// Colleagues fill a hole from its start, and the store from its end.
@@ -157,7 +164,7 @@ impl Offload {
         if self.are_words_fresh {
             history.recheck_stored();
             if history.last_rowless(u64::MAX).is_some() {
-                *disk = history.rely_on(self.shelf.vouched_runs(&self.words)?);
+                *disk = history.rely_on(self.shelf.vouched_runs(&self.words)?, self.horizons.rows);
             }
         }
         let below = |height: &u64| history.last_rowless(height.saturating_sub(1));

@@ -4,7 +4,7 @@
 //! and followed by its path to the root. So many of them make one object, a *piece*. The pieces'
 //! folder is named after the root, so two members with different bytes never overwrite each other.
 
-use std::{io, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_merkle::{Hash, Leaf, Path, Tag, Tree};
@@ -88,6 +88,29 @@ impl Blob {
         Ok(blob)
     }
 
+    pub(crate) fn size_bytes(&self) -> u64 {
+        self.id.size_bytes
+    }
+
+    /// The whole file in order, a checked piece at a time.
+    pub(crate) fn pieces(&self) -> impl Iterator<Item = Result<Vec<u8>>> {
+        let read = |start: u64| {
+            let length = (PIECE_CHUNKS * CHUNK_BYTES).min(self.id.size_bytes - start);
+            let numbers = start / CHUNK_BYTES..(start + length).div_ceil(CHUNK_BYTES);
+            let piece = self.objects.get(self.name_of(numbers.start / PIECE_CHUNKS));
+            let mut bytes = Vec::new();
+            for number in numbers {
+                let Range { start, end } = self.range_of(number);
+                let part = piece.as_ref().map(|it| it.get(start as usize..end as usize));
+                let part = part.map(|it| it.unwrap_or_default().to_vec()).map_err(Clone::clone);
+                bytes.extend(self.admit(number, part)?);
+            }
+            bytes.truncate(length as usize);
+            Ok(bytes)
+        };
+        (0..self.id.size_bytes).step_by((PIECE_CHUNKS * CHUNK_BYTES) as usize).map(read)
+    }
+
     /// What to remember it by.
     pub fn id(&self) -> BlobId {
         self.id
@@ -125,9 +148,14 @@ impl Blob {
     }
 
     fn want(&self, number: u64) -> Want {
+        Want { name: self.name_of(number / PIECE_CHUNKS), range: Some(self.range_of(number)) }
+    }
+
+    /// Where a chunk and its path are in their piece.
+    fn range_of(&self, number: u64) -> Range<u64> {
         let stride = CHUNK_BYTES + 32 * u64::from(self.id.depth);
         let start = number % PIECE_CHUNKS * stride;
-        Want { name: self.name_of(number / PIECE_CHUNKS), range: Some(start..start + stride) }
+        start..start + stride
     }
 
     fn admit(&self, number: u64, fetched: Result<Vec<u8>>) -> Result<Vec<u8>> {
@@ -208,10 +236,13 @@ mod tests {
             assert_eq!(read(offset, length), expected);
             assert_eq!(Blob::read_each(&[(&blob, offset)], length), [expected]);
         }
+        let whole = || blob.pieces().collect::<Result<Vec<_>>>().map(|it| it.concat());
+        assert!(whole() == Ok(content));
 
         let stride = blob.want(0).range.unwrap().end as usize;
         objects.with(|all| all.get_mut(&blob.name_of(0)).unwrap().rotate_left(stride));
         assert_eq!(read(0, 10), Err(ObjectError::Corrupt(blob.name_of(0))));
+        assert!(whole().is_err());
         assert!(blob.recheck().is_err() && blob.is_doubted());
         Blob::store(objects.shared(), "run", &*file, 0.0).unwrap();
         assert!(blob.recheck().is_ok() && !blob.is_doubted());

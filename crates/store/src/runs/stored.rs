@@ -1,6 +1,6 @@
 //! Full runs that a table has handed to the object store.
 //!
-//! To the table itself their heights are a gap, so nothing that it does waits for the store. Only a
+//! To the table itself their heights are a gap, until it [takes them back](Table::take_back). Only a
 //! [`Reader::with_stored`](super::Reader::with_stored) sees them.
 
 use std::cell::{Cell, RefCell};
@@ -42,7 +42,7 @@ pub struct Outline {
 /// A run in the store.
 #[derive(Clone)]
 pub struct StoredRun {
-    run: Arc<Run>,
+    pub(super) run: Arc<Run>,
     blob: Arc<Blob>,
 }
 

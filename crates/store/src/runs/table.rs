@@ -10,10 +10,13 @@ use parking_lot::Mutex;
 use super::catalog::{Catalog, Entry, size_bytes};
 use super::merge::{DRAFT, Merge, MergeError};
 use super::run::{Label, Run, Source};
-use super::{Batch, Layout};
+use super::{Batch, Layout, StoredRun};
 use crate::disk::{is_damage, is_device_error, remove_if_present};
 use crate::error::About;
 use crate::{Disk, Result, StoreError};
+
+/// Added to the name of a run while it comes back from the object store.
+const FETCHED: &str = ".fetched";
 
 /// The runs of one kind of row. Share it by reference: neither reading nor adding waits for a write to the disk.
 pub struct Table {
@@ -43,7 +46,9 @@ impl Table {
         let table =
             Self { disk, name, owner: owner.to_vec(), layout, catalog, merge, damage_found };
         let parse = |file: &str| Label::parse(name, owner, file).filter(|it| it.heights.start > 0);
-        let is_draft = |file: &&String| file.strip_suffix(DRAFT).and_then(parse).is_some();
+        let is_draft = |file: &&String| {
+            file.strip_suffix(DRAFT).or(file.strip_suffix(FETCHED)).and_then(parse).is_some()
+        };
         let doomed = files.iter().filter(is_draft).cloned().collect();
         let mut catalog = Catalog { doomed, ..Catalog::default() };
 
@@ -131,6 +136,39 @@ impl Table {
             let _writer = self.merge.lock();
             self.change(|catalog| catalog.remove(|run| is_within(&run.label.heights)));
         }
+    }
+
+    /// Brings a run back from the object store, in place of any rows of its heights, and tells whether
+    /// `spare_bytes` were enough for that. It waits for the store, and no other call waits for it.
+    pub fn take_back(&self, stored: &StoredRun, spare_bytes: u64) -> Result<bool> {
+        if stored.blob().size_bytes() > spare_bytes {
+            return Ok(false);
+        }
+        let label = &stored.run.label;
+        let draft = format!("{}{FETCHED}", label.name);
+        let fetch = || {
+            remove_if_present(&*self.disk, &draft)?;
+            let (file, mut offset) = (self.disk.create(&draft)?, 0);
+            for piece in stored.blob().pieces() {
+                let piece = piece.map_err(io::Error::other)?;
+                file.write_at(offset, &piece)?;
+                file.sync()?;
+                offset += piece.len() as u64;
+            }
+            io::Result::Ok(())
+        };
+        // A draft that stays is removed by the next start, or the next try.
+        fetch().inspect_err(|_| drop(remove_if_present(&*self.disk, &draft))).about(&draft)?;
+
+        let _writer = self.merge.lock();
+        let overlaps =
+            |own: &Range<u64>| own.start < label.heights.end && label.heights.start < own.end;
+        self.change(|catalog| catalog.remove(|run| overlaps(&run.label.heights)));
+        self.remove_doomed()?;
+        let renamed = self.disk.rename(&draft, &label.name).and_then(|()| self.disk.sync_folder());
+        let run = renamed.and_then(|()| self.open_run(label.clone())).about(&label.name)?;
+        self.change(|catalog| catalog.insert(Entry { run, filter: None }));
+        Ok(true)
     }
 
     /// Does some of the work that is due, and tells whether there was any. That is a flush of what

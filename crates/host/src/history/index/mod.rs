@@ -113,8 +113,7 @@ impl Index {
 
     fn handle_failure(&self, error: &StoreError) {
         // The object store's failures have their own alarms, and say nothing of this disk.
-        if matches!(error, StoreError::Io { source, .. } if source.get_ref().is_some_and(|it| it.is::<ObjectError>()))
-        {
+        if object_error(error).is_some() {
             return;
         }
         tracing::error!(%error, "the index has failed");
@@ -124,4 +123,10 @@ impl Index {
     fn tables(&self) -> impl Iterator<Item = &Table> {
         [&self.keys, &self.lines].into_iter()
     }
+}
+
+/// The object store's failure, if that is what `error` comes from.
+fn object_error(error: &StoreError) -> Option<&ObjectError> {
+    let StoreError::Io { source, .. } = error else { return None };
+    source.get_ref()?.downcast_ref()
 }

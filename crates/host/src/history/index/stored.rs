@@ -1,6 +1,9 @@
 //! The index's runs in the object store.
 
-use std::{ops::ControlFlow, sync::Arc};
+use std::{
+    ops::{ControlFlow, RangeInclusive},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_store::{
@@ -9,7 +12,7 @@ use kedge_store::{
     runs::{Direction, Outline, Reader, RowId, StoredRun, Table},
 };
 
-use super::{Index, rows::Group};
+use super::{Index, object_error, rows::Group};
 
 /// What a member remembers of a stored run, and vouches for.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -96,11 +99,33 @@ impl Index {
         true
     }
 
-    /// Drops the rows here that a sound run in the store has too.
-    pub(in crate::history) fn forget_stored(&self) {
-        for (row, _) in self.stored().iter().filter(|(_, run)| is_sound(run)) {
-            self.table(row.is_of_keys).forget(&row.outline.heights);
+    /// Drops the rows here that a sound run in the store has too, but no keys after block `through`.
+    pub(in crate::history) fn forget_stored(&self, through: u64) {
+        for (row, run) in self.stored().iter() {
+            if is_sound(run) && (!row.is_of_keys || row.last() <= through) {
+                self.table(row.is_of_keys).forget(&row.outline.heights);
+            }
         }
+    }
+
+    /// The sound runs of keys that end within `window`, and are only in the store. The newest is first.
+    pub(in crate::history) fn absent_keys(&self, window: RangeInclusive<u64>) -> Vec<StoredRun> {
+        let is_absent = |row: &RunRow| {
+            row.is_of_keys
+                && window.contains(&row.last())
+                && self.keys.first_missing_from(row.outline.heights.start) <= row.last()
+        };
+        let stored = self.stored();
+        let absent = stored.iter().rev().filter(|(row, run)| is_absent(row) && is_sound(run));
+        absent.filter_map(|(_, run)| run.clone()).collect()
+    }
+
+    /// Tells whether the run of keys is on the disk again. The disk's failures are only counted.
+    pub(in crate::history) fn take_back(&self, run: &StoredRun, spare_bytes: u64) -> Result<bool> {
+        self.keys.take_back(run, spare_bytes).or_else(|error| {
+            self.handle_failure(&error);
+            object_error(&error).cloned().map_or(Ok(false), Err)
+        })
     }
 
     pub(in crate::history) fn recheck_stored(&self) {
