@@ -10,6 +10,7 @@ use kedge_load::{Spool, SpooledRun};
 use kedge_text::{BadRow, Row, Table};
 use rayon::prelude::*;
 
+use super::rounding::KEPT_DIGITS;
 use crate::{
     currency::{Currencies, names_currency},
     flaws::{CUT_SHORT, Flaws},
@@ -18,7 +19,7 @@ use crate::{
 };
 
 /// How many lines are sorted in memory at once.
-const RUN_LINES: usize = 1 << 17;
+pub(super) const RUN_LINES: usize = 1 << 17;
 
 /// What spreadsheets and people call a row of sums.
 const TOTAL_WORDS: &str =
@@ -30,9 +31,7 @@ pub(super) struct Customer {
     pub(super) line: u64,
     pub(super) name: AccountName,
     /// If the name is a number, its value and its count of digits.
-    pub(super) digits: Option<(u64, u8)>,
-    /// If the name is a longer number than a spreadsheet keeps, whether its other digits are zeros.
-    pub(super) may_be_rounded: Option<bool>,
+    pub(super) digits: Option<(u128, u8)>,
     pub(super) currency: Currency,
     /// Below zero, it is a debt.
     pub(super) balance: i64,
@@ -182,7 +181,6 @@ impl<'a> Layout<'a> {
             line: row.line,
             name: parse_unspoilt_name(name)?,
             digits: name.parse().ok().map(|value| (value, name.len() as u8)),
-            may_be_rounded: may_be_rounded(name),
             currency: currency.context("it has no currency")?,
             balance,
             limit: Amount(limit.ok().context("its limit is below zero")?),
@@ -202,12 +200,6 @@ fn parse_balance(text: &str) -> Result<i64> {
     })
 }
 
-fn may_be_rounded(name: &str) -> Option<bool> {
-    const KEPT_DIGITS: usize = 15;
-    let is_long_number = name.len() > KEPT_DIGITS && name.bytes().all(|it| it.is_ascii_digit());
-    is_long_number.then(|| name.trim_end_matches('0').len() <= KEPT_DIGITS)
-}
-
 /// A row of totals would be imported as a customer, and one whose long number has been rounded would
 /// be imported a second time.
 fn parse_unspoilt_name(text: &str) -> Result<AccountName> {
@@ -216,10 +208,12 @@ fn parse_unspoilt_name(text: &str) -> Result<AccountName> {
         !TOTAL_WORDS.split(' ').any(is_total),
         "`{text}` seems to be a row of totals; take it out"
     );
-    let is_rounded =
+    let has_exponent =
         text.contains(['+', '.']) && text.contains(['E', 'e']) && text.parse::<f64>().is_ok();
+    let is_vast = text.bytes().all(|it| it.is_ascii_digit()) && text.parse::<u128>().is_err();
+    let is_rounded = is_vast && text.trim_matches('0').len() <= KEPT_DIGITS as usize;
     ensure!(
-        !is_rounded,
+        !has_exponent && !is_rounded,
         "a spreadsheet has rounded the name to `{text}`; format that column as text"
     );
     parse_name(text)

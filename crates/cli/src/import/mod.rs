@@ -11,6 +11,7 @@
 //! A request debits only its own bucket, so the issuer first fills a **till** in each.
 
 mod file;
+mod rounding;
 mod survey;
 mod work;
 
@@ -85,7 +86,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let sorted = sorted.with_context(|| format!("cannot read {}", args.file.display()))?;
         let mut survey = Survey::make(client, &sorted, owners, &mut flaws).await?;
         if !args.distinct_zeros {
-            survey.find_lookalikes(client, &mut flaws).await?;
+            survey.find_lookalikes(client, &sorted, &mut flaws).await?;
         }
         flaws.ensure_none()?;
         output::remark!("all {} lines are good", grouped(sorted.lines));

@@ -14,6 +14,7 @@ use kedge_service::{Cursor, Holder, Naming, Refusal};
 use super::{
     OPENING_BALANCE,
     file::{Customer, Rank, Sorted, new_spool, no_room},
+    rounding::LongNumbers,
 };
 use crate::{flaws::Flaws, output};
 
@@ -22,7 +23,7 @@ pub(super) const CHUNK_LINES: usize = 8192;
 pub(super) const CHUNKS_AT_ONCE: usize = 8;
 /// The most new numbers that are tried with other zeros.
 const MAX_SAMPLE: usize = 1024;
-const STATEMENTS_AT_ONCE: usize = 32;
+pub(super) const STATEMENTS_AT_ONCE: usize = 32;
 /// An opening balance is nearly always among an account's first lines.
 const PAGE_LINES: u32 = 64;
 /// The most digits of a number that a spreadsheet keeps, with some to spare for leading zeros.
@@ -63,10 +64,7 @@ pub(super) struct Survey {
     pub(super) uncompared: u64,
     changed: Vec<(Customer, AccountId)>,
     new_numbers: Vec<Customer>,
-    /// A line whose new name may be a rounded number.
-    rounded_line: Option<u64>,
-    /// A long number has kept its last digits, so no spreadsheet has rounded the column.
-    has_whole_number: bool,
+    long_numbers: LongNumbers,
 }
 
 impl Survey {
@@ -116,14 +114,14 @@ impl Survey {
 
     /// Finds new names that are open already with more or fewer leading zeros, as happens when a file is
     /// saved again by a spreadsheet. That changes every such name, so a sample shows it. Long numbers
-    /// lose their last digits instead, which shows in the file alone.
-    pub(super) async fn find_lookalikes(&self, client: &Client, flaws: &mut Flaws) -> Result<()> {
-        if let Some(line) = self.rounded_line.filter(|_| !self.has_whole_number) {
-            let flaw = "a spreadsheet may have rounded this name, since no name has a digit but 0 \
-                        after its 15th. Export that column again as text, or if the names are \
-                        right, add --distinct-zeros";
-            flaws.add(line, flaw.to_owned());
-        }
+    /// lose their last digits instead.
+    pub(super) async fn find_lookalikes(
+        &self,
+        client: &Client,
+        file: &Sorted,
+        flaws: &mut Flaws,
+    ) -> Result<()> {
+        self.long_numbers.check(client, (file, &self.pending), flaws).await?;
         let mut spellings = Vec::new();
         for Customer { line, digits, .. } in &self.new_numbers {
             let Some((value, own_width)) = *digits else { continue };
@@ -152,11 +150,7 @@ impl Survey {
         sums.savings += u128::from(customer.savings());
         sums.debts += u128::from(customer.debt());
         sums.limits += u128::from(customer.limit);
-        match customer.may_be_rounded {
-            Some(false) => self.has_whole_number = true,
-            Some(true) if holder.is_none() => self.rounded_line = Some(customer.line),
-            _ => {}
-        }
+        self.long_numbers.note(&customer);
         if let Some(holder) = holder.filter(|_| !is_pending) {
             match owners.difference(&customer, &holder) {
                 Some(difference) => self.differences.add(customer.line, difference),
@@ -247,7 +241,7 @@ pub(super) fn balance(Holder { account, held, .. }: &Holder) -> i128 {
 }
 
 /// What an import gave `account`, unless its statement cannot show that.
-async fn opening_balance(client: &Client, account: AccountId) -> Result<Option<i128>> {
+pub(super) async fn opening_balance(client: &Client, account: AccountId) -> Result<Option<i128>> {
     let mut from = Cursor::default();
     loop {
         let page = match client.statement(account, from, PAGE_LINES).await {

@@ -101,6 +101,35 @@ fn an_import_pays_each_line_once_though_its_file_is_edited_and_its_ledger_restor
 }
 
 #[test]
+fn rounded_names_are_refused_among_whole_ones_and_numbers_in_sequence_are_not() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    let import = |names: &[u64]| {
+        let lines = String::from_iter(names.iter().map(|name| format!("{name},EUR,5\n")));
+        write(&dev, "cards.csv", format!("name,currency,balance\n{lines}"));
+        dev.command_line("import cards.csv")
+    };
+    let [ann, bob, cat] = [4000123412341234, 4000567856785677, 4000999988887770];
+    succeed(&mut import(&[ann, bob, cat]));
+    // Cut off, rounded up, and whole after it was imported rounded.
+    for (names, open) in
+        [([ann - 4, bob, cat], ann), ([bob + 3, ann, cat], bob), ([cat + 2, ann, bob], cat)]
+    {
+        refuse(&mut import(&names), &format!("line 2: `{open}` is open already"));
+    }
+    let cause = "line 2: a spreadsheet may have rounded";
+    refuse(&mut import(&[6000123412341230000, 6000123412341239876]), cause);
+    let half_rounded = (0..40).map(|it| 5000000000000000 + it * 7770 + it % 2);
+    refuse(&mut import(&Vec::from_iter(half_rounded)), cause);
+    assert_eq!(issued_euros(&dev), "15");
+
+    let in_sequence = Vec::from_iter(7000000000000001..=7000000000000040);
+    for count in [19, 40] {
+        succeed(&mut import(&in_sequence[..count]));
+    }
+    assert_eq!(issued_euros(&dev), "215");
+}
+
+#[test]
 fn every_edited_balance_is_found_however_many_there_are() {
     const LINES: usize = 1030;
     let dev = Dev::with_teller(&["--shards", "1"]);
@@ -209,6 +238,13 @@ fn the_command_line_does_all_that_a_teller_does() {
     assert_eq!([&shown["accounts"][0]["balance"], &shown["accounts"][0]["owes"]], ["900", "100"]);
     assert!(succeed(&mut dev.command_line("statement @ann")).contains(": 10.00 EUR from "));
     assert!(succeed(&mut dev.command_line("balance @ann")).contains("9.00 EUR, and owes 1.00 EUR"));
+    let statement = succeed(&mut dev.command_line("statement @ann"));
+    assert!(
+        statement.contains(" +10.00 EUR ") && statement.ends_with(" 9.00 EUR\n"),
+        "{statement}"
+    );
+    assert!(succeed(&mut dev.command_line("balance 1 @ann")).contains(" 10,000.00 USD "));
+    assert!(succeed(&mut dev.command_line("balance 1")).contains(" 1,000,000 "));
     assert_eq!(dev.ask("account show 1")["currency"], "USD");
     dev.ask("account freeze @ann");
     assert_eq!(code("transfer pay @ann @shop 1 --currency EUR"), 3);
