@@ -41,7 +41,8 @@ impl Args {
         let unreadable = || format!("cannot read {}", path.display());
         let bytes = fs::read(path).with_context(unreadable)?;
         glossary.names.learn(client, &Sheet::names(&bytes).with_context(unreadable)?).await?;
-        let sheet = Sheet::read(&bytes[..], code, &glossary).with_context(unreadable)?;
+        let sheet = Sheet::read(&bytes[..], code, &glossary, self.total.is_some())
+            .with_context(unreadable)?;
         if let (Some(wanted), Some(found)) = (self.total, sheet.total()) {
             let lines = sheet.payouts.len();
             ensure!(

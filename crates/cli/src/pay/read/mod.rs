@@ -1,6 +1,7 @@
 //! Turns the rows of stdin or a file into payments. Nothing here asks the ledger anything.
 
 mod amount;
+mod shapes;
 mod sheet;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -8,7 +9,10 @@ use kedge_ledger::{AccountId, Amount, Currency, Nonce, Reference, Transfer};
 use kedge_text::{Cell, Row};
 
 pub(crate) use self::amount::parse_amount;
-pub(super) use self::sheet::{Payout, Sheet};
+pub(super) use self::{
+    shapes::Shapes,
+    sheet::{Payout, Sheet},
+};
 use crate::{
     flaws::CUT_SHORT,
     naming::{AccountRef, Names},
@@ -33,8 +37,8 @@ pub(super) struct Request {
 }
 
 impl Request {
-    /// Reads a row of stdin.
-    pub(super) fn from_line(row: &Row, glossary: &Glossary) -> Result<Self> {
+    /// Reads a row of stdin. `shapes` has the rows before it.
+    pub(super) fn from_line(row: &Row, glossary: &Glossary, shapes: &mut Shapes) -> Result<Self> {
         ensure!(row.has_line_break, CUT_SHORT);
         let words = row.cells().take(row.width()).map(Cell::text);
         let request = match words.collect::<Result<Vec<_>, _>>()?[..] {
@@ -48,7 +52,8 @@ impl Request {
             ),
         };
         amount::ensure_whole(row, 2)?;
-        Ok(request)
+        let neighbours = shapes.note(row, [0, 1, 2]);
+        shapes.objection(&neighbours).map_or(Ok(request), |objection| bail!(objection))
     }
 
     pub(super) fn with_nonce(&self, nonce: Nonce) -> Transfer {

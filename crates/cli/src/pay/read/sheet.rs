@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use kedge_ledger::Reference;
 use kedge_text::{BadRow, Cell, Row, Table};
 
-use super::{Glossary, Request, amount, names_in};
+use super::{Glossary, Request, Shapes, amount, names_in};
 use crate::{
     currency::names_currency,
     flaws::{CUT_SHORT, Flaws},
@@ -52,10 +52,12 @@ impl Sheet {
     }
 
     /// `currency` is the code that the user gave. A currency column must agree with it.
+    /// With `has_total` the amounts are checked by their sum, so a line may be unlike the others.
     pub(in crate::pay) fn read(
         input: impl Read,
         currency: Option<&str>,
         glossary: &Glossary,
+        has_total: bool,
     ) -> Result<Self, BadRow> {
         let mut table = Table::new(input, COLUMNS)?;
         let header = table.header();
@@ -67,10 +69,12 @@ impl Sheet {
         }
 
         let (mut row, mut seen) = (Row::default(), HashMap::new());
+        let (mut shapes, mut neighbours) = (Shapes::default(), Vec::new());
+        let [payer, payee, amount, _] = table.columns();
         loop {
             match table.read(&mut row) {
                 Ok(true) => {}
-                Ok(false) => return Ok(Self { payouts, flaws }),
+                Ok(false) => break,
                 Err(BadRow { line, flaw }) => {
                     flaws.add(line, flaw);
                     continue;
@@ -84,10 +88,17 @@ impl Sheet {
                     Ok(payout)
                 });
             match payout {
-                Ok(payout) => payouts.push(payout),
+                Ok(payout) => {
+                    neighbours.push(shapes.note(&row, [payer, payee, amount]));
+                    payouts.push(payout);
+                }
                 Err(error) => flaws.add(row.line, error),
             }
         }
+        for (payout, own) in payouts.iter_mut().zip(neighbours).filter(|_| !has_total) {
+            payout.objection = payout.objection.take().or_else(|| shapes.objection(&own));
+        }
+        Ok(Self { payouts, flaws })
     }
 
     /// The sum of the amounts. A file with a bad line has none, and is never paid.

@@ -7,13 +7,14 @@ const HEADER: &str = "payer,payee,amount,reference";
 fn line(text: &str) -> Result<Request, String> {
     let mut row = Row::default();
     List::new(format!("{text}\n").as_bytes()).read(&mut row).map_err(|it| it.to_string())?;
-    Request::from_line(&row, &Glossary::default()).map_err(|it| it.to_string())
+    Request::from_line(&row, &Glossary::default(), &mut Shapes::default())
+        .map_err(|it| it.to_string())
 }
 
 /// What a file would send to a ledger that has paid none of it.
 fn file(text: impl AsRef<[u8]>, currency: Option<&str>) -> Result<Vec<Request>, String> {
-    let sheet =
-        Sheet::read(text.as_ref(), currency, &Glossary::default()).map_err(|it| it.to_string())?;
+    let sheet = Sheet::read(text.as_ref(), currency, &Glossary::default(), false)
+        .map_err(|it| it.to_string())?;
     sheet.flaws.ensure_none().map_err(|it| it.to_string())?;
     sheet.payouts.into_iter().map(|it| it.objection.map_or(Ok(it.request), Err)).collect()
 }
@@ -77,6 +78,44 @@ fn part_of_an_amount_is_never_read_as_the_amount() {
     // The cents of an earlier column have pushed the amount aside, and a blank cell off the end.
     let shifted = "payer,payee,gross,amount,reference,note\n1,2,1500,50,120000,jan,\n";
     assert_refused(file(shifted, None), "7 columns, and not 6");
+}
+
+#[test]
+fn a_split_number_that_fills_a_missing_column_is_refused_if_other_lines_show_it() {
+    for (header, right, split) in [
+        (HEADER, "1,2,5,jan", "1,2,1250,4999"),
+        (HEADER, "1,2,5,jan", "1,2,1250,499999999 €"),
+        (HEADER, "1,2,5,20270117\n1,2,5,20270118", "1,2,1250,4999"),
+        ("payer,payee,amount,reference,note", "1,2,5,7001,", "1,2,1250,4999,7002"),
+        ("payer,payee,reference,amount", "1,2,jan,5", "1,2,1,250"),
+        ("payer,payee,gross,amount,reference,note", "1,2,9,5,jan,", "1,2,1500,50,1234,feb"),
+    ] {
+        assert!(file(format!("{header}\n{right}\n"), None).is_ok(), "{right}");
+        for text in
+            [format!("{header}\n{right}\n{split}\n"), format!("{header}\n{split}\n{right}\n")]
+        {
+            assert_refused(file(&text, None), "a comma may have split a number");
+            assert!(file(text.replace(',', ";"), None).is_ok(), "{text}");
+            let summed = Sheet::read(text.as_bytes(), None, &Glossary::default(), true).unwrap();
+            assert!(summed.payouts.iter().all(|it| it.objection.is_none()));
+        }
+    }
+    for right in ["1,2,5,jan\n1,2,\"1250\",4999", "1,2,5,9998\n1,2,5,9999\n1,2,5,10001"] {
+        assert!(file(format!("{HEADER}\n{right}\n"), None).is_ok(), "{right}");
+    }
+    assert_refused(line("1,2,001,5001"), "`2` and `001` could be one number");
+
+    let stream = |text: &str| {
+        let (mut list, mut row) = (List::new(text.as_bytes()), Row::default());
+        let mut shapes = Shapes::default();
+        while list.read(&mut row).unwrap() {
+            Request::from_line(&row, &Glossary::default(), &mut shapes)
+                .map_err(|it| it.to_string())?;
+        }
+        Ok(())
+    };
+    assert_refused(stream("1,2,500\n1,2,1250,4999\n"), "a comma may have split a number");
+    assert_eq!(stream("1,2,500,4998\n1,2,1250,4999\n"), Ok(()));
 }
 
 #[test]

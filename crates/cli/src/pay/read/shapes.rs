@@ -1,0 +1,78 @@
+//! A number that a comma has split can fill a column that its row lacks, as in `1,2,1250,4999`.
+//!
+//! Alone, those are also the bytes of a right row. Beside other rows it can stand out: it has a number
+//! next to its amount, in a column where they have text, nothing, or numbers of another length.
+
+use std::collections::BTreeMap;
+
+use kedge_text::{Cell, Row};
+
+/// Anything longer is an id, and no part of an amount.
+const MAX_DIGITS: usize = 20;
+
+/// What the rows with commas have held so far.
+#[derive(Default)]
+pub(in crate::pay) struct Shapes {
+    rows: u64,
+    /// How many had a number in a column, by the column and the count of digits.
+    numbers: BTreeMap<(usize, usize), u64>,
+}
+
+/// An unquoted number that only commas and other such numbers part from its row's amount.
+#[derive(Clone, Copy)]
+pub(super) struct Neighbour {
+    column: usize,
+    digits: usize,
+}
+
+impl Shapes {
+    /// Counts `row`, and gives its amount's neighbours but for the accounts.
+    pub(super) fn note(&mut self, row: &Row, [payer, payee, amount]: [usize; 3]) -> Vec<Neighbour> {
+        if row.separator != b',' {
+            return Vec::new();
+        }
+        self.rows += 1;
+        for (column, cell) in row.cells().enumerate() {
+            if let Some(digits) = digits_of(cell) {
+                *self.numbers.entry((column, digits)).or_default() += 1;
+            }
+        }
+        let bare = |column| row.cell(column).filter(|it| !it.is_quoted).and_then(digits_of);
+        let joins_last = |column: usize| {
+            bare(column - 1)
+                .and(bare(column))
+                .and(row.cell(column))
+                .is_some_and(|it| !it.is_indented)
+        };
+        let before = (0..amount).rev().take_while(|column| joins_last(column + 1));
+        let after = (amount + 1..).take_while(|&column| joins_last(column));
+        let others = before.chain(after).filter(|column| ![payer, payee].contains(column));
+        others.filter_map(|column| Some(Neighbour { column, digits: bare(column)? })).collect()
+    }
+
+    /// Why a row with these `neighbours` must not be paid, if it stands out.
+    pub(super) fn objection(&self, neighbours: &[Neighbour]) -> Option<String> {
+        let column = neighbours.iter().find(|it| self.stands_out(**it))?.column + 1;
+        Some(format!(
+            "the number in column {column} is unlike what other lines have there, so a comma may \
+             have split a number, and a column be missing. If the line is right, write its amount \
+             in quotes"
+        ))
+    }
+
+    /// Numbers in sequence grow by a digit now and then, so that much is no difference.
+    fn stands_out(&self, Neighbour { column, digits }: Neighbour) -> bool {
+        let mut lengths = self.numbers.range((column, 0)..=(column, MAX_DIGITS));
+        let numbers: u64 = lengths.clone().map(|(_, count)| count).sum();
+        numbers <= self.rows / 2
+            || lengths.any(|(&(_, own), &count)| count > self.rows / 2 && own.abs_diff(digits) > 1)
+    }
+}
+
+/// How many digits `cell` has, if it is a number. A currency may follow them.
+fn digits_of(cell: Cell) -> Option<usize> {
+    let text = cell.text().ok()?;
+    let rest = text.trim_start_matches(|it: char| it.is_ascii_digit());
+    let digits = text.len() - rest.len();
+    ((1..=MAX_DIGITS).contains(&digits) && super::amount::ends_a_number(rest)).then_some(digits)
+}
