@@ -5,13 +5,21 @@
 //! a trial account: trials pay while shards are stopped, and must be told of the stage that they ask for.
 
 use std::{
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
+use futures_util::{
+    StreamExt,
+    future::{join, ready},
+    stream::FuturesUnordered,
+};
 use kedge_client::{Client, Cluster, Error, EventKind, Outcome, Stage};
-use kedge_ledger::{Currency, Order, Ticket, Transfer};
-use kedge_service::{Recorded, Refusal};
+use kedge_ledger::{Currency, MAJORITY, NodeId, Order, Seat, Ticket, Transfer};
+use kedge_service::{Readiness, Recorded, Refusal};
 use tokio::time::{sleep, timeout, timeout_at};
 
 use super::turns::Turns;
@@ -19,7 +27,8 @@ use super::turns::Turns;
 /// How often a payment that may come back is asked about.
 const POLL: Duration = Duration::from_millis(100);
 
-/// How long a trial account's shard has to speak against a payment. Trials go on while it is down.
+/// How long a trial account's shard has to speak against a payment, and its members to show that they
+/// are up. Trials go on while it is down.
 const TRIAL_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Whether the payee is one that the genesis made for trials, and has this currency.
@@ -43,21 +52,51 @@ impl Inquiry {
     /// Gives nothing once the payment can be called made. Otherwise it gives its end, or
     /// [`EventKind::Expired`] if neither is known by the deadline.
     pub(super) async fn make(self, deadline: Instant) -> Option<EventKind> {
-        if self.is_trial {
-            let patience = TRIAL_PATIENCE.min(deadline.saturating_duration_since(Instant::now()));
-            let verdict = async {
-                loop {
-                    match self.prospect().await {
-                        Some(Prospect::Arriving) | None => sleep(POLL).await,
-                        Some(prospect) => return prospect,
-                    }
-                }
-            };
-            if !matches!(timeout(patience, verdict).await, Ok(Prospect::Doubtful)) {
-                return None;
-            }
+        if self.is_trial && self.passes_as_trial(deadline).await {
+            return None;
         }
         timeout_at(deadline.into(), self.ending()).await.unwrap_or(Some(EventKind::Expired))
+    }
+
+    /// Whether the payee's shard takes the payment so far, or is stopped. One that is only slow, or is
+    /// between leaders, is waited for.
+    async fn passes_as_trial(&self, deadline: Instant) -> bool {
+        let (was_open, was_running) = (AtomicBool::new(false), AtomicBool::new(false));
+        let verdict = async {
+            loop {
+                match self.prospect().await {
+                    Some(Prospect::Arriving) => was_open.store(true, Relaxed),
+                    Some(prospect) => return prospect == Prospect::Made,
+                    None => {}
+                }
+                sleep(POLL).await;
+            }
+        };
+        let silence = async {
+            sleep(TRIAL_PATIENCE / 4).await;
+            while !was_open.load(Relaxed) && self.turns.is_running(|| self.has_majority()).await {
+                was_running.store(true, Relaxed);
+                sleep(POLL).await;
+            }
+            was_running.store(false, Relaxed);
+        };
+        tokio::select! {
+            is_made = verdict => is_made,
+            _ = timeout_at(deadline.into(), join(silence, sleep(TRIAL_PATIENCE))) => {
+                was_open.load(Relaxed) || !was_running.load(Relaxed)
+            }
+        }
+    }
+
+    /// Whether enough members of the payee's shard are up for it to answer in the end.
+    async fn has_majority(&self) -> bool {
+        let is_up = |seat| async move {
+            let member = self.client.node(NodeId::Shard(self.ticket.destination, seat));
+            let status = timeout(TRIAL_PATIENCE, member.status()).await;
+            matches!(status, Ok(Ok(it)) if it.readiness >= Readiness::CatchingUp)
+        };
+        let answers = FuturesUnordered::from_iter(Seat::ALL.map(is_up));
+        answers.filter(|&it| ready(it)).take(MAJORITY).count().await == MAJORITY
     }
 
     async fn ending(&self) -> Option<EventKind> {

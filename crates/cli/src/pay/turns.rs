@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::{Mutex, Semaphore, watch},
     time::{Instant, sleep_until},
 };
 
@@ -19,6 +19,8 @@ const SILENCE: Duration = Duration::from_secs(2);
 pub(super) struct Turns {
     turns: Semaphore,
     silent_at: watch::Sender<Instant>,
+    /// Whether the shard was found to be running, and when.
+    running: Mutex<Option<(bool, Instant)>>,
 }
 
 impl Default for Turns {
@@ -26,11 +28,24 @@ impl Default for Turns {
         Self {
             turns: Semaphore::new(ASKING_AT_ONCE),
             silent_at: watch::Sender::new(Instant::now()),
+            running: Mutex::default(),
         }
     }
 }
 
 impl Turns {
+    /// What `check` says of the shard. All who ask at about the same time share one check.
+    pub(super) async fn is_running<F: Future<Output = bool>>(
+        &self,
+        check: impl FnOnce() -> F,
+    ) -> bool {
+        let mut known = self.running.lock().await;
+        match *known {
+            Some((is_running, at)) if at.elapsed() < SILENCE => is_running,
+            _ => known.insert((check().await, Instant::now())).0,
+        }
+    }
+
     /// Gives the answer to `question`, or its lack of one. The question may be dropped and put again.
     pub(super) async fn ask<T, F>(&self, question: impl Fn() -> F) -> Option<T>
     where

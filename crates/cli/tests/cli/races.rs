@@ -3,7 +3,9 @@
 use std::{
     fs,
     process::Command,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, OnceLock},
+    thread,
+    time::{Duration, Instant},
 };
 
 use kedge_client::Client;
@@ -167,6 +169,26 @@ fn no_wait_succeeds_with_a_payment_to_a_trial_account_that_is_closed() {
     dev.ask("account close 2");
     for stage in ["acknowledged", "final", "credited"] {
         let ending = run(&mut dev.command_line(&format!("pay 1 2 5 --wait {stage}")));
+        assert_eq!(ending.code, 3, "{ending}");
+    }
+}
+
+#[test]
+fn a_closed_trial_account_is_not_taken_for_open_because_its_shard_is_slow() {
+    let dev = Dev::with_teller(&[]);
+    let proxy = Proxy::start(&dev);
+    dev.ask("account close 2");
+    for stage in ["acknowledged", "final"] {
+        let silent_until = OnceLock::new();
+        proxy.edit(move |node, request| {
+            if node.to_string().starts_with("shard-0")
+                && matches!(request, Request::Account(_) | Request::Bulk(Bulk::Accounts(_)))
+            {
+                let until = silent_until.get_or_init(|| Instant::now() + Duration::from_secs(3));
+                thread::sleep(until.saturating_duration_since(Instant::now()));
+            }
+        });
+        let ending = run(&mut proxy.kedge(&format!("pay 1 2 5 --wait {stage} --timeout 100")));
         assert_eq!(ending.code, 3, "{ending}");
     }
 }
