@@ -58,10 +58,10 @@ export interface Account {
   replayed?: boolean;
 }
 
-/** A kind of money. The first has no `code` or `decimals` until the operator names it. */
+/** A kind of money. The first is `XXX`, with 0 decimals, until the operator names it. */
 export interface Currency {
-  code?: string;
-  decimals?: number;
+  code: string;
+  decimals: number;
   issuer: number;
   isFirst: boolean;
 }
@@ -185,8 +185,8 @@ export function readAccount(json: unknown): Account {
 
 export function readCurrencies(json: unknown): Currency[] {
   return list(fields, fields(json).currencies).map((it) => ({
-    code: optional(text, it.code),
-    decimals: optional(Number, it.decimals),
+    code: text(it.code),
+    decimals: Number(it.decimals),
     issuer: accountId(it.issuer),
     isFirst: flag(it.is_first),
   }));

@@ -12,8 +12,8 @@ use quick_cache::sync::Cache;
 const MAX_NAMES: usize = 1 << 22;
 /// How often the roster is read, and how long that may take.
 const ROSTER_INTERVAL: Duration = Duration::from_secs(5);
-/// The code that stands for the first currency in the name of its lender, until it has one of its own.
-const NO_CODE: &str = "XXX";
+/// The code that stands for the first currency until it has one of its own.
+pub(crate) const NO_CODE: &str = "XXX";
 
 pub(crate) struct Directory {
     client: Client,
@@ -99,7 +99,8 @@ impl Currencies {
     }
 
     pub(crate) fn with_code(&self, code: &str) -> Option<Currency> {
-        self.issues.iter().find(|issue| issue.code() == Some(code)).map(|issue| issue.currency)
+        let named = self.issues.iter().find(|issue| issue.code() == Some(code));
+        named.map(|issue| issue.currency).or((code == NO_CODE).then_some(Currency::FIRST))
     }
 
     /// Whether an answer can show `currency`. One with no code would be taken for the first.

@@ -261,6 +261,22 @@ fn a_restored_ledger_takes_no_old_token_and_no_key_until_the_operator_accepts_it
     assert_eq!(read("5000-1")["reason"], "restored_ledger");
 }
 
+#[test]
+fn money_that_has_no_code_is_listed_as_xxx_and_can_be_paid_under_it() {
+    let mut dev = Dev::start(&["--shards", "1"]);
+    dev.stop(Signal::TERM);
+    dev.resume_with_teller();
+    let teller = Teller::start(&dev.path().join("teller"));
+    let ask = |route, body, wanted| {
+        eventually(wanted, || teller.call(route, "1", body).filter(|it| it.contains(wanted)))
+    };
+    let listed: Value = serde_json::from_str(&ask("GET /v1/currencies", "", "issuer")).unwrap();
+    let first = json!({ "code": "XXX", "decimals": 0, "issuer": "0", "is_first": true });
+    assert_eq!(listed["currencies"][0], first);
+    let body = r#"{"from": "1", "to": "2", "amount": "1", "currency": "XXX"}"#;
+    ask("POST /v1/transfers", body, "credited");
+}
+
 /// A library that sets a process's clock two hours ahead.
 const LATER: &str = "
 #include <sys/syscall.h>

@@ -13,7 +13,7 @@ use super::{
     parse, respond,
     writes::{result_word, write_request},
 };
-use crate::Action;
+use crate::{Action, directory::NO_CODE};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -64,10 +64,8 @@ struct CurrencyList<'a> {
 
 #[derive(Serialize)]
 struct CurrencyView<'a> {
-    #[serde(skip_serializing_if = "Option::is_none")]
-    code: Option<&'a str>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    decimals: Option<u8>,
+    code: &'a str,
+    decimals: u8,
     issuer: Text<AccountId>,
     is_first: bool,
 }
@@ -124,8 +122,8 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
 pub(super) async fn currencies(caller: Caller) -> Result<Response, Problem> {
     let known = caller.app.directory.refresh().await?;
     let named = known.issues.iter().map(|issue| CurrencyView {
-        code: issue.code(),
-        decimals: Some(issue.decimals),
+        code: issue.code().unwrap_or(NO_CODE),
+        decimals: issue.decimals,
         issuer: Text(issue.issuer.account),
         is_first: issue.currency == Currency::FIRST,
     });
@@ -133,7 +131,7 @@ pub(super) async fn currencies(caller: Caller) -> Result<Response, Problem> {
     currencies.sort_by_key(|currency| !currency.is_first);
     if known.code(Currency::FIRST).is_none() {
         let issuer = Text(AccountId::TREASURY);
-        currencies.insert(0, CurrencyView { code: None, decimals: None, issuer, is_first: true });
+        currencies.insert(0, CurrencyView { code: NO_CODE, decimals: 0, issuer, is_first: true });
     }
     Ok(respond(StatusCode::OK, &CurrencyList { currencies }, 256))
 }

@@ -69,10 +69,10 @@ class Account(Model):
 
 
 class Currency(Model):
-    """A kind of money. The first has no `code` or `decimals` until the operator names it."""
+    """A kind of money. The first is `XXX`, with 0 decimals, until the operator names it."""
 
-    code: str | None = None
-    decimals: int | None = None
+    code: str
+    decimals: int
     issuer: AccountId
     is_first: bool
 
