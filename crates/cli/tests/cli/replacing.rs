@@ -234,3 +234,9 @@ fn a_running_machine_does_not_take_up_the_certificate_of_the_one_that_it_replace
     let _restarted = dev.node("shard-0-0").restart();
     succeed(&mut dev.command_line("wait"));
 }
+
+#[test]
+fn files_only_is_offered_only_where_it_works() {
+    let offers = |words: &[&str]| succeed(kedge(words).arg("--help")).contains("--files-only");
+    assert!(offers(&["last-resort", "stand-in"]) && !offers(&["replace"]));
+}
