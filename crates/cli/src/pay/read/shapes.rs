@@ -9,6 +9,8 @@ use kedge_text::{Cell, Row};
 
 /// Anything longer is an id, and no part of an amount.
 const MAX_DIGITS: usize = 20;
+/// Random codes of letters and digits are at least this long. Some are all digits by chance.
+const MIN_CODE_LENGTH: usize = 6;
 
 /// What the rows with commas have held so far.
 #[derive(Default)]
@@ -16,6 +18,8 @@ pub(in crate::pay) struct Shapes {
     rows: u64,
     /// How many had a number in a column, by the column and the count of digits.
     numbers: BTreeMap<(usize, usize), u64>,
+    /// How many had a code in a column, by the column and the code's length.
+    codes: BTreeMap<(usize, usize), u64>,
 }
 
 /// An unquoted number that only commas and other such numbers part from its row's amount.
@@ -35,6 +39,9 @@ impl Shapes {
         for (column, cell) in row.cells().enumerate() {
             if let Some(digits) = digits_of(cell) {
                 *self.numbers.entry((column, digits)).or_default() += 1;
+            }
+            if let Some(length) = length_of_code(cell) {
+                *self.codes.entry((column, length)).or_default() += 1;
             }
         }
         let bare = |column| row.cell(column).filter(|it| !it.is_quoted).and_then(digits_of);
@@ -62,6 +69,9 @@ impl Shapes {
 
     /// Numbers in sequence grow by a digit now and then, so that much is no difference.
     fn stands_out(&self, Neighbour { column, digits }: Neighbour) -> bool {
+        if self.codes.get(&(column, digits)).is_some_and(|&count| count > self.rows / 2) {
+            return false;
+        }
         let mut lengths = self.numbers.range((column, 0)..=(column, MAX_DIGITS));
         let numbers: u64 = lengths.clone().map(|(_, count)| count).sum();
         numbers <= self.rows / 2
@@ -75,4 +85,10 @@ fn digits_of(cell: Cell) -> Option<usize> {
     let rest = text.trim_start_matches(|it: char| it.is_ascii_digit());
     let digits = text.len() - rest.len();
     ((1..=MAX_DIGITS).contains(&digits) && super::amount::ends_a_number(rest)).then_some(digits)
+}
+
+fn length_of_code(cell: Cell) -> Option<usize> {
+    let text = cell.text().ok()?.as_bytes();
+    let is_code = text.iter().all(u8::is_ascii_alphanumeric) && text.iter().any(u8::is_ascii_digit);
+    (is_code && (MIN_CODE_LENGTH..=MAX_DIGITS).contains(&text.len())).then_some(text.len())
 }

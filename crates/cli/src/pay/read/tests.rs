@@ -100,7 +100,11 @@ fn a_split_number_that_fills_a_missing_column_is_refused_if_other_lines_show_it(
             assert!(summed.payouts.iter().all(|it| it.objection.is_none()));
         }
     }
-    for right in ["1,2,5,jan\n1,2,\"1250\",4999", "1,2,5,9998\n1,2,5,9999\n1,2,5,10001"] {
+    for right in [
+        "1,2,5,7f3a9c01\n1,2,5,83920417",
+        "1,2,5,jan\n1,2,\"1250\",4999",
+        "1,2,5,9998\n1,2,5,9999\n1,2,5,10001",
+    ] {
         assert!(file(format!("{HEADER}\n{right}\n"), None).is_ok(), "{right}");
     }
     assert_refused(line("1,2,001,5001"), "`2` and `001` could be one number");
