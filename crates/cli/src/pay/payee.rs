@@ -27,9 +27,10 @@ use super::turns::Turns;
 /// How often a payment that may come back is asked about.
 const POLL: Duration = Duration::from_millis(100);
 
-/// How long a trial account's shard has to speak against a payment, and its members to show that they
-/// are up. Trials go on while it is down.
+/// How long a trial account's shard has to speak against a payment. Trials go on while it is down.
 const TRIAL_PATIENCE: Duration = Duration::from_secs(2);
+/// A member that takes longer to give its status counts as paused or cut off.
+const STATUS_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Whether the payee is one that the genesis made for trials, and has this currency.
 pub(super) fn is_known(cluster: &Cluster, &Transfer { payee, currency, .. }: &Transfer) -> bool {
@@ -92,7 +93,7 @@ impl Inquiry {
     async fn has_majority(&self) -> bool {
         let is_up = |seat| async move {
             let member = self.client.node(NodeId::Shard(self.ticket.destination, seat));
-            let status = timeout(TRIAL_PATIENCE, member.status()).await;
+            let status = timeout(STATUS_PATIENCE, member.status()).await;
             matches!(status, Ok(Ok(it)) if it.readiness >= Readiness::CatchingUp)
         };
         let answers = FuturesUnordered::from_iter(Seat::ALL.map(is_up));
