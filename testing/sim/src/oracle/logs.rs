@@ -6,31 +6,35 @@ use bytes::Bytes;
 use kedge_committee::{Entry, LogIndex, Position, Term};
 use kedge_ledger::{
     Account, AccountId, Anchor, BucketId, Epoch, Format, Hash, Height, Input, Leg, MAJORITY,
-    NodeId, OrderId, Record, ScopedKey, Sequence, ShardId, Step, Ticket,
+    NodeId, Order, OrderId, Record, ScopedKey, Sequence, ShardId, Step, Ticket, Timestamp,
 };
-use kedge_service::Request;
+use kedge_service::{Recorded, Request};
 
 use super::{Anchors, Check, Question, broken, require};
 use crate::{liars, world::Committee};
+
+#[cfg(test)]
+mod tests;
 
 const NO_REFERENCE: [u8; 16] = [0; 16];
 
 /// Something that an entry can hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Item {
-    Order(OrderId),
-    /// A payment by nonce that has no reference. No other order of that nonce can give such a record.
-    Unreferenced(OrderId),
+    /// An order that pays nothing, or a batch, which takes its lane's nonce.
+    Cancellation(OrderId),
+    /// A payment by nonce, with its reference.
+    Payment(OrderId, [u8; 16]),
     Key(ScopedKey),
-    /// A leg has no nonce until it runs, so it is known by its payer and its reference.
-    Leg(AccountId, [u8; 16]),
+    /// A step's payment, which has no nonce until it runs. One into a hold has no payee until then either.
+    Leg {
+        payer: AccountId,
+        payee: Option<AccountId>,
+        reference: [u8; 16],
+    },
     Opening(AccountId),
-    /// An account that the operator opens or changes, which is never a hold.
-    Ordinary(AccountId),
     /// The end of a hold, which takes this nonce.
     Release(OrderId),
-    /// What a change of limit may pay, from the first account to the second.
-    Loan(AccountId, AccountId),
     /// A change of an account's owner or terms.
     Touch(AccountId),
     Receipt(Ticket),
@@ -42,6 +46,8 @@ enum Item {
 #[derive(Default)]
 struct Copies {
     payload: Option<Bytes>,
+    /// The time of a piece. Every record that the piece leaves has the same.
+    time: Option<Timestamp>,
     /// All that have ever synced it. That some have since lost their disks is not their fault.
     holders: BTreeSet<NodeId>,
 }
@@ -81,7 +87,8 @@ impl Logs {
         let is_first = copies.payload.replace(payload.clone()).is_none() && first_term == term;
         require!(is_first, "P3", "{node} has synced another entry {position} than a colleague has");
 
-        let (items, shown) = contents(committee, payload);
+        let Contents { items, anchors: shown, time } = Contents::of(committee, payload);
+        copies.time = time;
         for item in items {
             self.positions.entry((committee, item)).or_default().push(*position);
             if let Item::Receipt(ticket) = item {
@@ -91,34 +98,19 @@ impl Logs {
         Ok(shown)
     }
 
-    pub(super) fn check_durable(&self, shard: ShardId, record: &Record) -> Check {
-        let item = match *record {
-            Record::Opened(opening) | Record::OpenedIn(opening, _) => {
-                Item::Opening(opening.account)
-            }
-            Record::Cancelled(id) => Item::Order(id),
-            Record::Declined(it, _) | Record::Paid(it) | Record::Sent(it, _) => {
-                let leg = Item::Leg(it.payer, it.reference.0);
-                let is_logged =
-                    |item| self.positions.contains_key(&(Committee::Shard(shard), item));
-                // Clients also try to release ordinary accounts, which pays nothing.
-                let is_release =
-                    is_logged(Item::Release(it.id())) && !is_logged(Item::Ordinary(it.payer));
-                match it.reference.0 {
-                    _ if is_logged(leg) => leg,
-                    NO_REFERENCE if is_logged(Item::Unreferenced(it.id())) => Item::Order(it.id()),
-                    NO_REFERENCE if is_release => Item::Release(it.id()),
-                    NO_REFERENCE => Item::Loan(it.payer, it.payee),
-                    _ => Item::Order(it.id()),
-                }
-            }
-            Record::Received(_, ticket, _) | Record::Adopted(_, ticket) => Item::Receipt(ticket),
-            Record::Requested(it) => Item::Key(it.id),
-            Record::Changed(account) => Item::Touch(account),
-            Record::Issued(account, _) => Item::Opening(account),
-            Record::HandedOver(it, _) => Item::Move(it.bucket, it.epoch),
-        };
-        self.check_item(shard, item)
+    /// The record's own entry is on three disks: the piece of its time that holds a cause of it.
+    /// Other entries can ask for the very same thing, and do not count.
+    pub(super) fn check_durable(&self, shard: ShardId, recorded: &Recorded) -> Check {
+        let causes = causes_of(&recorded.record).into_iter();
+        let entries = causes.flat_map(|item| self.entries_with(Committee::Shard(shard), item));
+        let own = entries.filter(|it| it.time == Some(recorded.time));
+        let copies = own.map(|it| it.holders.len()).max().unwrap_or(0);
+        require!(
+            copies >= MAJORITY,
+            "P1",
+            "{recorded:?} is acknowledged, and is on {copies} disks"
+        );
+        Ok(())
     }
 
     pub(super) fn check_key(&self, shard: ShardId, key: ScopedKey) -> Check {
@@ -161,38 +153,76 @@ impl Logs {
 
     /// The most disks that any one entry with `item` has reached.
     fn copies(&self, committee: Committee, item: Item) -> usize {
+        self.entries_with(committee, item).map(|it| it.holders.len()).max().unwrap_or(0)
+    }
+
+    fn entries_with(&self, committee: Committee, item: Item) -> impl Iterator<Item = &Copies> {
         let positions = self.positions.get(&(committee, item)).into_iter().flatten();
-        positions.map(|&at| self.entries[&(committee, at)].holders.len()).max().unwrap_or(0)
+        positions.map(move |&at| &self.entries[&(committee, at)])
     }
 }
 
-fn contents(committee: Committee, payload: &[u8]) -> (Vec<Item>, Vec<Anchor>) {
-    let (mut items, mut anchors) = (Vec::new(), Vec::new());
-    match committee {
-        Committee::Main => {
-            if let Ok(kedge_anchor::Entry::Anchor(candidates)) = Format::decode(payload) {
-                items.extend(candidates.iter().map(|it| Item::Header(it.header.hash())));
+#[derive(Default)]
+struct Contents {
+    items: Vec<Item>,
+    anchors: Vec<Anchor>,
+    time: Option<Timestamp>,
+}
+
+impl Contents {
+    fn of(committee: Committee, payload: &[u8]) -> Self {
+        let mut contents = Self::default();
+        match committee {
+            Committee::Main => {
+                if let Ok(kedge_anchor::Entry::Anchor(candidates)) = Format::decode(payload) {
+                    contents
+                        .items
+                        .extend(candidates.iter().map(|it| Item::Header(it.header.hash())));
+                }
             }
+            Committee::Shard(shard) => match <kedge_shard::Entry>::decode(payload) {
+                Ok(kedge_shard::Entry::Anchors(all)) => contents.anchors = all,
+                Ok(kedge_shard::Entry::Piece(piece)) => {
+                    contents.time = Some(piece.time);
+                    contents.items.extend(piece.inputs.iter().flat_map(|it| items_of(shard, it)));
+                }
+                _ => {}
+            },
         }
-        Committee::Shard(shard) => match <kedge_shard::Entry>::decode(payload) {
-            Ok(kedge_shard::Entry::Anchors(all)) => anchors = all,
-            Ok(kedge_shard::Entry::Piece(piece)) => {
-                items.extend(piece.inputs.iter().flat_map(|input| items_of(shard, input)));
-            }
-            _ => {}
-        },
+        contents
     }
-    (items, anchors)
+}
+
+/// Everything that can leave this record. A payment does not say whether an order or a step made it.
+fn causes_of(record: &Record) -> Vec<Item> {
+    match *record {
+        Record::Opened(it) | Record::OpenedIn(it, _) => vec![Item::Opening(it.account)],
+        Record::Cancelled(id) => vec![Item::Cancellation(id)],
+        Record::Declined(it, _) => vec![Item::Payment(it.id(), it.reference.0)],
+        Record::Paid(it) | Record::Sent(it, _) => {
+            let (payer, reference) = (it.payer, it.reference.0);
+            let legs = [Some(it.payee), None].map(|payee| Item::Leg { payer, payee, reference });
+            let release = (reference == NO_REFERENCE).then_some(Item::Release(it.id()));
+            legs.into_iter().chain(release).chain([Item::Payment(it.id(), reference)]).collect()
+        }
+        Record::Received(_, ticket, _) | Record::Adopted(_, ticket) => vec![Item::Receipt(ticket)],
+        Record::Requested(it) => vec![Item::Key(it.id)],
+        Record::Changed(account) => vec![Item::Touch(account)],
+        Record::Issued(account, _) => vec![Item::Opening(account)],
+        Record::HandedOver(it, _) => vec![Item::Move(it.bucket, it.epoch)],
+    }
 }
 
 fn items_of_step(step: &Step) -> Vec<Item> {
+    let leg = |payer, payee, reference| Item::Leg { payer, payee, reference };
     match *step {
-        Step::Pay(Leg { payer, reference, .. })
-        | Step::Hold { leg: Leg { payer, reference, .. }, .. }
-        | Step::Sweep { payer, reference, .. } => vec![Item::Leg(payer, reference.0)],
+        Step::Pay(Leg { payer, payee, reference, .. })
+        | Step::Sweep { payer, payee, reference, .. } => vec![leg(payer, Some(payee), reference.0)],
+        Step::Hold { leg: Leg { payer, reference, .. }, .. } => vec![leg(payer, None, reference.0)],
         Step::Release(hold) => vec![Item::Release(hold)],
         Step::Limit { account, till, .. } => {
-            vec![Item::Loan(account, till), Item::Loan(till, account), Item::Touch(account)]
+            let loan = |payer, payee| leg(payer, Some(payee), NO_REFERENCE);
+            vec![loan(account, till), loan(till, account), Item::Touch(account)]
         }
         Step::Rekey(it, _) | Step::Freeze(it, _) | Step::Close(it, _) => vec![Item::Touch(it)],
         Step::Open { .. } => Vec::new(),
@@ -202,15 +232,14 @@ fn items_of_step(step: &Step) -> Vec<Item> {
 fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
     match input {
         Input::Orders(signed) => {
-            let unreferenced = signed.body.0.iter().filter(
-                |it| matches!(it, kedge_ledger::Order::Pay(it) if it.reference.0 == NO_REFERENCE),
-            );
-            let orders = signed.body.0.iter().map(|it| Item::Order(it.id()));
-            orders.chain(unreferenced.map(|it| Item::Unreferenced(it.id()))).collect()
+            let item = |order: &Order| match *order {
+                Order::Pay(it) => Item::Payment(it.id(), it.reference.0),
+                Order::Cancel(id) => Item::Cancellation(id),
+            };
+            signed.body.0.iter().map(item).collect()
         }
         Input::Openings(signed) => {
-            let accounts = signed.body.0.iter().map(|it| it.account);
-            accounts.flat_map(|it| [Item::Opening(it), Item::Ordinary(it)]).collect()
+            signed.body.0.iter().map(|it| Item::Opening(it.account)).collect()
         }
         Input::Move(order) => order
             .signed
@@ -224,14 +253,12 @@ fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
             let steps = batch.signed.body.steps().flat_map(items_of_step);
             keys.chain(steps)
                 .chain(batch.dealt().map(Item::Opening))
-                .chain([Item::Order(batch.signed.body.lane)])
+                .chain([Item::Cancellation(batch.signed.body.lane)])
                 .collect()
         }
         Input::Appointments(signed) => {
             let accounts = signed.body.0.iter().map(|it| it.account());
-            accounts
-                .flat_map(|it| [Item::Opening(it), Item::Ordinary(it), Item::Touch(it)])
-                .collect()
+            accounts.flat_map(|it| [Item::Opening(it), Item::Touch(it)]).collect()
         }
         // An issue opens its issuer, or ends a reservation that another shard may have logged.
         Input::Amended(evidence) => {

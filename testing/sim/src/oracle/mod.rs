@@ -336,7 +336,7 @@ impl Oracle {
                 self.check_keyed_reply(shard, &question.request, reply)
             }
             (reply, Some(shard)) => records_in(reply).iter().try_for_each(|recorded| {
-                self.logs.check_durable(shard, &recorded.record)?;
+                self.logs.check_durable(shard, recorded)?;
                 let finality = |main_height| Finality {
                     height: recorded.place.height,
                     main_height,

@@ -153,8 +153,9 @@ fn a_member_takes_no_entry_that_faulty_memory_has_spoiled_and_is_sent_it_again()
     Ok(())
 }
 
+/// The answer has the false entry's time, so the oracle finds no true entry behind it.
 #[test]
-#[should_panic(expected = "it answers from the false entry")]
+#[should_panic(expected = "is acknowledged, and is on 0 disks")]
 fn a_member_gives_no_outcome_from_a_false_entry_that_is_well_formed() {
     let outcome = |it: Recorded| Request::Order(it.record.order().expect("it is a payment").id());
     let (truth, told) = answers_after_a_false_entry(0, false, outcome).unwrap();
