@@ -9,7 +9,7 @@ Those that are not fixed come first. Each of them is in the [known issues](../..
 | tried and failed | A fix was built and taken out. | 4 |
 | impossible | The file argues that no fix exists which keeps the other promises. That is an argument, and no proof. | 5 |
 | narrowed | Some cases are fixed. The row says which of the three above holds for the rest. | 25 |
-| fixed | The file says what the fix cost, and which tests defend it. | 370 |
+| fixed | The file says what the fix cost, and which tests defend it. | 372 |
 
 | Bug | What went wrong | End state |
 |---|---|---|
@@ -173,6 +173,7 @@ Those that are not fixed come first. Each of them is in the [known issues](../..
 | [CO70](co70-compare-overlooked-damage.md) | `compare` said that a log held all, where it could not see | fixed |
 | [CO71](co71-an-overwritten-payment-was-not-listed.md) | A payment that a liar overwrote was not listed | fixed |
 | [CO72](co72-a-late-doubt-stops-the-main-shard.md) | The main shard falls into doubt long after its restarts, and waits for a stopped shard | fixed |
+| [CO73](co73-yielding-to-a-member-that-cannot-win.md) | The only member that could win an election put off its campaign for ever | fixed |
 | [ED1](ed1-admitted-and-never-started.md) | A shard that was admitted could be impossible to start | fixed |
 | [ED3](ed3-one-generation-twice.md) | A wrong clock at one `replace` made twins of later ones | fixed |
 | [ED4](ed4-an-expired-leader.md) | A leader whose certificate had expired kept the lead | fixed |
@@ -347,6 +348,7 @@ Those that are not fixed come first. Each of them is in the [known issues](../..
 | [SI13](si13-too-few-proofs-to-show-a-share.md) | A test judged a verifier's share by too few proofs | fixed |
 | [SI14](si14-a-far-prover-that-sat-out-by-chance.md) | A test's figure held only if a far prover sat out | fixed |
 | [SI15](si15-a-stop-on-a-disk-counted-as-good.md) | The simulator did not expect a member to find a flipped bit in its own log | fixed |
+| [SI16](si16-a-record-put-down-to-another-entry.md) | The oracle held a record against the disks of another entry | fixed |
 | [ST1](st1-healthy-with-damaged-archive.md) | A member whose archive was damaged said that it was healthy | fixed |
 | [ST2](st2-one-disk-loses-blocks.md) | One lost disk lost final blocks for good | fixed |
 | [ST3](st3-stray-index-or-archive.md) | Another ledger's index, or another shard's archive file, was answered from | fixed |

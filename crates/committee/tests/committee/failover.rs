@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use kedge_committee::Rivals;
 use kedge_ledger::Seat;
 
 use crate::harness::{ALL, ChoosesHeir, Cluster, Ending, Letter, among, any, ms};
@@ -154,6 +155,26 @@ fn pauses_cause_no_needless_election() {
         }
         assert!(ALL.iter().all(|&at| at == 0 || cluster.status(at).counters.campaigns == 0));
         assert_eq!(cluster.leader(), Some(0));
+    }
+}
+
+/// Seat 1 reaches two others, and its log is short. Seat 3 reaches only seat 4, which alone can win.
+#[test]
+fn a_member_that_cannot_win_does_not_keep_a_more_patient_one_from_standing() {
+    for seed in 0..SEEDS {
+        let mut cluster = steady(seed);
+        cluster.propose(0).unwrap();
+        cluster.wait(ALL, ms(100), among(&[0, 3, 4]));
+        cluster.crash(0);
+        cluster.wire.clear();
+        let rivals = Rivals { round_trip: ms(400), ..Rivals::default() };
+        cluster.call(4, |member, _| member.set_rivals(rivals));
+        cluster.link_down(3, 0);
+
+        for _ in 0..3000 {
+            tick(&mut cluster, ALL, |it| it.is_among(&[1, 2, 4]) || it.is_among(&[3, 4]));
+        }
+        assert_eq!(cluster.leader(), Some(4), "seed {seed}");
     }
 }
 
