@@ -1,10 +1,10 @@
 //! The blocks behind events. No header vouches for a section, so two members must give the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_api::Error;
-use kedge_ledger::{Place, Seat, ShardId};
-use kedge_service::{Query, Reply, Request, Section, Sections};
+use kedge_ledger::{MAJORITY, Place, Seat, ShardId};
+use kedge_service::{Query, Refusal, Reply, Request, Section, Sections};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -20,8 +20,13 @@ impl Client {
     pub async fn sections(&self, shard: ShardId, from: Place) -> Result<Vec<Section>, Error> {
         let committee = self.committee(shard).await?;
         let heard = &Mutex::new(BTreeMap::<_, Vec<Section>>::new());
+        let pruners = &Mutex::new(BTreeSet::new());
         let attempt = |member: Member| async move {
-            let mut sections = sections_of(&member, from).await?;
+            let mut sections = sections_of(&member, from).await.inspect_err(|error| {
+                if matches!(error, Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) {
+                    pruners.lock().insert(member.id());
+                }
+            })?;
             let is_first = {
                 let mut heard = heard.lock();
                 for (&witness, said) in heard.iter().filter(|(it, _)| **it != member.id()) {
@@ -37,6 +42,10 @@ impl Client {
             if is_first {
                 // A failure has a third member asked, and the second is usually about to answer.
                 sleep(SEARCH_HEDGE).await;
+            }
+            // A block that only one member keeps can never be confirmed.
+            if pruners.lock().len() >= MAJORITY {
+                return Err(Refusal::NotKept.into());
             }
             Err(unconfirmed(member.id()))
         };

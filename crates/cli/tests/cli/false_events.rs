@@ -2,11 +2,11 @@
 
 use std::sync::OnceLock;
 
-use kedge_ledger::Amount;
-use kedge_service::{Entry, Fact, Reply, Sections};
+use kedge_ledger::{Amount, NodeId};
+use kedge_service::{Entry, Fact, Query, Refusal, Reply, Request, Sections};
 
 use crate::{
-    common::{Dev, succeed},
+    common::{Dev, refuse, succeed},
     proxy::Proxy,
 };
 
@@ -37,4 +37,21 @@ fn a_member_that_raises_or_hides_payments_changes_no_event() {
         });
         assert_eq!(succeed(&mut proxy.kedge("events --timeout 100")), honest);
     }
+}
+
+#[test]
+fn events_are_kept_for_as_long_as_two_members_keep_their_blocks() {
+    let dev = Dev::start(&["--shards", "1"]);
+    dev.ask("pay 1 2 5 --wait final");
+    let proxy = Proxy::start(&dev);
+    let read_with = |keepers| {
+        proxy.fail(move |node, request| {
+            let has_pruned = matches!(node, NodeId::Shard(_, seat) if seat.index() >= keepers);
+            (has_pruned && matches!(request, Request::Query(Query::Events(_))))
+                .then(|| Refusal::NotKept.into())
+        });
+        proxy.kedge("events --timeout 100")
+    };
+    assert_eq!(succeed(&mut read_with(2)).lines().count(), 2);
+    refuse(&mut read_with(1), "is no longer kept");
 }
