@@ -3,7 +3,6 @@
 use std::{slice, sync::Arc, time::Duration};
 
 use axum::{http::StatusCode, response::Response};
-use kedge_events::claimed_leg;
 use kedge_ledger::{AccountId, AccountName, Currency, Key, ScopedKey};
 use kedge_service::{Naming, Recorded};
 use kedge_teller::{
@@ -249,7 +248,7 @@ impl Caller {
         let Some((id, payment)) = content.refund_of().zip(content.legs().next()) else {
             return Ok(None);
         };
-        let leg = claimed_leg(self.app.client.order(id).await.map_err(Into::into))?;
+        let leg = self.debit(id).await?;
         let Some(leg) = leg.filter(|leg| pays_back(payment, &leg.record)) else { return Ok(None) };
         self.known_as_of(&leg).await?;
         Ok(Some(leg))

@@ -72,6 +72,11 @@ fn a_lost_transfers_id_is_not_found_and_every_other_transfer_keeps_one_id() {
     assert_eq!(read(&format!("holds/{hold}"))["capture"], capture);
 
     let ids = ["4-0", twin, &rebuilt("4-2"), "3-0", "3-1", &rebuilt("6-1")];
+    // A page whose credits are all from one committee is not looked up line by line.
+    for (order, id) in [("asc", ids[0]), ("desc", ids[5])] {
+        let page = read(&format!("accounts/3/statement?limit=1&order={order}"));
+        assert_eq!(page["lines"][0]["transfer"], id);
+    }
     for (account, ids) in [(4, &ids[..5]), (3, &ids)] {
         let lines = read(&format!("accounts/{account}/statement"))["lines"].clone();
         assert_eq!(Vec::from_iter(lines.as_array().unwrap().iter().map(|it| &it["transfer"])), ids);
