@@ -28,4 +28,4 @@ A payment of 5 was lost as `4-1`, and the payer then paid 777. With 17a45b4b, a 
 - **A payer that moves to another shard before its lost nonces are used again gets the lost ids there.** A review showed the wrong refund that way, which the trial above missed by paying first. The mark must follow the bucket. That takes the rebuilt shard's set of buckets and every other shard's height, which need a new clause and so a new level. Marking all of another shard's later blocks would change ids that it has just given out. Reading both from the cut at the rebuild would fail once that is pruned.
 - A rebuild that 17a45b4b made has no amendment, so its lost ids stay ambiguous. Tellers of that build also ignore the amendment.
 - A teller reads the roster every 5 s. Until it has read that of the rebuild, it takes one member's word for the edition.
-- A statement with credits from a rebuilt shard needs that shard to be up. Looking up each debit took a page of 1,000 lines from 16-38 ms to 740-1,220 ms at a load of 240. Now only the first and last are, unless the page spans the rebuild or the account has moved.
+- A statement with credits from a rebuilt shard needs that shard to be up. Looking up each debit took a page of 1,000 lines from 16-38 ms to 740-1,220 ms at a load of 240. Now only the first and last are (35-71 ms), unless the page spans the rebuild or the account has moved.
