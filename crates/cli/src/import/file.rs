@@ -210,7 +210,8 @@ fn parse_unspoilt_name(text: &str) -> Result<AccountName> {
     );
     let has_exponent =
         text.contains(['+', '.']) && text.contains(['E', 'e']) && text.parse::<f64>().is_ok();
-    let is_vast = text.bytes().all(|it| it.is_ascii_digit()) && text.parse::<u128>().is_err();
+    let is_number = !text.is_empty() && text.bytes().all(|it| it.is_ascii_digit());
+    let is_vast = is_number && text.parse::<u128>().is_err();
     let is_rounded = is_vast && text.trim_matches('0').len() <= KEPT_DIGITS as usize;
     ensure!(
         !has_exponent && !is_rounded,

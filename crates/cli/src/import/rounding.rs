@@ -1,7 +1,7 @@
 //! Names that a spreadsheet may have rounded. It keeps 15 digits of a number, and makes the rest zeros.
 //!
 //! One in ten true names of 16 digits ends in a zero too. So such a name is refused only on evidence:
-//! the file has more of them than chance explains, or the ledger has an account that the file leaves
+//! the file has more of them than chance or a sequence explains, or the ledger has an account that the file leaves
 //! out, and that is the same number before or after rounding.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +22,8 @@ use crate::flaws::Flaws;
 pub(super) const KEPT_DIGITS: u32 = 15;
 /// With a larger unit, too many numbers round to one name to look them all up.
 const MAX_SEARCHED_UNIT: u128 = 100_000;
+/// A file may have any number of round names in sequences, so less is searched around those.
+const SEQUENCE_UNIT: u128 = 100;
 /// How many standard deviations above its mean the count of round numbers may be.
 const MAX_DEVIATIONS: f64 = 4.0;
 const ADVICE: &str =
@@ -29,6 +31,8 @@ const ADVICE: &str =
 
 /// A new customer, and a number that would be the same customer.
 type Twin = (Customer, u128);
+/// Twins, each with whether the file has a line for it.
+type Compared = Box<dyn Iterator<Item = Result<(Twin, bool)>>>;
 
 /// A file's long numbers, by the unit that a spreadsheet would round them to.
 #[derive(Default)]
@@ -57,26 +61,33 @@ impl LongNumbers {
         (file, pending): (&Sorted, &[SpooledRun]),
         flaws: &mut Flaws,
     ) -> Result<()> {
-        let twins = self.sort_twins(pending, flaws)?;
-        let mut twins = Spool::merge_runs::<Rank, Twin>(twins)?;
-        let mut lines = Spool::merge_runs::<Rank, Customer>(file.runs.clone())?;
-        let mut line = lines.next().transpose()?;
-        // Numbers in sequence are each other's twins, and all are in the file.
-        let mut next_chunk = || {
-            let mut chunk = Vec::new();
-            while chunk.len() < CHUNK_LINES
-                && let Some((rank @ (_, name, _), twin)) = twins.next().transpose()?
-            {
-                while line.is_some_and(|(own, _)| own < rank) {
-                    line = lines.next().transpose()?;
-                }
-                if line.is_none_or(|(_, customer)| customer.name != name) {
-                    chunk.push((Naming::Name(name), twin));
-                }
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        let in_sequence = round_in_sequence(file)?;
+        let is_in_sequence =
+            |unit, line| in_sequence.get(&unit).is_some_and(|lines| lines.contains(&line));
+        let new = pending.iter().flat_map(SpooledRun::read::<Pending>);
+        let new = new.filter(|it| !matches!(it, Ok((_, Some(_))))).map(|it| Ok(it?.0));
+        let twins = compare_with(file, new, |customer, value, unit| {
+            if is_in_sequence(unit, customer.line) {
+                return twins_of(value, unit.min(SEQUENCE_UNIT));
             }
-            anyhow::Ok((!chunk.is_empty()).then_some(chunk))
-        };
-        let chunks = stream::iter(std::iter::from_fn(|| next_chunk().transpose()));
+            let explained = in_sequence.get(&unit).map_or(0, |lines| lines.len() as u64);
+            if value.is_multiple_of(unit) && self.are_too_round(unit, explained) {
+                let cause = "too many names have only zeros after their 15th digit";
+                let flaw = format!("a spreadsheet may have rounded this name: {cause}. {ADVICE}");
+                flaws.add(customer.line, flaw);
+                return Vec::new();
+            }
+            twins_of(value, unit)
+        })?;
+        // Numbers in sequence are each other's twins, and all are in the file.
+        let mut absent = twins.filter(|it| !matches!(it, Ok((_, true)))).map(|it| Ok(it?.0));
+        let chunks = stream::iter(std::iter::from_fn(|| {
+            let chunk: Result<Vec<_>> = absent.by_ref().take(CHUNK_LINES).collect();
+            chunk.map(|it| (!it.is_empty()).then_some(it)).transpose()
+        }));
         let look_up = async |chunk: Result<_>| open_twins(client, chunk?).await;
         let (mut found, mut named) =
             (chunks.map(look_up).buffered(CHUNKS_AT_ONCE), BTreeSet::new());
@@ -91,47 +102,74 @@ impl LongNumbers {
         Ok(())
     }
 
-    /// The twins of each new long number, but for those that the file alone shows to be flawed.
-    fn sort_twins(&self, pending: &[SpooledRun], flaws: &mut Flaws) -> Result<Vec<SpooledRun>> {
-        let (spool, mut runs, mut run) = (new_spool()?, Vec::new(), Vec::<(Rank, Twin)>::new());
-        let mut flush = |run: &mut Vec<(Rank, Twin)>| {
-            run.sort_unstable_by_key(|(rank, _)| *rank);
-            spool.append(run.drain(..)).with_context(no_room).map(|it| runs.push(it))
-        };
-        for line in pending.iter().flat_map(SpooledRun::read::<Pending>) {
-            let (customer, None) = line? else { continue };
-            let Some((value, unit)) = long_number(&customer) else { continue };
-            if value.is_multiple_of(unit) && self.are_too_round(unit) {
-                let cause = "too many names have only zeros after their 15th digit";
-                let flaw = format!("a spreadsheet may have rounded this name: {cause}. {ADVICE}");
-                flaws.add(customer.line, flaw);
-                continue;
-            }
-            run.extend(twins_of(value, unit).into_iter().map(|twin| {
-                let name = AccountName::of(spelling(&customer, twin).as_bytes());
-                ((name.bucket(), name, 0), (customer, twin))
-            }));
-            if run.len() >= RUN_LINES {
-                flush(&mut run)?;
-            }
-        }
-        flush(&mut run)?;
-        Ok(runs)
-    }
-
-    fn are_too_round(&self, unit: u128) -> bool {
+    /// So many of the round numbers are `explained` by a sequence.
+    fn are_too_round(&self, unit: u128, explained: u64) -> bool {
         let Counts { all, round } = self.0[&unit];
         let mean = all as f64 / unit as f64;
         unit > MAX_SEARCHED_UNIT
             || self.0.values().all(|it| it.round == it.all)
-            || round as f64 > mean + MAX_DEVIATIONS * mean.sqrt()
+            || (round - explained) as f64 > mean + MAX_DEVIATIONS * mean.sqrt()
     }
+}
+
+/// The lines with a round number that is next to another of the file's numbers, by unit.
+fn round_in_sequence(file: &Sorted) -> Result<BTreeMap<u128, BTreeSet<u64>>> {
+    let all = file.runs.iter().flat_map(SpooledRun::read::<(Rank, Customer)>).map(|it| Ok(it?.1));
+    let beside = |_: &_, value: u128, unit| match value.is_multiple_of(unit) {
+        true => vec![value - 1, value + 1],
+        false => Vec::new(),
+    };
+    let mut lines = BTreeMap::<_, BTreeSet<_>>::new();
+    for compared in compare_with(file, all, beside)? {
+        if let ((customer, _), true) = compared?
+            && let Some((_, unit)) = long_number(&customer)
+        {
+            lines.entry(unit).or_default().insert(customer.line);
+        }
+    }
+    Ok(lines)
+}
+
+/// Tells of each of the `twins` of each long number among `customers` whether `file` has it.
+/// `twins` is given the number's value and unit. They are sorted on disk, as the file is.
+fn compare_with(
+    file: &Sorted,
+    customers: impl Iterator<Item = Result<Customer>>,
+    mut twins: impl FnMut(&Customer, u128, u128) -> Vec<u128>,
+) -> Result<Compared> {
+    let (spool, mut runs, mut run) = (new_spool()?, Vec::new(), Vec::<(Rank, Twin)>::new());
+    let mut flush = |run: &mut Vec<(Rank, Twin)>| {
+        run.sort_unstable_by_key(|(rank, _)| *rank);
+        spool.append(run.drain(..)).with_context(no_room).map(|it| runs.push(it))
+    };
+    for customer in customers {
+        let customer = customer?;
+        let Some((value, unit)) = long_number(&customer) else { continue };
+        run.extend(twins(&customer, value, unit).into_iter().map(|twin| {
+            let name = name_of(&(customer, twin));
+            ((name.bucket(), name, 0), (customer, twin))
+        }));
+        if run.len() >= RUN_LINES {
+            flush(&mut run)?;
+        }
+    }
+    flush(&mut run)?;
+
+    let mut lines = Spool::merge_runs::<Rank, Customer>(file.runs.clone())?;
+    let mut line = lines.next().transpose()?;
+    Ok(Box::new(Spool::merge_runs::<Rank, Twin>(runs)?.map(move |sorted| {
+        let (rank @ (_, name, _), twin) = sorted?;
+        while line.is_some_and(|(own, _)| own < rank) {
+            line = lines.next().transpose()?;
+        }
+        Ok((twin, line.is_some_and(|(_, customer)| customer.name == name)))
+    })))
 }
 
 /// Those of `twins` that are open. Any name can follow a round one in sequence, so for a name that
 /// is not round itself, the account must also have begun with the line's balance.
-async fn open_twins(client: &Client, twins: Vec<(Naming, Twin)>) -> Result<Vec<Twin>> {
-    let (names, twins): (Vec<_>, Vec<_>) = twins.into_iter().unzip();
+async fn open_twins(client: &Client, twins: Vec<Twin>) -> Result<Vec<Twin>> {
+    let names = Vec::from_iter(twins.iter().map(name_of).map(Naming::Name));
     let holders = client.holders(&names).await?;
     let open = twins.into_iter().zip(holders).filter_map(|(twin, it)| Some((twin, it?.id)));
     let compare = async |(twin @ (customer, _), account): (Twin, _)| {
@@ -159,6 +197,10 @@ fn twins_of(value: u128, unit: u128) -> Vec<u128> {
         rest if rest < unit / 2 => vec![value - rest],
         rest => vec![value - rest, (value - rest).saturating_add(unit)],
     }
+}
+
+fn name_of((customer, value): &Twin) -> AccountName {
+    AccountName::of(spelling(customer, *value).as_bytes())
 }
 
 /// `value` with any leading zeros that the customer's name has.

@@ -127,6 +127,14 @@ fn rounded_names_are_refused_among_whole_ones_and_numbers_in_sequence_are_not() 
         succeed(&mut import(&in_sequence[..count]));
     }
     assert_eq!(issued_euros(&dev), "215");
+    let sub_accounts = (0..40).map(|it| 8000000000000000 + it / 2 * 100 + it % 2);
+    for names in
+        [Vec::from_iter(sub_accounts), Vec::from_iter((0..20).map(|it| 10u64.pow(17) + it))]
+    {
+        succeed(import(&names).arg("--dry-run"));
+    }
+    write(&dev, "blank.csv", "name,currency,balance\n,EUR,5\n");
+    refuse(&mut dev.command_line("import blank.csv"), "is no name");
 }
 
 #[test]

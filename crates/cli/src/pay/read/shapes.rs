@@ -1,7 +1,7 @@
 //! A number that a comma has split can fill a column that its row lacks, as in `1,2,1250,4999`.
 //!
 //! Alone, those are also the bytes of a right row. Beside other rows it can stand out: it has a number
-//! next to its amount, in a column where they have text, nothing, or numbers of another length.
+//! next to its amount, in a column where they have text, no cell, or numbers of another length.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +16,8 @@ const MIN_CODE_LENGTH: usize = 6;
 #[derive(Default)]
 pub(in crate::pay) struct Shapes {
     rows: u64,
+    /// How many had a blank cell, by its column.
+    blanks: BTreeMap<usize, u64>,
     /// How many had a number in a column, by the column and the count of digits.
     numbers: BTreeMap<(usize, usize), u64>,
     /// How many had a code in a column, by the column and the code's length.
@@ -27,6 +29,8 @@ pub(in crate::pay) struct Shapes {
 pub(super) struct Neighbour {
     column: usize,
     digits: usize,
+    /// Whether it comes after the amount.
+    is_after: bool,
 }
 
 impl Shapes {
@@ -39,6 +43,9 @@ impl Shapes {
         for (column, cell) in row.cells().enumerate() {
             if let Some(digits) = digits_of(cell) {
                 *self.numbers.entry((column, digits)).or_default() += 1;
+            }
+            if cell.text() == Ok("") {
+                *self.blanks.entry(column).or_default() += 1;
             }
             if let Some(length) = length_of_code(cell) {
                 *self.codes.entry((column, length)).or_default() += 1;
@@ -54,7 +61,11 @@ impl Shapes {
         let before = (0..amount).rev().take_while(|column| joins_last(column + 1));
         let after = (amount + 1..).take_while(|&column| joins_last(column));
         let others = before.chain(after).filter(|column| ![payer, payee].contains(column));
-        others.filter_map(|column| Some(Neighbour { column, digits: bare(column)? })).collect()
+        others
+            .filter_map(|column| {
+                Some(Neighbour { column, digits: bare(column)?, is_after: column > amount })
+            })
+            .collect()
     }
 
     /// Why a row with these `neighbours` must not be paid, if it stands out.
@@ -67,15 +78,20 @@ impl Shapes {
         ))
     }
 
-    /// Numbers in sequence grow by a digit now and then, so that much is no difference.
-    fn stands_out(&self, Neighbour { column, digits }: Neighbour) -> bool {
-        if self.codes.get(&(column, digits)).is_some_and(|&count| count > self.rows / 2) {
+    /// A column that is mostly blank, or whose numbers come in many lengths, is ordinary.
+    fn stands_out(&self, Neighbour { column, digits, is_after }: Neighbour) -> bool {
+        let half = (self.rows - self.blanks.get(&column).unwrap_or(&0)) / 2;
+        if self.codes.get(&(column, digits)).is_some_and(|&count| count > half) {
             return false;
         }
+        let is_apart = |usual: usize| {
+            (usual.min(digits)..usual.max(digits))
+                .any(|it| !self.numbers.contains_key(&(column, it)))
+        };
         let mut lengths = self.numbers.range((column, 0)..=(column, MAX_DIGITS));
         let numbers: u64 = lengths.clone().map(|(_, count)| count).sum();
-        numbers <= self.rows / 2
-            || lengths.any(|(&(_, own), &count)| count > self.rows / 2 && own.abs_diff(digits) > 1)
+        numbers <= half
+            || (is_after && lengths.any(|(&(_, usual), &count)| count > half && is_apart(usual)))
     }
 }
 

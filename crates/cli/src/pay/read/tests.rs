@@ -86,7 +86,7 @@ fn a_split_number_that_fills_a_missing_column_is_refused_if_other_lines_show_it(
         (HEADER, "1,2,5,jan", "1,2,1250,4999"),
         (HEADER, "1,2,5,jan", "1,2,1250,499999999 €"),
         (HEADER, "1,2,5,20270117\n1,2,5,20270118", "1,2,1250,4999"),
-        ("payer,payee,amount,reference,note", "1,2,5,7001,", "1,2,1250,4999,7002"),
+        ("payer,payee,amount,reference,note", "1,2,5,7001,rent", "1,2,1250,4999,7002"),
         ("payer,payee,reference,amount", "1,2,jan,5", "1,2,1,250"),
         ("payer,payee,gross,amount,reference,note", "1,2,9,5,jan,", "1,2,1500,50,1234,feb"),
     ] {
@@ -106,6 +106,14 @@ fn a_split_number_that_fills_a_missing_column_is_refused_if_other_lines_show_it(
         "1,2,5,9998\n1,2,5,9999\n1,2,5,10001",
     ] {
         assert!(file(format!("{HEADER}\n{right}\n"), None).is_ok(), "{right}");
+    }
+    for right in [
+        "payer,payee,reference,tax,amount\n1,2,1,0,500\n1,2,100,2500,500\n1,2,101,2500,500\n",
+        "payer,payee,bonus,amount,reference\n1,2,,5,a\n1,2,,5,b\n1,2,70,5,c\n",
+        "payer,payee,reference,amount,ytd\n1,2,a,5,1234\n1,2,b,5,12345\n1,2,c,5,123456\n\
+         1,2,d,5,123456\n1,2,e,5,123456\n",
+    ] {
+        assert!(file(right, None).is_ok(), "{right}");
     }
     assert_refused(line("1,2,001,5001"), "`2` and `001` could be one number");
 
