@@ -13,6 +13,7 @@ use kedge_ledger::{AccountId, SecretKey};
 use kedge_teller::{Custodian, Keyring};
 use rustls::{
     ServerConfig,
+    crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
 use serde::{Deserialize, Serialize};
@@ -174,9 +175,9 @@ impl Config {
             .map_err(io::Error::other)
             .map_err(in_file(&key))?;
         #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is easy to build")]
-        let builder =
-            ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
-        let mut tls = builder
+        let provider =
+            CryptoProvider::get_default().cloned().unwrap_or(ring::default_provider().into());
+        let mut tls = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
             .expect("ring has every default version")
             .with_no_client_auth()
