@@ -300,3 +300,18 @@ fn respond(status: StatusCode, value: &impl Serialize, usual_bytes: usize) -> Re
     body.push(b'\n');
     (status, [(header::CONTENT_TYPE, JSON)], Body::from(body)).into_response()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each call copies its handler's whole future, and holds it while it waits.
+    #[test]
+    fn the_usual_calls_do_not_carry_the_futures_of_rare_questions() {
+        fn bytes<F>(_handler: fn(Caller) -> F) -> usize {
+            size_of::<F>()
+        }
+        let sizes = [bytes(transfers::create), bytes(accounts::read), bytes(reads::key)];
+        assert!(sizes.iter().all(|&it| it < 5 << 10), "{sizes:?}: box what is seldom awaited");
+    }
+}
