@@ -99,6 +99,8 @@ fn serve(args: &RunArgs) -> Result<()> {
     /// The loop runs on one thread, which about seven others keep busy.
     const MAX_DEFAULT_THREADS: usize = 8;
 
+    #[cfg(target_os = "linux")]
+    crate::allocator::restart_with_huge_pages()?;
     let mut config = Config::load(&args.location.file()?)?;
     config.file.listen = args.listen.unwrap_or(config.file.listen);
     if config.cluster.genesis.is_restored() && !config.accepts_restore() {
