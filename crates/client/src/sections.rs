@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_api::Error;
-use kedge_ledger::{MAJORITY, Place, Seat, ShardId};
+use kedge_ledger::{Place, SEATS, Seat, ShardId};
 use kedge_service::{Query, Refusal, Reply, Request, Section, Sections};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -44,7 +44,7 @@ impl Client {
                 sleep(SEARCH_HEDGE).await;
             }
             // A block that only one member keeps can never be confirmed.
-            if pruners.lock().len() >= MAJORITY {
+            if pruners.lock().len() >= SEATS - 1 {
                 return Err(Refusal::NotKept.into());
             }
             Err(unconfirmed(member.id()))

@@ -7,7 +7,7 @@ use kedge_service::{Entry, Fact, Query, Refusal, Reply, Request, Sections};
 
 use crate::{
     common::{Dev, refuse, succeed},
-    proxy::Proxy,
+    proxy::{Proxy, run},
 };
 
 #[test]
@@ -54,4 +54,13 @@ fn events_are_kept_for_as_long_as_two_members_keep_their_blocks() {
     };
     assert_eq!(succeed(&mut read_with(2)).lines().count(), 2);
     refuse(&mut read_with(1), "is no longer kept");
+
+    // A second keeper that is restarting is waited for.
+    proxy.fail(|node, request| match (node.seat()?.index(), request) {
+        (1, Request::Query(Query::Events(_))) => Some(Refusal::CatchingUp.into()),
+        (2.., Request::Query(Query::Events(_))) => Some(Refusal::NotKept.into()),
+        _ => None,
+    });
+    let read = run(&mut proxy.kedge("events --timeout 3"));
+    assert!(read.code != 0 && !read.said.contains("is no longer kept"), "{read}");
 }
