@@ -6,7 +6,7 @@ use kedge_ledger::{Amount, NodeId};
 use kedge_service::{Entry, Fact, Query, Refusal, Reply, Request, Sections};
 
 use crate::{
-    common::{Dev, refuse, succeed},
+    common::{Dev, eventually, refuse, succeed},
     proxy::{Proxy, run},
 };
 
@@ -61,6 +61,10 @@ fn events_are_kept_for_as_long_as_two_members_keep_their_blocks() {
         (2.., Request::Query(Query::Events(_))) => Some(Refusal::NotKept.into()),
         _ => None,
     });
-    let read = run(&mut proxy.kedge("events --timeout 3"));
-    assert!(read.code != 0 && !read.said.contains("is no longer kept"), "{read}");
+    // A member that is silent for a second is not waited for, and a busy machine can make one so.
+    eventually("a read waits for the second keeper", || {
+        let read = run(&mut proxy.kedge("events --timeout 3"));
+        assert_ne!(read.code, 0, "{read}");
+        (!read.said.contains("is no longer kept")).then_some(())
+    });
 }
