@@ -368,7 +368,7 @@ impl Leadership {
             committee.leader().and_then(|it| policy::feeder(self.seat, it, &distances, &reports));
         let witness = |leader| policy::witness(self.seat, leader, &distances, &reports);
         committee.set_witness(committee.leader().and_then(witness));
-        let priorities = reports.map(|it| Some(it?.condition.priority));
+        let priorities = reports.map(|it| it.as_ref().map(policy::campaign_priority));
         committee.set_rivals(Rivals { priorities, round_trip: self.distances.to_furthest() });
     }
 

@@ -233,6 +233,12 @@ impl Facts {
     }
 }
 
+/// Members campaign in this order, highest first. One that lags comes last whatever its zone, since
+/// links that lose packets can carry an election, and then neither the log nor a transfer.
+pub(super) fn campaign_priority(report: &Report) -> u8 {
+    if report.condition.lags { 0 } else { report.condition.priority.saturating_add(1) }
+}
+
 /// Whether the member in `seat` should leave proving and verifying to its colleagues.
 /// One that has more than `max_lag` blocks yet to execute cannot take that over.
 pub(super) fn spares(seat: Seat, reports: &[Option<Report>; SEATS], max_lag: u64) -> bool {

@@ -266,3 +266,11 @@ fn a_member_that_lags_sits_out_but_never_while_it_is_needed() {
     model.members[3..].iter_mut().for_each(|it| it.cost_us = Some(100_000));
     assert_eq!(model.spared(), [0; 0]);
 }
+
+#[test]
+fn a_preferred_member_that_lags_campaigns_after_one_that_has_no_priority() {
+    let mut model = Model::with(&[Preferred(0), Preferred(1)]);
+    model.members[0].condition.lags = true;
+    let [lagging, preferred, plain, ..] = model.members.map(|it| campaign_priority(&it));
+    assert!(lagging < plain && plain < preferred);
+}
