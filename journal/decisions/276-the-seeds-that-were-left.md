@@ -36,3 +36,7 @@ Both still fail at 17a45b4b, with nothing lost or false. Two scratch builds conf
 - **168.** With more patience, the proof of a balance at block 4 comes after 18.6 s, and the seed passes. One step makes 12 calls to a store that takes 1.5 s for each. The simulator charges a whole job at the speed that the store had when the job began.
 - **226.** `new_settings` gives restarted members the default `objects.local_blocks`, where their colleagues have evicted all but one block. With the setting kept, the seed passes.
   A main member fills no hole from the store, because a main record's headers can be checked only by making a cut. That was not built.
+
+## Fresh seeds
+
+With both fixes on 17a45b4b, 1,700 plain, 400 harsh, 80 hostile and 80 regional seeds passed. So did 100 mixed ones at f5de67a3. That is too few to show a failure that comes once in 4,000.
