@@ -40,5 +40,5 @@ None was removed.
 | `leader_lost_meanwhile` | Yes. It needs a paused seat to be active, and one that is silent for 8 s, or dead for 3, is rightly excused. | Yes. No judgement changed, and the longer waits end with the power cut. |
 | `a_split_number_that_fills_a_missing_column_is_refused_if_other_lines_show_it`, which is new | No. | **No.** One case was changed when blank columns came to pass. Such a row is paid, as by 17a45b4b, and the docs say so. |
 | `events_are_kept_for_as_long_as_two_members_keep_their_blocks`, which is new | Yes. A stall of one second could fail it. | Nearly. It now needs one read that waits, and the first fix gives none unless it is starved too. |
-| `rehearse.py` | Yes. `kedge dev` adds a teller, after which the first release's `audit` fails, as the docs say. | **Not quite.** The sums are still checked, but by the build under test. An old audit of a ledger with no teller would be independent. |
+| `rehearse.py` | Yes. `kedge dev` adds a teller, after which the first release's `audit` fails, as the docs say. | **Not quite.** The sums are still checked, but by the build under test. `keyed/upgrade.py` still has the old build audit a migrated ledger. |
 | `liars.py`, `rolling.py`, `rebuilding.rs`, `key_archive_tests.rs`, a planted patch | No. | Yes. Helpers, arguments and context changed, and no limit. |
