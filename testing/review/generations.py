@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 
-from .api import BROKEN, Api, until
+from .api import BROKEN, PATIENCE_S, Api, until
 from .clients import CUSTODY, WALLETS
 from .faults import a_while
 from .rpc import Rpc
@@ -152,6 +152,13 @@ def see_them_retire(faults, api, olds, colleagues):
 def leader_lost_meanwhile(faults, committee, is_named):
     """The committee loses power between `kedge replace` and the new machine's start."""
     ledger, members = faults.ledger, line_up(faults, committee)
+    # An excused seat is not waited for, and on a busy machine the command outlasts the defaults.
+    flags = [f"--set=committee.excuse_{it}_ms={PATIENCE_S * 1000}" for it in ("silent", "closed")]
+    for it in members[1:]:
+        ledger.stop(it, number=signal.SIGTERM)
+        ledger.start(it, *flags)
+        ledger.wait(it)
+    line_up(faults, committee)
     faults.note("power lost before a successor started", node := members[0])
     old, host = fence(faults, node)
     ledger.stop(old, *members[1:])
