@@ -33,6 +33,9 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 235 [Wrong answers that had been left as notes](decisions/235-five-notes-looked-at-again.md)
 - 239 [Money that lies in a till goes back by itself](decisions/239-money-left-in-tills.md)
 - 240 [What a refund goes by](decisions/240-what-a-refund-goes-by.md)
+- 280 [Transfers' ids after a rebuild](decisions/280-ids-after-a-rebuild.md)
+- 281 [Events take two members' word](decisions/281-events-on-two-members-word.md)
+- 285 [What a file, or a silent shard, can show](decisions/285-what-a-file-or-a-silence-shows.md)
 
 ## Proofs and trees
 
@@ -76,6 +79,8 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 202 [Reads and bytes between regions](decisions/202-reads-and-bytes-between-regions.md)
 - 231 [Why the main shard had no leader behind forged links](decisions/231-no-leader-behind-forged-links.md)
 - 254 [Bad links between regions, on real processes](decisions/254-wide-links-on-real-processes.md)
+- 288 [Heartbeats behind forgeries](decisions/288-heartbeats-behind-forgeries.md)
+- 289 [Why bad links move leads](decisions/289-why-bad-links-move-leads.md)
 
 ## Shards and channels
 
@@ -102,6 +107,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 180 [History goes to an object store, and no payment waits for it](decisions/180-history-in-an-object-store.md)
 - 225 [A restored ledger deals its accounts from a fresh range](decisions/225-numbers-after-a-restore.md)
 - 250 [A large shard, measured for an hour](decisions/250-a-large-shard-for-an-hour.md)
+- 284 [A longer key window takes its keys back from the store](decisions/284-a-longer-key-window.md)
 
 ## Upgrades
 
@@ -151,6 +157,9 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 256 [The last figures on one machine](decisions/256-the-last-figures-on-one-machine.md)
 - 273 [Calls to payees' shards](decisions/273-calls-to-payees-shards.md)
 - 274 [The full-size run](decisions/274-the-full-size-run.md)
+- 292 [Single calls had not regressed](decisions/292-single-calls-did-not-regress.md)
+- 293 [Why payments collapsed under reads, and why keyed reads are late](decisions/293-why-reads-were-late.md)
+- 294 [A starved teller](decisions/294-a-starved-teller.md)
 
 ## Testing and tools
 
@@ -179,6 +188,8 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 233 [Starved merges, and a starved seed](decisions/233-starved-merges-and-starved-seeds.md)
 - 257 [Check regions, the store and rebuilds from outside](decisions/257-regions-the-store-and-rebuilds-from-outside.md)
 - 261 [What fresh seeds and the last planted bugs showed](decisions/261-the-last-sweeps.md)
-- 262 [seeds of the final sweep](decisions/262-two-seeds-of-the-final-sweep.md)
+- 262 [Two seeds of the final sweep](decisions/262-two-seeds-of-the-final-sweep.md)
 - 264 [Using Kedge from the docs alone](decisions/264-from-the-docs-alone.md)
 - 266 [A review of tills, rebuilds and changed tests](decisions/266-review-of-tills-and-changed-tests.md)
+- 276 [The seeds that were left](decisions/276-the-seeds-that-were-left.md)
+- 301 [A review of ids, events, keys, files and changed tests](decisions/301-review-of-ids-events-keys-and-files.md)

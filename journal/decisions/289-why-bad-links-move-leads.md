@@ -22,6 +22,8 @@ Leaving probes in the queue, with the forced transfer below, gave 3 elections in
 
 A fix needs both the lane and a policy that knows how many bytes each member's links can carry. Only a leader sends enough to find that out.
 
+One starved run of 17a45b4b never settled, and printed "1418 WRONG BALANCES; NOT ALL ANCHORED". The drill expects every acknowledged debit in the newest anchored cut, so a run that ends with blocks unanchored must print that. Its logs were not kept, so it is not shown that all 1,418 were of that kind.
+
 ## Loss
 
 The simulator delays a lost message. Real TCP backs off: links fell silent for over 1.5 s again and again, and one carried about 15 entries a second.
