@@ -1,6 +1,6 @@
 """Upgrades a ledger of `kedge dev` from one real build to another, under load, and times it.
 
-The folder is changed for good. Payers run the old build throughout. To compare with a plain
+The folder is changed for good. Clients run the old build throughout. To compare with a plain
 restart, give the old build twice.
 """
 
@@ -41,7 +41,8 @@ def rehearse(old: Ledger, new: Ledger) -> Json:
                 new.kedge(CHECK)
                 report["check_s"] = since(began)
             stopped = time.monotonic()
-        with new.running():
+        # The old build cannot audit a ledger that has a teller.
+        with new.running("" if new.binary == old.binary else "--no-teller"):
             old.ask("pay 0 1 1")
             report["payment_s"] = since(stopped)
             for path, before in answers.items():
@@ -52,6 +53,7 @@ def rehearse(old: Ledger, new: Ledger) -> Json:
             report["healthy_s"] = since(stopped)
             counts = json.loads(load.communicate()[0])
             assert load.returncode == 0, counts
+            assert old.ask("audit")["ok"]
             assert new.ask("audit")["ok"]
     report["longest_final_ms"] = counts["final_ms"]["max"]
     return report | {name: counts[name] for name in ("offered", "credited", "unknown")}
