@@ -160,6 +160,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 292 [Single calls had not regressed](decisions/292-single-calls-did-not-regress.md)
 - 293 [Why payments collapsed under reads, and why keyed reads are late](decisions/293-why-reads-were-late.md)
 - 294 [A starved teller](decisions/294-a-starved-teller.md)
+- 295 [One commit on one machine](decisions/295-one-commit-on-one-machine.md)
 
 ## Testing and tools
 
