@@ -13,7 +13,7 @@ from contextlib import ExitStack, closing, suppress
 from copy import copy
 
 from . import impostor
-from .api import BROKEN, cancellation, key_of, public, sign, transfer, until
+from .api import BROKEN, PATIENCE_S, cancellation, key_of, public, sign, transfer, until
 from .books import place
 from .checker import EXCUSES
 from .clients import ATTACKED, BANK, NOBODY
@@ -255,10 +255,11 @@ class Attacks:
     def crowd_of_readers(self):
         """Tokens that can only read take every stream of a member, and a payer misses nothing.
 
-        The limit is lowered, since unread streams are closed before 1,024 can be opened.
+        The limit is lowered, and unread streams are left open, so that a slow machine reaches it too.
         """
         self.ledger.stop(node := "shard-0-0")
-        self.ledger.start(node, "--set", "gateway.streams=64")
+        unread = f"gateway.unread_ms={PATIENCE_S * 1000}"
+        self.ledger.start(node, "--set", "gateway.streams=64", "--set", unread)
         self.ledger.wait(node)
         path = f"/v1/shards/0/feed/events?from={self.ledger.status()[0]['sealed']}.0"
         tokens = [self.token("read", it) for it in range(1000, 1008)]
