@@ -16,7 +16,7 @@ cargo build --release --workspace --example obedient_wallet && cargo build --rel
 
 That prints a line for each promise, and adds it to `promises-COMMIT.txt` in [results](results/README.md). [testing/review/README.md](../../testing/review/README.md#the-promises-one-by-one) has the details.
 
-**[The latest run](results/promises-102eb1fb.txt)** is of a release build of 102eb1fb. Each of the 67 stories was told once, with the limits on time as they are written. The halves ran side by side, on eight cores each, at a load average of up to 173 on 32.
+[297](../decisions/297-every-promise-on-one-commit.md) has the latest verdicts. **[The last run of this list](results/promises-102eb1fb.txt)** is of a release build of 102eb1fb. Each of the 67 stories was told once, with the limits on time as they are written. The halves ran side by side, on eight cores each, at a load average of up to 173 on 32.
 **It checked 108 of the 119 promises, some only in part, and saw none broken.** It did not check D39, D52, D61, D66, D68, D69, D72, D82, D83, D84 or D94, and says nothing of later commits.
 
 **"Held" in these scripted stories does not overrule the [known issues](../../docs/reference/known-issues.md) that break the same promises.** The tables below name an open bug beside 38 promises, and 33 of those "held" here.

@@ -30,7 +30,8 @@ Which file backs which published figure, and which figures have nothing behind t
 | `simulation*.json` | the counts of the simulator's seeds | |
 | `review.jsonl` | [The latest check](../fault-testing.md#the-latest-check): the summary of each ledger that `python -m testing.review` judged | the calls themselves; the trials made while the check was being widened |
 | `promises-*.txt` | [Every promise](../promises.md): the verdict of each run of `python -m testing.review.promises --save`, by commit. That of a869bad is of a debug build. Those of 2860f222 and 16a3422f each hold both halves, the second first, and the former has B22 broken. That of 61dc8030 has the same order, and D64 broken. That of 6f33e459 has nothing broken, in three parts: the second half's last 18 stories, the first half, and the second half's first 15, which was added by hand after the check crashed (PR63). [That of 102eb1fb](promises-102eb1fb.txt) has both halves, the second first, and nothing broken | the calls themselves; for 6f33e459, the output of the independent storm |
-| `keyed-71e6aae3.txt`, `promises-71e6aae3.txt`, `soak-71e6aae3.txt` | [The latest verdicts](../../decisions/257-regions-the-store-and-rebuilds-from-outside.md), with the runs that failed | the calls themselves |
+| `whole-6f1112c0*.txt`, `soak-17a45b4b.txt` | [The latest verdicts](../../decisions/297-every-promise-on-one-commit.md), with the run that failed | the calls themselves, and the list of faults |
+| `keyed-71e6aae3.txt`, `promises-71e6aae3.txt`, `soak-71e6aae3.txt` | [Earlier verdicts](../../decisions/257-regions-the-store-and-rebuilds-from-outside.md), with the runs that failed | the calls themselves |
 | [`promises-898926de-independent.md`](promises-898926de-independent.md) | [Every promise](../promises.md): an independent tester's verdict on each, with 24 broken | its load, its checker, its aimed cases and their output |
 | [`promises-849d732b-independent.md`](promises-849d732b-independent.md) | [Every promise](../promises.md): a later verdict of that kind, with 27 broken. Its "moved batch" is now LI90, which is fixed, and LI91, which is open | the same |
 | `starved-provers.txt` | [PR12](../../bugs/pr12-credits-behind-starved-provers.md): four runs of one story beside busy loops, with shard 0's counters. All four broke B22 | the calls themselves |
