@@ -193,5 +193,6 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 264 [Using Kedge from the docs alone](decisions/264-from-the-docs-alone.md)
 - 266 [A review of tills, rebuilds and changed tests](decisions/266-review-of-tills-and-changed-tests.md)
 - 276 [The seeds that were left](decisions/276-the-seeds-that-were-left.md)
+- 297 [Every promise on one commit](decisions/297-every-promise-on-one-commit.md)
 - 301 [A review of ids, events, keys, files and changed tests](decisions/301-review-of-ids-events-keys-and-files.md)
 - 302 [Five jobs from the docs alone](decisions/302-from-the-docs-alone.md)
