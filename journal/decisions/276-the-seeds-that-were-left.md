@@ -40,3 +40,13 @@ Both still fail at 17a45b4b, with nothing lost or false. Two scratch builds conf
 ## Fresh seeds
 
 With both fixes on 17a45b4b, 1,700 plain, 400 harsh, 80 hostile and 80 regional seeds passed. So did 100 mixed ones at f5de67a3. That is too few to show a failure that comes once in 4,000.
+
+**The whole sweep then passed on 6f1112c0,** in 13.1 core-hours. No seed had been used before, and none was run twice. [Each chunk has a line](../runs/results/sweep-6f1112c0.txt).
+
+| `kedge-lab` | Seeds | Failed |
+|---|---|--:|
+| `sim` | 13000000..13020000 | 0 of 20,000 |
+| `sim --harsh` | 13100000..13105000 | 0 of 5,000 |
+| `sim --hostile` | 13200000..13201000 | 0 of 1,000 |
+| `sim --regions` | 13300000..13301000 | 0 of 1,000 |
+| `tamper --cases 20000` | 13000000..13000050 | 0 of 1,000,000 |
