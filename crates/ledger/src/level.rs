@@ -30,10 +30,12 @@ impl Level {
     pub const BASE: Self = Self(2);
     /// A node's key can be replaced.
     pub const NEW_KEYS: Self = Self(3);
+    /// The rules are stricter, and the roster, files and messages hold what it takes to keep them.
+    pub const STRICT: Self = Self(4);
 
     /// The highest level that this build has.
     pub const fn highest() -> Self {
-        Self::NEW_KEYS
+        Self::STRICT
     }
 
     /// How far it is above [`BASE`](Self::BASE). The versions of a data folder and of the messages

@@ -140,7 +140,7 @@ fn a_ledger_rolls_and_switches_through_crashes_and_only_then_gives_new_keys() {
     replace.arg(dev.path());
     under_load(&dev, || {
         assert_eq!(fleet.roll("").unwrap().len(), 16);
-        assert!(glance(&mut dev.command_line("status")).contains("ready for level 3"));
+        assert!(glance(&mut dev.command_line("status")).contains("ready for level 4"));
         succeed(kedge(["bootstrap", "--dir"]).arg(dev.path()));
         fleet.stop("verifier-5", Signal::TERM);
         refuse(&mut replace, "needs level 3, and the ledger is at level 2");
@@ -151,7 +151,7 @@ fn a_ledger_rolls_and_switches_through_crashes_and_only_then_gives_new_keys() {
 
         // Two members of each committee crash as soon as the first main member has raised itself.
         let switch = Process(upgrade().spawn().unwrap());
-        let is_raised = |seat: &u8| fleet.folder_version(&format!("main-{seat}")) == "8";
+        let is_raised = |seat: &u8| fleet.folder_version(&format!("main-{seat}")) == "9";
         let first = eventually("the switch begins", || (0..5).find(is_raised));
         let victims = ["main", "shard-0", "shard-1"]
             .map(|committee| [first, (first + 1) % 5].map(|seat| format!("{committee}-{seat}")));
@@ -159,9 +159,9 @@ fn a_ledger_rolls_and_switches_through_crashes_and_only_then_gives_new_keys() {
         drop(switch);
         victims.iter().flatten().for_each(|name| fleet.start(name));
         dev.ask("wait");
-        assert!(succeed(&mut upgrade()).contains("level 3"));
+        assert!(succeed(&mut upgrade()).contains("level 4"));
     });
-    assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "8"));
+    assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "9"));
 
     fleet.stop("verifier-5", Signal::TERM);
     succeed(&mut replace);
@@ -181,7 +181,7 @@ fn nodes_that_slept_through_the_switch_raise_themselves_and_none_takes_a_level_t
         assert_eq!(late.map(|name| fleet.folder_version(name)), ["7"; 2]);
         late.iter().for_each(|name| fleet.start(name));
         dev.ask("wait");
-        assert_eq!(late.map(|name| fleet.folder_version(name)), ["8"; 2]);
+        assert_eq!(late.map(|name| fleet.folder_version(name)), ["9"; 2]);
 
         // To the next level, this build is the old one.
         let cluster = dev.cluster();
@@ -194,9 +194,9 @@ fn nodes_that_slept_through_the_switch_raise_themselves_and_none_takes_a_level_t
             let signed = Signed::new(cluster.genesis.id(), amendment, operator);
             assert!(client.amend(&signed).await.is_err());
         });
-        assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 3 already"));
+        assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 4 already"));
     });
-    assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "8"));
+    assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "9"));
 }
 
 #[test]
@@ -212,7 +212,7 @@ fn a_roll_ends_at_the_first_failure_and_stops_nothing_that_is_needed() {
     assert_eq!(Vec::from_iter(fleet.restarted.keys()), ["main-0"]);
     let own = format!("--build {}", env!("CARGO_PKG_VERSION"));
     assert_eq!(fleet.roll(&own), Ok(Vec::new()));
-    assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 3 already"));
+    assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 4 already"));
 
     ["main-3", "main-4"].iter().for_each(|name| fleet.stop(name, Signal::KILL));
     let said = fleet.roll("--without main-3 --without main-4 --timeout 3").unwrap_err();
