@@ -4,9 +4,10 @@
 //! number, in tree order.
 
 use std::{
-    fs::File,
+    fs::{File, Permissions},
     io::{self, BufReader, BufWriter, Seek, SeekFrom},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, PermissionsExt},
+    path::PathBuf,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -15,33 +16,37 @@ use kedge_ledger::{
     Account, AccountId, Books, BucketId, BucketSink, BucketSummary, Residents, ShardId,
     encoded_length,
 };
+use tempfile::NamedTempFile;
 use tokio::task::block_in_place;
 
 use super::folder::{BUFFER_BYTES, Folder, MAGIC, Part};
 
-/// Writes the accounts of a scan.
+/// Writes the accounts of one attempt at a scan. Several attempts can run at once, so each has a
+/// draft of its own, which is deleted unless it is finished.
 pub(super) struct AccountsWriter {
-    file: io::Result<BufWriter<File>>,
+    file: io::Result<BufWriter<NamedTempFile>>,
+    path: PathBuf,
     count: u64,
     count_offset: u64,
 }
 
 impl AccountsWriter {
-    /// Replaces whatever an earlier attempt wrote.
     pub(super) fn create(folder: &Folder, shard: ShardId, books: &Books) -> Self {
         let create = || {
-            let file = File::create(folder.path(Part::Accounts(shard)))?;
+            let mut draft = tempfile::Builder::new();
+            let file = draft.permissions(Permissions::from_mode(0o666)).tempfile_in(&folder.0)?;
             let mut file = BufWriter::with_capacity(BUFFER_BYTES, file);
             (MAGIC, books, 0u64).serialize(&mut file).map(|()| file)
         };
-        Self { file: create(), count: 0, count_offset: encoded_length(&(MAGIC, books)) }
+        let path = folder.path(Part::Accounts(shard));
+        Self { file: create(), path, count: 0, count_offset: encoded_length(&(MAGIC, books)) }
     }
 
-    /// Makes the file whole and durable, or gives the first error that writing it met.
+    /// Makes the file whole and durable under its name, or gives the first error that writing it met.
     pub(super) fn finish(self) -> io::Result<()> {
         let file = self.file?.into_inner()?;
-        file.write_all_at(&self.count.to_le_bytes(), self.count_offset)?;
-        block_in_place(|| file.sync_all())
+        file.as_file().write_all_at(&self.count.to_le_bytes(), self.count_offset)?;
+        block_in_place(|| file.persist(self.path)?.sync_all())
     }
 }
 
@@ -140,5 +145,25 @@ mod tests {
         bytes[altered.offset as usize + 10] ^= 1;
         fs::write(&path, bytes).unwrap();
         assert!(format!("{:#}", altered.read(&folder).unwrap_err()).contains("has changed"));
+    }
+
+    /// A slow download is hedged, so two attempts at one shard can run at once.
+    #[test]
+    fn an_attempt_that_is_given_up_leaves_no_trace_in_the_backup() {
+        let state = Setup::new(2, (1..=20_000).collect::<Vec<_>>()).build().origin(shard(1));
+        let (place, snapshot) =
+            (tempfile::tempdir().unwrap(), borsh::to_vec(state.sealed()).unwrap());
+        let folder = Folder(place.path().into());
+        let create = |books: &Books| AccountsWriter::create(&folder, shard(1), books);
+
+        let (scanned, winner) = Scan::read(&mut &snapshot[..], create).unwrap();
+        let (early, late) = (create(scanned.books()), create(scanned.books()));
+        drop(early);
+        winner.finish().unwrap();
+        drop(late);
+
+        let written = fs::read(folder.path(Part::Accounts(shard(1)))).unwrap();
+        assert!(written == [&MAGIC, &snapshot[..]].concat(), "the file is not what was scanned");
+        assert_eq!(fs::read_dir(&place).unwrap().count(), 1);
     }
 }
