@@ -65,6 +65,17 @@ pub enum Flaw {
     /// The header names a column twice.
     #[error("the header has more than one column named `{0}`")]
     RepeatedColumn(&'static str),
+    /// The row has text to the right of the last column that has a name.
+    #[error(
+        "it has {found} columns, and not {named}, so a stray separator may have shifted its cells. \
+         If it is right, name every column in the header"
+    )]
+    Unnamed {
+        /// The number of cells in the row, up to the last that is not blank.
+        found: usize,
+        /// Likewise, in the header.
+        named: usize,
+    },
     /// The row is wider or narrower than the header.
     #[error("it has {found} columns, and not {wanted}")]
     Width {

@@ -4,7 +4,7 @@ use std::io::Read;
 
 use crate::{BadRow, Flaw, Row, lines::Lines, row::Splitter};
 
-/// Rows that each begin with a number. The tab, comma, semicolon or space after that number is the
+/// Rows that each begin with a word. The tab, comma, semicolon or space after that word is the
 /// row's separator, and only spaces may be repeated. Cells are read as in a [`Table`](crate::Table).
 pub struct List<R> {
     lines: Lines<R>,
@@ -31,7 +31,8 @@ impl<R: Read> List<R> {
             row.line = self.lines.number;
             row.has_line_break = self.lines.line_break.is_some();
 
-            let separator = self.text.iter().find(|it| !b"0123456789+\" ".contains(it));
+            let word = self.text.iter().skip_while(|&&it| it == b' ');
+            let separator = word.skip_while(|it| !b"\t,; ".contains(it)).find(|&&it| it != b' ');
             let [others @ .., spaces] = &mut self.splitters;
             let splitter = others.iter_mut().find(|it| Some(&it.separator) == separator);
             if !splitter.unwrap_or(spaces).split(&self.text, row) {

@@ -25,6 +25,7 @@ struct Span {
     strict: Range<usize>,
     is_quoted: bool,
     is_indented: bool,
+    outruns_quotes: bool,
 }
 
 /// One cell of a [`Row`].
@@ -32,6 +33,8 @@ struct Span {
 pub struct Cell<'a> {
     bytes: &'a [u8],
     strict: &'a [u8],
+    /// Whether it goes on after a closing quote.
+    pub outruns_quotes: bool,
     /// Whether it was written in quotes.
     pub is_quoted: bool,
     /// Whether it was written with ASCII spaces round it, inside any quotes or outside them.
@@ -60,7 +63,8 @@ impl Row {
         let bytes = &self.bytes[span.range.clone()];
         let is_padded = span.is_indented || bytes.trim_ascii().len() < bytes.len();
         let strict = &self.bytes[span.strict.clone()];
-        Cell { bytes, strict, is_quoted: span.is_quoted, is_padded, is_indented: span.is_indented }
+        let Span { is_quoted, is_indented, outruns_quotes, .. } = *span;
+        Cell { bytes, strict, outruns_quotes, is_quoted, is_padded, is_indented }
     }
 }
 
@@ -96,6 +100,12 @@ impl<'a> Cell<'a> {
     }
 }
 
+/// Whether a quoted cell has text outside its quotes, which the library would join to the rest.
+fn outruns_quotes(written: &[u8]) -> bool {
+    let mut outside = written.split(|&it| it == b'"').step_by(2);
+    outside.any(|text| !String::from_utf8_lossy(text).trim().is_empty())
+}
+
 /// Cuts lines at one separator, by the rules of CSV.
 pub(crate) struct Splitter {
     pub(crate) separator: u8,
@@ -114,7 +124,8 @@ impl Splitter {
         row.spans.clear();
         row.bytes.resize(text.len(), 0);
         // Files that were joined end to end each bring their byte order mark.
-        text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
+        let mut mark = Some("\u{feff}".as_bytes()).filter(|it| text.starts_with(it));
+        text = &text[mark.map_or(0, <[u8]>::len)..];
         if text.trim_ascii().is_empty() {
             return true;
         }
@@ -129,11 +140,14 @@ impl Splitter {
             let range = start..start + written;
             let (is_quoted, is_indented) = (text[0] == b'"', indent > 0);
             let mut strict = range.clone();
-            if is_quoted && is_indented {
-                strict = row.bytes.len()..row.bytes.len() + read - 1;
+            if mark.is_some() || (is_quoted && is_indented) {
+                let mark = mark.take().unwrap_or_default();
+                strict = row.bytes.len()..row.bytes.len() + mark.len() + read - 1;
+                row.bytes.extend_from_slice(mark);
                 row.bytes.extend_from_slice(&text[..read - 1]);
             }
-            row.spans.push(Span { range, strict, is_quoted, is_indented });
+            let outruns_quotes = is_quoted && outruns_quotes(&text[..read - 1]);
+            row.spans.push(Span { range, strict, is_quoted, is_indented, outruns_quotes });
             if record_end {
                 return true;
             }

@@ -19,6 +19,7 @@ pub struct Table<R, const N: usize> {
     lines: Lines<R>,
     splitter: Splitter,
     text: Vec<u8>,
+    titles: Vec<Row>,
     header: Row,
     header_width: usize,
     columns: [usize; N],
@@ -28,7 +29,8 @@ impl<R: Read, const N: usize> Table<R, N> {
     /// Reads up to the header, which must have each of `names` once.
     pub fn new(input: R, names: [&'static str; N]) -> Result<Self, BadRow> {
         let mut lines = Lines::new(input);
-        let header = find_header(&mut lines, &names)?;
+        let mut above = Vec::new();
+        let header = find_header(&mut lines, &names, &mut above)?;
         let mut columns = [0; N];
         for (column, name) in columns.iter_mut().zip(names) {
             let bad = |flaw| BadRow { line: header.line, flaw };
@@ -38,8 +40,18 @@ impl<R: Read, const N: usize> Table<R, N> {
                 return Err(bad(Flaw::RepeatedColumn(name)));
             }
         }
-        let (splitter, header_width) = (Splitter::new(header.separator), header.width());
-        Ok(Self { lines, splitter, text: Vec::new(), header, header_width, columns })
+        let (mut splitter, header_width) = (Splitter::new(header.separator), header.width());
+        let mut titles = vec![Row::default(); above.len()];
+        for ((title, text), line) in titles.iter_mut().zip(&above).zip(1..) {
+            title.line = line;
+            splitter.split(text, title);
+        }
+        Ok(Self { lines, splitter, text: Vec::new(), titles, header, header_width, columns })
+    }
+
+    /// The lines above the header, cut as rows are. Only their values can tell them from rows.
+    pub fn titles(&self) -> &[Row] {
+        &self.titles
     }
 
     /// The row that names the columns.
@@ -61,9 +73,13 @@ impl<R: Read, const N: usize> Table<R, N> {
                 continue;
             }
             let (found, wanted) = (row.cells().len(), self.header.cells().len());
+            // A spreadsheet pads the header to its longest row, so blank names count for nothing.
+            if width > self.header_width {
+                let flaw = Flaw::Unnamed { found: width, named: self.header_width };
+                return Err(BadRow { line: row.line, flaw });
+            }
             // A stray separator also adds a blank cell at the end, if the last column can be blank.
-            let may_be_shifted = found > wanted
-                && (width > self.header_width || !self.columns.contains(&(self.header_width - 1)));
+            let may_be_shifted = found > wanted && !self.columns.contains(&(self.header_width - 1));
             if found < self.header_width || may_be_shifted {
                 return Err(BadRow { line: row.line, flaw: Flaw::Width { found, wanted } });
             }
@@ -117,8 +133,12 @@ impl<R: Read, const N: usize> Table<R, N> {
 }
 
 /// The line that has the most of `names`, cut at the separator that shows them. The search ends at
-/// the first line that has them all, or that may be a row.
-fn find_header<R: Read>(lines: &mut Lines<R>, names: &[&str]) -> Result<Row, BadRow> {
+/// the first line that has them all, or that may be a row. The lines that it passes go to `above`.
+fn find_header<R: Read>(
+    lines: &mut Lines<R>,
+    names: &[&str],
+    above: &mut Vec<Vec<u8>>,
+) -> Result<Row, BadRow> {
     let mut splitters = SEPARATORS.map(Splitter::new);
     let (mut text, mut row) = (Vec::new(), Row::default());
     let (mut best, mut most_names) = (Row::default(), 0);
@@ -141,7 +161,7 @@ fn find_header<R: Read>(lines: &mut Lines<R>, names: &[&str]) -> Result<Row, Bad
             let numbers = row.cells().filter_map(|it| it.text().ok()?.parse::<u64>().ok());
             is_title &= numbers.count() <= MAX_TITLE_NUMBERS;
         }
-        text.clear();
+        above.push(std::mem::take(&mut text));
     }
     Ok(best)
 }
