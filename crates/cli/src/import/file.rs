@@ -7,15 +7,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::Cluster;
 use kedge_ledger::{AccountName, Amount, BucketId, Currency, PublicKey};
 use kedge_load::{Spool, SpooledRun};
-use kedge_text::{BadRow, Row, Table};
+use kedge_text::{Row, Table};
 use rayon::prelude::*;
 
-use super::rounding::KEPT_DIGITS;
 use crate::{
     currency::{Currencies, names_currency},
-    flaws::{CUT_SHORT, Flaws},
+    flaws::Flaws,
     naming::parse_name,
     output, owner,
+    saved::{Amounts, KEPT_DIGITS, Rows, may_be_respelled_name},
 };
 
 /// How many lines are sorted in memory at once.
@@ -32,6 +32,8 @@ pub(super) struct Customer {
     pub(super) name: AccountName,
     /// If the name is a number, its value and its count of digits.
     pub(super) digits: Option<(u128, u8)>,
+    /// Whether a spreadsheet can change the name in other ways than it does a whole number.
+    pub(super) may_be_respelled: bool,
     pub(super) currency: Currency,
     /// Below zero, it is a debt.
     pub(super) balance: i64,
@@ -91,19 +93,15 @@ pub(super) fn sort(
 ) -> Result<Sorted> {
     let file = File::open(path)?;
     let bar = output::progress("bytes read", file.metadata()?.len());
-    let mut table = Table::new(bar.wrap_read(file), ["name", "balance"])?;
-    let layout = Layout::new(table.header(), currencies, only)?;
+    let mut rows = Rows::new(bar.wrap_read(file), ["name", "balance"], 1, flaws)?;
+    let layout = Layout::new(rows.table.header(), currencies, only)?;
     let (spool, is_secret) = (new_spool()?, owner::known_secrets(cluster));
     let mut sorted = Sorted { runs: Vec::new(), lines: 0 };
-    let (mut row, mut run, mut is_over) = (Row::default(), Vec::new(), false);
+    let (mut run, mut is_over) = (Vec::new(), false);
     while !is_over {
-        match table.read(&mut row) {
-            Ok(true) => match layout.read(&table, &row) {
-                Ok(customer) => run.push(customer),
-                Err(error) => flaws.add(row.line, error),
-            },
-            Ok(false) => is_over = true,
-            Err(BadRow { line, flaw }) => flaws.add(line, flaw),
+        match rows.next(flaws, |table, row| layout.read(table, row)) {
+            Some(customer) => run.push(customer),
+            None => is_over = true,
         }
         if run.len() == RUN_LINES || is_over {
             let has_bad_owner =
@@ -148,7 +146,6 @@ impl<'a> Layout<'a> {
         let currency = Vec::from_iter(currency.map(|(column, _)| column));
         let is_alone = currency.is_empty() && currencies.all().count() == 1;
         let only = only.or(is_alone.then_some(Currency::FIRST));
-        ensure!(header.has_line_break, "line {}: {CUT_SHORT}", header.line);
         ensure!(
             only.is_some() || !currency.is_empty(),
             "the file has no column `currency`; add one, or give --currency"
@@ -157,7 +154,6 @@ impl<'a> Layout<'a> {
     }
 
     fn read(&self, table: &Table<impl io::Read, 2>, row: &Row) -> Result<Customer> {
-        ensure!(row.has_line_break, CUT_SHORT);
         let [name, balance] = table.fields(row)?;
         let text = |column: Option<usize>| {
             let cell = column.and_then(|column| row.cell(column));
@@ -181,6 +177,7 @@ impl<'a> Layout<'a> {
             line: row.line,
             name: parse_unspoilt_name(name)?,
             digits: name.parse().ok().map(|value| (value, name.len() as u8)),
+            may_be_respelled: may_be_respelled_name(name),
             currency: currency.context("it has no currency")?,
             balance,
             limit: Amount(limit.ok().context("its limit is below zero")?),
@@ -190,6 +187,9 @@ impl<'a> Layout<'a> {
             owner.is_none() || customer.lent() == Amount::ZERO,
             "only the custodian's accounts can have a debt or a limit, and this one has an owner"
         );
+        let [name, balance] = table.columns();
+        let columns = &Vec::from_iter([balance].into_iter().chain(self.limit));
+        Amounts { columns, accounts: &[name], has_total: false }.ensure_whole(row)?;
         Ok(customer)
     }
 }

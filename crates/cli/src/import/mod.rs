@@ -11,7 +11,7 @@
 //! A request debits only its own bucket, so the issuer first fills a **till** in each.
 
 mod file;
-mod rounding;
+mod lookalikes;
 mod survey;
 mod work;
 
@@ -22,6 +22,7 @@ use kedge_ledger::{BUCKETS, Currency, Reference, SecretKey};
 use serde_json::json;
 
 use self::{
+    lookalikes::Lookalikes,
     survey::{Owners, Sums, Survey},
     work::{Issuer, Work, find_tills},
 };
@@ -57,12 +58,17 @@ pub(crate) struct Args {
     /// An issuer's secret key, once for each [default: its key from operator/accounts.seed]
     #[arg(long, value_name = "FILE")]
     key: Vec<PathBuf>,
-    /// Take names that differ only in leading zeros, such as 007 and 7, for different customers,
-    /// and long numbers that end in zeros as they are
-    // It lets such names be imported in separate runs. Off by default, because a spreadsheet drops
-    // those zeros, and each customer would be funded again. See journal/decisions/167-import.md.
+    /// Take every new name for a new customer, also if a spreadsheet may have made it of another
+    /// name, as it makes 7 of 007
+    // It lets such names be imported in separate runs. Off by default, because each customer whose
+    // name was changed would be funded again. See journal/decisions/360-files-that-fail-safe.md.
+    #[arg(long, visible_alias = "distinct-zeros")]
+    distinct_names: bool,
+    /// Confirm that numbers with only zeros after their 15th digit are whole names
+    // Off by default, because a spreadsheet rounds long numbers to such names. Give it for a file
+    // that no spreadsheet has saved. See journal/decisions/360-files-that-fail-safe.md.
     #[arg(long)]
-    distinct_zeros: bool,
+    round_names: bool,
     #[command(flatten)]
     custody: Custody,
 }
@@ -85,8 +91,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let sorted = file::sort(&args.file, (cluster, &currencies), only, &mut flaws);
         let sorted = sorted.with_context(|| format!("cannot read {}", args.file.display()))?;
         let mut survey = Survey::make(client, &sorted, owners, &mut flaws).await?;
-        if !args.distinct_zeros {
-            survey.find_lookalikes(client, &sorted, &mut flaws).await?;
+        if !args.distinct_names {
+            let (currencies, listed, takes_round) =
+                (&currencies, &survey.listed[..], args.round_names);
+            let lookalikes = Lookalikes { client, currencies, owners, listed, takes_round };
+            lookalikes.check(&survey.pending, &mut flaws).await?;
         }
         flaws.ensure_none()?;
         output::remark!("all {} lines are good", grouped(sorted.lines));

@@ -5,29 +5,22 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::{Client, Error};
-use kedge_ledger::{
-    AccountId, AccountName, Amount, BucketId, Currency, Nonce, PublicKey, Record, Role, Terms,
-};
+use kedge_ledger::{AccountId, Amount, BucketId, Currency, Nonce, PublicKey, Record, Role, Terms};
 use kedge_load::{Spool, SpooledRun};
 use kedge_service::{Cursor, Holder, Naming, Refusal};
 
 use super::{
     OPENING_BALANCE,
     file::{Customer, Rank, Sorted, new_spool, no_room},
-    rounding::LongNumbers,
 };
 use crate::{flaws::Flaws, output};
 
 /// How many lines are dealt with together, and how many such chunks at once.
 pub(super) const CHUNK_LINES: usize = 8192;
 pub(super) const CHUNKS_AT_ONCE: usize = 8;
-/// The most new numbers that are tried with other zeros.
-const MAX_SAMPLE: usize = 1024;
 pub(super) const STATEMENTS_AT_ONCE: usize = 32;
 /// An opening balance is nearly always among an account's first lines.
 const PAGE_LINES: u32 = 64;
-/// The most digits of a number that a spreadsheet keeps, with some to spare for leading zeros.
-const MAX_DIGITS: usize = 20;
 
 /// A line that is left to do, and its account if that is open and staged.
 pub(super) type Pending = (Customer, Option<AccountId>);
@@ -63,8 +56,8 @@ pub(super) struct Survey {
     /// How many open accounts have another balance now, and no statement that goes back to their first.
     pub(super) uncompared: u64,
     changed: Vec<(Customer, AccountId)>,
-    new_numbers: Vec<Customer>,
-    long_numbers: LongNumbers,
+    /// The open accounts that the file names, in order.
+    pub(super) listed: Vec<AccountId>,
 }
 
 impl Survey {
@@ -109,34 +102,8 @@ impl Survey {
             }
             survey.compare_statements(client).await?;
         }
+        survey.listed.sort_unstable();
         Ok(survey)
-    }
-
-    /// Finds new names that are open already with more or fewer leading zeros, as happens when a file is
-    /// saved again by a spreadsheet. That changes every such name, so a sample shows it. Long numbers
-    /// lose their last digits instead.
-    pub(super) async fn find_lookalikes(
-        &self,
-        client: &Client,
-        file: &Sorted,
-        flaws: &mut Flaws,
-    ) -> Result<()> {
-        self.long_numbers.check(client, (file, &self.pending), flaws).await?;
-        let mut spellings = Vec::new();
-        for Customer { line, digits, .. } in &self.new_numbers {
-            let Some((value, own_width)) = *digits else { continue };
-            let widths =
-                (value.to_string().len()..=MAX_DIGITS).filter(|&it| it != usize::from(own_width));
-            spellings.extend(widths.map(|width| (*line, format!("{value:0width$}"))));
-        }
-        let names =
-            spellings.iter().map(|(_, text)| Naming::Name(AccountName::of(text.as_bytes())));
-        let holders = client.holders(&Vec::from_iter(names)).await?;
-        for ((line, text), _) in spellings.iter().zip(holders).filter(|(_, it)| it.is_some()) {
-            let advice = "If that is another customer, add --distinct-zeros";
-            flaws.add(*line, format!("`{text}` is open already, and a spreadsheet may have changed its zeros. {advice}"));
-        }
-        Ok(())
     }
 
     fn note(
@@ -145,29 +112,31 @@ impl Survey {
         holder: Option<Holder>,
         owners: Owners,
     ) -> Option<Pending> {
-        let sums = self.sums.entry(customer.currency).or_default();
-        sums.lines += 1;
-        sums.savings += u128::from(customer.savings());
-        sums.debts += u128::from(customer.debt());
-        sums.limits += u128::from(customer.limit);
-        self.long_numbers.note(&customer);
+        self.sums.entry(customer.currency).or_default().lines += 1;
+        self.listed.extend(holder.map(|it| it.id));
         if let Some(holder) = holder.filter(|_| !is_pending) {
             match owners.difference(&customer, &holder) {
                 Some(difference) => self.differences.add(customer.line, difference),
-                None if balance(&holder) == customer.balance.into() => {}
+                None if balance(&holder) == customer.balance.into() => _ = self.count(&customer),
                 None => self.changed.push((customer, holder.id)),
             }
             return None;
         }
-        sums.pending += 1;
+        self.count(&customer).pending += 1;
         if customer.need() > 0 || holder.is_some() {
             *self.needs.entry((customer.currency, customer.name.bucket())).or_default() +=
                 customer.need();
         }
-        if holder.is_none() && customer.digits.is_some() && self.new_numbers.len() < MAX_SAMPLE {
-            self.new_numbers.push(customer);
-        }
         Some((customer, holder.map(|it| it.id)))
+    }
+
+    /// Adds a line's money to the totals. A line that differs from its account is in none.
+    fn count(&mut self, customer: &Customer) -> &mut Sums {
+        let sums = self.sums.entry(customer.currency).or_default();
+        sums.savings += u128::from(customer.savings());
+        sums.debts += u128::from(customer.debt());
+        sums.limits += u128::from(customer.limit);
+        sums
     }
 
     /// An account whose balance is not its line's has either been used since, or was given another.
@@ -176,13 +145,18 @@ impl Survey {
             async |(customer, id)| anyhow::Ok((customer, id, opening_balance(client, id).await?));
         let changed = stream::iter(std::mem::take(&mut self.changed));
         let mut found = changed.map(read).buffered(STATEMENTS_AT_ONCE);
-        while let Some((Customer { line, balance, .. }, id, opening)) = found.try_next().await? {
+        while let Some((customer @ Customer { line, balance, .. }, id, opening)) =
+            found.try_next().await?
+        {
             match opening {
-                Some(opening) if opening == balance.into() => {}
+                Some(opening) if opening == balance.into() => _ = self.count(&customer),
                 Some(opening) => {
                     self.differences.add(line, format!("account {id} began with {opening}"))
                 }
-                None => self.uncompared += 1,
+                None => {
+                    self.uncompared += 1;
+                    self.count(&customer);
+                }
             }
         }
         Ok(())

@@ -1,66 +1,141 @@
-//! Amounts, and the separators that can cut one in two.
+//! Amounts, and the separators that can cut one in two or push another number into its column.
+//!
+//! A row that has gained a cell and lacks another is as wide as a right one. So each row is judged by
+//! itself: it is refused if it could also be such a row, whatever the other rows look like.
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_ledger::Amount;
-use kedge_text::Row;
+use kedge_text::{Cell, Row};
+
+/// Anything longer is an id, and no part of an amount.
+const MAX_DIGITS: usize = 20;
+/// What stands for no cents, as in `1250,-`.
+const DASHES: [char; 4] = ['-', '–', '—', '='];
 
 pub(crate) fn parse_amount(text: &str) -> Result<Amount> {
     let amount = text.parse().ok().filter(|&amount| amount > Amount::ZERO);
     amount.with_context(|| format!("`{text}` is no amount: give whole minor units, above zero"))
 }
 
-/// Fails if a separator beside the amount in `column` could be a thousands mark or a decimal comma.
-pub(super) fn ensure_whole(row: &Row, column: usize) -> Result<()> {
-    ensure_no_head(row, column)?;
-    ensure_no_tail(row, column)
+/// Where the numbers of a file's rows belong.
+pub(crate) struct Amounts<'a> {
+    /// The columns with money.
+    pub(crate) columns: &'a [usize],
+    /// The columns with accounts, which no row leaves out.
+    pub(crate) accounts: &'a [usize],
+    /// Whether a control total vouches for the money.
+    pub(crate) has_total: bool,
 }
 
-/// Only a leading zero shows that an amount is the rest of the number before it.
-fn ensure_no_head(row: &Row, column: usize) -> Result<()> {
-    let before = column.checked_sub(1).and_then(|it| row.cell(it));
-    let (Some(before), Some(amount)) = (before, row.cell(column)) else { return Ok(()) };
-    if before.is_quoted || amount.is_quoted || amount.is_indented || row.separator != b',' {
-        return Ok(());
+impl Amounts<'_> {
+    /// Fails if an amount of `row` could be a part of one, or another column's number.
+    pub(crate) fn ensure_whole(&self, row: &Row) -> Result<()> {
+        let mut cells = self.columns.iter().chain(self.accounts).filter_map(|&it| row.cell(it));
+        ensure!(cells.all(|it| !it.outruns_quotes), "a cell has text after its closing quote");
+        for &column in self.columns {
+            let bare = |column| row.cell(column).filter(|it: &Cell| !it.is_quoted);
+            let Some(amount) = bare(column).filter(|it| it.text() != Ok("")) else { continue };
+            if let Some(before) = column.checked_sub(1).and_then(bare) {
+                self.ensure_no_head(row, column - 1, before, amount)?;
+            }
+            if let Some(next) = bare(column + 1) {
+                self.ensure_no_tail(row, column + 1, amount, next)?;
+                self.ensure_unshifted(row, column, amount, next)?;
+            }
+        }
+        Ok(())
     }
-    let (before, amount) = (before.lossy_text(), amount.lossy_text());
-    let is_tail = matches!(amount.as_bytes(), [b'0', _] | [b'0', _, _]);
-    ensure!(
-        !is_tail || !before.ends_with(|it: char| it.is_ascii_digit()),
-        "`{before}` and `{amount}` could be one number that a comma has split. If the amount is \
-         {amount}, write it in quotes, as \"{amount}\""
-    );
-    Ok(())
+
+    fn ensure_no_head(&self, row: &Row, column: usize, before: Cell, amount: Cell) -> Result<()> {
+        if row.separator != b',' || amount.is_indented {
+            return Ok(());
+        }
+        let (before, amount) = (before.lossy_text(), amount.lossy_text());
+        let is_tail = matches!(amount.as_bytes(), [b'0', _] | [b'0', _, _])
+            && before.ends_with(|it: char| it.is_ascii_digit());
+        let is_head = self.may_be_missing(column) && is_number(before.trim_start_matches('-'));
+        ensure!(
+            !is_tail && !is_head,
+            "`{before}` and `{amount}` could be one number that a comma has split. {}",
+            way_out(&amount)
+        );
+        Ok(())
+    }
+
+    fn ensure_no_tail(&self, row: &Row, column: usize, amount: Cell, next: Cell) -> Result<()> {
+        if !b", ".contains(&row.separator) {
+            return Ok(());
+        }
+        let is_joined = row.separator == b',' && !next.is_indented;
+        let (amount, next) = (amount.lossy_text(), next.lossy_text());
+        let (digits, rest) = split_digits(&next);
+        // Two amounts side by side are ordinary, so they must really read as one other number.
+        let head = amount.trim_start_matches(['+', '-']);
+        if self.columns.contains(&column)
+            && (next == "0" || (next.len() > 2 && head.len() > 3) || next.len() > 3)
+        {
+            return Ok(());
+        }
+        // Most random ids begin with a digit, and no currency's name is this long.
+        let is_id = next.bytes().take_while(u8::is_ascii_hexdigit).count() >= 8;
+        let is_decimals = is_exponent(rest)
+            || may_be_cents(digits, rest, is_id)
+            || (self.may_be_missing(column) && is_number(&next) && !head.starts_with('0'));
+        let mark = if digits.len() == 3 && !is_id && !head.starts_with('0') {
+            "a thousands mark"
+        } else if is_joined && is_decimals {
+            "a decimal comma"
+        } else {
+            return Ok(());
+        };
+        bail!(
+            "`{amount}` and `{next}` could be one amount with {mark}. If so, give it in whole minor \
+             units with no mark. {}",
+            way_out(&amount)
+        )
+    }
+
+    /// Text that was cut in two, as `Shop, Ltd` is, leaves a space after the new separator.
+    fn ensure_unshifted(&self, row: &Row, column: usize, amount: Cell, next: Cell) -> Result<()> {
+        let is_text = |it: &Cell| it.lossy_text().contains(char::is_alphabetic);
+        let rest = row.cells().take(column).skip(1).find(|it| it.is_padded && is_text(it));
+        let is_bare = !amount.is_padded && !next.is_padded && row.separator != b' ';
+        let (amount, next) = (amount.lossy_text(), next.lossy_text());
+        let Some(rest) = rest.filter(|_| is_bare && !self.has_total && is_number(&next)) else {
+            return Ok(());
+        };
+        bail!(
+            "`{}` could be the rest of the cell before it, and then the amount is {next}. If the \
+             amount is {amount}, write it in quotes, as \"{amount}\"",
+            rest.lossy_text()
+        )
+    }
+
+    /// Whether a row could lack this column with nothing else to show it.
+    fn may_be_missing(&self, column: usize) -> bool {
+        !self.has_total && !self.accounts.contains(&column) && !self.columns.contains(&column)
+    }
 }
 
-fn ensure_no_tail(row: &Row, column: usize) -> Result<()> {
-    let (Some(amount), Some(next)) = (row.cell(column), row.cell(column + 1)) else {
-        return Ok(());
-    };
-    if amount.is_quoted || next.is_quoted || !b", ".contains(&row.separator) {
-        return Ok(());
-    }
-    let is_joined = row.separator == b',' && !next.is_indented;
-    let (amount, next) = (amount.lossy_text(), next.lossy_text());
-    // Most random ids begin with a digit, and no currency's name is this long.
-    let is_id = next.bytes().take_while(u8::is_ascii_hexdigit).count() >= 8;
-    let rest = next.trim_start_matches(|it: char| it.is_ascii_digit());
-    let digits = &next[..next.len() - rest.len()];
-    let mark = if digits.len() == 3 && !is_id && !amount.starts_with('0') {
-        "a thousands mark"
-    } else if is_joined && (is_exponent(rest) || may_be_decimals(digits, rest, is_id)) {
-        "a decimal comma"
-    } else {
-        return Ok(());
-    };
-    bail!(
-        "`{amount}` and `{next}` could be one amount with {mark}. If so, give it in whole minor \
-         units with no mark. If the amount is {amount}, write it in quotes, as \"{amount}\""
+fn way_out(amount: &str) -> String {
+    format!(
+        "If the amount is {amount}, write it in quotes, as \"{amount}\", or separate the columns \
+         with semicolons or tabs"
     )
 }
 
-fn may_be_decimals(digits: &str, rest: &str, is_id: bool) -> bool {
+/// Whether somebody could mean `text` as an amount, with any sign, marks and currency.
+pub(super) fn may_be_amount(text: &str) -> bool {
+    let number = text.trim_matches(|it: char| !it.is_ascii_digit());
+    let is_part = |it: char| it.is_ascii_digit() || it.is_whitespace() || ".,'’E+".contains(it);
+    let letters = text.chars().filter(|it| it.is_alphabetic()).count();
+    !number.is_empty() && number.chars().all(is_part) && letters <= 3
+}
+
+fn may_be_cents(digits: &str, rest: &str, is_id: bool) -> bool {
     let is_date = matches!(rest.as_bytes(), [b'-' | b'/' | b'.' | b':', b'0'..=b'9', ..]);
     match digits.len() {
+        0 => rest.starts_with(DASHES) && ends_a_number(rest.trim_start_matches(DASHES)),
         1 | 2 => !is_date && !is_id,
         // Databases and `printf` pad the cents with zeros. Any longer text is no reference, or an id.
         4..=16 => digits[2..].bytes().all(|it| it == b'0') && ends_a_number(rest),
@@ -68,9 +143,22 @@ fn may_be_decimals(digits: &str, rest: &str, is_id: bool) -> bool {
     }
 }
 
-/// Whether digits that `rest` follows are a number, and not the start of a word.
-pub(super) fn ends_a_number(rest: &str) -> bool {
-    !rest.starts_with(|it: char| it.is_ascii_graphic() && it != '$')
+/// Whether `text` is digits, perhaps with a sign or a currency after them.
+fn is_number(text: &str) -> bool {
+    let (digits, rest) = split_digits(text);
+    (1..=MAX_DIGITS).contains(&digits.len()) && ends_a_number(rest)
+}
+
+/// Whether digits that `rest` follows are a number, and not the start of a word or a date.
+fn ends_a_number(rest: &str) -> bool {
+    let word = rest.split(|it: char| !it.is_ascii_graphic()).next().unwrap_or_default();
+    let is_currency = word.len() == 3 && word.bytes().all(|it| it.is_ascii_uppercase());
+    (is_currency && !word.bytes().all(|it| it.is_ascii_hexdigit()))
+        || !word.contains(|it: char| it.is_ascii_alphanumeric())
+}
+
+fn split_digits(text: &str) -> (&str, &str) {
+    text.split_at(text.bytes().take_while(u8::is_ascii_digit).count())
 }
 
 fn is_exponent(text: &str) -> bool {

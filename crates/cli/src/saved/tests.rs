@@ -1,9 +1,26 @@
+use std::{collections::HashMap, fmt::Debug, hash::Hash};
+
+use jiff::civil::date;
+
 use super::*;
 
-fn likeness(one: &str, other: &str) -> Option<Likeness> {
-    let find = |one, other| Spellings::new([(one, ())]).alike(other).into_iter().min();
-    assert_eq!(find(one, other), find(other, one), "{one} and {other}");
-    find(one, other).map(|((), likeness)| likeness)
+fn meet<K: PartialEq>(read: fn(&str) -> Vec<(K, String)>, one: &str, other: &str) -> bool {
+    read(one).iter().any(|a| read(other).iter().any(|b| a.0 == b.0 && a.1 != b.1))
+}
+
+fn may_be_one(one: &str, other: &str) -> bool {
+    (meet(values, one, other) || meet(traces, one, other)) && !are_other_dates(one, other)
+}
+
+#[track_caller]
+fn assert_apart<K: Eq + Hash + Debug>(read: fn(&str) -> Vec<(K, String)>, series: &[String]) {
+    let mut seen = HashMap::new();
+    for text in series {
+        for (key, form) in read(text) {
+            let (first, first_form) = seen.entry(key).or_insert((text, form.clone()));
+            assert!(*first == text || *first_form == form, "{first} and {text}");
+        }
+    }
 }
 
 #[test]
@@ -11,6 +28,8 @@ fn a_reference_is_known_in_another_spelling() {
     for (first, saved) in [
         ("000417", &["417", "'000417", "=\"000417\"", "417.00", "+417", "4.17E+02"][..]),
         ("1234567", &["1,234,567", "1.234.567", "1\u{202f}234\u{202f}567"]),
+        ("1.000,50", &["1000,5", "1,000.5"]),
+        ("-1.000", &["-1000"]),
         ("2027.10", &["2027.1", "2027,1"]),
         ("2027-01-31", &["1/31/2027", "31/01/2027", "31.01.27", "31-Jan-27", "1/31/27 0:00"]),
         ("01/02/2027", &["1/2/2027", "2027-01-02", "2027-02-01", "1/2/27"]),
@@ -24,7 +43,7 @@ fn a_reference_is_known_in_another_spelling() {
         ("März-7", &["Ma\u{308}rz-7", "März–7", "Mä\u{200b}rz-7"]),
     ] {
         for saved in saved {
-            assert_eq!(likeness(first, saved), Some(Likeness::Same), "{first} and {saved}");
+            assert!(meet(values, first, saved), "{first} and {saved}");
         }
     }
 }
@@ -41,8 +60,63 @@ fn a_reference_is_known_by_what_is_left_of_it() {
         ("-bonus", &["#NAME?", "Err:509"]),
     ] {
         for saved in saved {
-            assert_eq!(likeness(first, saved), Some(Likeness::Remnant), "{first} and {saved}");
+            assert!(may_be_one(first, saved), "{first} and {saved}");
         }
+    }
+}
+
+#[test]
+fn a_respelling_that_no_rule_knows_may_still_be_the_same_reference() {
+    for (first, saved) in [
+        ("4711-01", &["Jan-11", "sty-11", "янв.11", "4711年1月"][..]),
+        ("1985-03-14", &["3/14/85", "85-03-14", "14-maalis-85"]),
+        ("May-1985", &["May-85"]),
+        ("14:30", &["02:30:00 PM", "0.604166667"]),
+        ("0e123456", &["0", "0.00E+00"]),
+        ("=1+1", &["2"]),
+        ("5.5%", &["5.50%", "0.055"]),
+        ("1.23456789012345", &["1.234567890"]),
+        ("true", &["WAHR", "1"]),
+        ("INV 417,418", &["INV 417"]),
+        ("März/e17", &["M√§rz/e17", "M盲rz/e17"]),
+        ("май/17", &["РјР°Р№/17", "???/17"]),
+        ("июнь", &["РёСЋРЅСЊ"]),
+        ("=A1", &["payer"]),
+        ("1:30.5", &["01:30.50"]),
+    ] {
+        for saved in saved {
+            assert!(may_be_one(first, saved), "{first} and {saved}");
+        }
+    }
+}
+
+#[test]
+fn next_months_references_are_new_ones() {
+    assert!(!may_be_one("2027-01", "Feb-27") && !may_be_one("2027-01-08", "1/15/2027"));
+    for series in [
+        "jan feb mar bonus",
+        "Dec-26 Jan-27 Feb-27 jan/e17 feb/e17",
+        "2026-12/e17 2027-01/e17 2027-02-e17 2027-01",
+        "janv.-27 mars-27 août-27 déc.-27",
+        "März/e17 April/e17 Mai/e17",
+        "апрель/17 май/17 июнь/17 июль/17",
+        "一月/17 二月/17",
+        "9/30/2027 10/31/2027",
+        "1 10 100 999 1000",
+    ] {
+        let series = Vec::from_iter(series.split(' ').map(String::from));
+        assert_apart(values, &series);
+        assert_apart(traces, &series);
+    }
+}
+
+#[test]
+fn only_a_name_that_can_be_a_date_or_a_decimal_may_be_respelled() {
+    for name in "10-12 12-Oct Jan-27 MAR1 1001.1 09:30:00 TRUE 0 1e-5".split(' ') {
+        assert!(may_be_respelled_name(name), "{name}");
+    }
+    for name in "alice cust-0042 c17 417 123-456-789 ann@example.com float:EUR".split(' ') {
+        assert!(!may_be_respelled_name(name), "{name}");
     }
 }
 
@@ -57,14 +131,12 @@ fn the_references_of_one_series_are_never_taken_for_each_other() {
         |it| format!("Büro-{it}"),
         |it| format!("20270131{it:07}"),
         |it| format!("{it:032x}"),
+        |it| format!("{:08x}", it.wrapping_mul(0x9e37_79b9) as u32),
         |it| format!("{}-{}", 1 + it / 40, 1 + it % 40),
     ];
     let numbers = numbers.map(|form| Vec::from_iter((1..3000).map(form)));
     for series in dates.iter().chain(&numbers) {
-        let spellings = Spellings::new(series.iter().map(|it| (&it[..], it)));
-        for text in series {
-            let other = spellings.alike(text).into_iter().find(|(other, _)| *other != text);
-            assert_eq!(other, None, "{text}");
-        }
+        assert_apart(values, series);
+        assert_apart(traces, series);
     }
 }

@@ -32,7 +32,7 @@ fn an_import_pays_each_line_once_though_its_file_is_edited_and_its_ledger_restor
     let dev = Dev::with_teller(&[]);
     let bob = new_key(&dev, "bob.key");
     let lines = format!(
-        "alice,EUR,1200,,\n0042,EUR,-300,500,\ndeep,EUR,-70,20,\nbob,usd,9,,{bob}\nnil,EUR,0,,\n"
+        "alice,EUR,1200,,\n0042,EUR,\"-300\",500,\ndeep,EUR,\"-70\",20,\nbob,usd,9,,{bob}\nnil,EUR,0,,\n"
     );
     write(&dev, "all.csv", format!("name,currency,balance,limit,owner\n{lines}"));
     let sums = json!({ "code": "EUR", "lines": 4, "new": 4, "balances": "1200", "debts": "370", "limits": "520" });
@@ -55,7 +55,7 @@ fn an_import_pays_each_line_once_though_its_file_is_edited_and_its_ledger_restor
     write(&dev, "resaved.csv", "name,currency,balance\n42,EUR,1\n");
     refuse(&mut dev.command_line("import resaved.csv"), "`0042` is open already");
     write(&dev, "cards.csv", "name,balance\n4000123412341234,0\n4000123412349990,0\n");
-    dev.ask("import cards.csv --currency EUR");
+    dev.ask("import cards.csv --currency EUR --round-names");
     write(&dev, "cards.csv", "name,balance\n4000123412341230,0\n4000123412349990,0\n");
     refuse(&mut dev.command_line("import cards.csv --currency EUR"), "line 2: a spreadsheet may");
     dev.ask("import cards.csv --currency EUR --distinct-zeros --dry-run");
@@ -101,7 +101,7 @@ fn an_import_pays_each_line_once_though_its_file_is_edited_and_its_ledger_restor
 }
 
 #[test]
-fn rounded_names_are_refused_among_whole_ones_and_numbers_in_sequence_are_not() {
+fn a_name_that_may_be_rounded_is_refused_until_it_is_confirmed_and_is_then_still_compared() {
     let dev = Dev::with_teller(&["--shards", "1"]);
     let import = |names: &[u64]| {
         let lines = String::from_iter(names.iter().map(|name| format!("{name},EUR,5\n")));
@@ -109,13 +109,13 @@ fn rounded_names_are_refused_among_whole_ones_and_numbers_in_sequence_are_not() 
         dev.command_line("import cards.csv")
     };
     let [ann, bob, cat] = [4000123412341234, 4000567856785677, 4000999988887770];
-    succeed(&mut import(&[ann, bob, cat]));
+    refuse(&mut import(&[ann, bob, cat]), "line 4: a spreadsheet may have rounded");
+    succeed(import(&[ann, bob, cat]).arg("--round-names"));
     // Cut off, rounded up, and whole after it was imported rounded.
-    for (names, open) in
-        [([ann - 4, bob, cat], ann), ([bob + 3, ann, cat], bob), ([cat + 2, ann, bob], cat)]
-    {
-        refuse(&mut import(&names), &format!("line 2: `{open}` is open already"));
+    for (names, open) in [([ann - 4, bob, cat], ann), ([bob + 3, ann, cat], bob)] {
+        refuse(import(&names).arg("--round-names"), &format!("line 2: `{open}` is open already"));
     }
+    refuse(&mut import(&[cat + 2, ann, bob]), &format!("line 2: `{cat}` is open already"));
     let cause = "line 2: a spreadsheet may have rounded";
     refuse(&mut import(&[6000123412341230000, 6000123412341239876]), cause);
     let half_rounded = (0..40).map(|it| 5000000000000000 + it * 7770 + it % 2);
@@ -124,17 +124,40 @@ fn rounded_names_are_refused_among_whole_ones_and_numbers_in_sequence_are_not() 
 
     let in_sequence = Vec::from_iter(7000000000000001..=7000000000000040);
     for count in [19, 40] {
-        succeed(&mut import(&in_sequence[..count]));
+        succeed(import(&in_sequence[..count]).arg("--round-names"));
     }
     assert_eq!(issued_euros(&dev), "215");
     let sub_accounts = (0..40).map(|it| 8000000000000000 + it / 2 * 100 + it % 2);
     for names in
         [Vec::from_iter(sub_accounts), Vec::from_iter((0..20).map(|it| 10u64.pow(17) + it))]
     {
-        succeed(import(&names).arg("--dry-run"));
+        succeed(import(&names).args(["--dry-run", "--round-names"]));
     }
     write(&dev, "blank.csv", "name,currency,balance\n,EUR,5\n");
     refuse(&mut dev.command_line("import blank.csv"), "is no name");
+}
+
+#[test]
+fn a_respelled_name_is_not_funded_again_among_any_number_of_new_ones() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    let import = |names: &str, balance| {
+        let lines = names.split(' ').map(|name| format!("{name},EUR,{balance}\n"));
+        write(&dev, "names.csv", format!("name,currency,balance\n{}", String::from_iter(lines)));
+        dev.command_line("import names.csv")
+    };
+    let first = "10-12 1001.10 true 000417 12.345.678";
+    succeed(&mut import(first, 5));
+    for saved in ["12-Oct", "1001.1", "WAHR"] {
+        refuse(&mut import(saved, 5), "line 2: a spreadsheet may have changed this name");
+    }
+    refuse(&mut import("12345678", 6), "`12.345.678` is open already");
+    let many = String::from_iter((200_001..230_001).map(|it| format!("{it} ")));
+    refuse(&mut import(&format!("{many}417"), 5), "`000417` is open already");
+    assert_eq!(issued_euros(&dev), "25");
+    // A longer file leaves nobody out, and nobody who is left out began with 7.
+    succeed(&mut import(&format!("{first} 11-12"), 5));
+    succeed(&mut import("3-14", 7));
+    assert_eq!(issued_euros(&dev), "37");
 }
 
 #[test]
@@ -178,6 +201,10 @@ fn a_bad_file_is_refused_whole_and_each_bad_line_is_named() {
         assert!(line.is_some_and(|it| it.contains(cause)), "line {number}: {said}");
     }
     assert!(said.contains("line 13:") && !said.contains(secret.trim()), "{said}");
+    write(&dev, "split.csv", "name,currency,balance,limit\ngood,EUR,-300,1000\nh,EUR,12,050\n");
+    refuse(&mut dev.command_line("import split.csv"), "line 3: `12` and `050` could be one");
+    write(&dev, "sorted.csv", "good,EUR,-300\nname,currency,balance\nzoe,EUR,5\n");
+    refuse(&mut dev.command_line("import sorted.csv"), "line 1: it is above the header");
     write(&dev, "rich.csv", format!("name,currency,balance\ngood,USD,{}\n", i64::MAX));
     refuse(&mut dev.command_line("import rich.csv"), "their issuer, account 0, can pay");
     write(&dev, "loose.csv", "name,currency,balance,credit limit\ngood,USD,1,5\n");

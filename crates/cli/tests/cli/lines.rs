@@ -129,7 +129,7 @@ fn a_comma_that_could_be_a_thousands_mark_is_refused_until_the_amount_is_made_pl
     let other = "name,reference,payer,payee,amount,note";
     assert_refused(file(other, "\"Doe, Jo\",june,1,2,1,000"), "line 2:");
 
-    let meant = "1,2,0001,101\n1,2,1,1001\n1,2,1,123abc45\n";
+    let meant = "1,2,0001,101\n1,2,\"1\",1001\n1,2,1,123abc45\n";
     assert_eq!(stream(&dev, &format!("{meant}1\t2\t1\t102\n"), "100").code, 0);
     assert_eq!(file(header, "1,2,0001,103\n1,2,\"1\",104\n1,2,1,\"105\"").code, 0);
     // An earlier version would have paid these lines, so they are neither refused nor paid again.

@@ -268,6 +268,24 @@ fn a_file_that_a_spreadsheet_has_saved_again_pays_nobody_again() {
 
 /// Strict CSV keeps a quote after a space, and a no-break space, as part of the reference.
 #[test]
+fn a_respelled_reference_is_held_back_in_any_form_and_after_an_edit_of_one_term() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let file =
+        |lines: &str| pay(&dev, "payouts.csv", &format!("{}\n{lines}\n", HEADER.replace(',', ";")));
+    succeed(&mut file("1;11;1;4711-01\n1;12;2;1.000,50\n1;13;3;März/e17\n1;14;4;000417"));
+    for (saved, nonce) in [
+        ("1;11;1;sty-11", 0),
+        ("1;12;2;1000,5", 1),
+        ("1;13;3;M√§rz/e17", 2),
+        ("1;15;4;417", 3),
+        ("1;14;5;417", 3),
+    ] {
+        refuse(&mut file(saved), &format!("line 2: 1/{nonce} has paid"));
+    }
+    assert_paid_once(&dev, 4);
+}
+
+#[test]
 fn a_line_that_is_paid_is_found_though_it_would_not_be_sent_today() {
     let dev = Dev::start(&["--shards", "1"]);
     for (payee, reference) in [("2", "\"5\"x\""), ("2", "june\u{a0}"), ("2", "50"), ("1", "own")] {

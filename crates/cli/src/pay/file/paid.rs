@@ -7,37 +7,46 @@ use kedge_ledger::{Reference, Transfer};
 use kedge_service::Recorded;
 use uuid::Uuid;
 
-use super::resaved::{Likeness, Spellings};
-use crate::pay::read::{Payout, Request};
+use super::alike::{Alike, Clue, Terms, clues};
+use crate::{
+    pay::read::{Payout, Request},
+    saved::are_other_dates,
+};
 
 pub(super) struct Paid<'a> {
     /// The file's references, each with the transfers that have paid it.
     exact: HashMap<[u8; 16], Vec<(Transfer, Recorded)>>,
-    /// For each line, the transfers that may have paid it under another spelling. A transfer whose
-    /// very reference is in the file belongs to that line, and is not here.
-    alike: HashMap<u64, Vec<(Transfer, Recorded)>>,
-    spellings: Spellings<&'a Payout>,
+    /// The transfers that may have paid a line under another spelling. A transfer whose very
+    /// reference is in the file belongs to that line, and is not here.
+    alike: Alike<Transfer>,
+    /// For each line, another that may be the same payment, as in two copies of a file that were joined.
+    twins: HashMap<u64, &'a Payout>,
 }
 
 impl<'a> Paid<'a> {
     /// The `payouts` must have one payer.
     pub(super) fn new(payouts: &[&'a Payout]) -> Self {
         let references = payouts.iter().flat_map(|it| [it.request.reference, it.strict_reference]);
-        Self {
-            exact: references.map(|it| (it.0, Vec::new())).collect(),
-            alike: HashMap::new(),
-            spellings: Spellings::new(payouts.iter().map(|&it| (&it.name[..], it))),
-        }
+        let exact = references.map(|it| (it.0, Vec::new())).collect();
+        let mut alike = Alike::new();
+        payouts.iter().flat_map(|it| clues_of(it)).for_each(|clue| alike.watch(clue));
+        Self { exact, alike, twins: twins(payouts) }
     }
 
     /// Notes a transfer that has taken the payer's money.
     pub(super) fn add(&mut self, transfer: Transfer, recorded: Recorded) {
-        self.update(&transfer, |paid| paid.push((transfer, recorded)));
+        match self.exact.get_mut(&transfer.reference.0) {
+            Some(paid) => paid.push((transfer, recorded)),
+            None => self.update_alike(&transfer, |paid| paid.push(transfer)),
+        }
     }
 
     /// Notes that a transfer has come back, which leaves its reference unpaid.
     pub(super) fn remove(&mut self, transfer: Transfer) {
-        self.update(&transfer, |paid| paid.retain(|(it, _)| *it != transfer));
+        match self.exact.get_mut(&transfer.reference.0) {
+            Some(paid) => paid.retain(|(it, _)| *it != transfer),
+            None => self.update_alike(&transfer, |paid| paid.retain(|it| *it != transfer)),
+        }
     }
 
     /// The transfer that has paid `payout`, and its record. Fails if its reference has been paid
@@ -52,8 +61,10 @@ impl<'a> Paid<'a> {
                 return Ok(Some((paid, recorded)));
             }
         }
-        let doubt = if let Some((paid, _)) = self.alike.get(&payout.line).and_then(|it| it.first())
-        {
+        let mut alike = clues_of(payout).into_iter().flat_map(|clue| self.alike.others(clue));
+        let alike =
+            alike.find(|it| !are_other_dates(as_text(&it.reference).unwrap_or(""), &payout.name));
+        let doubt = if let Some(paid) = alike {
             let (id, amount, payee) = (paid.id(), paid.amount, paid.payee);
             if is_respaced(payout, paid) {
                 format!(
@@ -64,7 +75,7 @@ impl<'a> Paid<'a> {
                 let text = text.unwrap_or_else(|| paid.reference.to_string());
                 format!("{id} has paid {amount} to {payee} as `{text}`, {RESAVED}")
             }
-        } else if let Some(Payout { line, name, .. }) = self.twin_of(payout) {
+        } else if let Some(Payout { line, name, .. }) = self.twins.get(&payout.line) {
             format!("line {line} pays the same as `{name}`, {RESAVED}")
         } else {
             return Ok(None);
@@ -77,39 +88,54 @@ impl<'a> Paid<'a> {
         )
     }
 
-    /// Another line that may be the same payment, as in two copies of a file that were joined.
-    fn twin_of(&self, payout: &Payout) -> Option<&'a Payout> {
-        let terms = |it: &Payout| (it.request.payee, it.request.amount);
-        let mut others = self.spellings.alike(&payout.name).into_iter().map(|(other, _)| other);
-        others.find(|other| other.line != payout.line && terms(other) == terms(payout))
-    }
-
-    fn update(&mut self, transfer: &Transfer, change: impl Fn(&mut Vec<(Transfer, Recorded)>)) {
-        if let Some(paid) = self.exact.get_mut(&transfer.reference.0) {
-            return change(paid);
-        }
+    fn update_alike(&mut self, transfer: &Transfer, change: impl Fn(&mut Vec<Transfer>)) {
         // The ledger does not say whether the reference was written as text.
         let in_hexadecimal = transfer.reference.to_string();
         let texts = as_text(&transfer.reference).into_iter().chain([&in_hexadecimal[..]]);
-        for (payout, likeness) in texts.flat_map(|text| self.spellings.alike(text)) {
-            if may_have_paid(transfer, payout, likeness) {
-                change(self.alike.entry(payout.line).or_default());
-            }
+        let clues = texts.flat_map(|it| clues(it, (transfer.payee, transfer.amount)));
+        for clue in clues.chain(as_text(&transfer.reference).map(spacing)) {
+            self.alike.items(clue).map(&change);
         }
     }
 }
 
+fn clues_of(payout: &Payout) -> Vec<Clue> {
+    let mut clues = clues(&payout.name, terms(payout));
+    clues.extend(payout.is_padded.then(|| spacing(&payout.name)));
+    clues
+}
+
+/// Spaces that may have been meant make the very reference that was paid, whatever the terms.
+fn spacing(reference: &str) -> Clue {
+    Clue::new(("spacing", reference.trim()), reference)
+}
+
 const RESAVED: &str = "and a spreadsheet or an editor can turn one reference into the other";
 
-/// The less alike the references are, the more of the other terms must agree.
-fn may_have_paid(transfer: &Transfer, payout: &Payout, likeness: Likeness) -> bool {
-    let has_payee = transfer.payee == payout.request.payee;
-    let has_amount = transfer.amount == payout.request.amount;
-    match likeness {
-        _ if is_respaced(payout, transfer) => payout.is_padded || has_payee || has_amount,
-        Likeness::Same => has_payee,
-        Likeness::Remnant => has_payee && has_amount,
+fn twins<'a>(payouts: &[&'a Payout]) -> HashMap<u64, &'a Payout> {
+    let (mut sorted, mut twins) = (payouts.to_vec(), HashMap::new());
+    sorted.sort_by_key(|it| terms(it));
+    for group in sorted.chunk_by(|a, b| terms(a) == terms(b)).filter(|it| it.len() > 1) {
+        let mut earlier = Alike::<&Payout>::new();
+        for &payout in group {
+            for clue in clues(&payout.name, terms(payout)) {
+                let is_twin = |it: &&&Payout| {
+                    it.line != payout.line && !are_other_dates(&it.name, &payout.name)
+                };
+                let other = earlier.others(clue).find(is_twin);
+                if let Some(&other) = other {
+                    twins.extend([(payout.line, other), (other.line, payout)]);
+                }
+                earlier.watch(clue);
+                earlier.items(clue).expect("it is watched").push(payout);
+            }
+        }
     }
+    twins
+}
+
+fn terms(payout: &Payout) -> Terms {
+    (payout.request.payee, payout.request.amount)
 }
 
 fn is_respaced(payout: &Payout, transfer: &Transfer) -> bool {

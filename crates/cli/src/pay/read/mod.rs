@@ -1,22 +1,18 @@
 //! Turns the rows of stdin or a file into payments. Nothing here asks the ledger anything.
 
-mod amount;
-mod shapes;
 mod sheet;
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_ledger::{AccountId, Amount, Currency, Nonce, Reference, Transfer};
 use kedge_text::{Cell, Row};
 
-pub(crate) use self::amount::parse_amount;
-pub(super) use self::{
-    shapes::Shapes,
-    sheet::{Payout, Sheet},
-};
+pub(super) use self::sheet::{Payout, Sheet};
+pub(crate) use crate::saved::parse_amount;
 use crate::{
     flaws::CUT_SHORT,
     naming::{AccountRef, Names},
     record::parse_reference,
+    saved::Amounts,
 };
 
 /// What the ledger has said of the words in a command's payments.
@@ -37,8 +33,8 @@ pub(super) struct Request {
 }
 
 impl Request {
-    /// Reads a row of stdin. `shapes` has the rows before it.
-    pub(super) fn from_line(row: &Row, glossary: &Glossary, shapes: &mut Shapes) -> Result<Self> {
+    /// Reads a row of stdin.
+    pub(super) fn from_line(row: &Row, glossary: &Glossary) -> Result<Self> {
         ensure!(row.has_line_break, CUT_SHORT);
         let words = row.cells().take(row.width()).map(Cell::text);
         let request = match words.collect::<Result<Vec<_>, _>>()?[..] {
@@ -51,9 +47,8 @@ impl Request {
                  between them: spaces, tabs, commas or semicolons"
             ),
         };
-        amount::ensure_whole(row, 2)?;
-        let neighbours = shapes.note(row, [0, 1, 2]);
-        shapes.objection(&neighbours).map_or(Ok(request), |objection| bail!(objection))
+        Amounts { columns: &[2], accounts: &[0, 1], has_total: false }.ensure_whole(row)?;
+        Ok(request)
     }
 
     pub(super) fn with_nonce(&self, nonce: Nonce) -> Transfer {

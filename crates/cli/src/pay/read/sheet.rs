@@ -6,12 +6,13 @@ use anyhow::{Result, bail, ensure};
 use kedge_ledger::Reference;
 use kedge_text::{BadRow, Cell, Row, Table};
 
-use super::{Glossary, Request, Shapes, amount, names_in};
+use super::{Glossary, Request, names_in};
 use crate::{
     currency::names_currency,
-    flaws::{CUT_SHORT, Flaws},
+    flaws::Flaws,
     naming::AccountRef,
     record::parse_reference,
+    saved::{Amounts, Rows},
 };
 
 const COLUMNS: [&str; 4] = ["payer", "payee", "amount", "reference"];
@@ -52,51 +53,28 @@ impl Sheet {
     }
 
     /// `currency` is the code that the user gave. A currency column must agree with it.
-    /// With `has_total` the amounts are checked by their sum, so a line may be unlike the others.
+    /// With `has_total` the amounts are checked by their sum, so other numbers may stand beside them.
     pub(in crate::pay) fn read(
         input: impl Read,
         currency: Option<&str>,
         glossary: &Glossary,
         has_total: bool,
     ) -> Result<Self, BadRow> {
-        let mut table = Table::new(input, COLUMNS)?;
-        let header = table.header();
+        let (mut payouts, mut flaws) = (Vec::new(), Flaws::default());
+        let mut rows = Rows::new(input, COLUMNS, 2, &mut flaws)?;
+        let header = rows.table.header();
         let currencies = header.cells().enumerate().filter(|(_, name)| names_currency(*name));
         let currencies = Vec::from_iter(currencies.map(|(column, _)| column));
-        let (mut payouts, mut flaws) = (Vec::new(), Flaws::default());
-        if !header.has_line_break {
-            flaws.add(header.line, CUT_SHORT);
-        }
-
-        let (mut row, mut seen) = (Row::default(), HashMap::new());
-        let (mut shapes, mut neighbours) = (Shapes::default(), Vec::new());
-        let [payer, payee, amount, _] = table.columns();
-        loop {
-            match table.read(&mut row) {
-                Ok(true) => {}
-                Ok(false) => break,
-                Err(BadRow { line, flaw }) => {
-                    flaws.add(line, flaw);
-                    continue;
-                }
-            }
-            let payout =
-                Payout::read(&table, &row, &currencies, currency, glossary).and_then(|payout| {
-                    let Request { payer, reference, .. } = payout.request;
-                    let first = *seen.entry((payer, reference.0)).or_insert(row.line);
-                    ensure!(first == row.line, "line {first} has the same payer and reference");
-                    Ok(payout)
-                });
-            match payout {
-                Ok(payout) => {
-                    neighbours.push(shapes.note(&row, [payer, payee, amount]));
-                    payouts.push(payout);
-                }
-                Err(error) => flaws.add(row.line, error),
-            }
-        }
-        for (payout, own) in payouts.iter_mut().zip(neighbours).filter(|_| !has_total) {
-            payout.objection = payout.objection.take().or_else(|| shapes.objection(&own));
+        let mut seen = HashMap::new();
+        let mut read = |table: &Table<_, _>, row: &Row| {
+            let payout = Payout::read(table, row, (&currencies, currency), glossary, has_total)?;
+            let Request { payer, reference, .. } = payout.request;
+            let first = *seen.entry((payer, reference.0)).or_insert(row.line);
+            ensure!(first == row.line, "line {first} has the same payer and reference");
+            Ok(payout)
+        };
+        while let Some(payout) = rows.next(&mut flaws, &mut read) {
+            payouts.push(payout);
         }
         Ok(Self { payouts, flaws })
     }
@@ -112,31 +90,37 @@ impl Payout {
     fn read(
         table: &Table<impl Read, 4>,
         row: &Row,
-        currency_columns: &[usize],
-        currency: Option<&str>,
+        (currency_columns, currency): (&[usize], Option<&str>),
         glossary: &Glossary,
+        has_total: bool,
     ) -> Result<Self> {
-        ensure!(row.has_line_break, CUT_SHORT);
         let fields @ [.., name] = table.fields(row)?;
         let request = Request::parse(fields, glossary)?;
         ensure!(request.reference != Reference::default(), "it needs a reference, to be known by");
 
-        let columns @ [_, _, amount_column, _] = table.columns();
+        let [payer, payee, amount, reference] = table.columns();
+        let cell = |column| row.cell(column).expect("a row is as wide as its header");
+        let strict_reference =
+            parse_reference(&cell(reference).strict_text()).unwrap_or(request.reference);
         let check = || {
-            amount::ensure_whole(row, amount_column)?;
+            ensure!(
+                strict_reference == request.reference,
+                "programs differ on where its reference begins or ends. Take out any space before its \
+                 quotes, and any unseen character round it"
+            );
+            Amounts { columns: &[amount], accounts: &[payer, payee], has_total }
+                .ensure_whole(row)?;
             ensure!(request.payer != request.payee, "account {} would pay itself", request.payer);
             let mut cells = currency_columns.iter().filter_map(|&column| row.cell(column));
             cells.try_for_each(|cell| ensure_currency(cell, currency))
         };
-        let [_, payee, amount, reference] =
-            columns.map(|column| row.cell(column).expect("a row is as wide as its header"));
-        let strict = reference.strict_text();
         Ok(Self {
             line: row.line,
             request,
             name: name.into(),
-            strict_reference: parse_reference(&strict).unwrap_or(request.reference),
-            is_padded: reference.is_padded && !payee.is_padded && !amount.is_padded,
+            strict_reference,
+            is_padded: [payee, amount, reference].map(|it| cell(it).is_padded)
+                == [false, false, true],
             objection: check().err().map(|it| it.to_string()),
         })
     }

@@ -7,8 +7,7 @@ const HEADER: &str = "payer,payee,amount,reference";
 fn line(text: &str) -> Result<Request, String> {
     let mut row = Row::default();
     List::new(format!("{text}\n").as_bytes()).read(&mut row).map_err(|it| it.to_string())?;
-    Request::from_line(&row, &Glossary::default(), &mut Shapes::default())
-        .map_err(|it| it.to_string())
+    Request::from_line(&row, &Glossary::default()).map_err(|it| it.to_string())
 }
 
 /// What a file would send to a ledger that has paid none of it.
@@ -34,15 +33,14 @@ fn stdin_and_a_file_read_a_line_alike() {
         ("1,2,1000,\"rent\"", "1000", "rent"),
         ("\"1\",\"2\",\"1250\",\"50\"", "1250", "50"),
         ("1,2,\"1250\",50", "1250", "50"),
-        ("1, 2, 5, \"a, b\"", "5", "a, b"),
+        ("1, 2, 5,\"a, b\"", "5", "a, b"),
         ("1, 2, 5, 7", "5", "7"),
-        ("1,2,5,rent\u{a0},", "5", "rent"),
+        ("1,2,5\u{a0},rent ,", "5", "rent"),
         ("1,2,0001,101", "1", "101"),
-        ("1,2,5,1001", "5", "1001"),
-        ("1,2,5,100100", "5", "100100"),
+        ("1,2,\"5\",1001", "5", "1001"),
         ("1,2,5,2000-01", "5", "2000-01"),
         ("1,2,5,31000000000000000000000000000000", "5", "1"),
-        ("1,2,5,000417", "5", "000417"),
+        ("1,2,5,\"000417\"", "5", "000417"),
         ("1,2,5,31.01.2027", "5", "31.01.2027"),
         ("1,2,5,2027-01/e17", "5", "2027-01/e17"),
         ("1,2,5,12abcdef-4455-4677-8899-AABBCCDDEEFF", "5", "12abcdef445546778899aabbccddeeff"),
@@ -56,7 +54,8 @@ fn stdin_and_a_file_read_a_line_alike() {
 #[test]
 fn part_of_an_amount_is_never_read_as_the_amount() {
     let thousands = ["1,000", "1000,000", "+100,000", "1,000.50", "1,000€", "1, 000"];
-    let decimals = ["1,50", "12,5", "1250,00", "1250,50 ", "9,99 EUR", "12,5000", "1,23457E+11"];
+    let decimals =
+        ["1,50", "12,5", "1250,00", "1250,50 ", "9,99 EUR", "12,5000", "1,23457E+11", "1250,-"];
     let padded = ["12,50000", "12,500000", "12,000000", "12,99000000", "12,5000 EUR", "12,5000€"];
     let decimals = [&decimals[..], &padded].concat();
     for (amounts, cause) in [(&thousands[..], "thousands mark"), (&decimals, "decimal comma")] {
@@ -81,53 +80,68 @@ fn part_of_an_amount_is_never_read_as_the_amount() {
 }
 
 #[test]
-fn a_split_number_that_fills_a_missing_column_is_refused_if_other_lines_show_it() {
+fn a_split_number_that_fills_a_missing_column_is_refused_whatever_other_lines_show() {
     for (header, right, split) in [
         (HEADER, "1,2,5,jan", "1,2,1250,4999"),
         (HEADER, "1,2,5,jan", "1,2,1250,499999999 €"),
-        (HEADER, "1,2,5,20270117\n1,2,5,20270118", "1,2,1250,4999"),
-        ("payer,payee,amount,reference,note", "1,2,5,7001,rent", "1,2,1250,4999,7002"),
+        (HEADER, "1,2,5,jan", "1,2,1250,4999EUR"),
+        (HEADER, "", "1,2,1250,4999"),
+        (HEADER, "1,2,\"5\",4997\n1,2,\"5\",4998", "1,2,1250,4999"),
+        ("payer,payee,reference,amount,note", "1,2,a,5,\n1,2,b,5,", "1,2,c,1250,4999"),
+        ("payer,payee,amount,reference,note", "1,2,\"5\",7001,rent", "1,2,1250,4999,7002"),
         ("payer,payee,reference,amount", "1,2,jan,5", "1,2,1,250"),
-        ("payer,payee,gross,amount,reference,note", "1,2,9,5,jan,", "1,2,1500,50,1234,feb"),
+        ("payer,payee,gross,amount,reference,note", "1,2,9,\"5\",jan,", "1,2,1500,50,1234,feb"),
     ] {
         assert!(file(format!("{header}\n{right}\n"), None).is_ok(), "{right}");
         for text in
             [format!("{header}\n{right}\n{split}\n"), format!("{header}\n{split}\n{right}\n")]
         {
-            assert_refused(file(&text, None), "a comma may have split a number");
+            assert_refused(file(&text, None), "could be one");
             assert!(file(text.replace(',', ";"), None).is_ok(), "{text}");
             let summed = Sheet::read(text.as_bytes(), None, &Glossary::default(), true).unwrap();
             assert!(summed.payouts.iter().all(|it| it.objection.is_none()));
         }
     }
-    for right in [
-        "1,2,5,7f3a9c01\n1,2,5,83920417",
-        "1,2,5,jan\n1,2,\"1250\",4999",
-        "1,2,5,9998\n1,2,5,9999\n1,2,5,10001",
-    ] {
-        assert!(file(format!("{HEADER}\n{right}\n"), None).is_ok(), "{right}");
-    }
-    for right in [
-        "payer,payee,reference,tax,amount\n1,2,1,0,500\n1,2,100,2500,500\n1,2,101,2500,500\n",
-        "payer,payee,bonus,amount,reference\n1,2,,5,a\n1,2,,5,b\n1,2,70,5,c\n",
-        "payer,payee,reference,amount,ytd\n1,2,a,5,1234\n1,2,b,5,12345\n1,2,c,5,123456\n\
-         1,2,d,5,123456\n1,2,e,5,123456\n",
-    ] {
-        assert!(file(right, None).is_ok(), "{right}");
-    }
     assert_refused(line("1,2,001,5001"), "`2` and `001` could be one number");
+    assert_refused(line("1,2,1250,4999"), "decimal comma");
+}
 
-    let stream = |text: &str| {
-        let (mut list, mut row) = (List::new(text.as_bytes()), Row::default());
-        let mut shapes = Shapes::default();
-        while list.read(&mut row).unwrap() {
-            Request::from_line(&row, &Glossary::default(), &mut shapes)
-                .map_err(|it| it.to_string())?;
-        }
-        Ok(())
-    };
-    assert_refused(stream("1,2,500\n1,2,1250,4999\n"), "a comma may have split a number");
-    assert_eq!(stream("1,2,500,4998\n1,2,1250,4999\n"), Ok(()));
+#[test]
+fn a_row_that_a_stray_separator_has_shifted_is_refused() {
+    let row = "1;2;Shop; Ltd;700417;125000;jan/a\n";
+    let under = |last| file(format!("payer;payee;name;staff;amount;reference;{last}\n{row}"), None);
+    assert_refused(under(""), "7 columns, and not 6");
+    assert_refused(under("note"), "`Ltd` could be the rest of the cell before it");
+}
+
+#[test]
+fn a_cell_that_programs_read_in_two_ways_is_refused() {
+    assert_refused(line("1,2,\"12\"50,a"), "after its closing quote");
+    assert_refused(file(format!("{HEADER}\n1,2,\"12\"50,a\n"), None), "after its closing quote");
+    for reference in [" \"jan\"", "jan\u{a0}", "\u{feff}jan"] {
+        let text = format!("reference,payer,payee,amount\n{reference},1,2,5\n");
+        assert_refused(file(text, None), "where its reference begins or ends");
+    }
+}
+
+#[test]
+fn a_row_above_the_header_is_refused_and_a_title_is_not() {
+    let under = |first| file(format!("{first}\n{HEADER}\n1,2,5,a\n"), None);
+    for row in ["@payroll,@ann,125000,jan/ann", "@payroll,@ann,\"1,250.00 €\",", ",,-5"] {
+        assert_refused(under(row), "line 1: it is above the header");
+    }
+    for title in ["Payroll,2027", "Acme,Payroll,January 2027,", "Made,on,2027-01-31,"] {
+        assert_eq!(under(title), Ok(vec![request("5", "a")]));
+    }
+}
+
+#[test]
+fn a_line_that_begins_with_a_name_takes_any_separator() {
+    for separator in [" ", ",", ";", "\t"] {
+        let (text, mut row) = ("@payroll 2 1250 e17\n".replace(' ', separator), Row::default());
+        List::new(text.as_bytes()).read(&mut row).unwrap();
+        assert_eq!(row.width(), 4, "{text}");
+    }
 }
 
 #[test]

@@ -1,0 +1,203 @@
+//! New names that may be those of customers who have their balances already.
+//!
+//! The ledger keeps only a name's hash. A whole number has few other spellings, so each is looked up.
+//! Any other name that a spreadsheet can change is held back while an earlier import has given the same
+//! balance to an account that the file leaves out, as a payout is beside a payment with its terms.
+
+use std::collections::{BTreeSet, HashMap};
+
+use anyhow::Result;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kedge_client::{Client, Error};
+use kedge_ledger::{AccountId, AccountName, Amount, BUCKETS, BucketId, Currency, Record};
+use kedge_load::SpooledRun;
+use kedge_service::{Cursor, MAX_PAGE, Naming, Refusal};
+
+use super::{
+    file::Customer,
+    survey::{CHUNKS_AT_ONCE, Owners, Pending, STATEMENTS_AT_ONCE, opening_balance},
+    work::find_tills,
+};
+use crate::{
+    currency::Currencies,
+    flaws::Flaws,
+    output::grouped,
+    saved::{KEPT_DIGITS, rounded},
+};
+
+/// The most digits that a number is padded to with leading zeros.
+const MAX_WIDTH: usize = 20;
+/// The most zeros after a decimal point.
+const MAX_DECIMALS: usize = 4;
+/// With a larger unit, too many numbers round to one name to look them all up.
+const MAX_SEARCHED_UNIT: u128 = 1000;
+const ADVICE: &str =
+    "Export the names again as text. If this is another customer, add --distinct-names";
+
+/// The check of one file's new names.
+pub(super) struct Lookalikes<'a> {
+    pub(super) client: &'a Client,
+    pub(super) currencies: &'a Currencies,
+    pub(super) owners: Owners,
+    /// The accounts that the file names, in order.
+    pub(super) listed: &'a [AccountId],
+    /// Whether the user has said that long numbers which end in zeros are right.
+    pub(super) takes_round: bool,
+}
+
+/// What earlier imports gave to accounts that the file leaves out.
+#[derive(Default)]
+struct Unlisted {
+    accounts: HashMap<(Currency, Amount), AccountId>,
+    /// Whether pruning or a restore hides some of it.
+    is_partial: bool,
+}
+
+impl Lookalikes<'_> {
+    pub(super) async fn check(&self, pending: &[SpooledRun], flaws: &mut Flaws) -> Result<()> {
+        let mut doubtful = BTreeSet::new();
+        let look_up = async |run| {
+            let new = new_customers(run)?;
+            anyhow::Ok((self.open_spellings(&new).await?, new))
+        };
+        let mut chunks = stream::iter(pending).map(look_up).buffered(CHUNKS_AT_ONCE);
+        while let Some((found, new)) = chunks.try_next().await? {
+            flaws.extend(found);
+            doubtful.extend(new.iter().filter(|it| self.is_doubtful(it)).map(|it| it.currency));
+            for customer in new.iter().filter(|it| round_unit(it).is_some() && !self.takes_round) {
+                let flaw = "a spreadsheet may have rounded this name, since it has only zeros after \
+                            its 15th digit. Export the names again as text. If they are right, add \
+                            --round-names";
+                flaws.add(customer.line, flaw);
+            }
+        }
+        if doubtful.is_empty() {
+            return Ok(());
+        }
+        let unlisted = self.unlisted(&doubtful).await?;
+        for run in pending {
+            for customer in new_customers(run)?.iter().filter(|it| self.is_doubtful(it)) {
+                let given = Some(customer.savings()).filter(|&it| it > Amount::ZERO);
+                let given = (customer.currency, given.unwrap_or(customer.lent()));
+                let cause = match unlisted.accounts.get(&given) {
+                    Some(id) => format!("account {id} began with the same, and is not in the file"),
+                    None if unlisted.is_partial => "earlier imports are no longer kept".into(),
+                    None => continue,
+                };
+                let flaw = format!("a spreadsheet may have changed this name: {cause}. {ADVICE}");
+                flaws.add(customer.line, flaw);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether it would get money under a name whose other spellings cannot be looked up.
+    fn is_doubtful(&self, customer: &Customer) -> bool {
+        let is_vague = self.takes_round && round_unit(customer) > Some(MAX_SEARCHED_UNIT);
+        customer.need() > 0 && (customer.may_be_respelled || is_vague)
+    }
+
+    /// Names each of `new` whose number is open in another spelling.
+    async fn open_spellings(&self, new: &[Customer]) -> Result<Flaws> {
+        let mut others = Vec::new();
+        for customer in new {
+            let Some((value, width)) = customer.digits else { continue };
+            let (width, same) = (usize::from(width), spellings(value).into_iter());
+            let own = format!("{value:0width$}");
+            others.extend(same.filter(|it| *it != own).map(|text| (customer, text, false)));
+            let unit =
+                round_unit(customer).filter(|&it| self.takes_round && it <= MAX_SEARCHED_UNIT);
+            let whole = unit.into_iter().flat_map(|unit| value - unit / 2..value + unit);
+            let twins = rounded(value).chain(whole);
+            others.extend(twins.map(|it| (customer, format!("{it:0width$}"), true)));
+        }
+        let names = others.iter().map(|(_, text, _)| AccountName::of(text.as_bytes()));
+        let holders = self.client.holders(&Vec::from_iter(names.map(Naming::Name))).await?;
+        let mut flaws = Flaws::default();
+        for ((customer, text, is_rounded), holder) in others.into_iter().zip(holders) {
+            let Some(holder) = holder else { continue };
+            if !is_rounded || self.may_be_account_of(customer, holder.id).await? {
+                let cause = "a spreadsheet can turn one name into the other";
+                flaws
+                    .add(customer.line, format!("`{text}` is open already, and {cause}. {ADVICE}"));
+            }
+        }
+        Ok(flaws)
+    }
+
+    /// Any number can follow a round one in sequence, so for one that is not round itself, the
+    /// balance must agree too.
+    async fn may_be_account_of(&self, customer: &Customer, account: AccountId) -> Result<bool> {
+        let is_same = |opening| opening == i128::from(customer.balance);
+        Ok(customer.need() > 0
+            && self.listed.binary_search(&account).is_err()
+            && (round_unit(customer).is_some()
+                || opening_balance(self.client, account).await?.is_none_or(is_same)))
+    }
+
+    /// Every opening balance and credit line has come out of a till.
+    async fn unlisted(&self, currencies: &BTreeSet<Currency>) -> Result<Unlisted> {
+        let all = currencies.iter().flat_map(|&it| BucketId::first(BUCKETS).map(move |b| (it, b)));
+        let tills = find_tills(self.client, self.owners, all).await?;
+        let reading = stream::iter(tills.values()).map(|till| self.given_by(till.id));
+        let (mut reading, mut all) = (reading.buffered(STATEMENTS_AT_ONCE), Unlisted::default());
+        while let Some(Unlisted { accounts, is_partial }) = reading.try_next().await? {
+            all.accounts.extend(accounts);
+            all.is_partial |= is_partial;
+        }
+        Ok(all)
+    }
+
+    async fn given_by(&self, till: AccountId) -> Result<Unlisted> {
+        let (mut from, mut given) = (Cursor::default(), Unlisted::default());
+        given.is_partial = true;
+        loop {
+            let page = match self.client.statement(till, from, MAX_PAGE).await {
+                Err(Error::Refused(Refusal::Pruned(_))) => {
+                    return Ok(Unlisted { is_partial: true, ..given });
+                }
+                page => page?,
+            };
+            for record in page.items.iter().map(|line| line.recorded.record) {
+                given.is_partial &= record.opening().is_none();
+                if let Record::Paid(it) = record
+                    && ![till, self.currencies.issuer(it.currency)].contains(&it.payee)
+                    && self.listed.binary_search(&it.payee).is_err()
+                {
+                    given.accounts.insert((it.currency, it.amount), it.payee);
+                }
+            }
+            if !page.more {
+                return Ok(given);
+            }
+            from = page.next;
+        }
+    }
+}
+
+fn new_customers(run: &SpooledRun) -> Result<Vec<Customer>> {
+    let lines: Vec<Pending> = run.read().collect::<Result<_, _>>()?;
+    Ok(lines.into_iter().filter(|(_, account)| account.is_none()).map(|(it, _)| it).collect())
+}
+
+/// The unit of the last digit that a spreadsheet keeps, if the name has only zeros after that.
+fn round_unit(customer: &Customer) -> Option<u128> {
+    let (value, _) = customer.digits?;
+    let unit = 10u128.pow(value.checked_ilog10()?.checked_sub(KEPT_DIGITS)? + 1);
+    value.is_multiple_of(unit).then_some(unit)
+}
+
+/// The ways to write `value` with the characters of a name.
+fn spellings(value: u128) -> BTreeSet<String> {
+    let plain = value.to_string();
+    let mut all = BTreeSet::from([grouped(value).replace(',', ".")]);
+    all.extend((plain.len()..=MAX_WIDTH.max(plain.len())).map(|width| format!("{value:0width$}")));
+    all.extend((0..=MAX_DECIMALS).map(|zeros| format!("{value}.{}", "0".repeat(zeros))));
+    for zeros in 1..=plain.len() - plain.trim_end_matches('0').len().max(1) {
+        let head = &plain[..plain.len() - zeros];
+        for mark in ['e', 'E'] {
+            all.extend([format!("{head}{mark}{zeros}"), format!("{head}{mark}{zeros:02}")]);
+        }
+    }
+    all
+}

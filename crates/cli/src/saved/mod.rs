@@ -1,0 +1,79 @@
+//! What can happen to a file of money on its way through hands, editors and spreadsheets.
+//!
+//! Payouts, stdin and imports share these checks. None of them mends anything: what can be read in
+//! two ways is refused, for a person to settle.
+
+mod amount;
+mod form;
+mod value;
+
+use std::io::Read;
+
+use anyhow::{Result, anyhow};
+use kedge_text::{BadRow, Row, Table};
+
+pub(crate) use self::{
+    amount::{Amounts, parse_amount},
+    form::{may_be_respelled_name, traces},
+    value::{KEPT_DIGITS, are_other_dates, rounded, values},
+};
+use crate::flaws::{CUT_SHORT, Flaws};
+
+/// The whole rows of a file. Every other line that may be a row becomes a flaw.
+pub(crate) struct Rows<R, const N: usize> {
+    pub(crate) table: Table<R, N>,
+    row: Row,
+}
+
+impl<R: Read, const N: usize> Rows<R, N> {
+    /// `names[amount]` is the column with the money.
+    pub(crate) fn new(
+        input: R,
+        names: [&'static str; N],
+        amount: usize,
+        flaws: &mut Flaws,
+    ) -> Result<Self, BadRow> {
+        let table = Table::new(input, names)?;
+        let (header, column) = (table.header(), table.columns()[amount]);
+        if !header.has_line_break {
+            flaws.add(header.line, CUT_SHORT);
+        }
+        for title in table.titles() {
+            if title.cell(column).is_some_and(|it| amount::may_be_amount(&it.lossy_text())) {
+                let flaw = format!(
+                    "it is above the header, and has a number in the column `{}`. Move the header \
+                     to the top, or take this line out if it is a title",
+                    names[amount]
+                );
+                flaws.add(title.line, flaw);
+            }
+        }
+        Ok(Self { table, row: Row::default() })
+    }
+
+    /// What `read` makes of the next row that it takes.
+    pub(crate) fn next<T>(
+        &mut self,
+        flaws: &mut Flaws,
+        mut read: impl FnMut(&Table<R, N>, &Row) -> Result<T>,
+    ) -> Option<T> {
+        loop {
+            let item = match self.table.read(&mut self.row) {
+                Ok(true) if self.row.has_line_break => read(&self.table, &self.row),
+                Ok(true) => Err(anyhow!(CUT_SHORT)),
+                Ok(false) => return None,
+                Err(BadRow { line, flaw }) => {
+                    flaws.add(line, flaw);
+                    continue;
+                }
+            };
+            match item {
+                Ok(item) => return Some(item),
+                Err(error) => flaws.add(self.row.line, error),
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;
