@@ -13,7 +13,8 @@ from .questions import settle
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 KEDGE = Path(os.environ.get("KEDGE", ROOT / "target/debug/kedge")).resolve()
-FROZEN = ["9ce1192c/whole", "9ce1192c/pruned", "9ce1192c/holed", "9ce1192c/killed"]
+MIGRATED = ["9ce1192c/whole", "9ce1192c/pruned", "9ce1192c/holed", "9ce1192c/killed"]
+FROZEN = [*MIGRATED, "249b0461/used"]
 
 
 class Thawed(Ledger):
@@ -21,6 +22,7 @@ class Thawed(Ledger):
 
     def __init__(self, name, folder):
         super().__init__(KEDGE, folder)
+        self.release = name.split("/")[0]
         self.has_hole = name.endswith("/holed")
         subprocess.run(["tar", "-xf", HERE / f"{name}.tar.xz", "-C", folder], check=True)
         self.record = json.loads((folder / "record.json").read_text())

@@ -100,7 +100,7 @@ def freeze_calls(ledger: Ledger, file: Path) -> None:
         ask("FollowFeed", shard=shard)
     ask("GetBalances", accounts=[1, 2, 6, 900], anchored_height=10)
     for account in (1, 2, 6, 102):
-        for nonce in range(min(4, int(ask("GetAccount", account=account)["nonce"]))):
+        for nonce in range(min(4, int(ask("GetAccount", account=account).get("nonce", 0)))):
             ask("GetPayment", payer=account, nonce=nonce)
             ask("GetPaymentEvidence", payer=account, nonce=nonce)
         page = ask("GetStatement", account=account, limit=10)

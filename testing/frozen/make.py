@@ -22,6 +22,7 @@ def main() -> None:
     parser.add_argument("corpus", type=Path, help="the release's `corpus` example, built")
     parser.add_argument("python", type=Path, help="the release's folder clients/python")
     parser.add_argument("out", type=Path, help="a new folder for the archives")
+    parser.add_argument("--story", action="append", help="freeze only these of the stories")
     arguments = parser.parse_args()
 
     arguments.out.mkdir()
@@ -29,11 +30,14 @@ def main() -> None:
         corpus = Path(scratch, "corpus")
         subprocess.run([arguments.corpus.resolve(), corpus], check=True)
         pack(corpus, arguments.out)
-        for story in STORIES:
+        stories = [it for it in STORIES if not arguments.story or it.__name__ in arguments.story]
+        for story in stories:
             ledger = Ledger(arguments.kedge.resolve(), Path(scratch, story.__name__))
             freeze(story, ledger, arguments.python)
             pack(ledger.folder, arguments.out)
-        with Ledger(arguments.kedge.resolve(), Path(scratch, "whole")).running() as ledger:
+        with Ledger(
+            arguments.kedge.resolve(), Path(scratch, stories[0].__name__)
+        ).running() as ledger:
             freeze_calls(ledger, arguments.out / "grpc.json.xz")
 
 

@@ -10,6 +10,7 @@ import json
 from collections.abc import Callable, Iterator
 
 from .ledger import TIMEOUT_S, Json, Ledger, eventually
+from .teller import call, pages
 
 # Small enough that most statements and feeds take several pages.
 PAGE_LIMIT = 40
@@ -91,6 +92,11 @@ def export(ledger: Ledger, height: int) -> list[Json]:
     return [{name: int(row[name]) for name in ("account", "balance", "nonce")} for row in rows]
 
 
+def customers(ledger: Ledger, height: int) -> list[Json]:
+    """The export without the thousands of empty accounts that a teller or an import opens."""
+    return [row for row in export(ledger, height) if row["balance"] or row["account"] < 2**17]
+
+
 def verify(ledger: Ledger, file: str) -> Json:
     """The first release said `ok` of any valid evidence, and later ones only if the payee was paid."""
     line = f"verify {file} --genesis ledger/operator/genesis.bin --json"
@@ -106,6 +112,19 @@ def generations(ledger: Ledger) -> Json:
     return {member["name"]: member["status"]["seated_generations"] for member in members}
 
 
+def teller_get(ledger: Ledger, path: str) -> Json:
+    return call(ledger, f"GET {path}")
+
+
+def teller_statement(ledger: Ledger, account: str, cursor: str) -> list[Json]:
+    return pages(ledger, f"accounts/{account}/statement", "lines", cursor)
+
+
+def teller_events(ledger: Ledger, cursor: str, count: int) -> list[Json]:
+    """An event's id is a cursor too, but receivers of webhooks know a repeat by it."""
+    return pages(ledger, "events", "events", cursor)[:count]
+
+
 QUESTIONS: dict[str, Callable[..., Json]] = {
     "audit": audit,
     "beginning": beginning,
@@ -118,6 +137,9 @@ QUESTIONS: dict[str, Callable[..., Json]] = {
     "identity": identity,
     "outcome": outcome,
     "statement_command": statement_command,
+    "teller_events": teller_events,
+    "teller_get": teller_get,
+    "teller_statement": teller_statement,
     "verify": verify,
 }
 # A command's JSON may quote an amount. Over HTTP, every value must keep its type.

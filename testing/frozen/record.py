@@ -4,7 +4,8 @@ import json
 from collections import defaultdict
 
 from .ledger import Json, Ledger
-from .questions import answer, export, follow, history, settle
+from .questions import answer, customers, export, follow, history, settle
+from .teller import call
 
 # Cursors are saved for these accounts. Account 6 moves in some stories.
 FOLLOWED_ACCOUNTS = (1, 2, 6)
@@ -43,6 +44,13 @@ class Record:
         payments = self.ledger.http("/v1/payments", request)["payments"]
         self.saved["batch"] = {"request": request, "states": [it["state"] for it in payments]}
 
+    def send(self, line: str, body: Json = None, key: str = "") -> Json:
+        """Makes a call to the teller, and saves it with its answer."""
+        found = call(self.ledger, line, body, key)
+        assert "replayed" in found, f"{line} had no outcome: {found}"
+        self.saved.setdefault("sent", []).append({"call": [line, body, key], "answer": found})
+        return found
+
     def shop_order(self, order: list[Json]) -> None:
         self.ledger.shop(self.ledger.folder / "python", *order)
         self.saved["shop_order"] = order
@@ -53,12 +61,12 @@ class Record:
     def evidence(self, subject: str) -> None:
         file = "evidence/" + "-".join(subject.replace("--", "").split()) + ".bin"
         self.ledger.ask(f"evidence {subject} --out {file}")
-        self._ask("evidence_files", "verify", file)
+        self.ask("evidence_files", "verify", file)
 
     def backup(self, height: int) -> None:
         """Makes a backup, and records the accounts of the ledger that it restores."""
         self.ledger.ask(f"backup backup --at {height}")
-        self._ask("audits", "audit", height)
+        self.ask("audits", "audit", height)
         with self.ledger.restored() as restored:
             self.saved["restored_accounts"] = export(restored, 0)
 
@@ -78,9 +86,9 @@ class Record:
         accounts = self._past(oldest_height)
         self._present(self.ledger, accounts)
         for path in self._histories(accounts):
-            self._ask("histories", "history", path, "0.0")
+            self.ask("histories", "history", path, "0.0")
         for path, cursor in dict.fromkeys(self.cursors):
-            self._ask("cursors", "history", path, cursor)
+            self.ask("cursors", "history", path, cursor)
 
     def ledger_that_will_go_on(self) -> None:
         """Records only what stays true when more is paid."""
@@ -88,58 +96,58 @@ class Record:
         for topic, cursors in (("histories", starts), ("cursors", self.cursors)):
             for path, cursor in cursors:
                 if count := len(history(self.ledger, path, cursor)):
-                    self._ask(topic, "beginning", path, cursor, count)
+                    self.ask(topic, "beginning", path, cursor, count)
 
     def end_of_work_in_flight(self, finished: Ledger) -> None:
         """Records what must be so once a killed ledger has resumed, however the work is timed."""
         for payment in self.saved["unfinished"]:
             paid = finished.resend(payment)
             settle(finished)
-            self._ask("outcomes", "outcome", paid["payer"], paid["nonce"], ledger=finished)
+            self.ask("outcomes", "outcome", paid["payer"], paid["nonce"], ledger=finished)
         accounts = [row["account"] for row in export(finished, settle(finished))]
         self._present(finished, accounts)
         for path in self._histories(accounts):
-            self._ask("histories", "events", path, ledger=finished)
+            self.ask("histories", "events", path, ledger=finished)
 
     def _present(self, ledger: Ledger, accounts: list[int]) -> None:
-        self._ask("identity", "identity", ledger=ledger)
-        self._ask("identity", "generations", ledger=ledger)
+        self.ask("identity", "identity", ledger=ledger)
+        self.ask("identity", "generations", ledger=ledger)
         for account in accounts:
-            self._ask("balances", "get", f"/v1/accounts/{account}", ledger=ledger)
+            self.ask("balances", "get", f"/v1/accounts/{account}", ledger=ledger)
 
     def _past(self, oldest_height: int) -> list[int]:
         """Records answers about anchored heights and used nonces. Returns every account."""
         newest = settle(self.ledger)
-        rows = export(self.ledger, newest)
+        rows = customers(self.ledger, newest)
         accounts = [row["account"] for row in rows]
         for step in range(HEIGHTS):
             height = oldest_height + (newest - oldest_height) * step // (HEIGHTS - 1)
-            self._ask("audits", "audit", height)
-            self._ask("balances", "export", height)
+            self.ask("audits", "audit", height)
+            self.ask("balances", "export", height)
             request = {"accounts": accounts, "anchored_height": height}
-            self._ask("balances", "get", "/v1/balances", request)
+            self.ask("balances", "get", "/v1/balances", request)
         orders = [f"{row['account']}/{nonce}" for row in rows for nonce in range(row["nonce"])]
         for order in orders:
-            self._ask("outcomes", "get", f"/v1/payments/{order}")
+            self.ask("outcomes", "get", f"/v1/payments/{order}")
         # Evidence holds the shard's header and the main block, and so all their roots.
         for order in orders[::EVIDENCE_STEP]:
-            self._ask("roots", "get", f"/v1/payments/{order}/evidence")
+            self.ask("roots", "get", f"/v1/payments/{order}/evidence")
         self._cursors_of_commands()
         return accounts
 
     def _cursors_of_commands(self) -> None:
         account = self.saved["batch"]["request"]["orders"][0]["payer"]
         cursor = self.ledger.ask(f"statement {account} --limit 2")["next"]
-        self._ask("cursors", "statement_command", account, cursor, 4)
+        self.ask("cursors", "statement_command", account, cursor, 4)
         start = self.ledger.http("/v1/shards/1/feed?from=0.0&limit=1").get("from", "0")
         cursor = follow(self.ledger, 1, start, 3)[-1]["next"]
-        self._ask("cursors", "follow_command", 1, cursor, 20)
+        self.ask("cursors", "follow_command", 1, cursor, 20)
 
     def _histories(self, accounts: list[int]) -> list[str]:
         shards = range(self.ledger.http("/v1/ledger")["shards"])
         feeds = [f"/v1/shards/{shard}/feed" for shard in shards]
         return feeds + [f"/v1/accounts/{account}/statement" for account in accounts]
 
-    def _ask(self, topic: str, *question: Json, ledger: Ledger | None = None) -> None:
+    def ask(self, topic: str, *question: Json, ledger: Ledger | None = None) -> None:
         found = answer(ledger or self.ledger, list(question))
         self.answers[topic].append({"question": question, "answer": found})

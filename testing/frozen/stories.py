@@ -12,6 +12,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from .ledger import Json, Ledger, eventually
 from .questions import audit, history, settle
 from .record import Record
+from .used import pay_on_each_shard, record_the_teller, use_the_teller
 
 SMALL = (
     "--accounts 24 --proof-ms 5 --proof-segments 4 --set block.interval_ms=50"
@@ -19,6 +20,7 @@ SMALL = (
 )
 # A short history then fills several archive files, and the index writes tables beside its journal.
 SMALL_FILES = "--set store.archive_segment_heights=16 --set store.index_memtable_bytes=8192"
+LASTING_KEYS = f"--set block.key_window_hours={100 * 365 * 24}"
 # Proofs this slow leave time to move a bucket while a receipt for it is on its way.
 SLOW_PROOF_MS = 4000
 # The accounts of `owner.key`. An account's shard is at first its number modulo two.
@@ -119,7 +121,24 @@ def killed(ledger: Ledger, record: Record) -> None:
     shutil.rmtree(copy.folder)
 
 
-STORIES: list[Callable[[Ledger, Record], None]] = [whole, pruned, holed, killed]
+def used(ledger: Ledger, record: Record) -> None:
+    """Has been used through a teller. Then shard 0 was lost, and rebuilt from the object store."""
+    with ledger.running(f"{SMALL} {SMALL_FILES} --custodial {LASTING_KEYS}"):
+        everyday_use(ledger, record)
+        use_the_teller(ledger, record)
+        pay_on_each_shard(record, "before-the-rebuild")
+        record.save_cursors()
+        await_the_store(ledger)
+        rebuild_a_shard(ledger)
+    with ledger.running():
+        pay_on_each_shard(record, "after-the-rebuild")
+        record.backup(settle(ledger))
+        renew_certificates(ledger)
+        record_the_teller(ledger, record)
+        record.ledger_at_rest()
+
+
+STORIES: list[Callable[[Ledger, Record], None]] = [whole, pruned, holed, killed, used]
 
 
 def everyday_use(ledger: Ledger, record: Record) -> None:
@@ -211,6 +230,23 @@ def replace_a_member(ledger: Ledger) -> None:
     with ledger.start("node --config ledger/nodes/shard-1-4 --data ledger/data/shard-1-4"):
         ledger.kedge("wait shard-1-4")
         ledger.ask("pay 1 3 10")
+
+
+def await_the_store(ledger: Ledger) -> None:
+    newest = f"{ledger.ask('status')['shards'][0]['sealed']:012}"
+    pattern = f"ledger/objects/**/shard-0/blocks/**/{newest}*"
+    eventually("the store has the newest block", lambda: list(ledger.folder.glob(pattern)))
+
+
+def rebuild_a_shard(ledger: Ledger) -> None:
+    members = [f"shard-0-{seat}" for seat in range(5)]
+    ledger.kill("shard-0")
+    for member in members:
+        shutil.rmtree(ledger.folder / "ledger/data" / member)
+    ledger.kedge("last-resort rebuild --accept-data-loss --dir ledger --shard 0")
+    for member in members:
+        disk = ledger.folder / "ledger/nodes" / member / "data"
+        disk.rename(ledger.folder / "ledger/data" / member)
 
 
 def add_a_verifier(ledger: Ledger) -> None:

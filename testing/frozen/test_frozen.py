@@ -8,7 +8,7 @@ import pytest
 
 from .conftest import FROZEN, ROOT
 from .ledger import eventually
-from .questions import MAY_QUOTE, answer, differences, export, history, settle
+from .questions import MAY_QUOTE, answer, customers, differences, export, history, settle
 
 TOPICS = [
     "identity",
@@ -44,7 +44,7 @@ def changes(ledger, *topics):
 
 def accounts(ledger):
     """Every balance and nonce, with all that has been acknowledged."""
-    numbers = [row["account"] for row in export(ledger, settle(ledger))]
+    numbers = [row["account"] for row in customers(ledger, settle(ledger))]
     return {number: ledger.http(f"/v1/accounts/{number}") for number in numbers}
 
 

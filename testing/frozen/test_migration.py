@@ -9,7 +9,7 @@ import subprocess
 import pytest
 import requests
 
-from .conftest import FROZEN, HERE, KEDGE
+from .conftest import HERE, KEDGE, MIGRATED
 from .ledger import eventually
 
 
@@ -28,7 +28,7 @@ def files(ledger):
     return {path: (it.st_ino, it.st_size, it.st_mtime_ns) for path, it in found.items()}
 
 
-@pytest.mark.parametrize("name", FROZEN)
+@pytest.mark.parametrize("name", MIGRATED)
 def test_the_check_passes_on_every_node_and_changes_nothing(thaw, name):
     ledger = thaw(name)
     before = files(ledger)
@@ -88,11 +88,12 @@ def test_the_check_fails_on_a_data_folder_that_is_not_there(thaw):
     assert not (ledger.folder / "ledger/data/main-0").exists()
 
 
-def test_every_setting_of_the_release_still_loads(thaw):
+@pytest.mark.parametrize("release", ["9ce1192c", "249b0461"])
+def test_every_setting_of_the_release_still_loads(thaw, release):
     ledger = thaw("9ce1192c/whole")
     file = ledger.folder / "ledger/nodes/shard-0-0/node.toml"
     own = file.read_text().split("[block]")[0]
-    file.write_text(own + (HERE / "9ce1192c/settings.toml").read_text())
+    file.write_text(own + (HERE / release / "settings.toml").read_text())
     checked = node(ledger, "shard-0-0", "--check")
     assert checked.returncode == 0, checked.stderr
 
@@ -111,7 +112,7 @@ def pay_by_key(ledger, payer):
     return paid["status"], paid["replayed"]
 
 
-@pytest.mark.parametrize("name", FROZEN)
+@pytest.mark.parametrize("name", MIGRATED)
 def test_a_key_pays_once_on_a_migrated_ledger_whatever_history_it_lacks(thaw, name):
     # Account 6 has moved to another shard in some of the ledgers.
     ledger, payers = thaw(name), [2, 3, 6]

@@ -5,15 +5,23 @@ use std::{fs, path::Path, process::Command};
 use kedge_formats::DECODERS;
 use tempfile::TempDir;
 
-/// The formats of the corpus that a later build has replaced, named as in the corpus's files.
+#[test]
+fn every_encoding_of_9ce1192c_keeps_its_bytes() {
+    assert_eq!(check_corpus("9ce1192c", &["kedge-message", "committee-message"]), 3926);
+}
+
+#[test]
+fn every_encoding_of_249b0461_keeps_its_bytes() {
+    assert_eq!(check_corpus("249b0461", &[]), 4980);
+}
+
+/// Gives the number of files. It passes over the formats that a later build has `replaced`, named as
+/// in the corpus's files.
 ///
 /// Only two kinds may be listed: messages between nodes, and a node's own files once a tested
 /// migration reads them. Nothing that is hashed, signed or in a log is ever replaced.
-const REPLACED: &[&str] = &["kedge-message", "committee-message"];
-
-#[test]
-fn every_encoding_of_9ce1192c_keeps_its_bytes() {
-    let corpus = unpack("9ce1192c");
+fn check_corpus(release: &str, replaced: &[&str]) -> usize {
+    let corpus = unpack(release);
     let mut files = 0;
     let mut lost = Vec::new();
     for entry in fs::read_dir(&corpus).unwrap() {
@@ -22,13 +30,13 @@ fn every_encoding_of_9ce1192c_keeps_its_bytes() {
         let (format, _number) = name.rsplit_once('-').unwrap();
         files += 1;
         // The first byte is the fuzzer's choice of decoder, which changes as the table grows.
-        if !REPLACED.contains(&format) && !round_trips(format, &fs::read(&path).unwrap()[1..]) {
+        if !replaced.contains(&format) && !round_trips(format, &fs::read(&path).unwrap()[1..]) {
             lost.push(name.to_owned());
         }
     }
     lost.sort();
     assert!(lost.is_empty(), "these encodings can no longer be read: {lost:?}");
-    assert_eq!(files, 3926);
+    files
 }
 
 fn round_trips(format: &str, bytes: &[u8]) -> bool {

@@ -1,0 +1,81 @@
+"""What callers did through a released teller still holds at the current one."""
+
+from datetime import UTC, datetime
+
+import pytest
+
+from .questions import answer, differences, omit
+from .teller import call
+from .test_frozen import changes
+from .used import terms
+
+
+@pytest.fixture(scope="class", params=["at its own level", "upgraded"])
+def used(request, thaw):
+    with thaw("249b0461/used").resumed(teller=True) as ledger:
+        if request.param == "upgraded":
+            ledger.kedge("upgrade")
+        yield ledger
+
+
+def available(ledger, name):
+    return int(call(ledger, f"GET accounts/@{name}")["available"])
+
+
+class TestTheTeller:
+    def test_the_answers_are_those_of_the_release(self, used):
+        assert changes(used, "teller") == []
+
+    def test_every_old_key_and_name_gets_its_first_outcome_and_changes_nothing(self, used):
+        for sent in used.record["sent"]:
+            # The answer about an account shows it as it stands now.
+            first = omit(sent["answer"], "balance held limit available frozen closed owner")
+            again = call(used, *sent["call"])
+            assert list(differences(first | {"replayed": True}, again, str(sent["call"]))) == []
+        assert changes(used, "teller") == []
+
+    def test_an_old_token_still_reads_and_still_cannot_pay(self, used):
+        token = used.record["teller_token"]
+        assert "balance" in call(used, "GET accounts/@alice", token=token)
+        refusal = call(used, "POST transfers", terms("@alice", "@shop", 1), "new", token)
+        assert refusal["status"] == 403
+
+    def test_a_refund_counts_those_of_the_release(self, used):
+        refunds = f"POST transfers/{used.record['partly_refunded']}/refunds"
+        assert call(used, refunds, {"amount": "2101"}, "too-much")["reason"] == "exceeds_refundable"
+        assert call(used, refunds, {}, "the-rest")["legs"][0]["amount"] == "2100"
+
+    def test_freezes_and_overdraft_limits_still_bind(self, used):
+        assert call(used, "POST transfers", terms("@frozen", "@shop", 1), "a")["reason"] == "frozen"
+        left = available(used, "bob")
+        assert 0 < left < 5000
+        beyond = call(used, "POST transfers", terms("@bob", "@shop", left + 1), "b")
+        assert beyond["reason"] == "insufficient_funds"
+        within = call(used, "POST transfers", terms("@bob", "@shop", left), "c")
+        assert within["status"] == "credited"
+
+    def test_a_live_hold_can_be_captured_until_it_expires(self, used):
+        hold = used.record["live_hold"]
+        is_live = datetime.now(UTC) < datetime.fromisoformat(hold["expires_at"])
+        capture = call(used, f"POST holds/{hold['id']}/capture", {}, "capture")
+        assert capture["status"] == ("credited" if is_live else "declined")
+
+    def test_an_old_till_serves_a_new_exchange(self, used):
+        before = available(used, "alice")
+        sell, buy = terms("@alice-eur", "@dealer-eur", 100, "EUR"), terms("@dealer", "@alice", 108)
+        exchange = call(used, "POST exchanges", {"sell": sell, "buy": buy}, "new-exchange")
+        assert (exchange["status"], available(used, "alice")) == ("credited", before + 108)
+
+    def test_an_old_import_gives_no_balance_twice(self, used):
+        used.kedge("import customers.csv --config ledger/teller")
+        assert [available(used, name) for name in ("cust-1", "cust-2")] == [12050, 4700]
+
+
+def test_an_old_backup_keeps_currencies_names_limits_and_controls(thaw):
+    ledger = thaw("249b0461/used")
+    asked = [it for it in ledger.record["answers"]["teller"] if it["question"][0] == "teller_get"]
+    kept = [it for it in asked if {"currencies", "available"} & it["answer"].keys()]
+    assert len(kept) > 10
+    with ledger.restored() as restored:
+        for it in kept:
+            assert list(differences(it["answer"], answer(restored, it["question"]), "")) == []
