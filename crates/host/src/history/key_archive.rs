@@ -1,6 +1,6 @@
 //! What a lookup of idempotency keys needs of the archived blocks. It reads none of them.
 
-use std::ops::RangeInclusive;
+use std::ops::{ControlFlow, RangeInclusive};
 
 use kedge_ledger::{Height, KeyUse, ScopedKey, Timestamp};
 use kedge_service::Refusal;
@@ -9,12 +9,31 @@ use kedge_shard::{Adoption, KeyArchive};
 use super::History;
 
 impl History {
-    /// The last block up to `archived` that is known to be wholly from before `time`, or whose keys
-    /// have left the disk already.
-    pub(crate) fn last_lapsed(&self, archived: Height, time: Timestamp) -> Height {
-        let earlier = self.lookups(archived).last_piece_before(time).ok().flatten();
-        let by_time = earlier.map_or(0, |it| it.height.0.saturating_sub(1));
-        Height(by_time.max(self.index().last_stored_key_block())).max(self.pruned())
+    /// The last of `blocks` up to which no block is from the `window` of time, or whose keys have left
+    /// the disk already. The first of `blocks` is known to be such a one.
+    ///
+    /// It searches from the oldest, so a time that is too early ends the window for no block before it.
+    /// A time after the window is wrong for certain, and says nothing.
+    pub(crate) fn last_lapsed(
+        &self,
+        blocks: RangeInclusive<Height>,
+        window: RangeInclusive<Timestamp>,
+    ) -> Height {
+        let gone = self.pruned().max(Height(self.index().last_stored_key_block()));
+        let mut lapsed = gone.max(*blocks.start());
+        // What has been found by the time of a failure holds.
+        _ = self.lookups(*blocks.end()).block_times(lapsed, |place, earliest| {
+            if earliest < *window.start() {
+                // This block may end within the window.
+                lapsed = Height(place.height.0.saturating_sub(1));
+            }
+            if window.contains(&earliest) {
+                ControlFlow::Break(())
+            } else {
+                ControlFlow::Continue(())
+            }
+        });
+        lapsed
     }
 }
 
@@ -28,11 +47,14 @@ impl KeyArchive for History {
         keys: &[ScopedKey],
         blocks: RangeInclusive<Height>,
     ) -> Result<Vec<Option<KeyUse>>, Refusal> {
-        self.index().find_keys(keys, blocks, self.reaches_store).or(Err(Refusal::HistoryIncomplete))
+        self.index().find_keys(keys, blocks, self.reaches_store).map_err(|it| self.refusal_of(it))
     }
 
-    fn adoptions(&self, blocks: RangeInclusive<Height>) -> Result<Vec<Adoption>, Refusal> {
-        self.index().adoptions(blocks, self.reaches_store).or(Err(Refusal::HistoryIncomplete))
+    fn adoptions(
+        &self,
+        blocks: RangeInclusive<Height>,
+    ) -> Result<Vec<(Height, Adoption)>, Refusal> {
+        self.index().adoptions(blocks, self.reaches_store).map_err(|it| self.refusal_of(it))
     }
 }
 

@@ -27,6 +27,10 @@ fn key(scope: u64, number: u64) -> ScopedKey {
 
 /// Each block pays once from account 0, with its height as the key. The last uses key 1 again.
 fn keyed(settings: &Settings) -> (Kind, MemoryDisk, History) {
+    keyed_at(settings, Timestamp)
+}
+
+fn keyed_at(settings: &Settings, time_of: fn(u64) -> Timestamp) -> (Kind, MemoryDisk, History) {
     let (mut ledger, disk) = (Setup::new(1, [1000; 2]).build(), MemoryDisk::new());
     let kind = Kind { genesis: Arc::new(ledger.genesis.clone()), shard: Some(shard(0)) };
     let history = History::open(&kind, &disk.shared(), settings).unwrap();
@@ -34,6 +38,7 @@ fn keyed(settings: &Settings) -> (Kind, MemoryDisk, History) {
     for nonce in 0..BLOCKS {
         let payment = ledger.pay(transfer(0, nonce, 1, 1));
         let mut block = Block::clone(&ledger.block(&mut state, [payment]).block);
+        block.stamps.iter_mut().for_each(|stamp| stamp.time = time_of(nonce + 1));
         block.records.push(Record::Requested(Requested {
             id: key(0, nonce % (BLOCKS - 1) + 1),
             second_key: None,
@@ -173,4 +178,18 @@ fn keys_come_back_from_the_object_store_for_a_longer_window_and_stay_until_it_ha
     assert_finds_all(&history);
     history.rely_on(Vec::new(), 32).unwrap();
     assert!(history.absent_key_runs(1..=BLOCKS) > 0);
+}
+
+#[test]
+fn one_wrong_time_neither_ends_the_window_for_earlier_blocks_nor_holds_it_open() {
+    let time_of = |height| match height {
+        3 => Timestamp(u64::MAX),
+        30 => Timestamp(0),
+        _ => Timestamp(height),
+    };
+    let (_, _, history) = keyed_at(&Settings::tiny(), time_of);
+    let lapsed = |after, start| {
+        history.last_lapsed(Height(after)..=Height(BLOCKS), Timestamp(start)..=Timestamp(99))
+    };
+    assert_eq!([lapsed(0, 10), lapsed(8, 20), lapsed(18, 35)], [8, 18, 33].map(Height));
 }

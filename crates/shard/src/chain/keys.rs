@@ -15,7 +15,8 @@ use crate::block_keys::Sought;
 /// A bucket came to this shard: the epoch that began then, and the shard that it came from.
 pub type Adoption = (BucketId, Epoch, ShardId);
 
-/// What a lookup needs of the archived blocks. Each call must refuse if it lacks any of its blocks.
+/// What a lookup needs of the archived blocks. Each call must refuse if it lacks any of its blocks: as
+/// [`Refusal::Pruned`], with the next block, if they are gone for good.
 pub trait KeyArchive {
     /// The last block that a retention has dropped, or 0.
     fn pruned(&self) -> Height;
@@ -27,8 +28,9 @@ pub trait KeyArchive {
         blocks: RangeInclusive<Height>,
     ) -> Result<Vec<Option<KeyUse>>, Refusal>;
 
-    /// The adoptions in those blocks.
-    fn adoptions(&self, blocks: RangeInclusive<Height>) -> Result<Vec<Adoption>, Refusal>;
+    /// The adoptions in those blocks, each with its block.
+    fn adoptions(&self, blocks: RangeInclusive<Height>)
+    -> Result<Vec<(Height, Adoption)>, Refusal>;
 }
 
 /// A lookup that has searched a member's memory, and can be finished on any thread.
@@ -37,12 +39,14 @@ pub struct KeySearch {
     keys: Vec<(ScopedKey, Option<Epoch>)>,
     /// What the memory shows. No status names an earlier home yet.
     report: KeyReport,
-    adoptions: Vec<Adoption>,
+    adoptions: Vec<(Height, Adoption)>,
     /// The archived blocks of the window, and those of them that can have used a key.
     window: RangeInclusive<Height>,
     keyed: RangeInclusive<Height>,
     /// A deep search may reach back to blocks that are pruned.
     is_deep: bool,
+    /// A bucket that came by this block has used none of the keys at an earlier home.
+    settled_by: Height,
 }
 
 impl Chain {
@@ -54,8 +58,9 @@ impl Chain {
     /// Begins a lookup in all the blocks that it asks for.
     pub fn search_keys_deeply(&self, DeepLookup { lookup, since }: DeepLookup) -> KeySearch {
         let since = since.filter(|(shard, _)| *shard == self.books().shard);
-        let start = since.map(|(_, height)| height).unwrap_or_default().max(Height(1));
-        KeySearch { is_deep: true, ..self.search_keys_from(lookup, start) }
+        let settled_by = since.map(|(_, height)| height).unwrap_or_default();
+        let search = self.search_keys_from(lookup, settled_by.max(Height(1)));
+        KeySearch { is_deep: true, settled_by, ..search }
     }
 
     fn search_keys_from(&self, lookup: KeyLookup, start: Height) -> KeySearch {
@@ -71,13 +76,17 @@ impl Chain {
         };
         let keys = lookup.keys.iter().zip(ahead(&sought, ask)).map(status).collect();
         let first_keyed = self.recent_keys.first_keyed().map(|first| first.max(start));
+        let adoptions = blocks
+            .iter()
+            .flat_map(|block| block.directory.adoptions.iter().map(|&it| (block.height, it)));
         KeySearch {
             report: KeyReport { seen: self.seen(), finality: self.finality(), keys },
             keys: lookup.keys,
-            adoptions: blocks.iter().flat_map(|it| &it.directory.adoptions).copied().collect(),
+            adoptions: adoptions.collect(),
             window: start..=self.archived,
             keyed: first_keyed.unwrap_or(self.archived.next())..=self.archived,
             is_deep: false,
+            settled_by: Height(0),
         }
     }
 
@@ -120,37 +129,49 @@ impl KeySearch {
         archive: &impl KeyArchive,
         first_homes: &BucketMap,
     ) -> Result<KeyReport, Refusal> {
-        let Self { keys, mut report, mut adoptions, window, keyed, is_deep } = self;
-        let first_kept = if is_deep { archive.pruned().next() } else { Height(0) };
-        let [lacks_adoptions, lacks_keys] = [&window, &keyed].map(|it| *it.start() < first_kept);
-        let [window, keyed] = [window, keyed].map(|it| first_kept.max(*it.start())..=*it.end());
+        let Self { keys, mut report, mut adoptions, window, keyed, is_deep, settled_by } = self;
         let all = keys.into_iter().map(|(key, _)| key).zip(&mut report.keys);
         let (keys, statuses): (Vec<_>, Vec<_>) =
             all.filter(|(_, status)| matches!(status, KeyStatus::Unused { .. })).unzip();
-
-        let rows = if keys.is_empty() || keyed.is_empty() {
-            vec![None; keys.len()]
-        } else {
-            archive.find_keys(&keys, keyed)?
-        };
-        assert_eq!(rows.len(), keys.len(), "the archive answers for each key");
-        let has_moved = |(status, row): (&&mut KeyStatus, &Option<KeyUse>)| {
-            row.is_none() && !matches!(status, KeyStatus::Unused { epoch: Epoch(0), .. })
-        };
-        let mut knows_all_adoptions = !lacks_adoptions;
-        if !window.is_empty() && statuses.iter().zip(&rows).any(has_moved) {
-            match archive.adoptions(window) {
-                Ok(archived) => adoptions.extend(archived),
-                Err(refusal) if is_deep => return Err(refusal),
-                Err(_) => knows_all_adoptions = false,
-            }
+        if keys.is_empty() {
+            return Ok(report);
         }
 
-        let source_of = |(bucket, epoch, source)| ((bucket, epoch), source);
-        let sources = BTreeMap::from_iter(adoptions.into_iter().map(source_of));
-        let unused = |bucket, epoch: Epoch| {
-            let source = match sources.get(&(bucket, epoch)) {
-                Some(&source) => Some(source),
+        let (rows, first) = read_kept(archive, &keyed, |blocks| archive.find_keys(&keys, blocks))?;
+        let rows = rows.unwrap_or_else(|| vec![None; keys.len()]);
+        assert_eq!(rows.len(), keys.len(), "the archive answers for each key");
+        let lacks_keys = first > *keyed.start();
+        if lacks_keys && !is_deep {
+            // The blocks that are gone will leave the window.
+            return Err(Refusal::HistoryIncomplete);
+        }
+
+        let has_moved =
+            |it: &&mut KeyStatus| !matches!(it, KeyStatus::Unused { epoch: Epoch(0), .. });
+        let mut knows_all_adoptions = true;
+        if statuses.iter().any(has_moved) {
+            let read = |blocks| read_kept(archive, blocks, |blocks| archive.adoptions(blocks));
+            // A member that is filling its history has the blocks with keys first.
+            let (archived, first) = match read(&window) {
+                Err(_) if !is_deep => read(&keyed)?,
+                read => read?,
+            };
+            adoptions.extend(archived.into_iter().flatten());
+            knows_all_adoptions = first == *window.start();
+        }
+
+        let by_stay = |(height, (bucket, epoch, source))| ((bucket, epoch), (height, source));
+        let arrivals = BTreeMap::from_iter(adoptions.into_iter().map(by_stay));
+        let status_of = |bucket, epoch: Epoch, row: Option<KeyUse>| {
+            let arrival = arrivals.get(&(bucket, epoch)).copied();
+            // A use from an earlier stay is reached by way of the homes since, which may have a newer.
+            let is_of_stay =
+                |row: &KeyUse| arrival.is_none_or(|(came, _)| came <= row.place.height);
+            if let Some(row) = row.filter(is_of_stay) {
+                return Ok(KeyStatus::Used(row));
+            }
+            let source = match arrival {
+                Some((came, source)) => (came > settled_by).then_some(source),
                 // Only a bucket that came after the pruned blocks has no key in them.
                 None if lacks_keys => return Err(Refusal::NotKept),
                 None if knows_all_adoptions || epoch == Epoch(0) => None,
@@ -164,14 +185,28 @@ impl KeySearch {
         };
         for ((key, status), row) in keys.iter().zip(statuses).zip(rows) {
             if let KeyStatus::Unused { epoch, .. } = *status {
-                *status = match row {
-                    Some(row) => KeyStatus::Used(row),
-                    None => unused(key.scope.bucket(), epoch)?,
-                };
+                *status = status_of(key.scope.bucket(), epoch, row)?;
             }
         }
         Ok(report)
     }
+}
+
+/// Reads those of `blocks` that come after the last one that is gone for good, if any do. Also gives
+/// the block from which it has left none out.
+fn read_kept<T>(
+    archive: &impl KeyArchive,
+    blocks: &RangeInclusive<Height>,
+    read: impl Fn(RangeInclusive<Height>) -> Result<T, Refusal>,
+) -> Result<(Option<T>, Height), Refusal> {
+    let mut first = archive.pruned().next().max(*blocks.start());
+    while first <= *blocks.end() {
+        match read(first..=*blocks.end()) {
+            Err(Refusal::Pruned(next)) if next.place.height > first => first = next.place.height,
+            found => return Ok((Some(found?), first)),
+        }
+    }
+    Ok((None, first))
 }
 
 #[cfg(test)]

@@ -279,3 +279,46 @@ fn a_deep_lookup_names_an_earlier_home_however_old_and_needs_nothing_from_before
     second.archive.0.remove(&Height(2));
     assert_eq!(deeply(&second, "a", Some(1)), Err(Refusal::NotKept));
 }
+
+#[test]
+fn a_use_from_an_earlier_stay_does_not_hide_the_homes_in_between() {
+    let [mut first, mut second] = [0, 1].map(Rig::new);
+    let id = key(PAYER, "a");
+    first.pay("a");
+    first.finish_block();
+    first.hand_payer_to(&mut second);
+    second.finish_block();
+    second.hand_payer_to(&mut first);
+    for _ in 0..2 {
+        assert_eq!(first.look_up(id, None), unused(2, Some(1)));
+        assert!(matches!(first.look_up(id, Some(0)), Ok(KeyStatus::Used(_))));
+        first.finish_block();
+    }
+}
+
+#[test]
+fn an_adoption_after_the_pruned_blocks_of_the_window_names_the_earlier_home() {
+    let [mut first, mut second, mut third] = [0, 1, 2].map(Rig::new);
+    first.hand_payer_to(&mut second);
+    second.finish_block();
+    third.finish_block();
+    second.hand_payer_to(&mut third);
+    third.finish_block();
+    third.archive.0.remove(&Height(1));
+    assert_eq!(third.look_up(key(PAYER, "a"), None), unused(2, Some(1)));
+}
+
+#[test]
+fn a_deep_lookup_from_a_block_of_the_stay_needs_no_earlier_home() {
+    let [mut first, mut second] = [0, 1].map(Rig::new);
+    first.hand_payer_to(&mut second);
+    second.finish_block();
+    second.hand_payer_to(&mut first);
+    let adopted_in = first.chain.closed().next().0;
+    for _ in 0..2 {
+        assert_eq!(deeply(&first, "a", Some(adopted_in - 1)), unused(2, Some(1)));
+        assert_eq!(deeply(&first, "a", Some(adopted_in)), unused(2, None));
+        assert_eq!(deeply(&first, "a", Some(adopted_in + 1)), unused(2, None));
+        first.finish_block();
+    }
+}

@@ -60,11 +60,17 @@ impl KeyArchive for Archive {
         Ok(keys.iter().map(|key| rows.get(key).copied()).collect())
     }
 
-    fn adoptions(&self, blocks: RangeInclusive<Height>) -> Result<Vec<Adoption>, Refusal> {
-        let records = self.blocks(blocks)?.into_iter().flat_map(|block| &block.records);
-        let adoptions = records.filter_map(|record| match record {
-            Record::Adopted(it, ticket) => Some((it.bucket, it.epoch, ticket.source)),
-            _ => None,
+    fn adoptions(
+        &self,
+        blocks: RangeInclusive<Height>,
+    ) -> Result<Vec<(Height, Adoption)>, Refusal> {
+        let adoptions = self.blocks(blocks)?.into_iter().flat_map(|block| {
+            block.records.iter().filter_map(|record| match record {
+                Record::Adopted(it, ticket) => {
+                    Some((block.header.height(), (it.bucket, it.epoch, ticket.source)))
+                }
+                _ => None,
+            })
         });
         Ok(adoptions.collect())
     }

@@ -75,17 +75,24 @@ impl Judge<'_> {
         report: &KeyReport,
     ) -> Option<Instant> {
         let since = since.filter(|it| it.0 == report.seen.shard).map(|it| it.1);
-        let unsearched = since.map_or(0, |it| self.shard.end_of(Height(it.0.saturating_sub(1))));
+        let unsearched = since.map_or(0, |it| self.shard.end_of(it));
         let floor = if lookup.fresh { self.floor } else { 0 };
         let searched = &self.shard.feed[..self.shard.end_of(report.seen.height).max(floor)];
-        let used = Vec::from_iter(
-            searched.iter().filter_map(|it| it.record.requested()).flat_map(|it| it.keys()),
-        );
+        // A use from an earlier stay is left to the question about that stay, which the lead comes to.
+        let is_used = |id: ScopedKey, epoch, has_lead: bool| {
+            let stay = self.shard.stay(id.scope.bucket(), epoch).filter(|_| has_lead);
+            let records = searched.iter().skip(stay.map_or(0, |(start, _)| start));
+            records.filter_map(|it| it.record.requested()).any(|it| it.keys().any(|key| key == id))
+        };
         latest(lookup.keys.iter().zip(&report.keys).map(|(&(id, stay), status)| match *status {
             KeyStatus::Used(row) => self.key_use(id, &row),
             KeyStatus::Unused { epoch, earlier } => {
                 let is_sound = self.is_sound_lead(id, (epoch, earlier), stay.is_some(), unsearched);
-                holds(!used.contains(&id) && stay.is_none_or(|it| it == epoch) && is_sound)
+                holds(
+                    !is_used(id, epoch, earlier.is_some())
+                        && stay.is_none_or(|it| it == epoch)
+                        && is_sound,
+                )
             }
             KeyStatus::Elsewhere(home) => {
                 holds(self.model.home(id.scope.bucket(), home.epoch) == Some(home.shard))
@@ -96,7 +103,7 @@ impl Judge<'_> {
 
     /// Whether the bucket was here in `epoch`, and came from `earlier`: no run outlasts a key's window.
     /// A member that is asked about a stay that `is_over` vouches for all of it. It need not say where
-    /// the bucket came from if that was in the first records, which it was told to leave `unsearched`.
+    /// the bucket came from if that was in the first records, up to the block that it was told to begin at.
     fn is_sound_lead(
         &self,
         id: ScopedKey,

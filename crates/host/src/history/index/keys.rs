@@ -105,10 +105,10 @@ impl Index {
         &self,
         blocks: RangeInclusive<Height>,
         reaches_store: bool,
-    ) -> Result<Vec<Adoption>, Miss> {
+    ) -> Result<Vec<(Height, Adoption)>, Miss> {
         let mut adoptions = Vec::new();
-        self.visit_keys(&[ADOPTIONS], (blocks, reaches_store), |_, _, adoption| {
-            adoptions.push(adoption)
+        self.visit_keys(&[ADOPTIONS], (blocks, reaches_store), |_, place, adoption| {
+            adoptions.push((place.height, adoption))
         })?;
         Ok(adoptions)
     }

@@ -172,6 +172,22 @@ impl<'a> Lookups<'a> {
         }
     }
 
+    /// Visits the earliest time of each indexed block after `after`, until `visit` breaks off. Gaps
+    /// are passed over.
+    pub(in crate::history) fn block_times(
+        &self,
+        mut after: Height,
+        mut visit: impl FnMut(Place, Timestamp) -> ControlFlow<()>,
+    ) -> Result<()> {
+        loop {
+            let places = within(after.next()..=self.through);
+            match self.scan(Group::Blocks, places, Direction::Ascending, &mut visit) {
+                Err(Miss::Gap(height)) => after = *self.gap_at(height).end(),
+                scanned => return scanned,
+            }
+        }
+    }
+
     /// Where the first indexed piece from `from` on begins. Gaps are passed over.
     pub(in crate::history) fn first_piece_from(&self, mut from: Place) -> Result<Option<Place>> {
         let end = Place { height: self.through, index: u32::MAX };
