@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures_util::FutureExt;
 use kedge_api::{Error, Malformed, proto::question::Feed};
-use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Place, ShardId};
+use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Place, ShardId, Timestamp};
 use kedge_service::{
     Cursor, Line, List, Page, Query, Recorded, Refusal, Reply, Request, Selection,
 };
@@ -26,6 +26,8 @@ struct Wanted {
     account: AccountId,
     selection: Selection,
     limit: u32,
+    /// The stay in which the period ends. No earlier one is cut at that time.
+    last_epoch: Epoch,
 }
 
 impl Client {
@@ -61,7 +63,8 @@ impl Client {
             let why = "the period is empty: `before` is the first instant that is left out, so it must be later than `since`";
             return Err(Malformed(why.into()).into());
         }
-        let (wanted, list) = (Wanted { account, selection, limit }, List::Statement(account));
+        let wanted = Wanted { account, selection, limit, last_epoch: Epoch(0) };
+        let list = wanted.list();
         from.check(self.genesis(), list)?;
         let remaining = self.countdown();
         if !from.names_its_home(self.genesis(), account)
@@ -69,11 +72,7 @@ impl Client {
         {
             return Err(Malformed::homeless(account, from).into());
         }
-        let read = if selection.newest_first {
-            remaining().lines_backwards(wanted, from).await
-        } else {
-            remaining().lines(wanted, from).await
-        };
+        let read = remaining().lines_of_period(wanted, from).await;
         mark(read, |it| it.marked(self.genesis(), list))
     }
 
@@ -149,9 +148,68 @@ impl Client {
         mark(read, |it| self.cursor(shard, it.place))
     }
 
+    /// Each end of the period cuts the statement in one stay, whatever the times at other homes are.
+    async fn lines_of_period(&self, mut wanted: Wanted, mut from: Cursor) -> Lines {
+        let Selection { newest_first, since, before } = wanted.selection;
+        let remaining = self.countdown();
+        let earliest = if newest_first { Epoch(0) } else { from.epoch };
+        if let Some(before) = before {
+            wanted.last_epoch = remaining().stay_at(wanted, before, earliest).await?;
+        }
+        if newest_first {
+            return remaining().lines_backwards(wanted, from).await;
+        }
+        if let Some(since) = since {
+            let first_epoch = remaining().stay_at(wanted, since, earliest).await?;
+            if first_epoch > from.epoch {
+                from = Cursor::at(first_epoch, Height(0));
+            }
+        }
+        remaining().lines(wanted, from).await
+    }
+
+    /// The stay that `time` cuts, which is the last one that is known to have begun before it. The
+    /// search goes back from the present home, and no further than `earliest`.
+    async fn stay_at(
+        &self,
+        wanted: Wanted,
+        time: Timestamp,
+        earliest: Epoch,
+    ) -> Result<Epoch, Error> {
+        let selection = Selection { newest_first: true, since: Some(time), before: None };
+        let (remaining, mut epoch) = (self.countdown(), Cursor::END.epoch);
+        loop {
+            // No line comes before this, so the page only says whether the period goes further back.
+            let start = Cursor::at(epoch, Height(1));
+            let asked = match remaining().lines_in_stay(Wanted { selection, ..wanted }, start).await
+            {
+                Ok(page) if !page.more => return Ok(page.next.epoch),
+                Ok(Page { next, .. }) | Err(Error::Refused(Refusal::Pruned(next))) => {
+                    next.epoch.min(epoch)
+                }
+                Err(error) => return Err(error),
+            };
+            epoch = Epoch(asked.0.saturating_sub(1));
+            if epoch <= earliest {
+                return Ok(earliest);
+            }
+        }
+    }
+
+    /// A page from the home in `from`'s epoch, or from the present home if it has the end's.
+    async fn lines_in_stay(&self, wanted: Wanted, from: Cursor) -> Lines {
+        let (remaining, bucket) = (self.countdown(), wanted.account.bucket());
+        if from.epoch == Cursor::END.epoch {
+            let request = wanted.request(from.marked(self.genesis(), wanted.list()));
+            return self.access.read_at_home(bucket, request, as_statement).await;
+        }
+        let home = self.access.home_in(bucket, from.epoch, None).await?;
+        remaining().lines_at(home.shard, wanted, from).await
+    }
+
     /// Goes back from home to home, past those that have no lines.
     async fn lines_backwards(&self, wanted: Wanted, mut from: Cursor) -> Lines {
-        let (remaining, bucket) = (self.countdown(), wanted.account.bucket());
+        let remaining = self.countdown();
         loop {
             if from.place == Place::default() {
                 let Some(earlier) = from.epoch.0.checked_sub(1) else {
@@ -159,15 +217,7 @@ impl Client {
                 };
                 from = Cursor::new(Epoch(earlier), Cursor::END.place);
             }
-            let read = async {
-                if from == Cursor::END {
-                    let request = wanted.request(from.marked(self.genesis(), wanted.list()));
-                    return remaining().access.read_at_home(bucket, request, as_statement).await;
-                }
-                let home = remaining().access.home_in(bucket, from.epoch, None).await?;
-                remaining().lines_at(home.shard, wanted, from).await
-            };
-            from = match read.await {
+            from = match remaining().lines_in_stay(wanted, from).await {
                 Ok(page) if page.items.is_empty() && page.more && page.next.place < from.place => {
                     page.next
                 }
@@ -221,23 +271,9 @@ impl Client {
             };
         };
         match pruned {
-            Some(kept)
-                if !begins_with_opening(&page)
-                    && !remaining().begins_since(wanted, from.epoch).await =>
-            {
-                Err(Refusal::Pruned(kept).into())
-            }
+            Some(kept) if !begins_with_opening(&page) => Err(Refusal::Pruned(kept).into()),
             _ => Ok(page),
         }
-    }
-
-    /// Whether the period is known to begin during the stay of `epoch` or later, and so needs no
-    /// earlier home.
-    async fn begins_since(&self, wanted: Wanted, epoch: Epoch) -> bool {
-        let selection = Selection { newest_first: true, ..wanted.selection };
-        let back =
-            self.lines_backwards(Wanted { selection, ..wanted }, Cursor::at(epoch, Height(1)));
-        selection.since.is_some() && back.await.is_ok_and(|it| it.items.is_empty() && !it.more)
     }
 
     /// How the whole statement begins, if `shard` can show that `account` was not open by the end of
@@ -280,7 +316,8 @@ impl Wanted {
     }
 
     fn request(self, from: Cursor) -> Request {
-        let Self { account, selection, limit } = self;
+        let Self { account, mut selection, limit, last_epoch } = self;
+        selection.before.take_if(|_| from.epoch < last_epoch);
         Request::Query(Query::Statement { account, from, limit, selection })
     }
 }

@@ -4,10 +4,13 @@ use axum::{
     Extension, Json,
     body::Body,
     extract::{Path, Query},
-    http::header::{CONTENT_DISPOSITION, CONTENT_TYPE},
+    http::{
+        Version,
+        header::{CONTENT_DISPOSITION, CONTENT_TYPE},
+    },
     response::IntoResponse,
 };
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_api::{
     number,
     proto::{self, ledger_server::Ledger},
@@ -26,6 +29,8 @@ use crate::sight::Sight;
 
 /// How many lines of CSV are read and sent at a time.
 const CSV_PAGE_LINES: u32 = 1024;
+/// The longest CSV over HTTP/1.0, where it is read whole before any of it is sent.
+const MAX_UNCHUNKED_BYTES: usize = 8 << 20;
 
 pub(super) fn routes() -> OpenApiRouter {
     OpenApiRouter::new().routes(routes!(get_statement)).routes(routes!(get_statement_csv))
@@ -84,12 +89,14 @@ async fn get_statement(
 
 /// An account's whole statement, or one period of it, as CSV.
 ///
-/// If a later part cannot be read, the connection is cut. A body that ends normally is whole.
+/// If a later part cannot be read, the connection is cut. A body that ends normally is whole. Over
+/// HTTP/1.0, which cannot show a cut, a statement of over 8 MiB is refused.
 #[utoipa::path(get, path = "/v1/accounts/{account}/statement.csv", tag = "accounts",
     params(("account" = u64, Path, example = 1), Selection, Level),
     responses((status = OK, description = "A header, and a row for each line.", content_type = "text/csv"), Problem))]
 async fn get_statement_csv(
     Extension(guest): Extension<Guest>,
+    version: Version,
     Path(account): Path<u64>,
     Query(selection): Query<Selection>,
 ) -> Result<impl IntoResponse, Problem> {
@@ -106,7 +113,23 @@ async fn get_statement_csv(
         (CONTENT_TYPE, "text/csv; charset=utf-8".to_owned()),
         (CONTENT_DISPOSITION, format!("attachment; filename=\"statement-{account}.csv\"")),
     ];
-    Ok((headers, Body::from_stream(first.chain(rest))))
+    let parts = first.chain(rest);
+    // With neither chunks nor a length, a body that was cut would look whole.
+    let body = match version {
+        Version::HTTP_10 => parts.try_fold(Vec::new(), gather).await?.into(),
+        _ => Body::from_stream(parts),
+    };
+    Ok((headers, body))
+}
+
+async fn gather(mut whole: Vec<u8>, rows: Vec<u8>) -> tonic::Result<Vec<u8>> {
+    whole.extend(rows);
+    if whole.len() > MAX_UNCHUNKED_BYTES {
+        let why =
+            "this statement is too long for HTTP/1.0; use HTTP/1.1, or ask for a shorter period";
+        return Err(kedge_api::Malformed(why.into()).into());
+    }
+    Ok(whole)
 }
 
 /// The rows of one page, and the request for the next if there may be one.

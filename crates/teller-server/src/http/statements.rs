@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::{http::StatusCode, response::Response};
 use kedge_ledger::{AccountId, Amount, Currency, Delivery, Receipt, Record, Transfer};
-use kedge_service::{Line, Selection};
+use kedge_service::{Cursor, Line, Page, Selection};
 use kedge_teller::{Answer, Call, FullId, Marked, Task, Till};
 use serde::{Deserialize, Serialize};
 
@@ -81,37 +81,60 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     let limit = page_limit(limit)?;
     let client = &caller.app.client;
     // An account keeps its currency, so the two are read at once.
-    let (holder, page) = tokio::join!(
-        caller.holder(account),
-        client.selected_statement(account, selection, from, limit)
-    );
-    let (currency, mut page) = (holder?.account.terms.currency, page?);
+    let (holder, first) =
+        tokio::join!(caller.holder(account), read_part(&caller, account, selection, from, limit));
+    let (currency, Part { mut page, mut brought_forward }) =
+        (holder?.account.terms.currency, first?);
     let known = caller.currencies_for([currency].into_iter()).await?;
-
-    let mut brought_forward =
-        client.brought_forward(account, selection, from, &page).await?.map(Text);
-    let mut lines = Vec::new();
-    for pages in 1..=MAX_PAGES {
-        let (helpers, mark) = (helpers_in(&caller, account, &page.items).await?, caller.app.mark());
-        for (line, id) in page.items.iter().zip(caller.ids_of(account, &page.items).await?) {
-            lines.extend(LineView::new(account, id.map(|id| Marked(id, mark)), &helpers, line));
-        }
-        let left = limit.saturating_sub(lines.len() as u32);
-        if left == 0 || !page.more || pages == MAX_PAGES {
+    for _ in 1..MAX_PAGES {
+        let left = limit.saturating_sub(page.items.len() as u32);
+        if left == 0 || !page.more {
             break;
         }
-        page = client.selected_statement(account, selection, page.next, left).await?;
-        if newest_first && !page.items.is_empty() {
-            brought_forward =
-                client.brought_forward(account, selection, from, &page).await?.map(Text);
-        }
+        let part = match read_part(&caller, account, selection, page.next, left).await {
+            Ok(part) => part,
+            Err(problem) if page.items.is_empty() => return Err(problem),
+            // A refusal's cursor is past these lines, so it is left to the next call.
+            Err(_) => break,
+        };
+        brought_forward = match newest_first {
+            true => part.brought_forward.or(brought_forward),
+            false => brought_forward.or(part.brought_forward),
+        };
+        page.items.extend(part.page.items);
+        (page.next, page.more) = (part.page.next, part.page.more);
     }
+    let (lines, brought_forward) = (page.items, brought_forward.map(Text));
     let begins_at_restore =
         selection.has_beginning(from, page.more) && client.genesis().is_restored();
     let (next, more, bytes) = (page.next.to_string(), page.more, lines.len() * TRANSFER_BYTES);
     let currency = known.code(currency);
     let view = StatementView { currency, brought_forward, begins_at_restore, lines, next, more };
     Ok(respond(StatusCode::OK, &view, bytes))
+}
+
+/// One of a shard's pages, as a teller shows it.
+struct Part {
+    page: Page<LineView, Cursor>,
+    brought_forward: Option<Amount>,
+}
+
+async fn read_part(
+    caller: &Caller,
+    account: AccountId,
+    selection: Selection,
+    from: Cursor,
+    limit: u32,
+) -> Result<Part, Problem> {
+    let client = &caller.app.client;
+    let page = client.selected_statement(account, selection, from, limit).await?;
+    let brought_forward = client.brought_forward(account, selection, from, &page).await?;
+    let (helpers, mark) = (helpers_in(caller, account, &page.items).await?, caller.app.mark());
+    let mut items = Vec::new();
+    for (line, id) in page.items.iter().zip(caller.ids_of(account, &page.items).await?) {
+        items.extend(LineView::new(account, id.map(|id| Marked(id, mark)), &helpers, line));
+    }
+    Ok(Part { page: Page { items, next: page.next, more: page.more }, brought_forward })
 }
 
 /// Holds and tills are accounts in their customer's bucket, and keep their role for good.

@@ -2,7 +2,7 @@
 
 use std::ops::{ControlFlow, Range};
 
-use kedge_ledger::{AccountId, Epoch, Height, Place, Standing};
+use kedge_ledger::{AccountId, Epoch, Height, Place, Record, Standing};
 use kedge_service::{Cursor, Line, MAX_PAGE, Page, Refusal, Selection};
 use kedge_store::runs::Direction;
 
@@ -153,16 +153,32 @@ impl Past<'_> {
             }
         };
         let oldest = items.last().map(|line| line.recorded);
-        let is_first_home =
-            window.cursor.epoch == Epoch(0) || window.since > start_of(stay.start.max(Height(1)));
         let (next, more) = match (oldest, obstacle) {
             (Some(it), _) if it.record.opening().is_some() => (Cursor::default(), false),
             (Some(it), _) if is_full || obstacle.is_some() => (window.at(it.place), true),
             (_, Some(refusal)) => return Err(refusal),
-            (_, None) if is_first_home => (window.at(window.since), false),
+            (_, None) if self.begins_in_stay(window)? => (window.at(window.since), false),
             (_, None) => (home_start, true),
         };
         Ok(Page { items, next, more })
+    }
+
+    /// Whether the period begins after the bucket came, so that no earlier home has any of it.
+    fn begins_in_stay(&self, Window { account, cursor, stay, since, .. }: &Window) -> Result<bool> {
+        if cursor.epoch == Epoch(0) {
+            return Ok(true);
+        }
+        let came = stay.start.max(Height(1));
+        if since.height != came || since.index == 0 {
+            return Ok(since.height > came);
+        }
+        // An adoption can be anywhere in its block.
+        let adopts = |record: &Record| matches!(record, Record::Adopted(it, _) if it.bucket == account.bucket());
+        let came_later = |records: &[Record]| records.iter().skip(since.index as usize).any(adopts);
+        if came == self.open().height {
+            return Ok(!came_later(self.open().records));
+        }
+        Ok(!came_later(&self.block(came)?.block.records))
     }
 
     /// The lines at `places`, up to one more than the limit, and the gap or the pause that cut them short.
