@@ -2,6 +2,7 @@
 //!
 //! A node gives its status without reading its disk, so one that gives none is stopped or cut off. All
 //! calls share one probe of each node, so that a batch of reads waits out a silence only once.
+//! The status also says whether a silent colleague could keep what the node has pruned.
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
@@ -10,6 +11,7 @@ use std::{
 
 use kedge_api::Error;
 use kedge_ledger::NodeId;
+use kedge_service::Counter;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -20,9 +22,16 @@ const PAUSE: Duration = Duration::from_millis(100);
 /// A probe ends after this, so that a client does not call a dead node for ever.
 const LONGEST_PROBE: Duration = Duration::from_secs(30);
 
-/// When each probe that is still unanswered began.
+/// How long a node's word holds that no colleague keeps more history.
+const WORD_LIFE: Duration = Duration::from_secs(2);
+
 #[derive(Debug, Default)]
-pub(crate) struct Probes(Mutex<BTreeMap<NodeId, Instant>>);
+pub(crate) struct Probes {
+    /// When each probe that is still unanswered began.
+    unanswered: Mutex<BTreeMap<NodeId, Instant>>,
+    /// When each node last said that no colleague keeps more history.
+    longest_keepers: Mutex<BTreeMap<NodeId, Instant>>,
+}
 
 /// Its entry in [`Probes`] lasts as long as it does, even if its runtime stops.
 struct Probe {
@@ -33,7 +42,7 @@ struct Probe {
 impl Access {
     /// Whether `node` has left a probe unanswered for a second. This begins one if none is under way.
     pub(crate) fn is_silent(&self, node: NodeId) -> bool {
-        match self.network.probes.0.lock().entry(node) {
+        match self.network.probes.unanswered.lock().entry(node) {
             Entry::Occupied(began) => return began.get().elapsed() >= SILENCE,
             Entry::Vacant(none) => _ = none.insert(Instant::now()),
         }
@@ -41,14 +50,36 @@ impl Access {
         tokio::spawn(timeout(LONGEST_PROBE, probe.run()));
         false
     }
+
+    /// Takes `node`'s word that no colleague keeps more history.
+    pub(crate) fn note_longest_keeper(&self, node: NodeId) {
+        self.network.probes.longest_keepers.lock().insert(node, Instant::now());
+    }
+
+    /// Whether `node` has just said that no colleague keeps more history. If not, this asks it.
+    pub(crate) fn keeps_longest(&self, node: NodeId) -> bool {
+        let said_at = self.network.probes.longest_keepers.lock().get(&node).copied();
+        let has_said = said_at.is_some_and(|it| it.elapsed() < WORD_LIFE);
+        if !has_said {
+            self.is_silent(node);
+        }
+        has_said
+    }
 }
 
 impl Probe {
     async fn run(self) {
         loop {
             sleep(PAUSE).await;
-            if !matches!(self.access.member(self.node).status().await, Err(Error::Unreachable(_))) {
-                return;
+            match self.access.member(self.node).status().await {
+                Ok(status) => {
+                    if status.counters.get(Counter::KeepsLongest) > 0 {
+                        self.access.note_longest_keeper(self.node);
+                    }
+                    return;
+                }
+                Err(Error::Unreachable(_)) => {}
+                Err(_) => return,
             }
         }
     }
@@ -56,6 +87,6 @@ impl Probe {
 
 impl Drop for Probe {
     fn drop(&mut self) {
-        self.access.network.probes.0.lock().remove(&self.node);
+        self.access.network.probes.unanswered.lock().remove(&self.node);
     }
 }

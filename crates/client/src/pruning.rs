@@ -1,8 +1,9 @@
 //! When a read may end as no longer kept.
 //!
-//! A member that says so speaks only of its own copy. The committee says so once a majority has, and
-//! every other member has said so too or cannot answer at all. A member that is merely slow or busy
-//! is waited for, since a search takes longer than a refusal.
+//! A member that says so speaks only of its own copy. The committee says so once all its members have.
+//! One that cannot answer at all is done without only if a majority has said so, and one of those knows
+//! that no colleague keeps more. A member that is merely slow or busy is always waited for, since a
+//! search takes longer than a refusal.
 
 use kedge_api::Error;
 use kedge_ledger::{MAJORITY, SEATS, Seat};
@@ -45,13 +46,26 @@ impl Pruning {
     }
 
     /// The committee's refusal, unless some member may yet give the answer. Its cursor is the earliest
-    /// that any member gave. `is_silent` is called for each member on which that depends.
-    pub(crate) fn verdict(&self, is_silent: impl Fn(Seat) -> bool) -> Option<Refusal> {
+    /// that any member gave. `is_silent` and `keeps_longest` are called for each member on which that
+    /// depends.
+    pub(crate) fn verdict(
+        &self,
+        is_silent: impl Fn(Seat) -> bool,
+        keeps_longest: impl Fn(Seat) -> bool,
+    ) -> Option<Refusal> {
         let refusal = |word: &Word| if let Word::Pruned(it) = word { Some(*it) } else { None };
         let refusals = Vec::from_iter(self.0.iter().filter_map(refusal));
-        let is_awaited = |&seat: &Seat| self.0[seat.index()] == Word::Open && !is_silent(seat);
-        if refusals.len() < MAJORITY || Seat::ALL.into_iter().filter(is_awaited).count() > 0 {
+        if refusals.len() < MAJORITY {
             return None;
+        }
+        if refusals.len() < SEATS {
+            let seats = || Seat::ALL.into_iter();
+            let awaited =
+                seats().filter(|&it| self.0[it.index()] == Word::Open && !is_silent(it)).count();
+            let vouchers = seats().filter(|&it| self.has_pruned(it) && keeps_longest(it)).count();
+            if awaited > 0 || vouchers == 0 {
+                return None;
+            }
         }
         let cursor = |it: &Refusal| if let Refusal::Pruned(kept) = it { Some(*kept) } else { None };
         Some(refusals.iter().filter_map(cursor).min().map_or(Refusal::NotKept, Refusal::Pruned))
@@ -75,7 +89,23 @@ mod tests {
     fn verdict(said: &[(usize, Refusal)], first_silent: usize) -> Option<Refusal> {
         let mut pruning = Pruning::default();
         said.iter().for_each(|&(seat, refusal)| pruning.note(Seat::ALL[seat], &refusal.into()));
-        pruning.verdict(|seat| seat.index() >= first_silent)
+        pruning.verdict(|seat| seat.index() >= first_silent, |_| true)
+    }
+
+    #[test]
+    fn a_member_that_may_keep_more_is_waited_for_however_silent_or_unable_it_is() {
+        let mut pruning = Pruning::default();
+        let [pruners @ .., last] = Seat::ALL;
+        pruners.into_iter().for_each(|seat| pruning.note(seat, &Refusal::NotKept.into()));
+        assert_eq!(pruning.verdict(|_| true, |seat| seat == last), None);
+        for (said, verdict) in [
+            (Refusal::CatchingUp, None),
+            (Refusal::HistoryIncomplete, None),
+            (Refusal::NotKept, Some(Refusal::NotKept)),
+        ] {
+            pruning.note(last, &said.into());
+            assert_eq!(pruning.verdict(|_| true, |_| false), verdict);
+        }
     }
 
     /// ST66.

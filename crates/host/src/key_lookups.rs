@@ -4,7 +4,8 @@
 //! it, but get only part of its queue, and so are refused before payments are.
 //!
 //! A block leaves the window only when both a count of blocks and the clock say so. The count is too
-//! low once the block interval has been raised, and the clock can be wrong.
+//! low once the block interval has been raised, and the clocks can be wrong. Both the window's length and
+//! the time are the [committee's](crate::accord).
 
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -16,6 +17,7 @@ use kedge_shard::{Chain, Settings};
 
 use crate::{
     Lane,
+    accord::KeyWindow,
     effect::Outlet,
     history::{History, Queries},
     job::Outcome,
@@ -29,14 +31,20 @@ const MAX_KEYS_BEFORE_A_CHECK: usize = 1 << 16;
 const MAX_STORED_KEYS: usize = 256;
 /// What a lookup counts as at least, since even one key takes a job and may take a read.
 const LEAST_KEYS: usize = 16;
+/// A block whose time is further in the future than this was stamped by a wrong clock.
+const CLOCK_LEEWAY: Duration = Duration::from_hours(24);
 
 pub(crate) struct KeyLookups {
     history: Arc<History>,
     first_homes: BucketMap,
-    window: Duration,
+    settings: Settings,
+    /// There is none until a majority's settings are known.
+    window: Option<KeyWindow>,
     counted_blocks: u64,
     /// The last block that is too old for the window by the clock.
     lapsed: Height,
+    /// When the window began, as that was last dated.
+    dated_from: Timestamp,
     is_dating: bool,
     waiting_keys: usize,
     stored_keys: usize,
@@ -62,24 +70,40 @@ impl KeyLookups {
         Self {
             history,
             first_homes,
-            window: settings.key_window(),
+            settings: *settings,
+            window: None,
             counted_blocks: settings.key_window_blocks(),
             lapsed: Height(0),
+            dated_from: Timestamp(0),
             is_dating: false,
             waiting_keys: 0,
             stored_keys: 0,
         }
     }
 
-    /// Finds out how far back the window reaches by the clock.
-    pub(crate) fn date_window(&mut self, outlet: &mut Outlet, chain: &Chain) {
+    /// Takes the committee's window, and tells whether that has changed.
+    pub(crate) fn set_window(&mut self, window: KeyWindow) -> bool {
+        self.settings.block.key_window_hours = window.required_hours;
+        self.counted_blocks = self.settings.key_window_blocks();
+        self.window.replace(window) != Some(window)
+    }
+
+    /// Finds out how far back the window reaches from `now`.
+    pub(crate) fn date_window(&mut self, outlet: &mut Outlet, chain: &Chain, now: Timestamp) {
+        let Some(KeyWindow { longest_hours, .. }) = self.window else { return };
         if self.is_dating || !(1..chain.blocks_after(Height(0))).contains(&self.counted_blocks) {
             return;
         }
         self.is_dating = true;
-        let start = Timestamp(outlet.now.wall.0.saturating_sub(self.window.as_micros() as u64));
-        let (history, archived) = (self.history.clone(), chain.archived());
-        outlet.run(Lane::Keys, move |_| Outcome::KeysLapsed(history.last_lapsed(archived, start)));
+        let length = Duration::from_hours(longest_hours.into());
+        let start = Timestamp(now.0.saturating_sub(length.as_micros() as u64));
+        let window = start..=Timestamp(now.0.saturating_add(CLOCK_LEEWAY.as_micros() as u64));
+        let has_gone_back = start < std::mem::replace(&mut self.dated_from, start);
+        let blocks = if has_gone_back { Height(0) } else { self.lapsed }..=chain.archived();
+        // A search from the first block may be long, and must not hold payments up.
+        let lane = if *blocks.start() == Height(0) { Lane::Query } else { Lane::Keys };
+        let history = self.history.clone();
+        outlet.run(lane, move |_| Outcome::KeysLapsed(history.last_lapsed(blocks, window)));
     }
 
     pub(crate) fn handle_lapsed(&mut self, height: Height) {
@@ -100,13 +124,16 @@ impl KeyLookups {
     fn window_blocks(&self, chain: &Chain) -> u64 {
         match self.counted_blocks {
             0 => 0,
-            counted => counted.max(chain.blocks_after(self.lapsed)),
+            counted => counted.max(chain.blocks_after(self.lapsed.max(self.history.pruned()))),
         }
     }
 
     /// The last block that may be pruned. A key that was used on another shard needs its arrival here,
     /// and its bucket's adoption, so the whole window stays. Blocks up to `missing` are gone already.
     pub(crate) fn last_prunable(&self, chain: &Chain, missing: u64) -> u64 {
+        if self.window.is_none() {
+            return 0;
+        }
         let window_blocks = self.window_blocks(chain);
         let before_window = chain.archived().0.saturating_sub(window_blocks);
         before_window.max(missing).min(last_unneeded(chain, window_blocks))
@@ -120,6 +147,9 @@ impl KeyLookups {
         lookup: KeyLookup,
         depth: Depth,
     ) {
+        if self.window.is_none() {
+            return outlet.refuse(id, Refusal::NoMajority);
+        }
         let window_blocks = self.window_blocks(chain);
         if window_blocks == 0 {
             return outlet.refuse(id, Refusal::Unsupported);

@@ -42,7 +42,8 @@ pub struct BlockSettings {
     pub interval_ms: u32,
     /// The least time between two rounds of the log, so that many orders share one sync.
     pub group_commit_us: u32,
-    /// How long an idempotency key is honoured at least. Give every member the same. No block of
+    /// How long an idempotency key is honoured at least. Give every member of every shard the same.
+    /// A member with less than its colleagues goes by theirs. No block of
     /// this time is pruned, from a shard's first key on.
     /// With 0, payments by key are refused, and a retention may be as short as you like.
     pub key_window_hours: u32,

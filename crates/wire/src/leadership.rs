@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_committee::Headroom;
-use kedge_ledger::{SEATS, Seat, ShardId, at_most};
+use kedge_ledger::{SEATS, Seat, ShardId, Timestamp, at_most};
 
 use crate::limits::MAX_ITEMS;
 
@@ -56,6 +56,24 @@ pub enum Probe {
         /// As in the request.
         sent_at_us: u64,
     },
+    /// Answers a request, from level 4 on.
+    Readings {
+        /// As in the request.
+        sent_at_us: u64,
+        /// What the sender's machine says.
+        readings: Readings,
+    },
+}
+
+/// What one machine says of the things that its committee must agree on.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Readings {
+    /// Its wall clock.
+    pub time: Timestamp,
+    /// Its setting for how long an idempotency key is honoured.
+    pub key_window_hours: u32,
+    /// Its setting for how many blocks are kept. With 0, all are.
+    pub retention_blocks: u64,
 }
 
 /// What one member tells another in each round of probes.

@@ -6,7 +6,7 @@ use kedge_ledger::{Amount, NodeId};
 use kedge_service::{Entry, Fact, Query, Refusal, Reply, Request, Sections};
 
 use crate::{
-    common::{Dev, eventually, refuse, succeed},
+    common::{Dev, refuse, succeed},
     proxy::{Proxy, run},
 };
 
@@ -59,12 +59,10 @@ fn events_are_kept_for_as_long_as_two_members_keep_their_blocks() {
     proxy.fail(|node, request| match (node.seat()?.index(), request) {
         (1, Request::Query(Query::Events(_))) => Some(Refusal::CatchingUp.into()),
         (2.., Request::Query(Query::Events(_))) => Some(Refusal::NotKept.into()),
+        // These have not truly pruned, so their statuses would say that nobody keeps more.
+        (2.., Request::Status) => Some(Refusal::CatchingUp.into()),
         _ => None,
     });
-    // A member that is silent for a second is not waited for, and a busy machine can make one so.
-    eventually("a read waits for the second keeper", || {
-        let read = run(&mut proxy.kedge("events --timeout 3"));
-        assert_ne!(read.code, 0, "{read}");
-        (!read.said.contains("is no longer kept")).then_some(())
-    });
+    let read = run(&mut proxy.kedge("events --timeout 3"));
+    assert!(read.code != 0 && !read.said.contains("is no longer kept"), "{read}");
 }

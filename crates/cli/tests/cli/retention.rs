@@ -112,16 +112,18 @@ fn what_is_pruned_is_refused_by_name_and_never_paid_again() {
 /// ST66. A client begins at a random member, so it reads often enough to begin at each.
 #[test]
 fn what_three_members_keep_is_not_refused_on_the_word_of_a_fourth() {
-    let settings =
-        ["store.archive_segment_heights=2", "disk.upkeep_ms=50", "disk.checkpoint_log_bytes=1000"];
+    let settings = [
+        "block.key_window_hours=0",
+        "store.archive_segment_heights=2",
+        "disk.upkeep_ms=50",
+        "disk.checkpoint_log_bytes=1000",
+    ];
     let dev = Dev::start(&Vec::from_iter(settings.into_iter().flat_map(|it| ["--set", it])));
     dev.ask("pay 2 4 1 --wait final");
     assert_eq!(dev.ask("retention 6")["retention_blocks"], 6);
     let mut node = dev.node("shard-0-4");
     node.kill();
-    node.argv.extend(
-        ["--set", "disk.retention_blocks=6", "--set", "block.key_window_hours=0"].map(String::from),
-    );
+    node.argv.extend(["--set", "disk.retention_blocks=6"].map(String::from));
     let _pruner = node.restart();
     age_member_past(&dev, &node.name, 2, block_of(&dev, "2 0", "record"));
     for _ in 0..300 {
@@ -136,17 +138,19 @@ fn what_three_members_keep_is_not_refused_on_the_word_of_a_fourth() {
 /// ST66. A resend learns of its arrival from the payee's leader, and not from just any member.
 #[test]
 fn an_arrival_that_three_members_keep_is_not_refused_on_the_word_of_their_leader() {
-    let settings =
-        ["store.archive_segment_heights=2", "disk.upkeep_ms=50", "disk.checkpoint_log_bytes=1000"];
+    let settings = [
+        "block.key_window_hours=0",
+        "store.archive_segment_heights=2",
+        "disk.upkeep_ms=50",
+        "disk.checkpoint_log_bytes=1000",
+    ];
     let dev = Dev::start(&Vec::from_iter(settings.into_iter().flat_map(|it| ["--set", it])));
     let pay = "pay 1 2 7 --nonce 0 --salt 5f5f5f5f5f5f5f5f5f5f5f5f5f5f5f5f --wait credited";
     dev.ask(pay);
     assert_eq!(dev.ask("retention 6")["retention_blocks"], 6);
     let mut node = dev.node("shard-0-4");
     node.kill();
-    node.argv.extend(
-        ["--set", "disk.retention_blocks=6", "--set", "block.key_window_hours=0"].map(String::from),
-    );
+    node.argv.extend(["--set", "disk.retention_blocks=6"].map(String::from));
     let _pruner = node.restart();
     age_member_past(&dev, &node.name, 2, block_of(&dev, "1 0", "delivery"));
     eventually("it leads", || (exit_code(&dev, "lead shard-0-4") == Some(0)).then_some(()));

@@ -16,7 +16,7 @@ fn access() -> Access {
 
 /// How many of ten reads begin at a silent member that used to answer, while the rest give `refusal`.
 async fn begun_at_a_silent_member(errand: Errand, refusal: Refusal) -> usize {
-    let access = access();
+    let access = &access();
     let (committee, silent) = (Committee::Shard(shard(0)), Seat::ALL[1]);
     access.network.favour(committee, silent);
     let (silent, mut count) = (committee.member(silent), 0);
@@ -24,6 +24,7 @@ async fn begun_at_a_silent_member(errand: Errand, refusal: Refusal) -> usize {
         let asked = &Mutex::new(Vec::new());
         let attempt = |member: Member| async move {
             asked.lock().push(member.id());
+            access.note_longest_keeper(member.id());
             if member.id() == silent { pending().await } else { Err::<(), _>(refusal.into()) }
         };
         assert_eq!(access.persist(committee, errand, attempt).await, Err(refusal.into()));

@@ -16,10 +16,12 @@ mod verifiers;
 use std::{sync::Arc, time::Duration};
 
 use kedge_committee::{Committee, LogIndex, Moment, Rivals};
-use kedge_ledger::{NodeId, Roster, SEATS, Seat};
+use kedge_ledger::{Level, NodeId, Roster, SEATS, Seat};
 use kedge_service::{Counter, Status};
 use kedge_shard::Distances;
-use kedge_wire::{CommitteeId, Condition, Message, News, Office, Pace, Probe, Report, Wish};
+use kedge_wire::{
+    CommitteeId, Condition, Message, News, Office, Pace, Probe, Readings, Report, Wish,
+};
 
 pub(crate) use self::meter::{STALLED_AFTER, SyncTimer};
 use self::{
@@ -31,7 +33,7 @@ use self::{
     reach::Surveys,
     speed::Speedometer,
 };
-use crate::{Settings, Vitals, effect::Outlet};
+use crate::{Settings, Vitals, accord::Accord, effect::Outlet};
 
 /// The time between rounds of probes: while the log stands still, while it grows, and while the
 /// leader is weighing a transfer.
@@ -78,6 +80,10 @@ pub(crate) struct Leadership {
     surveys: Surveys,
     probation: Probation,
     colleagues: Colleagues,
+    pub(crate) accord: Accord,
+    /// Its own settings, as its replies tell them.
+    readings: Readings,
+    level: Level,
     /// What it last told its colleagues.
     report: Report,
     is_spared: bool,
@@ -110,9 +116,16 @@ impl Leadership {
             holds: Holds::new(id, settings),
             meter: Meter::default(),
             speedometer: Speedometer::new(&settings.leadership),
+            level: roster.level(),
             surveys: Surveys::new(id, roster),
             probation: Probation::default(),
             colleagues: Colleagues::default(),
+            accord: Accord::default(),
+            readings: Readings {
+                time: Default::default(),
+                key_window_hours: settings.block.key_window_hours,
+                retention_blocks: settings.disk.retention_blocks,
+            },
             report: Report::default(),
             is_spared: false,
             feeder: None,
@@ -129,6 +142,7 @@ impl Leadership {
     }
 
     pub(crate) fn set_roster(&mut self, roster: Arc<Roster>) {
+        self.level = roster.level();
         self.surveys.roster = roster;
     }
 
@@ -148,11 +162,14 @@ impl Leadership {
         let now = outlet.now.moment;
         match (outlet.node.seat_of(from), message) {
             (Some(seat), Message::Probe(Probe::Request { sent_at_us, news })) => {
-                outlet.tell(seat, Probe::Reply { sent_at_us });
+                outlet.tell(seat, self.reply(outlet, sent_at_us));
                 self.handle_news(now, seat, *news);
             }
             (Some(seat), Message::Probe(Probe::Reply { sent_at_us })) => {
-                self.meter.note_reply(now, seat, Moment(Duration::from_micros(sent_at_us)));
+                self.handle_reply(now, seat, sent_at_us, None);
+            }
+            (Some(seat), Message::Probe(Probe::Readings { sent_at_us, readings })) => {
+                self.handle_reply(now, seat, sent_at_us, Some(readings));
             }
             (_, Message::Reach(it)) => {
                 let office = match committee.leader() {
@@ -261,8 +278,17 @@ impl Leadership {
         self.next_round.min(self.surveys.deadline())
     }
 
-    pub(crate) fn report(&self, status: &mut Status) {
+    /// Takes how many blocks this member has `pruned`.
+    pub(crate) fn report(&self, status: &mut Status, pruned: u64) {
         status.drained = self.is_drained;
+        let kept = self.report.executed.saturating_sub(pruned);
+        let assured = match self.readings.retention_blocks {
+            0 => kept,
+            retention => retention.min(kept),
+        };
+        if pruned == 0 || self.accord.keeps_at_most(assured) {
+            status.counters.count(Counter::KeepsLongest);
+        }
     }
 
     fn handle_news(&mut self, now: Moment, seat: Seat, news: News) {
@@ -386,6 +412,26 @@ impl Leadership {
         let mut facts = Facts { leader: self.seat, reports, in_step: [false; SEATS], bars };
         committee.followers_in_step(now).for_each(|seat| facts.in_step[seat.index()] = true);
         handover.want(now, facts.next_move());
+    }
+
+    fn reply(&self, outlet: &Outlet, sent_at_us: u64) -> Probe {
+        if self.level < Level::STRICT {
+            return Probe::Reply { sent_at_us };
+        }
+        let readings = Readings { time: outlet.now.wall, ..self.readings };
+        Probe::Readings { sent_at_us, readings }
+    }
+
+    fn handle_reply(
+        &mut self,
+        now: Moment,
+        seat: Seat,
+        sent_at_us: u64,
+        readings: Option<Readings>,
+    ) {
+        let sent_at = Moment(Duration::from_micros(sent_at_us));
+        self.meter.note_reply(now, seat, sent_at);
+        self.accord.hear(now, seat, sent_at, readings);
     }
 
     fn send_probes(&mut self, outlet: &mut Outlet) {

@@ -26,7 +26,7 @@ impl Replica {
         status.seated_generations = committee.seating.generations().into();
         self.rollback.report(&self.roster, status);
         self.replay.report(committee.last.index, status);
-        self.leadership.report(status);
+        self.leadership.report(status, self.history.pruned().0);
         self.report_stalls(status);
         if committee.standing == Standing::Empty {
             status.alarms.push(self.alarm_for_empty_disks());

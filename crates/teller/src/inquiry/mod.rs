@@ -6,7 +6,7 @@ mod witnesses;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kedge_ledger::{MAJORITY, SEATS, Seat, ShardId};
+use kedge_ledger::{SEATS, Seat, ShardId};
 use kedge_service::{
     Arrival, Bulk, BulkReply, Catalog, CatalogReply, DeepLookup, Query, Refusal, Reply, Request,
 };
@@ -153,10 +153,11 @@ impl Teller {
             }
             _ => view.ranking.demote(seat),
         }
-        inquiry.is_engaged[seat.index()] = false;
+        inquiry.is_engaged[seat.index()] = inquiry.has_pruned[seat.index()];
         inquiry.failures += 1;
-        // A block has three copies until three members have given it up.
-        if inquiry.has_pruned.iter().filter(|&&has| has).count() >= MAJORITY {
+        // A member that is slow or silent may keep what the others have pruned.
+        let possible_keepers = inquiry.has_pruned.iter().filter(|&&has| !has).count();
+        if possible_keepers < inquiry.topic.members() + usize::from(inquiry.needs_witness) {
             for entry in self.close_inquiry(id).entries {
                 // A write's key is used by now, and a refusal would be taken for a no.
                 match self.calls.get(entry.item).is_some_and(|item| item.work.is_write()) {

@@ -96,7 +96,7 @@ impl Kind {
             Message::Reach(Reach::Ping { .. }) => Self::Ping,
             Message::Reach(Reach::Pong { .. }) => Self::Pong,
             Message::Probe(Probe::Request { .. }) => Self::ProbeRequest,
-            Message::Probe(Probe::Reply { .. }) => Self::ProbeReply,
+            Message::Probe(Probe::Reply { .. } | Probe::Readings { .. }) => Self::ProbeReply,
             Message::NewestAnchor(NewestAnchor::Request(..)) => Self::WantNewestAnchor,
             Message::NewestAnchor(NewestAnchor::Response(..)) => Self::NewestAnchor,
             Message::NewestAnchor(NewestAnchor::Provisional(_)) => Self::ProvisionalAnchor,

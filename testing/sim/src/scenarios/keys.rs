@@ -10,7 +10,11 @@ use kedge_service::{
 };
 
 use super::{Check, Plan, Run, committee, refusal};
-use crate::agenda::{millis, seconds};
+use crate::{
+    agenda::{millis, seconds},
+    plan::Growth,
+    world::Stop,
+};
 
 fn lookup() -> Request {
     Request::Keys(KeyLookup { keys: vec![(key(0, "rent"), None)], fresh: false })
@@ -110,6 +114,36 @@ fn a_retention_that_is_shorter_than_the_window_costs_no_member_a_key() -> Check 
         }
     }
     run.finish()
+}
+
+#[test]
+fn two_members_with_a_shorter_window_keep_and_search_their_committees() -> Check {
+    let mut plan = Plan { keepers: 0, ..Plan::quiet(1) };
+    plan.settings.block.key_window_hours = 1;
+    plan.settings.disk.retention_blocks = 3;
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    let mut run = Run::started(plan)?;
+    run.make(Growth::Level)?;
+    let (leader, [one, other, ..]) = run.leader_and_followers(committee(0))?;
+    let batch = run.sign_rent(leader)?;
+    let Fate::Used { row, .. } = run.fate_of(leader, batch)? else { panic!("it is not paid") };
+
+    run.world.settings.block.key_window_hours = 0;
+    for member in [one, other] {
+        run.world.stop(member, Stop::Crash)?;
+        run.world.start(member)?;
+    }
+    for _ in 0..20 {
+        run.pay(1, 2)?;
+        run.run_for(millis(500))?;
+    }
+    for member in [one, other] {
+        match run.call(member, lookup())? {
+            Some(Ok(Reply::Keys(report))) => assert_eq!(report.keys, [KeyStatus::Used(row)]),
+            other => panic!("{member} meets a lookup with {other:?}"),
+        }
+    }
+    Ok(())
 }
 
 #[test]

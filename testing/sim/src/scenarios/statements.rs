@@ -7,6 +7,7 @@ use kedge_store::Disk;
 use super::{Check, Plan, Run, committee, refusal};
 use crate::{
     agenda::{millis, seconds},
+    plan::Growth,
     world::Stop,
 };
 
@@ -73,6 +74,27 @@ fn adjacent_periods_have_each_line_once_at_every_member_however_wrong_the_clocks
             assert!(later.iter().all(|line| line.recorded.time >= time));
             assert_eq!([earlier, later].concat(), whole);
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_with_a_wrong_clock_gives_records_its_committees_time() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    run.make(Growth::Level)?;
+    run.run_for(seconds(3))?;
+    let (leader, [other, ..]) = run.leader_and_followers(committee(0))?;
+    let true_time = |run: &mut Run| {
+        let now = run.world.now;
+        run.world.machine(other).clock.read(now).wall
+    };
+    for _ in 0..8 {
+        run.world.machine(leader).clock.set_wall(&mut run.dice);
+        let start = true_time(&mut run);
+        run.run_for(millis(100))?;
+        run.write_lines(1)?;
+        let (lines, _) = run.select(other, Selection::default())?;
+        assert!((start..true_time(&mut run)).contains(&lines.last().unwrap().recorded.time));
     }
     Ok(())
 }

@@ -1,0 +1,148 @@
+//! The time and the key window, which a member takes from its committee and not from its own machine.
+//!
+//! Each reply to a probe has its sender's clock and setting. A member goes by the majority's, so that
+//! neither one wrong clock nor one forgotten setting decides anything.
+
+use std::time::Duration;
+
+use kedge_committee::Moment;
+use kedge_ledger::{MAJORITY, SEATS, Seat, Timestamp};
+use kedge_wire::Readings;
+
+use crate::Now;
+
+/// What each colleague last replied.
+#[derive(Default)]
+pub(crate) struct Accord([Option<Reply>; SEATS]);
+
+#[derive(Clone, Copy)]
+struct Reply {
+    asked_at: Moment,
+    came_at: Moment,
+    /// A colleague at a level without them is taken to agree with this member.
+    readings: Option<Readings>,
+}
+
+/// A committee's key windows, in hours.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct KeyWindow {
+    /// The longest that a majority has, or the member's own if that is longer. No lookup searches less.
+    pub(crate) required_hours: u32,
+    /// The longest that any member has. Lookups search as much of it as is left, and no more is pruned.
+    pub(crate) longest_hours: u32,
+}
+
+impl Accord {
+    /// Takes the reply to a probe that was sent at `asked_at`.
+    pub(crate) fn hear(
+        &mut self,
+        now: Moment,
+        seat: Seat,
+        asked_at: Moment,
+        readings: Option<Readings>,
+    ) {
+        let last = &mut self.0[seat.index()];
+        // A reply from the future was meant for an earlier process.
+        if asked_at <= now && last.is_none_or(|it| it.asked_at <= asked_at) {
+            *last = Some(Reply { asked_at, came_at: now, readings });
+        }
+    }
+
+    /// The median of the members' clocks, once a majority is known. A colleague's clock is known only
+    /// to within a round trip, and as far as that leaves it open, this member's own clock decides.
+    pub(crate) fn time(&self, now: Now) -> Option<Timestamp> {
+        let count = self.members_known()?;
+        let sorted = |read_at: fn(&Reply) -> Moment| {
+            let mut clocks = [now.wall; SEATS];
+            for (clock, reply) in clocks.iter_mut().zip(self.0.iter().flatten()) {
+                if let Some(readings) = reply.readings {
+                    *clock = later_by(readings.time, now.moment.since(read_at(reply)));
+                }
+            }
+            clocks[..count].sort_unstable();
+            clocks
+        };
+        let earliest = sorted(|reply| reply.came_at)[count.saturating_sub(1) / 2];
+        let latest = sorted(|reply| reply.asked_at)[count / 2];
+        Some(now.wall.max(earliest).min(latest))
+    }
+
+    /// The key window, once a majority is known. A member that is not known may have the longest.
+    pub(crate) fn key_window(&self, own_hours: u32) -> Option<KeyWindow> {
+        let count = self.members_known()?;
+        let mut hours = [own_hours; SEATS];
+        for (theirs, reply) in hours.iter_mut().zip(self.0.iter().flatten()) {
+            *theirs = reply.readings.map_or(own_hours, |it| it.key_window_hours);
+        }
+        let hours = &mut hours[..count];
+        hours.sort_unstable();
+        Some(KeyWindow {
+            required_hours: own_hours.max(hours[SEATS - MAJORITY]),
+            longest_hours: *hours.last()?,
+        })
+    }
+
+    /// Whether every colleague is known to have a retention of no more than so many `blocks`.
+    pub(crate) fn keeps_at_most(&self, blocks: u64) -> bool {
+        let known = self.0.iter().flatten().filter_map(|reply| reply.readings);
+        known.filter(|it| (1..=blocks).contains(&it.retention_blocks)).count() == SEATS - 1
+    }
+
+    /// How many members are known, with this one, if they are a majority.
+    fn members_known(&self) -> Option<usize> {
+        Some(self.0.iter().flatten().count().saturating_add(1)).filter(|&it| it >= MAJORITY)
+    }
+}
+
+fn later_by(time: Timestamp, elapsed: Duration) -> Timestamp {
+    Timestamp(time.0.saturating_add(elapsed.as_micros() as u64))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(microseconds: u64) -> Moment {
+        Moment(Duration::from_micros(microseconds))
+    }
+
+    /// Colleagues with these clocks and windows, which were asked at 0 and heard at 10.
+    fn heard(replies: impl IntoIterator<Item = (u64, u32)>) -> Accord {
+        let mut accord = Accord::default();
+        for (seat, (time, key_window_hours)) in Seat::ALL.into_iter().zip(replies) {
+            let readings =
+                Readings { time: Timestamp(time), key_window_hours, retention_blocks: 0 };
+            accord.hear(at(10), seat, at(0), Some(readings));
+        }
+        accord
+    }
+
+    #[test]
+    fn a_minority_of_wrong_clocks_moves_the_time_by_no_more_than_a_round_trip() {
+        let time = |own, others: &[u64]| {
+            let now = Now { moment: at(20), wall: Timestamp(own) };
+            heard(others.iter().map(|&it| (it, 0))).time(now).map(|it| it.0)
+        };
+        assert_eq!(time(1015, &[1000]), None);
+        for (wrong, nearest) in [(0, 1010), (u64::MAX, 1020)] {
+            assert_eq!(time(wrong, &[1000, 1000]), Some(nearest));
+            assert_eq!(time(wrong, &[1000, 1000, 1000]), Some(nearest));
+            assert_eq!(time(wrong, &[wrong, 1000, 1000, 1000]), Some(nearest));
+            assert_eq!(time(1015, &[wrong, 1000]), Some(1015));
+            assert_eq!(time(1015, &[wrong, wrong, 1000, 1000]), Some(1015));
+        }
+    }
+
+    #[test]
+    fn two_short_windows_shorten_nothing_whichever_majority_is_heard() {
+        let window = |own, others: &[u32]| {
+            let window = heard(others.iter().map(|&it| (0, it))).key_window(own)?;
+            Some((window.required_hours, window.longest_hours))
+        };
+        assert_eq!(window(1, &[1]), None);
+        assert_eq!(window(1, &[1, 168]), Some((168, 168)));
+        assert_eq!(window(0, &[168, 1, 168, 168]), Some((168, 168)));
+        assert_eq!(window(1, &[1, 720, 1, 1]), Some((1, 720)));
+        assert_eq!(window(720, &[1, 1, 1, 1]), Some((720, 720)));
+    }
+}
