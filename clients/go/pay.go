@@ -51,7 +51,7 @@ func pay(ctx context.Context, api *kedge.DefaultAPIService, key string, request 
 	for {
 		transfer, response, err := api.CreateTransfer(ctx).IdempotencyKey(key).TransferRequest(request).Execute()
 		// An error with the status 200 means that the answer was cut short.
-		isTransient := response == nil || response.StatusCode == 200 || response.StatusCode == 429 || response.StatusCode >= 500
+		isTransient := response == nil || response.StatusCode == 200 || response.StatusCode == 408 || response.StatusCode == 429 || response.StatusCode >= 500
 		if err == nil || !isTransient || ctx.Err() != nil {
 			return transfer, err
 		}

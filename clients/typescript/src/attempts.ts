@@ -1,5 +1,6 @@
 /** The attempts of one call: where each goes, how long it may take, and when to give up. */
 
+import { setMaxListeners } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Problem, readProblem, readTransfer } from "./answers.js";
@@ -51,6 +52,10 @@ export class Attempts {
     }
     this.#tellers = tellers;
     this.#signal = signal;
+    if (signal) {
+      // Any number of calls may share it, and each listens while it has an attempt under way.
+      setMaxListeners(Infinity, signal);
+    }
     this.#end = performance.now() + timeoutMs;
     this.#position = tellers.preferred;
   }
@@ -62,16 +67,34 @@ export class Attempts {
 
   /** Makes one attempt. Anything but a teller's own answer is a problem of unknown outcome. */
   async send<T>(read: Reader<T>, path: string, sending?: Sending): Promise<T | Problem> {
+    for (let left = this.#tellers.urls.length - 1; ; left--) {
+      const answer = await this.#sendOnce(read, path, sending);
+      // Nothing was sent to a teller that is not trusted, and the next may be.
+      if (!(answer instanceof Problem) || answer.reason !== "untrusted" || left === 0) {
+        return answer;
+      }
+      this.#turn();
+    }
+  }
+
+  async #sendOnce<T>(read: Reader<T>, path: string, sending?: Sending): Promise<T | Problem> {
     const { urls, fetch } = this.#tellers;
     const { body, method = sending ? "POST" : "GET", keyHeader } = sending ?? {};
     const headers = { ...this.#tellers.headers, ...(keyHeader !== undefined && { "Idempotency-Key": keyHeader }) };
     const url = urls[this.#position] ?? "";
-    // Node can collect an `AbortSignal.timeout` that only `AbortSignal.any` refers to.
     const timeout = new AbortController();
     const timer = setTimeout(() => {
       timeout.abort(new Error("it timed out"));
     }, this.waitMs() + GRACE_MS);
-    const signal = this.#signal ? AbortSignal.any([timeout.signal, this.#signal]) : timeout.signal;
+    // `AbortSignal.any` would leave a reference in the caller's signal for good.
+    const { signal } = timeout;
+    const abort = (): void => {
+      timeout.abort(this.#signal?.reason);
+    };
+    if (this.#signal?.aborted) {
+      abort();
+    }
+    this.#signal?.addEventListener("abort", abort);
     let response: Response | undefined;
     try {
       response = await fetch(url + path, { method, headers, body, signal, redirect: "manual" });
@@ -93,22 +116,27 @@ export class Attempts {
       return noAnswer(`${url} did not answer: ${String(cause)}`);
     } finally {
       clearTimeout(timer);
+      this.#signal?.removeEventListener("abort", abort);
     }
   }
 
   /** Turns to the next teller, and backs off. It gives false if the call is to end. */
   async pause(retryAfterMs: number): Promise<boolean> {
+    this.#turn();
     if (this.#signal?.aborted) {
       return false;
     }
-    this.#position = (this.#position + 1) % this.#tellers.urls.length;
-    this.#tellers.preferred = this.#position;
     const milliseconds = retryAfterMs + Math.random() * this.#pauseMs;
     this.#pauseMs = Math.min(2 * this.#pauseMs, MAX_PAUSE_MS);
     if (performance.now() + milliseconds >= this.#end) {
       return false;
     }
     return sleep(milliseconds, true, { signal: this.#signal }).catch(() => false);
+  }
+
+  #turn(): void {
+    this.#position = (this.#position + 1) % this.#tellers.urls.length;
+    this.#tellers.preferred = this.#position;
   }
 }
 

@@ -70,9 +70,19 @@ export interface AccountUpdate extends Terms {
   limit?: bigint;
 }
 
+/** Every field of the requests above. */
+const FIELDS =
+  "key metadata deadline from currency to amount reference legs sell buy expiresInS leg name owner frozen closed limit".split(" ");
+
 /** It is encoded once, so that every attempt has the same content. */
 export function encode(request: object): string {
   return stringify(encodeFields(request), checkNumber) ?? "";
+}
+
+/** A copy that also has what `request` inherits, such as a class's getters. Spreading would drop those. */
+export function plain<T extends object>(request: T): T {
+  const names = [...Object.keys(request), ...FIELDS.filter((name) => name in request)];
+  return Object.fromEntries(names.map((name) => [name, Reflect.get(request, name)])) as T;
 }
 
 /** Takes out an amount that means everything. */
@@ -80,7 +90,7 @@ export function withoutAll(request: CaptureRequest | RefundRequest): Terms {
   if ("legs" in request && Array.isArray(request.legs)) {
     return request;
   }
-  const { amount, ...rest } = request as Part & Terms;
+  const { amount, ...rest } = plain(request) as Part & Terms;
   return amount === "all" ? rest : Object.assign(rest, { amount });
 }
 
@@ -109,7 +119,7 @@ export function segment(name: string): string {
 
 /** Fields that it does not know are sent on, so that the teller refuses a misspelt `key` or `deadline`. */
 function encodeFields(request: object): object {
-  return Object.fromEntries(Object.entries(request).map(([name, value]) => encodeField(name, value)));
+  return Object.fromEntries(Object.entries(plain(request)).map(([name, value]) => encodeField(name, value)));
 }
 
 function encodeField(name: string, value: unknown): [string, unknown] {

@@ -11,7 +11,7 @@ import type { Reader } from "./json.js";
 import { Outcome } from "./outcome.js";
 import type { AccountRef, AccountRequest, AccountUpdate, CaptureRequest, ExchangeRequest } from "./requests.js";
 import type { HoldRequest, RefundRequest, SweepRequest, Terms, TransferRequest } from "./requests.js";
-import { accountPath, checkName, encode, keyHeader, segment, timestamp, withoutAll } from "./requests.js";
+import { accountPath, checkName, encode, keyHeader, plain, segment, timestamp, withoutAll } from "./requests.js";
 
 const MAX_BATCH = 1000;
 const POLL_MS = 100;
@@ -72,7 +72,7 @@ export class Teller {
   async pay(request: TransferRequest, options: WriteOptions = {}): Promise<Transfer> {
     const { key = randomUUID() } = request;
     const outcome = new Outcome<Transfer>(checkName(key));
-    await this.#payAll([{ outcome, json: encode({ ...request, key }) }], options);
+    await this.#payAll([{ outcome, json: encode({ ...plain(request), key }) }], options);
     return orThrow(outcome.ofWrite());
   }
 
@@ -225,10 +225,11 @@ export class Teller {
   async #write<T extends Transfer | Hold | Account>(
     read: Reader<T>,
     path: string,
-    { key = randomUUID(), ...request }: Terms,
+    terms: Terms,
     options: WriteOptions,
     method?: "PATCH",
   ): Promise<T> {
+    const { key = randomUUID(), ...request } = plain(terms);
     const outcome = new Outcome<T>(key);
     await this.#attempt(outcome, read, path, { body: encode(request), method, keyHeader: keyHeader(key) }, options);
     return orThrow(outcome.ofWrite());

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { generateKeyPairSync } from "node:crypto";
+import { getEventListeners, once } from "node:events";
 import process from "node:process";
 import { after, before, test } from "node:test";
 
@@ -163,6 +164,45 @@ test("a teller's own certificate is trusted only once it is named", async () => 
   const script = `import { Teller } from "kedge"; await new Teller(${JSON.stringify(secure)}).account(60);`;
   const env = { NODE_EXTRA_CA_CERTS: "secure/teller.pem" };
   execFileSync(process.execPath, ["--input-type=module", "--eval", script], { env });
+});
+
+test("a request's getters count as its fields", async () => {
+  class Refund {
+    amount = 200n;
+    get key() {
+      return "return/7";
+    }
+  }
+  const sale = await teller.pay({ from: 96, to: 97, amount: 1000n });
+  await teller.refund(sale.id, new Refund());
+  await teller.refund(sale.id, new Refund());
+  const late = Object.assign(Object.create({ deadline: new Date(1000) }), { from: 96, to: 97, amount: 1n });
+  await failure(errors.Declined, teller.pay(late));
+  assert.equal(await gain(97), 800n);
+});
+
+test("a call that its caller aborts leaves a teller that hangs, and nothing on the signal", async () => {
+  const caller = new globalThis.AbortController();
+  let hung = 0;
+  const hang = async (signal) => {
+    hung++;
+    const aborted = once(signal, "abort");
+    caller.abort();
+    await aborted;
+    throw signal.reason;
+  };
+  const send = (url, init) => (url.startsWith(access.url) ? fetch(url, init) : hang(init.signal));
+  const client = new Teller({ ...access, url: ["http://hung.invalid", access.url], fetch: send });
+  await failure(errors.ReadFailed, client.account(1, { signal: caller.signal }));
+  await client.account(1);
+  assert.deepEqual([hung, getEventListeners(caller.signal, "abort")], [1, []]);
+});
+
+test("a teller that is not trusted is passed over", async () => {
+  const cause = Object.assign(new Error("expired"), { code: "CERT_HAS_EXPIRED" });
+  const send = (url, init) => (url.startsWith(access.url) ? fetch(url, init) : Promise.reject(new TypeError("", { cause })));
+  const client = new Teller({ ...access, url: ["https://expired.invalid", access.url], fetch: send });
+  assert.equal((await client.account(98)).balance, BALANCE);
 });
 
 /** A client that loses the first outcome of every write on its way back. */
