@@ -1,5 +1,7 @@
 """A program that pays by nonce, and has saved nothing, finds its bill by the reference."""
 
+import json
+
 import pytest
 
 import kedge
@@ -21,3 +23,32 @@ def test_a_bill_is_paid_once_unless_it_was_declined_and_needs_a_reference(bank):
     assert bank.balances(payee) == [160]
     with pytest.raises(kedge.InvalidArgument):
         client.transfer_for(kedge.Transfer(payer=payer, nonce=0, payee=payee, amount=5))
+
+
+def test_a_bill_can_be_paid_after_a_freeze_has_declined_it(bank):
+    client, payer = bank.client, bank.open(0, funds=100)
+    bill = kedge.Transfer(payer=payer, nonce=0, payee=2, amount=50, reference="inv-1")
+    bank.ledger.kedge("account", "freeze", payer)
+    with pytest.raises(kedge.Declined):
+        client.submit(client.sign(bank.key, client.transfer_for(bill)))
+    bank.ledger.kedge("account", "unfreeze", payer)
+    assert client.transfer_for(bill).nonce == 1
+
+
+@pytest.mark.parametrize("ending", ["release", "capture"])
+def test_a_hold_leaves_its_reference_unpaid_only_if_it_is_released(bank, ending):
+    payer = 4 if ending == "release" else 6
+    bill = kedge.Transfer(payer=payer, nonce=0, payee=2, amount=50, reference="inv-1")
+    placed = bank.ledger.kedge("hold", "place", payer, 2, 50, "--reference", "inv-1", "--json")
+    bank.ledger.kedge("hold", ending, json.loads(placed)["id"])
+    is_new = bank.client.transfer_for(bill).nonce == bank.client.account(payer).nonce
+    assert is_new == (ending == "release")
+
+
+def test_two_signers_of_a_transfer_with_no_reference_are_not_both_told_that_they_paid(bank):
+    client, payer, payee = bank.client, bank.open(0, funds=100), bank.open(0)
+    transfer = kedge.Transfer(payer=payer, nonce=0, payee=payee, amount=25)
+    first, second = (client.sign(bank.key, transfer) for _ in range(2))
+    assert client.submit(first)[0].state == "credited"
+    with pytest.raises(kedge.Lookalike):
+        client.submit(second)

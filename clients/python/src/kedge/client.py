@@ -12,6 +12,7 @@ from typing import Any, Self, TypeVar, get_args
 import httpx
 
 from . import model
+from .bills import find_payments
 from .errors import (
     Conflict,
     Declined,
@@ -37,6 +38,8 @@ BEGINNING = "0.0"
 FOLLOW_PAUSE = 0.1
 # The states that speak only for one attempt, and say nothing of what took the nonce.
 UNANSWERED = ("unknown", "refused")
+# A reader of a lower level is not shown every order, such as one that a freeze declined.
+WHOLE_LEVEL = 2
 
 P = TypeVar("P", bound=model.Page)
 
@@ -56,6 +59,9 @@ class Submission:
     _refusals: Counter[int] = field(default_factory=Counter, repr=False)
     """For each order's position, how many answers have given it the state `refused`."""
 
+    _may_be_signed_again: bool = field(default=False, repr=False)
+    """Whether it is salted, and an identical transfer with another salt may be the caller's own."""
+
     @property
     def payments(self) -> list[Payment]:
         """The furthest answer for each order. It is empty until there has been one."""
@@ -71,6 +77,9 @@ class Submission:
         news = news[: len(self.orders)]  # The answer to a salt says nothing.
         if len(news) < len(self.orders):
             return
+        winner = news[0].record and news[0].record.transfer
+        if self._may_be_signed_again and news[0].state == "conflict" and winner == self.orders[0]:
+            news = [news[0].model_copy(update={"state": "lookalike"})]
         self._refusals.update(index for index, it in enumerate(news) if it.state == "refused")
         if news not in self._answers:
             self._answers.append(news)
@@ -89,7 +98,7 @@ class Submission:
         if "not_kept" in failed:
             raise NotKept("not_kept", "the outcome is no longer kept, and may be a payment", self)
         if "lookalike" in failed:
-            detail = "an identical transfer with no salt took the nonce, and may be your own"
+            detail = "an identical transfer took the nonce, and may be your own"
             raise Lookalike("lookalike", detail, self)
         ends = zip(self.orders, states, strict=True)
         if any(isinstance(order, Cancellation) and state == "conflict" for order, state in ends):
@@ -136,7 +145,19 @@ class Client:
         return self._nodes.current
 
     def sign(self, key: Key, *orders: Order, timeout: float | None = None) -> Submission:
-        """Signs orders whose payers share an owner. It does not send them."""
+        """Signs orders whose payers share an owner. It does not send them.
+
+        The same orders can be signed again after a restart, and are then paid once. But a single
+        transfer with no reference has nothing to be known by. It is salted, and raises `Lookalike`
+        if an identical one has its nonce, since that may be another process's.
+        """
+        if len(orders) == 1 and isinstance(only := orders[0], Transfer) and not any(only.reference):
+            submission = self.sign_salted(key, only, timeout=timeout)
+            submission._may_be_signed_again = True
+            return submission
+        return self._sign_orders(key, orders, timeout)
+
+    def _sign_orders(self, key: Key, orders: Sequence[Order], timeout: float | None) -> Submission:
         body = self._sign(key, "orders", orders, self._deadline(timeout))
         return Submission(orders, Call("payments", body))
 
@@ -150,7 +171,7 @@ class Client:
         submission can be sent again: signing once more makes a rival.
         """
         fields = {"payee": transfer.payer, "amount": 1, "reference": secrets.token_bytes(16)}
-        salted = self.sign(key, transfer, transfer.model_copy(update=fields), timeout=timeout)
+        salted = self._sign_orders(key, [transfer, transfer.model_copy(update=fields)], timeout)
         return Submission([transfer], salted._call)
 
     def submit(
@@ -240,18 +261,7 @@ class Client:
         if not any(bill.reference):
             raise InvalidArgument("a bill needs a reference, to be known by")
         nonce = self.account(bill.payer).nonce
-        seen, paid = set(), []
-        for record in self._kept_records(bill.payer):
-            order = record.transfer or record
-            if order.payer != bill.payer:
-                continue
-            if record.kind in ("paid", "sent", "declined", "cancelled"):
-                seen.add(order.nonce)
-            if record.transfer and record.transfer.reference == bill.reference:
-                if record.kind in ("paid", "sent"):
-                    paid.append(record.transfer)
-                elif record.repays_payer and record.transfer in paid:
-                    paid.remove(record.transfer)
+        paid, seen = find_payments(bill, self._kept_records(bill.payer), self._is_hold)
         if paid:
             return paid[0]
         if not all(it in seen for it in range(nonce)):
@@ -281,21 +291,25 @@ class Client:
         """All of a shard's records, in the manner of `statement`."""
         return self._pages(f"shards/{shard}/feed", model.FeedPage, cursor, limit, follow)
 
+    def _is_hold(self, account: int) -> bool:
+        terms = self.account(account).terms
+        return terms is not None and terms.role == "hold"
+
     def _kept_records(self, account: int) -> Iterator[model.Record]:
-        cursor = BEGINNING
+        path, cursor = f"accounts/{account}/statement", BEGINNING
         while True:
             try:
-                for page in self.statement(account, cursor):
+                for page in self._pages(path, model.StatementPage, cursor, 1000, False, level=WHOLE_LEVEL):
                     yield from (line.record for line in page.lines)
                 return
             except Pruned as pruned:
                 cursor = pruned.cursor
 
     def _pages(
-        self, path: str, kind: type[P], cursor: str, limit: int, follow: bool
+        self, path: str, kind: type[P], cursor: str, limit: int, follow: bool, **query: int
     ) -> Iterator[P]:
         while True:
-            page = self._read(Call(path, query={"from": cursor, "limit": limit}), kind, None)
+            page = self._read(Call(path, query={"from": cursor, "limit": limit, **query}), kind, None)
             yield page
             cursor = page.next
             if not page.more:

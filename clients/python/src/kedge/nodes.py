@@ -1,15 +1,12 @@
 """Calls that go from node to node until one answers, or the deadline comes."""
 
-import os
 import random
 import re
 import time
 import tomllib
-from collections.abc import Callable, Iterator
-from concurrent.futures import Future
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
-from threading import Thread, get_native_id
 from typing import Any, Self, TypeVar
 
 import httpx
@@ -17,6 +14,7 @@ from pydantic import ValidationError
 
 from .closing import Closed
 from .connections import Connections, Forked
+from .deadline import within
 from .errors import InvalidArgument, KedgeError, Pruned
 from .model import Model, Problem
 from .text import read_text
@@ -124,7 +122,7 @@ class Nodes:
         request = self._request(node, call, time_left, extra)
         call.doubts.add(attempt)
         try:
-            response = _within(patience, lambda: self._connections.send(request))
+            response = within(patience, lambda: self._connections.send(request))
             if response.is_success:
                 return model.model_validate_json(response.content)
             problem = Problem.model_validate_json(response.content)
@@ -164,39 +162,3 @@ def _extra_hold(call: Call) -> float:
 
 def _unsent(detail: str) -> Problem:
     return Problem(outcome="refused", reason="unreachable", detail=detail, retry_after_ms=0)
-
-
-def _within(seconds: float, send: Callable[[], httpx.Response]) -> httpx.Response:
-    """httpx limits each read, but neither a slow trickle nor a name lookup. This limits it all."""
-    future: Future[httpx.Response] = Future()
-
-    def run() -> None:
-        try:
-            future.set_result(send())
-        except Exception as error:  # noqa: BLE001 - The caller gets it.
-            future.set_exception(error)
-
-    thread = Thread(target=run, daemon=True)
-    try:
-        thread.start()
-    except RuntimeError as error:
-        # A signal's handler may raise this too, after the thread has started.
-        raise OSError(f"the attempt has no thread: {error}") from error
-    future.exception(seconds)
-    _see_out(thread)
-    return future.result()
-
-
-def _see_out(thread: Thread) -> None:
-    """Waits, where the system lets it be seen, until a thread that has done its work is gone.
-
-    A thread takes one of OpenSSL's locks as it ends, after `join` has returned. A process that was
-    forked just then would wait for that lock for ever.
-    """
-    thread.join()
-    task, deadline = f"/proc/self/task/{thread.native_id}", time.monotonic() + LONGEST_PAUSE
-    # A green thread has no task of its own.
-    while thread.native_id != get_native_id() and os.path.exists(task):
-        if time.monotonic() > deadline:
-            return
-        time.sleep(0.00001)

@@ -64,6 +64,22 @@ class Attempts:
         key: bytes | None = None,
     ) -> Steps[M | Problem]:
         """Makes one attempt. Anything but a teller's own answer is a problem of unknown outcome."""
+        for _ in self._tellers.urls:
+            try:
+                answer = yield from self._send_once(model, path, body, method, key)
+            except BaseException:
+                # The caller's own deadline ends an attempt so, and the teller may hang.
+                self._turn()
+                raise
+            # Nothing was sent to a teller that is not trusted, and the next may be.
+            if not isinstance(answer, Problem) or answer.reason != "untrusted":
+                break
+            self._turn()
+        return answer
+
+    def _send_once(
+        self, model: type[M], path: str, body: bytes | None, method: str, key: bytes | None
+    ) -> Steps[M | Problem]:
         url = self._tellers.urls[self._position]
         timeout = httpx.Timeout(self.wait_ms() / 1000 + GRACE_SECONDS)
         try:
@@ -76,7 +92,7 @@ class Attempts:
             )
         except Closed:
             return Problem(reason="closed", detail="the client is closed", outcome="unknown")
-        except httpx.RequestError as error:
+        except (httpx.RequestError, OSError) as error:
             if _is_untrusted(error):
                 detail = f"{error}; give the teller's certificate as `authority`"
                 return Problem(reason="untrusted", detail=detail, outcome="refused")
@@ -93,14 +109,17 @@ class Attempts:
 
     def pause(self, retry_after_ms: int) -> Steps[bool]:
         """Turns to the next teller, and backs off. It gives false if there is no time left."""
-        self._position = (self._position + 1) % len(self._tellers.urls)
-        self._tellers.preferred = self._position
+        self._turn()
         seconds = retry_after_ms / 1000 + random.uniform(0, self._pause)
         self._pause = min(2 * self._pause, MAX_PAUSE_SECONDS)
         if time.monotonic() + seconds >= self._end:
             return False
         yield seconds
         return True
+
+    def _turn(self) -> None:
+        self._position = (self._position + 1) % len(self._tellers.urls)
+        self._tellers.preferred = self._position
 
 
 def no_answer(detail: str) -> Problem:
@@ -112,7 +131,7 @@ def _decline(transfer: Transfer) -> Problem:
     return Problem(reason="declined", detail="declined", outcome="acknowledged", transfer=transfer)
 
 
-def _is_untrusted(error: httpx.RequestError) -> bool:
+def _is_untrusted(error: Exception) -> bool:
     """httpx wraps the error of httpcore, whose argument is that of the handshake."""
     causes = error.__cause__.args if error.__cause__ else ()
     return any(isinstance(it, ssl.SSLCertVerificationError) for it in causes)

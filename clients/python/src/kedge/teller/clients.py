@@ -12,6 +12,7 @@ import httpx
 
 from ..closing import Closed, SharedSocket
 from ..connections import Connections
+from ..deadline import within
 from . import accounts, holds, payments
 from .answers import EventPage
 from .attempts import Steps, T
@@ -65,6 +66,11 @@ def _awaitable(
 
     functools.update_wrapper(run, call)
     return run
+
+
+def _seconds_for(request: httpx.Request) -> float:
+    seconds: float = request.extensions["timeout"]["read"]
+    return seconds
 
 
 def _tls(authority: str | Path | None) -> ssl.SSLContext:
@@ -134,7 +140,7 @@ class Teller:
 
     def _carry_out(self, step: httpx.Request | float) -> httpx.Response | None:
         if isinstance(step, httpx.Request):
-            return self._connections.send(step)
+            return within(_seconds_for(step), lambda: self._connections.send(step))
         time.sleep(step)
         return None
 
@@ -211,10 +217,15 @@ class AsyncTeller:
         if not self._idle:
             self._idle.append(httpx.AsyncClient(verify=self._tls, trust_env=False))
         http = self._idle.pop()
+        is_whole = False
         try:
-            return await http.send(request)
+            async with asyncio.timeout(_seconds_for(request)):
+                response = await http.send(request)
+            is_whole = True
+            return response
         finally:
-            if self._is_closed or len(self._idle) >= MAX_IDLE_CONNECTIONS:
-                await http.aclose()
-            else:
+            # A cancellation can leave a connection in use for good, so that client is not kept.
+            if is_whole and not self._is_closed and len(self._idle) < MAX_IDLE_CONNECTIONS:
                 self._idle.append(http)
+            else:
+                await asyncio.shield(http.aclose())
