@@ -40,25 +40,24 @@ impl Counter {
         Ok(Self { routes: http::routes(Arc::new(app)), token })
     }
 
-    /// Calls `/v1/PATH`. It tells whether the status is one of success, and gives the answer or the problem.
+    /// Calls `/v1/PATH`. It gives the answer or the problem.
     pub async fn call(
         &self,
         (method, path): (&str, &str),
         idempotency_key: Option<&str>,
         body: &Value,
-    ) -> io::Result<(bool, Value)> {
+    ) -> io::Result<Value> {
         let mut request = Request::builder()
             .method(method)
             .uri(format!("/v1/{path}"))
             .header(header::AUTHORIZATION, format!("Bearer {}", self.token));
         if let Some(key) = idempotency_key {
-            request = request.header("Idempotency-Key", key);
+            request = request.header("Idempotency-Key", key.as_bytes());
         }
         let body = if body.is_null() { Body::empty() } else { body.to_string().into() };
         let Ok(response) =
             self.routes.clone().call(request.body(body).map_err(io::Error::other)?).await;
-        let is_success = response.status().is_success();
         let answer = response.into_body().collect().await.map_err(io::Error::other)?;
-        Ok((is_success, serde_json::from_slice(&answer.to_bytes())?))
+        Ok(serde_json::from_slice(&answer.to_bytes())?)
     }
 }

@@ -61,12 +61,13 @@ pub(crate) fn values(text: &str) -> Vec<(Value, String)> {
     found
 }
 
-/// Whether both texts are dates, and no reading makes them the same month, or the same day if both
+/// Whether both texts are dates and no numbers, and no reading makes them the same month, or the same day if both
 /// have one. A spreadsheet can change a date's century, but not those.
 pub(crate) fn are_other_dates(one: &str, other: &str) -> bool {
     let has_days = [one, other].iter().all(|it| words(it).len() == 3);
     let [one, other] = [one, other].map(|text| {
-        let is_date = text.chars().all(|it| it.is_alphanumeric() || "-/. ".contains(it));
+        let is_date = text.chars().all(|it| it.is_alphanumeric() || "-/. ".contains(it))
+            && number(text).is_none();
         let readings = dates(&text.to_lowercase()).into_iter().filter(|_| is_date);
         Vec::from_iter(readings.filter_map(|value| match value {
             Value::Date(it) if has_days => Some((it.year() % 100, it.month(), it.day())),

@@ -11,11 +11,10 @@ use kedge_teller::{Custodian, Keyring};
 use kedge_teller_server::Counter;
 use serde_json::{Map, Value, json};
 
-use super::custody::Custody;
+use super::{answers::show, custody::Custody};
 use crate::{
     naming::{AccountRef, parse_name},
-    output::{self, Explained, Unpaid},
-    owner,
+    output, owner,
     pay::parse_amount,
     target::{Connection, LONG_TIMEOUT},
 };
@@ -24,9 +23,8 @@ const HELP: &str = "\
 An account is its number, or @NAME. Amounts are in minor units. With --json, the answer is that of the \
 teller's HTTP API.
 
-Exit codes: 0 done, 1 refused, 3 declined or returned, 5 made but not settled in time, 6 unknown. After \
+Exit codes: 0 done, 1 refused, 3 declined, cancelled or returned, 5 made but not settled in time, 6 unknown. After \
 5 or 6, run it again with the --idempotency-key that it printed.";
-const AGAIN: &str = "run the same command again, with the same --idempotency-key";
 
 /// An action, and who does it.
 #[derive(clap::Args)]
@@ -318,9 +316,8 @@ impl Actor {
                 if let Some((key, true)) = key {
                     output::remark!("to send this again, add --idempotency-key {key}");
                 }
-                let (is_success, answer) =
-                    counter.call((method, path), key.map(|it| it.0), &body).await?;
-                show(self.custody.target.json, is_success, &answer, method != "GET")
+                let answer = counter.call((method, path), key.map(|it| it.0), &body).await?;
+                show(self.custody.target.json, &answer, method != "GET")
             };
         match &self.key {
             None => self.custody.run(async |connection, config| {
@@ -346,50 +343,6 @@ fn complete(fields: &mut Map<String, Value>, cluster: &Cluster, timeout_ms: u128
     }
     fields.insert("timeout_ms".into(), json!(timeout_ms));
     Ok(())
-}
-
-fn show(json: bool, is_success: bool, answer: &Value, is_write: bool) -> Result<()> {
-    let detail = answer["detail"].as_str();
-    if json || detail.is_none() {
-        let printed = output::print(json, answer, || lines("", answer).join("\n"));
-        // The exit code of a write must tell of the money, also if nobody is reading.
-        printed.or_else(|error| if is_write { Ok(()) } else { Err(error) })?;
-    }
-    let unpaid = |unpaid, advice| Err(anyhow::Error::new(Explained(unpaid, advice)));
-    match (detail, answer["outcome"].as_str(), answer["status"].as_str()) {
-        (Some(_), Some("unknown"), _) if is_write => {
-            unpaid(Unpaid::Unknown, AGAIN).map_err(|it| it.context("the outcome is unknown"))
-        }
-        (Some(_), Some("acknowledged"), _) => unpaid(Unpaid::Pending, AGAIN)
-            .map_err(|it| it.context("it is made, and did not settle in time")),
-        (Some(detail), ..) => Err(anyhow!("{detail}")),
-        (_, _, Some("returned" | "partly_returned")) if is_write => {
-            unpaid(Unpaid::Declined, "the money has come back")
-        }
-        _ if !is_success => {
-            unpaid(Unpaid::Declined, "declined: no money moved, and the key is used")
-        }
-        _ => Ok(()),
-    }
-}
-
-/// A line for each field, in the order of the answer.
-fn lines(name: &str, value: &Value) -> Vec<String> {
-    let inner =
-        |part: &str| if name.is_empty() { part.to_owned() } else { format!("{name}.{part}") };
-    match value {
-        Value::Object(fields) => {
-            fields.iter().flat_map(|(part, it)| lines(&inner(part), it)).collect()
-        }
-        Value::Array(items) => {
-            items.iter().zip(0..).flat_map(|(it, at)| lines(&inner(&format!("{at}")), it)).collect()
-        }
-        // Metadata is anybody's text, and must not steer the terminal.
-        Value::String(text) => {
-            vec![format!("{:<20} {}", name.escape_debug().to_string(), text.escape_debug())]
-        }
-        other => vec![format!("{:<20} {other}", name.escape_debug().to_string())],
-    }
 }
 
 fn text(amount: Option<Amount>) -> Option<String> {

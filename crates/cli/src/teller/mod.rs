@@ -1,5 +1,6 @@
 //! `kedge teller`: running one, and setting up what tellers share.
 
+mod answers;
 pub(crate) mod calls;
 pub(crate) mod custody;
 pub(crate) mod init;

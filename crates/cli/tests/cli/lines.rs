@@ -35,6 +35,33 @@ fn lines_that_were_never_sent_are_named_when_a_credit_is_late() {
 }
 
 #[test]
+fn a_resend_that_cannot_look_its_payer_up_is_unknown_and_not_refused() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    (0..3).for_each(|seat| dev.node(&format!("shard-0-{seat}")).kill());
+    for line in
+        ["pay @ann 2 5 --nonce 0", "cancel @ann 0", "transfer pay @ann 2 5 --idempotency-key k"]
+    {
+        let ending = run(dev.kedge(&Vec::from_iter(line.split(' '))).args(["--timeout", "2"]));
+        assert_eq!(ending.code, 6, "{line}: {ending}");
+    }
+}
+
+#[test]
+fn a_run_that_stops_still_reports_the_lines_that_were_paid_earlier() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let pay = |lines: &str| {
+        let text = format!("payer,payee,amount,reference\n{lines}1,2,5,old\n");
+        fs::write(dev.path().join("due.csv"), text).unwrap();
+        dev.command_line("pay --file due.csv --wait acknowledged")
+    };
+    assert_eq!(run(&mut pay("")).code, 0);
+    let new = String::from_iter((0..30_000).map(|it| format!("1,3,1,new/e{it}\n")));
+    let stopped = pay(&new).stdout(fs::File::create("/dev/full").unwrap()).output().unwrap();
+    let said = String::from_utf8(stopped.stderr).unwrap();
+    assert!(said.contains(", 1 paid earlier"), "{said}");
+}
+
+#[test]
 fn a_bad_line_is_named_even_if_an_earlier_one_was_declined() {
     let dev = Dev::start(&["--shards", "1"]);
     let ending = stream(&dev, "1 2 99999999\nnonsense\n1 2 7\n", "100");

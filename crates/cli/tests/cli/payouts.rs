@@ -286,6 +286,20 @@ fn a_respelled_reference_is_held_back_in_any_form_and_after_an_edit_of_one_term(
 }
 
 #[test]
+fn only_a_hold_that_is_released_leaves_its_reference_unpaid() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    for ending in ["release", "capture"] {
+        let file = || pay(&dev, "payouts.csv", &format!("{HEADER}\n1,2,100,{ending}\n"));
+        let hold = dev.ask(&format!(
+            "hold place 1 2 100 --reference {ending} --idempotency-key März-{ending}"
+        ));
+        refuse(&mut file(), "has paid this reference");
+        dev.ask(&format!("hold {ending} {}", hold["id"].as_str().unwrap()));
+        assert_eq!(file().output().unwrap().status.success(), ending == "release");
+    }
+}
+
+#[test]
 fn a_line_that_is_paid_is_found_though_it_would_not_be_sent_today() {
     let dev = Dev::start(&["--shards", "1"]);
     for (payee, reference) in [("2", "\"5\"x\""), ("2", "june\u{a0}"), ("2", "50"), ("1", "own")] {

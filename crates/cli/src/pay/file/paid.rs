@@ -54,10 +54,13 @@ impl<'a> Paid<'a> {
     pub(super) fn find(&self, payout: &Payout) -> Result<Option<(Transfer, Recorded)>> {
         let request = payout.request;
         for reference in [payout.strict_reference, request.reference] {
-            if let Some(&(paid, recorded)) = self.exact[&reference.0].first() {
+            let all = &self.exact[&reference.0];
+            let is_same =
+                |it: Transfer| it == Request { reference, ..request }.with_nonce(it.nonce);
+            // A hold and its capture can both have the reference.
+            if let Some(&(paid, recorded)) = all.iter().find(|it| is_same(it.0)).or(all.first()) {
                 let (id, amount, payee) = (paid.id(), paid.amount, paid.payee);
-                let is_same = paid == Request { reference, ..request }.with_nonce(paid.nonce);
-                ensure!(is_same, "{id} has paid this reference, as {amount} to {payee}");
+                ensure!(is_same(paid), "{id} has paid this reference, as {amount} to {payee}");
                 return Ok(Some((paid, recorded)));
             }
         }

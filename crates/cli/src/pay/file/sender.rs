@@ -86,6 +86,12 @@ impl<'a> Sender<'a> {
         std::mem::take(&mut self.ended)
     }
 
+    /// Sends no more, and gives those of the lines that are left which the statement shows to be paid.
+    pub(super) fn stop(self) -> Vec<Line<'a>> {
+        let paid = |it| Some((it, Ending::paid(self.payer.paid.find(it).ok()??, true)));
+        self.due.iter().copied().filter_map(paid).collect()
+    }
+
     /// Takes the next lines that no order below the payer's next nonce has paid, and ends those between.
     fn take_unpaid(&mut self) -> Vec<&'a Payout> {
         let (mut unpaid, mut references) = (Vec::new(), HashSet::new());
