@@ -220,7 +220,7 @@ impl Disk for FolderDisk {
 
     fn is_in_place(&self) -> io::Result<bool> {
         match rustix::fs::stat(&self.path) {
-            Err(Errno::NOENT) => Ok(false),
+            Err(Errno::NOENT | Errno::NOTDIR) => Ok(false),
             found => Ok(id_in(&found?) == id_in(&rustix::fs::fstat(&self.folder)?)),
         }
     }

@@ -37,6 +37,7 @@ use self::recovery::Replay;
 pub use self::recovery::{Damage, Recovery};
 pub use self::spares::Spares;
 pub use self::stopped::StoppedLog;
+use crate::disk::is_damage;
 use crate::error::About;
 use crate::{Disk, DiskFile, Result, Settings, StoreError, frame};
 
@@ -125,6 +126,7 @@ impl Log {
     }
 
     /// Carries out `writes` in order, with one sync. A crash keeps the first so many, each whole.
+    /// It fails if the next start would not read them, because a file or the folder is no longer the log's.
     pub fn append(&mut self, writes: &[Write]) -> Result<()> {
         self.check()?;
         let size_bytes: u64 = writes.iter().map(format::record_bytes).sum();
@@ -140,6 +142,7 @@ impl Log {
 
         self.save_overwritten(writes);
         self.poisoned = true;
+        self.check_end_mark()?;
         let size_bytes = size_bytes + frame::OVERHEAD_BYTES as u64;
         let mut bytes = Vec::with_capacity(format::MAX_HEADER_BYTES + size_bytes as usize);
         let mut chain = self.tip.chain;
@@ -159,6 +162,7 @@ impl Log {
 
         let synced = self.file.write_at(self.offset, &bytes).and_then(|()| self.file.sync());
         synced.about(&self.newest().name)?;
+        unless_unreadable(self.check_place())?;
         (self.offset, self.tip, self.poisoned) = (end, Tip { chain, ..tip }, false);
         Ok(())
     }
@@ -187,18 +191,12 @@ impl Log {
         }
         let replay = Replay::run(&*self.disk, &names, self.tip.last)?;
         let is_whole = replay.segments.len() == names.len() && replay.tip == self.tip;
-        let newest = &self.newest().name;
-        let named = self.disk.id_of(newest).about(newest)?;
-        let is_in_place = named == Some(self.file.id().about(newest)?);
-        let is_folder_in_place = self.disk.is_in_place().about("the data folder")?;
-        let detail = match replay.damage.first() {
-            None if !is_folder_in_place => "its folder has been moved or covered".to_owned(),
-            None if is_whole && is_in_place => return Ok(()),
-            None if is_whole => format!("{newest} has been replaced with a copy"),
-            None => "a part of it is missing".to_owned(),
-            Some(damage) => damage.to_string(),
-        };
-        Err(StoreError::Damaged { file: "the log".to_owned(), detail })
+        self.check_place()?;
+        match replay.damage.first() {
+            None if is_whole => Ok(()),
+            None => Err(damaged("a part of it is missing".to_owned())),
+            Some(damage) => Err(damaged(damage.to_string())),
+        }
     }
 
     /// Discards the segments that no checkpoint at `index` or later needs. The ballot is kept.
@@ -225,6 +223,37 @@ impl Log {
         if self.poisoned { Err(StoreError::Poisoned { store: "log" }) } else { Ok(()) }
     }
 
+    /// Fails unless the next start would open this folder, every segment, and the very file that
+    /// takes the appends. An open file stays usable when it is removed or replaced.
+    fn check_place(&self) -> Result<()> {
+        if !self.disk.is_in_place().about("the data folder")? {
+            return Err(damaged("its folder has been moved or covered".to_owned()));
+        }
+        for Segment { name, .. } in &self.segments {
+            let Some(named) = self.disk.id_of(name).about(name)? else {
+                return Err(damaged(format!("{name} has been removed")));
+            };
+            if *name == self.newest().name && named != self.file.id().about(name)? {
+                return Err(damaged(format!("{name} has been replaced with a copy")));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the newest file has been cut short, or written over with an older copy. A start
+    /// would stop there, and never come to the next append.
+    fn check_end_mark(&self) -> Result<()> {
+        let (name, mut mark) = (&self.newest().name, Vec::new());
+        format::write_end_mark(&mut mark, self.tip.chain);
+        let mut found = vec![0; mark.len()];
+        match self.file.read_at(self.offset, &mut found) {
+            Ok(()) if found == mark => Ok(()),
+            // The scrub reports a device that fails reads, and the log goes on meanwhile.
+            Err(error) if !is_damage(&error) => Ok(()),
+            _ => Err(damaged(format!("{name} no longer ends with the last append"))),
+        }
+    }
+
     fn newest(&self) -> &Segment {
         self.segments.last().expect("the newest segment is never discarded")
     }
@@ -244,6 +273,15 @@ impl Log {
         (self.file, self.offset) = (file, 0);
         Ok(header)
     }
+}
+
+fn damaged(detail: String) -> StoreError {
+    StoreError::Damaged { file: "the log".to_owned(), detail }
+}
+
+/// Passes over a check that the device kept from being made. The scrub reports such a device.
+fn unless_unreadable(checked: Result<()>) -> Result<()> {
+    if matches!(checked, Err(StoreError::Io { .. })) { Ok(()) } else { checked }
 }
 
 /// Makes a segment hold `bytes` and then zeros. Writing what we have just read is not idle: the

@@ -344,6 +344,51 @@ fn a_scrub_notices_that_appends_would_go_to_a_file_without_a_name() {
 }
 
 #[test]
+fn no_append_succeeds_once_a_segment_is_removed() {
+    for (name, _) in four_segments().sizes() {
+        let disk = four_segments();
+        let (mut log, ..) = open(&disk, GENESIS);
+        disk.remove(&name).unwrap();
+        assert!(is_refused_as_damage(&mut log, 13), "{name}");
+    }
+}
+
+#[test]
+fn no_append_succeeds_into_a_file_or_folder_that_the_next_start_would_not_read() {
+    use std::{fs, path::Path};
+    let harms: [fn(&Path, &[u8]); 5] = [
+        |file, _| fs::remove_file(file).unwrap(),
+        |file, _| fs::write(file, []).unwrap(),
+        |file, older| fs::write(file, older).unwrap(),
+        |file, _| {
+            fs::copy(file, file.with_file_name("copy")).unwrap();
+            fs::rename(file.with_file_name("copy"), file).unwrap();
+        },
+        |file, _| {
+            let folder = file.parent().unwrap();
+            fs::rename(folder, folder.with_file_name("aside")).unwrap();
+            fs::create_dir(folder).unwrap();
+        },
+    ];
+    for (nth, harm) in harms.into_iter().enumerate() {
+        let parent = tempfile::tempdir().unwrap();
+        let disk = Arc::new(FolderDisk::open(parent.path().join("data"), "test").unwrap());
+        let (mut log, ..) = Log::open(disk, &settings(), GENESIS).unwrap();
+        let file = parent.path().join("data/log-000001");
+        let older = fs::read(&file).unwrap();
+        append_singly(&mut log, entries(1, 1..=1));
+        harm(&file, &older);
+        assert!(is_refused_as_damage(&mut log, 2), "harm {nth}");
+    }
+}
+
+fn is_refused_as_damage(log: &mut Log, index: u64) -> bool {
+    let (id, entries) = (WriteId::default(), entries(1, index..=index));
+    let write = Write { id, reset: None, entries, ballot: None, committed: GENESIS };
+    matches!(log.append(&[write]), Err(StoreError::Damaged { .. }))
+}
+
+#[test]
 fn the_newest_segment_grows_while_no_other_file_can_be_made() {
     let disk = four_segments();
     disk.set_file_capacity(Some(4));
