@@ -94,6 +94,9 @@ pub enum CatchUp {
         /// The newest final record.
         newest: u64,
     },
+    /// The sender's retention has passed the records up to this height, and the object store has
+    /// refused the write that would say so. It is sent from level 4 on.
+    Expired(u64),
 }
 
 /// What a member has done in the object store. It signs this, and leaves it there for its colleagues.

@@ -85,6 +85,8 @@ pub(crate) struct Archivist {
     signed_retention: Option<(u64, Hash)>,
     /// The slots up to here are older than the retention, and nothing needs them.
     released: u64,
+    /// The object store says that all five members have pruned the slots up to here.
+    gone: u64,
     retention: Retention,
     /// How far each colleague has said that it has pruned.
     pruned_by: [u64; SEATS],
@@ -131,6 +133,7 @@ impl Archivist {
             retention_blocks: settings.retention_blocks,
             signed_retention: None,
             released: 0,
+            gone: 0,
             retention: Retention::new(seat, boot),
             pruned_by: [0; SEATS],
             evicted_by: [0; SEATS],
@@ -166,6 +169,16 @@ impl Archivist {
     /// Lets the records up to this slot be pruned.
     pub(crate) fn release(&mut self, through: u64) {
         self.released = through;
+    }
+
+    /// Takes the object store's word that all five members have pruned the records up to this slot.
+    pub(crate) fn handle_gone(&mut self, through: u64) {
+        self.gone = through;
+    }
+
+    /// This member's own retention has passed the records up to this slot.
+    pub(crate) fn expired(&self) -> u64 {
+        self.retention.expired()
     }
 
     /// A colleague's checkpoint at `slot` has been installed, so the records before it are to be fetched.
@@ -411,10 +424,13 @@ impl Archivist {
         pruned_by[SEATS - MAJORITY]
     }
 
-    /// The first records count as pruned here too, once a majority has pruned them and no disk has them.
+    /// The first records count as pruned here too, once all five seats have pruned them, or a
+    /// majority has and they are nowhere.
     fn pruned_everywhere(&self) -> u64 {
         let lost = self.history.lost_through(self.history.pruned().next().0);
-        self.pruned_by_majority().min(lost.unwrap_or(0))
+        // A member that is behind may need its own records to apply the log.
+        let gone = if self.gone < self.top { self.gone } else { 0 };
+        self.pruned_by_majority().min(lost.unwrap_or(0)).max(gone)
     }
 
     fn has_work(&self) -> bool {

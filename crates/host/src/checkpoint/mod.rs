@@ -85,6 +85,11 @@ impl Checkpointing {
         self.checkpointer.height()
     }
 
+    /// Has a checkpoint made as soon as can be.
+    pub(crate) fn hurry(&mut self) {
+        self.checkpointer.hurry();
+    }
+
     /// The newest checkpoint on the disk.
     pub(crate) fn newest(&self) -> Parent {
         self.checkpointer.parent

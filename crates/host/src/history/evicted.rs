@@ -262,13 +262,13 @@ impl History {
         })
     }
 
-    /// Adds to `slots` those that the store need not have.
-    pub(crate) fn add_unwanted(&self, slots: &mut Heights) {
-        if let pruned @ 1.. = self.pruned().0 {
+    /// Adds to `slots` those up to `through` that the store need not have.
+    pub(crate) fn add_unwanted(&self, slots: &mut Heights, through: u64) {
+        if let pruned @ 1.. = self.pruned().0.min(through) {
             slots.insert(1..pruned.saturating_add(1));
         }
         let next = slots.first_absent_from(1);
-        let lost = self.last_accepted_loss_from(next);
+        let lost = self.last_accepted_loss_from(next).min(through);
         if lost >= next {
             slots.insert(next..lost.saturating_add(1));
         }
@@ -315,12 +315,6 @@ impl History {
         let next = checked.saturating_add(1);
         let absent = self.archive.first_from(next).map_or(u64::MAX, |it| it.saturating_sub(1));
         checked.max(absent.min(vouched)).max(self.last_accepted_loss_from(next))
-    }
-
-    /// The highest run of holes within `slots`.
-    pub(crate) fn last_gap(&self, slots: RangeInclusive<u64>) -> Option<RangeInclusive<u64>> {
-        let from = |slot: u64| self.awaited(slot, *slots.end());
-        std::iter::successors(from(*slots.start()), |gap| from(gap.end().saturating_add(1))).last()
     }
 
     /// How far from `slot` on the records are lost by the operator's word, and are not here.

@@ -1,4 +1,4 @@
-//! Blocks that no colleague could supply, and how the rest of the past is answered without them.
+//! Blocks that no colleague and no store could supply, and how the rest of the past is answered without them.
 //!
 //! Any account may have been in such a block, so a question whose answer depends on it is refused.
 //! The refusal is for good only once the operator has signed the loss. Either way the block is asked
@@ -6,6 +6,7 @@
 
 use std::{
     cell::Cell,
+    iter,
     ops::{Range, RangeInclusive},
 };
 
@@ -20,6 +21,8 @@ use crate::kind::slot_of;
 #[derive(Default)]
 pub(super) struct Holes {
     /// All four colleagues lacked these when they were last asked.
+    unsupplied: Heights,
+    /// The object store lacked these too, if there is one.
     lost: Heights,
     /// The operator has signed that these are lost.
     accepted: Heights,
@@ -56,6 +59,7 @@ impl Holes {
     }
 
     pub(super) fn fill(&mut self, slots: Range<u64>) {
+        self.unsupplied.remove(slots.clone());
         self.lost.remove(slots);
     }
 }
@@ -68,11 +72,52 @@ impl History {
         (unreadable > first).then(|| unreadable.saturating_sub(1).min(*gap.end()))
     }
 
-    /// All four colleagues have said that they lack these records.
+    /// All four colleagues have said that they lack these records. With an object store, they are
+    /// not lost until [that lacks them too](Self::note_unstored).
     pub(crate) fn note_lost(&self, slots: RangeInclusive<u64>) {
-        if let Some(last) = self.lacks_through(*slots.start(), *slots.end()) {
-            self.holes.lock().lost.insert(*slots.start()..last.saturating_add(1));
+        let Some(last) = self.lacks_through(*slots.start(), *slots.end()) else { return };
+        let (mut holes, slots) = (self.holes.lock(), *slots.start()..last.saturating_add(1));
+        holes.unsupplied.insert(slots.clone());
+        if self.shelf().is_none() {
+            holes.lost.insert(slots);
         }
+    }
+
+    /// The shared store has given all that it has of `slots`. Tells whether any is newly lost.
+    pub(crate) fn note_unstored(&self, slots: impl Iterator<Item = u64>) -> bool {
+        let (mut holes, mut is_news) = (self.holes.lock(), false);
+        for slot in slots {
+            if holes.unsupplied.contains(slot) && !holes.lost.contains(slot) {
+                holes.lost.insert(slot..slot.saturating_add(1));
+                is_news = true;
+            }
+        }
+        is_news
+    }
+
+    /// The highest slot up to `last` to ask the store for: any hole among `slots`, and any other
+    /// that no colleague can fill. A signed loss is no reason not to ask.
+    pub(crate) fn last_to_seek(&self, slots: RangeInclusive<u64>, last: u64) -> Option<u64> {
+        let through = last.min(*slots.end());
+        let from = |slot: u64| self.gap_from(slot, through).filter(|gap| *gap.start() >= slot);
+        let gaps = iter::successors(from(*slots.start()), |gap| from(gap.end().saturating_add(1)));
+        let (hole, first) = (gaps.last().map(|gap| *gap.end()), *self.heights().start());
+        hole.max(self.holes.lock().unsupplied.last_through(last).filter(|&it| it >= first))
+    }
+
+    /// The highest slot up to `top` whose loss is signed, and that the archive lacks, or else 0.
+    pub(crate) fn last_signed_loss(&self, top: u64) -> u64 {
+        let accepted = self.holes.lock().accepted.clone();
+        let mut below = top;
+        while let Some(last) = accepted.last_through(below).filter(|&it| it > 0) {
+            below = accepted.last_absent_through(last);
+            let first = below.saturating_add(1);
+            let has_hole = self.gap_from(first, last).is_some_and(|gap| *gap.start() >= first);
+            if has_hole || first < *self.heights().start() {
+                return last;
+            }
+        }
+        0
     }
 
     /// The cut at `height` needs only the main shard's last [`REPEAT_BLOCKS`] records. If all of those

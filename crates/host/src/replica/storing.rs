@@ -50,8 +50,13 @@ impl Replica {
                 is_short_of_disk: self.committee.is_short_of_disk(),
                 spare_bytes: self.free_bytes.unwrap_or(0).saturating_sub(self.room.reserve_bytes),
                 checkpoint: self.checkpointing.newest(),
+                expired: self.archivist.expired(),
             };
             keeper.advance(outlet, &sight);
+            self.archivist.handle_gone(keeper.gone());
+            if keeper.wants_checkpoint(outlet.now.moment, &sight) {
+                self.checkpointing.hurry();
+            }
         }
     }
 

@@ -21,8 +21,7 @@ const PIECE_BYTES: u64 = 8 << 20;
 const KEPT: usize = 2;
 
 impl Shelf {
-    /// Stores a checkpoint, reads it back, and removes older ones. It tells whether the checkpoint
-    /// could still be read from the disk.
+    /// Stores a checkpoint, and reads it back. It tells whether the disk could still give the checkpoint.
     pub(super) fn store_base(
         &self,
         checkpoints: &Checkpoints,
@@ -47,13 +46,29 @@ impl Shelf {
         let Ok(count) = checkpoints.read(position, copy) else { return Ok(false) };
         drop(draft);
         self.put_and_compare(format!("{folder}/end"), count?.to_le_bytes().into())?;
+        Ok(true)
+    }
 
-        let whole = self.bases()?;
-        let Some((oldest, _)) = whole.get(KEPT - 1) else { return Ok(true) };
+    pub(super) fn remove_old_bases(&self) -> Result<()> {
+        let mut whole = self.bases()?;
+        // A base that has been damaged is stored again, perhaps by another seat.
+        whole.dedup_by_key(|(height, _)| *height);
+        let Some((oldest, _)) = whole.get(KEPT - 1) else { return Ok(()) };
         for (_, folder) in self.base_folders()?.iter().filter(|(height, _)| height < oldest) {
             self.objects.remove(folder)?;
         }
-        Ok(true)
+        Ok(())
+    }
+
+    /// Whether there is a base as late as `height`, going by the one of its pieces whose `turn` it is.
+    /// Of two at one height, that of `seat` is the one that replaced the other.
+    pub(super) fn has_base(&self, (height, seat): (u64, Seat), turn: u64) -> Result<bool> {
+        let rank =
+            |(height, folder): &(u64, String)| (*height, folder.ends_with(&format!("-{seat}")));
+        let newest = self.bases()?.into_iter().max_by_key(rank);
+        let Some((_, folder)) = newest.filter(|it| it.0 >= height) else { return Ok(false) };
+        let piece = turn.checked_rem(self.pieces_in(&folder)?.into()).unwrap_or(0);
+        Ok(absent_if_lost(self.one_part(format!("{folder}/{piece:06}")))?.is_some())
     }
 
     /// The block and the folder of each base that was finished, newest first.
@@ -115,6 +130,6 @@ impl Shelf {
     }
 
     fn one_part(&self, name: String) -> Result<Vec<u8>> {
-        Ok(self.fetch(vec![name]).collect::<Result<Vec<_>>>()?.concat().concat())
+        Ok(self.fetch_one(name)?.concat())
     }
 }

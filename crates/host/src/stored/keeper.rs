@@ -1,30 +1,35 @@
 //! Deciding when a member calls the store, and what it says of it.
 //!
 //! The leader stores each block as soon as it is sealed, and its anchor once it is final. Any other
-//! member steps in if that stops. Each member checks and evicts for itself.
+//! member steps in if that stops. Each member reads back, counts and evicts for itself.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+    time::Duration,
+};
 
 use kedge_committee::Moment;
-use kedge_ledger::{Block, Format, Hash, MAJORITY, PublicKey, Roster, SEATS, Seat, SecretKey};
+use kedge_ledger::{Block, Format, Hash, Level, PublicKey, Roster, SEATS, Seat, SecretKey};
 use kedge_service::{Counter, Status};
 use kedge_shard::{Chain, Parent};
-use kedge_store::{
-    Checkpoints, Heights,
-    objects::{ObjectError, Result},
-};
+use kedge_store::{Checkpoints, Heights, objects::Result};
 use kedge_wire::{CatchUp, StoreProgress};
 
 use super::{
     Gate, Shelf,
+    chore::{Chore, PAUSE},
+    inspector::{Inspector, Verdict},
     offload::{Cursors, Offload, Offloaded},
     progress::Words,
-    upload::upload,
+    scrub::Pace,
+    sharing::Sharing,
+    sync::{Exchange, Synced},
+    upload::Upload,
 };
-use crate::{Lane, ObjectSettings, effect::Outlet, history::History};
+use crate::{Lane, ObjectSettings, Settings, effect::Outlet, history::History};
 
-/// The pause after a call has failed, or a round has found nothing to do.
-const PAUSE: Duration = Duration::from_millis(500);
 /// The most sealed blocks that are stored at once, and the most that are remembered to be.
 const MAX_BODIES: usize = 8;
 const MAX_REMEMBERED: usize = 1024;
@@ -50,42 +55,18 @@ pub(crate) struct Sight {
     /// The disk's free space beyond its reserve.
     pub(crate) spare_bytes: u64,
     pub(crate) checkpoint: Parent,
+    /// This member's retention has passed the slots up to here.
+    pub(crate) expired: u64,
 }
 
 /// The result of one of the keeper's jobs.
 pub(crate) enum StoreOutcome {
     Sealed(Result<Vec<(u64, Hash)>>),
-    Uploaded(Heights, Result<()>),
-    /// What was read, what this member then wrote, and whether the store has what it had evicted.
-    Synced(Result<(Words, StoreProgress, bool)>),
+    Uploaded(Result<Vec<(u64, Verdict)>>),
+    /// With whether the store has what this member had evicted.
+    Synced(Result<(Box<Synced>, bool)>),
     /// With the epoch in which it began.
-    Offloaded(u64, Offloaded),
-}
-
-/// One kind of job, of which one runs at a time.
-#[derive(Default)]
-struct Chore {
-    is_busy: bool,
-    at: Moment,
-    /// What its last job met, and since when all have failed.
-    trouble: Option<(Moment, ObjectError)>,
-}
-
-impl Chore {
-    fn is_due(&self, now: Moment) -> bool {
-        !self.is_busy && now >= self.at
-    }
-
-    fn finish(&mut self, outlet: &mut Outlet, error: Option<ObjectError>, pause: Duration) {
-        let now = outlet.now.moment;
-        if let Some(error) = error.as_ref().filter(|_| self.trouble.is_none()) {
-            tracing::warn!(%error, "the object store has failed");
-        }
-        outlet.counters.add(Counter::StoreFailures, error.is_some().into());
-        let since = self.trouble.take().map_or(now, |(since, _)| since);
-        (self.is_busy, self.at) = (false, now + if error.is_some() { PAUSE } else { pause });
-        self.trouble = error.map(|error| (since, error));
-    }
+    Offloaded(u64, Box<Offloaded>),
 }
 
 pub(crate) struct Keeper {
@@ -93,6 +74,8 @@ pub(crate) struct Keeper {
     history: Arc<History>,
     checkpoints: Arc<Checkpoints>,
     settings: ObjectSettings,
+    scrub_pass: Duration,
+    level: Level,
     seat: Seat,
     key: SecretKey,
     keys: [Option<PublicKey>; SEATS],
@@ -100,8 +83,19 @@ pub(crate) struct Keeper {
     pub(crate) horizons: Horizons,
     /// The headers of the sealed blocks that this member has stored.
     bodies: BTreeMap<u64, Hash>,
-    /// The slots that the store has, or that it does not need.
+    /// The slots that this member or three others have read back, or that the store does not need.
     stored: Heights,
+    /// The block of the newest base.
+    base: u64,
+    /// The newest block that a rebuild could not replay.
+    unreplayable: u64,
+    /// Since when a rebuild has needed a newer base, and when a checkpoint may next be asked for.
+    baseless_since: Option<Moment>,
+    hurry_at: Moment,
+    /// All five members have pruned the slots up to here.
+    gone: u64,
+    /// How far each member that cannot write its word has said that it has pruned, and when.
+    unwritten: [Option<(u64, Moment)>; SEATS],
     /// What the leader last said: the store has the slots up to the first, and the second.
     told: (u64, u64),
     words: Words,
@@ -117,7 +111,7 @@ pub(crate) struct Keeper {
     /// A slot that was not stored, and since when. One of any, and one of the newest.
     overdue: Option<(u64, Moment)>,
     neglected: Option<(u64, Moment)>,
-    unshared_since: Option<Moment>,
+    sharing: Sharing,
     sealing: Chore,
     uploading: Chore,
     syncing: Chore,
@@ -129,22 +123,30 @@ impl Keeper {
         (history, checkpoints): (Arc<History>, Arc<Checkpoints>),
         (seat, key): (Seat, SecretKey),
         roster: &Roster,
-        settings: ObjectSettings,
+        settings: &Settings,
     ) -> Option<Self> {
         let shelf = history.shelf()?.clone();
         Some(Self {
             keys: shelf.keys(roster),
             inherited: history.evicted(),
-            gate: Gate::new(Duration::from_millis(settings.wait_ms.into())),
+            gate: Gate::new(Duration::from_millis(settings.objects.wait_ms.into())),
             shelf,
             history,
             checkpoints,
-            settings,
+            settings: settings.objects.clone(),
+            scrub_pass: settings.disk.scrub_pass(),
+            level: roster.level(),
             seat,
             key,
             horizons: Horizons::default(),
             bodies: BTreeMap::new(),
             stored: Heights::default(),
+            base: 0,
+            unreplayable: 0,
+            baseless_since: None,
+            hurry_at: Moment::default(),
+            gone: 0,
+            unwritten: [None; SEATS],
             told: (0, 0),
             words: Words::default(),
             are_words_fresh: false,
@@ -154,7 +156,7 @@ impl Keeper {
             top: 0,
             overdue: None,
             neglected: None,
-            unshared_since: None,
+            sharing: Sharing::default(),
             sealing: Chore::default(),
             uploading: Chore::default(),
             syncing: Chore::default(),
@@ -163,10 +165,20 @@ impl Keeper {
     }
 
     pub(crate) fn set_roster(&mut self, roster: &Roster) {
-        self.keys = self.shelf.keys(roster);
+        (self.keys, self.level) = (self.shelf.keys(roster), roster.level());
     }
 
-    /// Takes the leader's word. A false one can cost a rebuild, and no eviction rests on it.
+    /// All five members have pruned the slots up to here, so the store may have deleted them.
+    pub(crate) fn gone(&self) -> u64 {
+        self.gone
+    }
+
+    /// Takes what a colleague would have said in its word, if the store had let it write.
+    pub(crate) fn handle_expired(&mut self, now: Moment, from: Seat, through: u64) {
+        self.unwritten[from.index()] = Some((through, now));
+    }
+
+    /// Takes the leader's word. It lets candidates go, and says what there is to read back.
     pub(crate) fn handle_told(&mut self, sealed: u64, through: u64, newest: u64) {
         self.gate.handle_stored(sealed);
         self.told = (through, newest);
@@ -201,30 +213,44 @@ impl Keeper {
     pub(crate) fn advance(&mut self, outlet: &mut Outlet, sight: &Sight) {
         let now = outlet.now.moment;
         self.top = self.shelf.pack_end_through(sight.top);
-        let newest = self.told.1.max(self.stored.last().unwrap_or(0));
-        watch(&mut self.neglected, newest, self.top, now);
+        watch(&mut self.neglected, self.stored.last().unwrap_or(0), self.top, now);
+        let is_baseless = sight.is_leading && self.base_needed().is_some();
+        self.baseless_since = is_baseless.then(|| self.baseless_since.unwrap_or(now));
         let through = self.through();
         watch(&mut self.overdue, through, self.top, now);
 
         let turn = self.settings.sync() * (self.seat.index() as u32).saturating_add(1);
         let steps_in = self.neglected.is_some_and(|(_, since)| now.since(since) >= turn)
             || self.overdue.is_some_and(|_| !self.bodies.is_empty());
-        let is_behind = self.stored.first_absent_from(1) <= self.top;
-        let should_upload = is_behind && (sight.is_leading || steps_in);
+        // A follower writes at once what the leader has called stored, if the store lacks it.
+        let (writable, readable) =
+            if sight.is_leading || steps_in { (self.top, self.top) } else { self.told };
+        let readable = readable.min(self.top);
+        let should_upload = through < readable;
         self.uploading.trouble.take_if(|_| !should_upload);
         // They take turns, so that neither works from what the other is about to change.
         if !self.uploading.is_busy && self.syncing.is_due(now) {
-            self.start_sync(outlet);
+            self.start_sync(outlet, sight.expired);
         } else if !self.syncing.is_busy
             && self.own_word.is_some()
             && self.uploading.is_due(now)
             && should_upload
         {
-            self.start_upload(outlet);
+            self.start_upload(outlet, readable, writable);
         }
         if self.own_word.is_some() && self.offloading.is_due(now) {
             self.start_offload(outlet, sight);
         }
+    }
+
+    /// Whether a checkpoint must be made now, since the one on the disk is too old for the base that is needed.
+    pub(crate) fn wants_checkpoint(&mut self, now: Moment, sight: &Sight) -> bool {
+        let is_too_old = self.base_needed().is_some_and(|it| it > sight.checkpoint.height.0);
+        let wants = sight.is_leading && is_too_old && now >= self.hurry_at;
+        if wants {
+            self.hurry_at = now + self.settings.sync();
+        }
+        wants
     }
 
     pub(crate) fn local_blocks(&self) -> u64 {
@@ -245,34 +271,22 @@ impl Keeper {
                     self.gate.handle_stored(height);
                 }
             }
-            StoreOutcome::Uploaded(stored, result) => {
-                let is_further = stored != self.stored;
-                self.uploading.finish(outlet, result.err(), PAUSE * u32::from(!is_further));
-                self.stored = stored;
-            }
-            StoreOutcome::Synced(result) => {
-                self.syncing.finish(outlet, result.clone().err(), self.settings.sync());
-                match result {
-                    Ok((words, own, has_evicted)) => {
-                        if has_evicted {
-                            self.inherited = 0;
-                        }
-                        self.handle_words(outlet.now.moment, words, own);
-                    }
-                    Err(_) => self.words = Words::default(),
+            StoreOutcome::Uploaded(result) => self.handle_uploaded(outlet, result),
+            StoreOutcome::Synced(Ok((synced, has_evicted))) => {
+                self.syncing.finish(outlet, synced.refusal.clone(), self.settings.sync());
+                if has_evicted {
+                    self.inherited = 0;
                 }
+                self.handle_synced(outlet, *synced);
             }
-            StoreOutcome::Offloaded(epoch, Offloaded { cursors, has_worked, trouble, disk }) => {
-                let is_sound = outlet.unless_full(disk).is_some();
-                self.offloading.finish(
-                    outlet,
-                    trouble,
-                    PAUSE * u32::from(!(has_worked && is_sound)),
-                );
-                self.cursors = if epoch == self.epoch { cursors } else { self.cursors };
-                return;
+            StoreOutcome::Synced(Err(error)) => {
+                self.syncing.finish(outlet, Some(error), self.settings.sync());
+                self.words = Words::default();
             }
+            StoreOutcome::Offloaded(epoch, it) => return self.handle_offloaded(outlet, epoch, *it),
         }
+        let dispensable = self.inspector().last_dispensable();
+        self.history.add_unwanted(&mut self.stored, dispensable);
         let through = self.through();
         self.bodies.retain(|&height, _| height > through && !self.stored.contains(height));
         while self.bodies.len() > MAX_REMEMBERED {
@@ -280,7 +294,6 @@ impl Keeper {
         }
         if is_leading {
             let (sealed, newest) = (self.gate.stored(), self.stored.last().unwrap_or(0));
-            let through = self.stored.first_absent_from(1).saturating_sub(1);
             self.told = (through, newest);
             for seat in self.seat.others() {
                 outlet.tell(seat, CatchUp::Stored { sealed, through, newest });
@@ -290,18 +303,24 @@ impl Keeper {
 
     pub(crate) fn report(&self, now: Moment, status: &mut Status) {
         let is_old = |since: Moment| now.since(since) >= self.settings.sync() * 2;
-        let unstored = self.top.saturating_sub(self.through());
+        let shared = self.sharing.last_shared().unwrap_or(u64::MAX);
+        let unstored = self.top.saturating_sub(self.through().min(shared));
         status.counters.add(Counter::BlocksNotStored, unstored);
         if unstored > 0 && self.overdue.is_some_and(|(_, since)| is_old(since)) {
             status
                 .alarms
                 .push(format!("{unstored} final blocks are not in the object store; {ADVICE}"));
         }
+        if self.baseless_since.is_some_and(is_old) {
+            status.alarms.push(format!(
+                "this shard cannot be rebuilt until a newer checkpoint is in the object store; {ADVICE}"
+            ));
+        }
         let troubles =
             [&self.syncing, &self.uploading, &self.offloading].map(|it| it.trouble.as_ref());
         if let Some((_, error)) = troubles.into_iter().flatten().find(|(since, _)| is_old(*since)) {
             status.alarms.push(format!("the object store fails: {error}; {ADVICE}"));
-        } else if self.unshared_since.is_some_and(is_old) {
+        } else if self.sharing.last_shared().is_some() {
             status.alarms.push(format!(
                 "fewer than three members use this member's object store, so it evicts nothing; {ADVICE}"
             ));
@@ -310,89 +329,143 @@ impl Keeper {
 
     /// The store has every slot up to here, as far as is known.
     fn through(&self) -> u64 {
-        self.stored.first_absent_from(1).saturating_sub(1).max(self.told.0)
+        self.stored.first_absent_from(1).saturating_sub(1)
     }
 
-    fn handle_words(&mut self, now: Moment, words: Words, own: StoreProgress) {
-        if words.0[self.seat.index()] != self.own_word {
+    /// The block that a base must reach, if a rebuild could not go on from the newest.
+    fn base_needed(&self) -> Option<u64> {
+        self.shelf.kind.shard.and(self.own_word)?;
+        let unreplayable = self.unreplayable.max(self.history.last_signed_loss(self.top));
+        let is_spoiled = self.cursors.spoiled_base == Some(self.base);
+        (unreplayable > self.base || is_spoiled).then(|| unreplayable.max(self.base))
+    }
+
+    fn inspector(&self) -> Inspector {
+        Inspector {
+            shelf: self.shelf.clone(),
+            history: self.history.clone(),
+            seat: self.seat,
+            key: self.key.public(),
+            claimed: self.own_word.map_or(0, |it| it.stored),
+            base: self.base,
+        }
+    }
+
+    fn handle_uploaded(&mut self, outlet: &mut Outlet, result: Result<Vec<(u64, Verdict)>>) {
+        let is_further = result.iter().flatten().any(|(_, it)| *it == Verdict::Stored);
+        self.uploading.finish(outlet, result.clone().err(), PAUSE * u32::from(!is_further));
+        for (end, verdict) in result.into_iter().flatten() {
+            match verdict {
+                Verdict::Stored => self.stored.insert(self.slots_of_pack(end)),
+                Verdict::NeedsBase => self.unreplayable = self.unreplayable.max(end),
+                Verdict::Lacking(_) => {}
+            }
+        }
+    }
+
+    fn handle_synced(&mut self, outlet: &mut Outlet, Synced { words, own, refusal }: Synced) {
+        let (now, found) = (outlet.now.moment, words.0[self.seat.index()]);
+        if found != self.own_word {
             (self.stored, self.cursors, self.bodies) = Default::default();
+            (self.base, self.unreplayable) = (0, 0);
             (self.epoch, self.inherited) = (self.epoch.wrapping_add(1), self.history.evicted());
+            self.sharing.forget_claims();
         }
+        (self.words, self.are_words_fresh) = (words, true);
+        self.own_word = if refusal.is_none() { Some(own) } else { found };
+        self.words.0[self.seat.index()] = self.own_word;
+        self.gone = self.gone.max(self.words.gone());
         // A member that is behind cannot tell how much of a claim is possible.
-        if let stored @ 1.. = words.most(|it| it.stored).min(self.top) {
-            self.stored.insert(1..stored.saturating_add(1));
+        self.base = self.base.max(self.words.most(|it| it.base).min(self.top));
+        if let Some(slots) = self.sharing.handle_words(&self.words, own.stored, self.top) {
+            self.stored.insert(slots);
         }
-        (self.words, self.own_word, self.are_words_fresh) = (words, Some(own), true);
-        self.words.0[self.seat.index()] = Some(own);
-        let is_unshared = self.words.count() < MAJORITY;
-        self.unshared_since = is_unshared.then(|| self.unshared_since.unwrap_or(now));
+        if refusal.is_some() && self.level >= Level::STRICT {
+            self.handle_expired(now, self.seat, own.pruned);
+            self.seat.others().for_each(|seat| outlet.tell(seat, CatchUp::Expired(own.pruned)));
+        }
     }
 
-    fn start_sync(&mut self, outlet: &mut Outlet) {
-        self.syncing.is_busy = true;
-        let (shelf, history, keys) = (self.shelf.clone(), self.history.clone(), self.keys);
-        let (seat, key, last) = (self.seat, self.key.clone(), self.own_word);
-        let Cursors { checked, deleted, base, .. } = self.cursors;
-        // Checking stores records too, and may evict them before any upload has come to them.
-        if checked > self.inherited {
-            self.stored.insert(self.inherited.saturating_add(1)..checked.saturating_add(1));
+    fn handle_offloaded(&mut self, outlet: &mut Outlet, epoch: u64, offloaded: Offloaded) {
+        let Offloaded { cursors, unstored, has_worked, trouble, disk } = offloaded;
+        let is_further = outlet.unless_full(disk).is_some() && has_worked;
+        self.offloading.finish(outlet, trouble, PAUSE * u32::from(!is_further));
+        if epoch == self.epoch {
+            (self.cursors, self.base) = (cursors, self.base.max(cursors.base));
+            unstored.into_iter().for_each(|end| self.stored.remove(self.slots_of_pack(end)));
         }
-        let stored = self.stored.first_absent_from(1).saturating_sub(1);
-        // Nothing more is evicted to a store that lacks what went before.
-        let (checked, inherited) = (checked.min(stored), self.inherited);
-        let sync = move || {
-            let words = shelf.words(keys)?;
-            let (was, pruned) = (words.0[seat.index()], history.pruned().0);
-            let word = match was {
-                // What this process has done, it may have done in another store.
-                _ if was != last || last.is_none() => was.unwrap_or_default(),
-                _ => StoreProgress {
-                    stored: stored.max(was.map_or(0, |it| it.stored)),
-                    checked: checked.max(was.map_or(0, |it| it.checked)),
-                    deleted: deleted.max(words.most(|it| it.deleted)),
-                    base: base.max(was.map_or(0, |it| it.base)),
-                    ..StoreProgress::default()
-                },
-            };
-            let word = StoreProgress { shard: shelf.kind.shard, pruned, ..word };
-            let word = shelf.give_word((seat, &key), was, (word, &history.stored_runs()))?;
-            Ok((words, word, history.is_in_store(inherited)))
+    }
+
+    fn slots_of_pack(&self, end: u64) -> Range<u64> {
+        *self.shelf.pack_of(end).start()..end.saturating_add(1)
+    }
+
+    /// The retentions of all five members have passed the slots up to here.
+    fn deletable(&self, now: Moment) -> u64 {
+        let pruned = |(word, told): (&Option<StoreProgress>, Option<(u64, Moment)>)| {
+            let told = told.filter(|(_, at)| now.since(*at) < self.settings.sync() * 2 + PAUSE);
+            word.map_or(0, |it| it.pruned).max(told.map_or(0, |(through, _)| through))
         };
+        self.words.0.iter().zip(self.unwritten).map(pruned).min().unwrap_or(0)
+    }
+
+    fn start_sync(&mut self, outlet: &mut Outlet, expired: u64) {
+        self.syncing.is_busy = true;
+        let (Cursors { checked, deleted, base, .. }, inherited) = (self.cursors, self.inherited);
+        // Checking stores records too, and may evict them before any upload has come to them.
+        let passed_over = inherited.max(self.history.pruned().0);
+        if checked > passed_over {
+            self.stored.insert(passed_over.saturating_add(1)..checked.saturating_add(1));
+        }
+        // Nothing more is evicted to a store that lacks what went before.
+        let (stored, checked) = (self.through(), checked.min(self.through()));
+        let exchange = Exchange {
+            shelf: self.shelf.clone(),
+            history: self.history.clone(),
+            keys: self.keys,
+            seat: self.seat,
+            key: self.key.clone(),
+            last: self.own_word,
+            progress: StoreProgress { stored, checked, deleted, base, ..StoreProgress::default() },
+            expired,
+        };
+        let sync = move || Ok((exchange.run()?.into(), exchange.history.is_in_store(inherited)));
         outlet.run(Lane::StoreFinal, move |_| StoreOutcome::Synced(sync()).into());
     }
 
-    fn start_upload(&mut self, outlet: &mut Outlet) {
+    fn start_upload(&mut self, outlet: &mut Outlet, readable: u64, writable: u64) {
         self.uploading.is_busy = true;
-        let (shelf, history, top) = (self.shelf.clone(), self.history.clone(), self.top);
-        let (mut stored, bodies) = (self.stored.clone(), self.bodies.clone());
-        outlet.run(Lane::StoreFinal, move |_| {
-            let result = upload((&shelf, &history), &mut stored, top, &bodies);
-            StoreOutcome::Uploaded(stored, result).into()
-        });
+        let (stored, bodies) = (self.stored.clone(), self.bodies.clone());
+        let upload = Upload { inspector: self.inspector(), stored, readable, writable, bodies };
+        outlet.run(Lane::StoreFinal, move |_| StoreOutcome::Uploaded(upload.run()).into());
     }
 
     fn start_offload(&mut self, outlet: &mut Outlet, sight: &Sight) {
         self.offloading.is_busy = true;
         let Parent { position, height, .. } = sight.checkpoint;
-        let known = self.cursors.base.max(self.words.most(|it| it.base).min(self.top));
-        let next =
-            if known == 0 { 1 } else { known.saturating_add(self.settings.base_blocks.max(1)) };
+        let step = if self.base == 0 { 1 } else { self.settings.base_blocks.max(1) };
+        let next = self.base.saturating_add(step).min(self.base_needed().unwrap_or(u64::MAX));
         let is_base_due = sight.is_leading && self.shelf.kind.shard.is_some() && height.0 >= next;
+        let wall = Duration::from_micros(outlet.now.wall.0);
+        let share = self.seat.index() as f64 / SEATS as f64;
         let round = Offload {
-            shelf: self.shelf.clone(),
-            history: self.history.clone(),
-            seat: self.seat,
+            inspector: self.inspector(),
             words: self.words.clone(),
             are_words_fresh: std::mem::take(&mut self.are_words_fresh),
             horizons: self.horizons.clone(),
+            stored: self.shelf.pack_end_through(self.through().min(self.top)),
+            pace: Pace::new(wall, self.settings.sync(), self.scrub_pass, share),
             spare_bytes: sight.spare_bytes,
             fillable: if sight.is_short_of_disk { 0 } else { sight.top },
+            deletable: self.deletable(outlet.now.moment),
             is_leading: sight.is_leading,
             base: is_base_due.then(|| (self.checkpoints.clone(), position, height.0)),
             cursors: self.cursors,
+            unstored: Vec::new(),
         };
         let epoch = self.epoch;
-        outlet.run(Lane::Offload, move |_| StoreOutcome::Offloaded(epoch, round.run()).into());
+        let run = move || StoreOutcome::Offloaded(epoch, round.run().into());
+        outlet.run(Lane::Offload, move |_| run().into());
     }
 }
 

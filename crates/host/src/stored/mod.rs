@@ -3,13 +3,19 @@
 //! No payment waits for the store: every call to it is in a lane that nothing else uses. A member with
 //! no store has none of this.
 
+mod adoptions;
 mod bases;
+mod chore;
 mod gate;
+mod inspector;
 mod keeper;
 mod offload;
 mod progress;
 mod rebuilder;
+mod scrub;
+mod sharing;
 mod shelf;
+mod sync;
 mod upload;
 
 use std::sync::Arc;

@@ -19,8 +19,16 @@ use crate::history::RunRow;
 pub(crate) struct Words(pub(super) Box<[Option<StoreProgress>; SEATS]>);
 
 impl Words {
-    pub(super) fn count(&self) -> usize {
-        self.0.iter().flatten().count()
+    /// Whether three members have been to this store.
+    pub(super) fn are_shared(&self) -> bool {
+        self.0.iter().flatten().count() >= MAJORITY
+    }
+
+    /// All five members have pruned the records up to here, so the store need not have them. Each
+    /// member repeats this in its own word, so it outlasts their disks, settings and keys.
+    pub(super) fn gone(&self) -> u64 {
+        let deleted = self.reached_by(MAJORITY, |it| it.deleted);
+        self.reached_by(SEATS, |it| it.pruned).max(deleted)
     }
 
     /// The most that any member claims.
@@ -62,14 +70,20 @@ impl Shelf {
         let mut words = Words::default();
         for ((word, key), parts) in words.0.iter_mut().zip(keys).zip(self.fetch(names.into())) {
             let parts = absent_if_lost(parts)?.unwrap_or_default();
-            let signed =
-                parts.first().and_then(|it| borsh::from_slice::<Signed<StoreProgress>>(it).ok());
-            let ledger = self.kind.genesis.id();
-            let is_genuine =
-                |it: &Signed<_>| key.is_some_and(|key| key.signed(ledger, &it.body, it.signature));
-            *word = signed.filter(is_genuine).map(|it| it.body);
+            *word = key.and_then(|key| self.word_in(&parts, key));
         }
         Ok(words)
+    }
+
+    /// The word of `seat`, if it is there and `key` has signed it.
+    pub(super) fn word_of(&self, seat: Seat, key: PublicKey) -> Result<Option<StoreProgress>> {
+        let parts = absent_if_lost(self.fetch_one(self.name(&format!("members/{seat}"))))?;
+        Ok(self.word_in(&parts.unwrap_or_default(), key))
+    }
+
+    fn word_in(&self, parts: &[Vec<u8>], key: PublicKey) -> Option<StoreProgress> {
+        let Signed { body, signature, .. } = borsh::from_slice(parts.first()?).ok()?;
+        key.signed(self.kind.genesis.id(), &body, signature).then_some(body)
     }
 
     /// Gives the word of `seat`, unless that is what it `was`. The list of runs goes first.

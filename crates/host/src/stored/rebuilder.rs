@@ -183,9 +183,8 @@ impl Rebuilder {
             if !shipment.claim.hand_overs.iter().any(is_due) {
                 continue;
             }
-            let kind = Kind { shard: Some(shipment.source), ..self.shelf.kind.clone() };
-            let theirs = Shelf::new(kind, self.shelf.objects.clone());
-            let found = theirs.blocks(theirs.anchors(&[shipment.height.0])).remove(0);
+            let source = (shipment.source, shipment.height);
+            let found = self.shelf.source_block(self.height().next(), source);
             let block = needed(shipment.source, shipment.height, found)?.block;
             let own = block
                 .hand_overs()

@@ -106,14 +106,8 @@ impl Shelf {
         let mut bodies = self.fetch(names.collect());
         let check = |anchor: Result<Anchor>| {
             let (anchor, parts) = (anchor?, bodies.next().expect("one was fetched for each")?);
-            let decode = || {
-                let (first, rest) = parts.split_first()?;
-                Block::decode(first).ok()?.with_parts(rest.iter())
-            };
             let corrupt = ObjectError::Corrupt(self.body_name(&anchor.header));
-            let anchored =
-                decode().map(|it| AnchoredBlock { anchor: anchor.into(), block: it.into() });
-            anchored.filter(AnchoredBlock::matches_anchor).ok_or(corrupt)
+            anchored(anchor, &parts).ok_or(corrupt)
         };
         anchors.into_iter().map(check).collect()
     }
@@ -148,11 +142,24 @@ impl Shelf {
         names.into_iter().zip(found).map(|(name, bytes)| unpack(&name, &bytes?))
     }
 
-    fn head_name(&self, slot: u64) -> String {
+    /// The parts of one object.
+    pub(super) fn fetch_one(&self, name: String) -> Result<Vec<Vec<u8>>> {
+        unpack(&name, &self.objects.get(name.clone())?)
+    }
+
+    pub(super) fn head_name(&self, slot: u64) -> String {
         format!("{}/{:012}", self.folder_of(slot), self.pack_of(slot).start())
     }
 
     fn body_name(&self, header: &Header) -> String {
         format!("{}-{}", self.head_name(header.height().0), header.hash())
     }
+}
+
+/// The block that `parts` make, if it is the one that `anchor` commits to.
+pub(super) fn anchored(anchor: Anchor, parts: &[Vec<u8>]) -> Option<AnchoredBlock> {
+    let (first, rest) = parts.split_first()?;
+    let block = Block::decode(first).ok()?.with_parts(rest.iter())?;
+    Some(AnchoredBlock { anchor: anchor.into(), block: block.into() })
+        .filter(AnchoredBlock::matches_anchor)
 }

@@ -1,49 +1,55 @@
-//! Storing final records from the archive.
+//! Storing final records from the archive, or reading back those that the leader has stored.
 
-use std::{collections::BTreeMap, iter};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    iter,
+};
 
 use kedge_ledger::Hash;
 use kedge_store::{Heights, objects::Result};
 
-use super::{Records, Shelf};
-use crate::history::History;
+use super::inspector::{Inspector, Verdict};
 
-/// The most packs that one job stores of the newest, and as many again of the oldest.
+/// The most packs that one job takes of the newest, and as many again of the oldest.
 const STEP_PACKS: usize = 8;
 
-/// Stores some of the packs up to `top` that `stored` lacks, and adds them. The newest are among them,
-/// so that a backlog keeps no block waiting that a rebuild would need. `bodies` are there already.
-pub(super) fn upload(
-    (shelf, history): (&Shelf, &History),
-    stored: &mut Heights,
-    top: u64,
-    bodies: &BTreeMap<u64, Hash>,
-) -> Result<()> {
-    history.add_unwanted(stored);
-    let top = shelf.pack_end_through(top);
-    let is_ready = |slot: &u64| history.can_supply(shelf.pack_of(*slot));
-    let older = |slot: u64| Some(stored.last_absent_through(slot)).filter(|&it| it > 0);
-    let newest =
-        iter::successors(older(top), |&it| older(shelf.pack_of(it).start().saturating_sub(1)));
-    let newer = |slot| history.first_local_outside(stored, slot).filter(|&it| it <= top);
-    let oldest = iter::successors(newer(1), |&it| newer(shelf.pack_of(it).end().saturating_add(1)));
-    let mut due = Vec::from_iter(newest.take(STEP_PACKS).filter(is_ready));
-    due.extend(oldest.filter(is_ready).take(STEP_PACKS));
-    let due = BTreeMap::from_iter(due.into_iter().map(|it| shelf.pack_of(it).into_inner()));
+/// One job, with all that it needs.
+pub(super) struct Upload {
+    pub(super) inspector: Inspector,
+    pub(super) stored: Heights,
+    /// The packs up to here are read.
+    pub(super) readable: u64,
+    /// Those up to here are written if the store lacks them.
+    pub(super) writable: u64,
+    /// The headers of the blocks that this member stored when they were sealed.
+    pub(super) bodies: BTreeMap<u64, Hash>,
+}
 
-    let (mut objects, mut done) = (Vec::new(), Vec::new());
-    for (first, last) in due {
-        let known = bodies.get(&first).and_then(|hash| history.anchor_with(first, *hash));
-        let own = match known {
-            Some(anchor) => Some(vec![shelf.anchor(&anchor)]),
-            None => history.local_records(first..=last).map(|it: Records| shelf.objects_of(&it)),
-        };
-        done.extend(own.is_some().then_some(first..last.saturating_add(1)));
-        objects.extend(own.into_iter().flatten());
+impl Upload {
+    /// Gives the verdicts on some packs that were not known to be stored, each with its last slot.
+    pub(super) fn run(self) -> Result<Vec<(u64, Verdict)>> {
+        let (Inspector { shelf, history, .. }, due) = (&self.inspector, self.due());
+        let known = due.iter().filter_map(|it| history.anchor_with(*it, *self.bodies.get(it)?));
+        let anchors = Vec::from_iter(known.map(|it| shelf.anchor(&it)));
+        if !anchors.is_empty() {
+            shelf.objects.put_all(anchors)?;
+        }
+        let verdicts = self.inspector.secure(&due, self.writable)?;
+        Ok(due.into_iter().zip(verdicts).collect())
     }
-    if !objects.is_empty() {
-        shelf.objects.put_all(objects)?;
+
+    /// The newest are among them, so that a backlog keeps no block waiting that a rebuild would replay.
+    fn due(&self) -> Vec<u64> {
+        let (Inspector { shelf, history, .. }, stored) = (&self.inspector, &self.stored);
+        let top = shelf.pack_end_through(self.readable);
+        let older = |slot: u64| Some(stored.last_absent_through(slot)).filter(|&it| it > 0);
+        let newest =
+            iter::successors(older(top), |&it| older(shelf.pack_of(it).start().saturating_sub(1)));
+        let newer = |slot| history.first_local_outside(stored, slot).filter(|&it| it <= top);
+        let oldest =
+            iter::successors(newer(1), |&it| newer(shelf.pack_of(it).end().saturating_add(1)))
+                .filter(|&slot| history.can_supply(shelf.pack_of(slot)));
+        let due = newest.take(STEP_PACKS).chain(oldest.take(STEP_PACKS));
+        Vec::from_iter(BTreeSet::from_iter(due.map(|slot| *shelf.pack_of(slot).end())))
     }
-    done.into_iter().for_each(|slots| stored.insert(slots));
-    Ok(())
 }

@@ -22,6 +22,8 @@ pub enum Weather {
     Garbling,
     /// No read finds anything, as in an empty mount point.
     Empty,
+    /// Every write fails, and has no effect.
+    Full,
 }
 
 /// Its clones share their objects.
@@ -90,6 +92,9 @@ impl Objects for MemoryObjects {
 
     fn put_all(&self, objects: Vec<(String, Vec<u8>)>) -> Result<()> {
         self.call(|inner| {
+            if inner.weather == Weather::Full {
+                return Err(ObjectError::Unavailable("it is full".into()));
+            }
             if !matches!(inner.weather, Weather::LosingWrites | Weather::Empty) {
                 inner.objects.extend(objects);
             }

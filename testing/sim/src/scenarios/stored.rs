@@ -2,6 +2,8 @@
 
 mod faults;
 mod rebuilds;
+mod retention;
+mod sharing;
 
 use std::time::Duration;
 
@@ -72,6 +74,24 @@ impl Run {
 
     fn refusal_of(&mut self, node: NodeId, query: Query) -> Check<Option<Refusal>> {
         Ok(refusal(&self.call(node, Request::Query(query))?))
+    }
+
+    fn assert_no_alarm(&self, committee: Committee) {
+        for node in committee.members() {
+            assert_eq!(self.world.status(node).expect("it is up").alarms, [""; 0], "{node}");
+        }
+    }
+
+    /// Whether the shared store has both objects of a block of shard 0.
+    fn has_stored(&self, height: u64) -> bool {
+        let folder = (height - 1) / 256 * 256 + 1;
+        self.names(&format!("/shard-0/blocks/{folder:012}/{height:012}")).len() >= 2
+    }
+
+    /// Takes an early block of shard 0 out of the store.
+    fn unstore(&self, height: u64) {
+        let part = format!("/shard-0/blocks/000000000001/{height:012}");
+        self.objects().with(|all| all.retain(|name, _| !name.contains(&part)));
     }
 
     fn restart_all(&mut self, committee: Committee) -> Check {

@@ -11,7 +11,7 @@ use kedge_service::{Counter, Reply, Request};
 use kedge_store::{Disk, MemoryDisk, objects::Weather};
 use rayon::prelude::*;
 
-use super::{Check, Committee, Plan, Run, committee, plan};
+use super::{Check, Committee, Plan, Run, committee, first_record, plan};
 use crate::{
     agenda::{Time, millis, seconds},
     plan::Growth,
@@ -226,4 +226,80 @@ fn a_rebuild_passes_over_damaged_bases_and_a_new_member_can_be_emptied_at_once()
     run.world.start(emptied)?;
     run.write_lines(3)?;
     run.finish()
+}
+
+/// A shard of 60 blocks, all of which its members keep on their disks.
+fn unevicted() -> Check<Run> {
+    let mut plan = plan(1);
+    plan.settings.objects.local_blocks = 10_000;
+    let mut run = Run::rebuildable(plan)?;
+    run.write_lines(30)?;
+    run.run_for(seconds(8))?;
+    Ok(run)
+}
+
+#[test]
+fn blocks_that_a_slow_store_has_are_not_called_lost_and_come_back_though_signed_away() -> Check {
+    let mut run = unevicted()?;
+    run.rebuild()?;
+    run.set_round_trip(seconds(2));
+    for _ in 0..20 {
+        run.run_for(millis(500))?;
+        assert!(committee(0).members().iter().all(|&it| !run.has_alarm(it, "no member has")));
+    }
+    run.accept_loss(committee(0), 1, 40)?;
+    run.set_round_trip(millis(25));
+    run.finish()
+}
+
+#[test]
+fn one_block_that_the_store_lacks_hides_no_other_from_a_rebuilt_committee() -> Check {
+    let mut run = unevicted()?;
+    run.rebuild()?;
+    run.unstore(40);
+    run.run_for(seconds(20))?;
+    for node in committee(0).members() {
+        assert!(run.has_alarm(node, "no member has records 40 to 40"));
+        assert_eq!(run.refusal_of(node, first_record())?, None);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rebuild_needs_no_block_of_the_shard_that_handed_a_bucket_over() -> Check {
+    let mut plan = plan(2);
+    plan.settings.disk.checkpoint_log_bytes = 1 << 30;
+    let mut run = Run::rebuildable(plan)?;
+    run.clients.move_buckets(&run.world, &[account(1).bucket()], shard(0));
+    run.finalise_all()?;
+    run.run_for(seconds(3))?;
+    run.cut_power(&committee(1).members())?;
+    run.objects().with(|all| all.retain(|name, _| !name.contains("/shard-1/")));
+    assert_eq!(run.replay()?.unwrap().height(), run.world.oracle.final_height(shard(0)));
+    Ok(())
+}
+
+#[test]
+fn a_base_is_stored_past_a_signed_loss_and_past_blocks_that_were_pruned_unstored() -> Check {
+    for is_pruned in [false, true] {
+        let mut plan = Plan { keepers: 0, ..plan(1) };
+        plan.settings.objects.base_blocks = 10_000;
+        plan.settings.disk.retention_blocks = if is_pruned { 8 } else { 10_000 };
+        let mut run = Run::rebuildable(plan)?;
+        run.write_lines(10)?;
+        if is_pruned {
+            run.objects().set_weather(Weather::Down);
+        }
+        run.write_lines(15)?;
+        run.run_for(seconds(5))?;
+        run.objects().set_weather(Weather::Fair);
+        if !is_pruned {
+            run.unstore(30);
+            run.accept_loss(committee(0), 30, 30)?;
+        }
+        run.run_for(seconds(10))?;
+        run.assert_no_alarm(committee(0));
+        assert_eq!(run.replay()?.unwrap().height(), run.world.oracle.final_height(shard(0)));
+    }
+    Ok(())
 }

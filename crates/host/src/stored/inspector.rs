@@ -1,0 +1,104 @@
+//! Deciding whether the store has a pack. Storing, evicting and scrubbing all ask here.
+//!
+//! A write that succeeds proves nothing, and nor does a colleague's word. A pack is stored once it has
+//! been read back. And no read counts unless it is from the store that has this member's own word,
+//! since an empty mount point takes writes and answers reads as well as the volume does.
+
+use std::sync::Arc;
+
+use kedge_ledger::{PublicKey, Seat};
+use kedge_store::objects::{ObjectError, Result};
+
+use super::{Records, Shelf};
+use crate::{history::History, kind::Record};
+
+#[derive(Clone)]
+pub(super) struct Inspector {
+    pub(super) shelf: Shelf,
+    pub(super) history: Arc<History>,
+    pub(super) seat: Seat,
+    pub(super) key: PublicKey,
+    /// How far this member's word in the store says that records are stored. It never goes back there.
+    pub(super) claimed: u64,
+    /// The block of the newest base. A rebuild replays those after it.
+    pub(super) base: u64,
+}
+
+/// What the store has of one pack.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Verdict {
+    Stored,
+    Lacking(ObjectError),
+    /// A rebuild could not replay this block, and nobody will supply what it lacks.
+    NeedsBase,
+}
+
+impl Inspector {
+    /// Gives what `work` found, if the store was this member's own both before and after.
+    pub(super) fn in_own_store<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+        self.find_own_word()?;
+        let found = work()?;
+        self.find_own_word().map(|()| found)
+    }
+
+    /// Reads the pack of each of `slots`. Those up to `writable` that are wrong or missing are
+    /// written from the archive, and are read again.
+    pub(super) fn secure(&self, slots: &[u64], writable: u64) -> Result<Vec<Verdict>> {
+        if slots.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.in_own_store(|| {
+            let mut verdicts = self.inspect(slots)?;
+            let (mut objects, mut written, mut revised) = (Vec::new(), Vec::new(), Vec::new());
+            for (&slot, verdict) in slots.iter().zip(&mut verdicts) {
+                if matches!(verdict, Verdict::Lacking(_))
+                    && slot <= writable
+                    && let Some(own) = self.history.local_records(self.shelf.pack_of(slot))
+                {
+                    objects.extend(self.shelf.objects_of(&own));
+                    written.push(slot);
+                    revised.push(verdict);
+                }
+            }
+            if !objects.is_empty() {
+                self.shelf.objects.put_all(objects)?;
+                revised.into_iter().zip(self.inspect(&written)?).for_each(|(old, new)| *old = new);
+            }
+            Ok(verdicts)
+        })
+    }
+
+    /// The slots up to here need not be in the store once they are pruned, or their loss is signed.
+    pub(super) fn last_dispensable(&self) -> u64 {
+        if self.shelf.kind.shard.is_some() { self.base } else { u64::MAX }
+    }
+
+    fn inspect(&self, slots: &[u64]) -> Result<Vec<Verdict>> {
+        slots.iter().zip(self.shelf.read(slots)).map(|(&slot, it)| self.judge(slot, it)).collect()
+    }
+
+    fn judge(&self, slot: u64, found: Result<Records>) -> Result<Verdict> {
+        let (records, why) = match found {
+            Ok(records) => (records, ObjectError::Corrupt(self.shelf.head_name(slot))),
+            Err(error @ ObjectError::Unavailable(_)) => return Err(error),
+            Err(error) => (Vec::new(), error),
+        };
+        let mut wanted = self.history.wanted_of(self.shelf.pack_of(slot));
+        if !wanted.all(|slot| records.iter().any(|it| it.slot() == slot)) {
+            return Ok(Verdict::Lacking(why));
+        }
+        let can_be_replayed = match &records[..] {
+            _ if slot <= self.last_dispensable() => true,
+            [Record::Shard(anchored)] => self.shelf.copy_sources(&anchored.block)?,
+            _ => false,
+        };
+        Ok(if can_be_replayed { Verdict::Stored } else { Verdict::NeedsBase })
+    }
+
+    fn find_own_word(&self) -> Result<()> {
+        match self.shelf.word_of(self.seat, self.key)? {
+            Some(word) if word.stored >= self.claimed => Ok(()),
+            _ => Err(ObjectError::Unavailable("it lacks what this member last wrote there".into())),
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Reading the colleagues' words, and giving this member's own.
+
+use std::sync::Arc;
+
+use kedge_ledger::{PublicKey, SEATS, Seat, SecretKey};
+use kedge_store::objects::{ObjectError, Result};
+use kedge_wire::StoreProgress;
+
+use super::{
+    Shelf,
+    inspector::Inspector,
+    progress::{Words, absent_if_lost},
+};
+use crate::history::History;
+
+/// One job, with all that it needs.
+pub(super) struct Exchange {
+    pub(super) shelf: Shelf,
+    pub(super) history: Arc<History>,
+    pub(super) keys: [Option<PublicKey>; SEATS],
+    pub(super) seat: Seat,
+    pub(super) key: SecretKey,
+    /// What this member last left in the store.
+    pub(super) last: Option<StoreProgress>,
+    /// How far it has got since.
+    pub(super) progress: StoreProgress,
+    /// Its own retention has passed the records up to here.
+    pub(super) expired: u64,
+}
+
+/// What came of it.
+pub(crate) struct Synced {
+    /// As they were before this member wrote.
+    pub(super) words: Words,
+    pub(super) own: StoreProgress,
+    /// Why `own` could not be written. A full store can still be read, and be deleted from.
+    pub(super) refusal: Option<ObjectError>,
+}
+
+impl Exchange {
+    pub(super) fn run(&self) -> Result<Synced> {
+        let words = self.shelf.words(self.keys)?;
+        let found = words.0[self.seat.index()];
+        let (was, progress) = (found.unwrap_or_default(), self.progress);
+        // What this process has done, it may have done in another store.
+        let is_same_store = self.last.is_some() && found == self.last;
+        let mut own = StoreProgress { shard: self.shelf.kind.shard, ..was };
+        own.pruned = self.dispensable(&words, was)?;
+        if is_same_store {
+            own.stored = was.stored.max(progress.stored);
+            own.checked = was.checked.max(progress.checked);
+            own.base = was.base.max(progress.base);
+            let by_others = words.most(|it| it.deleted).min(words.gone());
+            own.deleted = was.deleted.max(progress.deleted).max(by_others);
+        }
+        let runs = self.history.stored_runs();
+        Ok(match self.shelf.give_word((self.seat, &self.key), found, (own, &runs)) {
+            Ok(own) => Synced { words, own, refusal: None },
+            Err(error) => Synced { words, own, refusal: Some(error) },
+        })
+    }
+
+    /// How far this member lets the store be deleted: as far as its own retention has passed. It may
+    /// have given up more while it had no store, and those count only if the store lacks them too.
+    fn dispensable(&self, words: &Words, was: StoreProgress) -> Result<u64> {
+        let pruned = self.history.pruned().0;
+        let passed = pruned.min(self.expired.max(was.pruned)).max(words.gone());
+        if passed >= pruned || !words.are_shared() || words.0[self.seat.index()].is_none() {
+            return Ok(passed);
+        }
+        let inspector = Inspector {
+            shelf: self.shelf.clone(),
+            history: self.history.clone(),
+            seat: self.seat,
+            key: self.key.public(),
+            claimed: was.stored,
+            base: 0,
+        };
+        let ends = [passed.saturating_add(1), pruned];
+        let packs = inspector.in_own_store(|| Ok(self.shelf.read(&ends)))?;
+        for (slot, pack) in ends.into_iter().zip(packs) {
+            if absent_if_lost(pack)?.iter().flatten().any(|it| it.slot() == slot) {
+                return Ok(passed);
+            }
+        }
+        Ok(pruned)
+    }
+}

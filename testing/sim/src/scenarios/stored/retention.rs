@@ -1,0 +1,88 @@
+//! Only a retention deletes from the store, and what it has deleted stays known.
+
+use super::*;
+use crate::plan::Growth;
+
+impl Run {
+    /// A shard of 300 blocks, in which all but the first `keepers` seats keep 20.
+    pub(super) fn pruned_with_store(keepers: usize) -> Check<Self> {
+        let mut plan = Plan { keepers, ..plan(1) };
+        plan.settings.disk.retention_blocks = 20;
+        let mut run = Self::started(plan)?;
+        run.write_lines(150)?;
+        run.run_for(seconds(8))?;
+        Ok(run)
+    }
+}
+
+#[test]
+fn a_keeper_that_starts_empty_without_the_store_has_nothing_deleted() -> Check {
+    for weather in [Some(Weather::Down), Some(Weather::Empty), None] {
+        let (mut run, [keeper, ..]) = (Run::pruned_with_store(1)?, committee(0).members());
+        if let Some(weather) = weather {
+            run.objects().set_weather(weather);
+            run.restart_empty(keeper)?;
+            run.run_for(seconds(20))?;
+            run.objects().set_weather(Weather::Fair);
+        } else {
+            let store = run.world.store.take();
+            run.restart_empty(keeper)?;
+            run.world.store = store;
+            run.run_for(seconds(20))?;
+            run.cut_power(&[keeper])?;
+        }
+        run.calm()?;
+        run.run_for(seconds(10))?;
+        assert!((1..=300).all(|height| run.has_stored(height)), "{weather:?}");
+        if weather.is_some() {
+            assert_eq!(run.refusal_of(keeper, first_record())?, None);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn an_old_disk_and_an_empty_one_learn_what_was_pruned_before_the_retention_was_lifted() -> Check {
+    let mut plan = Plan { keepers: 0, ..plan(1) };
+    plan.settings.disk.retention_blocks = 40;
+    let mut run = Run::started(plan)?;
+    run.write_lines(10)?;
+    run.run_for(seconds(5))?;
+    let (_, [old, emptied, dead, _]) = run.leader_and_followers(committee(0))?;
+    let copy = run.world.machine(old).disk.fork();
+    run.write_lines(160)?;
+    run.run_for(seconds(8))?;
+    assert!(!run.has_stored(1));
+    run.make(Growth::Retention(0))?;
+
+    run.restart_empty(old)?;
+    run.cut_power(&[old])?;
+    run.world.machine(old).disk = copy;
+    run.calm()?;
+    run.cut_power(&[dead])?;
+    run.restart_empty(emptied)?;
+    run.run_for(seconds(20))?;
+    for node in [old, emptied] {
+        let status = run.world.status(node).unwrap();
+        assert_eq!((status.waiting_for, status.alarms), (None, Vec::new()));
+        assert!(matches!(run.refusal_of(node, first_record())?, Some(Refusal::Pruned(_))));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_retention_frees_a_store_that_takes_no_write() -> Check {
+    let mut plan = Plan { keepers: 0, ..plan(1) };
+    plan.settings.disk.retention_blocks = 20;
+    let mut run = Run::started(plan)?;
+    run.make(Growth::Level)?;
+    run.make(Growth::Retention(0))?;
+    run.write_lines(150)?;
+    run.run_for(seconds(8))?;
+    run.objects().set_weather(Weather::Full);
+    run.make(Growth::Retention(20))?;
+    run.restart_all(committee(0))?;
+    run.run_for(seconds(20))?;
+    assert!(!run.has_stored(256) && run.has_stored(257));
+    Ok(())
+}
