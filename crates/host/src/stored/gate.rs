@@ -11,7 +11,8 @@ use kedge_wire::{Message, ToMain};
 
 use crate::effect::Outlet;
 
-/// The most messages that are held. A candidate goes to five, and is repeated while it is not anchored.
+/// The most messages that are held. There is one for each block and receiver. Any more are dropped,
+/// since a candidate is repeated while it is not anchored.
 const MAX_HELD: usize = 1024;
 
 pub(crate) struct Gate {
@@ -42,9 +43,13 @@ impl Gate {
             && let height = candidate.header.height().0
             && height > self.stored
             && !self.has_given_up
-            && self.held.len() < MAX_HELD
         {
-            return self.held.push_back((height, outlet.now.moment + self.patience, to, message));
+            if let Some(held) = self.held.iter_mut().find(|it| (it.0, it.2) == (height, to)) {
+                held.3 = message;
+            } else if self.held.len() < MAX_HELD {
+                self.held.push_back((height, outlet.now.moment + self.patience, to, message));
+            }
+            return;
         }
         outlet.send(to, message);
     }

@@ -172,6 +172,8 @@ impl Log {
     pub fn probe(&mut self) -> Result<()> {
         self.check()?;
         self.poisoned = true;
+        self.check_end_mark()?;
+        unless_unreadable(self.check_place())?;
         let mut bytes = Vec::new();
         format::write_end_mark(&mut bytes, self.tip.chain);
         let synced = self.file.write_at(self.offset, &bytes).and_then(|()| self.file.sync());

@@ -140,7 +140,7 @@ impl Kind {
             CatchUp::Chunk { .. } => Self::Chunk,
             CatchUp::WantArchive { .. } => Self::WantArchive,
             CatchUp::Archive { .. } => Self::Archive,
-            CatchUp::Pruned(_) | CatchUp::Evicted(_) => Self::Pruned,
+            CatchUp::Pruned(_) | CatchUp::Evicted(_) | CatchUp::Expired(_) => Self::Pruned,
             CatchUp::WantSynced => Self::WantSynced,
             CatchUp::Synced(_) => Self::Synced,
             CatchUp::Lacks { .. } => Self::Lacks,

@@ -320,3 +320,17 @@ fn a_candidate_waits_until_its_block_is_stored() -> Check {
     assert_eq!(run.count(Counter::StoreWaitsGivenUp), 0);
     run.finish()
 }
+
+#[test]
+fn repeated_candidates_do_not_cut_a_long_wait_for_the_store_short() -> Check {
+    let mut plan = plan(1);
+    plan.settings.objects.wait_ms = 120_000;
+    let mut run = Run::started(plan)?;
+    let before = run.world.oracle.final_height(shard(0));
+    run.objects().set_weather(Weather::Down);
+    run.write_lines(2)?;
+    run.run_for(seconds(60))?;
+    assert_eq!(run.world.oracle.final_height(shard(0)), before);
+    run.objects().set_weather(Weather::Fair);
+    run.finish()
+}

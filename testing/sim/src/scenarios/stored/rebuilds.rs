@@ -230,10 +230,13 @@ fn a_rebuild_passes_over_damaged_bases_and_a_new_member_can_be_emptied_at_once()
 
 /// A shard of 60 blocks, all of which its members keep on their disks.
 fn unevicted() -> Check<Run> {
-    let mut plan = plan(1);
+    let mut plan = plan(2);
     plan.settings.objects.local_blocks = 10_000;
     let mut run = Run::rebuildable(plan)?;
-    run.write_lines(30)?;
+    for _ in 0..60 {
+        run.pay(0, 0)?;
+        run.run_for(millis(500))?;
+    }
     run.run_for(seconds(8))?;
     Ok(run)
 }

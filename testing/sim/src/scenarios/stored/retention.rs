@@ -5,7 +5,7 @@ use crate::plan::Growth;
 
 impl Run {
     /// A shard of 300 blocks, in which all but the first `keepers` seats keep 20.
-    pub(super) fn pruned_with_store(keepers: usize) -> Check<Self> {
+    fn pruned_with_store(keepers: usize) -> Check<Self> {
         let mut plan = Plan { keepers, ..plan(1) };
         plan.settings.disk.retention_blocks = 20;
         let mut run = Self::started(plan)?;
@@ -42,7 +42,7 @@ fn a_keeper_that_starts_empty_without_the_store_has_nothing_deleted() -> Check {
 }
 
 #[test]
-fn an_old_disk_and_an_empty_one_learn_what_was_pruned_before_the_retention_was_lifted() -> Check {
+fn an_old_disk_and_an_empty_one_learn_what_was_pruned_before_the_retention_was_raised() -> Check {
     let mut plan = Plan { keepers: 0, ..plan(1) };
     plan.settings.disk.retention_blocks = 40;
     let mut run = Run::started(plan)?;
@@ -53,7 +53,7 @@ fn an_old_disk_and_an_empty_one_learn_what_was_pruned_before_the_retention_was_l
     run.write_lines(160)?;
     run.run_for(seconds(8))?;
     assert!(!run.has_stored(1));
-    run.make(Growth::Retention(0))?;
+    run.make(Growth::Retention(100_000))?;
 
     run.restart_empty(old)?;
     run.cut_power(&[old])?;
