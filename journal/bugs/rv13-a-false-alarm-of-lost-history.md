@@ -1,0 +1,8 @@
+# RV13: a false alarm of lost history, which a signature made true
+
+- **Found by:** an independent test of recovery.
+- **How it showed:** Rebuilt members called blocks lost while they fetched them. Once the loss was signed, they stopped fetching.
+- **Cause:** A block was lost once four colleagues lacked it, and a signed loss was never sought in the store.
+- **Fix:** A block is lost only once the shared store lacks it too, and the store is asked again whatever is signed.
+- **Cost:** While the store is down, no loss is named, and a restarted member with a signed loss is not healthy.
+- **Test:** `blocks_that_a_slow_store_has_are_not_called_lost_and_come_back_though_signed_away`.
