@@ -40,6 +40,11 @@ pub enum LocationError {
         "objects.endpoint must be the S3 server's http or https address, with no user, path or query"
     )]
     Endpoint,
+    #[error(
+        "objects.endpoint begins with the bucket's name; take that out. If history has been stored \
+         through this endpoint, also change objects.url from s3://BUCKET/PREFIX to s3://BUCKET/BUCKET/PREFIX"
+    )]
+    BucketInEndpoint,
     #[error("objects.credentials must name a file with access_key_id and secret_access_key")]
     NoCredentials,
     #[error(

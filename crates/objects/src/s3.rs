@@ -55,6 +55,10 @@ pub(crate) fn open(
     {
         return Err(LocationError::Endpoint);
     }
+    // Such a server takes the bucket from the host, and the whole path as the object's name.
+    if endpoint.host_str().is_some_and(|host| host.starts_with(&format!("{bucket}.s3"))) {
+        return Err(LocationError::BucketInEndpoint);
+    }
     let Credentials { access_key_id, secret_access_key, session_token } = read(location, folder)?;
     let secrets = [&access_key_id, &secret_access_key].into_iter().chain(&session_token);
     let secrets = secrets.cloned().collect();

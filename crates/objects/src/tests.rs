@@ -115,3 +115,14 @@ fn a_redirect_is_not_followed() {
     elsewhere.set_nonblocking(true).unwrap();
     assert!(elsewhere.accept().is_err());
 }
+
+#[test]
+fn an_endpoint_that_names_the_bucket_is_refused() {
+    let open = |endpoint| s3(endpoint, "keys").open(folder_with(CREDENTIALS).path()).map(drop);
+    for endpoint in ["http://bucket.s3.invalid", "http://bucket.s3-west.invalid:9000"] {
+        assert!(matches!(open(endpoint), Err(LocationError::BucketInEndpoint)));
+    }
+    for endpoint in ["http://s3.invalid", "http://bucket.invalid"] {
+        open(endpoint).unwrap();
+    }
+}
