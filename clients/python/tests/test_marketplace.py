@@ -151,3 +151,21 @@ def test_a_frozen_member_cannot_order_and_a_late_retry_does_not_freeze_again(sit
         said = site.put("/members/ed/EUR/orders/e3", **{"seller": "bo", "price": 100} | mistake)
         assert isinstance(said, str)
     assert httpx.get(f"{site.urls[1]}/members/ed", timeout=PATIENCE).json()["EUR"]["held"] == 150
+
+
+def test_a_late_retry_of_half_a_freeze_undoes_no_part_of_a_thaw(site):
+    site.put("/members/late")
+    with site.replica(killed_at=1) as doomed, pytest.raises(httpx.TransportError):
+        site.put("/members/late/reviews/1", doomed.url, frozen=True)
+    site.put("/members/late/reviews/2", frozen=False)
+    wallets = site.put("/members/late/reviews/1", frozen=True)
+    assert [it["frozen"] for it in wallets.values()] == [False, False]
+
+
+def test_an_order_that_was_refused_is_never_placed_and_a_deposit_is_no_sale(site):
+    site.put("/members/rich")
+    deposit = site.ledger.kedge("transfer", "pay", 1, "@member:rich:USD", 90_000, "--json")
+    path, order = "/members/rich/EUR/orders/1", {"seller": "bo", "price": 50_000, "pay_in": "USD"}
+    assert [site.put(path, **order) for _ in range(2)] == ["cannot_fund", "cancelled"]
+    assert "there is no sale" in site.put(f"/sales/{json.loads(deposit)['id']}/return")
+    assert site.balances("member:rich:USD") == [90_000]

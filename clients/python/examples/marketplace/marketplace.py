@@ -7,7 +7,8 @@ to any replica, whatever became of the last attempt, and each write is still mad
 import json
 import re
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from fractions import Fraction
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -52,11 +53,12 @@ class Market:
         }
 
     def review(self, member: str, case: str, *, frozen: bool) -> Json:
-        """Each decision has its own key, so a late retry of a freeze cannot undo a thaw."""
-        for currency in WORTH:
-            self.teller.update_account(
-                wallet(member, currency), frozen=frozen, key=f"review/{case}"
-            )
+        """The first wallet has the decision, under its own key, so a late retry undoes no later one."""
+        first, *others = (wallet(member, currency) for currency in WORTH)
+        self.teller.update_account(first, frozen=frozen, key=f"review/{case}")
+        for other in others:
+            while (wanted := self.teller.account(first).frozen) != self.teller.account(other).frozen:
+                self.teller.update_account(other, frozen=wanted)
         return self.wallets(member)
 
     def lend(self, member: str, currency: str, case: str, *, limit: int) -> Json:
@@ -74,22 +76,39 @@ class Market:
         if seller == buyer:
             raise ValueError("a member cannot buy from itself")
         payee = self.teller.account(wallet(seller, currency)).id
+        # An order that was declined or given up stays so, and must change no money.
+        earlier = self.teller.find(payer, f"order/{order}")
+        if earlier and earlier.hold is None:
+            raise kedge.Declined(earlier.reason or earlier.status, "the order has ended")
         if pay_in not in ("", currency):
             cost = ceil(Fraction(total * WORTH[currency], WORTH[pay_in]))
             sell = Side(wallet(buyer, pay_in), f"@dealer:{pay_in}", cost, pay_in)
             buy = Side(f"@dealer:{currency}", payer, total, currency)
-            self.teller.exchange(sell=sell, buy=buy, key=f"order/{order}/exchange")
+            key = f"order/{order}/exchange"
+            with self.refused_for_good(wallet(buyer, pay_in), key):
+                self.teller.exchange(sell=sell, buy=buy, key=key)
         terms = {"order": order, "buyer": buyer, "seller": seller, "price": price}
-        hold = self.teller.place_hold(
-            payer,
-            payee,
-            total,
-            currency=currency,
-            expires_in_s=ORDER_LIFETIME_S,
-            metadata=terms,
-            key=f"order/{order}",
-        )
+        with self.refused_for_good(payer, f"order/{order}"):
+            hold = self.teller.place_hold(
+                payer,
+                payee,
+                total,
+                currency=currency,
+                expires_in_s=ORDER_LIFETIME_S,
+                metadata=terms,
+                key=f"order/{order}",
+            )
         return {"status": self.teller.hold(hold.id).status}
+
+    @contextmanager
+    def refused_for_good(self, payer: str, key: str) -> Iterator[None]:
+        """A refusal leaves the key free, so a late copy of the request could still use it."""
+        try:
+            yield
+        except kedge.Refused:
+            # If a copy has been quicker, this raises `TooLate`, and the caller asks again.
+            self.teller.cancel(payer, key)
+            raise
 
     def ship(self, buyer: str, currency: str, order: str) -> Json:
         """Pays the seller, the market and the courier, in one step."""
@@ -111,6 +130,10 @@ class Market:
 
     def take_back(self, sale: str) -> Json:
         """The seller and the market give their shares back. The courier keeps the postage."""
+        paid = self.teller.transfer(sale)
+        ours = [self.teller.account(f"@{it}:{paid.currency}").id for it in ("fees", "courier")]
+        if [leg.payee for leg in paid.legs[1:]] != ours:
+            raise LookupError(f"there is no sale {sale}")
         refunds = [self.teller.refund(sale, "all", leg=it, key=f"return/{sale}") for it in (0, 1)]
         return {"refunded": sum(it.legs[0].amount for it in refunds)}
 
