@@ -157,7 +157,7 @@ def test_an_account_is_found_by_its_name_with_its_terms_and_each_amount_in_its_c
 
 
 def test_a_payment_is_found_by_its_key(ledger, teller, page):
-    key, markup = "order/7?%20#é", "<img src=x onerror=alert(1)>"
+    key, markup = "/order/7?%20#é", "<img src=x onerror=alert(1)>"
     assert teller.pay(20, 21, 250, key, metadata=markup).ok
     assert teller.pay(20, legs=[{"to": it, "amount": "5"} for it in ("21", "22")], key="1041").ok
     assert teller.pay(20, 21, 10**15, "dear").status_code == 402
@@ -168,6 +168,8 @@ def test_a_payment_is_found_by_its_key(ledger, teller, page):
     expect(detail.locator("code")).to_have_text([key, f'"{markup}"'])
     expect(detail).to_contain_text("2.50 USD from account 20 to account 21")
     expect(search(page, '20 "1041"').locator("li")).to_contain_text(["account 21", "account 22"])
+    assert teller.pay(20, legs=[{"to": it, "amount": "5"} for it in ("22", "23")], key="far").ok
+    expect(search(page, "20 far").locator("li").last).to_contain_text("credited")
     expect(search(page, "20 dear")).to_contain_text("Declined: insufficient funds")
     expect(search(page, "20 late")).to_contain_text("Cancelled")
     expect(search(page, "21 dear")).to_contain_text("Nothing has used this key")

@@ -97,7 +97,7 @@ function onSubmit(id, act) {
 
 onSubmit("entry", enter);
 onSubmit("search", (query) => {
-  const [, name, rest] = query.match(/^([^\s/]+)[\s/]*(.*)$/);
+  const [, name, rest] = query.match(/^([^\s/]+)(?:\s*\/\s+(?=\d+$)|\s+|\/)?(.*)$/);
   // Digits are a nonce, unless they are in quotes or follow a name.
   const kind = !rest ? "account" : /^\d+$/.test(name + rest) ? "payment" : "key";
   const parts = [name, rest.replace(/^"(.*)"$/, "$1")].filter(Boolean);

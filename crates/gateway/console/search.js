@@ -12,7 +12,7 @@ export const account = (number) =>
   link(`account/${number}`, number === 0 ? "the treasury" : `account ${number}`);
 export const words = (name) => name.replaceAll("_", " ");
 export const time = ({ time_us }) =>
-  `${new Date(time_us / 1000).toISOString().slice(0, -1).replace("T", " ")} UTC`;
+  new Date(time_us / 1000).toJSON()?.replace("T", " ").replace("Z", " UTC") ?? "the far future";
 const where = ({ shard, place }) => `shard ${shard}, block ${place.replace(".", ", record ")}`;
 
 /** As text, if that is what it is. */
@@ -85,12 +85,15 @@ export async function keyDetail(scope, key) {
   const transfers = used.records.map((it) => it.transfer).filter(Boolean);
   const only = used.records.length === 1 && transfers[0];
   const way = only && (await paymentDetail(only.payer, only.nonce));
+  let isUnderWay = false;
   const item = async (record) => {
     const { payer, nonce } = record.transfer ?? {};
     if (!record.transfer) return el("li", account(record.account), ` ${record.kind}`);
     const id = link(`payment/${payer}/${nonce}`, `${payer}/${nonce}`);
     const step = await holdStep(record);
-    return el("li", id, " ", step && `${step} of `, summary(record));
+    const { state } = record.kind === "sent" ? await find(`/v1/payments/${payer}/${nonce}`) : {};
+    isUnderWay ||= ["in_flight", "unknown"].includes(state);
+    return el("li", id, " ", step && `${step} of `, summary(record), state && [" ", el("b", words(state))]);
   };
   const content = [
     heading,
@@ -98,7 +101,7 @@ export async function keyDetail(scope, key) {
     used.metadata && el("p.metadata", el("code", used.metadata)),
     way ? way.content : el("ul", await Promise.all(used.records.map(item))),
   ];
-  return { content, isSettled: used.is_final && (!way || way.isSettled) };
+  return { content, isSettled: used.is_final && !isUnderWay && (!way || way.isSettled) };
 }
 
 function steps({ state, is_final, record, delivery }) {
