@@ -15,7 +15,7 @@ mod lookalikes;
 mod survey;
 mod work;
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use kedge_ledger::{BUCKETS, Currency, Reference, SecretKey};
@@ -24,7 +24,7 @@ use serde_json::json;
 use self::{
     lookalikes::Lookalikes,
     survey::{Owners, Sums, Survey},
-    work::{Issuer, Work, find_tills},
+    work::{Issuer, Overtaken, Work, find_tills},
 };
 use crate::{
     currency::Currencies,
@@ -37,6 +37,8 @@ use crate::{
 
 /// What statements show beside an opening balance.
 const OPENING_BALANCE: Reference = Reference(*b"opening balance\0");
+/// The longest wait before the first new survey beside another import. It doubles each time.
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(
@@ -103,14 +105,34 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
         if !args.dry_run {
             let import = async {
-                let work =
-                    Work::begin((client, *timeout), (custodian, stager), &issuers, &survey).await?;
-                let differences = work.import(&survey).await?;
+                let keys = (custodian, stager);
+                let mut again = None;
+                let mut pause = FIRST_PAUSE;
+                let (work, differences) = loop {
+                    let (left, issuers) =
+                        again.as_ref().map_or((&survey, &issuers), |(a, b)| (a, b));
+                    let attempt = async {
+                        let work =
+                            Work::begin((client, *timeout), keys.clone(), issuers, left).await?;
+                        let differences = work.import(left).await?;
+                        anyhow::Ok((work, differences))
+                    };
+                    match attempt.await {
+                        Err(error) if error.is::<Overtaken>() && pause < *timeout => {}
+                        ended => break ended?,
+                    }
+                    tokio::time::sleep(pause.mul_f64(rand::random())).await;
+                    pause *= 2;
+                    let left = Survey::make(client, &sorted, owners, &mut Flaws::default()).await?;
+                    let issuers = args.issuers(&connection, &currencies, &left, owners).await?;
+                    again = Some((left, issuers));
+                };
                 work.end(&currencies.all().map(|it| (it, currencies.issuer(it))).collect()).await?;
-                anyhow::Ok(differences)
+                anyhow::Ok((again.map(|(left, _)| left.differences), differences))
             };
-            let differences =
+            let (surveyed_again, differences) =
                 import.await.context("the import has stopped; run it again to finish")?;
+            survey.differences = surveyed_again.unwrap_or(survey.differences);
             survey.differences.extend(differences);
         }
         args.report(&currencies, &survey)?;

@@ -6,12 +6,12 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::Client;
 use kedge_ledger::{
-    AccountId, AccountName, Amount, BUCKETS, BucketId, Currency, Key, Leg, MAX_STEPS, PublicKey,
-    Reference, SecretKey, Step,
+    AccountId, AccountName, Amount, BUCKETS, BucketId, Currency, Decline, Key, Leg, MAX_STEPS,
+    PublicKey, Reference, SecretKey, Step,
 };
 use kedge_service::{Holder, Naming};
 use kedge_teller::{Answer, Call, Custodian, Failure, Keyring, Status, Task, WaitFor};
@@ -44,6 +44,11 @@ enum Fate {
     KeyUsed,
     Unknown,
 }
+
+/// Another import has taken money out of a till, so what this one has surveyed no longer holds.
+#[derive(Debug, thiserror::Error)]
+#[error("another import keeps emptying the tills")]
+pub(super) struct Overtaken;
 
 /// The account that a currency's opening balances come from.
 pub(super) struct Issuer {
@@ -212,7 +217,7 @@ impl<'a> Work<'a> {
     /// the same keys in turn, and go on to the next only if the account still waits once one is used.
     fn funding(&self, customer: &Customer, account: AccountId, keys_used: u64) -> Result<Request> {
         let till = self.tills.get(&(customer.currency, customer.name.bucket()));
-        let till = *till.context("another import is running; run this again when it has ended")?;
+        let till = *till.ok_or(Overtaken)?;
         let key = Key::of([account.get(), keys_used].map(u64::to_le_bytes).as_flattened());
         Ok((till, funding_steps(customer, account, till, self.owners.of(customer)), key))
     }
@@ -243,7 +248,12 @@ impl<'a> Work<'a> {
             patience.obstacle = match answer {
                 Answer::Transfer(it) => {
                     if let Status::Declined { reason, .. } = it.status {
+                        ensure!(it.replayed || reason != Decline::InsufficientFunds, Overtaken);
                         patience.obstacle = format!("a request was declined: {reason}");
+                        // The keys that earlier runs have used up come to an end.
+                        if it.replayed {
+                            patience.least_left = usize::MAX;
+                        }
                     } else if !it.replayed {
                         return Ok(Fate::Done);
                     }
@@ -307,7 +317,8 @@ fn fills(
         let amount =
             Amount(survey.needs[id].saturating_sub(till.account.balance.into()).try_into()?);
         if amount > Amount::ZERO {
-            let (payer, reference) = (issuers[&currency].account, Reference::default());
+            let (payer, reference) =
+                (issuers.get(&currency).ok_or(Overtaken)?.account, Reference::default());
             requests.push((
                 payer,
                 vec![Step::Pay(Leg { payer, payee: till.id, currency, amount, reference })],

@@ -246,6 +246,18 @@ fn imports_that_are_killed_or_race_fund_each_account_once_while_a_leader_dies() 
 }
 
 #[test]
+fn two_files_that_are_imported_at_once_both_finish() {
+    let dev = Dev::with_teller(&[]);
+    let runs = ["a", "b"].map(|file| {
+        let lines = String::from_iter((0..8000).map(|it| format!("{file}c{it},EUR,900\n")));
+        write(&dev, file, format!("name,currency,balance\n{lines}"));
+        Process(dev.command_line(&format!("import {file}")).spawn().unwrap())
+    });
+    assert!(runs.into_iter().all(|mut it| it.wait().success()));
+    assert_eq!(issued_euros(&dev), "14400000");
+}
+
+#[test]
 fn the_command_line_does_all_that_a_teller_does() {
     let dev = Dev::with_teller(&[]);
     let code = |line: &str| dev.command_line(line).output().unwrap().status.code().unwrap();
