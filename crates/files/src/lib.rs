@@ -13,7 +13,7 @@ mod tests;
 use std::{
     fs::{DirBuilder, File},
     io::{self, ErrorKind, Write},
-    os::unix::fs::{DirBuilderExt, PermissionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown},
     path::{Path, PathBuf},
 };
 
@@ -80,6 +80,10 @@ fn publish(
     let folder = path.parent().ok_or(ErrorKind::IsADirectory)?;
     let mut draft = draft_in(folder, mode)?;
     draft.write_all(content)?;
+    // Root must not lock a service out of its own file. Nobody else can give a file away.
+    if let (0, Ok(old)) = (draft.as_file().metadata()?.uid(), path.symlink_metadata()) {
+        fchown(draft.as_file(), Some(old.uid()), Some(old.gid()))?;
+    }
     draft.as_file().sync_all()?;
     persist(draft)?;
     sync(folder)

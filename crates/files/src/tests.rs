@@ -43,3 +43,13 @@ fn a_new_file_is_private_replaces_nothing_and_leaves_no_draft() {
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, SECRET);
     assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
 }
+
+#[test]
+fn a_replaced_file_keeps_its_owner() {
+    let file = NamedTempFile::new().unwrap();
+    // Only root can do this, and only root could change the owner.
+    _ = fchown(file.as_file(), Some(61_001), None);
+    let owner = file.path().metadata().unwrap().uid();
+    write_file(file.path(), "new", SECRET).unwrap();
+    assert_eq!(file.path().metadata().unwrap().uid(), owner);
+}

@@ -107,7 +107,9 @@ fn retry_after(text: &str, now: SystemTime) -> Option<Duration> {
 /// An error with all its causes.
 pub(crate) fn explain(error: &dyn Error) -> String {
     let causes = iter::successors(Some(error), |&error| error.source());
-    Vec::from_iter(causes.map(ToString::to_string)).join(": ")
+    let advice =
+        "the receiver's certificate is an authority's, and must say basicConstraints=CA:FALSE";
+    Vec::from_iter(causes.map(ToString::to_string)).join(": ").replace("CaUsedAsEndEntity", advice)
 }
 
 #[cfg(test)]
