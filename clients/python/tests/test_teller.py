@@ -258,3 +258,13 @@ def test_a_tellers_own_certificate_is_trusted_only_once_it_is_named(ledger, tmp_
         for read in [read_blocking, lambda url, **it: asyncio.run(read_async(url, **it))]:
             assert failure(kedge.ReadFailed, read, secure.url).reason == "untrusted"
             assert read(secure.url, authority=folder / "teller.pem").balance == BALANCE
+
+        # One file can name its certificate and the next, in either order.
+        old = (folder / "teller.pem").read_text()
+        for name in "teller.pem", "tls.key":
+            (folder / name).unlink()
+        ledger.kedge("teller", "init", folder, "--key", key, "--rows", 1, "--timeout", PATIENCE)
+        new = (folder / "teller.pem").read_text()
+        for both in old + new, new + old:
+            (folder / "both.pem").write_text(both)
+            assert read_blocking(secure.url, authority=folder / "both.pem").balance == BALANCE

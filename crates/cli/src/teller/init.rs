@@ -158,9 +158,9 @@ impl Args {
         if let Some(tls) = config.tls.as_ref().filter(|it| !folder.join(&it.certificate).exists()) {
             let local = || vec!["localhost".into(), "127.0.0.1".into()];
             let hosts = Some(self.host.clone()).filter(|it| !it.is_empty()).unwrap_or_else(local);
-            let made = rcgen::generate_simple_self_signed(hosts).context("--host is not a name")?;
-            create_file(&folder.join(&tls.key), made.signing_key.serialize_pem(), SECRET)?;
-            write_file(&folder.join(&tls.certificate), made.cert.pem(), PUBLIC)?;
+            let (key, certificate) = self_signed(hosts)?;
+            create_file(&folder.join(&tls.key), key.serialize_pem(), SECRET)?;
+            write_file(&folder.join(&tls.certificate), certificate.pem(), PUBLIC)?;
         }
         // One by another name is the operator's own choice, and may be the operator's own file.
         if config.cluster == Path::new(CLUSTER) {
@@ -168,6 +168,16 @@ impl Args {
         }
         Ok(())
     }
+}
+
+/// Each has its own subject, since OpenSSL tries only the first trusted certificate with a subject.
+fn self_signed(hosts: Vec<String>) -> Result<(rcgen::KeyPair, rcgen::Certificate)> {
+    let mut params = rcgen::CertificateParams::new(hosts).context("--host is not a name")?;
+    let subject = format!("Kedge teller {:016x}", rand::random::<u64>());
+    params.distinguished_name.push(rcgen::DnType::CommonName, subject);
+    let key = rcgen::KeyPair::generate()?;
+    let certificate = params.self_signed(&key)?;
+    Ok((key, certificate))
 }
 
 pub(crate) fn plain_config(listen: SocketAddr, cluster: PathBuf, keys: KeysFile) -> ConfigFile {
