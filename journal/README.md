@@ -196,3 +196,9 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 297 [Every promise on one commit](decisions/297-every-promise-on-one-commit.md)
 - 301 [A review of ids, events, keys, files and changed tests](decisions/301-review-of-ids-events-keys-and-files.md)
 - 302 [Five jobs from the docs alone](decisions/302-from-the-docs-alone.md)
+
+## Where keys, history and recovery meet
+
+- 320 [Asking the store](decisions/320-asking-the-store.md)
+- 340 [340. A committee's time and key window](decisions/340-a-committees-time.md)
+- 360 [Files that fail safe](decisions/360-files-that-fail-safe.md)

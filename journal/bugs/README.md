@@ -424,3 +424,54 @@ Those that are not fixed come first. Each of them is in the [known issues](../..
 | [VA49](va49-a-shifted-tag.md) | Followers put off the wrong kind of entry | fixed |
 | [VA50](va50-a-parcel-logged-twice.md) | A late parcel went into the log again, and could freeze a bucket that would have fitted | fixed |
 | [VA51](va51-a-first-attempt-called-a-replay.md) | An order whose payer was just arriving was called a replay at its first attempt | fixed |
+
+## Bugs of 249b0461
+
+Each file says how far its bug is fixed. The open ones are in [the README](../../README.md#known-issues).
+
+- [C13: an endpoint with the bucket's name half worked](c13-an-endpoint-with-the-buckets-name.md)
+- [C17h, OP1. A cell was read in two ways](c17h-a-cell-was-read-in-two-ways.md)
+- [C17j. Root locked a teller out](c17j-root-locked-a-teller-out.md)
+- [C9. Two certificates of tellers clashed](c9-two-certificates-of-tellers-clashed.md)
+- [CN1, KY4, MO7, CN11. A cancelled key exited 0](cn1-a-cancelled-key-exited-0.md)
+- [CN10. A resend exited 1 while unknown](cn10-a-resend-exited-1-while-unknown.md)
+- [CN12, K15, U13. A respelled name was funded again](cn12-a-respelled-name-was-funded-again.md)
+- [CN14, TB6. The marketplace undid its answers](cn14-the-marketplace-undid-its-answers.md)
+- [CN15, C17f, C17g, CN26. Four wrong assumptions about libraries](cn15-four-wrong-assumptions-about-libraries.md)
+- [CN17, CN24. Two imports stopped each other](cn17-two-imports-stopped-each-other.md)
+- [CN18. A command refused a key that is not ASCII](cn18-a-command-refused-a-key-that-is-not-ascii.md)
+- [CN19. A freeze ended payments of bills](cn19-a-freeze-ended-payments-of-bills.md)
+- [CN2. Rows above the header vanished](cn2-rows-above-the-header-vanished.md)
+- [CN20, MO13. A released hold counted as paid](cn20-a-released-hold-counted-as-paid.md)
+- [CN27. A refund dropped its key](cn27-a-refund-dropped-its-key.md)
+- [CN3, CT2, CN22, K14. A respelled reference was paid again](cn3-a-respelled-reference-was-paid-again.md)
+- [CN6. Paid lines were called not sent](cn6-paid-lines-were-called-not-sent.md)
+- [CN8, C1, CN7, C12, C17c. Clients stayed with a bad teller](cn8-clients-stayed-with-a-bad-teller.md)
+- [CN9. A name on stdin needed spaces](cn9-a-name-on-stdin-needed-spaces.md)
+- [CT1. A shifted row was paid](ct1-a-shifted-row-was-paid.md)
+- [HI1, RC2. A teller's statement dropped lines that were kept](hi1-a-teller-drops-kept-lines.md)
+- [HI11 and RV8: members waited for blocks that a retention had deleted](hi11-a-member-waited-for-pruned-blocks.md)
+- [HI12: a member that was left on the old store raised no alarm](hi12-a-member-left-on-the-old-store.md)
+- [HI13. Over HTTP/1.0, a CSV that broke off looked whole](hi13-a-short-csv-looks-whole.md)
+- [HI2, HI8, HI10. Adjacent periods lost a line across a move](hi2-periods-lose-lines-across-a-move.md)
+- [HI3. Balances before a time held later payments](hi3-a-time-takes-in-later-payments.md)
+- [HI4: an empty member with no retention had the store's history deleted](hi4-an-empty-keeper-had-the-store-deleted.md)
+- [HI5: a remount left a hole in the store](hi5-a-remount-left-a-hole-in-the-store.md)
+- [HI7: a retention could not free a full store](hi7-a-full-store-was-never-pruned.md)
+- [K104: a member acknowledged into a removed log file](k104-a-removed-log-still-acknowledged.md)
+- [K13, CN13, U23, U59. A split number was paid](k13-a-split-number-was-paid.md)
+- [KY1. One slow clock had keys paid twice after a longer block interval](ky1-one-early-time-ends-the-key-window.md)
+- [KY3. An old use of a key hid the new one after its bucket moved back](ky3-an-old-use-hides-the-new.md)
+- [LD3: a shard could not be rebuilt after a signed loss](ld3-no-rebuild-after-a-signed-loss.md)
+- [MO4, R11, KY7. Lookups needed blocks that could not matter, or waited for lost ones](mo4-refunds-search-too-far-back.md)
+- [R2: one shard's retention stopped another's rebuild](r2-a-retention-stopped-another-rebuild.md)
+- [RV13: a false alarm of lost history, which a signature made true](rv13-a-false-alarm-of-lost-history.md)
+- [RV14. A slow backup exited 0, passed its audit, and could not be restored](rv14-a-slow-backup-that-cannot-be-restored.md)
+- [RV5: one damaged object hid all older history](rv5-one-damaged-object-hid-older-history.md)
+- [TA2: finality did not wait for `objects.wait_ms`](ta2-finality-did-not-wait-for-the-store.md)
+- [TB7. The console misread keys](tb7-the-console-misread-keys.md)
+- [U11. A leader with a slow clock changed a closed period](u11-a-slow-leader-changes-a-closed-period.md)
+- [U17. Two signers were told of one payment](u17-two-signers-were-told-of-one-payment.md)
+- [U5: a member acknowledged into a covered folder](u5-a-swapped-folder-lost-a-payment.md)
+- [U8. Two members with a shorter key window had keys paid twice](u8-two-short-windows-pay-twice.md)
+- [U9, U14, U37, U54. History was called gone while its keepers were silent](u9-silence-taken-for-pruning.md)
