@@ -35,7 +35,7 @@ fn a_bad_line_is_named() {
         ("5,1,2,0", BadLine::ZeroAmount),
         ("5,11,2,1", BadLine::NoKey(account(11))),
         ("5,1,2", Flaw::Width { found: 3, wanted: 4 }.into()),
-        ("5,1,2,1,1", Flaw::Width { found: 5, wanted: 4 }.into()),
+        ("5,1,2,1,1", Flaw::Unnamed { found: 5, named: 4 }.into()),
         ("5,1,2,-1", field("amount", "-1")),
         ("5,1,1099511627776,1", field("to", "1099511627776")),
         (&"5".repeat(MAX_LINE_BYTES + 1), Flaw::TooLong.into()),
