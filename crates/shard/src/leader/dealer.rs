@@ -78,25 +78,27 @@ impl Dealer {
         let range = range_after(self.renewals, first.min(BucketId::SLOTS.into()) as u32);
         let start = Cursors { empty: range.start, ended: BTreeMap::new() };
         let cursors = self.cursors.entry(bucket).or_insert(start);
+        let is_taken = |slot| {
+            let account = bucket.account(slot);
+            account.is_ok_and(|it| self.dealt.contains(&it) || chain.account(it) != Ok(None))
+        };
+        cursors.empty = end_of_run(cursors.empty, is_taken);
         if let Step::Hold { leg, .. } = step {
             if chain.index().live_holds() >= settings.live_holds {
                 return None;
             }
             // An account keeps its currency, because readers take that for its past balances too.
             let cursor = cursors.ended.get(&leg.currency).copied().unwrap_or(range.start);
+            // A restored ledger has ended holds further on, in what will be a later range.
+            let used = range.start..cursors.empty.max(cursor);
             // The search goes round, so it meets a dealt slot only once it has dealt all the others.
-            let ended = chain.index().ended_hold(bucket, leg.currency, cursor, range);
+            let ended = chain.index().ended_hold(bucket, leg.currency, cursor, used);
             let ended = ended.and_then(|slot| bucket.account(slot).ok());
             if let Some(account) = ended.filter(|it| !self.dealt.contains(it)) {
                 cursors.ended.insert(leg.currency, account.slot().saturating_add(1));
                 return Some(account);
             }
         }
-        let is_taken = |slot| {
-            let account = bucket.account(slot);
-            account.is_ok_and(|it| self.dealt.contains(&it) || chain.account(it) != Ok(None))
-        };
-        cursors.empty = end_of_run(cursors.empty, is_taken);
         bucket.account(cursors.empty).ok()
     }
 }
