@@ -169,7 +169,15 @@ impl Run<'_> {
         let (currency, (before, _)) = (borrower.terms.currency, borrower.credit_line());
         decline((account == till || !lender.takes(currency)).then_some(Decline::NoSuchPayee))?;
         let leg = |payer, payee, amount| Leg { payer, payee, currency, amount, reference: 0 };
-        let repaid = before.saturating_sub(limit).min(borrower.standing.balance);
+        let mut repaid = before.saturating_sub(limit).min(borrower.standing.balance);
+        if self.request.is_strict {
+            let is_officer = self.scene.rights != Rights::default();
+            void_unless(limit >= before || is_officer, "its lane may not take credit back")?;
+            decline((limit > before && borrower.terms.is_closed).then_some(Decline::NoSuchPayee))?;
+            if borrower.terms.is_frozen {
+                repaid = 0;
+            }
+        }
         if limit > before {
             decline(lender.obstacle(currency, limit - before))?;
             self.transfer(leg(till, account, limit - before), None);

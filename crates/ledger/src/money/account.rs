@@ -87,7 +87,7 @@ impl Account {
 
     /// Checks that it can spend so much of `currency`.
     #[inline]
-    pub(crate) fn can_pay(&self, currency: Currency, amount: Amount) -> Result<(), Decline> {
+    pub fn can_pay(&self, currency: Currency, amount: Amount) -> Result<(), Decline> {
         if self.terms.currency != currency {
             return Err(Decline::WrongCurrency);
         }

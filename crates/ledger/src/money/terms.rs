@@ -101,7 +101,7 @@ impl Issue {
     }
 }
 
-/// A hash of a custodian's own name for an account. No rule reads it: members keep it unique.
+/// A hash of a custodian's own name for an account. Members keep it unique.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]

@@ -110,6 +110,36 @@ fn a_till_that_is_always_in_use_gives_back_what_was_left_and_no_exchange_is_decl
 }
 
 #[test]
+fn a_refused_resend_leaves_the_first_attempts_money_in_the_till() -> Check {
+    let mut run = Run::quiet_market()?;
+    run.cut_short(exchange(1, 500))?;
+    run.status_of(update(2, IN_EUROS, Change { is_closed: Some(true), ..Change::default() }))?;
+    let refused = Answer::Failed(Failure::NoSuchPayee(id(IN_EUROS)));
+    assert_eq!(run.chore(exchange(1, 500), MAX_TIMEOUT)?, refused);
+    assert_eq!(run.look_at_tills(&mut Watch::new())?, 500);
+    Ok(())
+}
+
+#[test]
+fn a_resend_spends_what_it_brought_however_late_but_not_while_the_dealer_is_frozen() -> Check {
+    let mut run = Run::quiet_market()?;
+    let before = run.funds_of(issuer())?;
+    let freeze = |key, to| {
+        let change = Change { is_frozen: Some(to), ..Change::default() };
+        Task::update(issuer(), change, Key([key; 16]).into()).unwrap()
+    };
+    run.cut_short(exchange(1, 500))?;
+    run.status_of(freeze(2, true))?;
+    let refused = Answer::Failed(Failure::CannotFund(issuer()));
+    assert_eq!(run.chore(exchange(1, 500), MAX_TIMEOUT)?, refused);
+    run.status_of(freeze(3, false))?;
+    run.run_for(Duration::from_secs(100))?;
+    assert_eq!(run.status_of(exchange(1, 500))?, Status::Credited);
+    assert_eq!(run.funds_of(issuer())?, before - 500);
+    Ok(())
+}
+
+#[test]
 fn a_lowered_limit_that_is_sent_again_leaves_another_requests_money_in_the_till() -> Check {
     let limit = |key, amount| {
         let limit = Some(CreditLine { amount: Amount(amount), lender: Some(id(LENDER)) });
@@ -126,7 +156,7 @@ fn a_lowered_limit_that_is_sent_again_leaves_another_requests_money_in_the_till(
         run.cut_short(limit(3, 18))?;
         for _ in 0..3 {
             assert_eq!(run.status_of(limit(2, 5))?, Status::Done);
-            assert_eq!(run.look_at_tills(&mut Watch::new())?, 18);
+            assert_eq!(run.look_at_tills(&mut Watch::new())?, 18 - 5);
         }
     }
     Ok(())

@@ -8,8 +8,8 @@ use super::{
     requests::{Running, Stop},
 };
 use crate::{
-    Account, AccountId, Amount, Decline, Leg, Opening, OrderId, Record, Reference, Role, Sequence,
-    Step, Terms, Ticket, Timestamp, Transfer, Unused,
+    Account, AccountId, Amount, Decline, Leg, Opening, OrderId, Record, Reference, Rights, Role,
+    Sequence, Step, Terms, Ticket, Timestamp, Transfer, Unused,
 };
 
 impl<A: PriorState> Execution<'_, A> {
@@ -69,7 +69,16 @@ impl<A: PriorState> Execution<'_, A> {
 
     fn check_payer(&mut self, running: &mut Running, leg: &Leg) -> Result<(), Stop> {
         require(leg.amount != Amount::ZERO, Unused::ZeroAmount)?;
-        Ok(self.owned(running, leg.payer)?.can_pay(leg.currency, leg.amount)?)
+        let payer = self.owned(running, leg.payer)?;
+        payer.can_pay(leg.currency, leg.amount).map_err(|why| self.blame(leg.payer, &payer, why))
+    }
+
+    /// A till is no party to a request, so its state is no reason to use up the request's key.
+    fn blame(&self, id: AccountId, account: &Account, why: Decline) -> Stop {
+        if self.block.books.is_strict() && account.is_till() {
+            return Unused::NotAllowed(id).into();
+        }
+        why.into()
     }
 
     /// The slot of a hold that has ended is used again. Its nonce tells the holds apart.
@@ -110,7 +119,7 @@ impl<A: PriorState> Execution<'_, A> {
         Ok(())
     }
 
-    /// A credit line is real money. Lowering it takes back as much as the account has.
+    /// A credit line is real money. Lowering it takes back as much as the account can pay.
     fn set_limit(
         &mut self,
         running: &mut Running,
@@ -121,13 +130,21 @@ impl<A: PriorState> Execution<'_, A> {
         let Account { balance, terms, .. } = self.owned(running, borrower)?;
         let lender = self.owned(running, till)?;
         let (currency, reference) = (terms.currency, Reference::default());
-        require(borrower != till && lender.takes(currency), Decline::NoSuchPayee)?;
+        require(borrower != till, Decline::NoSuchPayee)?;
+        require(lender.takes(currency), self.blame(till, &lender, Decline::NoSuchPayee))?;
 
-        let before = terms.role.lent();
-        let lent = limit.max(before.saturating_sub(balance));
+        let (before, is_strict) = (terms.role.lent(), self.block.books.is_strict());
+        if is_strict {
+            // No account names its lender, so an owner could repay its debt to itself.
+            let is_officer = running.rights != Rights::default();
+            require(limit >= before || is_officer, Unused::NotAllowed(borrower))?;
+            require(limit <= before || !terms.is_closed, Decline::NoSuchPayee)?;
+        }
+        let on_hand = if is_strict && terms.is_frozen { Amount::ZERO } else { balance };
+        let lent = limit.max(before.saturating_sub(on_hand));
         if lent > before {
             let amount = lent.saturating_sub(before);
-            lender.can_pay(currency, amount)?;
+            lender.can_pay(currency, amount).map_err(|why| self.blame(till, &lender, why))?;
             self.pay_here(Leg { payer: till, payee: borrower, currency, amount, reference });
         } else if lent < before {
             let amount = before.saturating_sub(lent);
