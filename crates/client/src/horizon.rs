@@ -56,7 +56,7 @@ async fn next_record(
     height: Height,
 ) -> Result<Option<Height>, Error> {
     let from = Place { height: Height(height.0.saturating_add(1)), index: 0 };
-    match client.feed(shard, client.cursor(shard, from), 1).await {
+    match client.whole_feed(shard, client.cursor(shard, from), 1).await {
         Ok(page) => {
             let first = page.items.first().map(|it| it.place.height);
             Ok(first.or(page.more.then_some(from.height)))

@@ -218,3 +218,19 @@ fn no_backup_is_made_while_a_shard_cannot_say_what_it_has_acknowledged() {
     refuse(backup.current_dir(dev.path()), "To back up only what is final, add --at");
     assert!(!dev.path().join("backup").exists());
 }
+
+#[test]
+fn no_backup_is_made_without_an_acknowledged_payment_in_a_later_currency() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    let payee = dev.ask("account open payee --currency EUR --config teller")["id"].clone();
+    dev.ask("backup at-rest");
+    succeed(&mut dev.command_line("proof-cost 60000"));
+    let payee = payee.as_str().unwrap();
+    let mut pay = dev.command_line(&format!("pay 131071 {payee} 100 --currency EUR"));
+    let _pay = Process(pay.spawn().unwrap());
+    let show = || dev.ask("account show @payee --config teller");
+    eventually("it is acknowledged", || (show()["balance"] == "100").then_some(()));
+
+    let mut backup = dev.kedge(&["backup", "backup", "--timeout", "3"]);
+    refuse(backup.current_dir(dev.path()), "it could lack acknowledged payments");
+}
