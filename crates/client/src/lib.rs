@@ -42,6 +42,7 @@ mod pruning;
 mod race;
 mod rekeyed;
 mod resolver;
+mod restored;
 mod retired;
 mod roster;
 mod sections;

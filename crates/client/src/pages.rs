@@ -67,6 +67,9 @@ impl Client {
         let list = wanted.list();
         from.check(self.genesis(), list)?;
         let remaining = self.countdown();
+        if let Some(earliest) = selection.since.or(selection.before) {
+            self.ensure_since_restore(earliest).await?;
+        }
         if !from.names_its_home(self.genesis(), account)
             && self.access.has_moved(account.bucket()).await?
         {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, BucketMap, CommitteeKeys, Format, Header, Height, MAX_BUNDLE, MAX_SHARDS, PublicKey,
-    Registry, ShardId, State, Summary, at_most, formats,
+    Registry, ShardId, State, Summary, Timestamp, at_most, formats,
 };
 
 /// The hash of a ledger's [`Charter`]. Every signature covers it.
@@ -87,6 +87,25 @@ impl Charter {
     /// Where a salt has the number of trial accounts, little-endian. In an older ledger these bytes
     /// are random too, so they can confirm a number, and never give one.
     pub const TRIAL_ACCOUNTS: Range<usize> = 8..16;
+
+    /// Where a restored ledger's salt has [`Self::DATED`], and then the time of the restore in
+    /// milliseconds, little-endian. In an older ledger these bytes are random.
+    const RESTORED_AT: Range<usize> = 16..26;
+    const DATED: [u8; 4] = *b"time";
+
+    /// Makes `salt` that of a ledger which is restored at `time`.
+    pub fn mark_restored(salt: &mut [u8; 32], time: Timestamp) {
+        let milliseconds = (time.0 / 1000).to_le_bytes();
+        salt[..Self::RESTORED.len()].copy_from_slice(&Self::RESTORED);
+        salt[Self::RESTORED_AT].copy_from_slice(&[&Self::DATED, &milliseconds[..6]].concat());
+    }
+
+    /// When the ledger was restored, if it was, and by a build that noted the time.
+    pub fn restored_at(&self) -> Option<Timestamp> {
+        let mut milliseconds = [0; 8];
+        milliseconds[..6].copy_from_slice(self.salt[Self::RESTORED_AT].strip_prefix(&Self::DATED)?);
+        self.is_restored().then(|| Timestamp(u64::from_le_bytes(milliseconds).saturating_mul(1000)))
+    }
 
     /// Whether the ledger is known to start with the accounts 1 to `count`.
     pub fn confirms_trial_accounts(&self, count: u64) -> bool {
