@@ -8,7 +8,7 @@ use kedge_ledger::Genesis;
 use crate::output::{self, Explained, Unpaid};
 
 /// The start of a ledger's id.
-pub(super) type Mark = [u8; 4];
+pub(crate) type Mark = [u8; 4];
 
 const OF_OLD_LEDGER: &str = "nothing was sent: this ledger was restored, and that salt is not its \
     own. The payment may be in the backup, or have been signed again since, so go by the \
@@ -19,7 +19,7 @@ const OF_ANY_LEDGER: &str = "nothing was sent: this ledger was restored, and a n
 const OF_OTHER_LEDGER: &str = "nothing was sent: --ledger names another ledger than this one. If that was \
     restored as this, go by the list of lost payments (docs/operating/restoring.md), and by your own books";
 
-pub(super) fn new(genesis: &Genesis) -> [u8; 16] {
+pub(crate) fn new(genesis: &Genesis) -> [u8; 16] {
     let parts = [mark(genesis), rand::random(), rand::random(), rand::random()];
     parts.as_flattened().try_into().expect("four parts have 16 bytes")
 }
@@ -28,7 +28,7 @@ pub(super) fn parse(text: &str) -> Result<[u8; 16]> {
     FromHex::from_hex(text).context("a salt is 32 hexadecimal digits")
 }
 
-pub(super) fn parse_mark(text: &str) -> Result<Mark> {
+pub(crate) fn parse_mark(text: &str) -> Result<Mark> {
     FromHex::from_hex(text).context("give the first 8 hexadecimal digits of the ledger's id")
 }
 
@@ -56,6 +56,6 @@ pub(super) fn ensure_own(
     Err(Explained(Unpaid::NotKept, doubt).into())
 }
 
-fn mark(genesis: &Genesis) -> Mark {
+pub(crate) fn mark(genesis: &Genesis) -> Mark {
     *genesis.id().0.0.first_chunk().expect("a hash has 32 bytes")
 }

@@ -3,19 +3,19 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use jiff::SignedDuration;
 use kedge_client::Cluster;
-use kedge_ledger::{Amount, SecretKey};
+use kedge_ledger::{Amount, Genesis, SecretKey};
 use kedge_teller::{Custodian, Keyring};
-use kedge_teller_server::Counter;
+use kedge_teller_server::{Config, Counter};
 use serde_json::{Map, Value, json};
 
 use super::{answers::show, custody::Custody};
 use crate::{
     naming::{AccountRef, parse_name},
     output, owner,
-    pay::parse_amount,
+    pay::{parse_amount, salt},
     target::{Connection, LONG_TIMEOUT},
 };
 
@@ -45,11 +45,20 @@ pub(crate) struct Actor {
 
 #[derive(clap::Args)]
 pub(crate) struct Writer {
+    #[command(flatten)]
+    naming: KeyArgs,
+    #[command(flatten)]
+    actor: Actor,
+}
+
+#[derive(clap::Args)]
+struct KeyArgs {
     /// The same key again gives the first outcome, and does nothing more [default: a new one]
     #[arg(long, value_name = "TEXT")]
     idempotency_key: Option<String>,
-    #[command(flatten)]
-    actor: Actor,
+    /// On a restored ledger: the first 8 digits of its id, to say that the key was chosen since the restore
+    #[arg(long, value_name = "HEX", value_parser = salt::parse_mark, requires = "idempotency_key")]
+    ledger: Option<salt::Mark>,
 }
 
 #[derive(clap::Args)]
@@ -288,9 +297,22 @@ impl Parties {
 
 impl Writer {
     fn write(self, method: &str, path: &str, body: Value) -> Result<()> {
-        let is_new = self.idempotency_key.is_none();
-        let key = self.idempotency_key.unwrap_or_else(|| hex::encode(rand::random::<[u8; 16]>()));
-        self.actor.call((method, path), Some((&key, is_new)), body)
+        self.actor.call((method, path), Some(&self.naming), body)
+    }
+}
+
+impl KeyArgs {
+    /// The key to send, and whether it was chosen for this very ledger. Any other may have been used
+    /// on the ledger that this one was restored from.
+    fn choose(&self, genesis: &Genesis) -> Result<(String, bool)> {
+        let mark = salt::mark(genesis);
+        ensure!(
+            self.ledger.is_none_or(|named| named == mark),
+            "nothing was sent: --ledger names another ledger than this one"
+        );
+        let key = self.idempotency_key.clone().unwrap_or_else(|| hex::encode(salt::new(genesis)));
+        let is_own = self.ledger.is_some() || key.starts_with(&hex::encode(mark));
+        Ok((key, is_own))
     }
 }
 
@@ -299,37 +321,42 @@ impl Actor {
         self.call(("GET", path), None, Value::Null)
     }
 
-    /// `key` is the idempotency key, and whether it has just been made.
     fn call(
         self,
         (method, path): (&str, &str),
-        key: Option<(&str, bool)>,
+        naming: Option<&KeyArgs>,
         mut body: Value,
     ) -> Result<()> {
-        let is_new = key.is_none_or(|(_, is_new)| is_new);
-        let mut work =
-            async |Connection { cluster, client, timeout }, keyring: Keyring, accepts_restore| {
-                if let Some(fields) = body.as_object_mut() {
-                    complete(fields, &cluster, timeout.min(LONG_TIMEOUT).as_millis())?;
-                }
-                let counter = Counter::start((&cluster, &client), keyring, accepts_restore).await?;
-                if let Some((key, true)) = key {
-                    output::remark!("to send this again, add --idempotency-key {key}");
-                }
-                let answer = counter.call((method, path), key.map(|it| it.0), &body).await?;
-                show(self.custody.target.json, &answer, method != "GET")
-            };
+        let mut work = async |connection, keyring: Keyring, config: Option<&Config>| {
+            let Connection { cluster, client, timeout } = connection;
+            if let Some(fields) = body.as_object_mut() {
+                complete(fields, &cluster, timeout.min(LONG_TIMEOUT).as_millis())?;
+            }
+            let genesis = &cluster.genesis;
+            let (key, is_own) = naming.map(|it| it.choose(genesis)).transpose()?.unzip();
+            let takes_key = is_own != Some(false) || config.is_some_and(Config::accepts_restore);
+            if genesis.is_restored() && !takes_key {
+                let mark = hex::encode(salt::mark(genesis));
+                output::remark!("for a key that was chosen since the restore, add --ledger {mark}");
+            }
+            let counter = Counter::start((&cluster, &client), keyring, takes_key).await?;
+            if let Some(key) = &key
+                && naming.is_some_and(|it| it.idempotency_key.is_none())
+            {
+                output::remark!("to send this again, add --idempotency-key {key}");
+            }
+            let answer = counter.call((method, path), key.as_deref(), &body).await?;
+            show(self.custody.target.json, &answer, method != "GET")
+        };
         match &self.key {
             None => self.custody.run(async |connection, config| {
-                work(connection, config.keyring()?, config.accepts_restore()).await
+                work(connection, config.keyring()?, Some(&config)).await
             }),
             Some(file) => {
                 let key = SecretKey::from_seed(owner::read_secret(file)?);
                 let keyring = Custodian { key, lanes: 0..0 }.into();
-                // Only a key that is new is known to be unused on the ledger that this one was restored from.
-                self.custody
-                    .target
-                    .run_with_timeout(LONG_TIMEOUT, async |it| work(it, keyring, is_new).await)
+                let target = &self.custody.target;
+                target.run_with_timeout(LONG_TIMEOUT, async |it| work(it, keyring, None).await)
             }
         }
     }
