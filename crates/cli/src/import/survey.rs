@@ -216,7 +216,8 @@ pub(super) fn balance(Holder { account, held, .. }: &Holder) -> i128 {
 
 /// What an import gave `account`, unless its statement cannot show that.
 pub(super) async fn opening_balance(client: &Client, account: AccountId) -> Result<Option<i128>> {
-    let mut from = Cursor::default();
+    // On a restored ledger, the statement is whole only if it has the account's opening.
+    let (mut from, mut is_whole) = (Cursor::default(), !client.genesis().is_restored());
     loop {
         let page = match client.statement(account, from, PAGE_LINES).await {
             Err(Error::Refused(Refusal::Pruned(_))) => return Ok(None),
@@ -228,8 +229,9 @@ pub(super) async fn opening_balance(client: &Client, account: AccountId) -> Resu
             }
             _ => None,
         });
+        is_whole |= page.items.iter().any(|line| line.recorded.record.opening().is_some());
         if opening.is_some() || !page.more {
-            return Ok(opening.or((!client.genesis().is_restored()).then_some(0)));
+            return Ok(opening.or(is_whole.then_some(0)));
         }
         from = page.next;
     }
