@@ -40,6 +40,7 @@ mod races;
 mod recovery;
 mod replacing;
 mod resends;
+mod restores;
 mod retention;
 mod seats;
 mod side_by_side;
