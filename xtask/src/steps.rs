@@ -41,6 +41,7 @@ pub(crate) const STEPS: &[Step] = &[
     busy("hostile", |shell| simulate(shell, "--hostile --seeds 0..1000")).after("build-lab"),
     busy("regions", |shell| simulate(shell, "--regions --seeds 0..200")).after("build-lab"),
     live("reference", |shell| shell.run_with(WRITE_REFERENCE, ["--check"])).after("build"),
+    live("open-bugs", open_bugs).after("build"),
     live("frozen", |shell| pytest(shell, "testing/frozen")).after("build"),
     live("web", |shell| pytest(shell, "testing/web")).after("build"),
     live("python", python).after("build"),
@@ -132,6 +133,11 @@ fn simulate(shell: &Shell, flags: &str) -> Result<()> {
 
 fn pytest(shell: &Shell, folder: &str) -> Result<()> {
     shell.run(&format!(".venv/bin/python -m pytest -p no:cacheprovider {folder}"))
+}
+
+/// Each open bug still shows, so a fix cannot leave its bug among the known issues.
+fn open_bugs(shell: &Shell) -> Result<()> {
+    shell.run(".venv/bin/python -m testing.open_bugs")
 }
 
 /// The Python client and its marketplace, as pip installs them from a wheel that it builds.
