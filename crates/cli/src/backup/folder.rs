@@ -21,7 +21,9 @@ use kedge_ledger::ShardId;
 use tokio::task::block_in_place;
 
 /// It goes up whenever the encoding of anything in a backup changes.
-pub(super) const MAGIC: [u8; 14] = *b"kedge/backup/1";
+pub(super) const MAGIC: [u8; 14] = *b"kedge/backup/2";
+/// Backups with this one have the same encodings, and do not say which files they should have.
+const FIRST_MAGIC: [u8; 14] = *b"kedge/backup/1";
 pub(super) const BUFFER_BYTES: usize = 1 << 16;
 
 #[derive(Clone, Copy, Display)]
@@ -44,6 +46,12 @@ pub(super) struct Folder(pub(super) PathBuf);
 impl Folder {
     pub(super) fn path(&self, part: Part) -> PathBuf {
         self.0.join(part.to_string())
+    }
+
+    pub(super) fn is_of_first_format(&self) -> Result<bool> {
+        let path = self.path(Part::Cut);
+        let magic = File::open(&path).and_then(|mut it| <[u8; 14]>::deserialize_reader(&mut it));
+        Ok(magic.with_context(|| format!("cannot read {}", path.display()))? == FIRST_MAGIC)
     }
 
     pub(super) fn write(&self, part: Part, value: &impl BorshSerialize) -> Result<()> {
@@ -69,7 +77,7 @@ impl Folder {
         let read = || {
             let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(&path)?);
             ensure!(
-                <[u8; MAGIC.len()]>::deserialize_reader(&mut file)? == MAGIC,
+                [MAGIC, FIRST_MAGIC].contains(&BorshDeserialize::deserialize_reader(&mut file)?),
                 "it is no backup of this version; use the build that wrote it"
             );
             let value = parse(&mut file)?;

@@ -18,7 +18,7 @@ use super::{
     accounts_file::{Locator, Stored},
     folder::{Folder, Part},
 };
-use crate::audit;
+use crate::{audit, output};
 
 /// What is kept of a backup that has passed its audit.
 #[derive(Default)]
@@ -31,6 +31,8 @@ pub(super) struct Contents {
     moving: BTreeMap<BucketId, Residents>,
     /// The first empty slot of each bucket that has accounts.
     gaps: BTreeMap<BucketId, u32>,
+    /// Whether some account is of a kind that the first release did not have.
+    has_terms: bool,
 }
 
 impl Contents {
@@ -67,7 +69,8 @@ pub(super) async fn check(genesis: &Arc<Genesis>, folder: Folder) -> Result<(Aud
     let receipts =
         Vec::from_iter(bundles.iter().flatten().flat_map(|it| &it.claim.receipts).copied());
     let parties = receipts.iter().map(Receipt::transfer).flat_map(|it| [it.payer, it.payee]);
-    let currencies = read_currencies(genesis, &folder)?;
+    let has_roster = !folder.is_of_first_format()? || folder.path(Part::Roster).try_exists()?;
+    let currencies = if has_roster { read_currencies(genesis, &folder)? } else { Vec::new() };
     let issuers = currencies.iter().map(|it| it.issuer.account).chain([AccountId::TREASURY]);
     let wanted = parties.chain(issuers).map(|id| (id.bucket(), id.slot())).collect();
     let keeper = Keeper { wanted: Arc::new(wanted), contents: Arc::default() };
@@ -75,17 +78,19 @@ pub(super) async fn check(genesis: &Arc<Genesis>, folder: Folder) -> Result<(Aud
     let reading = Reading { genesis: genesis.clone(), folder, bundles, currencies, keeper };
     let found = audit::audit(&reading, &cut).await?;
     ensure!(found.ok, "the backup is damaged; use another:\n{}", audit::summary(&found));
-    Ok((
-        found,
-        Contents { receipts, currencies: reading.currencies, ..reading.keeper.contents(mem::take) },
-    ))
+    let kept = reading.keeper.contents(mem::take);
+    ensure!(has_roster || !kept.has_terms, "the backup is damaged: it lacks {}", Part::Roster);
+    if !has_roster {
+        output::remark!(
+            "The backup has no {}, so its money gets no code or decimals. Unless the first release \
+             made it, that file has been lost.",
+            Part::Roster
+        );
+    }
+    Ok((found, Contents { receipts, currencies: reading.currencies, ..kept }))
 }
 
-/// If the file is missing, the audit finds any money that it should have defined.
 fn read_currencies(genesis: &Genesis, folder: &Folder) -> Result<Vec<Issue>> {
-    if !folder.path(Part::Roster).try_exists()? {
-        return Ok(Vec::new());
-    }
     let evidence: RosterEvidence = folder.read(Part::Roster)?;
     evidence
         .check(genesis)
@@ -122,7 +127,9 @@ impl BucketSink for Keeper {
         let wanted = self.wanted.range((bucket, 0)..=(bucket, u32::MAX));
         let found =
             wanted.filter_map(|&(_, slot)| bucket.account(slot).ok().zip(accounts.get(slot)));
+        let has_terms = accounts.from(0).any(|(_, it)| !it.terms.is_plain());
         self.contents(|it| {
+            it.has_terms |= has_terms;
             it.gaps.insert(bucket, gap as u32);
             it.accounts.extend(found);
         });

@@ -140,6 +140,19 @@ fn a_backup_that_is_changed_cut_short_or_of_another_ledger_restores_nothing() {
     refused("of another ledger");
 }
 
+#[test]
+fn a_backup_that_lacks_any_one_file_restores_nothing() {
+    let (old, new) = (backed_up(), TempDir::new().unwrap());
+    let files = fs::read_dir(old.path().join("backup")).unwrap().map(|it| it.unwrap().path());
+    for path in Vec::from_iter(files) {
+        let aside = old.path().join("aside");
+        fs::rename(&path, &aside).unwrap();
+        refuse(&mut restore(old.path(), new.path()), path.file_name().unwrap().to_str().unwrap());
+        fs::rename(aside, path).unwrap();
+    }
+    succeed(&mut restore(old.path(), new.path()));
+}
+
 /// Without that list, a payment that was in flight looks as if it had been lost.
 #[test]
 fn a_restore_that_stops_before_it_has_listed_the_receipts_leaves_no_ledger() {
