@@ -7,7 +7,8 @@ use std::{
 
 use kedge_committee::Moment;
 use kedge_ledger::{
-    EditionEvidence, Enrolment, Genesis, NodeId, Roster, RosterEvidence, Seat, SecretKey, ShardId,
+    EditionEvidence, Enrolment, Genesis, MainBlock, NodeId, Roster, RosterEvidence, Seat,
+    SecretKey, ShardId,
 };
 use kedge_service::{Counters, Failure, Reply, RequestId};
 use kedge_wire::{Detour, Errand, Message, Moving, ToMain, ToShard};
@@ -57,6 +58,16 @@ pub(crate) struct Bypass {
 impl Context {
     pub(crate) fn act(&mut self, action: Action) {
         self.actions.push_back(action);
+    }
+
+    /// Whether its roster is that of `main`, or a later one.
+    pub(crate) fn knows_roster_of(&self, main: &MainBlock) -> bool {
+        match &self.roster_evidence {
+            Some(it) => {
+                it.main.block.height >= main.height || it.main.block.registry == main.registry
+            }
+            None => self.roster.tree().root() == main.registry,
+        }
     }
 
     pub(crate) fn send(&mut self, to: NodeId, message: impl Into<Message>) {

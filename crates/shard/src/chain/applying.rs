@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use kedge_committee::Position;
 use kedge_ledger::{
-    Anchor, Checked, Genesis, Height, LeftOut, Move, Piece, Sealed, Size, hand_overs,
+    Anchor, Checked, Genesis, Height, LeftOut, Move, Piece, Record, Sealed, Size, hand_overs,
 };
 use kedge_service::Counter;
 
@@ -133,6 +133,11 @@ impl Chain {
         }
         self.open_directory.extend(self.executor.open(), known);
         self.update_index(&indexed, known);
+        for record in &self.executor.open().records()[known..] {
+            if let Record::Opened(opening) | Record::OpenedIn(opening, _) = record {
+                self.unfinal_openings.insert(opening.account, self.closed().next());
+            }
+        }
         for (it, ticket) in hand_overs(&self.executor.open().records()[known..]) {
             self.departed.keep(it, ticket, self.executor.residents(it.bucket));
         }
@@ -188,6 +193,7 @@ impl Chain {
         let stage = std::mem::replace(&mut recent.stage, Stage::Anchored(anchor.clone()));
         let Stage::Unanchored { books, .. } = stage else { unreachable!("it was the next") };
         self.anchored = Some((anchor.clone(), books));
+        self.unfinal_openings.retain(|_, opened| *opened > height);
         context.act(Action::Final(self.finality()));
         context.act(Action::Archive(AnchoredBlock { anchor, block }));
         self.note_anchor(context);

@@ -19,6 +19,8 @@ use crate::{AccountSettings, Chain, context::Context};
 pub(super) struct Dealer {
     /// The slots of requests that are not yet applied.
     dealt: BTreeSet<AccountId>,
+    /// Whether this leader has the rosters under which earlier ones adopted buckets.
+    is_informed: bool,
     /// The roster's renewals when the cursors were set.
     renewals: u32,
     cursors: BTreeMap<BucketId, Cursors>,
@@ -39,7 +41,8 @@ impl Dealer {
         batch: &Requests,
     ) -> Vec<(u16, u32)> {
         let (roster, settings) = (&context.roster, &context.settings.accounts);
-        if roster.edition().0 < chain.finality().rebuilds.into() {
+        self.is_informed = self.is_informed || knows_what_the_log_does(context, chain);
+        if !self.is_informed || roster.edition().0 < chain.finality().rebuilds.into() {
             return Vec::new();
         }
         if std::mem::replace(&mut self.renewals, roster.renewals()) != self.renewals {
@@ -78,27 +81,34 @@ impl Dealer {
         let range = range_after(self.renewals, first.min(BucketId::SLOTS.into()) as u32);
         let start = Cursors { empty: range.start, ended: BTreeMap::new() };
         let cursors = self.cursors.entry(bucket).or_insert(start);
+        let is_taken = |slot| {
+            let account = bucket.account(slot);
+            account.is_ok_and(|it| self.dealt.contains(&it) || chain.account(it) != Ok(None))
+        };
+        cursors.empty = end_of_run(cursors.empty, is_taken);
         if let Step::Hold { leg, .. } = step {
             if chain.index().live_holds() >= settings.live_holds {
                 return None;
             }
             // An account keeps its currency, because readers take that for its past balances too.
             let cursor = cursors.ended.get(&leg.currency).copied().unwrap_or(range.start);
+            // A restored ledger has ended holds further on, in what will be a later range.
+            let used = range.start..cursors.empty.max(cursor);
             // The search goes round, so it meets a dealt slot only once it has dealt all the others.
-            let ended = chain.index().ended_hold(bucket, leg.currency, cursor, range);
+            let ended = chain.index().ended_hold(bucket, leg.currency, cursor, used);
             let ended = ended.and_then(|slot| bucket.account(slot).ok());
             if let Some(account) = ended.filter(|it| !self.dealt.contains(it)) {
                 cursors.ended.insert(leg.currency, account.slot().saturating_add(1));
                 return Some(account);
             }
         }
-        let is_taken = |slot| {
-            let account = bucket.account(slot);
-            account.is_ok_and(|it| self.dealt.contains(&it) || chain.account(it) != Ok(None))
-        };
-        cursors.empty = end_of_run(cursors.empty, is_taken);
         bucket.account(cursors.empty).ok()
     }
+}
+
+fn knows_what_the_log_does(context: &Context, chain: &Chain) -> bool {
+    context.roster.edition() >= chain.edition()
+        && chain.last_anchor().is_none_or(|it| context.knows_roster_of(&it.main.block))
 }
 
 /// The slots that are dealt after so many `renewals`. Each range is the upper half of an earlier one:
@@ -124,3 +134,7 @@ fn end_of_run(start: u32, is_taken: impl Fn(u32) -> bool) -> u32 {
     }
     free
 }
+
+#[cfg(test)]
+#[path = "dealer_tests.rs"]
+mod tests;

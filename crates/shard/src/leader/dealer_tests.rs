@@ -1,0 +1,38 @@
+//! No slot is dealt again that a lost block may have used.
+
+use kedge_ledger::{Batch, Clause, Input, Nonce, OrderId, testing::account};
+
+use super::*;
+use crate::{Entry, chain::rig::*};
+
+#[test]
+fn an_ended_hold_of_a_restored_ledger_is_not_dealt_both_before_and_after_a_rebuild() {
+    let (mut rig, bucket) = (Rig::new(0), account(PAYER).bucket());
+    let deal = |rig: &Rig, renewals| {
+        let (mut dealer, step) =
+            (Dealer { renewals, ..Dealer::default() }, hold("", 1, 9).steps[0]);
+        dealer.choose(&rig.context.settings.accounts, &rig.chain, bucket, &step).unwrap()
+    };
+    // The ledger that was backed up had had three renewals.
+    let old = deal(&rig, 3);
+    let batch = rig.batch(0, rig.chain.seen(), &[hold("old", 1, 9)]).batch().unwrap().clone();
+    rig.execute([Input::Requests(Batch { slots: vec![(0, old.slot())], ..batch })]);
+    let release = Step::Release(OrderId { payer: old, nonce: Nonce(0) });
+    assert_eq!(rig.send(rig.chain.seen(), doing("release", [release])), None);
+
+    assert_ne!(deal(&rig, 0), deal(&rig, 1));
+    assert_eq!(deal(&rig, 3), old);
+}
+
+#[test]
+fn a_new_leader_deals_nothing_until_it_has_the_roster_that_its_log_shows() {
+    let (mut rig, mut dealer) = (Rig::new(0), Dealer::default());
+    rig.ledger.amend(Clause::Retention(0));
+    let evidence = rig.ledger.roster();
+    rig.apply(Entry::Edition(Box::new(evidence.of_edition().unwrap())));
+    let batch = rig.batch(0, rig.chain.seen(), &[hold("a", 1, 9)]);
+    let batch = &batch.batch().unwrap().signed.body;
+    assert_eq!(dealer.deal(&rig.context, &rig.chain, batch), []);
+    rig.context.roster = evidence.roster;
+    assert_eq!(dealer.deal(&rig.context, &rig.chain, batch).len(), 1);
+}
