@@ -46,7 +46,7 @@ pub(super) struct Followed {
     is_new: bool,
     /// Whether nothing that is still to come can change the exit code.
     #[serde(skip)]
-    is_decided: bool,
+    pub(super) is_decided: bool,
     /// Set once its money has left the payer's shard.
     #[serde(skip)]
     pub(super) ticket: Option<Ticket>,
@@ -167,8 +167,7 @@ impl Followed {
         self.credited_ms = (outcome == Outcome::Credited).then_some(waited_ms);
         self.outcome = outcome.to_string();
         self.ticket = recorded.record.departure().map(|(ticket, _)| ticket);
-        self.is_decided =
-            unpaid.is_some() || (outcome, until) == (Outcome::Credited, Stage::Credited);
+        self.is_decided = unpaid.is_some() || outcome == Outcome::Credited && until != Stage::Final;
         let replay = match outcome {
             _ if !self.replayed => "",
             Outcome::Declined(_) => "; it had already been declined",

@@ -1,6 +1,8 @@
 //! Follows lines from their acknowledgements to the stage of `--wait`.
 //!
 //! One question settles thousands of lines that go the usual way. Any other is followed by itself.
+//! It only reads. An order that was signed or sent again here could take a nonce that a rebuild has
+//! freed, without sight of the orders that are below it now.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -8,13 +10,12 @@ use std::{
 };
 
 use futures_util::{StreamExt, future::join_all, stream};
-use kedge_client::{Client, EventKind, Fate, Outcome, Progress, Stage};
-use kedge_ledger::{SecretKey, ShardId, Ticket, Transfer};
-use kedge_service::{Arrival, Recorded};
+use kedge_client::{Client, Error, EventKind, Fate, Outcome, Progress, Stage};
+use kedge_ledger::{ShardId, Ticket, Transfer};
+use kedge_service::{Arrival, Recorded, Refusal};
 use tokio::time::sleep;
 
 use super::{
-    payer::sign,
     report::Report,
     sender::{Ending, Line},
 };
@@ -34,7 +35,6 @@ const POLL: Duration = Duration::from_millis(100);
 pub(super) struct Follower<'a> {
     pub(super) connection: &'a Connection,
     pub(super) client: &'a Client,
-    pub(super) key: SecretKey,
     pub(super) until: Stage,
 }
 
@@ -67,15 +67,14 @@ impl Follower<'_> {
         let Some((last, known)) = unfinal.max_by_key(|(transfer, _)| transfer.nonce) else {
             return true;
         };
-        let known = known.recorded;
-        match self.resend(last).await {
+        match self.pursue(last, *known).await {
             // Its shard has been rebuilt, so each line is followed by itself.
-            Some(Fate::Acknowledged(now)) if !is_same(&now.recorded, &known) => true,
-            Some(Fate::Acknowledged(Progress { is_final: true, .. })) => {
+            Fate::Unknown => true,
+            Fate::Acknowledged(Progress { is_final: true, .. }) => {
                 acknowledged(lines).for_each(|(_, progress)| progress.is_final = true);
                 true
             }
-            fate => fate == Some(Fate::NotKept),
+            fate => fate == Fate::NotKept,
         }
     }
 
@@ -159,10 +158,10 @@ impl Follower<'_> {
         }
         if report.unpaid == Some(Unpaid::Pending)
             && !is_late
-            && let Some(end @ (Fate::Acknowledged(_) | Fate::NotKept)) = self.resend(transfer).await
+            && let Fate::Acknowledged(known) = fate
         {
-            report.note(&end, self.until);
-            fate = end;
+            fate = Box::pin(self.pursue(transfer, known)).await;
+            report.note(&fate, self.until);
         }
         // The payee was open when this run began, but may not have been before, or stay so.
         if report.unpaid.is_none()
@@ -177,9 +176,29 @@ impl Follower<'_> {
         payee::is_known(&self.connection.cluster, transfer)
     }
 
-    /// The same transfer again has no effect, and is followed like the first.
-    async fn resend(&self, transfer: Transfer) -> Option<Fate> {
-        self.client.submit(sign(self.client, transfer, &self.key), self.until).await.pop()
+    /// Reads a payment until it has reached the stage, or time is up. If its record is gone, or is
+    /// another now, its fate is unknown.
+    async fn pursue(&self, transfer: Transfer, mut known: Progress) -> Fate {
+        let deadline = Instant::now() + self.connection.timeout;
+        while let Some(time_left) = deadline.checked_duration_since(Instant::now()) {
+            let client = self.client.with_timeout(time_left);
+            // Finality must not wait for the payee's shard.
+            let read = match self.until {
+                Stage::Credited => client.payment(transfer.id()).await,
+                _ => client.order(transfer.id()).await.map(|it| it.map(Progress::new)),
+            };
+            match read {
+                Ok(Some(now)) if is_same(&now.recorded, &known.recorded) => known = now,
+                Ok(_) | Err(Error::Refused(Refusal::NoSuchAccount(_))) => return Fate::Unknown,
+                Err(Error::Refused(Refusal::NotKept | Refusal::Pruned(_))) => return Fate::NotKept,
+                Err(_) => {}
+            }
+            if known.reached(self.until) {
+                break;
+            }
+            sleep(POLL).await;
+        }
+        Fate::Acknowledged(known)
     }
 
     async fn ensure_no_return(&self, report: &mut Report<'_>, transfer: Transfer, mut fate: Fate) {

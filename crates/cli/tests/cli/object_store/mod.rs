@@ -3,6 +3,7 @@
 mod lost_ids;
 mod rebuilding;
 mod s3;
+mod unfinal;
 
 use std::{
     fs,
