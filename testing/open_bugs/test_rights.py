@@ -8,7 +8,7 @@ OTHER_LANES = 1 << 33
 
 
 @open_bug("U25")
-def test_a_custodian_cannot_freeze_anothers_account(site, trigger):
+def test_a_custodian_cannot_freeze_the_account_of_another(site, trigger):
     ledger = Dev(site)
     other, victim = ledger.custodian("other", "--first-lane", OTHER_LANES), ledger.open(1000)
     answer = other.update(victim if trigger else other.open("own"), frozen=True)
@@ -18,7 +18,7 @@ def test_a_custodian_cannot_freeze_anothers_account(site, trigger):
 
 
 @open_bug("U25")
-def test_a_custodians_default_token_cannot_read_anothers_account(site, trigger):
+def test_a_custodians_default_token_cannot_read_the_account_of_another(site, trigger):
     ledger = Dev(site)
     other, victim = ledger.custodian("other", "--first-lane", OTHER_LANES), ledger.open(1000)
     if not trigger:
@@ -40,7 +40,7 @@ def test_one_payer_cannot_take_all_of_a_shards_holds(site, trigger):
 
 
 @open_bug("R7")
-def test_a_custodians_failed_call_does_not_take_anothers_till(site, trigger):
+def test_a_custodians_failed_call_does_not_take_the_till_of_another(site, trigger):
     ledger = Dev(site)
     lender = ledger.custodian("lender", "--first-lane", OTHER_LANES + 4096)
     other = ledger.custodian("other", "--first-lane", OTHER_LANES)
