@@ -104,24 +104,36 @@ pub struct Books {
     pub balances: Amount,
     /// An input is void if a main key that these have struck helped to certify it.
     pub struck: Strikes,
+    /// When the shard took up the rules of [`Level::STRICT`](crate::Level::STRICT), if it has.
+    pub strict: Option<StrictSince>,
 }
+
+/// The block in which a shard executed the amendment that made its rules strict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StrictSince(pub Height);
 
 /// This bit of the shard's number says that [`Books::struck`] follows the rest.
 const HAS_STRUCK: u16 = 1 << 15;
+/// This bit of the shard's number says that [`Books::strict`] comes last.
+const IS_STRICT: u16 = 1 << 14;
 
 impl BorshSerialize for Books {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { shard, height, map, channels, balances, struck: _ } = self;
-        let tag = shard.get() as u16 | self.strike().map_or(0, |_| HAS_STRUCK);
+        let Self { shard, height, map, channels, balances, struck: _, strict } = self;
+        let tag = shard.get() as u16
+            | self.strike().map_or(0, |_| HAS_STRUCK)
+            | strict.map_or(0, |_| IS_STRICT);
         (tag, height, map, channels, balances).serialize(writer)?;
-        self.strike().map_or(Ok(()), |struck| struck.serialize(writer))
+        self.strike().map_or(Ok(()), |struck| struck.serialize(writer))?;
+        strict.map_or(Ok(()), |since| since.serialize(writer))
     }
 }
 
 impl BorshDeserialize for Books {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (tag, height, map) = <(u16, Height, BucketMap)>::deserialize_reader(reader)?;
-        let shard = ShardId::new((tag & !HAS_STRUCK).into()).map_err(io::Error::other)?;
+        let shard =
+            ShardId::new((tag & !(HAS_STRUCK | IS_STRICT)).into()).map_err(io::Error::other)?;
         let channels = at_most::<MAX_SHARDS, _>(reader)?;
         let balances = Amount::deserialize_reader(reader)?;
         let mut books = Self { height, channels, balances, ..Self::origin(shard, map) };
@@ -129,11 +141,19 @@ impl BorshDeserialize for Books {
             books.struck = Strikes::deserialize_reader(reader)?;
             books.strike().ok_or_else(|| io::Error::other("an empty strike is written out"))?;
         }
+        if tag & IS_STRICT != 0 {
+            books.strict = Some(StrictSince::deserialize_reader(reader)?);
+        }
         Ok(books)
     }
 }
 
 impl Books {
+    /// Whether the shard runs by the rules of [`Level::STRICT`](crate::Level::STRICT).
+    pub fn is_strict(&self) -> bool {
+        self.strict.is_some()
+    }
+
     /// Whether `bucket` lives here.
     pub fn holds(&self, bucket: BucketId) -> bool {
         self.map.home(bucket).shard == self.shard
@@ -147,9 +167,11 @@ impl Books {
         }
     }
 
-    /// The tree whose root is [`Summary::channels`]. Any struck keys are one more leaf.
+    /// The tree whose root is [`Summary::channels`]. Any struck keys are one more leaf, and so is
+    /// the start of the strict rules.
     pub fn channel_tree(&self) -> Tree {
-        self.channels.iter().map(Channel::leaf).chain(self.strike().map(Strikes::leaf)).collect()
+        let (struck, strict) = (self.strike().map(Strikes::leaf), self.strict.map(|it| it.leaf()));
+        self.channels.iter().map(Channel::leaf).chain(struck).chain(strict).collect()
     }
 
     /// The summary of these books together with the buckets under `buckets`.
@@ -217,4 +239,9 @@ impl Summary {
     }
 }
 
-formats!(BucketMap = "bucket-map", Summary = "state", Books = "books");
+formats!(
+    BucketMap = "bucket-map",
+    Summary = "state",
+    Books = "books",
+    StrictSince = "strict-since"
+);

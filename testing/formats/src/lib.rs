@@ -55,6 +55,7 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::of::<ledger::Run>(),
     Decoder::of::<ledger::Shipment>().then(uses::shipment),
     Decoder::of::<ledger::Signed<ledger::Amendment>>(),
+    Decoder::of::<ledger::StrictSince>(),
     Decoder::of::<ledger::Strikes>(),
     Decoder::of::<ledger::Succession>(),
     Decoder::of::<ledger::Summary>(),

@@ -61,7 +61,10 @@ struct Run<'a> {
 impl Run<'_> {
     fn all_steps(&mut self) -> Result<Option<(u8, Decline)>, &'static str> {
         let scope = self.find(self.request.scope).ok_or("its scope does not exist")?;
-        if !self.owns(&scope) && self.scene.rights == Rights::default() {
+        let Request { scope: number, steps, is_strict, .. } = self.request;
+        let controls_scope = |step: &Step| matches!(step, Step::Freeze(it, _) | Step::Close(it, _) | Step::Rekey(it, _) if it == number);
+        let is_covered = !is_strict || (!steps.is_empty() && steps.iter().all(controls_scope));
+        if !self.owns(&scope) && (self.scene.rights == Rights::default() || !is_covered) {
             return Err("its scope is somebody else's");
         }
         if self.request.deadline.is_some_and(|deadline| deadline < self.scene.time) {
@@ -170,6 +173,12 @@ impl Run<'_> {
         decline((account == till || !lender.takes(currency)).then_some(Decline::NoSuchPayee))?;
         let leg = |payer, payee, amount| Leg { payer, payee, currency, amount, reference: 0 };
         let repaid = before.saturating_sub(limit).min(borrower.standing.balance);
+        if self.request.is_strict {
+            let at_start = (self.scene.find)(account);
+            let is_free = at_start.is_none_or(|it| !it.terms.is_frozen && it.credit_line().0 == 0);
+            void_unless(is_free || self.scene.rights.freeze, "its lane may not change that line")?;
+            decline((limit > before && borrower.terms.is_closed).then_some(Decline::NoSuchPayee))?;
+        }
         if limit > before {
             decline(lender.obstacle(currency, limit - before))?;
             self.transfer(leg(till, account, limit - before), None);

@@ -79,6 +79,8 @@ plain_data! {
         pub deadline: Option<u64>,
         pub steps: Vec<Step>,
         pub declined: Option<(u8, Decline)>,
+        /// Whether it ran by the rules of level 4.
+        pub is_strict: bool,
     }
 }
 

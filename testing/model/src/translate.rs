@@ -105,6 +105,7 @@ pub fn request(
         scope: it.id.scope.get(),
         deadline: it.deadline.map(|time| time.0),
         steps: it.steps.iter().copied().map(step).collect(),
+        is_strict: false,
         declined: match outcome {
             ledger::Outcome::Done { .. } => None,
             ledger::Outcome::Declined { step, why } => Some((step, decline(why))),

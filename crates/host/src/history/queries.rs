@@ -186,7 +186,9 @@ impl Queries {
             }
             Stepped::NeedsStore(search) => {
                 let expires = Some(outlet.now.moment + PATIENCE);
-                self.stored.waiting.push(Question { id, search, expires })
+                // The newest begins first. In order of arrival, a busy lane would have each
+                // question use up its patience before it began a walk of many seconds.
+                self.stored.waiting.insert(0, Question { id, search, expires })
             }
         }
     }

@@ -87,7 +87,7 @@ impl Account {
 
     /// Checks that it can spend so much of `currency`.
     #[inline]
-    pub(crate) fn can_pay(&self, currency: Currency, amount: Amount) -> Result<(), Decline> {
+    pub fn can_pay(&self, currency: Currency, amount: Amount) -> Result<(), Decline> {
         if self.terms.currency != currency {
             return Err(Decline::WrongCurrency);
         }
@@ -98,6 +98,12 @@ impl Account {
             return Err(Decline::InsufficientFunds);
         }
         Ok(())
+    }
+
+    /// Whether only a lane that may freeze it may set its credit line. No account names its lender,
+    /// so an owner could otherwise repay a debt to itself, and do so through a freeze.
+    pub fn guards_its_credit(&self) -> bool {
+        self.terms.is_frozen || self.terms.role.lent() != Amount::ZERO
     }
 
     /// The part that payments change.

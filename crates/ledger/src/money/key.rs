@@ -201,7 +201,8 @@ pub enum Unused {
     /// The scope, or an account that a step debits or changes, does not exist.
     #[error("account {0} does not exist")]
     NoSuchAccount(AccountId),
-    /// The signer neither owns this account nor has the right that the step needs.
+    /// The signer neither owns this account nor has the right that the step needs. Or the account
+    /// is a [till](crate::Till) that cannot do its part just now.
     #[error("the signer may not do that to account {0}")]
     NotAllowed(AccountId),
     /// A step debits or changes an account that is not in the scope's bucket.

@@ -10,6 +10,7 @@ mod reference;
 mod request;
 mod request_bytes;
 mod terms;
+mod till;
 mod transition;
 
 pub use account::*;
@@ -19,4 +20,5 @@ pub use receipt::*;
 pub use record::*;
 pub use request::*;
 pub use terms::*;
+pub use till::*;
 pub use transition::*;

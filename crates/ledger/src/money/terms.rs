@@ -101,7 +101,7 @@ impl Issue {
     }
 }
 
-/// A hash of a custodian's own name for an account. No rule reads it: members keep it unique.
+/// A hash of a custodian's own name for an account. Members keep it unique.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
@@ -222,7 +222,7 @@ impl Role {
 pub struct Rights {
     /// Open accounts.
     pub open: bool,
-    /// Freeze and close accounts, and undo either.
+    /// Freeze and close accounts, and undo either. Change the credit lines of the signer's own.
     pub freeze: bool,
     /// Replace the owner of any account. Whoever has this right can take any money.
     pub recover: bool,

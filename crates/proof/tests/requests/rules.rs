@@ -254,6 +254,76 @@ fn a_credit_line_is_never_swept_and_what_is_over_its_limit_cannot_be_spent() {
     assert_eq!(world.as_owner([pay(NEIGHBOUR, 0, 10)]), done(1));
 }
 
+impl World {
+    /// Shard 0 has switched to level 4.
+    fn strict() -> Self {
+        let mut world = Self::with_accounts();
+        world.ledger.amend(Clause::Level(Level::STRICT));
+        let switch = Input::Amended(world.ledger.roster().of_edition().unwrap().into());
+        assert_eq!(world.block(0, vec![switch.clone(), switch]).voids, [Void::NotForShards]);
+        world
+    }
+}
+
+fn lend(till: u64, limit: u64) -> Step {
+    Step::Limit { account: account(NEIGHBOUR), till: account(till), limit: Amount(limit) }
+}
+
+#[test]
+fn an_owner_takes_nothing_out_of_a_frozen_account_once_the_rules_are_strict() {
+    for (mut world, kept) in [(World::with_accounts(), 0), (World::strict(), 100)] {
+        world.as_owner([lend(0, 100)]).unwrap();
+        world.as_officer([Step::Freeze(account(NEIGHBOUR), true)]).unwrap();
+        assert_eq!(world.as_owner([lend(0, 0)]).is_ok(), kept == 0);
+        assert_eq!(world.balances([NEIGHBOUR, 0]), [kept, 1000 - kept]);
+        world.as_officer([lend(0, 0)]).unwrap();
+        assert_eq!(world.balances([NEIGHBOUR, 0]), [0, 1000]);
+    }
+}
+
+#[test]
+fn an_owner_cannot_repay_its_debt_to_itself() {
+    let mut world = World::strict();
+    assert_eq!(world.as_officer([lend(0, 100)]), done(2));
+    assert_eq!(world.as_owner([lend(0, 0)]), not_allowed(NEIGHBOUR));
+}
+
+#[test]
+fn an_owner_can_set_up_an_overdue_line_and_cannot_lift_its_limit_later() {
+    let mut world = World::strict();
+    assert_eq!(world.as_owner([lend(0, 100), pay(NEIGHBOUR, 0, 100), lend(0, 40)]), done(4));
+    assert_eq!(world.as_owner([lend(0, 100)]), not_allowed(NEIGHBOUR));
+}
+
+#[test]
+fn a_closed_account_is_lent_nothing_and_still_repays() {
+    let mut world = World::strict();
+    assert_eq!(world.as_officer([lend(0, 100), Step::Close(account(NEIGHBOUR), true)]), done(3));
+    assert_eq!(world.as_officer([lend(0, 101)]), declined(0, Decline::NoSuchPayee));
+    assert_eq!(world.as_officer([lend(0, 0)]), done(2));
+}
+
+#[test]
+fn an_officer_uses_a_strangers_key_only_for_its_rights_over_that_account() {
+    let mut world = World::strict();
+    let freeze = |number| Step::Freeze(account(number), true);
+    for all in [vec![], vec![freeze(NEIGHBOUR)], vec![freeze(STRANGER), pay(0, 1, 1)]] {
+        assert_eq!(world.run(OFFICER, steps(STRANGER, all)), not_allowed(STRANGER));
+    }
+    assert_eq!(world.run(OFFICER, steps(STRANGER, [freeze(STRANGER)])), done(1));
+}
+
+#[test]
+fn a_request_whose_till_is_short_keeps_its_key() {
+    let mut world = World::strict();
+    let till = Till { source: account(1), is_for_credit: false };
+    let (owner, name) = (world.owner(0).public(), Some(till.name_in(account(0).bucket())));
+    assert_eq!(world.as_officer([Step::Open { owner, currency: Currency::FIRST, name }]), done(1));
+    assert_eq!(world.as_officer([pay(0, 1, 5), pay(DEALT, 1, 5)]), not_allowed(DEALT));
+    assert_eq!(world.as_officer([lend(DEALT, 5)]), not_allowed(DEALT));
+    assert_eq!(world.balances([0]), [1000]);
+}
+
 /// No total covers dollars, so only the verifier's own sum stands in the way.
 #[test]
 fn a_block_that_loses_dollars_is_rejected() {

@@ -405,6 +405,9 @@ impl Admission {
             return Err(Refusal::NotOwner(payer));
         }
         let next = self.next_nonces.get(&payer).map_or(lane.nonce, |&next| next.max(lane.nonce));
+        if nonce == next && batches::evades_controls(chain, &lane, &batch.signed) {
+            return Err(Refusal::Unsupported);
+        }
         Ok(if nonce == next {
             Novelty::New(NextNonces::from_iter([(payer, next.next())]))
         } else if (lane.nonce..next).contains(&nonce) {

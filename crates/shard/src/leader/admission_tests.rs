@@ -1,8 +1,8 @@
 //! Batches of keyed requests, alone and among orders by nonce.
 
 use kedge_ledger::{
-    Appointments, Clause, Currency, Digest, KeyedRequest, Level, NodeId, Openings, Rights, Seat,
-    Step, Unused,
+    Amount, Appointments, Clause, Currency, Digest, KeyedRequest, Level, NodeId, Openings, Rights,
+    Seat, Step, Unused,
     testing::{account, key, leg, request, shard, transfer},
 };
 use kedge_service::{Answer, BatchAnswer, Fate, Opened};
@@ -109,6 +109,20 @@ fn a_batch_is_not_told_of_another_that_took_its_nonce_and_a_resent_one_gets_its_
     let [first, resent] = [first, resent].map(|id| leader.batch_answer(id).ran.unwrap());
     assert_eq!((first.replayed, resent.replayed, first.fates), (false, true, resent.fates));
     assert_eq!(leader.batch_answer(rival), BatchAnswer { next_nonce: Nonce(1), ran: None });
+}
+
+#[test]
+fn an_owner_cannot_change_a_standing_credit_line_even_before_the_rules_are_strict() {
+    let mut leader = Leader::new();
+    let (ledger, till) = (&leader.rig.ledger, account(PAYER));
+    let (account, owner) = (till.bucket().account(9).unwrap(), ledger.keys.owner(till).public());
+    let openings = ledger.sign(Openings(vec![Opening { account, owner }]), &ledger.keys.operator());
+    leader.submit(Input::Openings(openings));
+    let lend = |key, limit| [doing(key, [Step::Limit { account, till, limit: Amount(limit) }])];
+    leader.submit_batch(0, &lend("lend", 5));
+    leader.commit();
+    let repayment = leader.submit_batch(0, &lend("repay", 0));
+    assert_eq!(leader.answer(repayment).and_then(Result::err), Some(Refusal::Unsupported.into()));
 }
 
 #[test]

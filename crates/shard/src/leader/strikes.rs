@@ -1,9 +1,11 @@
-//! Putting the roster's last strike into the shard's state, where verifiers enforce it too.
+//! Putting the roster's level and last strike into the shard's state, where verifiers enforce them too.
 
 use std::{sync::Arc, time::Duration};
 
 use kedge_committee::Moment;
-use kedge_ledger::{Checked, Input, check_inputs};
+use kedge_ledger::{
+    Amendment, Checked, Clause, Edition, Input, Level, RosterEvidence, check_inputs,
+};
 
 use crate::{Chain, context::Context, settings::millis};
 
@@ -16,24 +18,32 @@ pub(crate) struct Strikes {
 }
 
 impl Strikes {
-    /// The input to propose, if the shard lacks a strike and it has not just been tried.
+    /// The input to propose, if the shard lacks one and it has not just been tried.
     pub(crate) fn due(&mut self, context: &Context, chain: &Chain) -> Option<Checked> {
-        let evidence = context.roster_evidence.as_ref()?;
-        if chain.books().struck.keys().cover(evidence.roster.struck())
-            || context.now < self.retry_at
-        {
-            return None;
-        }
-        // An anchor that a struck key has signed can be logged only before the strike.
-        let finality = chain.finality();
-        let has_old_anchors = chain.logged == chain.closed()
-            || chain.logged == finality.height
-                && finality.main_height >= evidence.main.block.height;
-        if !has_old_anchors {
-            return None;
-        }
+        let evidence = context.roster_evidence.as_ref().filter(|_| context.now >= self.retry_at)?;
+        let edition = strike_due(evidence, chain).or_else(|| level_due(evidence, chain))?;
         self.retry_at = context.now + RETRY;
-        let strike = evidence.of_amendment(evidence.roster.last_strike()?)?;
-        check_inputs(&context.genesis, [Input::Amended(Arc::new(strike))]).pop()
+        let amendment = evidence.of_amendment(edition)?;
+        check_inputs(&context.genesis, [Input::Amended(Arc::new(amendment))]).pop()
     }
+}
+
+fn strike_due(evidence: &RosterEvidence, chain: &Chain) -> Option<Edition> {
+    if chain.books().struck.keys().cover(evidence.roster.struck()) {
+        return None;
+    }
+    // An anchor that a struck key has signed can be logged only before the strike.
+    let finality = chain.finality();
+    let has_old_anchors = chain.logged == chain.closed()
+        || chain.logged == finality.height && finality.main_height >= evidence.main.block.height;
+    evidence.roster.last_strike().filter(|_| has_old_anchors)
+}
+
+fn level_due(evidence: &RosterEvidence, chain: &Chain) -> Option<Edition> {
+    if chain.books().is_strict() {
+        return None;
+    }
+    let is_strict =
+        |it: &&Amendment| matches!(it.clause, Clause::Level(level) if level >= Level::STRICT);
+    evidence.roster.since(Edition(0)).iter().find(is_strict).map(|it| it.edition)
 }

@@ -168,6 +168,7 @@ impl Oracle {
         if let Clause::Currency(issue) = amendment.clause {
             self.wishes.issued(issue);
         }
+        self.wishes.may_be_strict |= amendment.clause == Clause::Level(kedge_ledger::Level::STRICT);
         self.rosters.signed(amendment);
     }
 

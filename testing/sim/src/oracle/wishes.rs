@@ -36,6 +36,8 @@ pub(super) struct Wishes {
     /// By the nonce of their lane.
     batches: BTreeMap<OrderId, Vec<Arc<Signed<Requests>>>>,
     appointments: Vec<Appointment>,
+    /// Whether the operator has signed for level 4. No record shows where a shard took it up.
+    pub(super) may_be_strict: bool,
 }
 
 impl Wishes {
@@ -86,7 +88,12 @@ impl Wishes {
                 let Record::Requested(left) = recorded.record else { continue };
                 let signed = self.requests_behind(feed, at, left)?;
                 let plain = signed.map(|(signer, it)| translate::request(signer, it, left.outcome));
-                all.requests.insert((shard, at), plain.collect());
+                let by_either_rules = plain.flat_map(|lax| {
+                    let mut strict = lax.clone();
+                    strict.is_strict = true;
+                    self.may_be_strict.then_some(strict).into_iter().chain([lax])
+                });
+                all.requests.insert((shard, at), by_either_rules.collect());
             }
         }
         Ok(all)

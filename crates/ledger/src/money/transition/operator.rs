@@ -1,9 +1,10 @@
-//! The part of the transition function that does what the operator signs: new accounts, officers
-//! and currencies. Each has an effect only once, so none needs a nonce.
+//! The part of the transition function that does what the operator signs: new accounts, officers,
+//! currencies and the level. Each has an effect only once, so none needs a nonce.
 
 use super::{Execution, PriorState, Void};
 use crate::{
-    Account, AccountId, Amount, Appointment, Clause, Currency, Opening, Record, Rights, Role, Terms,
+    Account, AccountId, Amount, Appointment, Clause, Currency, Level, Opening, Record, Rights,
+    Role, StrictSince, Terms,
 };
 
 impl<A: PriorState> Execution<'_, A> {
@@ -51,6 +52,14 @@ impl<A: PriorState> Execution<'_, A> {
         if let Clause::Strike(keys) = *clause {
             let books = &mut self.block.books;
             return books.struck.add(books.height, keys).then_some(()).ok_or(Void::NotForShards);
+        }
+        if let Clause::Level(level) = *clause {
+            let books = &mut self.block.books;
+            if level < Level::STRICT || books.is_strict() {
+                return Err(Void::NotForShards);
+            }
+            books.strict = Some(StrictSince(books.height));
+            return Ok(());
         }
         let issue = clause.issue().filter(|issue| issue.currency != Currency::FIRST);
         let issue = issue.ok_or(Void::NotForShards)?;

@@ -5,7 +5,7 @@ use derive_more::From;
 use super::{Execution, PriorState, Void};
 use crate::{
     Account, AccountId, Batch, BatchRun, Decline, Home, KeyedRequest, Order, OrderId, Outcome,
-    PublicKey, Receipt, Record, Rights, Screened, Timestamp, Unused,
+    PublicKey, Receipt, Record, Rights, Screened, Step, Timestamp, Unused,
 };
 
 /// Why a step could not be done. Only a decline uses the request's key.
@@ -27,6 +27,13 @@ pub(super) struct Running {
     pub(super) made: Option<OrderId>,
     /// Each account that a step may have changed, as it was before that step.
     pub(super) saved: Vec<(AccountId, Option<Account>)>,
+}
+
+impl Running {
+    /// An account that a step has looked at, as it was before the request.
+    pub(super) fn at_start(&self, id: AccountId) -> Option<Account> {
+        self.saved.iter().find(|saved| saved.0 == id)?.1
+    }
 }
 
 impl<A: PriorState> Execution<'_, A> {
@@ -76,8 +83,8 @@ impl<A: PriorState> Execution<'_, A> {
             return Err(Unused::Moved);
         }
         let is_owner = self.slot(id.scope).read(|scope| Some(scope?.obeys(running.signer)));
-        if !is_owner.ok_or(Unused::NoSuchAccount(id.scope))? && running.rights == Rights::default()
-        {
+        let is_owner = is_owner.ok_or(Unused::NoSuchAccount(id.scope))?;
+        if !is_owner && !self.may_use_key(running.rights, request) {
             return Err(Unused::NotAllowed(id.scope));
         }
 
@@ -88,6 +95,24 @@ impl<A: PriorState> Execution<'_, A> {
         };
         self.block.records.push(Record::Requested(request.ended(outcome)));
         Ok(())
+    }
+
+    /// An officer uses a key of somebody else's account only to exercise its rights on that account.
+    fn may_use_key(&self, rights: Rights, request: &KeyedRequest) -> bool {
+        if !self.block.books.is_strict() {
+            return rights != Rights::default();
+        }
+        let is_covered = |step: &Step| match *step {
+            Step::Freeze(id, _) | Step::Close(id, _) => rights.freeze && id == request.id.scope,
+            Step::Rekey(id, _) => rights.recover && id == request.id.scope,
+            Step::Pay(_)
+            | Step::Sweep { .. }
+            | Step::Hold { .. }
+            | Step::Release(_)
+            | Step::Limit { .. }
+            | Step::Open { .. } => false,
+        };
+        !request.steps.is_empty() && request.steps.iter().all(is_covered)
     }
 
     fn all_or_nothing(

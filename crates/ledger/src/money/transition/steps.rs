@@ -69,7 +69,16 @@ impl<A: PriorState> Execution<'_, A> {
 
     fn check_payer(&mut self, running: &mut Running, leg: &Leg) -> Result<(), Stop> {
         require(leg.amount != Amount::ZERO, Unused::ZeroAmount)?;
-        Ok(self.owned(running, leg.payer)?.can_pay(leg.currency, leg.amount)?)
+        let payer = self.owned(running, leg.payer)?;
+        payer.can_pay(leg.currency, leg.amount).map_err(|why| self.blame(leg.payer, &payer, why))
+    }
+
+    /// A till is no party to a request, so its state is no reason to use up the request's key.
+    fn blame(&self, id: AccountId, account: &Account, why: Decline) -> Stop {
+        if self.block.books.is_strict() && account.is_till() {
+            return Unused::NotAllowed(id).into();
+        }
+        why.into()
     }
 
     /// The slot of a hold that has ended is used again. Its nonce tells the holds apart.
@@ -121,13 +130,19 @@ impl<A: PriorState> Execution<'_, A> {
         let Account { balance, terms, .. } = self.owned(running, borrower)?;
         let lender = self.owned(running, till)?;
         let (currency, reference) = (terms.currency, Reference::default());
-        require(borrower != till && lender.takes(currency), Decline::NoSuchPayee)?;
+        require(borrower != till, Decline::NoSuchPayee)?;
+        require(lender.takes(currency), self.blame(till, &lender, Decline::NoSuchPayee))?;
 
         let before = terms.role.lent();
+        if self.block.books.is_strict() {
+            let is_guarded = running.at_start(borrower).is_some_and(|it| it.guards_its_credit());
+            require(running.rights.freeze || !is_guarded, Unused::NotAllowed(borrower))?;
+            require(limit <= before || !terms.is_closed, Decline::NoSuchPayee)?;
+        }
         let lent = limit.max(before.saturating_sub(balance));
         if lent > before {
             let amount = lent.saturating_sub(before);
-            lender.can_pay(currency, amount)?;
+            lender.can_pay(currency, amount).map_err(|why| self.blame(till, &lender, why))?;
             self.pay_here(Leg { payer: till, payee: borrower, currency, amount, reference });
         } else if lent < before {
             let amount = before.saturating_sub(lent);
