@@ -4,6 +4,7 @@ use std::{
     fs,
     path::Path,
     process::{Command, Stdio},
+    time::Duration,
 };
 
 use kedge_client::{Client, Cluster, Error, Fate, Stage, TokenError};
@@ -12,7 +13,10 @@ use kedge_service::Refusal;
 use rustix::process::Signal;
 use tempfile::TempDir;
 
-use crate::common::{self, BALANCE, Dev, Lines, Process, eventually, kedge, refuse, succeed};
+use crate::{
+    common::{self, BALANCE, Dev, Lines, Process, eventually, kedge, refuse, succeed},
+    proxy::Proxy,
+};
 
 /// Restores the backup in `old` onto the machines of the topology there.
 fn restore(old: &Path, new: &Path) -> Command {
@@ -246,4 +250,14 @@ fn no_backup_is_made_without_an_acknowledged_payment_in_a_later_currency() {
 
     let mut backup = dev.kedge(&["backup", "backup", "--timeout", "3"]);
     refuse(backup.current_dir(dev.path()), "it could lack acknowledged payments");
+}
+
+/// The accounts come in 25 parts, so no download can end within the timeout.
+#[test]
+fn a_backup_outlasts_its_timeout_while_its_download_makes_progress() {
+    let dev = Dev::start(&["--shards", "1", "--accounts", "100000"]);
+    let proxy = Proxy::start(&dev);
+    proxy.slow_downloads(Duration::from_millis(700));
+    succeed(&mut proxy.kedge("backup backup --timeout 15"));
+    succeed(&mut restore(dev.path(), TempDir::new().unwrap().path()));
 }

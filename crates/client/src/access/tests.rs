@@ -2,6 +2,7 @@ use std::future::pending;
 
 use kedge_api::Grant;
 use kedge_ledger::testing::{Keys, Setup, account, shard};
+use tokio::time::sleep;
 
 use super::*;
 

@@ -60,6 +60,7 @@ struct Script {
     boaster: OnceLock<NodeId>,
     old_roster: OnceLock<proto::Reply>,
     keeper_of_old_roster: OnceLock<NodeId>,
+    pause_before_parts: OnceLock<Duration>,
     false_downloads: Mutex<Vec<Replies<proto::Part>>>,
 }
 
@@ -181,6 +182,11 @@ impl Proxy {
     /// Has one more download answered with `parts`, by the first member that is asked.
     pub(crate) fn download(&self, parts: BoxStream<'static, proto::Part>) {
         self.script.false_downloads.lock().unwrap().push(parts.map(Ok).boxed());
+    }
+
+    /// Holds each part of every download back for `pause`, as a slow link would.
+    pub(crate) fn slow_downloads(&self, pause: Duration) {
+        self.script.pause_before_parts.set(pause).unwrap();
     }
 
     pub(crate) fn is_holding(&self) -> bool {
@@ -319,7 +325,15 @@ impl Node for Front {
         if let Some(parts) = self.script.false_downloads.lock().unwrap().pop() {
             return Ok(Response::new(parts));
         }
-        Ok(self.behind.clone().download(self.edited(&call)).await?.map(StreamExt::boxed))
+        let parts = self.behind.clone().download(self.edited(&call)).await?;
+        let Some(&pause) = self.script.pause_before_parts.get() else {
+            return Ok(parts.map(StreamExt::boxed));
+        };
+        let delay = move |part| async move {
+            tokio::time::sleep(pause).await;
+            part
+        };
+        Ok(parts.map(|parts| parts.then(delay).boxed()))
     }
 }
 
