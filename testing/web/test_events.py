@@ -168,3 +168,30 @@ def test_a_stopped_shard_holds_up_only_the_readers_that_need_its_blocks(ledger, 
         assert failure.value.stdout == ""
     assert len(read(teller, before)) == 6
     assert read(teller, later) == []
+
+
+EVENT_SOURCE = {"Accept": "text/event-stream"}
+
+
+def test_an_event_source_from_now_gets_its_cursor_in_a_message_with_data(teller):
+    start = now(teller)
+    with follow(teller, "now", EVENT_SOURCE) as stream:
+        assert teller.pay(90, 92, 1).ok
+        first = next(it for it in messages(stream) if "data" in it)
+    assert first.get("event") == "start"
+    assert read(teller, first["id"]) == read(teller, start)
+
+
+def test_an_event_source_is_told_to_come_back_while_the_main_shard_is_away(ledger, teller):
+    now(teller)
+    with ledger.paused(*(f"main-{seat}" for seat in range(5))):
+        pause, start = messages(follow(teller, "now", EVENT_SOURCE))
+    paid = teller.pay(90, 92, 1).json()
+    assert "retry" in pause
+    assert [it["data"]["transfer"] for it in read(teller, start["id"])] == [paid["id"]] * 2
+
+
+def test_metadata_that_is_too_deep_for_other_parsers_is_shown_as_text(teller):
+    start, text = now(teller), "[" * 100 + "]" * 100
+    assert teller.pay(90, 92, 1, metadata=json.loads(text)).ok
+    assert [it["data"]["metadata"] for it in read_some(teller, start, 2)] == [text] * 2

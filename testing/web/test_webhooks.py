@@ -157,3 +157,20 @@ def test_dead_endpoints_are_disabled_at_their_place_and_hold_up_no_other(ledger,
         assert 2 <= len(moved.attempts) <= 5
         assert all((path, event) == ("/hook", events[0]) for _, path, event in moved.attempts)
         assert busy.attempts[1][0] - busy.attempts[0][0] >= 2
+
+
+def test_an_endpoint_with_no_cursor_misses_nothing_since_it_was_set_up_or_renamed(
+    ledger, teller, tmp_path
+):
+    with receiver() as shop:
+        command = configure(tmp_path, ledger, shop={"url": shop.url, "concurrency": 1})
+        early = teller.pay(2, 4, 1).json()["id"]
+        with relay(command):
+            eventually((tmp_path / "state/shop.cursor").exists)
+            late = teller.pay(2, 4, 1).json()["id"]
+            eventually(lambda: any(it["data"]["transfer"] == late for it in shop.accepted))
+        assert any(it["data"]["transfer"] == early for it in shop.accepted)
+
+        command = configure(tmp_path, ledger, store={"url": shop.url})
+        ended = subprocess.run(command, capture_output=True, check=False, timeout=PATIENCE)
+        assert (ended.returncode, b"rename it to `store.cursor`" in ended.stderr) == (1, True)

@@ -2,15 +2,16 @@
 
 use std::{
     collections::BTreeSet,
+    io,
     net::{IpAddr, SocketAddr},
     ops::RangeInclusive,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use kedge_client::Cluster;
 use kedge_events::{Filter, Kind, Start};
-use kedge_ledger::{AccountId, LedgerId};
+use kedge_ledger::{AccountId, LedgerId, Timestamp};
 use reqwest::{Certificate, Url, redirect::Policy};
 use serde::Deserialize;
 use strum::VariantNames;
@@ -74,11 +75,12 @@ impl Config {
         }
         let folder = path.parent().unwrap_or(Path::new(""));
         let cluster = Cluster::load(&folder.join(&file.cluster))?;
+        let written_at = time_of_writing(path).map_err(|error| Error::of_file(path, error))?;
         let (mut names, mut endpoints) = (BTreeSet::new(), Vec::new());
         for table in file.endpoint {
             let name = table.name.clone();
             let settings = match names.insert(name.clone()) {
-                true => table.settings(folder, cluster.genesis.id()),
+                true => table.settings(folder, cluster.genesis.id(), written_at),
                 false => {
                     Err("another endpoint has this name, and they would share a cursor".into())
                 }
@@ -90,8 +92,20 @@ impl Config {
     }
 }
 
+fn time_of_writing(path: &Path) -> io::Result<Timestamp> {
+    let written = path.metadata()?.modified()?.min(SystemTime::now());
+    Ok(Timestamp(
+        written.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+    ))
+}
+
 impl EndpointTable {
-    fn settings(self, folder: &Path, ledger: LedgerId) -> Result<Settings, String> {
+    fn settings(
+        self,
+        folder: &Path,
+        ledger: LedgerId,
+        written_at: Timestamp,
+    ) -> Result<Settings, String> {
         const THREE_DAYS: u32 = 3 * 24 * 60 * 60;
 
         let is_plain = |it: char| matches!(it, 'a'..='z' | '0'..='9' | '-' | '_');
@@ -103,6 +117,8 @@ impl EndpointTable {
             return Err(format!("`concurrency` must be from 1 to {MAX_CONCURRENCY}"));
         }
         let from = Start::parse(self.from.as_deref().unwrap_or("now"), ledger);
+        // The true `now` would move on with each start that finds no cursor, and with each failed read.
+        let from = from.map(|it| if it == Start::Now { Start::Time(written_at) } else { it });
         let kind = |text: &str| {
             let known = || Kind::VARIANTS.join(", ");
             text.parse().map_err(|_| format!("`{text}` is no type of event; they are {}", known()))
@@ -204,7 +220,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         std::fs::write(folder.path().join("secret"), secret).unwrap();
         let table: EndpointTable = toml::from_str(table).unwrap();
-        table.settings(folder.path(), LedgerId(Hash([0; 32]))).err()
+        table.settings(folder.path(), LedgerId(Hash([0; 32])), Timestamp(0)).err()
     }
 
     #[test]

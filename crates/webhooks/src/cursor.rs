@@ -18,7 +18,7 @@ use crate::{Error, metrics::Vitals};
 const SAVE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct CursorFile {
-    path: PathBuf,
+    pub(crate) path: PathBuf,
     ledger: LedgerId,
     /// Everything up to here has been delivered.
     reached: Mutex<Option<Position>>,

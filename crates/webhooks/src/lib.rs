@@ -74,6 +74,7 @@ pub async fn relay(
         let vitals = metrics.add(&settings.name);
         endpoints.push(Endpoint { settings, cursor, vitals, stream: stream.clone() });
     }
+    check_for_renaming(state, &endpoints)?;
     if let Some(address) = config.metrics {
         let listener = TcpListener::bind(address).await.map_err(|it| Error::Listen(address, it))?;
         tracing::info!("serves metrics at {}", listener.local_addr().unwrap_or(address));
@@ -88,6 +89,25 @@ pub async fn relay(
         () = stop => {}
     }
     join_all(endpoints.iter().map(|it| it.cursor.save())).await.into_iter().collect()
+}
+
+/// An endpoint that has been renamed would start afresh, and skip what came since its old cursor.
+fn check_for_renaming(state: &Path, endpoints: &[Endpoint]) -> Result<(), Error> {
+    let Some(new) = endpoints.iter().find(|it| it.cursor.reached().is_none()) else {
+        return Ok(());
+    };
+    let files = state.read_dir().map_err(|error| Error::of_file(state, error))?;
+    let is_stray = |path: &PathBuf| {
+        path.extension() == new.cursor.path.extension()
+            && endpoints.iter().all(|it| it.cursor.path != *path)
+    };
+    let Some(stray) = files.flatten().map(|it| it.path()).find(is_stray) else { return Ok(()) };
+    let name = &new.settings.name;
+    let why = format!(
+        "no endpoint has this cursor, and `{name}` has none; rename it to `{name}.cursor` if that \
+         endpoint was renamed, or else delete it"
+    );
+    Err(Error::of_file(&stray, why))
 }
 
 /// Two relays with one folder would deliver everything twice.

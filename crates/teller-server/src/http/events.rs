@@ -43,6 +43,12 @@ const HEARTBEAT: Duration = Duration::from_secs(5);
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The rest after the ledger has failed a stream's read.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const STREAM_HEADERS: [(&str, &str); 3] = [
+    ("content-type", "text/event-stream"),
+    ("cache-control", "no-store"),
+    // Without it, nginx would hold events back until its buffer was full.
+    ("x-accel-buffering", "no"),
+];
 
 /// What a teller's readers of events share.
 pub(crate) struct Events {
@@ -124,6 +130,11 @@ impl Drop for Events {
 }
 
 impl Caller {
+    /// Whether it asks as the HTML standard has an `EventSource` ask.
+    fn is_event_source(&self) -> bool {
+        self.head.headers.get(header::ACCEPT).is_some_and(|it| it == "text/event-stream")
+    }
+
     /// Where to start, whose events to give, and how many. A browser that connects again sends the
     /// same URL, so its `Last-Event-ID` overrules `from`.
     fn selection(&self) -> Result<(Start, Filter, Option<usize>), Problem> {
@@ -187,15 +198,35 @@ async fn fill_page(
     Ok(bytes)
 }
 
+/// An `EventSource` gives up for good at any status but 200. So after a passing problem it gets a stream
+/// that ends at once, and it connects again.
 pub(super) async fn follow(caller: Caller) -> Result<Response, Problem> {
+    let asked_at = jiff::Timestamp::now();
+    match open_stream(&caller).await {
+        Err(problem) if problem.reason.is_transient() && caller.is_event_source() => {
+            let mut body = format!(": {}\nretry: 1000\n\n", <&str>::from(problem.reason));
+            if caller.selection()?.0 == Start::Now {
+                body += &starting_point(asked_at);
+            }
+            Ok((STREAM_HEADERS, body).into_response())
+        }
+        opened => opened,
+    }
+}
+
+async fn open_stream(caller: &Caller) -> Result<Response, Problem> {
     let ((start, filter, None), events) = (caller.selection()?, &caller.app.events) else {
         return Err(Problem::malformed("a stream takes no `limit`"));
     };
     let (place, stream) = (events.places.take(caller.permit.id)?, events.stream.clone());
+    let needs_starting_point = start == Start::Now && caller.is_event_source();
     // Missing history gets its status, which stops a browser from connecting again and again.
     let begin = async move {
         let mut reader = stream.open(start, filter).await?;
         let mut first = heartbeat(&stream.wording(), &reader, "open");
+        if needs_starting_point {
+            first.extend(starting_point(stream.wording().cursor(reader.position())).bytes());
+        }
         match tokio::time::timeout(PAGE_TIME, reader.read(1)).await {
             Ok(Ok(Some(events))) => first.extend(frames(&stream.wording(), &events)),
             Ok(Err(error)) if !error.is_transient() => return Err(error),
@@ -220,13 +251,7 @@ pub(super) async fn follow(caller: Caller) -> Result<Response, Problem> {
         Some((chunks.recv().await?, (chunks, task)))
     });
     let body = stream::iter([first]).chain(later).map(Ok::<_, Infallible>);
-    let headers = [
-        ("content-type", "text/event-stream"),
-        ("cache-control", "no-store"),
-        // Without it, nginx would hold events back until its buffer was full.
-        ("x-accel-buffering", "no"),
-    ];
-    Ok((headers, Body::from_stream(body)).into_response())
+    Ok((STREAM_HEADERS, Body::from_stream(body)).into_response())
 }
 
 /// Sends events until the consumer goes or stalls, or the stream cannot go on.
@@ -271,6 +296,11 @@ fn frames(wording: &Wording, events: &[Event]) -> Vec<u8> {
 /// An id with no data is no event, but it moves a consumer's cursor past what its filter left out.
 fn heartbeat(wording: &Wording, reader: &Reader<Ledger>, comment: &str) -> Vec<u8> {
     format!(": {comment}\nid: {}\n\n", wording.cursor(reader.position())).into()
+}
+
+/// Some libraries drop an id that has no data, and would then connect again at a later `now`.
+fn starting_point(cursor: impl std::fmt::Display) -> String {
+    format!("event: start\nid: {cursor}\ndata: {{\"next\":\"{cursor}\"}}\n\n")
 }
 
 impl AsRef<[u8]> for Page {

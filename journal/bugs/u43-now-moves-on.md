@@ -1,0 +1,29 @@
+# U43, TB3, C5, C6. Readers from `now` skipped events, or stopped
+
+## How it showed
+
+**Found by** an independent reading of the code and the journal, and then reproduced, and a test of connectors.
+
+A relay with no cursor skipped the events from before it first reached the main shard, also after its folder was lost. Some `EventSource` libraries connected again at a later `now`, and all gave up at a passing 503.
+
+## Cause
+
+`now` was worked out afresh at each try.
+
+## Fix
+
+For a relay, `now` is when its file was written. It refuses to start if an endpoint has no cursor while a cursor has no endpoint. An `EventSource` gets its first cursor in a message with data, and after a passing problem a stream that ends at once.
+
+Refusing `now` in a relay's file would be safer still, but would stop every documented first start.
+
+## Cost
+
+A new endpoint gets the events since its file was written. If the cursors are lost and the file is also written afresh, the relay cannot tell that from a first start.
+
+## Tests
+
+`an_endpoint_with_no_cursor_misses_nothing_since_it_was_set_up_or_renamed`
+
+`an_event_source_from_now_gets_its_cursor_in_a_message_with_data`
+
+`an_event_source_is_told_to_come_back_while_the_main_shard_is_away`
