@@ -23,5 +23,3 @@ None.
 `a_teller_gives_the_lines_that_are_kept_before_it_says_that_the_rest_is_not`
 
 The missing balance has no test of its own.
-
-Some tests named here are not in the tree yet. They are in the unfinished commit c86422ef.

@@ -21,5 +21,3 @@ Such a statement can have at most 8 MiB.
 ## Tests
 
 `a_csv_that_breaks_off_is_an_error_over_http_1_0`
-
-Some tests named here are not in the tree yet. They are in the unfinished commit c86422ef.

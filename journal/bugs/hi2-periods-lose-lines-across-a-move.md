@@ -23,5 +23,3 @@ Each page of a period takes up to two more reads for each home back to its start
 `a_time_cuts_a_moved_accounts_statement_once_and_the_later_period_needs_no_earlier_home`
 
 `a_period_from_just_before_an_adoption_goes_on_to_the_earlier_home`
-
-Some tests named here are not in the tree yet. They are in the unfinished commit c86422ef.

@@ -21,5 +21,3 @@ One more read for each block whose anchor the shard lacks.
 ## Tests
 
 `balances_before_a_time_lack_a_later_payment_whose_shard_has_not_heard_of_its_anchor`
-
-Some tests named here are not in the tree yet. They are in the unfinished commit c86422ef.

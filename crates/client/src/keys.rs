@@ -1,8 +1,8 @@
 //! Finding a request by its idempotency key.
 
 use kedge_api::Error;
-use kedge_ledger::{Place, ScopedKey, ShardId};
-use kedge_service::{Executed, KeyLookup, KeyStatus, Query, Refusal, Reply, Request};
+use kedge_ledger::{AccountId, Place, ScopedKey, ShardId};
+use kedge_service::{Executed, KeyLookup, KeySeries, KeyStatus, Query, Refusal, Reply, Request};
 use tokio::time::sleep;
 
 use crate::{Client, homes::ARRIVAL_POLL, network::Committee};
@@ -39,6 +39,25 @@ impl Client {
                 return Err(Refusal::Moving.into());
             }
         }
+    }
+
+    /// The scope of a recent request whose second key is of `series`, on whichever shard. This is one
+    /// member's word, so it only says under which account to look a key up.
+    pub async fn scope_of(&self, series: KeySeries) -> Result<Option<AccountId>, Error> {
+        let accept = |reply| match reply {
+            Reply::Record(found) => {
+                Some(found.and_then(|it| Some(it.record.requested()?.id.scope)))
+            }
+            _ => None,
+        };
+        let ask = |shard| {
+            self.access.read(
+                Committee::Shard(shard),
+                Request::Query(Query::LastInSeries(series)),
+                accept,
+            )
+        };
+        self.access.canvass(ask).await
     }
 
     async fn request_at(&self, shard: ShardId, place: Place) -> Result<Executed, Error> {

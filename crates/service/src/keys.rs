@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    AccountId, Batch, Debit, Epoch, Height, Home, KeyUse, KeyedRequest, MAX_BATCH, MAX_STEPS,
-    MainHeight, Nonce, OrderId, Outcome, Place, Record, ScopedKey, Screened, Seen, ShardId, Side,
-    Stamp, Step, Timestamp, Unused, at_most, formats,
+    AccountId, Batch, Debit, Epoch, Height, Home, Key, KeyUse, KeyedRequest, MAX_BATCH, MAX_STEPS,
+    MainHeight, Nonce, OrderId, Outcome, Place, Record, Requested, ScopedKey, Screened, Seen,
+    ShardId, Side, Stamp, Step, Timestamp, Unused, at_most, formats,
 };
 
 use crate::Finality;
@@ -40,6 +40,22 @@ pub struct DeepLookup {
     /// A block before which none of the keys can have been used, such as the one that credited the
     /// payment that they refund. What came before it is not searched, and may be pruned.
     pub since: Option<(ShardId, Height)>,
+}
+
+/// What some second keys share that differ only in their last two bytes, as those of one leg's refunds do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeySeries(pub [u8; 14]);
+
+impl KeySeries {
+    /// The series of `key`.
+    pub fn of(Key([shared @ .., _, _]): Key) -> Self {
+        Self(shared)
+    }
+
+    /// The series of the second key that `record` has used, if it has used one.
+    pub fn used_by(record: &Record) -> Option<Self> {
+        record.requested()?.second_key.map(Self::of)
+    }
 }
 
 /// A member's answer to a [`KeyLookup`].
@@ -153,14 +169,7 @@ impl Executed {
         anchored: Option<MainHeight>,
         nonce_before: impl Fn(AccountId) -> Nonce,
     ) -> Vec<Option<Self>> {
-        let end_of_request = |&first: &u32| {
-            let later =
-                (first..=u32::MAX).zip(records.get(first as usize..)?).take(2 * MAX_STEPS + 1);
-            let (index, end) = later.filter_map(|(at, it)| Some((at, it.requested()?))).next()?;
-            let own = end.outcome.records(&records[..index as usize]);
-            (index.abs_diff(first) as usize <= own.len()).then_some((index, end, own))
-        };
-        let ends = Vec::from_iter(indexes.iter().map(end_of_request));
+        let ends = Vec::from_iter(indexes.iter().map(|&index| end_of_request(records, index)));
 
         // Of the requests with one key that passed screening, only the last can have used it.
         let mut requests = BTreeMap::from_iter(ends.iter().flatten().map(|it| (it.1.id, None)));
@@ -191,6 +200,15 @@ impl Executed {
         count_earlier_holds(&mut executed, records);
         executed
     }
+}
+
+/// The last record of the request that left the one at `first`, with its index and the request's own
+/// records. An order by nonce belongs to no request.
+fn end_of_request(records: &[Record], first: u32) -> Option<(u32, &Requested, &[Record])> {
+    let later = (first..=u32::MAX).zip(records.get(first as usize..)?).take(2 * MAX_STEPS + 1);
+    let (index, end) = later.filter_map(|(at, it)| Some((at, it.requested()?))).next()?;
+    let own = end.outcome.records(&records[..index as usize]);
+    (index.abs_diff(first) as usize <= own.len()).then_some((index, end, own))
 }
 
 /// One block can use a hold's account many times, and each release takes a nonce.

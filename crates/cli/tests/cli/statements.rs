@@ -1,8 +1,13 @@
 //! Statements newest first, by period and as CSV, of an account that moves.
 
+use kedge_ledger::{NodeId, testing::shard};
+use kedge_service::{Query, Refusal, Reply, Request};
 use serde_json::Value;
 
-use crate::common::{BALANCE, Dev, money, refuse, succeed};
+use crate::{
+    common::{BALANCE, Dev, money, refuse, succeed},
+    proxy::Proxy,
+};
 
 /// The changes of all lines, read one at a time.
 fn changes(dev: &Dev, flags: &str) -> Vec<i64> {
@@ -16,6 +21,10 @@ fn changes(dev: &Dev, flags: &str) -> Vec<i64> {
         }
         from = format!(" --from {}", page["next"].as_str().unwrap());
     }
+}
+
+fn changes_in(csv: &str) -> Vec<i64> {
+    csv.lines().skip(1).map(|row| row.rsplit(',').nth(1).unwrap().parse().unwrap()).collect()
 }
 
 #[test]
@@ -36,8 +45,7 @@ fn every_period_is_the_same_in_both_orders_and_in_csv_through_moves() {
         assert_eq!(changes(&dev, &period), due);
         assert!(changes(&dev, &format!("{period} --newest-first")).iter().rev().eq(due));
         let csv = succeed(&mut dev.command_line(&format!("statement 2 --csv {period}")));
-        let change = |row: &str| row.rsplit(',').nth(1).unwrap().parse::<i64>().unwrap();
-        assert_eq!(Vec::from_iter(csv.lines().skip(1).map(change)), due);
+        assert_eq!(changes_in(&csv), due);
         assert!(csv.contains(",'=1+1,"), "{csv}");
     }
     for (gained, time) in (0..).zip(&times) {
@@ -63,4 +71,52 @@ fn balances_at_a_time_are_given_only_once_they_cannot_change() {
     let balance = dev.ask(&format!("balance 2 --before {}", jiff::Timestamp::now()));
     assert_eq!(money(&balance["accounts"][0]["balance"]), BALANCE + 5);
     refuse(&mut dev.command_line("balance 2 --before 2999-01-01"), "in the future");
+}
+
+#[test]
+fn a_time_cuts_a_moved_accounts_statement_once_and_the_later_period_needs_no_earlier_home() {
+    const HOUR_US: u64 = 3_600_000_000;
+    let dev = Dev::start(&[]);
+    ["pay 2 4 1", "move 2 --to 1", "pay 2 4 2"].into_iter().for_each(|it| _ = dev.ask(it));
+    let (time, proxy) = (jiff::Timestamp::now(), Proxy::start(&dev));
+    dev.ask("pay 2 4 3");
+    // To a reader, the first home's clocks are an hour ahead.
+    proxy.edit(|node, request| {
+        if let (NodeId::Shard(home, _), Request::Query(Query::Statement { selection, .. })) =
+            (node, request)
+            && home == shard(0)
+        {
+            selection.since.iter_mut().chain(&mut selection.before).for_each(|it| it.0 -= HOUR_US);
+        }
+    });
+    let read = |flags| {
+        changes_in(&succeed(&mut proxy.kedge(&format!("statement 2 --csv {flags} {time}"))))
+    };
+    assert_eq!([read("--before"), read("--since")].concat(), [-1, -2, -3]);
+    assert_eq!(
+        [read("--newest-first --since"), read("--newest-first --before")].concat(),
+        [-3, -2, -1]
+    );
+
+    proxy.fail(|node, _| {
+        matches!(node, NodeId::Shard(home, _) if home == shard(0))
+            .then(|| Refusal::HistoryIncomplete.into())
+    });
+    assert_eq!(read("--since"), [-3]);
+}
+
+#[test]
+fn balances_before_a_time_lack_a_later_payment_whose_shard_has_not_heard_of_its_anchor() {
+    let dev = Dev::start(&["--shards", "1"]);
+    dev.ask("pay 1 2 5 --wait final");
+    let (time, proxy) = (jiff::Timestamp::now(), Proxy::start(&dev));
+    (0..2).for_each(|_| _ = dev.ask("pay 1 2 70 --wait final"));
+    proxy.edit_replies(|_, reply| {
+        if let Reply::Record(Some(recorded)) = reply {
+            recorded.anchored = None;
+        }
+    });
+    let said = succeed(&mut proxy.kedge(&format!("balance 2 --before {time} --json")));
+    let balance: Value = serde_json::from_str(&said).unwrap();
+    assert_eq!(money(&balance["accounts"][0]["balance"]), BALANCE + 5);
 }

@@ -2,8 +2,8 @@
 
 use std::ops::{ControlFlow, RangeInclusive};
 
-use kedge_ledger::{Height, KeyUse, ScopedKey, Timestamp};
-use kedge_service::Refusal;
+use kedge_ledger::{Height, KeyUse, Place, ScopedKey, Timestamp};
+use kedge_service::{KeySeries, Refusal};
 use kedge_shard::{Adoption, KeyArchive};
 
 use super::History;
@@ -19,8 +19,7 @@ impl History {
         blocks: RangeInclusive<Height>,
         window: RangeInclusive<Timestamp>,
     ) -> Height {
-        let gone = self.pruned().max(Height(self.index().last_stored_key_block()));
-        let mut lapsed = gone.max(*blocks.start());
+        let mut lapsed = self.last_keyless().max(*blocks.start());
         // What has been found by the time of a failure holds.
         _ = self.lookups(*blocks.end()).block_times(lapsed, |place, earliest| {
             if earliest < *window.start() {
@@ -34,6 +33,23 @@ impl History {
             }
         });
         lapsed
+    }
+
+    /// Where the newest request up to block `archived` is whose second key is of `series`, among those
+    /// whose keys are on the disk.
+    pub(super) fn last_in_series(
+        &self,
+        series: KeySeries,
+        archived: Height,
+    ) -> Result<Option<Place>, Refusal> {
+        let find =
+            |blocks| self.index().last_in_series(series, blocks).map_err(|it| self.refusal_of(it));
+        Ok(self.read_kept(&(self.last_keyless().next()..=archived), find)?.0.flatten())
+    }
+
+    /// The last block whose keys have left the disk.
+    fn last_keyless(&self) -> Height {
+        self.pruned().max(Height(self.index().last_stored_key_block()))
     }
 }
 

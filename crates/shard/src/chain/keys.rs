@@ -31,6 +31,25 @@ pub trait KeyArchive {
     /// The adoptions in those blocks, each with its block.
     fn adoptions(&self, blocks: RangeInclusive<Height>)
     -> Result<Vec<(Height, Adoption)>, Refusal>;
+
+    /// Reads those of `blocks` that come after the last one that is gone for good, if any do. Also gives
+    /// the block from which it has left none out.
+    fn read_kept<T>(
+        &self,
+        blocks: &RangeInclusive<Height>,
+        read: impl Fn(RangeInclusive<Height>) -> Result<T, Refusal>,
+    ) -> Result<(Option<T>, Height), Refusal> {
+        let mut first = self.pruned().next().max(*blocks.start());
+        while first <= *blocks.end() {
+            match read(first..=*blocks.end()) {
+                Err(Refusal::Pruned(next)) if next.place.height > first => {
+                    first = next.place.height
+                }
+                found => return Ok((Some(found?), first)),
+            }
+        }
+        Ok((None, first))
+    }
 }
 
 /// A lookup that has searched a member's memory, and can be finished on any thread.
@@ -137,7 +156,7 @@ impl KeySearch {
             return Ok(report);
         }
 
-        let (rows, first) = read_kept(archive, &keyed, |blocks| archive.find_keys(&keys, blocks))?;
+        let (rows, first) = archive.read_kept(&keyed, |blocks| archive.find_keys(&keys, blocks))?;
         let rows = rows.unwrap_or_else(|| vec![None; keys.len()]);
         assert_eq!(rows.len(), keys.len(), "the archive answers for each key");
         let lacks_keys = first > *keyed.start();
@@ -150,7 +169,7 @@ impl KeySearch {
             |it: &&mut KeyStatus| !matches!(it, KeyStatus::Unused { epoch: Epoch(0), .. });
         let mut knows_all_adoptions = true;
         if statuses.iter().any(has_moved) {
-            let read = |blocks| read_kept(archive, blocks, |blocks| archive.adoptions(blocks));
+            let read = |blocks| archive.read_kept(blocks, |blocks| archive.adoptions(blocks));
             // A member that is filling its history has the blocks with keys first.
             let (archived, first) = match read(&window) {
                 Err(_) if !is_deep => read(&keyed)?,
@@ -190,23 +209,6 @@ impl KeySearch {
         }
         Ok(report)
     }
-}
-
-/// Reads those of `blocks` that come after the last one that is gone for good, if any do. Also gives
-/// the block from which it has left none out.
-fn read_kept<T>(
-    archive: &impl KeyArchive,
-    blocks: &RangeInclusive<Height>,
-    read: impl Fn(RangeInclusive<Height>) -> Result<T, Refusal>,
-) -> Result<(Option<T>, Height), Refusal> {
-    let mut first = archive.pruned().next().max(*blocks.start());
-    while first <= *blocks.end() {
-        match read(first..=*blocks.end()) {
-            Err(Refusal::Pruned(next)) if next.place.height > first => first = next.place.height,
-            found => return Ok((Some(found?), first)),
-        }
-    }
-    Ok((None, first))
 }
 
 #[cfg(test)]

@@ -478,7 +478,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::Query(Query::InFlightAt { .. }) => "in_flight_at",
         Request::Query(Query::Map(_)) => "map",
         Request::Query(Query::Departure(..)) => "departure",
-        Request::Query(Query::Taken(_)) => "taken",
+        Request::Query(Query::Taken(_) | Query::LastInSeries(_)) => "taken",
         Request::Query(Query::Included { .. }) => "included",
         Request::Query(Query::Salted { .. }) => "salted",
         Request::Query(Query::RecordEvidence(_)) => "record_evidence",

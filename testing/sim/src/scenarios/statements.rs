@@ -1,6 +1,6 @@
 //! Statements newest first and by period, against the whole statement that the oracle has judged.
 
-use kedge_ledger::{NodeId, Timestamp, testing::account};
+use kedge_ledger::{NodeId, Place, Record, Timestamp, testing::account};
 use kedge_service::{Cursor, Line, Query, Refusal, Reply, Request, Selection};
 use kedge_store::Disk;
 
@@ -95,6 +95,58 @@ fn a_leader_with_a_wrong_clock_gives_records_its_committees_time() -> Check {
         run.write_lines(1)?;
         let (lines, _) = run.select(other, Selection::default())?;
         assert!((start..true_time(&mut run)).contains(&lines.last().unwrap().recorded.time));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_period_is_not_given_while_a_payment_with_an_earlier_time_is_on_its_way() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (leader, [other, ..]) = run.leader_and_followers(committee(0))?;
+    for node in committee(0).members() {
+        run.world.machine(node).log_stalled_until = run.world.now + millis(700);
+    }
+    run.world.ask(leader, Request::Submit(run.clients.wallets.pay(account(1), account(0), 1).1));
+    run.run_for(millis(50))?;
+    let now = run.world.now;
+    let selection = Selection {
+        before: Some(run.world.machine(leader).clock.read(now).wall),
+        ..Selection::default()
+    };
+    for node in [leader, other] {
+        let query =
+            Query::Statement { account: account(1), from: selection.start(), limit: 7, selection };
+        if let Some(Ok(Reply::Statement(page))) = run.call(node, Request::Query(query))? {
+            assert_eq!(page.items.len(), 1, "{node} gives the period without its payment");
+        }
+    }
+    run.run_for(seconds(5))?;
+    let leader = run.leader(committee(0))?;
+    assert_eq!(run.select(leader, selection)?.0.len(), 1);
+    Ok(())
+}
+
+#[test]
+fn a_period_from_just_before_an_adoption_goes_on_to_the_earlier_home() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    run.begin_move(1);
+    for _ in 0..200 {
+        run.pay(1, 3)?;
+        run.run_for(millis(20))?;
+    }
+    run.await_epoch(1, 1)?;
+    let leader = run.leader(committee(1))?;
+    let feed = Request::Query(Query::Feed { from: Place::default(), limit: 1000 });
+    let Reply::Feed(feed) = run.insist(leader, feed)? else { panic!("it is no feed") };
+    let adoption = feed.items.iter().find(|it| matches!(it.record, Record::Adopted(..))).unwrap();
+    assert!(adoption.place.index > 0, "the adoption is the first record of its block");
+    for (since, more) in [(adoption.time.0, true), (adoption.time.0 + 1, false)] {
+        let selection =
+            Selection { newest_first: true, since: Some(Timestamp(since)), before: None };
+        let query =
+            Query::Statement { account: account(0), from: Cursor::END, limit: 7, selection };
+        let reply = run.insist(leader, Request::Query(query))?;
+        assert!(matches!(&reply, Reply::Statement(page) if page.more == more), "{reply:?}");
     }
     Ok(())
 }

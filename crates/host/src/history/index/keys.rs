@@ -1,4 +1,6 @@
-//! The table of keys: a row for each use of an idempotency key, and one for each adoption of a bucket.
+//! The table of keys: a row for each use of an idempotency key, one for each adoption of a bucket, and
+//! one for each second key under its series. The last finds a resent refund's key once its
+//! leg cannot be read.
 //!
 //! A row names its key by 127 bits of a hash. Signers choose keys, so that hash is a cryptographic one.
 
@@ -10,6 +12,7 @@ use kedge_ledger::{
     Sequence, ShardId, Tag,
 };
 use kedge_locality::{WINDOW, prefetch};
+use kedge_service::KeySeries;
 use kedge_shard::{Adoption, AnchoredBlock};
 use kedge_store::runs::Batch;
 
@@ -57,6 +60,12 @@ fn fingerprints(
     })
 }
 
+/// It has the top bit, as no key's group has, and the lowest, as that of the adoptions has not.
+fn group_of(series: KeySeries) -> u64 {
+    let hash = const { Tag::new("kedge/series-row") }.hash(&series.0);
+    u64::from_le_bytes(hash.0.as_chunks().0[0]) | ADOPTIONS | 1
+}
+
 /// A block's rows in the table of keys.
 pub(super) fn rows(AnchoredBlock { block, .. }: &AnchoredBlock) -> Batch {
     let height = block.header.height();
@@ -70,6 +79,7 @@ pub(super) fn rows(AnchoredBlock { block, .. }: &AnchoredBlock) -> Batch {
     let (mut all, mut window) = (KeyUse::all(height, &block.records), Vec::new());
     let batches = block.pieces.iter().flat_map(Piece::batches);
     batch.reserve(batches.map(|it| it.screened.len()).sum(), USUAL_ROW_BYTES);
+    let mut last_with_series = None;
     loop {
         window.clear();
         window.extend(all.by_ref().take(WINDOW));
@@ -77,6 +87,12 @@ pub(super) fn rows(AnchoredBlock { block, .. }: &AnchoredBlock) -> Batch {
         block.records[last.place.index as usize..].chunks(2 * WINDOW).next().map(prefetch);
         for ((group, check), (_, used)) in fingerprints(window.iter().map(|it| it.0)).zip(&window) {
             batch.push(group, used.place.index, pack(&KeyRow::new(check, *used), buffer));
+            // A request with two keys comes here twice.
+            if let Some(series) = KeySeries::used_by(&block.records[used.place.index as usize])
+                && last_with_series.replace(used.place) != Some(used.place)
+            {
+                batch.push(group_of(series), used.place.index, pack(&series, buffer));
+            }
         }
     }
     batch
@@ -111,6 +127,19 @@ impl Index {
             adoptions.push((place.height, adoption))
         })?;
         Ok(adoptions)
+    }
+
+    /// Where the newest request in those blocks is whose second key is of `series`.
+    pub(in crate::history) fn last_in_series(
+        &self,
+        series: KeySeries,
+        blocks: RangeInclusive<Height>,
+    ) -> Result<Option<Place>, Miss> {
+        let mut newest = None;
+        self.visit_keys(&[group_of(series)], (blocks, false), |_, place, found: KeySeries| {
+            newest = newest.max((found == series).then_some(place));
+        })?;
+        Ok(newest)
     }
 
     fn visit_keys<T: BorshDeserialize>(

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem};
 
 use kedge_ledger::{
     AccountId, BucketId, Bundle, Evidence, Height, Place, SaltedBatch, Sequence, ShardId, Snapshot,
-    Standing,
+    Standing, Timestamp,
 };
 use kedge_service::{MAX_ACCOUNTS, MAX_PAGE, Page, Query, Recorded, Refusal, Reply};
 use kedge_shard::View;
@@ -22,6 +22,8 @@ const EVIDENCE_RECEIPTS: usize = 16;
 /// A query that is under way. Only the field for its own kind is used.
 pub(crate) struct Reading {
     query: Query,
+    /// The query's time, if an earlier record may yet be applied, and the refusal to give then.
+    unsettled: Option<(Timestamp, Refusal)>,
     feed: Feed,
     standings: Standings,
     /// The state as far back as it has been undone.
@@ -32,7 +34,12 @@ pub(crate) struct Reading {
 impl Reading {
     pub(crate) fn new(query: Query) -> Box<Self> {
         let (feed, standings, snapshot, in_flight) = Default::default();
-        Box::new(Self { query, feed, standings, snapshot, in_flight })
+        Box::new(Self { query, unsettled: None, feed, standings, snapshot, in_flight })
+    }
+
+    /// Has the query end in `refusal`, unless a later record shows that all from before `time` are there.
+    pub(crate) fn require_record_since(&mut self, time: Timestamp, refusal: Refusal) {
+        self.unsettled = Some((time, refusal));
     }
 
     pub(in crate::history) fn step(
@@ -41,6 +48,11 @@ impl Reading {
         view: &View,
     ) -> Result<Option<Reply>> {
         let past = &Past::new(history, view);
+        if let Some((time, refusal)) = self.unsettled
+            && history.steadily(|| past.boundary(time))?.high.is_none()
+        {
+            return Err(refusal);
+        }
         Ok(match self.query {
             Query::Statement { account, from, limit, selection } => {
                 let page =
@@ -64,6 +76,9 @@ impl Reading {
                 Some(Reply::Record(history.steadily(|| past.first_since(time))?))
             }
             Query::Taken(id) => Some(Reply::Record(history.steadily(|| past.taken(id))?)),
+            Query::LastInSeries(it) => {
+                Some(Reply::Record(history.steadily(|| past.last_in_series(it))?))
+            }
             Query::Included { height, signature } => {
                 let is_it = |it: SaltedBatch| it.signature == signature;
                 Some(Reply::Included(history.steadily(|| past.has_salted(height, is_it))?))
