@@ -27,5 +27,3 @@ While a member is down, a pruned read is unavailable if that member may keep mor
 `a_transfer_is_not_kept_only_once_every_member_has_said_so`
 
 `events_are_kept_for_as_long_as_two_members_keep_their_blocks`
-
-Some tests named here are not in the tree yet. They are in the unfinished commit c86422ef.

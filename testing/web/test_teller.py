@@ -94,7 +94,7 @@ def test_a_decline_a_deadline_and_a_cancellation_are_each_a_definite_no(teller):
 def test_a_splits_debits_happen_all_or_none(teller):
     short = teller.pay(5, legs=legs((6, 1), (7, BALANCE)))
     assert (*summary(short), short.json()["leg"]) == (402, "insufficient_funds", 1)
-    assert summary(teller.pay(5, legs=legs((6, 1), (901, 1)))) == (402, "no_such_payee")
+    assert summary(teller.pay(5, legs=legs((6, 1), (901, 1)))) == (404, "no_such_payee")
     assert summary(teller.pay(5, legs=legs((7, 1), (900, 1)))) == (404, "no_such_payee")
     assert [teller.gain(it) for it in (5, 6, 7)] == [0, 0, 0]
 

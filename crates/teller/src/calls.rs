@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use kedge_ledger::{AccountId, Home, KeyedRequest, MAX_SHARDS, ShardId};
+use kedge_ledger::{AccountId, Epoch, Home, KeyedRequest, MAX_SHARDS, ShardId};
 use kedge_service::{HoldState, Mark, Reply};
 use rustc_hash::FxHashMap;
 
@@ -41,9 +41,11 @@ pub(crate) struct Item {
     pub(crate) clearance: Option<Clearance>,
     /// The earlier home that is to be asked next.
     pub(crate) earlier: Option<Home>,
+    /// For its key and its second key, the epoch before which every home has said that it is unused.
+    pub(crate) retraced: [Epoch; 2],
     pub(crate) has_checked_payees: bool,
-    /// The payee for whom it is refused, unless its key turns out to be used.
-    pub(crate) unpayable: Option<AccountId>,
+    /// Why it is refused, unless its key turns out to be used.
+    pub(crate) refusal: Option<Box<Failure>>,
     /// How many of its legs are being asked about.
     pub(crate) asking: u8,
     pub(crate) retries: u8,
@@ -169,7 +171,8 @@ impl Calls {
             clearance: None,
             earlier: None,
             has_checked_payees: false,
-            unpayable: None,
+            retraced: Default::default(),
+            refusal: None,
             asking: 0,
             retries: 0,
             in_doubt: 0,
@@ -217,7 +220,13 @@ impl Calls {
         if item.end.is_some() {
             return;
         }
-        item.end = Some(end);
+        item.end = Some(match end {
+            // These say that another request has the key, so that no attempt can run.
+            End::Failed(Failure::KeyReused | Failure::Overtaken) => end,
+            // A caller who is told of a refusal may take it that this call has had no effect.
+            End::Failed(_) if item.in_doubt > 0 => End::Failed(Failure::Unknown),
+            end => end,
+        });
         self.reads -= usize::from(item.is_read);
         open.unanswered -= 1;
         if open.unanswered == 0 {

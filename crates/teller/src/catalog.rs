@@ -14,25 +14,17 @@ use crate::{
 type Pair<T> = (Result<T, Home>, Result<T, Home>);
 
 impl Teller {
-    /// The payer's shard declines a split whose payee there cannot be paid. On another shard only that
-    /// leg would come back, and no shard checks a hold's payee, so those are looked for first.
+    /// If a split's payee on another shard cannot be paid, only that leg comes back, and no shard checks
+    /// a hold's payee. So those are looked for first, wherever they are, since any bucket may move.
     pub(crate) fn check_payees(&mut self, id: ItemId) {
         let Some(item) = self.calls.get(id) else { return };
-        if let Some(payee) = item.unpayable {
-            return self.calls.fail(id, Failure::NoSuchPayee(payee));
-        }
-        let (Some(request), Some(clearance)) = (item.work.request(), item.clearance) else {
-            return;
-        };
+        let Some(request) = item.work.request() else { return };
         if item.has_checked_payees || matches!(request.steps[..], [Step::Pay(_)]) {
             return self.post(id);
         }
         let is_split = request.steps.iter().filter_map(Step::payee).count() > 1;
-        let is_remote =
-            |payee: AccountId| self.homes[payee.bucket().index()] != clearance.seen.shard;
-        let is_doubtful = |step: &Step| {
-            matches!(step, Step::Hold { .. }) || (is_split && step.payee().is_some_and(is_remote))
-        };
+        let is_doubtful =
+            |step: &Step| matches!(step, Step::Hold { .. }) || (is_split && step.payee().is_some());
         let steps = (0..).zip(&request.steps);
         let doubtful = Vec::from_iter(steps.filter(|(_, it)| is_doubtful(it)).map(|(at, _)| at));
         (item.asking, item.has_checked_payees) = (doubtful.len() as u8, true);
@@ -64,14 +56,12 @@ impl Teller {
     pub(crate) fn handle_payee(&mut self, entry: Entry, found: Result<Option<Account>, Home>) {
         let Some(found) = self.agreed(Topic::Payees, entry, (found, found), |_| ()) else { return };
         let Some(item) = self.calls.get(entry.item) else { return };
-        if item.unpayable.is_some() {
+        if item.refusal.is_some() {
             return;
         }
         let (payee, currency) = item.payee(entry.leg).expect("it was asked about");
         if !found.is_some_and(|it| it.takes(currency)) {
-            // The members that called the key unused may have been behind.
-            item.unpayable = Some(payee);
-            return self.enqueue(Topic::KeyRead, entry.item.into());
+            return self.refuse_unless_used(entry.item, Failure::NoSuchPayee(payee));
         }
         item.asking -= 1;
         if item.asking == 0 {

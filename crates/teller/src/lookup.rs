@@ -11,6 +11,7 @@ use rand::RngExt;
 
 use crate::{
     Event, Failure, Teller, Time,
+    calls::ItemId,
     inquiry::{Entry, Topic},
     task::Work,
 };
@@ -33,6 +34,14 @@ pub(crate) struct Clearance {
 }
 
 impl Teller {
+    /// Refuses a write, unless a linearizable read finds its key used. The members that called the key
+    /// unused may have been behind, and what an earlier attempt did may be the very reason to refuse.
+    pub(crate) fn refuse_unless_used(&mut self, id: ItemId, failure: Failure) {
+        let Some(item) = self.calls.get(id).filter(|item| item.refusal.is_none()) else { return };
+        item.refusal = Some(Box::new(failure));
+        self.enqueue(Topic::KeyRead, id.into());
+    }
+
     /// Takes two members' reports on the keys of `entries`. A linearizable read gives one, twice.
     pub(crate) fn handle_reports(
         &mut self,
@@ -89,13 +98,19 @@ impl Teller {
                         return self.retry(Topic::Lookup, id.into());
                     }
                 }
-                item.earlier = earlier;
-                if earlier.is_some() {
+                // A stay that has ended uses no more keys, so its home is asked only once.
+                let retraced = &mut item.retraced[usize::from(is_second)];
+                item.earlier = earlier.filter(|home| home.epoch >= *retraced);
+                if item.earlier.is_some() {
                     self.counters.count(Event::Retraced);
                     let is_deep = matches!(item.work, Work::ReadOldKey { .. });
                     self.enqueue(if is_deep { Topic::OldRetrace } else { Topic::Retrace }, entry);
                     return;
                 }
+                if let Some(&failure) = item.refusal.as_deref() {
+                    return self.calls.fail(id, failure);
+                }
+                *retraced = item.clearance.map(|it| it.epoch).unwrap_or_default();
                 match item.work.request() {
                     Some(request) if request.second_key.is_some() && !is_second => {
                         self.enqueue(Topic::Lookup, Entry { item: id, leg: SECOND_KEY });

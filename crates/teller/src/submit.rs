@@ -249,7 +249,7 @@ impl Teller {
         match failure {
             Some(failure) => {
                 self.lanes.leave(route, lane);
-                items.into_iter().for_each(|id| self.calls.fail(id, failure));
+                items.into_iter().for_each(|id| self.refuse_unless_used(id, failure));
             }
             None => {
                 self.lanes.keep(route, lane);
@@ -273,8 +273,6 @@ impl Teller {
             Unused::NoSlot if item.retries < MAX_SLOT_RETRIES => {
                 return self.retry(Topic::Lookup, id.into());
             }
-            // A caller who is told of a refusal may take it that this call has had no effect.
-            _ if item.in_doubt > 0 => Failure::Unknown,
             Unused::Busy => Failure::DestinationBusy,
             Unused::NoSuchAccount(account) => Failure::NoSuchAccount(account),
             Unused::NoSlot => Failure::Full(Limit::Slots),

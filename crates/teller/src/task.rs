@@ -6,9 +6,9 @@ use kedge_ledger::{
     AccountId, Amount, BucketId, Currency, Digest, Height, Key, KeyedRequest, Leg,
     MAX_METADATA_BYTES, MAX_STEPS, OrderId, Reference, ScopedKey, ShardId, Step, Steps, Timestamp,
 };
-use kedge_service::{Naming, Recorded, Request};
+use kedge_service::{KeySeries, Naming, Recorded, Request};
 
-use crate::{Keyed, Kind, procedure::Procedure};
+use crate::{Keyed, Kind, LegId, kind::refund_key, procedure::Procedure};
 
 /// Tasks that are answered together. They are neither atomic nor ordered.
 #[derive(Clone, Debug)]
@@ -50,6 +50,8 @@ pub(crate) enum Work {
     ReadKey {
         id: ScopedKey,
         with_content: bool,
+        /// Whether the key's outcome is followed as that of a write is.
+        is_for_write: bool,
     },
     /// Reads a key, with its content, in all history since a block.
     ReadOldKey {
@@ -215,7 +217,22 @@ impl Task {
 
     /// Reads what became of a key. Its legs and metadata cost the shard a block from its disk.
     pub fn read_key(id: ScopedKey, with_content: bool) -> Self {
-        Self(Work::ReadKey { id, with_content })
+        Self(Work::ReadKey { id, with_content, is_for_write: false })
+    }
+
+    /// Reads a key for a write that cannot be made, and waits as that write would.
+    pub fn recall(id: ScopedKey) -> Self {
+        Self(Work::ReadKey { id, with_content: false, is_for_write: true })
+    }
+
+    /// Gives the outcome of a refund of `leg` by `payee` if its key is used, with no need to read the leg.
+    pub fn replay_refund(
+        (leg, payee): (OrderId, AccountId),
+        (amount, reference): (Option<Amount>, Reference),
+        keyed: &Keyed,
+    ) -> Self {
+        let digest = refund_digest(leg, amount, reference, keyed);
+        Self(Work::Replay { id: ScopedKey { scope: payee, key: keyed.key }, digest })
     }
 
     /// Reads the transfer that `recorded` is a leg of.
@@ -235,6 +252,15 @@ impl Task {
             .expect("writing to memory cannot fail");
         let request = KeyedRequest::new(id, Digest::of(&content), steps);
         Self(Work::Write(KeyedRequest { deadline, metadata, ..request }))
+    }
+}
+
+impl LegId {
+    /// The leg and its refunds' second keys, if the transfer is named by its first leg, as answers name it.
+    pub fn presumed(self) -> (OrderId, KeySeries) {
+        let nonce = self.transfer.nonce.plus(self.position.unwrap_or(0).into());
+        let leg = OrderId { nonce, ..self.transfer };
+        (leg, KeySeries::of(refund_key(leg, 0)))
     }
 }
 
@@ -276,7 +302,10 @@ impl Work {
     pub(crate) fn is_write(&self) -> bool {
         matches!(
             self,
-            Self::Write(_) | Self::Replay { .. } | Self::Run(Procedure { is_write: true, .. })
+            Self::Write(_)
+                | Self::Replay { .. }
+                | Self::ReadKey { is_for_write: true, .. }
+                | Self::Run(Procedure { is_write: true, .. })
         )
     }
 
@@ -296,6 +325,15 @@ pub(crate) fn request(
         metadata,
         ..KeyedRequest::new(ScopedKey { scope, key }, digest, steps)
     }
+}
+
+pub(crate) fn refund_digest(
+    leg: OrderId,
+    amount: Option<Amount>,
+    reference: Reference,
+    keyed: &Keyed,
+) -> Digest {
+    Kind::Refund.digest(&(leg, amount, reference, keyed.deadline, &keyed.metadata))
 }
 
 /// The payments among `steps`.

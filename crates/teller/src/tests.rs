@@ -3,6 +3,7 @@
 mod reach;
 mod rebuilds;
 mod refunds;
+mod resends;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 

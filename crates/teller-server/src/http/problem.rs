@@ -7,6 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use kedge_client::Error;
+use kedge_ledger::AccountName;
 use kedge_service::{Cursor, Refusal};
 use kedge_teller::{Failure, InvalidPayment, Transfer};
 use serde::{Serialize, Serializer};
@@ -30,6 +31,8 @@ enum Extra {
     Transfer(Transfer, Arc<Currencies>),
     /// Where what is left of a statement begins.
     Kept(Cursor),
+    /// The name that no account had.
+    Name(AccountName),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, strum::IntoStaticStr, strum::VariantNames)]
@@ -120,6 +123,22 @@ impl Problem {
                       request with the same key to go on waiting";
         let extra = Some(Box::new(Extra::Transfer(transfer, currencies)));
         Self { extra, ..Self::new(Reason::WaitTimedOut, detail) }
+    }
+
+    pub(super) fn unknown_payee(name: AccountName) -> Self {
+        let extra = Some(Box::new(Extra::Name(name)));
+        Self { extra, ..Self::new(Reason::NoSuchPayee, "no account has a payee's name") }
+    }
+
+    pub(super) fn unknown_name(&self) -> Option<AccountName> {
+        if let Extra::Name(name) = self.extra.as_deref()? { Some(*name) } else { None }
+    }
+
+    /// It is no success, because the key's `transfer` may be another request's.
+    pub(super) fn uncompared(transfer: Transfer, currencies: Arc<Currencies>) -> Self {
+        let detail = "the key has an outcome, but a payee's name could not be read, so it may be \
+                      another request's; send the same request with the same key to find out";
+        Self { detail: detail.into(), ..Self::unfinished(transfer, currencies) }
     }
 
     /// Says which transfer of a batch it is about.
@@ -225,7 +244,7 @@ impl Serialize for Problem {
         let (transfer, from) = match self.extra.as_deref() {
             Some(Extra::Transfer(it, known)) => (Some(TransferView::new(it, known)), None),
             Some(Extra::Kept(cursor)) => (None, Some(cursor.to_string())),
-            None => (None, None),
+            Some(Extra::Name(_)) | None => (None, None),
         };
         let view = View {
             r#type: format!("urn:kedge:problem:{reason}"),

@@ -1,17 +1,24 @@
 //! Making and listing refunds.
 
+use std::{pin::pin, time::Duration};
+
 use axum::{http::StatusCode, response::Response};
-use kedge_ledger::{AccountId, Amount, MAX_STEPS, Reference, ScopedKey};
+use futures_util::future::{Either, select};
+use kedge_ledger::{AccountId, Amount, MAX_STEPS, OrderId, Reference, ScopedKey};
 use kedge_teller::{Answer, Failure, FoundLeg, FullId, LegId, Marked, Refund, Task, TransferId};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::{
-    Caller, Problem,
+    Caller, Problem, Reason,
     fields::Text,
     respond,
     views::{TRANSFER_BYTES, TransferView},
     writes::write_request,
 };
+
+/// A refund whose leg has not been found in this time may be a resend, which needs no leg.
+const RESEND_HEDGE: Duration = Duration::from_millis(500);
 
 write_request! {
     struct RefundRequest {
@@ -41,16 +48,44 @@ struct RefundList<'a> {
 pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     let (RefundRequest { leg, amount, reference, .. }, keyed) =
         RefundRequest::read(&mut caller).await?;
-    let leg = caller.leg_in_path(leg, |leg| [leg.payment.payee; 2]).await?;
-    let id = ScopedKey { scope: leg.payment.payee, key: keyed.key };
+    let (transfer, position) = (caller.transfer_in_path(leg).await?, leg);
     let (amount, reference) = (amount.map(|it| it.0), reference.unwrap_or_default().0);
-    let task = Task::refund(Refund { leg, amount, reference }, keyed)?;
+    let replay = Box::pin(caller.earlier_refund(transfer, position, |refunded| {
+        Task::replay_refund(refunded, (amount, reference), &keyed)
+    }));
+    let mut search = pin!(caller.leg(transfer, position, |leg| [leg.payment.payee; 2]));
+    // The leg names the key's scope, but the key's outcome comes before a leg that cannot be read.
+    let found = match timeout(RESEND_HEDGE, &mut search).await {
+        Ok(found) => Either::Left((found, replay)),
+        Err(_) => select(search, replay).await,
+    };
+    let found = match found {
+        Either::Left((Err(problem), replay))
+            if problem.reason == Reason::NotKept || problem.reason.is_transient() =>
+        {
+            match replay.await? {
+                Some(outcome) => return caller.show_outcome(outcome?).await,
+                None => Err(problem),
+            }
+        }
+        Either::Left((found, _)) => found,
+        Either::Right((Ok(Some(outcome)), _)) => return caller.show_outcome(outcome?).await,
+        Either::Right((Ok(None), search)) => search.await,
+        Either::Right((Err(doubt), search)) => {
+            search.await.map_err(|it| if it.reason == Reason::NotKept { doubt } else { it })
+        }
+    };
+    let leg = found.map_err(|problem| caller.conceal(problem))?;
+    let id = ScopedKey { scope: leg.payment.payee, key: keyed.key };
+    let task = Task::refund(Refund { leg, amount, reference }, keyed.clone())?;
     caller.show_outcome(caller.write(id, Ok(task)).await?).await
 }
 
 pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
     let Choice { leg } = caller.query()?;
-    let leg = caller.leg_in_path(leg, |leg| [leg.payment.payer, leg.payment.payee]).await?;
+    let transfer = caller.transfer_in_path(leg).await?;
+    let leg = caller.leg(transfer, leg, |leg| [leg.payment.payer, leg.payment.payee]).await;
+    let leg = leg.map_err(|problem| caller.conceal(problem))?;
     let Answer::Refunds(mut found) = caller.run(Task::read_refunds(leg)).await? else {
         unreachable!("refunds were asked for")
     };
@@ -70,17 +105,41 @@ pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
 }
 
 impl Caller {
-    /// A leg of the transfer in the path, if the token covers either of its `parties`.
-    async fn leg_in_path(
-        &mut self,
-        position: Option<u8>,
-        parties: fn(&FoundLeg) -> [AccountId; 2],
-    ) -> Result<FoundLeg, Problem> {
+    /// The transfer in the path, if any can have a leg at `position`.
+    async fn transfer_in_path(&mut self, position: Option<u8>) -> Result<FullId, Problem> {
         if position.is_some_and(|it| usize::from(it) >= MAX_STEPS) {
             return Err(Problem::malformed(format!("`leg` must be below {MAX_STEPS}")));
         }
         let Text(id) = self.path::<Text<Marked<FullId>>>().await?;
-        let id = id.on(self.app.mark())?;
+        Ok(id.on(self.app.mark())?)
+    }
+
+    /// What the key's `replay` gives, if the leg has been refunded lately and the key is used.
+    async fn earlier_refund(
+        &self,
+        id: FullId,
+        position: Option<u8>,
+        replay: impl Fn((OrderId, AccountId)) -> Task,
+    ) -> Result<Option<Result<Answer, Problem>>, Problem> {
+        let TransferId::Nonce(transfer) = id.id else { return Ok(None) };
+        let (leg, refunds) = LegId { transfer, position }.presumed();
+        let payee = timeout(self.time_left(), self.app.client.scope_of(refunds)).await;
+        let payee = payee.or(Err(Failure::Unavailable(None)))??;
+        let Some(payee) = payee.filter(|&it| self.permit.covers(it)) else { return Ok(None) };
+        Ok(match self.run(replay((leg, payee))).await {
+            Err(unused) if unused.reason == Reason::NotFound => None,
+            outcome => Some(outcome),
+        })
+    }
+
+    /// A leg of a transfer, if the token covers either of its `parties`. The caller must
+    /// [conceal](Self::conceal) a problem.
+    async fn leg(
+        &self,
+        id: FullId,
+        position: Option<u8>,
+        parties: fn(&FoundLeg) -> [AccountId; 2],
+    ) -> Result<FoundLeg, Problem> {
         let found = match id.id {
             TransferId::Nonce(transfer) => {
                 self.run(Task::find_leg(LegId { transfer, position })).await
@@ -89,11 +148,11 @@ impl Caller {
         };
         match found {
             Ok(Answer::Leg(leg)) if parties(&leg).iter().any(|&it| self.permit.covers(it)) => {
-                self.ensure_names(id, &leg.debit).await.map_err(|it| self.conceal(it))?;
+                self.ensure_names(id, &leg.debit).await?;
                 Ok(*leg)
             }
             Ok(_) => Err(Problem::uncovered()),
-            Err(problem) => Err(self.conceal(problem)),
+            Err(problem) => Err(problem),
         }
     }
 }

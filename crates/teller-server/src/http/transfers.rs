@@ -3,7 +3,8 @@
 use std::{borrow::Cow, sync::atomic::Ordering};
 
 use axum::{http::StatusCode, response::Response};
-use kedge_ledger::{Amount, Key, Leg, Reference, ScopedKey, Timestamp};
+use futures_util::future::join_all;
+use kedge_ledger::{AccountId, Amount, Key, Leg, Reference, ScopedKey, Timestamp};
 use kedge_service::Naming;
 use kedge_teller::{Answer, Call, Failure, Payment, Payout, Task, WaitFor, limits::Limit};
 use serde::{Deserialize, Serialize, Serializer};
@@ -14,7 +15,7 @@ use super::{
     fields::{self, Code, Text, Timeout},
     parse, respond,
     views::{TRANSFER_BYTES, TransferView},
-    writes::{Names, currency_in, key_of_other_content, result_word, write_request},
+    writes::{Names, currency_in, result_word, write_request},
 };
 use crate::directory::Currencies;
 
@@ -101,14 +102,6 @@ struct BatchResponse<'a> {
 
 struct BatchResult<'a>(Cow<'a, str>, Result<Answer, Problem>, &'a Currencies);
 
-/// What is done about a transfer of a batch that names an account which was not found.
-enum Setback {
-    /// It fails.
-    Fails(Problem),
-    /// Its key is read, and it fails if that is unused.
-    FailsIfUnused(Problem),
-}
-
 pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     let body = caller.body().await?;
     let (key, request) = (caller.idempotency_key()?, parse::<TransferRequest>(&body)?);
@@ -120,9 +113,11 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     caller.wait_for = request.wait_for.unwrap_or_default().0;
     caller.timeout = request.timeout_ms.unwrap_or_default().0;
     let currencies = caller.currencies_with([request.currency].into_iter()).await?;
+    request.check_before_names(&currencies)?;
     let names = caller.names(request.accounts()).await;
     let id = ScopedKey { scope: names.subject(&caller, request.from.0)?, key };
-    let task = request.into_task(id, &names, &currencies);
+    let task = request.task(id, |to| names.payee(to), &currencies);
+    drop(request);
     // These hold on to the connection's buffer, and the wait can be long.
     drop((body, std::mem::take(&mut caller.head.headers), std::mem::take(&mut caller.head.uri)));
     caller.show_outcome(caller.write(id, task).await?).await
@@ -179,6 +174,9 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
         return Err(Problem::malformed(detail));
     }
     let currencies = caller.currencies_with(transfers.iter().map(|it| it.currency)).await?;
+    for (index, request) in transfers.iter().enumerate() {
+        request.check_before_names(&currencies).map_err(|problem| problem.at(index))?;
+    }
     let names = caller.names(transfers.iter().flat_map(TransferRequest::accounts)).await;
     let (mut keys, mut tasks) = (Vec::with_capacity(count), Vec::with_capacity(count));
     let mut setbacks = Vec::new();
@@ -187,21 +185,22 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
         keys.push(text);
         let id = names.subject(&caller, request.from.0).map(|scope| ScopedKey { scope, key });
         let known = id.as_ref().ok().copied();
-        match (id.and_then(|id| request.into_task(id, &names, &currencies)), known) {
+        match (id.and_then(|id| request.task(id, |to| names.payee(to), &currencies)), known) {
             (Ok(task), _) => tasks.push(task),
             (Err(it), _) if matches!(it.reason, Reason::Malformed | Reason::Forbidden) => {
                 return Err(it.at(index));
             }
-            (Err(problem), Some(id)) if problem.reason == Reason::NoSuchPayee => {
-                tasks.push(Task::read_key(id, false));
-                setbacks.push((index, Setback::FailsIfUnused(problem)));
-            }
-            (Err(problem), _) => setbacks.push((index, Setback::Fails(problem))),
+            (Err(problem), id) => setbacks.push((index, id, problem)),
         }
     }
 
     let call = Call { tasks, wait_for: caller.wait_for, timeout: caller.time_left() };
-    let mut answers = caller.app.teller.call(call).await;
+    let settle = async |(index, id, problem): (usize, Option<ScopedKey>, Problem)| match id {
+        Some(id) => (index, caller.outcome_despite(id, problem).await),
+        None => (index, Err(problem)),
+    };
+    let (mut answers, setbacks) =
+        tokio::join!(caller.app.teller.call(call), join_all(setbacks.into_iter().map(&settle)));
     // A thousand problems cost more to write than a thousand payments, just when there is least to spare.
     if let Some(limit) = answers.limit_on_all() {
         caller.app.metrics.note_writes(Reason::Overloaded.into(), count);
@@ -216,11 +215,7 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
     };
     let mut setbacks = setbacks.into_iter().peekable();
     let transfers = Vec::from_iter(keys.into_iter().enumerate().map(|(index, key)| {
-        let result = match setbacks.next_if(|it| it.0 == index) {
-            None => next(),
-            Some((_, Setback::Fails(problem))) => Err(problem),
-            Some((_, Setback::FailsIfUnused(problem))) => key_of_other_content(next(), problem),
-        };
+        let result = setbacks.next_if(|it| it.0 == index).map_or_else(&mut next, |it| it.1);
         BatchResult(key, result, &currencies)
     }));
     for alike in transfers.chunk_by(|one, next| result_word(&one.1) == result_word(&next.1)) {
@@ -231,7 +226,14 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
 
 impl LegRequest {
     pub(super) fn payout(self, names: &Names) -> Result<Payout, Problem> {
-        let (to, reference) = (names.payee(self.to.0)?, self.reference.unwrap_or_default().0);
+        self.payout_by(|to| names.payee(to))
+    }
+
+    fn payout_by(
+        self,
+        number_of: impl Fn(Naming) -> Result<AccountId, Problem>,
+    ) -> Result<Payout, Problem> {
+        let (to, reference) = (number_of(self.to.0)?, self.reference.unwrap_or_default().0);
         Ok(Payout { to, amount: self.amount.0, reference })
     }
 }
@@ -251,22 +253,39 @@ impl<'a> TransferRequest<'a> {
         [self.from].into_iter().chain(payees).map(|it| it.0)
     }
 
-    fn into_task(self, id: ScopedKey, names: &Names, known: &Currencies) -> Result<Task, Problem> {
-        let Self { to, amount, currency, reference, legs, metadata, deadline, .. } = self;
+    /// Checks a transfer that has names with stand-ins for its accounts, so that a name which is not
+    /// found hides no other fault.
+    fn check_before_names(&self, known: &Currencies) -> Result<(), Problem> {
+        if self.accounts().all(|it| matches!(it, Naming::Number(_))) {
+            return Ok(());
+        }
+        let [scope, other] = [0, 1].map(|it| AccountId::new(it).expect("it is a small number"));
+        let stand_in = |to| Ok(if to == self.from.0 { scope } else { other });
+        self.task(ScopedKey { scope, key: Key([0; 16]) }, stand_in, known).map(drop)
+    }
+
+    fn task(
+        &self,
+        id: ScopedKey,
+        number_of: impl Fn(Naming) -> Result<AccountId, Problem>,
+        known: &Currencies,
+    ) -> Result<Task, Problem> {
+        let &Self { to, amount, currency, reference, ref legs, ref metadata, deadline, .. } = self;
         let ScopedKey { scope: from, key } = id;
         let (currency, deadline) = (currency_in(known, currency)?, deadline.map(|it| it.0));
-        let metadata = fields::encode_metadata(metadata)?;
+        let metadata = fields::encode_metadata(metadata.clone())?;
         let pay = |legs: &[Payout]| {
             let legs = legs.iter().copied();
             Ok(Task::pay(Payment { from, key, currency, legs, deadline, metadata })?)
         };
         match (to, amount, reference, legs) {
             (Some(to), Some(amount), _, None) => {
-                pay(&[LegRequest { to, amount, reference }.payout(names)?])
+                pay(&[LegRequest { to, amount, reference }.payout_by(number_of)?])
             }
-            (None, None, None, Some(legs)) => {
-                pay(&legs.iter().map(|leg| leg.payout(names)).collect::<Result<Vec<_>, _>>()?)
-            }
+            (None, None, None, Some(legs)) => pay(&legs
+                .iter()
+                .map(|leg| leg.payout_by(&number_of))
+                .collect::<Result<Vec<_>, _>>()?),
             _ => Err(Problem::malformed("give `to`, `amount` and any `reference`, or else `legs`")),
         }
     }

@@ -9,6 +9,7 @@ use kedge_teller::{
     Answer, Call, Content, Failure, Kind, Status, Task, Transfer, WaitFor, pays_back,
 };
 use rustc_hash::FxHashMap;
+use tokio::time::timeout;
 
 use super::{
     Caller, Problem, Reason,
@@ -17,6 +18,9 @@ use super::{
     views::{TRANSFER_BYTES, TransferView, status_word},
 };
 use crate::{Action, directory::Currencies};
+
+/// How long a write whose time is up still waits for the leg that its key has refunded.
+const LEG_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Declares the body of a write, with the fields that they all have. Serde cannot both flatten a
 /// struct and refuse unknown fields.
@@ -72,11 +76,9 @@ impl Names {
     }
 
     pub(super) fn payee(&self, account: Naming) -> Result<AccountId, Problem> {
-        self.number(account).map_err(|failure| match failure {
-            Failure::NoSuchName => {
-                Problem::new(Reason::NoSuchPayee, "no account has a payee's name")
-            }
-            failure => failure.into(),
+        self.number(account).map_err(|failure| match (failure, account) {
+            (Failure::NoSuchName, Naming::Name(name)) => Problem::unknown_payee(name),
+            _ => failure.into(),
         })
     }
 }
@@ -220,13 +222,36 @@ impl Caller {
     ) -> Result<Answer, Problem> {
         let result = match made {
             Ok(task) => self.run(task).await,
-            Err(problem) if problem.reason == Reason::NoSuchPayee => {
-                key_of_other_content(self.run(Task::read_key(id, false)).await, problem)
-            }
-            Err(problem) => return Err(problem),
+            Err(problem) if is_about_request(&problem) => return Err(problem),
+            Err(problem) => Box::pin(self.outcome_despite(id, problem)).await,
         };
         self.app.metrics.note_writes(result_word(&result), 1);
         result
+    }
+
+    /// The answer to a write that `problem` with a name keeps from being made. The key's outcome comes
+    /// before that problem.
+    pub(super) async fn outcome_despite(
+        &self,
+        id: ScopedKey,
+        problem: Problem,
+    ) -> Result<Answer, Problem> {
+        let transfer = match self.run(Task::recall(id)).await {
+            Err(unused) if unused.reason == Reason::NotFound => return Err(problem),
+            used => transfer_in(used?),
+        };
+        if transfer.status == Status::Cancelled {
+            return Ok(Answer::Transfer(transfer));
+        }
+        // A name is its account's for good. If it is unknown even now, it was when the key was used.
+        if let Some(name) = problem.unknown_name().map(Naming::Name)
+            && self.names([name]).await.number(name) == Err(Failure::NoSuchName)
+        {
+            return Err(Failure::KeyReused.into());
+        }
+        let currencies =
+            self.known_for(currencies_of(&transfer), slice::from_ref(&transfer)).await?;
+        Err(Problem::uncompared(transfer, currencies))
     }
 
     /// Shows a transfer that was read, or whose key was to be cancelled.
@@ -235,9 +260,14 @@ impl Caller {
         if let Some(content) = &mut transfer.content
             && (content.refund_of().is_some() || content.kind() == Some(Kind::Refund))
         {
-            match Box::pin(self.leg_refunded_by(content)).await? {
-                Some(leg) => transfer.refunded_block = Some(leg.block()),
-                None => content.deny_refund(),
+            let patience = self.time_left().max(LEG_PATIENCE);
+            let found = timeout(patience, Box::pin(self.leg_refunded_by(content))).await;
+            match found.unwrap_or_else(|_| Err(Failure::Unavailable(None).into())) {
+                Ok(Some(leg)) => transfer.refunded_block = Some(leg.block()),
+                Ok(None) => content.deny_refund(),
+                // A cancellation gives its key's outcome, whichever other shard is down.
+                Err(problem) if problem.reason.is_transient() && !self.head.method.is_safe() => {}
+                Err(problem) => return Err(problem),
             }
         }
         self.show_with(StatusCode::OK, &transfer).await
@@ -296,20 +326,9 @@ pub(super) fn currency_in(
     })
 }
 
-/// A key's outcome comes before any other check. A name is its account's for good, so a request with
-/// an unknown one cannot be what used the key.
-pub(super) fn key_of_other_content(
-    read: Result<Answer, Problem>,
-    if_unused: Problem,
-) -> Result<Answer, Problem> {
-    let read =
-        read.map_err(|other| if other.reason == Reason::NotFound { if_unused } else { other });
-    match transfer_in(read?) {
-        it if it.status == Status::Cancelled => {
-            Ok(Answer::Transfer(Transfer { replayed: true, ..it }))
-        }
-        _ => Err(Failure::KeyReused.into()),
-    }
+/// Whether no attempt with this request and token can ever have used a key.
+pub(super) fn is_about_request(problem: &Problem) -> bool {
+    problem.reason != Reason::NoSuchPayee && !problem.reason.is_transient()
 }
 
 pub(super) fn transfer_in(answer: Answer) -> Transfer {

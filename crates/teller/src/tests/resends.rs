@@ -1,0 +1,77 @@
+//! A key's outcome comes before any refusal, and no refusal rests on a guess.
+
+use super::*;
+
+#[test]
+fn a_batch_that_is_refused_after_a_lost_attempt_gives_the_keys_outcome_or_unknown() {
+    let task = pay(2, 1, 4, 5);
+    let used = KeyStatus::Used(row_of(task.0.request().unwrap()));
+    for (status, outcome) in [(used, Ok((Status::Credited, true))), (UNUSED, Err(Failure::Unknown))]
+    {
+        let mut rig = Rig::new();
+        let (call, mut is_first) = (rig.call([task.clone()], WaitFor::Settled), true);
+        let read = |node, request: &Request| match request {
+            Request::Keys(lookup) if lookup.fresh => member(node, request, 5, status),
+            _ => honest(node, request),
+        };
+        let refuse_second = |_, _: &Requests| match std::mem::take(&mut is_first) {
+            true => Some(Ok(Reply::Done)),
+            false => Some(Err(Refusal::NotOwner(account(2)))),
+        };
+        rig.run(500, read, refuse_second);
+        assert_eq!((rig.outcome(call), rig.sent.len()), (outcome, 2));
+    }
+}
+
+#[test]
+fn a_splits_payee_is_checked_though_the_teller_takes_it_for_the_payers_neighbour() {
+    let (amount, reference) = (Amount(5), Reference::default());
+    let legs = [4, 6].map(|to| Payout { to: account(to), amount, reference });
+    let (from, key, (currency, deadline, metadata)) =
+        (account(2), Key([1; 16]), Default::default());
+    let mut rig = Rig::new();
+    let task = Task::pay(Payment { from, key, currency, legs, deadline, metadata }).unwrap();
+    let call = rig.call([task], WaitFor::Settled);
+    let home = Home { shard: shard(1), epoch: Epoch(1) };
+    let read = |node: NodeId, request: &Request| match (node, request) {
+        (NodeId::Shard(at, _), Request::Bulk(Bulk::Accounts(all))) => {
+            let found = if at == home.shard { Ok(None) } else { Err(home) };
+            Some(Ok(Reply::Bulk(BulkReply::Accounts(vec![found; all.len()]))))
+        }
+        _ => honest(node, request),
+    };
+    rig.run(100, read, execute);
+    assert_eq!((rig.outcome(call), rig.sent.len()), (Err(Failure::NoSuchPayee(account(4))), 0));
+}
+
+#[test]
+fn a_key_pays_though_its_earlier_homes_take_longer_than_a_lookup_lasts() {
+    let mut rig = Rig::new();
+    rig.timeout = Duration::from_secs(10);
+    rig.delay_ms = |_, _| 100;
+    let call = rig.call([pay(2, 1, 4, 5)], WaitFor::Acknowledged);
+    let read = |node, request: &Request| {
+        let Request::Keys(lookup) = request else { return honest(node, request) };
+        let epoch = lookup.keys[0].1.unwrap_or(Epoch(30));
+        let earlier =
+            epoch.0.checked_sub(1).map(|it| Home { shard: shard(it % 2), epoch: Epoch(it) });
+        member(node, request, 2, KeyStatus::Unused { epoch, earlier })
+    };
+    rig.run(10_100, read, execute);
+    assert_eq!(rig.outcome(call), Ok((Status::Credited, false)));
+}
+
+#[test]
+fn a_transfer_is_not_kept_only_once_every_member_has_said_so() {
+    let request = pay(2, 1, 4, 5).0.request().unwrap().clone();
+    for pruners in MAJORITY..=SEATS {
+        let mut rig = Rig::new();
+        let call = rig.call([Task::read_key(request.id, true)], WaitFor::Acknowledged);
+        let read = |node: NodeId, question: &Request| match question {
+            Request::Query(_) => (node.seat()?.index() < pruners).then_some(Err(Refusal::NotKept)),
+            _ => member(node, question, 5, KeyStatus::Used(row_of(&request))),
+        };
+        rig.run(2100, read, execute);
+        assert_eq!(rig.outcome(call).unwrap_err().is_transient(), pruners < SEATS);
+    }
+}

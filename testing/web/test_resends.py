@@ -1,0 +1,94 @@
+"""A key's outcome comes before a name or a leg that cannot be read. Odd accounts are on shard 1."""
+
+import itertools
+import re
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from ledger import KEDGE, eventually
+from test_teller import Teller, summary
+
+FLAGS = ["--custodial"]
+SHARD_1 = [f"shard-1-{seat}" for seat in range(5)]
+BRIEF = {"wait_for": "acknowledged", "timeout_ms": 20_000}
+NAMES = map("shop-{}".format, itertools.count())
+
+
+@pytest.fixture
+def other(ledger, teller, tmp_path):
+    """A second teller, which knows no name yet."""
+    command = [KEDGE, "teller", "--listen", "127.0.0.1:0", "--config", ledger.folder / "teller"]
+    log = tmp_path / "log"
+    with log.open("w") as file, subprocess.Popen(command, stderr=file) as process:
+        try:
+            found = eventually(lambda: re.search(r"serves callers at (\S+)\n", log.read_text()))
+            yield Teller(found[1], teller.token)
+        finally:
+            process.kill()
+
+
+def open_name(teller, name):
+    return int(teller.call("POST", "/v1/accounts", json={"name": name}).json()["id"])
+
+
+def test_a_resend_by_name_shows_its_debit_while_the_payees_shard_is_down(ledger, teller, other):
+    name = next(it for it in NAMES if open_name(teller, it) % 2)
+    paid = teller.pay(2, f"@{name}", 5, "by-name").json()
+    with ledger.paused(*SHARD_1):
+        again = other.pay(2, f"@{name}", 5, "by-name", **BRIEF).json()
+    assert again["outcome"] == "acknowledged"
+    assert again["transfer"]["id"] == paid["id"]
+
+
+def test_a_request_is_not_called_another_because_its_payee_was_opened_meanwhile(
+    ledger, teller, other
+):
+    with ledger.paused(*SHARD_1), ThreadPoolExecutor() as pool:
+        names = list(itertools.islice(NAMES, 16))
+        transfers = [{"key": it, "from": "4", "to": f"@{it}", "amount": "5"} for it in names]
+
+        def send():
+            body = {"transfers": transfers, **BRIEF}
+            return other.call("POST", "/v1/transfers/batch", json=body).json()["transfers"]
+
+        name = next(it["key"] for it in send() if it["error"]["reason"] == "no_such_payee")
+        # The names on shard 1 hold the batch up, after this one has been found missing.
+        early = pool.submit(send)
+        eventually(lambda: "open_tasks 0\n" not in other.call("GET", "/metrics").text)
+        open_name(teller, name)
+        assert summary(teller.pay(4, f"@{name}", 5, name)) == (200, "credited")
+        assert early.result()[names.index(name)].get("error", {}).get("reason") != "key_reused"
+
+
+def test_a_refunds_key_gives_its_outcome_while_its_leg_cannot_be_read(ledger, teller):
+    path = f"/v1/transfers/{teller.pay(7, 8, 50).json()['id']}/refunds"
+
+    def refund(**fields):
+        return teller.call("POST", path, {"Idempotency-Key": "return"}, json=fields)
+
+    first = refund(timeout_ms=60_000).json()
+    for _ in range(5):
+        assert teller.pay(10, 12, 1).ok
+    with ledger.paused(*SHARD_1):
+        assert refund(**BRIEF).json().get("id") == first["id"]
+        assert summary(refund(amount="1", **BRIEF)) == (409, "key_reused")
+        cancelled = teller.call("POST", "/v1/accounts/8/keys/return/cancel", json=BRIEF)
+        assert cancelled.json().get("id") == first["id"]
+
+
+@pytest.mark.parametrize(
+    "malformed",
+    [
+        {"from": "@nobody"},
+        {"from": "@nobody", "to": "2", "amount": "1", "currency": "ZZZ"},
+        {"from": "14", "to": "@nobody", "amount": "0"},
+        {"from": "14", "legs": [{"to": "@nobody", "amount": "1"}] * 65},
+        {"from": "14", "to": "@nobody", "amount": "1", "metadata": "x" * 2000},
+    ],
+)
+def test_an_unknown_name_hides_no_fault_that_stops_a_batch(teller, malformed):
+    sound = {"key": "sound", "from": "14", "to": "16", "amount": "1"}
+    body = {"transfers": [sound, {"key": "malformed", **malformed}]}
+    assert teller.call("POST", "/v1/transfers/batch", json=body).status_code == 400
+    assert teller.gain(14) == 0
