@@ -81,6 +81,11 @@ class Ledger:
     def stop(self, *names: str) -> None:
         self.kill(*names, how=signal.SIGTERM)
 
+    def restart(self, *names: str) -> None:
+        self.stop(*names)
+        self.start(*names)
+        self.ask("wait", *names)
+
     def kill_all(self) -> None:
         self.kill(*self.pids)
 

@@ -1,0 +1,112 @@
+"""A stopped shard must hold up only its own accounts."""
+
+import json
+
+from .caller import terms
+from .deployed import Deployed
+from .dev import Dev
+from .ledger import BUCKETS, members
+from .verdict import open_bug, promise
+from .waiting import within
+
+
+@open_bug("U34")
+def test_a_sound_shard_serves_after_a_power_cut_that_left_a_machine_of_another_dead(site, trigger):
+    ledger = Deployed(site, shards=2).init().boot()
+    payer, payee = ledger.open(2, shard=0)
+    ledger.ask("pay", 0, payer, 1000)
+    dead = ["shard-1-4"] if trigger else []
+    returning = [name for name in ledger.pids if name not in dead]
+    ledger.kill_all()
+    ledger.start(*returning)
+    paid = ledger.attempt("pay", payer, payee, 1, "--key", "owner.key", seconds=20)
+    promise(paid.returncode == 0, paid.stderr)
+
+
+@open_bug("K68")
+def test_an_account_pays_by_key_while_the_shard_that_it_has_left_is_stopped(site, trigger):
+    ledger = Dev(site, shards=2)
+    payer, payee = ledger.open(100, shard=1), ledger.open(shard=0)
+    ledger.ask("move", int(payer) % BUCKETS, "--to", 0)
+    ledger.teller.post("transfers", terms(payer, payee, 1)).ok()
+    if trigger:
+        ledger.kill(*members(1))
+    answer = ledger.teller.trying_for(10).post("transfers", terms(payer, payee, 1, timeout_ms=5000))
+    promise(answer.code == 200, answer)
+
+
+@open_bug("K73")
+def test_a_keys_debit_can_be_read_while_its_payees_shard_is_stopped(site, trigger):
+    ledger = Dev(site, shards=2)
+    payer, payee = ledger.open(100, shard=0), ledger.open(shard=1)
+    ledger.teller.post("transfers", terms(payer, payee, 1), "order-1").ok()
+    if trigger:
+        ledger.kill(*members(1))
+    answer = ledger.teller.trying_for(5).get(f"accounts/{payer}/keys/order-1")
+    promise(answer.code == 200, answer)
+
+
+@open_bug("K74")
+def test_a_past_balance_can_be_read_while_a_shard_that_it_moved_to_later_is_stopped(site, trigger):
+    ledger = Deployed(site, shards=2).init().boot()
+    (account,) = ledger.open(1, shard=0)
+    ledger.ask("pay", 0, account, 777)
+    height = json.loads(ledger.ask("audit", "--json"))["height"]
+    ledger.ask("move", account, "--to", 1)
+    before = ledger.ask("balance", account, "--at", height)
+    if trigger:
+        ledger.kill(*members(1))
+    after = ledger.attempt("balance", account, "--at", height, seconds=10)
+    promise(after.stdout.strip() == before, after.stderr)
+
+
+@open_bug("K75")
+def test_a_statement_does_not_need_a_payers_shard_that_was_once_rebuilt(site, trigger):
+    ledger = Deployed(site, shards=2).init().boot()
+    teller = ledger.custodian()
+    (payer,) = ledger.open(1, shard=1)
+    payee = next(it for it in map(teller.open, "abcdefghij") if ledger.shard_of(it) == 0)
+    ledger.ask("pay", 0, payer, 1000)
+    ledger.ask("pay", payer, payee, 1, "--key", "owner.key")
+    ledger.await_store()
+    if trigger:
+        ledger.lose(*members(1))
+        ledger.local(*ledger.rebuilding(1))
+        ledger.start_rebuilt(1)
+    ledger.ask("pay", payer, payee, 1, "--key", "owner.key")
+    ledger.kill(*members(1), "teller")
+    ledger.start("teller")
+    teller.account(payee)
+    answer = teller.trying_for(5).get(f"accounts/{payee}/statement")
+    promise(answer.code == 200, answer)
+
+
+@open_bug("K70")
+def test_events_go_on_past_a_refund_to_a_stopped_shard(site, trigger):
+    ledger = Dev(site, shards=2)
+    teller = ledger.teller
+    payer, shop, other = ledger.open(100, shard=1), ledger.open(shard=0), ledger.open(shard=0)
+    paid = teller.post("transfers", terms(payer, shop, 100)).ok()
+    cursor = teller.get("events?from=now").ok()["next"]
+    teller.post(f"transfers/{paid['id']}/refunds", {"amount": "10"}).ok()
+    teller.post("transfers", terms(shop, other, 77)).ok()
+    ledger.kill("teller")
+    ledger.start("teller")
+    if trigger:
+        ledger.kill(*members(1))
+    reader = ledger.token("events", shop).trying_for(0)
+    promise(
+        within(15, lambda: "-77" in str(reader.get(f"events?from={cursor}"))),
+        "the shop's later payment has no event",
+    )
+
+
+@open_bug("U50")
+def test_a_backup_of_the_other_shards_is_made_while_one_is_stopped(site, trigger):
+    ledger = Deployed(site, shards=2).init().boot()
+    ledger.ask("pay", 0, *ledger.open(1), 1000)
+    ledger.await_store()
+    if trigger:
+        ledger.kill(*members(1))
+    made = ledger.attempt("backup", "backup", seconds=10)
+    promise((site.root / "backup").exists(), made.stderr)
