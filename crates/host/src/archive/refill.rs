@@ -7,15 +7,16 @@
 use std::{mem, ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
-use kedge_committee::Moment;
+use kedge_committee::{Moment, Patience};
 use kedge_ledger::{SEATS, Seat};
 use kedge_store::Spot;
 use kedge_wire::CatchUp;
 
 use crate::checkpoint::Allowance;
 
-/// How long a colleague gets for an answer.
+/// How long a colleague gets for an answer at first, and at most.
 const PATIENCE: Duration = Duration::from_secs(1);
+const MAX_PATIENCE: Duration = Duration::from_secs(64);
 /// How often it is asked, in the middle of a record. Otherwise the next is asked at once.
 const ATTEMPTS: usize = 3;
 /// How long it gets for a whole record. If that was too short, the next gets twice as long.
@@ -34,6 +35,7 @@ pub(super) struct Refill {
     /// Who owes an answer. It is taken however late, but nobody can push in unasked.
     is_asked: [bool; SEATS],
     ask_at: Moment,
+    patience: Patience,
     turn: Duration,
     begun: Option<Begun>,
     allowance: Allowance,
@@ -56,6 +58,7 @@ impl Refill {
             source: seat,
             is_asked: [false; SEATS],
             ask_at: Moment::default(),
+            patience: Patience::between(PATIENCE, MAX_PATIENCE),
             turn: FIRST_TURN,
             begun: None,
             allowance: Allowance::default(),
@@ -74,8 +77,11 @@ impl Refill {
             self.handle_lack(now, from);
             return None;
         }
-        if spot != self.next(*gap?.start())
-            || (self.begun.is_some() && from != self.source)
+        if spot != self.next(*gap?.start()) {
+            self.patience.handle_late_answer();
+            return None;
+        }
+        if (self.begun.is_some() && from != self.source)
             || !mem::take(&mut self.is_asked[from.index()])
         {
             return None;
@@ -89,7 +95,9 @@ impl Refill {
             begun.parts.push(part);
             records.extend(self.begun.take_if(|_| is_last).map(|it| it.parts));
         }
-        self.source = from;
+        if mem::replace(&mut self.source, from) != from {
+            self.patience.handle_late_answer();
+        }
         if records.is_empty() {
             self.ask_at = now;
         }
@@ -132,8 +140,12 @@ impl Refill {
         self.ask_at = now + RETRY;
         let Some(gap) = gap() else {
             self.give_up();
+            self.patience = Patience::between(PATIENCE, MAX_PATIENCE);
             return None;
         };
+        if self.is_asked[self.source.index()] {
+            self.patience.handle_timeout();
+        }
         if let Some(it) = &self.begun {
             if it.until <= now {
                 self.turn *= 2;
@@ -153,7 +165,8 @@ impl Refill {
     }
 
     fn ask(&mut self, now: Moment, gap: RangeInclusive<u64>) -> (Seat, CatchUp) {
-        (self.ask_at, self.is_asked[self.source.index()]) = (now + PATIENCE, true);
+        self.ask_at = now + self.patience.timeout();
+        self.is_asked[self.source.index()] = true;
         let Spot { height: first, part: skipped } = self.next(*gap.start());
         self.begun.iter_mut().for_each(|it| it.attempts += 1);
         (self.source, CatchUp::WantArchive { first, skipped, last: *gap.end() })

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use kedge_committee::{LogIndex, MAX_BYTES_IN_FLIGHT, Moment, Position};
+use kedge_committee::{LogIndex, MAX_BYTES_IN_FLIGHT, Moment, Patience, Position};
 use kedge_ledger::Seat;
 use kedge_store::Checkpoints;
 use kedge_wire::CatchUp;
@@ -23,8 +23,7 @@ use crate::{Lane, effect::Outlet};
 /// How long a colleague gets for each chunk at first, and how often one is asked for.
 const PATIENCE: Duration = Duration::from_millis(500);
 const ATTEMPTS: usize = 3;
-/// Patience doubles with each chunk that comes too late, up to this. Silence does not raise it,
-/// since that is also how a colleague says that it has no checkpoint yet.
+/// Patience doubles when a chunk comes too late, up to this.
 const MAX_PATIENCE: Duration = Duration::from_secs(8);
 /// How long it gets for the whole checkpoint. If that was too short, the next gets twice as long.
 const FIRST_TURN: Duration = Duration::from_secs(30);
@@ -69,7 +68,7 @@ pub(crate) struct Fetch {
     stage: Stage,
     /// Whether a job is parsing chunks. There is at most one, however many transfers have failed.
     is_parsing: bool,
-    patience: Duration,
+    patience: Patience,
     turn: Duration,
     allowance: Allowance,
     /// The most of a checkpoint that has been held.
@@ -130,7 +129,7 @@ impl Fetch {
             layer_accounts,
             stage: Stage::Idle,
             is_parsing: false,
-            patience: PATIENCE,
+            patience: Patience::between(PATIENCE, MAX_PATIENCE),
             turn: FIRST_TURN,
             allowance: Allowance::default(),
             most_bytes: 0,
@@ -169,7 +168,7 @@ impl Fetch {
             until: outlet.now.moment,
             began: outlet.now.moment,
         };
-        transfer.ask(outlet, self.patience);
+        transfer.ask(outlet, self.patience.timeout());
         self.stage = Stage::Receiving(transfer);
     }
 
@@ -195,7 +194,7 @@ impl Fetch {
     ) {
         let Received { position, index, .. } = chunk;
         if self.was_given_up_on(from, index) {
-            self.patience = MAX_PATIENCE.min(2 * self.patience);
+            self.patience.handle_late_answer();
         }
         let Stage::Receiving(transfer) = &mut self.stage else { return };
         let is_first = index == 0 && position.index >= transfer.at_least;
@@ -203,7 +202,8 @@ impl Fetch {
             return;
         }
         // Even a chunk that has come before shows that the link is busy, and not broken.
-        (transfer.position, transfer.until) = (Some(position), outlet.now.moment + self.patience);
+        (transfer.position, transfer.until) =
+            (Some(position), outlet.now.moment + self.patience.timeout());
         if !transfer.lacks(index) {
             return;
         }
@@ -268,10 +268,11 @@ impl Fetch {
         if now < transfer.until {
             return;
         }
+        self.patience.handle_timeout();
         if transfer.chunks == 0 || transfer.attempts >= ATTEMPTS {
             return self.finish(false);
         }
-        transfer.ask(outlet, self.patience);
+        transfer.ask(outlet, self.patience.timeout());
     }
 
     /// Whether this chunk shows that patience ran out on an answer which was on its way. Each

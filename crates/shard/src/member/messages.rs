@@ -173,7 +173,9 @@ impl Member {
             (Moving::Offer(all), Some(it)) => it.arrivals.handle_offer(context, chain, from, all),
             (Moving::Order(order), Some(it)) => it.arrivals.handle_order(context, order),
             (Moving::Staged(all), Some(it)) => it.departures.copies.handle_staged(from.0, &all),
-            (Moving::Accounts(parcels), Some(it)) => it.arrivals.handle_parcels(from, parcels),
+            (Moving::Accounts(parcels), Some(it)) => {
+                it.arrivals.handle_parcels(context.now, from, parcels)
+            }
             (Moving::Epochs(sum), Some(_)) => Homes::handle_sum(context, chain, from, sum),
             (Moving::Homes(pages), Some(it)) => it.homes.handle_pages(context, chain, pages),
             (Moving::Stranded(all), Some(it)) => {

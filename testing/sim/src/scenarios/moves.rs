@@ -81,6 +81,22 @@ fn a_move_finishes_though_either_leader_dies_at_any_step(mode: Mode) -> Check {
 }
 
 #[test]
+fn a_move_finishes_though_every_parcel_takes_a_second_to_come() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    run.pay(0, 2)?;
+    run.calm()?;
+    for from in committee(0).members() {
+        let links = committee(1).members().map(|to| ((from, to), seconds(1)));
+        run.world.network.distances.extend(links);
+    }
+    run.begin_move(1);
+    run.run_for(seconds(60))?;
+    assert_eq!(run.await_epoch(1, 1)?, 1);
+    run.world.network.distances.clear();
+    run.finish()
+}
+
+#[test]
 fn a_receipt_follows_its_payee_there_and_back_and_later_ones_go_straight() -> Check {
     let mut run = Run::started(Plan::quiet(3))?;
     run.world.network.separate(
