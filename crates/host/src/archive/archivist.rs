@@ -96,6 +96,8 @@ pub(crate) struct Archivist {
     resume_at: u64,
     shortage: Shortage,
     queue: Vec<Record>,
+    /// Since when records have waited, with none of them written.
+    waiting_since: Option<Moment>,
     refill: Refill,
     offers: Offers,
     /// With the offers to choose from if they cannot be checked.
@@ -140,6 +142,7 @@ impl Archivist {
             resume_at: 0,
             shortage: Shortage::default(),
             queue: Vec::new(),
+            waiting_since: None,
             refill: Refill::new(seat),
             offers: Offers::default(),
             fetched: None,
@@ -189,6 +192,11 @@ impl Archivist {
     /// Has the records after `slot` fetched before any older ones.
     pub(crate) fn fetch_first_after(&mut self, slot: u64) {
         self.resume_at = slot.saturating_add(1);
+    }
+
+    /// How long records have waited for an archive that takes none, whether it hangs or has no room.
+    pub(crate) fn stalled_for(&self, now: Moment) -> Duration {
+        self.waiting_since.map(|it| now.since(it)).unwrap_or_default()
     }
 
     /// The last slot that the archive should have.
@@ -341,6 +349,7 @@ impl Archivist {
     fn handle_archived(&mut self, now: Moment, through: u64, mut left: Vec<Record>) {
         self.is_busy = false;
         self.top = self.top.max(through);
+        self.waiting_since.take_if(|_| through > 0);
         if !left.is_empty() {
             self.paused_until = now + RETRY;
             left.append(&mut self.queue);
@@ -392,6 +401,9 @@ impl Archivist {
         }
         if let Some(indexer) = &mut self.indexer {
             indexer.advance(outlet, self.top);
+        }
+        if !self.queue.is_empty() {
+            self.waiting_since.get_or_insert(now);
         }
         if self.is_busy {
             return;

@@ -67,6 +67,8 @@ pub(crate) struct Health {
     pub(crate) wants_feeder: bool,
     /// How long the present write to its log has taken.
     pub(crate) writing_for: Duration,
+    /// Blocks then stay in its memory, and as leader it would soon refuse every order.
+    pub(crate) cannot_archive: bool,
 }
 
 pub(crate) struct Leadership {
@@ -337,7 +339,7 @@ impl Leadership {
             feeder: self.feeder.filter(|_| health.wants_feeder),
             wish: match self.request {
                 Some((Wish::Resigning, _)) => Wish::Resigning,
-                _ if self.is_drained || self.is_expired => Wish::Drained,
+                _ if self.is_drained || self.is_expired || health.cannot_archive => Wish::Drained,
                 request => request.map_or(Wish::Willing, |(wish, _)| wish),
             },
             priority: self.priority,

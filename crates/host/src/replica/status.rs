@@ -1,5 +1,7 @@
 //! What a replica says of itself in its node's status.
 
+use std::time::Duration;
+
 use kedge_committee::{Duty, Standing};
 use kedge_ledger::Seat;
 use kedge_service::{Counter, Readiness, Status};
@@ -10,6 +12,9 @@ use crate::leadership::STALLED_AFTER;
 /// What a member waits for if the best log of its roll call names another generation than its own.
 const UNSEATED: &str = "a leader to give this machine the seat; if there is none, stop this machine, \
                         and name it with `kedge switched-off`";
+
+/// It is longer than for the log, since a block waits its turn behind upkeep and mending.
+const ARCHIVE_STALLED_AFTER: Duration = Duration::from_secs(10);
 
 impl Replica {
     pub(crate) fn report(&self, status: &mut Status) {
@@ -82,6 +87,12 @@ impl Replica {
         }
     }
 
+    /// Whether its archive stands still, though the disk seems to have room.
+    pub(super) fn cannot_archive(&self) -> bool {
+        self.archivist.stalled_for(self.now) >= ARCHIVE_STALLED_AFTER
+            && !self.committee.is_short_of_disk()
+    }
+
     /// Answers to heartbeats need no disk, so nothing else would show that the log stands still.
     fn report_stalls(&self, status: &mut Status) {
         let (commit, sync) = (self.committee.stalled_for(), self.writer.busy_for(self.now));
@@ -89,6 +100,12 @@ impl Replica {
             let why = format!("it has committed nothing for {} s", commit.as_secs());
             status.alarms.push(format!("{why}; look at its committee's disks and links"));
             status.refusing = Some(why);
+        }
+        if self.cannot_archive() {
+            let seconds = self.archivist.stalled_for(self.now).as_secs();
+            status.alarms.push(format!(
+                "its archive has taken no block for {seconds} s; look at its disk and its quota"
+            ));
         }
         if sync >= STALLED_AFTER {
             let seconds = sync.as_secs();

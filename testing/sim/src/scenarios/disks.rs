@@ -220,6 +220,22 @@ fn a_member_that_has_diverged_keeps_its_log_while_no_colleague_has_anything_bett
     run.finish()
 }
 
+#[test]
+fn a_leader_whose_archive_hangs_says_so_and_passes_the_lead_on() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let leader = run.leader(committee(0))?;
+    run.world.machine(leader).archive_delay = seconds(30);
+    run.pay(0, 1)?;
+    run.run_for(seconds(20))?;
+    assert_ne!(run.leader(committee(0))?, leader);
+    let alarms = run.world.status(leader)?.alarms;
+    assert!(alarms.iter().any(|it| it.contains("archive has taken no block")), "{alarms:?}");
+    run.world.machine(leader).archive_delay = seconds(0);
+    run.run_for(seconds(20))?;
+    assert_eq!(run.world.status(leader)?.alarms, [""; 0]);
+    run.finish()
+}
+
 fn a_leader_passes_the_lead_on_if_its_disk_is_slow_and_three_others_are_not(mode: Mode) -> Check {
     for slow in [1, 2, 4, 5] {
         let mut run = Run::started(mode.quiet(1))?;
