@@ -26,6 +26,7 @@ mod expiry;
 mod http;
 mod metrics;
 mod server;
+mod strangers;
 mod token;
 
 pub use config::{Config, ConfigError, ConfigFile, KeysFile, TlsFile};

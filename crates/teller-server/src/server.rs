@@ -1,14 +1,6 @@
 //! Connections: accepting them, TLS, and stopping without dropping a call.
 
-use std::{
-    net::SocketAddr,
-    pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
-};
+use std::{net::SocketAddr, pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
 use hyper::{Request, body::Incoming, service::service_fn};
@@ -20,7 +12,7 @@ use kedge_client::{Client, Scope};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
-    sync::{Semaphore, watch},
+    sync::{Notify, Semaphore, watch},
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
@@ -29,9 +21,10 @@ use tower::Service;
 use crate::{
     Config, ConfigError, Handle, expiry,
     http::{self, App, Events, MAX_TIMEOUT},
+    strangers::{Strangers, Visitor},
 };
 
-/// The most connections. A further one waits in the system's queue.
+/// The most connections. A further one takes a stranger's place, or waits in the system's queue.
 const MAX_CONNECTIONS: usize = 65_536;
 /// The length of that queue.
 const LISTEN_BACKLOG: u32 = 4096;
@@ -115,42 +108,58 @@ fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
 }
 
 async fn accept(listener: TcpListener, door: Door) {
-    let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(place) = room.clone().acquire_owned().await {
-        match listener.accept().await {
-            Ok((socket, _)) => {
-                let (door, connections) = (door.clone(), door.app.metrics.connections.clone());
-                tokio::spawn(async move {
-                    connections.inc();
-                    door.greet(socket).await;
-                    connections.dec();
-                    drop(place);
-                });
-            }
+    let (room, mut strangers) = (Arc::new(Semaphore::new(MAX_CONNECTIONS)), Strangers::default());
+    let closed = Arc::new(Notify::new());
+    loop {
+        let socket = match listener.accept().await {
+            Ok((socket, _)) => socket,
             Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}");
-                sleep(ACCEPT_PAUSE).await;
+                let next_close = closed.notified();
+                if !strangers.evict_oldest() {
+                    tracing::warn!("cannot accept a connection: {error}");
+                }
+                _ = timeout(ACCEPT_PAUSE, next_close).await;
+                continue;
             }
+        };
+        if room.available_permits() == 0 {
+            strangers.evict_oldest();
         }
+        let Ok(place) = room.clone().acquire_owned().await else { return };
+        let (door, connections) = (door.clone(), door.app.metrics.connections.clone());
+        let ((visitor, evicted), closed) = (strangers.admit(), closed.clone());
+        tokio::spawn(async move {
+            connections.inc();
+            tokio::select! {
+                () = door.greet(socket, Arc::new(visitor)) => {}
+                Ok(()) = evicted => {}
+            }
+            connections.dec();
+            drop(place);
+            closed.notify_waiters();
+        });
     }
 }
 
 impl Door {
-    async fn greet(self, socket: TcpStream) {
+    async fn greet(self, socket: TcpStream, visitor: Arc<Visitor>) {
         _ = socket.set_nodelay(true);
-        let Some(tls) = &self.tls else { return self.converse(socket).await };
+        let Some(tls) = &self.tls else { return self.converse(socket, visitor).await };
         if let Ok(Ok(stream)) = timeout(STRANGER_TIMEOUT, tls.accept(socket)).await {
-            self.converse(stream).await;
+            self.converse(stream, visitor).await;
         }
     }
 
-    async fn converse(self, stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) {
+    async fn converse(
+        self,
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        visitor: Arc<Visitor>,
+    ) {
         let Self { app, routes, mut stopping, .. } = self;
-        let has_token = Arc::new(AtomicBool::new(false));
-        let shown = has_token.clone();
+        let caller = visitor.clone();
         let service = service_fn(move |request: Request<Incoming>| {
-            if !shown.load(Ordering::Relaxed) && app.permit(request.headers()).is_ok() {
-                shown.store(true, Ordering::Relaxed);
+            if !caller.is_known() && app.permit(request.headers()).is_ok() {
+                caller.recognise();
             }
             routes.clone().call(request)
         });
@@ -164,7 +173,7 @@ impl Door {
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
         let is_stranger = async {
             sleep(STRANGER_TIMEOUT).await;
-            !has_token.load(Ordering::Relaxed)
+            !visitor.is_known()
         };
         tokio::select! {
             biased;
@@ -173,7 +182,7 @@ impl Door {
             true = is_stranger => {}
         }
         connection.as_mut().graceful_shutdown();
-        let calls = if has_token.load(Ordering::Relaxed) { MAX_TIMEOUT } else { Duration::ZERO };
+        let calls = if visitor.is_known() { MAX_TIMEOUT } else { Duration::ZERO };
         _ = timeout(calls + LINGER, connection).await;
     }
 }

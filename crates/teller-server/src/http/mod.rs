@@ -1,6 +1,7 @@
 //! The routes, and what every call passes through: its token, and the limits on its body.
 
 mod accounts;
+mod bodies;
 mod events;
 mod fields;
 mod holds;
@@ -22,36 +23,31 @@ use std::{
 
 use axum::{
     Router,
-    body::{Body, Bytes, HttpBody},
+    body::{Body, Bytes},
     extract::{FromRequestParts, Path, Query, Request, State},
     http::{HeaderMap, HeaderValue, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
     routing::{MethodFilter, MethodRouter, get, on},
 };
-use http_body_util::{BodyExt, LengthLimitError, Limited};
 use kedge_client::Client;
 use kedge_service::Mark;
 pub(crate) use kedge_teller::limits::MAX_TIMEOUT;
 use kedge_teller::{Failure, TransferId, WaitFor, limits::Limit};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::{sync::Semaphore, time::timeout};
 
 pub(crate) use self::events::Events;
-use self::problem::{Problem, Reason};
 pub use self::transfers::MAX_BATCH_TRANSFERS;
+use self::{
+    bodies::{Bodies, discard},
+    problem::{Problem, Reason},
+};
 use crate::{
     Action, Handle, Permit, TokenError, TokenSecret, directory::Directory, metrics::Metrics,
 };
 
 /// How long a call waits, unless it says otherwise.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
-/// The largest body. A full batch with the longest keys and metadata takes under half of it.
-const MAX_BODY_BYTES: usize = 4 << 20;
-/// The most bytes of all the bodies that are being read.
-const MAX_READING_BYTES: usize = 512 << 20;
-/// How long a body may take to arrive.
-const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The operations that take query parameters.
 const WITH_QUERY: [&str; 5] =
@@ -68,7 +64,7 @@ pub(crate) struct App {
     pub(crate) metrics: Metrics,
     token_secret: TokenSecret,
     revoked_tokens: BTreeSet<u32>,
-    reading_bytes: Semaphore,
+    bodies: Bodies,
 }
 
 /// A request whose token allows its route's action.
@@ -191,7 +187,6 @@ impl App {
         revoked_tokens: BTreeSet<u32>,
     ) -> Self {
         let metrics = Metrics::new(teller.vitals.clone());
-        let reading_bytes = Semaphore::new(MAX_READING_BYTES);
         let directory = Directory::new(&client);
         Self {
             client,
@@ -201,7 +196,7 @@ impl App {
             metrics,
             token_secret,
             revoked_tokens,
-            reading_bytes,
+            bodies: Bodies::default(),
         }
     }
 
@@ -251,37 +246,11 @@ impl Caller {
     }
 
     async fn body(&mut self) -> Result<Bytes, Problem> {
-        let too_large = || Problem::new(Reason::TooLarge, "a body can have at most 4 MiB");
         let body = std::mem::take(self.body.get_mut());
-        let length = body.size_hint().upper().unwrap_or(MAX_BODY_BYTES as u64);
-        if length > MAX_BODY_BYTES as u64 {
-            discard(body).await;
-            return Err(too_large());
-        }
-        let read = async {
-            let _room = self.app.reading_bytes.acquire_many(length as u32).await;
-            Limited::new(body, MAX_BODY_BYTES).collect().await
-        };
-        match timeout(BODY_TIMEOUT, read).await {
-            Ok(Ok(body)) => {
-                self.began = Instant::now();
-                Ok(body.to_bytes())
-            }
-            Ok(Err(error)) if error.is::<LengthLimitError>() => Err(too_large()),
-            Ok(Err(_)) => Err(Problem::malformed("the body broke off")),
-            Err(_) => {
-                let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
-                Err(Problem::new(Reason::Unavailable, detail)
-                    .with_status(StatusCode::REQUEST_TIMEOUT))
-            }
-        }
+        let body = self.app.bodies.read(self.permit.id, body).await?;
+        self.began = Instant::now();
+        Ok(body)
     }
-}
-
-/// Lets a refused caller finish sending. Many clients show a reset, and not the answer, if it comes sooner.
-async fn discard(mut body: Body) {
-    const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
-    _ = timeout(DISCARD_TIMEOUT, async { while let Some(Ok(_)) = body.frame().await {} }).await;
 }
 
 /// Serde would also fill a struct from an array, by position.
