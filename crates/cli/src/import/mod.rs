@@ -24,7 +24,7 @@ use serde_json::json;
 use self::{
     lookalikes::Lookalikes,
     survey::{Owners, Sums, Survey},
-    work::{Issuer, Overtaken, Work, find_tills},
+    work::{Issuer, Overtaken, Work, find_tills, tills_of},
 };
 use crate::{
     currency::Currencies,
@@ -127,7 +127,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
                     let issuers = args.issuers(&connection, &currencies, &left, owners).await?;
                     again = Some((left, issuers));
                 };
-                work.end(&currencies.all().map(|it| (it, currencies.issuer(it))).collect()).await?;
+                work.empty_tills(&currencies.all().map(|it| (it, currencies.issuer(it))).collect())
+                    .await?;
                 anyhow::Ok((again.map(|(left, _)| left.differences), differences))
             };
             let (surveyed_again, differences) =
@@ -169,13 +170,22 @@ impl Args {
             let key = keys.find(|key| key.public() == found.owner).with_context(|| {
                 format!("nothing was sent: give the key of account {account}, which issues {code}, with --key")
             })?;
+            let (needs_tills_back, mut means) =
+                (owed > found.balance.into(), u128::from(found.balance));
+            if needs_tills_back {
+                for (id, till) in find_tills(&connection.client, owners, tills_of(currency)).await?
+                {
+                    let need = survey.needs.get(&id).copied().unwrap_or(0);
+                    means += u128::from(till.account.balance).saturating_sub(need);
+                }
+            }
             ensure!(
-                owed <= found.balance.into() && !found.terms.is_frozen,
+                owed <= means && !found.terms.is_frozen,
                 "nothing was sent: the balances and limits in {code} need {}, and their issuer, account {account}, can pay {}",
                 grouped(owed),
-                grouped(if found.terms.is_frozen { 0 } else { found.balance.0 })
+                grouped(if found.terms.is_frozen { 0 } else { means })
             );
-            issuers.insert(currency, Issuer { account, key });
+            issuers.insert(currency, Issuer { account, key, needs_tills_back });
         }
         Ok(issuers)
     }

@@ -54,6 +54,8 @@ pub(super) struct Overtaken;
 pub(super) struct Issuer {
     pub(super) account: AccountId,
     pub(super) key: SecretKey,
+    /// Whether it has enough only with what an earlier run has left in the wrong tills.
+    pub(super) needs_tills_back: bool,
 }
 
 pub(super) struct Work<'a> {
@@ -84,6 +86,9 @@ impl<'a> Work<'a> {
         let own_key = Box::new(move |scope| Some(keys.get(&scope).unwrap_or(&stager).clone()));
         let payer = Handle::start(client, Keyring { custodian: None, own_key }, true).await;
         let mut work = Self { client, timeout, owners, lanes, officer, payer, tills };
+
+        let short = issuers.iter().filter(|(_, issuer)| issuer.needs_tills_back);
+        work.empty_tills(&short.map(|(&currency, it)| (currency, it.account)).collect()).await?;
 
         let mut patience = Patience::new(timeout);
         loop {
@@ -127,9 +132,8 @@ impl<'a> Work<'a> {
     }
 
     /// Gives the issuers back whatever is in any till, also from an earlier run.
-    pub(super) async fn end(&self, issuers: &BTreeMap<Currency, AccountId>) -> Result<()> {
-        let all =
-            issuers.keys().flat_map(|&it| BucketId::first(BUCKETS).map(move |bucket| (it, bucket)));
+    pub(super) async fn empty_tills(&self, issuers: &BTreeMap<Currency, AccountId>) -> Result<()> {
+        let all = issuers.keys().copied().flat_map(tills_of);
         let mut patience = Patience::new(self.timeout);
         loop {
             let mut tills = find_tills(self.client, self.owners, all.clone()).await?;
@@ -327,6 +331,11 @@ fn fills(
         }
     }
     Ok(requests)
+}
+
+/// Every till that `currency` can have.
+pub(super) fn tills_of(currency: Currency) -> impl Iterator<Item = TillId> + Clone {
+    BucketId::first(BUCKETS).map(move |bucket| (currency, bucket))
 }
 
 /// Those of these tills that are open.

@@ -246,6 +246,23 @@ fn imports_that_are_killed_or_race_fund_each_account_once_while_a_leader_dies() 
 }
 
 #[test]
+fn an_import_finds_its_issuers_money_in_the_tills_of_lines_that_it_no_longer_has() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    write(&dev, "one.csv", "name,currency,balance\nann,USD,5\n");
+    dev.ask("import one.csv");
+    let statement = succeed(&mut dev.command_line("statement @ann"));
+    let till = statement.split_once(" from ").unwrap().1.split(' ').next().unwrap();
+    let rest = dev.ask("balance 0")["balance"].as_str().unwrap().to_owned();
+    dev.ask(&format!("pay 0 {till} {rest} --wait final"));
+
+    write(&dev, "more.csv", format!("name,currency,balance\nbob,USD,{rest}\ncy,USD,1\n"));
+    refuse(&mut dev.command_line("import more.csv"), "nothing was sent");
+    write(&dev, "all.csv", format!("name,currency,balance\nbob,USD,{rest}\n"));
+    dev.ask("import all.csv");
+    assert_eq!(shown(&dev, "bob", &["balance"]), [rest]);
+}
+
+#[test]
 fn two_files_that_are_imported_at_once_both_finish() {
     let dev = Dev::with_teller(&[]);
     let runs = ["a", "b"].map(|file| {
