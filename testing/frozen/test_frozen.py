@@ -141,6 +141,12 @@ def test_a_payout_file_whose_payments_are_no_longer_kept_is_not_paid_again(thaw,
         assert accounts(ledger) == before
 
 
+def test_a_used_ledger_gets_the_highest_level_when_dev_resumes_it(thaw):
+    with thaw(FROZEN[0]).resumed() as ledger:
+        upgrade = ledger.ask("upgrade")
+        assert upgrade["level_before"] == upgrade["level"]
+
+
 @pytest.mark.parametrize("name", FROZEN)
 def test_the_answers_outlast_a_crash_of_the_new_build_and_a_change_of_ports(thaw, name):
     ledger = thaw(name)

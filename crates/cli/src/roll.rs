@@ -73,7 +73,12 @@ fn pending(args: &Args, statuses: &Statuses) -> Result<Vec<NodeId>> {
     let mut pending = Vec::new();
     for (&node, status) in statuses.iter().filter(|(node, _)| !args.without.contains(node)) {
         match status.as_ref().map(|it| &it.build) {
-            Ok(Some(build)) if args.build.as_ref().is_some_and(|it| is_named(build, it)) => {}
+            Ok(Some(build))
+                if args.build.as_ref().is_some_and(|it| is_named(&build.version, it)) =>
+            {
+                let wanted = args.build.as_deref().unwrap_or_default();
+                ensure_unambiguous(wanted, &crate::VERSION, (node, &build.version))?;
+            }
             Ok(Some(_)) => pending.push(node),
             Ok(None) => bail!(
                 "{node} runs the first release, from which an upgrade cannot roll; stop every \
@@ -88,9 +93,19 @@ fn pending(args: &Args, statuses: &Statuses) -> Result<Vec<NodeId>> {
 }
 
 /// Whether `name` is all of a version such as `0.3.0 (1a2b3c4d)`, or either of its parts.
-fn is_named(build: &Build, name: &str) -> bool {
-    let mut parts = build.version.split([' ', '(', ')']).filter(|part| !part.is_empty());
-    build.version == name || parts.any(|part| part == name)
+fn is_named(version: &str, name: &str) -> bool {
+    let mut parts = version.split([' ', '(', ')']).filter(|part| !part.is_empty());
+    version == name || parts.any(|part| part == name)
+}
+
+/// A node is not skipped by a name that also fits this command's `own` build, which the node lacks.
+fn ensure_unambiguous(name: &str, own: &str, (node, running): (NodeId, &str)) -> Result<()> {
+    ensure!(
+        own == running || !is_named(own, name),
+        "--build {name} fits two builds: {node} runs {running}, and this command is {own}; give \
+         the commit instead"
+    );
+    Ok(())
 }
 
 /// The nodes that are restarted together. The first goes alone, so a bad build costs only one.
@@ -131,7 +146,7 @@ impl Roll<'_> {
         for &node in wave {
             if let (Some(wanted), Some(found)) = (&self.args.build, build_of(&after, node)) {
                 let version = &found.version;
-                ensure!(is_named(found, wanted), "{node} is back with {version}, not {wanted}");
+                ensure!(is_named(version, wanted), "{node} is back with {version}, not {wanted}");
             }
         }
         Ok(())
@@ -187,6 +202,16 @@ mod tests {
         let nodes = names.split(' ').map(|name| name.parse().unwrap()).collect();
         let show = |wave: Vec<NodeId>| Vec::from_iter(wave.iter().map(NodeId::to_string)).join(" ");
         waves(nodes, parallel).into_iter().map(show).collect()
+    }
+
+    #[test]
+    fn a_version_that_two_builds_share_skips_no_node() {
+        let node = ("main-0".parse().unwrap(), "0.1.0 (aaaa)");
+        assert!(ensure_unambiguous("0.1.0", "0.1.0 (bbbb)", node).is_err());
+        assert!(ensure_unambiguous("0.1.0", "0.1.0 (aaaa)", node).is_ok());
+        // These roll back.
+        assert!(ensure_unambiguous("0.1.0", "0.2.0 (bbbb)", node).is_ok());
+        assert!(ensure_unambiguous("aaaa", "0.1.0 (bbbb)", node).is_ok());
     }
 
     #[test]

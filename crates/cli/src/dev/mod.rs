@@ -234,7 +234,7 @@ async fn supervise(
             bail!("{node} did not start ({status}); its log ends:\n{tail}");
         }
     }
-    crate::upgrade::raise_new(&cluster, &client, is_first_start).await?;
+    crate::upgrade::raise_new(&cluster, &client, true).await?;
     ledger.inherit(&client, ROSTER_TIMEOUT).await?;
     crate::retention::sign_first(&cluster, &client, &ledger.topology.settings).await?;
     let proofs = Sharing::choose(&ledger.topology)?.explanation;

@@ -196,6 +196,11 @@ impl Address {
         }
     }
 
+    /// Whether this is `assigned`, but perhaps for a port that it leaves open.
+    pub(crate) fn fits(&self, assigned: &Self) -> bool {
+        self.machine() == assigned.machine() && (self.port.is_none() || self.port == assigned.port)
+    }
+
     /// The zone stays, unless `new` names another.
     pub(super) fn move_to(&mut self, new: Self) {
         *self = Self { zone: new.zone.or(self.zone.take()), ..new };

@@ -351,7 +351,8 @@ fn a_replacement_that_is_killed_and_run_again_gives_a_machine_that_joins() {
 fn only_the_same_preparation_is_taken_for_one_that_is_run_again() {
     let machine = Machine::new();
     machine.init("--dir ledger");
-    for (net, port, shard) in [(2, "", 1), (3, "", 2), (3, "", 2), (3, ":31", 3), (3, ":31", 3)] {
+    let runs = [(2, "", 1), (3, "", 2), (3, "", 2), (3, ":31", 3), (3, ":31", 3)];
+    for (net, port, shard) in runs.into_iter().chain([(2, "", 1), (3, ":31", 3), (4, "", 4)]) {
         let hosts = Vec::from_iter((1..=5).map(|it| format!("127.0.{net}.{it}{port}"))).join(",");
         let said =
             succeed(&mut machine.kedge(&format!("prepare --files-only --committee {hosts}")));
