@@ -252,7 +252,7 @@ fn an_import_finds_its_issuers_money_in_the_tills_of_lines_that_it_no_longer_has
     dev.ask("import one.csv");
     let statement = succeed(&mut dev.command_line("statement @ann"));
     let till = statement.split_once(" from ").unwrap().1.split(' ').next().unwrap();
-    let rest = dev.ask("balance 0")["balance"].as_str().unwrap().to_owned();
+    let rest = dev.ask("balance 0")["accounts"][0]["balance"].as_str().unwrap().to_owned();
     dev.ask(&format!("pay 0 {till} {rest} --wait final"));
 
     write(&dev, "more.csv", format!("name,currency,balance\nbob,USD,{rest}\ncy,USD,1\n"));

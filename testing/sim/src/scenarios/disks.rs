@@ -228,11 +228,11 @@ fn a_leader_whose_archive_hangs_says_so_and_passes_the_lead_on() -> Check {
     run.pay(0, 1)?;
     run.run_for(seconds(20))?;
     assert_ne!(run.leader(committee(0))?, leader);
-    let alarms = run.world.status(leader)?.alarms;
+    let alarms = run.world.status(leader).unwrap().alarms;
     assert!(alarms.iter().any(|it| it.contains("archive has taken no block")), "{alarms:?}");
     run.world.machine(leader).archive_delay = seconds(0);
     run.run_for(seconds(20))?;
-    assert_eq!(run.world.status(leader)?.alarms, [""; 0]);
+    assert_eq!(run.world.status(leader).unwrap().alarms, [""; 0]);
     run.finish()
 }
 
