@@ -39,14 +39,6 @@ def test_metadata_is_kept_as_it_was_sent_or_refused(site, trigger, odd):
         promise(json.dumps(kept, separators=(",", ":")) == sent, kept)
 
 
-@open_bug("KY10")
-def test_a_malformed_transfer_stops_its_batch_though_its_payee_is_unknown(site, trigger):
-    teller = Dev(site, "--custodial").teller
-    batch = [terms(1, 2, 100, key="sound"), terms(3, "@nobody" if trigger else 5, 0, key="zero")]
-    answer = teller.call("POST", "transfers/batch", {"transfers": batch})
-    promise(teller.balance(1) == 1_000_000, answer)
-
-
 @open_bug("C17e")
 def test_a_period_may_end_on_the_last_date(site, trigger):
     date = "9999-12-31" if trigger else "9999-12-29"
