@@ -95,9 +95,7 @@ impl Refill {
             begun.parts.push(part);
             records.extend(self.begun.take_if(|_| is_last).map(|it| it.parts));
         }
-        if mem::replace(&mut self.source, from) != from {
-            self.patience.handle_late_answer();
-        }
+        self.source = from;
         if records.is_empty() {
             self.ask_at = now;
         }
