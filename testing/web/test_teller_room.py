@@ -4,6 +4,7 @@ import json
 import resource
 import socket
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
@@ -23,6 +24,10 @@ def connections(teller, count, greeting=b""):
             )
             opened[-1].sendall(greeting)
         yield opened
+
+
+def teller_pid(ledger):
+    return json.loads((ledger.folder / "teller.json").read_text())["pid"]
 
 
 def is_waiting(connection):
@@ -48,7 +53,7 @@ def test_bodies_that_give_no_length_and_stall_hold_up_no_other(teller):
 
 
 def test_a_teller_with_no_room_closes_its_oldest_stranger_for_a_new_caller(ledger, teller):
-    pid = json.loads((ledger.folder / "teller.json").read_text())["pid"]
+    pid = teller_pid(ledger)
     before = resource.prlimit(pid, resource.RLIMIT_NOFILE)
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (400, before[1]))
     try:
@@ -63,3 +68,23 @@ def test_a_teller_with_no_room_closes_its_oldest_stranger_for_a_new_caller(ledge
 def test_null_is_no_body(teller, body):
     answer = teller.call("POST", f"/v1/accounts/1/keys/none-{len(body)}/cancel", data=body)
     assert summary(answer) == (200, "cancelled")
+
+
+@pytest.mark.parametrize(
+    ("path", "body"),
+    [
+        ("transfers", {"from": "1", "to": "2", "amount": "1", "metadata": [{"": 0}] * 400_000}),
+        ("transfers/batch", {"transfers": [{"from": "1", "metadata": [{"": 0}] * 400}] * 1000}),
+    ],
+)
+def test_a_body_of_many_small_values_takes_little_more_memory_than_its_text(
+    ledger, teller, path, body
+):
+    def peak_kib():
+        status = Path(f"/proc/{teller_pid(ledger)}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0])
+
+    before = peak_kib()
+    answer = teller.call("POST", f"/v1/{path}", {"Idempotency-Key": "large"}, json=body)
+    assert summary(answer) == (400, "malformed")
+    assert peak_kib() - before < 128 << 10

@@ -5,10 +5,10 @@ use kedge_ledger::{AccountId, AccountName, Amount, Currency, PublicKey, ScopedKe
 use kedge_service::Holder;
 use kedge_teller::{Answer, Change, CreditLine, NewAccount, Task, WaitFor};
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
 use super::{
     Caller, Problem, Reason,
+    bounded::Metadata,
     fields::{self, Code, Text, Timeout},
     parse, respond,
     writes::{result_word, write_request},
@@ -21,7 +21,7 @@ struct OpeningRequest {
     name: Text<AccountName>,
     currency: Option<Text<Code>>,
     owner: Option<Text<PublicKey>>,
-    metadata: Option<Value>,
+    metadata: Option<Metadata>,
     #[serde(default)]
     wait_for: Text<WaitFor>,
     #[serde(default)]
@@ -80,7 +80,7 @@ pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
         return Err(Problem::new(Reason::Forbidden, "opening takes a token for all accounts"));
     }
     let (currency, owner) = (caller.currency(currency).await?, owner.map(|it| it.0));
-    let metadata = fields::encode_metadata(metadata)?;
+    let metadata = metadata.unwrap_or_default().0;
     let result = caller.run(Task::open(NewAccount { name, currency, owner, metadata })?).await;
     caller.app.metrics.note_writes(result_word(&result), 1);
     let Answer::Changed { holder, replayed } = result? else { unreachable!("it opens an account") };

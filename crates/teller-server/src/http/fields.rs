@@ -7,7 +7,6 @@ use kedge_ledger::{AccountId, AccountName, Amount, Key, PublicKey, Reference, Ti
 use kedge_service::Naming;
 use kedge_teller::{FullId, HoldId, Marked, OtherLedger, WaitFor, account_name};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use serde_json::Value;
 
 use super::{DEFAULT_TIMEOUT, MAX_TIMEOUT, Problem, Reason};
 
@@ -257,25 +256,4 @@ pub(super) fn key(text: &str) -> Result<Key, Problem> {
         return Err(Problem::malformed("send a key without quotes; it cannot be `.` or `..`"));
     }
     Ok(Key::of(text.as_bytes()))
-}
-
-/// The one spelling of a JSON value, so that a retry has the same digest whatever wrote it.
-pub(super) fn encode_metadata(metadata: Option<Value>) -> Result<Vec<u8>, Problem> {
-    let Some(mut value) = metadata else { return Ok(Vec::new()) };
-    if has_inexact_number(&value) {
-        let detail =
-            "a number in `metadata` must be an integer that fits 64 bits; write others as strings";
-        return Err(Problem::malformed(detail));
-    }
-    value.sort_all_objects();
-    serde_json::to_vec(&value).map_err(Problem::malformed)
-}
-
-fn has_inexact_number(value: &Value) -> bool {
-    match value {
-        Value::Number(number) => number.is_f64(),
-        Value::Array(items) => items.iter().any(has_inexact_number),
-        Value::Object(fields) => fields.values().any(has_inexact_number),
-        Value::Null | Value::Bool(_) | Value::String(_) => false,
-    }
 }

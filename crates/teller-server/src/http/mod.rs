@@ -2,6 +2,7 @@
 
 mod accounts;
 mod bodies;
+mod bounded;
 mod events;
 mod fields;
 mod holds;

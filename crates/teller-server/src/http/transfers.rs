@@ -8,10 +8,10 @@ use kedge_ledger::{AccountId, Amount, Key, Leg, Reference, ScopedKey, Timestamp}
 use kedge_service::Naming;
 use kedge_teller::{Answer, Call, Failure, Payment, Payout, Task, WaitFor, limits::Limit};
 use serde::{Deserialize, Serialize, Serializer};
-use serde_json::Value;
 
 use super::{
     Caller, Problem, Reason,
+    bounded::{Head, Metadata},
     fields::{self, Code, Text, Timeout},
     parse, respond,
     views::{TRANSFER_BYTES, TransferView},
@@ -34,7 +34,7 @@ struct TransferRequest<'a> {
     currency: Option<Text<Code>>,
     reference: Option<Text<Reference>>,
     legs: Option<Vec<LegRequest>>,
-    metadata: Option<Value>,
+    metadata: Option<Metadata>,
     deadline: Option<Text<Timestamp>>,
     wait_for: Option<Text<WaitFor>>,
     timeout_ms: Option<Timeout>,
@@ -55,7 +55,7 @@ pub(super) struct LegRequest {
 #[serde(deny_unknown_fields)]
 struct BatchRequest<'a> {
     #[serde(borrow)]
-    transfers: Vec<TransferRequest<'a>>,
+    transfers: Head<TransferRequest<'a>, MAX_BATCH_TRANSFERS>,
     #[serde(default)]
     wait_for: Text<WaitFor>,
     #[serde(default)]
@@ -167,7 +167,7 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
     }
     let BatchRequest { transfers, wait_for, timeout_ms } = parse(&body)?;
     (caller.wait_for, caller.timeout) = (wait_for.0, timeout_ms.0);
-    let count = transfers.len();
+    let Head { items: transfers, count } = transfers;
     if !(1..=MAX_BATCH_TRANSFERS).contains(&count) {
         let detail =
             format!("a batch has 1 to {MAX_BATCH_TRANSFERS} transfers, and this has {count}");
@@ -273,7 +273,7 @@ impl<'a> TransferRequest<'a> {
         let &Self { to, amount, currency, reference, ref legs, ref metadata, deadline, .. } = self;
         let ScopedKey { scope: from, key } = id;
         let (currency, deadline) = (currency_in(known, currency)?, deadline.map(|it| it.0));
-        let metadata = fields::encode_metadata(metadata.clone())?;
+        let metadata = metadata.clone().unwrap_or_default().0;
         let pay = |legs: &[Payout]| {
             let legs = legs.iter().copied();
             Ok(Task::pay(Payment { from, key, currency, legs, deadline, metadata })?)

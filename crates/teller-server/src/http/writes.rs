@@ -30,7 +30,7 @@ macro_rules! write_request {
         #[serde(deny_unknown_fields)]
         struct $name {
             $($(#[$attribute])* $field: $type,)*
-            metadata: Option<serde_json::Value>,
+            metadata: Option<super::bounded::Metadata>,
             deadline: Option<super::fields::Text<kedge_ledger::Timestamp>>,
             #[serde(default)]
             wait_for: super::fields::Text<kedge_teller::WaitFor>,
@@ -45,7 +45,7 @@ macro_rules! write_request {
                 let key = caller.idempotency_key()?;
                 let mut this: Self = super::parse(if body.is_empty() { b"{}" } else { &body })?;
                 (caller.wait_for, caller.timeout) = (this.wait_for.0, this.timeout_ms.0);
-                let metadata = super::fields::encode_metadata(this.metadata.take())?;
+                let metadata = this.metadata.take().unwrap_or_default().0;
                 let deadline = this.deadline.map(|it| it.0);
                 Ok((this, kedge_teller::Keyed { key, deadline, metadata }))
             }
