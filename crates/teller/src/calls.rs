@@ -83,7 +83,7 @@ pub struct Answers(std::vec::IntoIter<Item>, Option<Mark>);
 /// One payer's payments that wait for their acknowledgement.
 #[derive(Default)]
 struct Backlog {
-    payments: usize,
+    weight: usize,
     legs: usize,
 }
 
@@ -148,8 +148,7 @@ impl Calls {
         is_read: bool,
     ) -> (ItemId, Result<(), Limit>) {
         let request = work.request();
-        let weight =
-            request.map_or(1, |it| it.steps.len().max(1) + it.metadata.len() / METADATA_UNIT_BYTES);
+        let weight = request.map_or(1, weight_of);
         self.weight += weight;
         let room = match request {
             Some(request) => self.join_backlog(request, shard),
@@ -180,7 +179,12 @@ impl Calls {
             end: None,
         };
         let open = self.open.get_mut(&call).expect("a call is open until all its tasks have ended");
-        open.weight += weight;
+        // What was refused must not keep others out while the rest of its call waits.
+        if room.is_ok() {
+            open.weight += weight;
+        } else {
+            self.weight -= weight;
+        }
         open.items.push(item);
         (ItemId { call, index: open.items.len() as u32 - 1 }, room)
     }
@@ -200,11 +204,12 @@ impl Calls {
         item.is_in_backlog = false;
         let request = item.work.request().expect("it is a write");
         let (shard, payer, legs) = (item.shard, request.id.scope, request.steps.len());
-        self.shard_backlogs[shard.index()] -= 1;
+        let weight = weight_of(request);
+        self.shard_backlogs[shard.index()] -= weight;
         let backlog = self.payer_backlogs.get_mut(&payer).expect("it was counted");
-        backlog.payments -= 1;
+        backlog.weight -= weight;
         backlog.legs -= legs;
-        if backlog.payments == 0 {
+        if backlog.weight == 0 {
             self.payer_backlogs.remove(&payer);
         }
     }
@@ -272,10 +277,10 @@ impl Calls {
     fn join_backlog(&mut self, request: &KeyedRequest, shard: ShardId) -> Result<(), Limit> {
         let of_payer = self.payer_backlogs.entry(request.id.scope).or_default();
         let of_shard = &mut self.shard_backlogs[shard.index()];
-        of_payer.payments += 1;
+        of_payer.weight += weight_of(request);
         of_payer.legs += request.steps.len();
-        *of_shard += 1;
-        if of_payer.payments > MAX_PAYER_BACKLOG {
+        *of_shard += weight_of(request);
+        if of_payer.weight > MAX_PAYER_BACKLOG {
             return Err(Limit::PayerBacklog);
         }
         if *of_shard > MAX_SHARD_BACKLOG {
@@ -305,6 +310,11 @@ impl Calls {
             None => self.answered.push((id, answers)),
         }
     }
+}
+
+/// What a write counts for, in the teller's room as in its shard's and its payer's.
+fn weight_of(request: &KeyedRequest) -> usize {
+    request.steps.len().max(1) + request.metadata.len() / METADATA_UNIT_BYTES
 }
 
 impl Answers {

@@ -10,9 +10,9 @@ pub const MAX_OPEN: usize = 1 << 20;
 /// The metadata that takes about as much memory as a task.
 pub const METADATA_UNIT_BYTES: usize = 384;
 /// The most payments of one shard that wait for their acknowledgement, so that a stopped shard leaves
-/// room for the others.
+/// room for the others. They count as for [`MAX_OPEN`].
 pub const MAX_SHARD_BACKLOG: usize = 1 << 18;
-/// The most payments of one payer that wait for their acknowledgement.
+/// The most payments of one payer that wait for their acknowledgement. They count as for [`MAX_OPEN`].
 pub const MAX_PAYER_BACKLOG: usize = 1 << 16;
 /// The most reads that are unanswered. Reads are also refused while the teller is half full, and while
 /// their shard refuses payments for overload.

@@ -330,6 +330,22 @@ fn a_payer_whose_batches_a_full_shard_refuses_holds_up_no_other() {
 }
 
 #[test]
+fn one_payers_splits_leave_room_for_another() {
+    let (mut rig, currency) = (Rig::new(), Currency::FIRST);
+    let leg = Payout { to: account(4), amount: Amount(1), reference: Reference::default() };
+    let split = |number: usize| {
+        let (from, key, legs) = (account(2), Key::of(&number.to_le_bytes()), [leg; MAX_STEPS]);
+        Task::pay(Payment { from, key, currency, legs, deadline: None, metadata: Vec::new() })
+            .unwrap()
+    };
+    rig.call((0..17_000).map(split), WaitFor::Acknowledged);
+    assert!(!rig.teller.is_nearly_full());
+    let modest = rig.call([pay(6, 0, 4, 5)], WaitFor::Acknowledged);
+    rig.run(100, honest, execute);
+    assert_eq!(rig.outcome(modest), Ok((Status::Credited, false)));
+}
+
+#[test]
 fn a_stopped_shard_does_not_make_the_teller_full() {
     let mut rig = Rig::new();
     for (shard, is_full) in [(0, false), (1, true)] {
