@@ -88,6 +88,11 @@ impl Accord {
         known.filter(|it| (1..=blocks).contains(&it.retention_blocks)).count() == SEATS - 1
     }
 
+    /// Whether the colleague in `seat` last said that it lacks history.
+    pub(crate) fn lacks_history(&self, seat: Seat) -> bool {
+        self.0[seat.index()].and_then(|it| it.readings).is_some_and(|it| it.lacks_history)
+    }
+
     /// How many members are known, with this one, if they are a majority.
     fn members_known(&self) -> Option<usize> {
         Some(self.0.iter().flatten().count().saturating_add(1)).filter(|&it| it >= MAJORITY)
@@ -110,8 +115,12 @@ mod tests {
     fn heard(replies: impl IntoIterator<Item = (u64, u32)>) -> Accord {
         let mut accord = Accord::default();
         for (seat, (time, key_window_hours)) in Seat::ALL.into_iter().zip(replies) {
-            let readings =
-                Readings { time: Timestamp(time), key_window_hours, retention_blocks: 0 };
+            let readings = Readings {
+                time: Timestamp(time),
+                key_window_hours,
+                retention_blocks: 0,
+                lacks_history: false,
+            };
             accord.hear(at(10), seat, at(0), Some(readings));
         }
         accord

@@ -74,6 +74,8 @@ pub struct Readings {
     pub key_window_hours: u32,
     /// Its setting for how many blocks are kept. With 0, all are.
     pub retention_blocks: u64,
+    /// Whether it is still fetching or indexing history, and so may not answer for keys.
+    pub lacks_history: bool,
 }
 
 /// What one member tells another in each round of probes.

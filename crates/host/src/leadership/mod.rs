@@ -69,6 +69,7 @@ pub(crate) struct Health {
     pub(crate) writing_for: Duration,
     /// Blocks then stay in its memory, and as leader it would soon refuse every order.
     pub(crate) cannot_archive: bool,
+    pub(crate) lacks_history: bool,
 }
 
 pub(crate) struct Leadership {
@@ -127,6 +128,7 @@ impl Leadership {
                 time: Default::default(),
                 key_window_hours: settings.block.key_window_hours,
                 retention_blocks: settings.disk.retention_blocks,
+                lacks_history: true,
             },
             report: Report::default(),
             is_spared: false,
@@ -234,6 +236,16 @@ impl Leadership {
         self.colleagues.report(now, seat)?.condition.feeder
     }
 
+    /// Whether two colleagues would go on answering for keys, which is what a lookup needs.
+    pub(crate) fn is_spare_for_keys(&self, now: Moment) -> bool {
+        let answers = |&seat: &Seat| {
+            self.meter.is_linked(seat)
+                && self.colleagues.report(now, seat).is_some_and(|it| !it.condition.is_stopping)
+                && !self.accord.lacks_history(seat)
+        };
+        self.seat.others().filter(answers).count() >= 2
+    }
+
     /// Whether the link to a colleague is a wide one.
     pub(crate) fn is_far(&self, seat: Seat) -> bool {
         self.distances.colleagues[seat.index()] >= policy::WIDE.0
@@ -260,6 +272,7 @@ impl Leadership {
             self.note_distances(now, committee);
         }
         self.update_report(now, committee, health, progress);
+        self.readings.lacks_history = health.lacks_history;
         let is_round = now >= self.next_round;
         if is_round {
             self.measure(now, committee, writer, health);

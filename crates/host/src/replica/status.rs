@@ -87,6 +87,11 @@ impl Replica {
         }
     }
 
+    /// Whether keys could still be looked up without this member.
+    pub(crate) fn is_spare_for_keys(&self) -> bool {
+        self.leadership.is_spare_for_keys(self.now)
+    }
+
     /// Whether its archive stands still, though the disk seems to have room.
     pub(super) fn cannot_archive(&self) -> bool {
         self.archivist.stalled_for(self.now) >= ARCHIVE_STALLED_AFTER

@@ -168,6 +168,25 @@ fn a_member_is_safe_to_stop_only_while_three_others_would_carry_on() -> Check {
     run.finish()
 }
 
+#[test]
+fn no_member_is_safe_to_stop_if_keys_could_not_be_looked_up_without_it() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    run.make(crate::plan::Growth::Level)?;
+    let (leader, [a, b, c, d]) = run.leader_and_followers(committee(0))?;
+    run.pay(0, 1)?;
+    run.calm()?;
+    for node in [a, b] {
+        run.world.stop(node, Stop::Crash)?;
+        run.world.machine(node).archive_delay = seconds(30);
+        run.world.start(node)?;
+        run.run_for(seconds(2))?;
+    }
+    run.cut_power(&[c])?;
+    run.run_for(seconds(2))?;
+    assert_eq!([leader, d, a, b].map(|it| run.is_safe_to_stop(it)), [false, false, true, true]);
+    Ok(())
+}
+
 in_both_modes!(
     with_two_members_dead_a_survivor_may_restart_even_with_an_empty_disk,
     with_a_zone_silent_a_survivor_may_be_restarted_cleanly,
