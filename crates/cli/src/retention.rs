@@ -6,6 +6,7 @@ use kedge_ledger::{Amendment, Clause, Loss, Signed};
 use serde_json::json;
 
 use crate::{
+    last_resort::rebuild::newest_anchors,
     output,
     provision::Committee,
     target::{Target, operator_key},
@@ -78,12 +79,13 @@ pub(crate) fn accept_loss(args: LossArgs) -> Result<()> {
     ensure!((1..=last).contains(&first), "the first record must be from 1 to the last");
     args.target.run(async |connection| {
         let (cluster, client) = (&connection.cluster, &connection.client);
-        let cut = client.cut(None).await?;
         let newest = match shard {
-            None => cut.height.next().0,
+            None => client.cut(None).await?.height.next().0,
             Some(shard) => {
-                let anchor = cut.anchors.get(shard.index()).context("there is no such shard")?;
-                anchor.header.height().0
+                client.roster().await?.roster.committee(shard).context("there is no such shard")?;
+                let deadline = tokio::time::Instant::now() + connection.timeout;
+                let anchors = newest_anchors(client, shard, deadline).await?;
+                anchors.iter().map(|it| it.header.height().0).max().unwrap_or(0)
             }
         };
         ensure!(last <= newest, "that committee has made only {newest} records so far");

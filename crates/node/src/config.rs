@@ -81,7 +81,8 @@ pub struct Config {
     pub(crate) zone: Option<String>,
     pub(crate) folder: PathBuf,
     pub(crate) listen: Listen,
-    pub(crate) settings: Settings,
+    /// What its file and any assignments say.
+    pub settings: Settings,
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) key: SecretKey,
     pub(crate) credentials: Credentials,

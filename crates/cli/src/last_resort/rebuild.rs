@@ -1,6 +1,9 @@
 //! `kedge last-resort rebuild`. See docs/internals/rebuilding.md.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs,
+    path::{self, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
@@ -39,10 +42,11 @@ pub(crate) struct Args {
 pub(super) fn run(args: &Args) -> Result<()> {
     let (mut ledger, _lock) = Ledger::lock(&args.office.dir)?;
     let members = Seat::ALL.map(|seat| NodeId::Shard(args.shard, seat));
-    ensure_possible(args, &mut ledger, members)?;
+    let survey = ensure_possible(args, &mut ledger, members)?;
 
     // Nothing has been changed yet, so a store that lacks a block leaves the old disks of use.
     let mut rebuilder = begin_rebuild(&args.config(&ledger, members[0])?, args.shard)?;
+    rebuilder.check_earlier_blocks(&survey.roster).context("nothing was changed")?;
     args.catch_up(&mut ledger, &mut rebuilder).context("nothing was changed")?;
 
     let fenced = args.fence(&mut ledger, members);
@@ -54,11 +58,9 @@ pub(super) fn run(args: &Args) -> Result<()> {
             session.amend(Clause::Loss(Loss::of_rebuild(args.shard, rebuilder.height()))).await?;
             Ok((session.client.known_roster(), session.operator.clone()))
         })?;
-        Ok(finish_rebuild(&rebuilder, (&roster, &operator), &configs)?)
+        write_disks(configs, |drafts| Ok(finish_rebuild(&rebuilder, (&roster, &operator), drafts)?))
     });
-    finished.context(
-        "the old committee is fenced, and has no successor; empty the new data folders, and run this again",
-    )?;
+    finished.context("the old committee is fenced, and has no successor; run this again")?;
 
     for node in members {
         let (address, folder) = (ledger.topology.address(node)?, ledger.node_folder(node));
@@ -67,6 +69,7 @@ pub(super) fn run(args: &Args) -> Result<()> {
     output::remark!(
         "Shard {} is rebuilt up to block {}, its last that was final. Whatever it acknowledged after that is lost.\n\
          Copy each folder above, with its data, to its machine, and run `kedge node --config FOLDER/node.toml`.\n\
+         Once the node runs from that copy, remove the data from this one.\n\
          Give clients and Prometheus the new operator/authority.pem, and clients the [retired] table of cluster.toml.",
         args.shard,
         rebuilder.height()
@@ -74,7 +77,7 @@ pub(super) fn run(args: &Args) -> Result<()> {
     Ok(())
 }
 
-fn ensure_possible(args: &Args, ledger: &mut Ledger, members: [NodeId; SEATS]) -> Result<()> {
+fn ensure_possible(args: &Args, ledger: &mut Ledger, members: [NodeId; SEATS]) -> Result<Survey> {
     let survey = Survey::take(ledger)?;
     survey.ensure_token_is_good()?;
     ensure!(survey.can_amend(), "only the main shard can fence a committee, and it does not work");
@@ -83,6 +86,17 @@ fn ensure_possible(args: &Args, ledger: &mut Ledger, members: [NodeId; SEATS]) -
     survey.update(ledger, false)?;
     for node in members {
         survey.ensure_stopped(ledger, node)?;
+        let settings = ledger.node_folder(node).join(file::SETTINGS);
+        if !settings.exists() {
+            write_folder(ledger, node)?;
+        }
+        ensure!(
+            !Config::load(&settings, &[])?.settings.host.objects.url.is_empty(),
+            "{} has no objects.url, and --set is only for this command. Give each of the five files \
+             the old machines' [objects], key window and retention, and run this again. If the shard \
+             had no object store, only a restore is left",
+            settings.display()
+        );
         let data = args.config(ledger, node)?.data;
         ensure!(
             fs::read_dir(&data).map_or(true, |mut entries| entries.next().is_none()),
@@ -90,7 +104,38 @@ fn ensure_possible(args: &Args, ledger: &mut Ledger, members: [NodeId; SEATS]) -
             data.display()
         );
     }
-    Ok(())
+    Ok(survey)
+}
+
+/// Writes the folder for a seat's newest key. Its settings come last, and show that it is whole.
+fn write_folder(ledger: &Ledger, node: NodeId) -> Result<()> {
+    let generation = ledger.topology.least_generation(node);
+    ledger.write_identity(node, generation)?;
+    ledger.write_generation(node, generation)?;
+    ledger.write_peers(&[node])?;
+    ledger.update_settings(node, &ledger.topology)
+}
+
+/// Has `write` fill a draft beside each data folder, so that a run which is killed leaves them empty.
+fn write_disks(
+    mut configs: [Config; SEATS],
+    write: impl FnOnce(&[Config; SEATS]) -> Result<()>,
+) -> Result<()> {
+    let mut folders = Vec::new();
+    for config in &mut configs {
+        let folder = fs::canonicalize(&config.data).or_else(|_| path::absolute(&config.data))?;
+        config.data = folder.with_added_extension("rebuilding");
+        if config.data.exists() {
+            fs::remove_dir_all(&config.data)?;
+        }
+        folders.push(folder);
+    }
+    write(&configs)?;
+    for (config, folder) in configs.iter().zip(&folders) {
+        fs::rename(&config.data, folder)
+            .with_context(|| format!("cannot make {}", folder.display()))?;
+    }
+    Ok(folders.iter().filter_map(|it| it.parent()).try_for_each(kedge_files::sync)?)
 }
 
 impl Args {
@@ -110,10 +155,7 @@ impl Args {
         }
         for node in members {
             self.office.run(ledger, async |session| session.replace_key(node).await)?;
-            let generation = ledger.topology.least_generation(node);
-            ledger.write_identity(node, generation)?;
-            ledger.write_generation(node, generation)?;
-            ledger.update_settings(node, &ledger.topology)?;
+            write_folder(ledger, node)?;
         }
         ledger.write_peers(&members)?;
         ledger.end_moves()
@@ -122,9 +164,9 @@ impl Args {
     /// Replays all blocks that the main shard has anchored.
     fn catch_up(&self, ledger: &mut Ledger, rebuilder: &mut Rebuilder) -> Result<()> {
         let deadline = Instant::now() + self.office.timeout;
-        let anchors = self
-            .office
-            .run(ledger, async |session| self.anchors(&session.client, deadline).await)?;
+        let anchors = self.office.run(ledger, async |session| {
+            newest_anchors(&session.client, self.shard, deadline).await
+        })?;
         let (first, newest) = (rebuilder.height(), rebuilder.learn(anchors));
         let bar = output::progress("blocks", newest.since(first));
         while rebuilder.step()? {
@@ -132,28 +174,30 @@ impl Args {
         }
         Ok(())
     }
+}
 
-    /// Three members are asked, so that one of them is honest.
-    async fn anchors(&self, client: &Client, deadline: Instant) -> Result<Vec<Anchor>> {
-        let client = client.with_timeout(REQUEST_TIMEOUT);
-        let ask = async |seat| match client
-            .node(NodeId::Main(seat))
-            .ask(Request::Anchors(self.shard))
-            .await
-        {
-            Ok(Reply::Cut(anchors)) => Some(anchors),
-            _ => None,
-        };
-        loop {
-            let answers = Vec::from_iter(join_all(Seat::ALL.map(&ask)).await.into_iter().flatten());
-            if answers.len() >= MAJORITY {
-                return Ok(answers.concat());
-            }
-            ensure!(
-                Instant::now() < deadline,
-                "fewer than three main members have shown the shard's anchors"
-            );
-            sleep(POLL_INTERVAL).await;
+/// A shard's newest anchors, which the main shard shows even if the shard is lost. Three members
+/// are asked, so that one of them is honest.
+pub(crate) async fn newest_anchors(
+    client: &Client,
+    shard: ShardId,
+    deadline: Instant,
+) -> Result<Vec<Anchor>> {
+    let client = client.with_timeout(REQUEST_TIMEOUT);
+    let ask = async |seat| match client.node(NodeId::Main(seat)).ask(Request::Anchors(shard)).await
+    {
+        Ok(Reply::Cut(anchors)) => Some(anchors),
+        _ => None,
+    };
+    loop {
+        let answers = Vec::from_iter(join_all(Seat::ALL.map(&ask)).await.into_iter().flatten());
+        if answers.len() >= MAJORITY {
+            return Ok(answers.concat());
         }
+        ensure!(
+            Instant::now() < deadline,
+            "fewer than three main members have shown the shard's anchors"
+        );
+        sleep(POLL_INTERVAL).await;
     }
 }

@@ -75,6 +75,16 @@ impl Shelf {
         Ok(words)
     }
 
+    /// Each seat's word, if any of its `keys` has signed it.
+    pub(super) fn words_by_any(&self, keys: &[Vec<PublicKey>; SEATS]) -> Result<Words> {
+        let mut words = Words::default();
+        for age in 0..keys.iter().map(Vec::len).max().unwrap_or(0) {
+            let found = self.words(keys.each_ref().map(|keys| keys.get(age).copied()))?;
+            words.0.iter_mut().zip(*found.0).for_each(|(word, it)| *word = word.or(it));
+        }
+        Ok(words)
+    }
+
     /// The word of `seat`, if it is there and `key` has signed it.
     pub(super) fn word_of(&self, seat: Seat, key: PublicKey) -> Result<Option<StoreProgress>> {
         let parts = absent_if_lost(self.fetch_one(self.name(&format!("members/{seat}"))))?;
@@ -114,11 +124,7 @@ impl Shelf {
         old: &[Vec<PublicKey>; SEATS],
         new: [&SecretKey; SEATS],
     ) -> Result<()> {
-        let mut words = [None; SEATS];
-        for age in 0..old.iter().map(Vec::len).max().unwrap_or(0) {
-            let found = self.words(old.each_ref().map(|keys| keys.get(age).copied()))?;
-            words.iter_mut().zip(*found.0).for_each(|(word, it)| *word = word.or(it));
-        }
+        let words = *self.words_by_any(old)?.0;
         for ((seat, word), key) in Seat::ALL.into_iter().zip(words).zip(new) {
             word.map(|word| self.put_word(seat, key, word)).transpose()?;
         }

@@ -24,6 +24,9 @@ use crate::{
 
 /// So many blocks are fetched at once, and have their signatures checked side by side.
 const STEP_BLOCKS: u64 = 16;
+/// So many blocks that three members have read back are read once more. Reading all history could
+/// take days, so damage to older ones is left to the members' scrubs.
+const REREAD_BLOCKS: u64 = 1 << 14;
 /// Checking a block is taken to be as much work as so many hashes, which is worth a thread.
 const BLOCK_HASHES: usize = 1 << 14;
 
@@ -40,6 +43,12 @@ pub enum RebuildError {
          Unless it is found, or the committee's own disks are, only a restore is left"
     )]
     Lacks { shard: ShardId, height: Height, why: ObjectError },
+    #[error(
+        "blocks {first} to {last} of shard {shard} are final, and the object store cannot give them. \
+         The balances can be rebuilt, but those blocks' records and keys would be lost. Put them \
+         back, or give them up with `kedge accept-loss shard-{shard} {first} {last}`, and run this again"
+    )]
+    Gap { shard: ShardId, first: u64, last: u64 },
     #[error("the store has no sound checkpoint to begin from, and {0}")]
     Origin(OpenError),
     #[error(transparent)]
@@ -86,6 +95,30 @@ impl Rebuilder {
     /// The last block that has been replayed.
     pub fn height(&self) -> Height {
         self.replay.height()
+    }
+
+    /// Fails if the store lacks a block up to the base, which the replay does not need and the new
+    /// members will. One that is pruned, or that the `roster` calls lost, is no gap.
+    pub fn check_earlier_blocks(&self, roster: &Roster) -> Result<(), RebuildError> {
+        let words = self.shelf.words_by_any(&self.keys_ever(roster))?;
+        let trusted = words.vouched().saturating_sub(REREAD_BLOCKS);
+        let first = words.gone().max(words.pruned()).max(trusted).saturating_add(1);
+        let losses = Vec::from_iter(roster.losses().filter(|it| it.shard == Some(self.shard)));
+        let is_due = |height: &u64| !losses.iter().any(|it| (it.first..=it.last).contains(height));
+        let due = Vec::from_iter((first..=self.height().0).filter(is_due));
+        let mut gap = None;
+        for (&height, block) in
+            due.chunks(STEP_BLOCKS as usize).flat_map(|it| it.iter().zip(self.shelf.read(it)))
+        {
+            match absent_if_lost(block)? {
+                None => gap.get_or_insert((height, height)).1 = height,
+                Some(_) if gap.is_some() => break,
+                Some(_) => {}
+            }
+        }
+        gap.map_or(Ok(()), |(first, last)| {
+            Err(RebuildError::Gap { shard: self.shard, first, last })
+        })
     }
 
     /// Takes the shard's newest anchors, as main members have shown them. Gives the newest block.

@@ -207,6 +207,39 @@ fn wallets_go_on_after_a_rebuild_and_new_accounts_get_fresh_numbers() {
     assert!(opened["id"].as_str().unwrap().parse::<u64>().unwrap() > 1 << 39, "{opened}");
 }
 
+#[test]
+fn a_rebuild_fences_nothing_while_the_store_has_a_gap_or_a_new_member_would_have_no_store() {
+    let flags = "--shards 1 --set objects.base_blocks=2 --set disk.checkpoint_log_bytes=1000";
+    let dev = Dev::start(&Vec::from_iter(flags.split(' ')));
+    let shelf = dev.path().join(format!("objects/{}/shard-0", dev.cluster().genesis.id()));
+    eventually("the store has a base past block 2", || {
+        dev.ask("pay 2 4 1 --wait final");
+        let mut bases = fs::read_dir(shelf.join("bases")).ok()?.flatten();
+        bases.find(|it| {
+            it.file_name().to_str() > Some("000000000003") && it.path().join("end").exists()
+        })
+    });
+    dev.ask("pay 4 2 1 --wait final");
+    await_stored(&dev, OrderId { payer: account(4), nonce: Default::default() });
+    named(&dev, "shard-0").iter().for_each(Node::kill);
+    take_away(&dev);
+
+    let folder = dev.path().join("nodes/shard-0-3");
+    let settings = fs::read_to_string(folder.join("node.toml")).unwrap();
+    fs::write(folder.join("node.toml"), settings.replace("url = ", "# url = ")).unwrap();
+    refuse(&mut rebuild(&dev), "shard-0-3/node.toml has no objects.url");
+    // A folder that is missing is made, and what a killed run has left is no obstacle.
+    fs::remove_dir_all(folder).unwrap();
+    fs::create_dir_all(dev.path().join("data/shard-0-1.rebuilding/half")).unwrap();
+
+    fs::remove_file(shelf.join("blocks/000000000001/000000000002")).unwrap();
+    refuse(&mut rebuild(&dev), "`kedge accept-loss shard-0 2 2`");
+    dev.ask("accept-loss shard-0 2 2");
+    succeed(rebuild(&dev).args(["--timeout", "100"]));
+    let _new = Vec::from_iter(named(&dev, "shard-0").iter().map(Node::restart));
+    dev.ask("pay 4 2 1 --wait final");
+}
+
 /// Ends the load, however the test ends.
 struct Ends<'a>(&'a AtomicBool);
 
