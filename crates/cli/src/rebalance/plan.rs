@@ -16,8 +16,8 @@ pub(super) struct Step {
     pub(super) to: ShardId,
 }
 
-/// The fewest moves after which no shard has two buckets more than another.
-pub(super) fn plan(map: &BucketMap, shards: usize) -> Vec<Step> {
+/// The fewest moves after which no shard has two buckets more than another. Those that are `stuck` stay.
+pub(super) fn plan(map: &BucketMap, shards: usize, stuck: &[BucketId]) -> Vec<Step> {
     let mut surplus = vec![0_i64; shards];
     map.lines().for_each(|(_, home)| surplus[home.shard.index()] += 1);
     let mut fullest: Vec<_> = (0..shards).collect();
@@ -29,7 +29,7 @@ pub(super) fn plan(map: &BucketMap, shards: usize) -> Vec<Step> {
     // Accounts are numbered in sequence, so buckets that are dealt in turn spread them best.
     let (dealt, mut steps) = (BucketMap::dealt(shards), BTreeMap::new());
     for is_choosy in [true, false] {
-        for (bucket, from) in map.lines() {
+        for (bucket, from) in map.lines().filter(|(bucket, _)| !stuck.contains(bucket)) {
             let is_short = |shard: &ShardId| surplus[shard.index()] < 0;
             let in_turn = Some(dealt.home(bucket).shard).filter(is_short);
             let to = if is_choosy { in_turn } else { ShardId::first(shards).find(is_short) };
@@ -78,7 +78,7 @@ mod tests {
     /// Plans afresh before each wave, as a rebalance does. Gives how many buckets moved.
     fn even_out(map: &mut BucketMap, shards: usize) -> usize {
         let mut moved = 0;
-        while let orders = wave(&plan(map, shards), &[100; BUCKETS], 128)
+        while let orders = wave(&plan(map, shards, &[]), &[100; BUCKETS], 128)
             && !orders.is_empty()
         {
             for Move { destination, buckets } in orders.into_values() {
@@ -112,8 +112,16 @@ mod tests {
     }
 
     #[test]
+    fn another_bucket_goes_in_the_place_of_one_that_cannot_move() {
+        let first = plan(&BucketMap::dealt(1), 2, &[]);
+        let second = plan(&BucketMap::dealt(1), 2, &[first[0].bucket]);
+        assert_eq!(second.len(), first.len());
+        assert!(second.iter().all(|it| it.bucket != first[0].bucket));
+    }
+
+    #[test]
     fn a_wave_is_bounded_in_accounts_and_yet_takes_a_bucket_of_more() {
-        let steps = plan(&BucketMap::dealt(1), 2);
+        let steps = plan(&BucketMap::dealt(1), 2, &[]);
         let first = |accounts| wave(&steps, &[accounts; BUCKETS], 128).pop_first().unwrap().1;
         assert_eq!([1, 10_000, 1_000_000].map(|it| first(it).buckets.len()), [128, 6, 1]);
     }

@@ -1,7 +1,7 @@
 //! What the operator is told when a move does not go through.
 
 use kedge_client::Error;
-use kedge_ledger::{Move, ShardId};
+use kedge_ledger::{BucketId, Move, ShardId};
 use kedge_service::Refusal;
 
 const STOPPED: &str = "no money is at risk: buckets that are on their way arrive by themselves once \
@@ -10,27 +10,29 @@ const STOPPED: &str = "no money is at risk: buckets that are on their way arrive
 /// The parts of an order that a message about it names.
 pub(super) struct Stays {
     what: String,
+    only_bucket: Option<BucketId>,
     source: ShardId,
     destination: ShardId,
 }
 
-/// Why an order had no effect. Giving it again as it is may never help.
+/// Why an order had no effect, and its bucket if that is too large. Giving it again as it is may never help.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
-struct Stayed(String);
+struct Stayed(String, Option<BucketId>);
 
 impl Stays {
     pub(super) fn of(source: ShardId, order: &Move) -> Self {
-        let what = match &order.buckets[..] {
-            [(bucket, _)] => format!("bucket {bucket}"),
-            all => format!("a wave of {} buckets", all.len()),
+        let (what, only_bucket) = match &order.buckets[..] {
+            [(bucket, _)] => (format!("bucket {bucket}"), Some(*bucket)),
+            all => (format!("a wave of {} buckets", all.len()), None),
         };
-        Self { what, source, destination: order.destination }
+        Self { what, only_bucket, source, destination: order.destination }
     }
 
     /// The ledger's own words for these refusals are meant for payers.
     pub(super) fn explain(&self, error: Error) -> anyhow::Error {
-        let Self { what, source, destination } = self;
+        let Self { what, only_bucket, source, destination } = self;
+        let too_large = only_bucket.filter(|_| error == Error::Refused(Refusal::TooLarge));
         let advice = format!(
             "A bucket leaves only once its last move is final, and a large one is copied first. Either \
              may need a longer --timeout. If the log of shard {destination} says that more accounts \
@@ -46,8 +48,13 @@ impl Stays {
             }
             other => return other.into(),
         };
-        Stayed(format!("{what} stays in use on shard {source}, since {why}")).into()
+        Stayed(format!("{what} stays in use on shard {source}, since {why}"), too_large).into()
     }
+}
+
+/// The bucket that is too large ever to move, if `error` is about one.
+pub(super) fn too_large(error: anyhow::Error) -> anyhow::Result<BucketId> {
+    error.downcast_ref::<Stayed>().and_then(|it| it.1).ok_or(error)
 }
 
 /// Says that a move which was broken off finishes by itself, unless none began.
