@@ -50,11 +50,13 @@ def test_a_cancelled_call_leaves_both_its_teller_and_its_connection(monkeypatch)
     assert [client.is_closed for client in hung] == [True]
 
 
-@pytest.mark.parametrize("kind", [kedge.Teller, kedge.AsyncTeller])
-def test_a_timeout_ends_an_answer_that_trickles(kind):
+def read_trickle(kind, padding, timeout):
+    """Reads an answer that comes at ten bytes a second."""
+
     def trickle():
         with suppress(OSError), listener.accept()[0] as caller:
-            body = b" " * 600 + b'{"currencies":[]}'
+            caller.recv(65536)
+            body = b" " * padding + b'{"currencies":[]}'
             caller.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n" % len(body))
             for byte in body:
                 caller.sendall(bytes([byte]))
@@ -62,7 +64,18 @@ def test_a_timeout_ends_an_answer_that_trickles(kind):
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
         threading.Thread(target=trickle, daemon=True).start()
-        teller = kind(f"http://127.0.0.1:{listener.getsockname()[1]}", "token", timeout=0.1)
+        teller = kind(f"http://127.0.0.1:{listener.getsockname()[1]}", "token", timeout=timeout)
         finish = asyncio.run if kind is kedge.AsyncTeller else list
-        with pytest.raises(kedge.ReadFailed):
-            finish(teller.currencies())
+        return finish(teller.currencies())
+
+
+@pytest.mark.parametrize("kind", [kedge.Teller, kedge.AsyncTeller])
+def test_a_timeout_ends_an_answer_that_trickles(kind):
+    with pytest.raises(kedge.ReadFailed):
+        read_trickle(kind, 600, timeout=0.1)
+
+
+@pytest.mark.parametrize("kind", [kedge.Teller, kedge.AsyncTeller])
+def test_an_answer_that_keeps_coming_may_outlast_the_wait_of_one_attempt(kind, monkeypatch):
+    monkeypatch.setattr("kedge.teller.attempts.MAX_WAIT_SECONDS", 3)
+    assert not read_trickle(kind, 40, timeout=60)

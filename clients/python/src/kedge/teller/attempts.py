@@ -82,13 +82,15 @@ class Attempts:
     ) -> Steps[M | Problem]:
         url = self._tellers.urls[self._position]
         timeout = httpx.Timeout(self.wait_ms() / 1000 + GRACE_SECONDS)
+        # That limits a silence. An answer that keeps coming gets all the time that is left.
+        seconds = max(0, self._end - time.monotonic()) + GRACE_SECONDS
         try:
             response = yield httpx.Request(
                 "GET" if body is None else method,
                 url + path,
                 headers=self._tellers.headers.raw + ([(b"Idempotency-Key", key)] if key else []),
                 content=body,
-                extensions={"timeout": timeout.as_dict()},
+                extensions={"timeout": timeout.as_dict(), "whole_seconds": seconds},
             )
         except Closed:
             return Problem(reason="closed", detail="the client is closed", outcome="unknown")

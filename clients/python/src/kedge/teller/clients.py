@@ -69,7 +69,7 @@ def _awaitable(
 
 
 def _seconds_for(request: httpx.Request) -> float:
-    seconds: float = request.extensions["timeout"]["read"]
+    seconds: float = request.extensions["whole_seconds"]
     return seconds
 
 
