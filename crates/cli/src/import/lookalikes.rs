@@ -21,12 +21,12 @@ use super::{
 use crate::{
     currency::Currencies,
     flaws::Flaws,
-    output::grouped,
     saved::{KEPT_DIGITS, rounded},
 };
 
-/// The most digits that a number is padded to with leading zeros.
+/// The most digits that a number is padded to with leading zeros, without groups and with them.
 const MAX_WIDTH: usize = 20;
+const MAX_GROUPED_WIDTH: usize = 15;
 /// The most zeros after a decimal point.
 const MAX_DECIMALS: usize = 4;
 /// With a larger unit, too many numbers round to one name to look them all up.
@@ -190,8 +190,13 @@ fn round_unit(customer: &Customer) -> Option<u128> {
 /// The ways to write `value` with the characters of a name.
 fn spellings(value: u128) -> BTreeSet<String> {
     let plain = value.to_string();
-    let mut all = BTreeSet::from([grouped(value).replace(',', ".")]);
-    all.extend((plain.len()..=MAX_WIDTH.max(plain.len())).map(|width| format!("{value:0width$}")));
+    let padded =
+        |most: usize| (plain.len()..=most.max(plain.len())).map(|width| format!("{value:0width$}"));
+    let mut all = BTreeSet::from_iter(padded(MAX_WIDTH));
+    for mut digits in padded(MAX_GROUPED_WIDTH) {
+        (1..digits.len().saturating_sub(2)).rev().step_by(3).for_each(|at| digits.insert(at, '.'));
+        all.insert(digits);
+    }
     all.extend((0..=MAX_DECIMALS).map(|zeros| format!("{value}.{}", "0".repeat(zeros))));
     for zeros in 1..=plain.len() - plain.trim_end_matches('0').len().max(1) {
         let head = &plain[..plain.len() - zeros];
@@ -200,4 +205,15 @@ fn spellings(value: u128) -> BTreeSet<String> {
         }
     }
     all
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_is_looked_up_with_both_zeros_and_groups() {
+        let all = spellings(12_345_678);
+        assert!(["12.345.678", "012.345.678", "0.012.345.678"].iter().all(|&it| all.contains(it)));
+    }
 }

@@ -120,6 +120,8 @@ fn kind(plain: &str) -> Kind {
         (0, 1..) => Kind::Value,
         (1, 1 | 2) => Kind::Worded,
         (1, 3..) if plain.contains([':', ' ', ',']) => Kind::Worded,
+        // A date can begin with its day of the week.
+        (2, 2..) if has_month(plain) && plain.contains(' ') => Kind::Worded,
         _ => Kind::Text,
     }
 }
@@ -151,22 +153,30 @@ fn trace_number(plain: &str, traces: &mut Vec<Trace>) {
     value::serials(plain).for_each(|serial| add(serial, "date"));
     // The seconds of a time gain and lose decimals too.
     let last = plain.rsplit(':').next().unwrap_or(plain);
-    let Some((number, decimals)) =
-        value::number(last.trim_matches(|it: char| !it.is_ascii_digit()))
-    else {
-        return;
-    };
-    let shorter = plain.parse().into_iter().flat_map(rounded).map(|it| it as f64);
-    let shorter = Vec::from_iter(shorter);
-    if plain.contains('e') && plain.parse::<f64>().is_ok() {
-        add(number, "exponent");
-    } else if shorter.is_empty() {
-        add(number, &decimals.to_string());
+    let shorter = Vec::from_iter(plain.parse().into_iter().flat_map(rounded));
+    shorter.iter().for_each(|&it| add(it as f64, "longer"));
+    mixed_fraction(plain).into_iter().for_each(|it| add(it, plain));
+    for (number, decimals) in value::as_numbers(last.trim_matches(|it: char| !it.is_ascii_digit()))
+    {
+        if plain.contains('e') && plain.parse::<f64>().is_ok() {
+            add(number, "exponent");
+        } else if shorter.is_empty() {
+            add(number, &decimals.to_string());
+        }
+        // A narrow column shows fewer decimals, and so does a percentage.
+        let fewer =
+            (1..decimals).filter(|&kept| decimals > 4 || (kept == 2 && plain.contains('%')));
+        let fewer = fewer.map(|kept| 10f64.powi(kept as i32));
+        fewer.for_each(|scale| add((number * scale).round() / scale, "longer"));
     }
-    // A narrow column shows fewer decimals.
-    let fewer = (1..decimals).filter(|_| decimals > 4);
-    let fewer = fewer.filter_map(|kept| format!("{number:.kept$}").parse().ok());
-    shorter.into_iter().chain(fewer).for_each(|it| add(it, "longer"));
+}
+
+/// The value of a text such as `1 2/4`, which a spreadsheet reduces.
+fn mixed_fraction(plain: &str) -> Option<f64> {
+    let (whole, fraction) = plain.split_once(' ')?;
+    let (above, below) = fraction.split_once('/')?;
+    let [whole, above, below] = [whole, above, below].map(|it| it.trim().parse::<f64>().ok());
+    Some(whole? + above? / below?)
 }
 
 fn trace_encoding(text: &str, traces: &mut Vec<Trace>) {

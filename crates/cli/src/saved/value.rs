@@ -54,7 +54,7 @@ pub(crate) fn values(text: &str) -> Vec<(Value, String)> {
     // Ids such as `1e2` and `10e1` differ, and so do long numbers that one float stands for.
     let is_id = (plain.contains('e') && !plain.contains("e+"))
         || plain.parse().is_ok_and(|it| rounded(it).next().is_some());
-    if let Some((number, _)) = number(plain).filter(|_| !is_id) {
+    for (number, _) in as_numbers(plain).filter(|_| !is_id) {
         found.push((Value::Number(number.to_bits()), text.into()));
     }
     found.extend(dates(plain).into_iter().map(|it| (it, layout(plain))));
@@ -67,7 +67,8 @@ pub(crate) fn are_other_dates(one: &str, other: &str) -> bool {
     let has_days = [one, other].iter().all(|it| words(it).len() == 3);
     let [one, other] = [one, other].map(|text| {
         let is_date = text.chars().all(|it| it.is_alphanumeric() || "-/. ".contains(it))
-            && number(text).is_none();
+            && !(text.contains(' ') && text.contains('/'))
+            && as_numbers(text).next().is_none();
         let readings = dates(&text.to_lowercase()).into_iter().filter(|_| is_date);
         Vec::from_iter(readings.filter_map(|value| match value {
             Value::Date(it) if has_days => Some((it.year() % 100, it.month(), it.day())),
@@ -89,14 +90,16 @@ pub(crate) fn rounded(number: u128) -> impl Iterator<Item = u128> {
     [number - lost].into_iter().chain(up).filter(move |_| lost > 0)
 }
 
-/// The value of a number with any sign, groups, decimals and exponent, and its count of decimals.
-pub(super) fn number(text: &str) -> Option<(f64, usize)> {
+/// The values of a number with any sign, groups, decimals and exponent, each with its count of
+/// decimals. There are two if its last mark can begin a group or the decimals, as in `12,500`.
+pub(super) fn as_numbers(text: &str) -> impl Iterator<Item = (f64, usize)> {
     let last = text.rfind([',', '.']).map(|at| (&text[..at], &text[at..=at], &text[at + 1..]));
-    // Three digits after the only kind of mark are a group.
-    let is_decimal = |&(whole, mark, rest): &(&str, &str, &str)| {
-        !whole.contains(mark) && (rest.len() != 3 || whole.contains([',', '.', ' ', '\'']))
-    };
-    let (whole, _, decimals) = last.filter(is_decimal).unwrap_or((text, "", ""));
+    let decimal = last.filter(|(whole, mark, _)| !whole.contains(mark));
+    let decimal = decimal.and_then(|(whole, _, decimals)| number(whole, decimals));
+    decimal.into_iter().chain(number(text, ""))
+}
+
+fn number(whole: &str, decimals: &str) -> Option<(f64, usize)> {
     let groups = Vec::from_iter(whole.split([',', '.', ' ', '\'']));
     let point = if decimals.is_empty() { "" } else { "." };
     let number: f64 = [&groups.concat(), point, decimals].concat().parse().ok()?;
@@ -158,7 +161,7 @@ fn dates(text: &str) -> Vec<Value> {
 
 fn read_year(word: &str) -> Option<i16> {
     match (word.len(), word.parse().ok()?) {
-        (2, year) => Some(2000 + year),
+        (..4, year) => Some(2000 + year % 100),
         (4, year @ 1900..) => Some(year),
         _ => None,
     }
@@ -174,6 +177,7 @@ fn layout(text: &str) -> String {
     let kinds = words(text).into_iter().map(|word| match word.len() {
         _ if !is_digits(word) => 'm',
         4 => 'y',
+        3 => 'c',
         _ => 'n',
     });
     kinds.chain(text.chars().filter(|it| !it.is_alphanumeric())).collect()

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::Result;
 use kedge_client::Client;
-use kedge_ledger::{AccountId, Record, Timestamp, Transfer};
+use kedge_ledger::{AccountId, Place, Record, Transfer};
 use kedge_service::{Naming, Recorded};
 
 /// Finds the released holds among one payer's records.
@@ -12,8 +12,9 @@ use kedge_service::{Naming, Recorded};
 pub(super) struct Holds {
     /// The last payment to each account of the payer's bucket, where its holds are kept.
     last: HashMap<AccountId, Transfer>,
-    /// One that has just come back. A capture gives it back too, and pays in the same moment.
-    ended: Option<(Transfer, Timestamp)>,
+    /// One that has just come back. A capture gives it back too, and pays in the block's very next
+    /// record. After a release, that record is the end of the request.
+    ended: Option<(Transfer, Place)>,
     repaid: Vec<Transfer>,
 }
 
@@ -21,11 +22,12 @@ impl Holds {
     pub(super) fn note(&mut self, payer: AccountId, recorded: &Recorded) {
         let pays =
             matches!(recorded.record, Record::Paid(it) | Record::Sent(it, _) if it.payer == payer);
-        let ended = self.ended.take().filter(|&(_, time)| !pays || time != recorded.time);
+        let ended = self.ended.take().filter(|&(_, next)| !pays || next != recorded.place);
         self.repaid.extend(ended.map(|(placed, _)| placed));
         let Record::Paid(transfer) = recorded.record else { return };
         if !pays {
-            self.ended = self.last.remove(&transfer.payer).map(|placed| (placed, recorded.time));
+            let next = Place { index: recorded.place.index + 1, ..recorded.place };
+            self.ended = self.last.remove(&transfer.payer).map(|placed| (placed, next));
         } else if transfer.payee.bucket() == payer.bucket() {
             self.last.insert(transfer.payee, transfer);
         }
