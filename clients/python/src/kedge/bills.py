@@ -8,10 +8,10 @@ from .model import Record, Transfer
 
 def find_payments(
     bill: Transfer, records: Iterable[Record], is_hold: Callable[[int], bool]
-) -> tuple[list[Transfer], set[int | None]]:
-    """The transfers that have paid the bill's reference, and every nonce that the records show."""
+) -> tuple[list[Transfer], dict[int, bool]]:
+    """The transfers that have paid the bill's reference, and whether each nonce seen is final."""
     paid: list[Transfer] = []
-    seen: set[int | None] = set()
+    seen: dict[int, bool] = {}
     last_to: dict[int, Transfer] = {}
     for record, following in pairwise(chain(records, [None])):
         assert record is not None
@@ -22,8 +22,8 @@ def find_payments(
             if held and held in paid and not _is_capture(following, record) and is_hold(held.payee):
                 paid.remove(held)
             continue
-        if record.kind in ("paid", "sent", "declined", "cancelled"):
-            seen.add(order.nonce)
+        if record.kind in ("paid", "sent", "declined", "cancelled") and order.nonce is not None:
+            seen[order.nonce] = record.anchored_height is not None
         if transfer and record.kind == "paid":
             last_to[transfer.payee] = transfer
         if transfer and transfer.reference == bill.reference:

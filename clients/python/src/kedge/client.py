@@ -36,6 +36,8 @@ from .signing import Items, Key, Name
 BEGINNING = "0.0"
 # Seconds between reads of a list that has come to its end.
 FOLLOW_PAUSE = 0.1
+# Seconds between reads of a statement whose last orders are not final.
+FINALITY_PAUSE = 0.25
 # The states that speak only for one attempt, and say nothing of what took the nonce.
 UNANSWERED = ("unknown", "refused")
 # A reader of a lower level is not shown every order, such as one that a freeze declined.
@@ -187,23 +189,35 @@ class Client:
         Repeating it is always safe. If the same orders may have been sent in some other way, as
         before a restart, then `Refused` says nothing of that.
         """
-        deadline = self._deadline(timeout)
+        # A rebuild may have lost what an earlier call was told, unless that was final.
+        known = enumerate(submission.payments)
+        unconfirmed = {index for index, it in known if _can_be_lost(it)}
+        return self._pursue(submission, wait_for, self._deadline(timeout), unconfirmed)
+
+    def _pursue(
+        self, submission: Submission, wait_for: Stage | None, deadline: float, unconfirmed: set[int]
+    ) -> list[Payment]:
         for stage in model.stages(wait_for):
-            known = self._follow(submission, stage, deadline)
+            known = self._follow(submission, stage, deadline, unconfirmed)
         submission._raise_for_failure(known)
         return known
 
-    def _follow(self, submission: Submission, wait_for: Stage, deadline: float) -> list[Payment]:
+    def _follow(
+        self, submission: Submission, wait_for: Stage, deadline: float, unconfirmed: set[int]
+    ) -> list[Payment]:
         signed = submission._call
         call = Call(signed.path, {**(signed.body or {}), "wait_for": wait_for}, None, signed.doubts)
         answers = self._nodes.answers(call, model.Payments, deadline)
         try:
             # One view decides all, since another thread may add to the submission at any time.
-            while not _is_wait_over(known := submission.payments, wait_for):
-                submission._note(next(answers).payments)
+            while not _is_wait_over(known := submission.payments, wait_for) or unconfirmed:
+                submission._note(news := next(answers).payments)
+                unconfirmed -= {at for at, it in enumerate(news) if it.state not in UNANSWERED}
         except KedgeError as error:
             is_acknowledged = _is_wait_over(submission.payments, "acknowledged")
             failure = Pending if is_acknowledged else _failure(call)
+            if is_acknowledged and error.reason == "nonce_gap":
+                failure = Unknown  # The ledger has lost it, and orders before it too.
             raise failure(error.reason, error.detail, submission) from None
         return known
 
@@ -254,14 +268,24 @@ class Client:
         It is the one in the payer's statement that has paid the reference, whatever its terms, or
         else `bill` with the payer's next nonce. Every order below that nonce has been seen, so of
         two callers, the one with the higher nonce has seen the other's. Ask again on `Conflict`.
+        It waits until those orders are final, since a rebuild could put others in their place.
 
         It reads the whole statement, with the client's `timeout` for each page. If some orders are
         pruned, or came before a restore, and the rest have not paid it, it raises `NotKept`.
         """
         if not any(bill.reference):
             raise InvalidArgument("a bill needs a reference, to be known by")
-        nonce = self.account(bill.payer).nonce
-        paid, seen = find_payments(bill, self._kept_records(bill.payer), self._is_hold)
+        nonce, deadline = self.account(bill.payer).nonce, None
+        while True:
+            paid, seen = find_payments(bill, self._kept_records(bill.payer), self._is_hold)
+            chosen = paid[0].nonce if paid else nonce
+            if all(is_final for it, is_final in seen.items() if it < chosen):
+                break
+            deadline = deadline or self._deadline(None)
+            if time.monotonic() + FINALITY_PAUSE > deadline:
+                raise ReadFailed("not_yet", f"an order of account {bill.payer} is not final yet")
+            time.sleep(FINALITY_PAUSE)
+            nonce = min(nonce, self.account(bill.payer).nonce)
         if paid:
             return paid[0]
         if not all(it in seen for it in range(nonce)):
@@ -344,9 +368,19 @@ def _is_wait_over(payments: list[Payment], stage: Stage) -> bool:
     return bool(payments) and all(it.is_wait_over(stage) for it in payments)
 
 
+def _can_be_lost(payment: Payment) -> bool:
+    return not payment.is_final and payment.state not in (*UNANSWERED, "not_kept")
+
+
+def _position(record: model.Record) -> tuple[int, str, int]:
+    return record.shard, record.place, record.time_us
+
+
 def _merge(old: Payment, new: Payment) -> Payment:
     if old.state in UNANSWERED:
         return new
+    if old.record and new.record and _position(old.record) != _position(new.record):
+        return old if old.is_final else new  # A rebuild has lost one of them.
     # An answer that arrives later may have been given earlier.
     is_stale = any(old.is_wait_over(it) and not new.is_wait_over(it) for it in get_args(Stage))
     if new.state in UNANSWERED or is_stale:

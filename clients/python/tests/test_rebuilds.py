@@ -1,0 +1,57 @@
+"""Answers that were not final, against a scripted ledger that loses them."""
+
+import httpx
+import pytest
+from test_outcomes import CLUSTER, KEY, READS, TRANSFER, problem, scripted
+
+import kedge
+
+
+def answer(state, time_us, is_final=False):
+    record = {"kind": "paid", "shard": 0, "place": "1.0", "time_us": time_us}
+    payment = {"state": state, "is_final": is_final, "record": record}
+    return httpx.Response(200, json={"payments": [payment]})
+
+
+def test_each_submit_asks_again_until_the_answer_is_final():
+    client, sent = scripted(answer("credited", 1), answer("credited", 2, is_final=True))
+    signed = client.sign(KEY, TRANSFER)
+    times = [client.submit(signed, "credited")[0].record.time_us for _ in range(3)]
+    assert (times, len(sent)) == ([1, 2, 2], 2)
+
+
+@pytest.mark.parametrize(
+    ("later", "failure"),
+    [(answer("declined", 2), kedge.Declined), (problem(409, "refused", "nonce_gap"), kedge.Unknown)],
+)
+def test_a_lost_credit_is_not_reported_again(later, failure):
+    client, _ = scripted(answer("credited", 1), later)
+    signed = client.sign(KEY, TRANSFER)
+    client.submit(signed, "credited")
+    with pytest.raises(failure):
+        client.submit(signed, "credited")
+
+
+def test_a_wallet_takes_a_lost_nonce_and_does_not_send_the_lost_payment_again():
+    client, sent = scripted(answer("credited", 1), answer("credited", 2))
+    wallet = kedge.Wallet(client, 1, KEY)
+    for amount in (3, 4):
+        wallet.pay(2, amount, wait_for="credited")
+    assert [(it["nonce"], it["amount"]) for _, [it, _salt] in sent] == [(0, "3"), (0, "4")]
+
+
+def test_a_bill_gets_its_nonce_only_once_the_orders_below_it_are_final():
+    record = {"kind": "cancelled", "shard": 0, "place": "1.0", "time_us": 1, "payer": 1, "nonce": 0}
+
+    def read(request):
+        if request.url.path == "/v1/accounts/1":
+            return httpx.Response(200, json={**READS["/v1/accounts/1"], "nonce": 1})
+        lines = [{"record": record, "balance": "9"}]
+        return httpx.Response(200, json={"lines": lines, "next": "2.0", "more": False})
+
+    client = kedge.Client(CLUSTER, timeout=2, transport=httpx.MockTransport(read))
+    bill = kedge.Transfer(payer=1, nonce=0, payee=2, amount=3, reference="rent")
+    with pytest.raises(kedge.ReadFailed, match="not final yet"):
+        client.transfer_for(bill)
+    record["anchored_height"] = 1
+    assert client.transfer_for(bill).nonce == 1
