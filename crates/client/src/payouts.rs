@@ -1,5 +1,7 @@
 //! Many payments from one account under one nonce, and following many at once.
 
+mod unfinal;
+
 use std::time::Instant;
 
 use kedge_api::Error;
@@ -8,7 +10,8 @@ use kedge_ledger::{
     ShardId, Signed, Step, Ticket, Unused,
 };
 use kedge_service::{
-    Arrival, Bulk, BulkReply, Fate, KeyLookup, KeyReport, KeyStatus, Refusal, Reply, Request,
+    Arrival, Bulk, BulkReply, Fate, KeyLookup, KeyReport, KeyStatus, Recorded, Refusal, Reply,
+    Request,
 };
 
 use crate::{Client, Member, access::Errand, network::Committee};
@@ -36,9 +39,20 @@ impl Client {
         legs: &[Leg],
         owner: &SecretKey,
     ) -> Result<Vec<LegFate>, Error> {
+        self.pay_after(None, next, legs, owner).await
+    }
+
+    /// The same, but only at a committee that has `last`, which is the payer's order before `next`.
+    pub async fn pay_after(
+        &self,
+        last: Option<Recorded>,
+        next: OrderId,
+        legs: &[Leg],
+        owner: &SecretKey,
+    ) -> Result<Vec<LegFate>, Error> {
         // The nonce keeps the batch from running twice, so the keys need only be new.
         let new_key = |_| ScopedKey { scope: next.payer, key: Key(rand::random()) };
-        let batch = &Batch { next, legs, keys: legs.iter().map(new_key).collect(), owner };
+        let batch = &Batch { last, next, legs, keys: legs.iter().map(new_key).collect(), owner };
         let start = Instant::now();
         let submit = |client: Self| async move {
             let home = Committee::Shard(client.shard_of(next.payer));
@@ -67,6 +81,7 @@ impl Client {
 }
 
 struct Batch<'a> {
+    last: Option<Recorded>,
     next: OrderId,
     legs: &'a [Leg],
     keys: Vec<ScopedKey>,
@@ -92,6 +107,8 @@ impl Batch<'_> {
             // A new key needs no history, and with a wrong epoch the batch only pays nothing.
             KeyStatus::NotYet => client.access.network.home(self.next.payer.bucket()).epoch,
         };
+        // A committee that is rebuilt after this skips the batch, since it has another lookup.
+        client.confirm(self.last).await?;
         let request = |(&id, &leg)| {
             let steps = [Step::Pay(leg)];
             KeyedRequest { epoch, ..KeyedRequest::new(id, Digest([0; 8]), steps) }

@@ -97,6 +97,12 @@ pub struct Recorded {
 }
 
 impl Recorded {
+    /// Whether it is the very record that was `seen`, though it may have become final since. One that
+    /// has taken the place of a lost record has another time.
+    pub fn is_same(&self, seen: &Self) -> bool {
+        Self { anchored: seen.anchored, ..*self } == *seen
+    }
+
     /// The block that it is in.
     pub fn block(&self) -> (ShardId, Height) {
         (self.shard, self.place.height)

@@ -27,6 +27,8 @@ pub(super) struct Following {
     unfinal: BTreeMap<Height, Unfinal>,
     /// Which committee acknowledged those. A rebuilt one gives their heights to other blocks.
     rebuilds: u64,
+    /// Arrivals that came before their orders were known to be final, by id.
+    early: FxHashMap<u64, Recorded>,
     /// No deadline is earlier, by more than [`SWEEP`].
     sweep_at: Option<Instant>,
     /// Receipts to be waited for at their destinations.
@@ -115,6 +117,7 @@ impl Following {
             final_height: Height(0),
             unfinal: BTreeMap::new(),
             rebuilds: 0,
+            early: FxHashMap::default(),
             sweep_at: None,
             watches: Vec::new(),
             lookups: Vec::new(),
@@ -201,17 +204,16 @@ impl Following {
         if std::mem::replace(&mut self.rebuilds, rebuilds) == rebuilds {
             return;
         }
-        for Unfinal { last_stage, ids } in std::mem::take(&mut self.unfinal).into_values() {
+        for Unfinal { last_stage, .. } in std::mem::take(&mut self.unfinal).into_values() {
             for Run { sink, tag, indices, .. } in last_stage {
                 let event = |index| Event { tag, index, at, last: true, kind: EventKind::Unknown };
                 indices.for_each(|index| out.push(&sink, event(index)));
             }
-            for id in ids {
-                if self.orders.get(&id).is_some_and(|it| it.final_at.is_none()) {
-                    self.end(id, EventKind::Unknown, at, out);
-                }
-            }
         }
+        for (_, it) in self.orders.extract_if(|_, it| it.final_at.is_none()) {
+            it.report(EventKind::Unknown, at, true, out);
+        }
+        self.early.clear();
     }
 
     pub(super) fn stream_lost(&mut self) {
@@ -229,17 +231,24 @@ impl Following {
                 if self.orders.get_mut(&id).is_some_and(|it| !it.finalize(at, out)) {
                     self.orders.remove(&id);
                 }
+                if let Some(arrival) = self.early.remove(&id) {
+                    self.delivered(id, arrival, at, out);
+                }
             }
         }
     }
 
-    /// The order's receipt has arrived. That proves it final, however late this shard says so.
+    /// A receipt with the order's ticket has arrived. It is the order's own only if that turns out to be
+    /// final: a rebuilt shard can give both its nonce and its ticket to an identical transfer.
     pub(super) fn delivered(&mut self, id: u64, arrival: Recorded, at: Instant, out: &mut Reports) {
         let Some(followed) = self.orders.get_mut(&id) else { return };
         if arrival.record.received().copied() != followed.on_its_way {
             return self.end(id, EventKind::Unknown, at, out);
         }
-        followed.finalize(at, out);
+        if followed.final_at.is_none() {
+            self.early.insert(id, arrival);
+            return;
+        }
         if let Some((ticket, _)) = arrival.record.departure() {
             let deadline = followed.deadline;
             return self.watches.push(Watch { ticket, route: self.shard, id, deadline });
@@ -258,6 +267,7 @@ impl Following {
                 let kind = if it.is_acknowledged { EventKind::Expired } else { EventKind::Unknown };
                 it.report(kind, now, true, out);
             }
+            self.early.retain(|id, _| self.orders.contains_key(id));
             let blocks = self.unfinal.values_mut();
             let late = blocks.flat_map(|it| it.last_stage.extract_if(.., |it| it.deadline <= now));
             for Run { sink, tag, indices, .. } in late {
@@ -328,3 +338,7 @@ impl Following {
         self.sweep_at = Some(self.sweep_at.map_or(deadline, |sweep_at| sweep_at.min(deadline)));
     }
 }
+
+#[cfg(test)]
+#[path = "following_tests.rs"]
+mod tests;

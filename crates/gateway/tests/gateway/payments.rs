@@ -34,6 +34,7 @@ async fn a_credit_that_is_heard_of_first_is_still_reported_after_final() {
     events.next().await;
     rig.world().anchor_quietly();
     rig.world().deliver();
+    rig.world().anchor();
     assert_eq!(events.kind().await, (Final, false));
     assert!(matches!(events.kind().await, (Credited(_), true)));
 }

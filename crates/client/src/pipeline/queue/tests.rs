@@ -176,3 +176,21 @@ fn the_window_opens_for_a_fast_shard_and_is_modest_for_a_second_after_an_overloa
     rig.tick(200);
     assert!(rig.at_shard.len() > MODEST_WINDOW);
 }
+
+#[test]
+fn a_submission_for_one_committee_is_not_sent_again_to_its_successor() {
+    let Input::Orders(orders) = Setup::new(1, [1, 1]).build().pay(transfer(0, 1, 1, 1)) else {
+        unreachable!()
+    };
+    let (now, shard) = (Instant::now(), ShardId::new(0).unwrap());
+    let submission =
+        Submission { tag: 0, orders, until: Stage::Final, give_up: None, deadline: now };
+    let job = Job::new(submission, tokio::sync::mpsc::unbounded_channel().0, false);
+    let (mut queue, reports) = (Queue::default(), &mut Reports::default());
+    queue.push(Job { only_to: Some((shard, 0)), ..job }, now, reports);
+    for (rebuilds, sent) in [(0, 1), (0, 1), (6, 0)] {
+        queue.end_strangers((shard, rebuilds), now, reports);
+        assert_eq!(queue.send(now).len(), sent);
+        queue.stream_lost();
+    }
+}
