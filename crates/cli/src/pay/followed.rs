@@ -2,12 +2,12 @@
 
 use std::time::Instant;
 
-use kedge_client::{Error, EventKind, Outcome, Stage};
+use kedge_client::{Error, EventKind, Outcome};
 use kedge_ledger::{AccountId, Nonce, Order, OrderId, Ticket};
 use kedge_service::{Recorded, Refusal};
 use serde::{Serialize, Serializer};
 
-use super::loss::Doubt;
+use super::{goal::Goal, loss::Doubt};
 use crate::{output::Unpaid, record::RecordView};
 
 const OTHER_TERMS: &str = "the payment that has the nonce was sent with this salt, so it is your own, \
@@ -99,7 +99,7 @@ impl Followed {
         ))
     }
 
-    pub(super) fn advance(&mut self, event: &EventKind, waited_ms: f64, until: Stage) -> Told {
+    pub(super) fn advance(&mut self, event: &EventKind, waited_ms: f64, until: Goal) -> Told {
         let (stage, detail, unpaid) = match event {
             EventKind::Acknowledged { recorded, replayed } => {
                 self.replayed = *replayed && !self.is_new;
@@ -113,6 +113,13 @@ impl Followed {
             EventKind::Expired if self.awaits_payee => {
                 let detail = "it may be returned, as no shard has said that the payee takes it";
                 return ("timed out", detail.into(), Some(Unpaid::Pending));
+            }
+            EventKind::Expired if self.credited_ms.is_some() => {
+                return (
+                    "timed out",
+                    "it is credited, and not final yet".into(),
+                    Some(Unpaid::Pending),
+                );
             }
             EventKind::Expired => return ("timed out", String::new(), Some(Unpaid::Pending)),
             EventKind::InDoubt => return ("in doubt", "still trying".into(), None),
@@ -160,14 +167,15 @@ impl Followed {
         (stage, detail, Some(unpaid))
     }
 
-    fn acknowledged(&mut self, recorded: &Recorded, waited_ms: f64, until: Stage) -> Told {
+    fn acknowledged(&mut self, recorded: &Recorded, waited_ms: f64, until: Goal) -> Told {
         let outcome = Outcome::after(&recorded.record);
         let unpaid = matches!(outcome, Outcome::Declined(_)).then_some(Unpaid::Declined);
         self.acknowledged_ms = Some(waited_ms);
         self.credited_ms = (outcome == Outcome::Credited).then_some(waited_ms);
         self.outcome = outcome.to_string();
         self.ticket = recorded.record.departure().map(|(ticket, _)| ticket);
-        self.is_decided = unpaid.is_some() || outcome == Outcome::Credited && until != Stage::Final;
+        self.is_decided =
+            unpaid.is_some() || outcome == Outcome::Credited && !until.needs_finality();
         let replay = match outcome {
             _ if !self.replayed => "",
             Outcome::Declined(_) => "; it had already been declined",

@@ -116,7 +116,7 @@ fn what_is_known_at_the_acknowledgement_keeps_its_exit_code_while_finality_is_la
     let start = |line: &str| run(&mut dev.kedge(&Vec::from_iter(line.split(' '))));
     let [credited, declined, unfinal] = std::thread::scope(|scope| {
         [
-            "pay 1 3 5 --timeout 6",
+            "pay 1 3 5 --wait credited --timeout 6",
             "pay 2 3 99999999 --timeout 6",
             "pay 4 3 5 --wait final --timeout 6",
         ]

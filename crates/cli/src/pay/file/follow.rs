@@ -12,7 +12,7 @@ use std::{
 use futures_util::{StreamExt, future::join_all, stream};
 use kedge_client::{Client, Error, EventKind, Fate, Outcome, Progress, Stage};
 use kedge_ledger::{ShardId, Ticket, Transfer};
-use kedge_service::{Arrival, Recorded, Refusal};
+use kedge_service::{Arrival, Refusal};
 use tokio::time::sleep;
 
 use super::{
@@ -23,6 +23,7 @@ use crate::{
     output::Unpaid,
     pay::{
         MAX_UNDER_WAY,
+        goal::Goal,
         payee::{self, Inquiry},
     },
     target::Connection,
@@ -35,7 +36,7 @@ const POLL: Duration = Duration::from_millis(100);
 pub(super) struct Follower<'a> {
     pub(super) connection: &'a Connection,
     pub(super) client: &'a Client,
-    pub(super) until: Stage,
+    pub(super) until: Goal,
 }
 
 /// What is known of some receipts.
@@ -51,7 +52,7 @@ impl Follower<'_> {
         let mut receipts = Receipts::default();
         let mut is_late = false;
         if lines.len() > 1 {
-            is_late = self.until == Stage::Final && !self.await_finality(&mut lines).await;
+            is_late = self.until.needs_finality() && !self.await_finality(&mut lines).await;
             receipts = self.ask_about_receipts(&lines, is_late).await;
             if !self.are_still_theirs(&receipts.credited, &mut lines).await {
                 receipts.credited.clear();
@@ -88,12 +89,12 @@ impl Follower<'_> {
         let Some((last, known)) = in_doubt.max_by_key(|(transfer, _)| transfer.nonce) else {
             return true;
         };
-        matches!(self.client.order(last.id()).await, Ok(Some(now)) if is_same(&now, &known.recorded))
+        matches!(self.client.order(last.id()).await, Ok(Some(now)) if now.is_same(&known.recorded))
     }
 
     async fn ask_about_receipts(&self, lines: &[Line<'_>], is_late: bool) -> Receipts {
         let is_real = |(_, ending): &Line| matches!(ending, Ending::Signed { transfer, .. } if !self.is_trial(transfer));
-        let waits = !is_late && (self.until != Stage::Acknowledged || lines.iter().any(is_real));
+        let waits = !is_late && (self.until != Goal::Acknowledged || lines.iter().any(is_real));
         let mut tickets = BTreeMap::<_, Vec<_>>::new();
         for (_, ending) in lines {
             if let Ending::Signed { fate, earlier, .. } = ending
@@ -165,7 +166,7 @@ impl Follower<'_> {
         }
         // The payee was open when this run began, but may not have been before, or stay so.
         if report.unpaid.is_none()
-            && (earlier || self.until == Stage::Final || !self.is_trial(&transfer))
+            && (earlier || self.until == Goal::Final || !self.is_trial(&transfer))
         {
             Box::pin(self.ensure_no_return(&mut report, transfer, fate)).await;
         }
@@ -183,17 +184,17 @@ impl Follower<'_> {
         while let Some(time_left) = deadline.checked_duration_since(Instant::now()) {
             let client = self.client.with_timeout(time_left);
             // Finality must not wait for the payee's shard.
-            let read = match self.until {
+            let read = match self.until.stage() {
                 Stage::Credited => client.payment(transfer.id()).await,
                 _ => client.order(transfer.id()).await.map(|it| it.map(Progress::new)),
             };
             match read {
-                Ok(Some(now)) if is_same(&now.recorded, &known.recorded) => known = now,
+                Ok(Some(now)) if now.recorded.is_same(&known.recorded) => known = now,
                 Ok(_) | Err(Error::Refused(Refusal::NoSuchAccount(_))) => return Fate::Unknown,
                 Err(Error::Refused(Refusal::NotKept | Refusal::Pruned(_))) => return Fate::NotKept,
                 Err(_) => {}
             }
-            if known.reached(self.until) {
+            if self.until.is_reached_by(&known) {
                 break;
             }
             sleep(POLL).await;
@@ -206,20 +207,16 @@ impl Follower<'_> {
         let client = self.connection.client.clone();
         let deadline = Instant::now() + self.connection.timeout;
         let is_trial = self.is_trial(&transfer);
-        let (turns, until) = (Default::default(), self.until);
+        let (turns, until) = (Default::default(), self.until.stage());
         match (Inquiry { client, turns, transfer, ticket, until, is_trial }).make(deadline).await {
             None => {}
             Some(EventKind::Expired) => report.unpaid = Some(Unpaid::Pending),
             Some(end) => {
                 fate.update(end);
-                report.note(&fate, Stage::Credited);
+                report.note(&fate, Goal::Credited);
             }
         }
     }
-}
-
-fn is_same(now: &Recorded, known: &Recorded) -> bool {
-    Recorded { anchored: known.anchored, ..*now } == *known
 }
 
 fn acknowledged<'a>(lines: &'a mut [Line]) -> impl Iterator<Item = (Transfer, &'a mut Progress)> {

@@ -3,7 +3,7 @@
 use std::io;
 
 use anyhow::Result;
-use kedge_client::{Fate, Outcome, Stage};
+use kedge_client::{Fate, Outcome};
 use kedge_ledger::{AccountId, Amount, Nonce};
 use serde::Serialize;
 use serde_json::json;
@@ -12,7 +12,7 @@ use serde_with::{As, DisplayFromStr};
 use super::payer::Payers;
 use crate::{
     output::{self, Explained, Unpaid},
-    pay::read::Payout,
+    pay::{goal::Goal, read::Payout},
 };
 
 /// What became of one line.
@@ -60,11 +60,11 @@ impl<'a> Report<'a> {
         Self { outcome: outcome.to_string(), unpaid: Some(unpaid), ..self }
     }
 
-    pub(super) fn note(&mut self, fate: &Fate, until: Stage) {
+    pub(super) fn note(&mut self, fate: &Fate, until: Goal) {
         (self.outcome, self.unpaid) = match fate {
             Fate::Acknowledged(progress) => {
                 let unpaid = match progress.outcome() {
-                    Outcome::InFlight | Outcome::Credited if progress.reached(until) => None,
+                    Outcome::InFlight | Outcome::Credited if until.is_reached_by(progress) => None,
                     Outcome::InFlight | Outcome::Credited => Some(Unpaid::Pending),
                     _ => Some(Unpaid::Declined),
                 };
@@ -77,6 +77,23 @@ impl<'a> Report<'a> {
             }
         };
     }
+}
+
+/// Prints the header at once. A row waits for its payment, so it would show too late that nobody reads.
+pub(super) fn begin() -> Result<csv::Writer<io::Stdout>> {
+    let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(io::stdout());
+    csv.write_record([
+        "line",
+        "payer",
+        "payee",
+        "amount",
+        "reference",
+        "nonce",
+        "earlier",
+        "outcome",
+    ])?;
+    csv.flush()?;
+    Ok(csv)
 }
 
 /// Each row is written by itself, so a run that is killed leaves no half of one.
@@ -129,7 +146,7 @@ pub(super) fn dry_run(payouts: &[Payout], payers: &Payers, json: bool) -> Result
             "lines": reports,
         }))?;
     } else {
-        write_all(&reports, &mut csv::Writer::from_writer(io::stdout()))?;
+        write_all(&reports, &mut begin()?)?;
     }
     output::remark!(
         "dry run, so nothing was sent: {due} to send for {due_total}, {earlier} sent earlier for \

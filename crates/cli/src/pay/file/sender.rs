@@ -2,9 +2,9 @@
 
 use std::collections::{HashSet, VecDeque};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use indicatif::ProgressBar;
-use kedge_client::{Client, Error, Fate, LegFate, Progress, Stage};
+use kedge_client::{Client, Error, Fate, LegFate, Progress};
 use kedge_ledger::{Decline, Leg, MAX_BATCH, Transfer};
 use kedge_service::{MAX_BULK, Recorded};
 
@@ -123,8 +123,7 @@ impl<'a> Sender<'a> {
         self.announce(&[payout]);
         let transfer = payout.request.with_nonce(self.payer.next().nonce);
         let orders = sign(self.client, transfer, &self.payer.key);
-        let fate = self.client.submit(orders, Stage::Acknowledged).await.pop();
-        let fate = fate.context("the client has stopped")?;
+        let fate = self.client.submit_after(self.payer.last, orders).await;
         let earlier = match &fate {
             Fate::Conflict(_) => {
                 self.payer.read_on(self.client).await?;
@@ -144,7 +143,8 @@ impl<'a> Sender<'a> {
     async fn send_batch(&mut self, payouts: &[&'a Payout]) -> Result<Vec<&'a Payout>> {
         self.announce(payouts);
         let legs = Vec::from_iter(payouts.iter().map(|it| leg(it.request)));
-        let fates = match self.client.pay_if_next(self.payer.next(), &legs, &self.payer.key).await {
+        let Payer { last, ref key, .. } = self.payer;
+        let fates = match self.client.pay_after(last, self.payer.next(), &legs, key).await {
             Ok(fates) => fates,
             Err(Error::Unknown) => bail!("batch {} got no answer", self.payer.next()),
             Err(refusal) => {

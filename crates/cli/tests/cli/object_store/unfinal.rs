@@ -2,21 +2,37 @@
 
 use std::{fs, thread};
 
-use kedge_ledger::testing::transfer;
+use kedge_client::{Client, Fate};
+use kedge_ledger::{
+    Order, Orders, Signed,
+    testing::{account, leg, transfer},
+};
+use tokio::runtime::Runtime;
 
 use super::rebuilding::{await_stored, named, rebuild, take_away};
 use crate::{
-    common::{Dev, Node, eventually, kedge, succeed},
+    common::{Dev, Node, PATIENCE, Process, eventually, kedge, refuse, succeed},
     proxy::run,
 };
 
 /// Two shards. Nothing of shard 0 becomes final, until its members restart.
 fn stalled() -> Dev {
-    let dev = Dev::start(&["--shards", "2"]);
+    stall(Dev::start(&["--shards", "2"]))
+}
+
+pub(super) fn stall(dev: Dev) -> Dev {
     dev.ask("pay 8 6 1 --wait final");
     await_stored(&dev, transfer(8, 0, 6, 1).id());
     succeed(&mut dev.command_line("proof-cost 600000 --shard 0"));
     dev
+}
+
+/// Rebuilds shard 0, and gives its new members.
+pub(super) fn lose_shard(dev: &Dev) -> Vec<Process> {
+    named(dev, "shard-0").iter().for_each(Node::kill);
+    take_away(dev);
+    succeed(rebuild(dev).args(["--timeout", "100"]));
+    named(dev, "shard-0").iter().map(Node::restart).collect()
 }
 
 #[test]
@@ -43,11 +59,50 @@ fn a_payout_run_that_waits_through_a_rebuild_sends_no_lost_line_again() {
     let waiting = thread::spawn(move || run(&mut pay));
     eventually("the debit", || (dev.ask("balance 2")["accounts"][0]["nonce"] == 1).then_some(()));
 
-    named(&dev, "shard-0").iter().for_each(Node::kill);
-    take_away(&dev);
-    succeed(rebuild(&dev).args(["--timeout", "100"]));
-    let _new = Vec::from_iter(named(&dev, "shard-0").iter().map(Node::restart));
+    let _new = lose_shard(&dev);
     let ended = waiting.join().unwrap();
     assert!(matches!(ended.code, 5 | 6), "{ended}");
     assert_eq!(dev.ask("balance 2")["accounts"][0]["nonce"], 0);
+}
+
+#[test]
+fn no_command_succeeds_by_default_with_what_a_rebuild_can_lose() {
+    let dev = stalled();
+    let code =
+        |line: &str| run(dev.kedge(&Vec::from_iter(line.split(' '))).current_dir(dev.path())).code;
+    let write = |name, text| fs::write(dev.path().join(name), text).unwrap();
+    write("one.csv", "payer,payee,amount,reference\n4,6,5,a\n");
+    write("two.csv", "payer,payee,amount,reference\n4,6,5,a\n4,6,5,b\n");
+    for line in ["pay 2 6 5", "pay --file one.csv", "pay --file two.csv"] {
+        assert_eq!(code(&format!("{line} --wait credited --timeout 100")), 0, "{line}");
+        assert_eq!(code(&format!("{line} --timeout 5")), 5, "{line}");
+    }
+    assert_eq!(code("cancel 10 0 --timeout 5"), 6);
+}
+
+#[test]
+fn an_import_within_one_shard_ends_only_when_it_is_final() {
+    let dev = stall(Dev::with_teller(&["--shards", "1"]));
+    fs::write(dev.path().join("customers.csv"), "name,currency,balance\nada,EUR,5\n").unwrap();
+    let mut import = dev.kedge(&["import", "customers.csv", "--timeout", "10"]);
+    refuse(import.current_dir(dev.path()), "not final yet");
+}
+
+#[test]
+fn what_was_signed_in_sight_of_a_lost_order_is_not_sent_after_another() {
+    let (dev, runtime) = (stalled(), Runtime::new().unwrap());
+    let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
+    let (client, key) =
+        (client.with_timeout(PATIENCE), dev.cluster().trial.unwrap().key(account(2)));
+    dev.ask("pay 2 4 1 --wait acknowledged");
+    let seen = runtime.block_on(client.order(transfer(2, 0, 4, 1).id())).unwrap();
+
+    let _new = lose_shard(&dev);
+    dev.ask("pay 2 6 5");
+    let again = transfer(2, 1, 6, 5);
+    let order = Signed::new(client.genesis().id(), Orders(vec![Order::Pay(again)]), &key);
+    assert_eq!(runtime.block_on(client.submit_after(seen, order)), Fate::Unknown);
+    let client = client.with_timeout(Client::TIMEOUT);
+    assert!(runtime.block_on(client.pay_after(seen, again.id(), &[leg(2, 6, 5)], &key)).is_err());
+    assert_eq!(dev.ask("balance 2")["accounts"][0]["nonce"], 1);
 }
