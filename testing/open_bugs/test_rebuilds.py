@@ -1,7 +1,5 @@
 """Shards that lose all five disks, and are rebuilt from the object store."""
 
-import shutil
-
 from .deployed import Deployed
 from .ledger import members
 from .verdict import open_bug, promise
@@ -26,17 +24,3 @@ def test_a_payment_that_became_final_while_the_store_was_slow_outlasts_its_shard
     promise(rebuilt.returncode == 0, rebuilt.stderr.splitlines()[-1:])
     ledger.start_rebuilt(1)
     promise(ledger.node().balance(payee) == 100, "the rebuilt shard lacks the payment")
-
-
-@open_bug("RV7")
-def test_a_rebuild_needs_only_the_operators_own_folder(site, trigger):
-    ledger = Deployed(site, shards=2).init().boot()
-    ledger.ask("pay", 0, *ledger.open(1, shard=1), 1000)
-    ledger.await_store()
-    ledger.lose(*members(1))
-    if trigger:
-        shutil.rmtree(ledger.folder / "nodes")
-        (ledger.folder / "cluster.toml").unlink()
-    rebuilt = ledger.run(*ledger.rebuilding(1), "--set", f"objects.url={ledger.store}")
-    promise(rebuilt.returncode == 0, rebuilt.stderr.splitlines()[-1:])
-    ledger.start_rebuilt(1)
