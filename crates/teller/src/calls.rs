@@ -54,7 +54,7 @@ pub(crate) struct Item {
     pub(crate) used: Option<Used>,
     is_in_backlog: bool,
     /// Whether it counts towards [`MAX_READS`].
-    is_read: bool,
+    pub(crate) is_read: bool,
     end: Option<End>,
 }
 

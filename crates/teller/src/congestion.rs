@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use kedge_ledger::MAX_BATCH;
+use kedge_service::{Overload, Refusal};
 
 use crate::Time;
 
@@ -19,19 +20,27 @@ pub(crate) struct Congestion {
     paused_until: Time,
     busy_paused_until: Time,
     busy_weight: u64,
+    /// Whether the last refusal was for load, which fewer reads would ease.
+    is_for_load: bool,
     has_succeeded: bool,
 }
 
 impl Default for Congestion {
     fn default() -> Self {
         let (paused_until, busy_paused_until) = Default::default();
-        Self { paused_until, busy_paused_until, busy_weight: MAX_BATCH as u64, has_succeeded: true }
+        Self {
+            paused_until,
+            busy_paused_until,
+            busy_weight: MAX_BATCH as u64,
+            is_for_load: false,
+            has_succeeded: true,
+        }
     }
 }
 
 impl Congestion {
     pub(crate) fn is_overloaded(&self, now: Time) -> bool {
-        now < self.busy_paused_until
+        self.is_for_load && now < self.busy_paused_until
     }
 
     pub(crate) fn opens_at(&self, is_busy: bool) -> Time {
@@ -47,7 +56,16 @@ impl Congestion {
         self.busy_weight = (self.busy_weight + WEIGHT_STEP).min(MAX_BATCH as u64);
     }
 
-    pub(crate) fn note_refusal(&mut self, now: Time, retry_after: Duration, is_busy: bool) {
+    pub(crate) fn note_refusal(
+        &mut self,
+        now: Time,
+        (refusal, retry_after): (Refusal, Duration),
+        is_busy: bool,
+    ) {
+        self.is_for_load = !matches!(
+            refusal,
+            Refusal::Overloaded { cause: Overload::Disk | Overload::Unanchored, .. }
+        );
         let mut pause = retry_after.clamp(PAUSES.0, PAUSES.1);
         if !is_busy {
             // The other payers try again first, and so come first in the next block.

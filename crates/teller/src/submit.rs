@@ -239,7 +239,7 @@ impl Teller {
             _ => match refusal.retry_after() {
                 Some(wait) => {
                     let is_busy = self.is_busy(route);
-                    self.shard(route.shard).congestion.note_refusal(now, wait, is_busy);
+                    self.shard(route.shard).congestion.note_refusal(now, (refusal, wait), is_busy);
                     self.counters.count(Event::BatchesOverloaded);
                     None
                 }

@@ -330,6 +330,41 @@ fn a_payer_whose_batches_a_full_shard_refuses_holds_up_no_other() {
 }
 
 #[test]
+fn reads_are_shed_only_for_a_refusal_that_fewer_reads_would_ease() {
+    for cause in [Overload::Queue, Overload::Disk, Overload::Unanchored] {
+        let (mut rig, retry_after) = (Rig::new(), Duration::from_secs(1));
+        let refuse = |_, _: &Requests| Some(Err(Refusal::Overloaded { cause, retry_after }));
+        rig.call([pay(2, 0, 4, 5)], WaitFor::Acknowledged);
+        rig.run(50, honest, refuse);
+        let id = ScopedKey { scope: account(6), key: Key([1; 16]) };
+        let read = rig.call([Task::read_key(id, false)], WaitFor::Acknowledged);
+        rig.run(50, honest, refuse);
+        let is_shed = rig.outcome(read) == Err(Failure::Full(Limit::Reads));
+        assert_eq!(is_shed, cause == Overload::Queue, "{cause}");
+    }
+}
+
+#[test]
+fn reads_of_history_that_hang_hold_up_no_question_about_the_present() {
+    let (mut rig, mut is_asked) = (Rig::new(), false);
+    let old = |nonce| {
+        Task(crate::task::Work::Ask(
+            crate::task::Target::Shard(shard(0)),
+            Request::Order(OrderId { payer: account(2), nonce: Nonce(nonce) }).into(),
+        ))
+    };
+    rig.call((0..100).map(old), WaitFor::Acknowledged);
+    rig.run(50, |_, _| None, execute);
+    rig.call([Task::release_due(shard(0), Timestamp(1))], WaitFor::Acknowledged);
+    let note = |_, request: &Request| {
+        is_asked |= matches!(request, Request::Catalog(Catalog::Due { .. }));
+        None
+    };
+    rig.run(50, note, execute);
+    assert!(is_asked);
+}
+
+#[test]
 fn one_payers_splits_leave_room_for_another() {
     let (mut rig, currency) = (Rig::new(), Currency::FIRST);
     let leg = Payout { to: account(4), amount: Amount(1), reference: Reference::default() };

@@ -69,6 +69,15 @@ impl From<ItemId> for Entry {
     }
 }
 
+/// Names a line. Callers' reads of history have their own, since a slow object store can hold up
+/// every question in one, and writes must not wait for that.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LineId {
+    shard: ShardId,
+    topic: Topic,
+    is_for_readers: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Line {
     queue: FairQueue<Entry>,
@@ -142,7 +151,19 @@ impl Teller {
         let shard = shard.expect("a task has what its topic asks about");
         let is_busy = |&payer: &_| self.calls.is_busy(payer);
         let busy_payer = scope.filter(|_| topic.members() > 1).filter(is_busy);
-        self.inquiries.lines.entry((shard, topic)).or_default().queue.push(entry, busy_payer);
+        let line = self.line_of(shard, topic, entry);
+        self.inquiries.lines.entry(line).or_default().queue.push(entry, busy_payer);
+    }
+
+    pub(super) fn line_of(&mut self, shard: ShardId, topic: Topic, entry: Entry) -> LineId {
+        use Topic::{Content, OldKeys, OldRetrace, Recall, Single};
+        let reads_history = |item: &mut Item| match &item.work {
+            Work::Ask(_, request) if matches!(**request, Request::Catalog(_)) => false,
+            _ => item.is_read,
+        };
+        let is_for_readers = matches!(topic, Single | Content | Recall | OldKeys | OldRetrace)
+            && self.calls.get(entry.item).is_some_and(reads_history);
+        LineId { shard, topic, is_for_readers }
     }
 
     /// The same after a setback, and so after a rest.
@@ -163,16 +184,16 @@ impl Teller {
             self.wake_by(next);
         }
         let waiting = self.inquiries.lines.iter().filter(|(_, line)| line.queue.len() > 0);
-        for (shard, topic) in Vec::from_iter(waiting.map(|(&key, _)| key)) {
-            while let Some(entries) = self.next_entries(shard, topic) {
-                self.ask_about(shard, topic, entries);
+        for line in Vec::from_iter(waiting.map(|(&key, _)| key)) {
+            while let Some(entries) = self.next_entries(line) {
+                self.ask_about(line.shard, line.topic, entries);
             }
         }
     }
 
     pub(super) fn review_gaps(&mut self) {
         self.inquiries.gaps.clear();
-        for (&(_, topic), line) in &self.inquiries.lines {
+        for (&LineId { topic, .. }, line) in &self.inquiries.lines {
             // Deliveries come a block at a time.
             if topic != Topic::Deliveries && self.now < line.window.last_sent() + SHARING {
                 *self.inquiries.gaps.entry(topic).or_default() += TOPIC_GAP;
@@ -181,7 +202,7 @@ impl Teller {
     }
 
     /// One question's worth of a line, if it is time to ask one.
-    fn next_entries(&mut self, shard: ShardId, topic: Topic) -> Option<Vec<Entry>> {
+    fn next_entries(&mut self, id @ LineId { shard, topic, .. }: LineId) -> Option<Vec<Entry>> {
         // A backlog is left in this line, where payers take turns and no lookup grows stale.
         let is_backed_up =
             |of_busy| topic == Topic::Lookup && self.outboxes.is_backed_up(shard, of_busy);
@@ -189,7 +210,7 @@ impl Teller {
             return None;
         }
         let ((most, window), skips_busy) = (topic.limits(), is_backed_up(true));
-        let line = self.inquiries.lines.get_mut(&(shard, topic))?;
+        let line = self.inquiries.lines.get_mut(&id)?;
         let length = if skips_busy { line.queue.shared_len() } else { line.queue.len() };
         let mut due = line.window.opens_at(window, length >= most).filter(|_| length > 0)?;
         if let Some(&gap) = self.inquiries.gaps.get(&topic).filter(|_| length < most) {
@@ -291,7 +312,8 @@ impl Teller {
 
     /// A watch waits at the leader, so it holds no place in the window.
     fn watch_deliveries(&mut self, shard: ShardId, entries: Vec<Entry>) {
-        let line = self.inquiries.lines.entry((shard, Topic::Deliveries)).or_default();
+        let id = self.line_of(shard, Topic::Deliveries, entries[0]);
+        let line = self.inquiries.lines.entry(id).or_default();
         line.window.start(self.now);
         line.window.finish(Duration::ZERO);
         let tickets = self.gather(&entries, Item::ticket);

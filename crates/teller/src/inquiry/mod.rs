@@ -12,7 +12,7 @@ use kedge_service::{
 };
 use rand::{RngExt, seq::IteratorRandom};
 
-use self::lines::Line;
+use self::lines::{Line, LineId};
 pub(crate) use self::{
     lines::{Entry, Topic},
     ranking::Ranking,
@@ -33,7 +33,7 @@ pub(crate) struct InquiryId(u64);
 
 #[derive(Default)]
 pub(crate) struct Inquiries {
-    lines: BTreeMap<(ShardId, Topic), Line>,
+    lines: BTreeMap<LineId, Line>,
     /// The least time between two questions of a topic to one shard, unless the second is full.
     gaps: BTreeMap<Topic, Duration>,
     /// What rests after a setback, by the time at which it joins a line again.
@@ -44,6 +44,7 @@ pub(crate) struct Inquiries {
 }
 
 struct Inquiry {
+    line: LineId,
     shard: ShardId,
     topic: Topic,
     entries: Vec<Entry>,
@@ -68,11 +69,13 @@ impl Teller {
         entries: Vec<Entry>,
         request: Request,
     ) {
-        self.inquiries.lines.entry((shard, topic)).or_default().window.start(self.now);
+        let line = self.line_of(shard, topic, entries[0]);
+        self.inquiries.lines.entry(line).or_default().window.start(self.now);
         self.inquiries.count += 1;
         let (id, now) = (InquiryId(self.inquiries.count), self.now);
         let needs_witness = self.needs_witness(topic, &entries, &request);
         let inquiry = Inquiry {
+            line,
             shard,
             topic,
             entries,
@@ -255,7 +258,7 @@ impl Teller {
 
     fn close_inquiry(&mut self, id: InquiryId) -> Inquiry {
         let inquiry = self.inquiries.open.remove(&id).expect("it is open");
-        let line = self.inquiries.lines.entry((inquiry.shard, inquiry.topic)).or_default();
+        let line = self.inquiries.lines.entry(inquiry.line).or_default();
         line.window.finish(self.now - inquiry.began);
         inquiry
     }
