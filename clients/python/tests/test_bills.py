@@ -45,10 +45,13 @@ def test_a_hold_leaves_its_reference_unpaid_only_if_it_is_released(bank, ending)
     assert is_new == (ending == "release")
 
 
-def test_two_signers_of_a_transfer_with_no_reference_are_not_both_told_that_they_paid(bank):
-    client, payer, payee = bank.client, bank.open(0, funds=100), bank.open(0)
-    transfer = kedge.Transfer(payer=payer, nonce=0, payee=payee, amount=25)
-    first, second = (client.sign(bank.key, transfer) for _ in range(2))
-    assert client.submit(first)[0].state == "credited"
-    with pytest.raises(kedge.Lookalike):
-        client.submit(second)
+def test_a_payment_in_the_moment_of_a_release_is_no_capture():
+    def paid(place, payer, payee, reference):
+        transfer = kedge.Transfer(payer=payer, nonce=0, payee=payee, amount=5, reference=reference)
+        return kedge.Record(kind="paid", shard=0, place=place, time_us=1, transfer=transfer)
+
+    placed, released = paid("1.0", 1, 4097, "inv"), paid("2.0", 4097, 1, "inv")
+    for place, is_paid in ("2.1", True), ("2.2", False):
+        records = [placed, released, paid(place, 1, 3, "other")]
+        found, _ = kedge.bills.find_payments(placed.transfer, records, lambda _: True)
+        assert bool(found) == is_paid

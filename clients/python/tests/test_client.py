@@ -35,7 +35,7 @@ def test_identical_payments_from_several_wallets_are_each_made(bank):
 
 def test_a_resend_is_a_replay_and_another_salted_batch_is_a_conflict(bank):
     client, payer = bank.client, bank.open(0, funds=10)
-    transfer = kedge.Transfer(payer=payer, nonce=0, payee=1, amount=1, reference="inv")
+    transfer = kedge.Transfer(payer=payer, nonce=0, payee=1, amount=1)
     salted = client.sign_salted(bank.key, transfer)
     for stage in "acknowledged", "final":
         assert not client.submit(salted, stage)[0].replayed
@@ -48,7 +48,7 @@ def test_a_resend_is_a_replay_and_another_salted_batch_is_a_conflict(bank):
 
 def test_a_salted_resend_does_not_call_unpaid_what_was_paid_without_the_salt(bank):
     client, payer = bank.client, bank.open(0, funds=10)
-    transfer = kedge.Transfer(payer=payer, nonce=0, payee=1, amount=1, reference="inv")
+    transfer = kedge.Transfer(payer=payer, nonce=0, payee=1, amount=1)
     salted = client.sign_salted(bank.key, transfer)
     for stage in "acknowledged", "final":
         client.submit(client.sign(bank.key, transfer), stage)
@@ -65,7 +65,7 @@ def test_a_wallet_that_loses_its_nonce_to_a_transfer_with_no_salt_takes_the_next
 
     def after_a_rival(key, transfer, **options):
         if transfer.nonce == 0:
-            client.submit(client._sign_orders(key, [transfer], None))
+            client.submit(client.sign(key, transfer))
         return sign_salted(key, transfer, **options)
 
     monkeypatch.setattr(client, "sign_salted", after_a_rival)

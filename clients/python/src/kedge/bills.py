@@ -35,8 +35,9 @@ def find_payments(
 
 
 def _is_capture(record: Record | None, release: Record) -> bool:
-    """A capture gives the hold back to its payer, and pays in the same moment."""
+    """A capture gives the hold back to its payer, and pays in the block's very next record."""
     if not (record and record.transfer and release.transfer):
         return False
     is_own = record.kind in ("paid", "sent") and record.transfer.payer == release.transfer.payee
-    return is_own and record.time_us == release.time_us
+    height, index = release.place.split(".")
+    return is_own and record.place == f"{height}.{int(index) + 1}"

@@ -61,9 +61,6 @@ class Submission:
     _refusals: Counter[int] = field(default_factory=Counter, repr=False)
     """For each order's position, how many answers have given it the state `refused`."""
 
-    _may_be_signed_again: bool = field(default=False, repr=False)
-    """Whether it is salted, and an identical transfer with another salt may be the caller's own."""
-
     @property
     def payments(self) -> list[Payment]:
         """The furthest answer for each order. It is empty until there has been one."""
@@ -79,9 +76,6 @@ class Submission:
         news = news[: len(self.orders)]  # The answer to a salt says nothing.
         if len(news) < len(self.orders):
             return
-        winner = news[0].record and news[0].record.transfer
-        if self._may_be_signed_again and news[0].state == "conflict" and winner == self.orders[0]:
-            news = [news[0].model_copy(update={"state": "lookalike"})]
         self._refusals.update(index for index, it in enumerate(news) if it.state == "refused")
         if news not in self._answers:
             self._answers.append(news)
@@ -149,17 +143,9 @@ class Client:
     def sign(self, key: Key, *orders: Order, timeout: float | None = None) -> Submission:
         """Signs orders whose payers share an owner. It does not send them.
 
-        The same orders can be signed again after a restart, and are then paid once. But a single
-        transfer with no reference has nothing to be known by. It is salted, and raises `Lookalike`
-        if an identical one has its nonce, since that may be another process's.
+        The same orders can be signed again after a restart, and are then paid once. So are those of
+        two processes that sign identical ones: `sign_salted` keeps such payments apart.
         """
-        if len(orders) == 1 and isinstance(only := orders[0], Transfer) and not any(only.reference):
-            submission = self.sign_salted(key, only, timeout=timeout)
-            submission._may_be_signed_again = True
-            return submission
-        return self._sign_orders(key, orders, timeout)
-
-    def _sign_orders(self, key: Key, orders: Sequence[Order], timeout: float | None) -> Submission:
         body = self._sign(key, "orders", orders, self._deadline(timeout))
         return Submission(orders, Call("payments", body))
 
@@ -173,7 +159,7 @@ class Client:
         submission can be sent again: signing once more makes a rival.
         """
         fields = {"payee": transfer.payer, "amount": 1, "reference": secrets.token_bytes(16)}
-        salted = self._sign_orders(key, [transfer, transfer.model_copy(update=fields)], timeout)
+        salted = self.sign(key, transfer, transfer.model_copy(update=fields), timeout=timeout)
         return Submission([transfer], salted._call)
 
     def submit(
