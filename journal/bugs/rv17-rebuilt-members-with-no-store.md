@@ -12,7 +12,7 @@ It took each node's folder as it was, and wrote the disks in place.
 
 ## Fix
 
-It makes missing folders, and refuses one that names no store, both before the fence. Disks are written as drafts, and renamed last.
+It makes missing folders, and refuses one that names no store, both before the fence. Disks are written as drafts, and renamed last. A note says when all five are whole, so a later run only finishes the renaming.
 
 ## Tests
 

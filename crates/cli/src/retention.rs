@@ -2,10 +2,11 @@
 
 use anyhow::{Context, Result, ensure};
 use kedge_client::{Client, Cluster};
-use kedge_ledger::{Amendment, Clause, Loss, Signed};
+use kedge_ledger::{Amendment, Clause, Loss};
 use serde_json::json;
 
 use crate::{
+    enrol::send_amendment,
     last_resort::rebuild::newest_anchors,
     output,
     provision::Committee,
@@ -100,8 +101,8 @@ pub(crate) fn accept_loss(args: LossArgs) -> Result<()> {
 
 async fn enact(cluster: &Cluster, client: &Client, clause: Clause) -> Result<()> {
     let amendment = Amendment { edition: client.known_roster().edition().next(), clause };
-    let signed = Signed::new(cluster.genesis.id(), amendment, operator_key(cluster)?);
-    client.amend(&signed).await.map(drop).context("it may not be in force yet; run this again")
+    let sent = send_amendment(client, operator_key(cluster)?, &amendment).await;
+    sent.map(drop).context("it may not be in force yet; run this again")
 }
 
 fn committee(name: &str) -> Result<Committee> {

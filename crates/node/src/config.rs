@@ -77,7 +77,8 @@ pub struct Config {
     pub data: PathBuf,
     /// The version of the program, for its status.
     pub version: String,
-    pub(crate) generation: Generation,
+    /// Which of its seat's machines it is.
+    pub generation: Generation,
     pub(crate) zone: Option<String>,
     pub(crate) folder: PathBuf,
     pub(crate) listen: Listen,

@@ -1,19 +1,19 @@
 //! `kedge last-resort rebuild`. See docs/internals/rebuilding.md.
 
-use std::{
-    fs,
-    path::{self, PathBuf},
-};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use kedge_client::Client;
-use kedge_ledger::{Anchor, Clause, Level, Loss, MAJORITY, NodeId, SEATS, Seat, ShardId};
+use kedge_ledger::{Anchor, Clause, Height, Level, Loss, MAJORITY, NodeId, SEATS, Seat, ShardId};
 use kedge_node::{Assignment, Config, Rebuilder, begin_rebuild, file, finish_rebuild};
 use kedge_service::{Reply, Request};
 use tokio::time::{Instant, sleep};
 
-use super::{POLL_INTERVAL, REQUEST_TIMEOUT};
+use super::{
+    POLL_INTERVAL, REQUEST_TIMEOUT,
+    new_disks::{self, is_empty},
+};
 use crate::{
     enrol::{Office, Placement, committee},
     output,
@@ -42,26 +42,50 @@ pub(crate) struct Args {
 pub(super) fn run(args: &Args) -> Result<()> {
     let (mut ledger, _lock) = Ledger::lock(&args.office.dir)?;
     let members = Seat::ALL.map(|seat| NodeId::Shard(args.shard, seat));
-    let survey = ensure_possible(args, &mut ledger, members)?;
+    let survey = ensure_possible(&mut ledger, members)?;
+    let height = match args.finish_earlier_run(&mut ledger, members)? {
+        Some(height) => height,
+        None => rebuild(args, &mut ledger, &survey, members)?,
+    };
+    report(args, &ledger, members, height)
+}
 
+/// Gives the last block that is kept.
+fn rebuild(
+    args: &Args,
+    ledger: &mut Ledger,
+    survey: &Survey,
+    members: [NodeId; SEATS],
+) -> Result<Height> {
+    for Config { data, .. } in args.configs(ledger, members)? {
+        ensure!(
+            is_empty(&data),
+            "{} is not empty. If it is a disk of the old committee, see `kedge last-resort compare` first",
+            data.display()
+        );
+    }
     // Nothing has been changed yet, so a store that lacks a block leaves the old disks of use.
-    let mut rebuilder = begin_rebuild(&args.config(&ledger, members[0])?, args.shard)?;
+    let mut rebuilder = begin_rebuild(&args.config(ledger, members[0])?, args.shard)?;
     rebuilder.check_earlier_blocks(&survey.roster).context("nothing was changed")?;
-    args.catch_up(&mut ledger, &mut rebuilder).context("nothing was changed")?;
+    args.catch_up(ledger, &mut rebuilder).context("nothing was changed")?;
 
-    let fenced = args.fence(&mut ledger, members);
+    let fenced = args.fence(ledger, members);
     fenced.context("the old committee may be fenced, and has no successor; run this again")?;
-    let finished = args.catch_up(&mut ledger, &mut rebuilder).and_then(|()| {
-        let [a, b, c, d, e] = members.map(|node| args.config(&ledger, node));
-        let configs = [a?, b?, c?, d?, e?];
-        let (roster, operator) = args.office.run(&mut ledger, async |session| {
+    let finished = args.catch_up(ledger, &mut rebuilder).and_then(|()| {
+        let configs = args.configs(ledger, members)?;
+        let (roster, operator) = args.office.run(ledger, async |session| {
             session.amend(Clause::Loss(Loss::of_rebuild(args.shard, rebuilder.height()))).await?;
             Ok((session.client.known_roster(), session.operator.clone()))
         })?;
-        write_disks(configs, |drafts| Ok(finish_rebuild(&rebuilder, (&roster, &operator), drafts)?))
+        new_disks::write(configs, rebuilder.height(), |drafts| {
+            Ok(finish_rebuild(&rebuilder, (&roster, &operator), drafts)?)
+        })
     });
     finished.context("the old committee is fenced, and has no successor; run this again")?;
+    Ok(rebuilder.height())
+}
 
+fn report(args: &Args, ledger: &Ledger, members: [NodeId; SEATS], height: Height) -> Result<()> {
     for node in members {
         let (address, folder) = (ledger.topology.address(node)?, ledger.node_folder(node));
         output::print_line(format_args!("{address} {}", folder.display()))?;
@@ -72,12 +96,12 @@ pub(super) fn run(args: &Args) -> Result<()> {
          Once the node runs from that copy, remove the data from this one.\n\
          Give clients and Prometheus the new operator/authority.pem, and clients the [retired] table of cluster.toml.",
         args.shard,
-        rebuilder.height()
+        height
     );
     Ok(())
 }
 
-fn ensure_possible(args: &Args, ledger: &mut Ledger, members: [NodeId; SEATS]) -> Result<Survey> {
+fn ensure_possible(ledger: &mut Ledger, members: [NodeId; SEATS]) -> Result<Survey> {
     let survey = Survey::take(ledger)?;
     survey.ensure_token_is_good()?;
     ensure!(survey.can_amend(), "only the main shard can fence a committee, and it does not work");
@@ -90,18 +114,13 @@ fn ensure_possible(args: &Args, ledger: &mut Ledger, members: [NodeId; SEATS]) -
         if !settings.exists() {
             write_folder(ledger, node)?;
         }
+        let written = Config::load(&settings, &[])?.settings;
         ensure!(
-            !Config::load(&settings, &[])?.settings.host.objects.url.is_empty(),
+            !written.host.objects.url.is_empty(),
             "{} has no objects.url, and --set is only for this command. Give each of the five files \
              the old machines' [objects], key window and retention, and run this again. If the shard \
              had no object store, only a restore is left",
             settings.display()
-        );
-        let data = args.config(ledger, node)?.data;
-        ensure!(
-            fs::read_dir(&data).map_or(true, |mut entries| entries.next().is_none()),
-            "{} is not empty. If it is a disk of the old committee, see `kedge last-resort compare` first",
-            data.display()
         );
     }
     Ok(survey)
@@ -116,28 +135,6 @@ fn write_folder(ledger: &Ledger, node: NodeId) -> Result<()> {
     ledger.update_settings(node, &ledger.topology)
 }
 
-/// Has `write` fill a draft beside each data folder, so that a run which is killed leaves them empty.
-fn write_disks(
-    mut configs: [Config; SEATS],
-    write: impl FnOnce(&[Config; SEATS]) -> Result<()>,
-) -> Result<()> {
-    let mut folders = Vec::new();
-    for config in &mut configs {
-        let folder = fs::canonicalize(&config.data).or_else(|_| path::absolute(&config.data))?;
-        config.data = folder.with_added_extension("rebuilding");
-        if config.data.exists() {
-            fs::remove_dir_all(&config.data)?;
-        }
-        folders.push(folder);
-    }
-    write(&configs)?;
-    for (config, folder) in configs.iter().zip(&folders) {
-        fs::rename(&config.data, folder)
-            .with_context(|| format!("cannot make {}", folder.display()))?;
-    }
-    Ok(folders.iter().filter_map(|it| it.parent()).try_for_each(kedge_files::sync)?)
-}
-
 impl Args {
     fn config(&self, ledger: &Ledger, node: NodeId) -> Result<Config> {
         let mut config =
@@ -145,6 +142,31 @@ impl Args {
         let data = self.data.as_ref().map(|it| it.join(node.to_string()));
         config.data = data.unwrap_or(config.data);
         Ok(config)
+    }
+
+    fn configs(&self, ledger: &Ledger, members: [NodeId; SEATS]) -> Result<[Config; SEATS]> {
+        let [a, b, c, d, e] = members.map(|node| self.config(ledger, node));
+        Ok([a?, b?, c?, d?, e?])
+    }
+
+    /// Gives the last block of disks that an earlier run has written, if the shard has made none since.
+    fn finish_earlier_run(
+        &self,
+        ledger: &mut Ledger,
+        members: [NodeId; SEATS],
+    ) -> Result<Option<Height>> {
+        let configs = self.configs(ledger, members)?;
+        let Some(height) = new_disks::written_through(&configs)? else { return Ok(None) };
+        if self.anchors(ledger)?.iter().any(|it| it.header.height() > height) {
+            return Ok(None);
+        }
+        new_disks::put_in_place(&configs)?;
+        Ok(Some(height))
+    }
+
+    fn anchors(&self, ledger: &mut Ledger) -> Result<Vec<Anchor>> {
+        let deadline = Instant::now() + self.office.timeout;
+        self.office.run(ledger, async |it| newest_anchors(&it.client, self.shard, deadline).await)
     }
 
     /// Gives each seat a new key, after which no old member's endorsement counts.
@@ -163,10 +185,7 @@ impl Args {
 
     /// Replays all blocks that the main shard has anchored.
     fn catch_up(&self, ledger: &mut Ledger, rebuilder: &mut Rebuilder) -> Result<()> {
-        let deadline = Instant::now() + self.office.timeout;
-        let anchors = self.office.run(ledger, async |session| {
-            newest_anchors(&session.client, self.shard, deadline).await
-        })?;
+        let anchors = self.anchors(ledger)?;
         let (first, newest) = (rebuilder.height(), rebuilder.learn(anchors));
         let bar = output::progress("blocks", newest.since(first));
         while rebuilder.step()? {

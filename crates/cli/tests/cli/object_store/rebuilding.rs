@@ -236,6 +236,10 @@ fn a_rebuild_fences_nothing_while_the_store_has_a_gap_or_a_new_member_would_have
     refuse(&mut rebuild(&dev), "`kedge accept-loss shard-0 2 2`");
     dev.ask("accept-loss shard-0 2 2");
     succeed(rebuild(&dev).args(["--timeout", "100"]));
+    // A kill between two renames leaves this.
+    let last = dev.path().join("data/shard-0-4");
+    fs::rename(&last, last.with_extension("rebuilding")).unwrap();
+    succeed(&mut rebuild(&dev));
     let _new = Vec::from_iter(named(&dev, "shard-0").iter().map(Node::restart));
     dev.ask("pay 4 2 1 --wait final");
 }
