@@ -174,6 +174,17 @@ fn a_restore_that_stops_before_it_has_listed_the_receipts_leaves_no_ledger() {
     assert!(list.is_file());
 }
 
+/// A main member shows a cut only once it has heard that a shard has logged it.
+pub(crate) fn await_first_cut(dev: &Dev) {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::connect(&dev.cluster()).unwrap();
+        for seat in kedge_ledger::Seat::ALL {
+            let member = client.node(kedge_ledger::NodeId::Main(seat));
+            member.ask(kedge_service::Request::Cut(None)).await.unwrap();
+        }
+    });
+}
+
 #[test]
 fn a_backup_removes_the_draft_of_one_that_was_killed_and_not_of_one_that_runs() {
     let dev = Dev::start(&["--shards", "1"]);
@@ -184,14 +195,7 @@ fn a_backup_removes_the_draft_of_one_that_was_killed_and_not_of_one_that_runs() 
             .filter(|it| it.path().join("cut.bin").exists())
             .count()
     };
-    // A main member shows a cut only once it has heard that a shard has logged it.
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::connect(&dev.cluster()).unwrap();
-        for seat in kedge_ledger::Seat::ALL {
-            let member = client.node(kedge_ledger::NodeId::Main(seat));
-            member.ask(kedge_service::Request::Cut(None)).await.unwrap();
-        }
-    });
+    await_first_cut(&dev);
     members.iter().for_each(|member| member.signal(Signal::STOP));
     let mut first = Process(dev.command_line("backup backups/first --at 0").spawn().unwrap());
     eventually("it has begun", || (drafts() == 1).then_some(()));
@@ -230,6 +234,7 @@ fn a_backup_does_not_wait_for_a_busy_ledger_to_come_to_rest() {
 #[test]
 fn no_backup_is_made_while_a_shard_cannot_say_what_it_has_acknowledged() {
     let dev = Dev::start(&["--shards", "1"]);
+    await_first_cut(&dev);
     [0, 1, 2].iter().for_each(|seat| dev.node(&format!("shard-0-{seat}")).kill());
     let mut backup = dev.kedge(&["backup", "backup", "--timeout", "10"]);
     refuse(backup.current_dir(dev.path()), "To back up only what is final, add --at");

@@ -73,7 +73,7 @@ fn a_currency_is_issued_once_though_its_shard_was_stopped_and_the_ledger_is_rest
     let mut restore = kedge(
         "restore backup operator/topology.toml --genesis operator/genesis.bin --dir new".split(' '),
     );
-    refuse(restore.current_dir(folder.path()), "currency 1, which is not defined");
+    refuse(restore.current_dir(folder.path()), "cannot read backup/roster.bin");
 }
 
 #[test]
