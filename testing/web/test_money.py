@@ -310,3 +310,14 @@ def test_a_token_for_one_account_reaches_no_other_by_any_route(ledger: Ledger, b
         assert narrow.get(f"transfers/{line['transfer']}")["from"] == number
     assert bank.figures(other) == (110, 10, 0, 100)
     ledger.kedge("audit")
+
+
+def test_a_float_opens_only_in_its_own_currency(bank: Bank) -> None:
+    for name in ("float:EUR", "float:GBP"):
+        assert bank.write("accounts", name=name, currency="USD").status_code == 400
+
+
+def test_a_name_that_was_given_away_does_not_open_again(bank: Bank) -> None:
+    account = bank.open()
+    assert bank.update(account, owner=bank.get("accounts/1")["owner"]).ok
+    assert summary(bank.write("accounts", name=account[1:], currency="EUR")) == (409, "name_taken")

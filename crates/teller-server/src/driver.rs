@@ -180,7 +180,9 @@ impl Driver {
 
     fn note_vitals(&mut self, now: Instant, lateness: Duration) {
         self.next_vitals = now + VITALS_INTERVAL;
-        self.teller.handle_shard_count(self.client.known_roster().committees.len());
+        let roster = self.client.known_roster();
+        self.teller.handle_shard_count(roster.committees.len());
+        self.teller.handle_level(roster.level());
         let open = self.teller.open_tasks();
         *self.vitals.open_and_counters.lock() = (open, self.teller.counters().clone());
         self.vitals.is_strained.store(lateness >= STRAIN.0 && open >= STRAIN.1, Ordering::Relaxed);

@@ -75,6 +75,12 @@ impl Lanes {
         self.keyring.custodian.as_ref().map(|it| (it.key.public(), it.lanes.clone()))
     }
 
+    /// The key that would sign a payment from `payer`.
+    pub(crate) fn signer_for(&mut self, payer: AccountId) -> Option<PublicKey> {
+        let own = self.own_key(payer).map(SecretKey::public);
+        own.or_else(|| Some(self.custodian()?.0))
+    }
+
     /// How `payer`'s requests reach `shard`, if any key might be the payer's. One that `needs_rights`
     /// goes by the custodian's lanes, whoever owns the payer.
     pub(crate) fn route(

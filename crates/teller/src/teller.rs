@@ -7,8 +7,8 @@ use std::{
 };
 
 use kedge_ledger::{
-    BucketId, BucketMap, Genesis, Input, LedgerId, NodeId, Requests, Seat, SecretKey, ShardId,
-    Signed, Timestamp,
+    BucketId, BucketMap, Genesis, Input, LedgerId, Level, NodeId, Requests, Seat, SecretKey,
+    ShardId, Signed, Timestamp,
 };
 use kedge_service::{Counters, Naming, Refusal, Reply, Request};
 use rand::SeedableRng;
@@ -154,6 +154,7 @@ pub struct Teller {
     /// Each bucket's shard. It is only a guess, which lookups correct.
     pub(crate) homes: Vec<ShardId>,
     pub(crate) shard_count: usize,
+    pub(crate) level: Level,
     pub(crate) shards: BTreeMap<ShardId, ShardView>,
     pub(crate) calls: Calls,
     pub(crate) procedures: FxHashMap<ItemId, Running>,
@@ -180,6 +181,7 @@ impl Teller {
             genesis,
             homes: map.lines().map(|(_, home)| home.shard).collect(),
             shard_count: map.shards(),
+            level: Level::BASE,
             shards: BTreeMap::new(),
             procedures: FxHashMap::default(),
             inquiries: Inquiries::default(),
@@ -248,6 +250,11 @@ impl Teller {
     /// Notes how many shards the ledger has, so that it can ask a new one about a silent one's buckets.
     pub fn handle_shard_count(&mut self, count: usize) {
         self.shard_count = self.shard_count.max(count);
+    }
+
+    /// Notes the ledger's level, which says what the shards do about a till that is short.
+    pub fn handle_level(&mut self, level: Level) {
+        self.level = self.level.max(level);
     }
 
     /// Does whatever is due.

@@ -1,7 +1,7 @@
 //! Opening, changing and reading accounts, and listing the currencies.
 
 use axum::{http::StatusCode, response::Response};
-use kedge_ledger::{AccountId, AccountName, Amount, Currency, PublicKey, ScopedKey};
+use kedge_ledger::{AccountId, AccountName, Amount, Currency, PublicKey, ScopedKey, Terms, Till};
 use kedge_service::Holder;
 use kedge_teller::{Answer, Change, CreditLine, NewAccount, Task, WaitFor};
 use serde::{Deserialize, Serialize};
@@ -9,16 +9,19 @@ use serde::{Deserialize, Serialize};
 use super::{
     Caller, Problem, Reason,
     bounded::Metadata,
-    fields::{self, Code, Text, Timeout},
+    fields::{self, Code, Field, Text, Timeout},
     parse, respond,
     writes::{result_word, write_request},
 };
 use crate::{Action, directory::NO_CODE};
 
+/// How the name of a currency's lender begins.
+const FLOAT: &str = "float:";
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct OpeningRequest {
-    name: Text<AccountName>,
+    name: Text<NewName>,
     currency: Option<Text<Code>>,
     owner: Option<Text<PublicKey>>,
     metadata: Option<Metadata>,
@@ -26,6 +29,22 @@ struct OpeningRequest {
     wait_for: Text<WaitFor>,
     #[serde(default)]
     timeout_ms: Timeout,
+}
+
+/// The name of an account that is to be opened.
+struct NewName {
+    name: AccountName,
+    /// The currency whose overdrafts an account of this name lends.
+    float_of: Option<Code>,
+}
+
+impl Field for NewName {
+    const EXPECTED: &str = AccountName::EXPECTED;
+
+    fn parse(text: &str) -> Option<Self> {
+        let float_of = text.strip_prefix(FLOAT).and_then(Code::parse);
+        Some(Self { name: AccountName::parse(text)?, float_of })
+    }
 }
 
 write_request! {
@@ -71,8 +90,14 @@ struct CurrencyView<'a> {
 }
 
 pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
-    let OpeningRequest { name: Text(name), currency, owner, metadata, wait_for, timeout_ms } =
-        parse(&caller.body().await?)?;
+    let OpeningRequest {
+        name: Text(NewName { name, float_of }),
+        currency,
+        owner,
+        metadata,
+        wait_for,
+        timeout_ms,
+    } = parse(&caller.body().await?)?;
     (caller.wait_for, caller.timeout) = (wait_for.0, timeout_ms.0);
     // The answer shows the account, which may be an old one with money in it.
     caller.may(Action::Read)?;
@@ -80,6 +105,14 @@ pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
         return Err(Problem::new(Reason::Forbidden, "opening takes a token for all accounts"));
     }
     let (currency, owner) = (caller.currency(currency).await?, owner.map(|it| it.0));
+    // A name is taken for good, and a float in another currency could never lend.
+    if let Some(code) = float_of
+        && caller.currency(Some(Text(code))).await? != currency
+    {
+        return Err(Problem::malformed(
+            "an account named `float:CODE` needs CODE as its `currency`",
+        ));
+    }
     let metadata = metadata.unwrap_or_default().0;
     let result = caller.run(Task::open(NewAccount { name, currency, owner, metadata })?).await;
     caller.app.metrics.note_writes(result_word(&result), 1);
@@ -146,12 +179,42 @@ impl Caller {
 
     /// The account that lends in `borrower`'s currency, if it exists. The token must cover it.
     async fn lender_of(&self, borrower: AccountId) -> Result<Option<AccountId>, Problem> {
-        let currency = self.holder(borrower).await?.account.terms.currency;
+        let Terms { currency, role, .. } = self.holder(borrower).await?.account.terms;
         // A teller that has yet to hear the first currency's code would name another lender.
         let known = self.app.directory.currencies(|known| known.code(currency).is_some()).await?;
-        match self.subject(known.lender(currency).into()).await {
+        let mut lender = known.lender(currency);
+        // A line from before the first currency had its code is repaid to the float that lent it.
+        let unnamed = AccountName::of(format!("{FLOAT}{NO_CODE}").as_bytes());
+        if currency == Currency::FIRST
+            && lender != unnamed
+            && role.lent() != Amount::ZERO
+            && self.has_lent_beside(unnamed, borrower).await?
+            && !self.has_lent_beside(lender, borrower).await?
+        {
+            lender = unnamed;
+        }
+        match self.subject(lender.into()).await {
             Err(problem) if problem.reason == Reason::NoSuchAccount => Ok(None),
             lender => lender.map(Some),
+        }
+    }
+
+    /// Whether `float` has a till in the bucket of `borrower`.
+    async fn has_lent_beside(
+        &self,
+        float: AccountName,
+        borrower: AccountId,
+    ) -> Result<bool, Problem> {
+        let Some(source) = self.number_of(float).await? else { return Ok(false) };
+        let till = Till { source, is_for_credit: true }.name_in(borrower.bucket());
+        Ok(self.number_of(till).await?.is_some())
+    }
+
+    async fn number_of(&self, name: AccountName) -> Result<Option<AccountId>, Problem> {
+        match self.run(Task::read_account(name)).await {
+            Ok(Answer::Account(holder)) => Ok(Some(holder.id)),
+            Err(problem) if problem.reason != Reason::NoSuchAccount => Err(problem),
+            _ => Ok(None),
         }
     }
 

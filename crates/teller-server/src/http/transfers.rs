@@ -155,7 +155,7 @@ pub(super) async fn cancel(mut caller: Caller) -> Result<Response, Problem> {
     let wait = if body.is_empty() { Wait::default() } else { parse(&body)? };
     (caller.wait_for, caller.timeout) = (wait.wait_for.0, wait.timeout_ms.0);
     let id = caller.scoped_key().await?;
-    caller.show(caller.write(id, Ok(Task::cancel(id))).await?).await
+    caller.show(caller.write(id, Ok(Task::cancel_as_owner(id))).await?).await
 }
 
 /// One malformed or forbidden transfer has the whole batch refused. Past that, each has its own result.

@@ -2,10 +2,10 @@
 
 use borsh::BorshSerialize;
 use kedge_ledger::{
-    AccountId, AccountName, Amount, Currency, Digest, KeyedRequest, PublicKey, ScopedKey, Step,
-    Steps,
+    AccountId, AccountName, Amount, Currency, Digest, KeyedRequest, PublicKey, Reference,
+    ScopedKey, Step, Steps, Till,
 };
-use kedge_service::{Holder, Till};
+use kedge_service::Holder;
 
 use super::{
     Keyed,
@@ -101,21 +101,25 @@ pub(super) async fn open(desk: &Desk, account: NewAccount) -> Result<(Holder, bo
     let step = Step::Open { owner, currency, name: Some(name) };
     let keyed = Keyed { metadata, ..own_key("open", &name).into() };
     let opening = request(desk.lane_in(name.bucket())?, Kind::Update.digest(&step), [step], keyed);
+    let open_already = |found: Holder| {
+        let is_same = (found.account.terms.currency, found.account.owner) == (currency, owner);
+        if is_same { Ok((found, true)) } else { Err(Failure::NameTaken.into()) }
+    };
     for _ in 0..MAX_OPENINGS {
         match desk.write(opening.clone()).await {
             Ok(Transfer { content, replayed, .. }) => {
                 content.and_then(|it| it.made()).ok_or(Failure::NameTaken)?;
                 // The number chooses who is paid, so it is not taken from one member's answer.
                 let [made] = desk.accounts([name.into()]).await?;
-                return Ok((made.ok_or(Failure::Unavailable(None))?, replayed));
+                let made = made.ok_or(Failure::Unavailable(None))?;
+                return if replayed { open_already(made) } else { Ok((made, false)) };
             }
             Err(Halt::Failed(Failure::NameTaken | Failure::KeyReused)) => {}
             Err(Halt::Failed(Failure::NotAllowed(_))) => return Err(Failure::NoOfficer.into()),
             Err(halt) => return Err(halt),
         }
         if let [Some(found)] = desk.accounts([name.into()]).await? {
-            let is_same = (found.account.terms.currency, found.account.owner) == (currency, owner);
-            return if is_same { Ok((found, true)) } else { Err(Failure::NameTaken.into()) };
+            return open_already(found);
         }
     }
     Err(Failure::Unavailable(None).into())
@@ -132,7 +136,10 @@ async fn update(
         _ if desk.is_lane(account) => {
             desk.write_or_replay((id, digest), Err(Failure::NotAllowed(account).into())).await
         }
-        Some(limit) => set_limit(&desk, (id, digest), limit, with_till).await,
+        Some(limit) => {
+            let reopens = change.is_closed == Some(false);
+            set_limit(&desk, (id, digest), limit, (reopens, &keyed.metadata), with_till).await
+        }
         None => desk.write(with_till(None)).await,
     }?;
     if outcome.status != Status::Done {
@@ -146,38 +153,46 @@ async fn set_limit(
     desk: &Desk,
     (id, digest): (ScopedKey, Digest),
     CreditLine { amount, lender }: CreditLine,
+    (reopens, metadata): (bool, &[u8]),
     with_till: impl Fn(Option<AccountId>) -> KeyedRequest,
 ) -> Result<Transfer, Halt> {
     let Some(source) = lender.filter(|&lender| lender != id.scope) else {
         return desk.write_or_replay((id, digest), Err(Failure::NoLender.into())).await;
     };
-    let [borrower, funds] = desk.accounts([id.scope, source].map(Into::into)).await?;
-    let borrower = borrower.ok_or(Failure::NoSuchAccount(id.scope))?.account;
-    let funds = funds.map(|it| it.account).filter(|it| !it.terms.is_frozen);
-    let spare = funds.map(|it| it.balance.saturating_sub(it.terms.role.overdue()));
+    let currency = desk.account(id.scope).await?.account.terms.currency;
     let till = Till { source, is_for_credit: true };
-    let errand = Errand { id, digest, till, currency: borrower.terms.currency };
-    let need = match desk.custodian() {
-        // A racing change may first take back what is lent, so bring the whole limit if it is there.
-        Ok(custodian) if borrower.obeys(custodian) && spare >= Some(amount) => Ok(amount),
-        Ok(custodian) if borrower.obeys(custodian) => {
-            Ok(amount.saturating_sub(borrower.terms.role.lent()))
+    let errand = Errand { id, digest, till, currency, reference: Reference::default(), metadata };
+    let need = || async {
+        let [borrower, funds] = desk.accounts([id.scope, source].map(Into::into)).await?;
+        let borrower = borrower.ok_or(Failure::NoSuchAccount(id.scope))?.account;
+        if !desk.custodian().is_ok_and(|custodian| borrower.obeys(custodian)) {
+            return Err(Failure::NotAllowed(id.scope));
         }
-        _ => Err(Failure::NotAllowed(id.scope)),
+        let need = amount.saturating_sub(borrower.terms.role.lent());
+        if need != Amount::ZERO && borrower.terms.is_closed && !reopens {
+            return Err(Failure::NoSuchPayee(id.scope));
+        }
+        // A racing change may first take back what is lent. Where a short till would use up the
+        // key, bring the whole limit if it is there.
+        let has_all = funds.is_some_and(|it| it.account.can_pay(currency, amount).is_ok());
+        Ok(if has_all && !desk.is_strict { amount } else { need })
     };
     errand.run(desk, need, |till| with_till(Some(till))).await
 }
 
 impl Change {
-    /// An owner cannot rekey a frozen account, or set the limit of one that it has given away.
+    /// An owner cannot rekey a frozen account, or set the limit of one that it has given away. A
+    /// closed account is lent nothing.
     fn steps(self, account: AccountId, till: Option<AccountId>) -> Steps {
         let freeze = |to| (self.is_frozen == Some(to)).then_some(Step::Freeze(account, to));
+        let close = |to| (self.is_closed == Some(to)).then_some(Step::Close(account, to));
         let limit = self.limit.zip(till);
         let steps = [
             freeze(false),
+            close(false),
             limit.map(|(limit, till)| Step::Limit { account, till, limit: limit.amount }),
             self.owner.map(|owner| Step::Rekey(account, owner)),
-            self.is_closed.map(|to| Step::Close(account, to)),
+            close(true),
             freeze(true),
         ];
         steps.into_iter().flatten().collect()

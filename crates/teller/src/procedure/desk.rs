@@ -9,8 +9,8 @@ use std::{
 };
 
 use kedge_ledger::{
-    AccountId, BUCKETS, BucketId, Digest, KeyedRequest, OrderId, PublicKey, ScopedKey, ShardId,
-    Timestamp,
+    AccountId, BUCKETS, BucketId, Digest, KeyedRequest, Level, OrderId, PublicKey, ScopedKey,
+    ShardId, Timestamp,
 };
 use kedge_service::{
     Executed, HoldState, Holder, Naming, Query, Recorded, Refusal, Reply, Request,
@@ -45,6 +45,8 @@ pub(super) struct Desk {
     pub(super) wait_for: WaitFor,
     /// When the procedure began, by the teller's wall clock.
     pub(super) began: Timestamp,
+    /// Whether the ledger has the rules of [`Level::STRICT`].
+    pub(super) is_strict: bool,
     custodian: Option<(PublicKey, Range<u64>)>,
     shards: usize,
 }
@@ -54,6 +56,9 @@ struct Tray {
     order: Option<Order>,
     answers: Option<Answers>,
     is_late: bool,
+    /// A payer whose signer the procedure wants to know, and then that signer.
+    payer: Option<AccountId>,
+    signer: Option<PublicKey>,
 }
 
 /// A call that a procedure waits for.
@@ -67,10 +72,11 @@ impl Desk {
     pub(super) fn new(
         wait_for: WaitFor,
         custodian: Option<(PublicKey, Range<u64>)>,
-        shards: usize,
+        (shards, level): (usize, Level),
         began: Timestamp,
     ) -> Self {
-        Self { tray: Arc::default(), wait_for, began, custodian, shards }
+        let is_strict = level >= Level::STRICT;
+        Self { tray: Arc::default(), wait_for, began, is_strict, custodian, shards }
     }
 
     pub(super) fn take_order(&self) -> Order {
@@ -78,7 +84,22 @@ impl Desk {
     }
 
     pub(super) fn deliver(&self, answers: Answers, is_late: bool) {
-        *self.tray() = Tray { order: None, answers: Some(answers), is_late };
+        *self.tray() = Tray { answers: Some(answers), is_late, ..Tray::default() };
+    }
+
+    /// Answers [`signs_for`](Self::signs_for), if that is what the procedure waits for.
+    pub(super) fn name_signer(&self, find: impl FnOnce(AccountId) -> Option<PublicKey>) -> bool {
+        let mut tray = self.tray();
+        let payer = tray.payer.take();
+        tray.signer = payer.and_then(find);
+        payer.is_some()
+    }
+
+    /// Whether the teller has the key of this account's owner.
+    pub(super) async fn signs_for(&self, Holder { id, account, .. }: &Holder) -> bool {
+        self.tray().payer = Some(*id);
+        let named = |tray: &Tray| tray.payer.map_or(Poll::Ready(tray.signer), |_| Poll::Pending);
+        poll_fn(|_| named(&self.tray())).await.is_some_and(|signer| account.obeys(signer))
     }
 
     /// The same desk, for a write that is followed so far.

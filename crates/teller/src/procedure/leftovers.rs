@@ -1,13 +1,15 @@
 //! Giving sources the money that has been left in their tills, as when a teller stopped in mid-call.
 //!
-//! A request's money is in a till for no longer than its claim and one call. So the least that a till
-//! has had for longer than that is no request's. This goes by balances and names alone, and so also
-//! works on a restored ledger, which has no history or keys. A mistake only gives a source its own money.
+//! A call ends within a minute, so the least that a till has had for two is taken to be left over.
+//! This goes by balances and names alone, and so also works on a restored ledger, which has no history
+//! or keys. A till that is never idle misleads it, but that only gives a source its own money, which a
+//! call then brings again.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_ledger::{
-    AccountId, AccountName, Amount, Digest, Leg, Reference, ShardId, Step, Timestamp,
+    AccountId, AccountName, Amount, Digest, Key, Leg, Reference, ScopedKey, ShardId, Step,
+    Timestamp,
 };
 use kedge_service::{Catalog, CatalogReply, Holder, MAX_BULK, Reply, Request, Till};
 
@@ -16,7 +18,7 @@ use super::{
     tills::LONGEST_STAY,
 };
 use crate::{
-    Answer, Failure, Task,
+    Answer, Failure, Task, WaitFor,
     kind::own_key,
     task::{Target, request},
 };
@@ -25,6 +27,8 @@ use crate::{
 const PATIENCE_S: u64 = LONGEST_STAY.as_secs() + 30;
 /// The most tills of one shard that are watched at once. The rest wait until those are empty.
 const MAX_TILLS: usize = 1 << 16;
+/// After so many periods of patience, money in a till is taken to have gone back.
+const MAX_PERIODS: u64 = 16;
 
 /// What one teller has seen lying in one shard's tills.
 #[derive(Debug, Default)]
@@ -95,8 +99,36 @@ async fn give_back(
         return Err(Failure::NoSuchPayee(payee).into());
     }
     // Tellers that come at once meet on one key.
-    let key = own_key("leftovers", &(now.0 / 1_000_000 / PATIENCE_S));
+    let key = key_in(period_of(now));
     let step = Step::Pay(Leg { payer, payee, currency, amount, reference: Reference::default() });
     let payment = request(payer, Digest::of(&key.0), [step], key.into());
     Ok(Answer::Transfer(desk.write(payment).await?))
+}
+
+/// Whether leftovers may have gone back from `till` at any time `since`.
+pub(super) async fn has_gone_back(
+    desk: &Desk,
+    till: AccountId,
+    since: Timestamp,
+) -> Result<bool, Halt> {
+    let (first, last) = (period_of(since), period_of(desk.began) + 1);
+    if last.saturating_sub(first) > MAX_PERIODS {
+        return Ok(true);
+    }
+    let desk = desk.until(WaitFor::Acknowledged);
+    for key in (first..=last).map(key_in) {
+        let found = desk.replay(ScopedKey { scope: till, key }, Digest::of(&key.0)).await;
+        if found.map_err(Halt::aside)?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn period_of(time: Timestamp) -> u64 {
+    time.0 / 1_000_000 / PATIENCE_S
+}
+
+fn key_in(period: u64) -> Key {
+    own_key("leftovers", &period)
 }

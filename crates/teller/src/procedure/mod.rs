@@ -7,7 +7,9 @@
 //! of its writes has the caller's key, and every other has a key that all tellers derive alike.
 
 mod accounts;
+mod cancelling;
 mod desk;
+mod exchanges;
 mod holds;
 mod leftovers;
 mod refunds;
@@ -103,7 +105,8 @@ impl Task {
 impl Teller {
     pub(crate) fn start(&mut self, id: ItemId, wait_for: WaitFor, expires: Time) {
         let Some(Work::Run(procedure)) = self.calls.get(id).map(|item| &item.work) else { return };
-        let desk = Desk::new(wait_for, self.lanes.custodian(), self.shard_count, self.wall_clock);
+        let ledger = (self.shard_count, self.level);
+        let desk = Desk::new(wait_for, self.lanes.custodian(), ledger, self.wall_clock);
         let (body, is_write) = ((procedure.start)(desk.clone()), procedure.is_write);
         self.proceed(id, Running { body, desk, is_write, expires, call: None, has_written: false });
     }
@@ -132,6 +135,9 @@ impl Teller {
 
     fn proceed(&mut self, id: ItemId, mut running: Running) {
         let answer = match running.body.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Pending if running.desk.name_signer(|payer| self.lanes.signer_for(payer)) => {
+                return self.proceed(id, running);
+            }
             Poll::Pending => {
                 let Order { works, wait_for, patience } = running.desk.take_order();
                 let expires = running.expires.min(self.now.saturating_add(patience));

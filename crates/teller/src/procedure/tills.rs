@@ -2,100 +2,71 @@
 //!
 //! A request debits only its own bucket. So the other account, the **source**, has a **till** there.
 //! The source first puts in what the request needs, and afterwards gets back what it did not use.
-//! Each request brings its own money, so none is declined for another's sake.
+//! Each request brings its own money. One that still finds its till short is void, so its key stays
+//! free, and it brings the money anew. Below level 4 it is declined instead, so a teller there brings
+//! more, and counts on it for less long.
 //!
-//! All that is in a till is its source's. A request has a claim to what it brought only for a while,
-//! and whatever is left for longer [goes back](super::leftovers). A later attempt brings the money anew.
+//! All that is in a till is its source's, and whatever is left there [goes back](super::leftovers).
 
 use std::time::Duration;
 
 use kedge_ledger::{
-    AccountId, Amount, Currency, Digest, KeyedRequest, Leg, OrderId, Reference, ScopedKey, Step,
+    AccountId, Amount, Currency, Digest, Key, KeyedRequest, Leg, OrderId, Reference, ScopedKey,
+    Step, Till, Timestamp,
 };
-use kedge_service::Till;
 
 use super::{
-    Keyed, NewAccount,
+    NewAccount,
     accounts::open,
     desk::{Desk, Halt},
+    leftovers::has_gone_back,
 };
 use crate::{
-    Answer, Failure, InvalidPayment, Kind, LegStatus, Status, Task, Transfer, TransferId, WaitFor,
-    kind::own_key, limits::MAX_TIMEOUT, task::request,
+    Failure, LegStatus, Status, Transfer, TransferId, WaitFor, kind::own_key, limits::MAX_TIMEOUT,
 };
 
-/// A call counts on money that it finds in a till only if that was sent so lately.
+/// Below level 4, a call spends money that it finds in a till only if that was sent so lately.
 const CLAIM: Duration = Duration::from_secs(30);
-/// No call spends money, or gives it back, that has been in a till for longer.
+/// No money is taken for a leftover until it has been in a till for longer.
 pub(super) const LONGEST_STAY: Duration = CLAIM.saturating_add(MAX_TIMEOUT);
-/// The most payments into a till for one request.
-const MAX_FILLS: u8 = 16;
+/// How often one call finds its till short before it tells its caller to try again.
+const MAX_TRIES: u32 = 16;
 
 /// A caller's request that a till pays for.
 #[derive(Clone, Copy)]
-pub(super) struct Errand {
+pub(super) struct Errand<'a> {
     pub(super) id: ScopedKey,
     pub(super) digest: Digest,
     pub(super) till: Till,
     pub(super) currency: Currency,
+    /// Shown on the source's statement, beside its payments to and from the till.
+    pub(super) reference: Reference,
+    /// The caller's, which those payments carry too.
+    pub(super) metadata: &'a [u8],
 }
 
 /// One of an errand's payments into its till.
 #[derive(Clone, Copy)]
 struct Fill {
-    number: u8,
+    number: u32,
     /// What it brought, or nothing if it has yet to be made.
     amount: Amount,
 }
 
-impl Task {
-    /// Has a customer pay `sell` and a dealer pay `buy`: both or neither. The customer is the scope of
-    /// the key. The second leg of the transfer is paid from the dealer's till.
-    pub fn exchange(sell: Leg, buy: Leg, keyed: Keyed) -> Result<Self, InvalidPayment> {
-        keyed.check()?;
-        [sell, buy].iter().try_for_each(InvalidPayment::check_leg)?;
-        if sell.currency == buy.currency {
-            return Err(InvalidPayment::SameCurrency);
-        }
-        Ok(Self::procedure((sell, buy, keyed), exchange))
-    }
-}
-
-async fn exchange(desk: Desk, (sell, buy, keyed): (Leg, Leg, Keyed)) -> Result<Answer, Halt> {
-    let id = ScopedKey { scope: sell.payer, key: keyed.key };
-    let digest = Kind::Exchange.digest(&(sell, buy, keyed.deadline, &keyed.metadata));
-    let [customer, payees @ ..] =
-        desk.accounts([sell.payer, sell.payee, buy.payee].map(Into::into)).await?;
-    let customer = customer.ok_or(Failure::NoSuchAccount(sell.payer))?.account;
-    let mut payees = [sell, buy].into_iter().zip(payees);
-    let unpaid = payees.find(|(leg, it)| !it.is_some_and(|it| it.account.takes(leg.currency)));
-    let need = match (desk.custodian(), unpaid) {
-        (_, Some((leg, _))) => Err(Failure::NoSuchPayee(leg.payee)),
-        (Ok(custodian), None) if customer.obeys(custodian) => Ok(buy.amount),
-        _ => Err(Failure::NotAllowed(sell.payer)),
-    };
-    let till = Till { source: buy.payer, is_for_credit: false };
-    let errand = Errand { id, digest, till, currency: buy.currency };
-    let steps = |payer| [sell, Leg { payer, ..buy }].map(Step::Pay);
-    let outcome = errand.run(&desk, need, |till| request(id.scope, digest, steps(till), keyed));
-    Ok(Answer::Transfer(outcome.await?))
-}
-
-impl Errand {
+impl Errand<'_> {
     /// Fills the till with what the request will `need`, writes the request, and gives the rest back.
-    pub(super) async fn run(
+    pub(super) async fn run<F: Future<Output = Result<Amount, Failure>>>(
         self,
         desk: &Desk,
-        need: Result<Amount, Failure>,
-        with_till: impl FnOnce(AccountId) -> KeyedRequest,
+        need: impl Fn() -> F,
+        with_till: impl Fn(AccountId) -> KeyedRequest,
     ) -> Result<Transfer, Halt> {
         let outcome = match desk.replay(self.id, self.digest).await.transpose() {
             Some(outcome) => outcome,
-            None => {
-                let filled = async { self.fill(desk, need?).await }.await;
-                desk.write_or_replay((self.id, self.digest), filled.map(with_till)).await
-            }
+            None => self.write(desk, need, with_till).await,
         };
+        // While the key is free, another attempt with it may count on the money.
+        let is_over = |why: Failure| why == Failure::KeyReused || desk.is_strict;
         match outcome {
             // The till had just what such an exchange has paid out.
             Ok(it) if it.status == Status::Credited => Ok(it),
@@ -103,7 +74,7 @@ impl Errand {
                 Err(halt) if halt.is_transient() => Err(Halt::Unfinished(Box::new(it))),
                 _ => Ok(it),
             },
-            Err(Halt::Failed(why)) if !why.is_transient() => {
+            Err(Halt::Failed(why)) if !why.is_transient() && is_over(why) => {
                 match self.give_back(desk, None).await {
                     Err(halt) if halt.is_transient() => Err(Failure::Unavailable(None).into()),
                     _ => Err(why.into()),
@@ -113,88 +84,141 @@ impl Errand {
         }
     }
 
+    /// The need is worked out for each try, since a racing request may have changed it.
+    async fn write<F: Future<Output = Result<Amount, Failure>>>(
+        self,
+        desk: &Desk,
+        need: impl Fn() -> F,
+        with_till: impl Fn(AccountId) -> KeyedRequest,
+    ) -> Result<Transfer, Halt> {
+        for _ in 0..MAX_TRIES {
+            let filled = async { self.fill(desk, need().await?).await }.await;
+            let till = filled.as_ref().ok().copied();
+            match desk.write_or_replay((self.id, self.digest), filled.map(&with_till)).await {
+                Err(halt) if till.is_some_and(|till| halt.blames(till)) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(Failure::Unavailable(None).into())
+    }
+
     /// Gives the till, once the money is in it or another attempt has used the caller's key.
     async fn fill(self, desk: &Desk, need: Amount) -> Result<AccountId, Halt> {
-        let (till, source) = (self.open_till(desk).await?, self.till.source);
+        let (till, source) = (self.open_till(desk, need).await?, self.till.source);
         if need == Amount::ZERO {
             return Ok(till);
         }
-        let mut fill = self.claim(desk, till, 0, CLAIM).await?;
-        while fill.number < MAX_FILLS {
-            let has_arrived = fill.amount != Amount::ZERO || {
-                let payment = self.payment(self.fill_key(fill.number), till, need);
-                let funds = desk.account(source).await?;
-                let can_pay = !funds.account.terms.is_frozen && funds.available() >= need;
+        let (mut first, max_age) = (0, if desk.is_strict { LONGEST_STAY } else { CLAIM });
+        for _ in 0..MAX_TRIES {
+            let Fill { number, mut amount } = self.claim(desk, till, first, max_age).await?;
+            first = number + 1;
+            if amount == Amount::ZERO {
+                let payment = self.payment(self.fill_key(number), till, need);
+                let can_pay = desk.account(source).await?.account.can_pay(self.currency, need);
                 let id = (payment.id, self.digest);
-                let made = can_pay.then_some(payment).ok_or(Failure::CannotFund(source).into());
+                let made = can_pay.map(|()| payment).or(Err(Failure::CannotFund(source).into()));
                 let paid = desk.until(WaitFor::Credited).write_or_replay(id, made).await;
-                paid.map_err(Halt::aside)?.status == Status::Credited
-            };
-            // A request that finds its till short is declined, and that would use the caller's key.
-            if has_arrived
-                && (desk.account(till).await?.account.balance >= need
-                    || desk.replay(self.id, self.digest).await?.is_some())
+                amount = brought_by(&paid.map_err(Halt::aside)?);
+            }
+            if amount == Amount::ZERO {
+                continue;
+            }
+            if amount < need && desk.is_strict {
+                self.pay_back(desk, till, number, amount).await.map_err(Halt::aside)?;
+                continue;
+            }
+            if desk.account(till).await?.account.balance >= need
+                || desk.replay(self.id, self.digest).await?.is_some()
             {
                 return Ok(till);
             }
-            fill = self.claim(desk, till, fill.number + 1, CLAIM).await?;
         }
-        Err(Failure::CannotFund(source).into())
+        Err(Failure::Unavailable(None).into())
     }
 
-    async fn open_till(self, desk: &Desk) -> Result<AccountId, Halt> {
+    async fn open_till(self, desk: &Desk, need: Amount) -> Result<AccountId, Halt> {
         let (Self { till: Till { source, .. }, currency, .. }, custodian) =
             (self, desk.custodian()?);
         let name = self.till.name_in(self.id.scope.bucket());
         let [till, funds] = desk.accounts([name.into(), source.into()]).await?;
-        let funds = funds.ok_or(Failure::NoSuchAccount(source))?.account;
-        // A closed source could not be given anything back.
-        if !funds.takes(currency) {
+        let funds = funds.ok_or(Failure::NoSuchAccount(source))?;
+        let may_spend = need != Amount::ZERO || !self.till.is_for_credit;
+        // A closed source could not be given anything back, and a freeze covers its tills' money too.
+        if !funds.account.takes(currency) || (funds.account.terms.is_frozen && may_spend) {
             return Err(Failure::CannotFund(source).into());
         }
         let till = match till {
             Some(till) => till,
+            // A name is taken for good, so only a teller that can fill this till may take its name.
+            None if !desk.signs_for(&funds).await => return Err(Failure::NotOwner(source).into()),
             None => {
                 let till = NewAccount { name, currency, owner: None, metadata: Vec::new() };
                 open(&desk.until(WaitFor::Acknowledged), till).await?.0
             }
         };
-        if !till.account.obeys(custodian) || !till.account.takes(currency) {
+        let is_stuck = till.account.terms.is_frozen && may_spend;
+        if !till.account.obeys(custodian) || !till.account.takes(currency) || is_stuck {
             return Err(Failure::NotAllowed(till.id).into());
         }
         Ok(till.id)
     }
 
-    /// The first fill from number `first` on whose money is still the errand's, or else the next to
-    /// make. It waits for one that is on its way.
+    /// The last fill from number `first` on, if its money is still the errand's, or else the next to
+    /// make. It waits for one that is on its way. A fill is made only once those before it are spent.
     async fn claim(
         self,
         desk: &Desk,
         till: AccountId,
-        first: u8,
+        first: u32,
         max_age: Duration,
     ) -> Result<Fill, Halt> {
-        let read = async |id, wait_for| {
-            desk.until(wait_for).replay(id, self.digest).await.map_err(Halt::aside)
-        };
-        for number in first..MAX_FILLS {
-            let Some(found) = read(self.fill_key(number), WaitFor::Acknowledged).await? else {
-                return Ok(Fill { number, amount: Amount::ZERO });
-            };
-            let is_fresh = match (found.status, found.id) {
-                (Status::InFlight, _) => {
-                    let arrived = read(self.fill_key(number), WaitFor::Credited).await?;
-                    arrived.is_some_and(|it| it.status == Status::Credited)
-                }
-                (Status::Credited, TransferId::Nonce(id)) => age_of(desk, id).await? < max_age,
-                _ => false,
-            };
-            if is_fresh && !self.is_given_back(desk, till, number).await? {
-                let leg = found.content.as_ref().and_then(|it| it.legs().next());
-                return Ok(Fill { number, amount: leg.map_or(Amount::ZERO, |it| it.amount) });
+        // The stride doubles, so that a key with many spent fills takes few reads.
+        let (mut next, mut stride) = (first, 1);
+        while stride > 0 {
+            match self.read_fill(desk, next + stride - 1, WaitFor::Acknowledged).await? {
+                Some(_) => (next, stride) = (next + stride, next + stride - first),
+                None => stride /= 2,
             }
         }
-        Ok(Fill { number: MAX_FILLS, amount: Amount::ZERO })
+        if next > first {
+            let amount = self.left_of(desk, till, next - 1, max_age).await?;
+            if amount != Amount::ZERO {
+                return Ok(Fill { number: next - 1, amount });
+            }
+        }
+        Ok(Fill { number: next, amount: Amount::ZERO })
+    }
+
+    /// What the fill with this `number` brought, unless that has gone back to the source.
+    async fn left_of(
+        self,
+        desk: &Desk,
+        till: AccountId,
+        number: u32,
+        max_age: Duration,
+    ) -> Result<Amount, Halt> {
+        let fill = match self.read_fill(desk, number, WaitFor::Acknowledged).await? {
+            Some(Transfer { status: Status::InFlight, .. }) => {
+                self.read_fill(desk, number, WaitFor::Credited).await?
+            }
+            Some(fill @ Transfer { id: TransferId::Nonce(id), .. }) => {
+                is_in(desk, till, id, max_age).await?.then_some(fill)
+            }
+            _ => None,
+        };
+        match fill {
+            Some(fill) if !self.is_given_back(desk, till, number).await? => Ok(brought_by(&fill)),
+            _ => Ok(Amount::ZERO),
+        }
+    }
+
+    async fn read_fill(
+        self,
+        desk: &Desk,
+        number: u32,
+        wait_for: WaitFor,
+    ) -> Result<Option<Transfer>, Halt> {
+        desk.until(wait_for).replay(self.fill_key(number), self.digest).await.map_err(Halt::aside)
     }
 
     /// Gives the source what the errand has left in the till, so that it need not wait for that.
@@ -202,65 +226,123 @@ impl Errand {
         let name = self.till.name_in(self.id.scope.bucket());
         let [Some(till)] = desk.accounts([name.into()]).await? else { return Ok(()) };
         let fill = self.claim(desk, till.id, 0, LONGEST_STAY).await?;
+        // An attempt may have passed over a fill that was too old or too small for it.
+        for number in fill.number.saturating_sub(MAX_TRIES)..fill.number {
+            let left = self.left_of(desk, till.id, number, LONGEST_STAY).await?;
+            if left != Amount::ZERO {
+                self.pay_back(desk, till.id, number, left).await?;
+            }
+        }
         let mut surplus = i128::from(fill.amount.0);
         // What an old request put into the till may have gone back already.
         if let Some(Transfer { content: Some(content), legs, replayed, .. }) = outcome
             && let Some(first) = content.records().iter().find_map(|it| it.order())
             && (!replayed
                 || fill.amount != Amount::ZERO
-                || age_of(desk, first.id()).await? < LONGEST_STAY)
+                || is_in(desk, till.id, first.id(), LONGEST_STAY).await?)
         {
             surplus += content.records().iter().map(|it| it.change_to(till.id)).sum::<i128>();
             let legs = content.legs().zip(legs).filter(|(leg, _)| leg.payer == till.id);
             let returned = legs.filter(|(_, status)| **status == LegStatus::Returned);
             surplus += returned.map(|(leg, _)| i128::from(leg.amount.0)).sum::<i128>();
         }
-        // What the request itself put in went back with the first payment back.
-        let brought = i128::from(fill.amount.0);
-        for number in 0..fill.number {
-            if surplus > brought && self.is_given_back(desk, till.id, number).await? {
-                surplus = brought;
-            }
+        // What the request itself put in went back with the last payment back.
+        if fill.amount == Amount::ZERO
+            && surplus > 0
+            && let Some(last) = fill.number.checked_sub(1)
+            && self.is_given_back(desk, till.id, last).await?
+        {
+            return Ok(());
         }
         if let Ok(amount @ 1..) = u64::try_from(surplus) {
-            let id = self.back_key(till.id, fill.number);
-            let payment = self.payment(id, self.till.source, Amount(amount));
-            desk.until(WaitFor::Settled).write(payment).await?;
+            self.pay_back(desk, till.id, fill.number, Amount(amount)).await?;
         }
         Ok(())
     }
 
-    async fn is_given_back(self, desk: &Desk, till: AccountId, number: u8) -> Result<bool, Halt> {
+    /// Pays the source as much of `due` as the till has. A racing request may have lent the rest.
+    async fn pay_back(
+        self,
+        desk: &Desk,
+        till: AccountId,
+        number: u32,
+        due: Amount,
+    ) -> Result<(), Halt> {
+        let (desk, id) = (desk.until(WaitFor::Settled), self.back_key(till, number));
+        for _ in 0..MAX_TRIES {
+            let most = if desk.is_strict { desk.account(till).await?.account.balance } else { due };
+            let amount = due.min(most);
+            if amount == Amount::ZERO {
+                return desk.replay(id, self.digest).await.map(drop);
+            }
+            match desk.write(self.payment(id, self.till.source, amount)).await {
+                Err(halt) if halt.blames(till) => {}
+                paid => return paid.map(drop),
+            }
+        }
+        Ok(())
+    }
+
+    async fn is_given_back(self, desk: &Desk, till: AccountId, number: u32) -> Result<bool, Halt> {
         let (desk, id) = (desk.until(WaitFor::Settled), self.back_key(till, number));
         Ok(desk.replay(id, self.digest).await.map_err(Halt::aside)?.is_some())
     }
 
-    fn fill_key(self, number: u8) -> ScopedKey {
-        let key = own_key("fill", &(self.id, self.digest, number));
-        ScopedKey { scope: self.till.source, key }
+    fn fill_key(self, number: u32) -> ScopedKey {
+        ScopedKey { scope: self.till.source, key: self.key("fill", number) }
     }
 
-    fn back_key(self, till: AccountId, number: u8) -> ScopedKey {
-        ScopedKey { scope: till, key: own_key("give back", &(self.id, self.digest, number)) }
+    fn back_key(self, till: AccountId, number: u32) -> ScopedKey {
+        ScopedKey { scope: till, key: self.key("give back", number) }
+    }
+
+    /// The keys that ledgers hold have a small number as one byte.
+    fn key(self, purpose: &str, number: u32) -> Key {
+        match u8::try_from(number) {
+            Ok(small) => own_key(purpose, &(self.id, self.digest, small)),
+            Err(_) => own_key(purpose, &(self.id, self.digest, number)),
+        }
     }
 
     /// It has the errand's digest, since two attempts may differ on the amount.
     fn payment(self, id: ScopedKey, payee: AccountId, amount: Amount) -> KeyedRequest {
-        let (payer, currency, reference) = (id.scope, self.currency, Reference::default());
+        let (payer, currency, reference) = (id.scope, self.currency, self.reference);
         let step = Step::Pay(Leg { payer, payee, currency, amount, reference });
-        KeyedRequest::new(id, self.digest, [step])
+        KeyedRequest {
+            metadata: self.metadata.to_vec(),
+            ..KeyedRequest::new(id, self.digest, [step])
+        }
     }
 }
 
-/// How long before this call a payment was made.
-async fn age_of(desk: &Desk, payment: OrderId) -> Result<Duration, Failure> {
-    Ok(Duration::from_micros(desk.began.0.saturating_sub(desk.order(payment).await?.time.0)))
+/// What a payment has put into a till.
+fn brought_by(fill: &Transfer) -> Amount {
+    let leg = fill.content.as_ref().and_then(|it| it.legs().next());
+    leg.filter(|_| fill.status == Status::Credited).map_or(Amount::ZERO, |leg| leg.amount)
+}
+
+/// Whether a call may take it that the money of `payment` is still in `till`.
+async fn is_in(
+    desk: &Desk,
+    till: AccountId,
+    payment: OrderId,
+    max_age: Duration,
+) -> Result<bool, Halt> {
+    let paid = desk.order(payment).await?.time;
+    let safe_until = Timestamp(paid.0.saturating_add(max_age.as_micros() as u64));
+    Ok(desk.began < safe_until
+        || (desk.is_strict && !has_gone_back(desk, till, safe_until).await?))
 }
 
 impl Halt {
     /// The same about a write that is not the caller's own, whose outcome the caller must not be shown.
     pub(super) fn aside(self) -> Self {
         if let Self::Unfinished(_) = self { Failure::Unavailable(None).into() } else { self }
+    }
+
+    /// Whether the request was void because `till` could not do its part.
+    fn blames(&self, till: AccountId) -> bool {
+        matches!(*self, Self::Failed(Failure::NotAllowed(id) | Failure::NotOwner(id)) if id == till)
     }
 
     fn is_transient(&self) -> bool {

@@ -201,6 +201,7 @@ impl Tellers {
                     Wish::Chore(call) => call.clone(),
                 };
                 let teller = self.running.get_mut(&process).expect("it was just picked");
+                teller.handle_level(world.roster.level());
                 if !self.are_clocks_still {
                     teller.handle_wall_clock(market::wall_clock(world));
                 }

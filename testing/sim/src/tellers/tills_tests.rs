@@ -39,6 +39,14 @@ impl Run {
         Ok(run)
     }
 
+    fn strict_market() -> Check<Self> {
+        let mut run = Self::quiet_market()?;
+        run.operator.begin(run.world.now, Growth::Level);
+        run.run_for(Duration::from_secs(5))?;
+        assert_eq!(run.world.roster.level(), kedge_ledger::Level::STRICT);
+        Ok(run)
+    }
+
     fn cut_short(&mut self, task: Task) -> Check {
         assert_eq!(self.chore(task, millis(200))?, Answer::Failed(Failure::Unknown));
         self.await_all_final()
@@ -62,7 +70,10 @@ impl Run {
 
 #[test]
 fn money_comes_back_from_tills_with_no_resend_and_a_late_resend_pays_once() -> Check {
-    let mut run = Run::quiet_market()?;
+    [Run::quiet_market()?, Run::strict_market()?].into_iter().try_for_each(abandon_and_resend)
+}
+
+fn abandon_and_resend(mut run: Run) -> Check {
     let before = [run.funds_of(issuer())?, run.funds_of(id(LENDER))?];
     let limit = Some(CreditLine { amount: Amount(20), lender: Some(id(LENDER)) });
     let lend = update(3, BORROWER, Change { limit, ..Change::default() });
@@ -128,6 +139,136 @@ fn a_lowered_limit_that_is_sent_again_leaves_another_requests_money_in_the_till(
             assert_eq!(run.status_of(limit(2, 5))?, Status::Done);
             assert_eq!(run.look_at_tills(&mut Watch::new())?, 18);
         }
+    }
+    Ok(())
+}
+
+fn limit(key: u8, amount: u64) -> Task {
+    let limit = Some(CreditLine { amount: Amount(amount), lender: Some(id(LENDER)) });
+    update(key, BORROWER, Change { limit, ..Change::default() })
+}
+
+#[test]
+fn below_level_4_a_refused_resend_leaves_the_first_attempts_money_in_the_till() -> Check {
+    let mut run = Run::quiet_market()?;
+    run.cut_short(exchange(1, 500))?;
+    run.status_of(update(2, IN_EUROS, Change { is_closed: Some(true), ..Change::default() }))?;
+    let refused = Answer::Failed(Failure::NoSuchPayee(id(IN_EUROS)));
+    assert_eq!(run.chore(exchange(1, 500), MAX_TIMEOUT)?, refused);
+    assert_eq!(run.look_at_tills(&mut Watch::new())?, 500);
+    Ok(())
+}
+
+#[test]
+fn a_late_resend_spends_what_it_brought() -> Check {
+    let mut run = Run::strict_market()?;
+    let all = run.funds_of(id(LENDER))?;
+    run.cut_short(limit(1, all))?;
+    run.run_for(Duration::from_secs(100))?;
+    assert_eq!(run.status_of(limit(1, all))?, Status::Done);
+    assert_eq!((run.funds_of(id(LENDER))?, run.look_at_tills(&mut Watch::new())?), (0, 0));
+    Ok(())
+}
+
+#[test]
+fn a_frozen_dealer_pays_no_resend_and_the_key_outlasts_any_number_of_refusals() -> Check {
+    let mut run = Run::strict_market()?;
+    let before = run.funds_of(issuer())?;
+    let freeze = |key, to| {
+        let change = Change { is_frozen: Some(to), ..Change::default() };
+        Task::update(issuer(), change, Key([key; 16]).into()).unwrap()
+    };
+    for round in 1..=18 {
+        // A key with more history takes more reads before its money leaves.
+        let mut timeout = millis(200);
+        while run.funds_of(issuer())? == before {
+            let answer = run.chore(exchange(1, 500), timeout)?;
+            assert!(matches!(answer, Answer::Failed(why) if why.is_transient()), "{answer:?}");
+            run.await_all_final()?;
+            timeout += millis(50);
+        }
+        assert_eq!(run.funds_of(issuer())?, before - 500);
+        run.status_of(freeze(2 * round, true))?;
+        let refused = Answer::Failed(Failure::CannotFund(issuer()));
+        assert_eq!(run.chore(exchange(1, 500), MAX_TIMEOUT)?, refused);
+        run.status_of(freeze(2 * round + 1, false))?;
+    }
+    assert_eq!(run.status_of(exchange(1, 500))?, Status::Credited);
+    assert_eq!(run.funds_of(issuer())?, before - 500);
+    Ok(())
+}
+
+#[test]
+fn a_change_of_limit_takes_only_the_difference_from_the_float() -> Check {
+    let mut run = Run::strict_market()?;
+    run.status_of(limit(1, 15))?;
+    run.cut_short(limit(2, 18))?;
+    assert_eq!(run.look_at_tills(&mut Watch::new())?, 3);
+    Ok(())
+}
+
+#[test]
+fn a_dealers_debit_has_the_reference_and_metadata_of_its_exchange() -> Check {
+    let mut run = Run::quiet_market()?;
+    let Answer::Account(dealer) = run.chore(Task::read_account(issuer()), MAX_TIMEOUT)? else {
+        panic!()
+    };
+    let (reference, metadata) = (kedge_ledger::Reference([7; 16]), b"77".to_vec());
+    let sell = leg(id(CUSTOMER).get(), id(BORROWER).get(), 1);
+    let buy =
+        Leg { currency: Currency(1), reference, ..leg(issuer().get(), id(IN_EUROS).get(), 5) };
+    let keyed = kedge_teller::Keyed { metadata: metadata.clone(), ..Key([1; 16]).into() };
+    run.status_of(Task::exchange(sell, buy, keyed).unwrap())?;
+
+    // The dealer is its own lane, so the batch takes the first nonce.
+    let debit = kedge_ledger::OrderId { payer: issuer(), nonce: dealer.account.nonce.next() };
+    let find = Task::find_leg(kedge_teller::LegId { transfer: debit, position: None });
+    let Answer::Leg(found) = run.chore(find, MAX_TIMEOUT)? else { panic!() };
+    let read = Task::read_record(found.debit);
+    let Answer::Transfer(debit) = run.chore(read, MAX_TIMEOUT)? else { panic!() };
+    let content = debit.content.unwrap();
+    assert_eq!(
+        (content.legs().next().unwrap().reference, &content.metadata),
+        (reference, &metadata)
+    );
+    Ok(())
+}
+
+#[test]
+fn a_teller_opens_no_till_for_a_source_that_it_cannot_pay_from() -> Check {
+    let (mut run, source) = (Run::quiet_market()?, kedge_ledger::testing::account(1));
+    let limit = Some(CreditLine { amount: Amount(1), lender: Some(source) });
+    let lend = update(1, BORROWER, Change { limit, ..Change::default() });
+    assert_eq!(run.chore(lend, MAX_TIMEOUT)?, Answer::Failed(Failure::NotOwner(source)));
+    let name = kedge_ledger::Till { source, is_for_credit: true }.name_in(id(BORROWER).bucket());
+    let till = run.chore(Task::read_account(name), MAX_TIMEOUT)?;
+    assert_eq!(till, Answer::Failed(Failure::NoSuchName));
+    Ok(())
+}
+
+/// Every outcome is judged as in any other market. Here the shards void a request whose till is short.
+#[test]
+fn a_markets_calls_each_happen_once_and_leave_no_money_in_tills_at_level_4() -> Check {
+    for seed in 0..6 {
+        let mut run = Run::new(Plan { storm: Plan::draw(seed).storm, ..Plan::quiet(2) }, false);
+        run.dice = crate::dice::Dice::new(seed);
+        run.operator.begin(run.world.now, Growth::Level);
+        run.run_for(Duration::from_secs(10))?;
+        run.operator.begin(run.world.now, Growth::Currency);
+        run.market_storm(8, Duration::from_secs(10))?;
+        run.audit()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_teller_cancels_no_key_of_a_stranger_at_any_level() -> Check {
+    for mut run in [Run::quiet_market()?, Run::strict_market()?] {
+        let cancel = |scope| Task::cancel_as_owner(ScopedKey { scope, key: Key([1; 16]) });
+        let stranger = kedge_ledger::testing::account(1);
+        let refused = Answer::Failed(Failure::NotOwner(stranger));
+        assert_eq!(run.chore(cancel(stranger), MAX_TIMEOUT)?, refused);
+        assert_eq!(run.status_of(cancel(id(CUSTOMER)))?, Status::Cancelled);
     }
     Ok(())
 }

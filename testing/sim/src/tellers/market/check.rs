@@ -201,11 +201,11 @@ fn judge_refunds(done: &[(Subject, Legs)], records: &[Record]) -> Check {
     Ok(())
 }
 
-/// The payment into a hold has its reference too, and is no leg. Any other debit is one, whoever is
-/// paid: the refund of an exchange's second leg goes to a till.
+/// The payment into a hold has its reference too, and is no leg. Nor are those between a dealer and
+/// its till. Any other debit is one, whoever is paid: the refund of an exchange's second leg goes to a till.
 fn debits_of(id: ScopedKey, subject: Subject, records: &[Record]) -> Legs {
     let is_known = |payee| super::accounts().any(|(account, _)| account == payee);
-    let is_leg = |payee| subject != Subject::Hold || is_known(payee);
+    let is_leg = |payee| !matches!(subject, Subject::Hold | Subject::Exchange) || is_known(payee);
     let debit = |(record, status): (Record, _)| match record.order()? {
         Order::Pay(debit) if is_leg(debit.payee) => Some((debit, status)),
         _ => None,

@@ -1,0 +1,50 @@
+//! Exchanges: two payments in two currencies, of which both are made or neither.
+
+use kedge_ledger::{Amount, Leg, ScopedKey, Step, Till};
+
+use super::{
+    Keyed,
+    desk::{Desk, Halt},
+    tills::Errand,
+};
+use crate::{Answer, Failure, InvalidPayment, Kind, Task, task::request};
+
+impl Task {
+    /// Has a customer pay `sell` and a dealer pay `buy`: both or neither. The customer is the scope of
+    /// the key. The second leg of the transfer is paid from the dealer's till.
+    pub fn exchange(sell: Leg, buy: Leg, keyed: Keyed) -> Result<Self, InvalidPayment> {
+        keyed.check()?;
+        [sell, buy].iter().try_for_each(InvalidPayment::check_leg)?;
+        if sell.currency == buy.currency {
+            return Err(InvalidPayment::SameCurrency);
+        }
+        Ok(Self::procedure((sell, buy, keyed), exchange))
+    }
+}
+
+async fn exchange(desk: Desk, (sell, buy, keyed): (Leg, Leg, Keyed)) -> Result<Answer, Halt> {
+    let id = ScopedKey { scope: sell.payer, key: keyed.key };
+    let digest = Kind::Exchange.digest(&(sell, buy, keyed.deadline, &keyed.metadata));
+    let need = || async {
+        let [customer, payees @ ..] =
+            desk.accounts([sell.payer, sell.payee, buy.payee].map(Into::into)).await?;
+        let customer = customer.ok_or(Failure::NoSuchAccount(sell.payer))?.account;
+        for (leg, payee) in [sell, buy].into_iter().zip(payees) {
+            if !payee.is_some_and(|it| it.account.takes(leg.currency)) {
+                return Err(Failure::NoSuchPayee(leg.payee));
+            }
+        }
+        if !desk.custodian().is_ok_and(|custodian| customer.obeys(custodian)) {
+            return Err(Failure::NotAllowed(sell.payer));
+        }
+        // The dealer's money stays where it is if the first leg is going to be declined.
+        let is_doomed = desk.is_strict && customer.can_pay(sell.currency, sell.amount).is_err();
+        Ok(if is_doomed { Amount::ZERO } else { buy.amount })
+    };
+    let till = Till { source: buy.payer, is_for_credit: false };
+    let Leg { currency, reference, .. } = buy;
+    let errand = Errand { id, digest, till, currency, reference, metadata: &keyed.metadata };
+    let steps = |payer| [sell, Leg { payer, ..buy }].map(Step::Pay);
+    let with_till = |till| request(id.scope, digest, steps(till), keyed.clone());
+    Ok(Answer::Transfer(errand.run(&desk, need, with_till).await?))
+}
