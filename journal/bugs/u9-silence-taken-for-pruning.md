@@ -18,7 +18,7 @@ Waiting for all five in every case was rejected. One dead member would then turn
 
 ## Cost
 
-While a member is down, a pruned read is unavailable if that member may keep more, if the others have all restarted since, or before level 4. A refund of a pruned payment is unavailable while two are down.
+While a member is down, a pruned read is unavailable if that member may keep more. TF1 mended two more such cases. A refund of a pruned payment is unavailable while two are down.
 
 ## Tests
 

@@ -82,10 +82,9 @@ impl Accord {
         })
     }
 
-    /// Whether every colleague is known to have a retention of no more than so many `blocks`.
-    pub(crate) fn keeps_at_most(&self, blocks: u64) -> bool {
-        let known = self.0.iter().flatten().filter_map(|reply| reply.readings);
-        known.filter(|it| (1..=blocks).contains(&it.retention_blocks)).count() == SEATS - 1
+    /// The retention that the colleague in `seat` last told of.
+    pub(crate) fn retention_blocks(&self, seat: Seat) -> Option<u64> {
+        Some(self.0[seat.index()]?.readings?.retention_blocks)
     }
 
     /// Whether the colleague in `seat` last said that it lacks history.

@@ -13,6 +13,7 @@ use kedge_wire::{CatchUp, MAX_ANSWER_BYTES};
 use super::{
     checker::Checker,
     indexer::{Indexed, Indexer},
+    keepers::Keepers,
     offers::{self, Offer, Offers},
     refill::{RETRY, Records, Refill},
     retention::Retention,
@@ -88,6 +89,7 @@ pub(crate) struct Archivist {
     /// The object store says that all five members have pruned the slots up to here.
     gone: u64,
     retention: Retention,
+    keepers: Keepers,
     /// How far each colleague has said that it has pruned.
     pruned_by: [u64; SEATS],
     /// How far each has said that it has left records to the object store.
@@ -123,6 +125,7 @@ impl Archivist {
         Self {
             indexer: kind.shard.map(indexer),
             scrub: Scrub::new(settings.scrub_pass(), history.heights()),
+            keepers: Keepers::open(seat, disk.clone(), history.pruned().0),
             kind,
             history,
             disk,
@@ -167,6 +170,16 @@ impl Archivist {
     pub(crate) fn retention(&self, logged: &MainBlock) -> Option<u64> {
         let (signed, _) = self.signed_retention.filter(|&(_, root)| root == logged.registry)?;
         (self.retention_blocks > 0).then(|| self.retention_blocks.max(signed))
+    }
+
+    /// Takes a colleague's word for its own retention.
+    pub(crate) fn handle_retention(&mut self, seat: Seat, blocks: u64) {
+        self.keepers.handle_setting(seat, blocks);
+    }
+
+    /// Whether no colleague keeps more than so many `blocks`.
+    pub(crate) fn others_keep_at_most(&self, blocks: u64) -> bool {
+        self.keepers.keep_at_most(blocks)
     }
 
     /// Lets the records up to this slot be pruned.
@@ -225,7 +238,10 @@ impl Archivist {
             CatchUp::Pruned(through) => self.handle_pruned(now, from, through),
             CatchUp::Evicted(through) => self.handle_evicted(now, from, through),
             CatchUp::Lacks { first, last } => self.handle_lack(now, from, first..=last),
-            CatchUp::Kept(asker, kept) => self.retention.handle_kept(from, asker, kept),
+            CatchUp::Kept(asker, kept) => {
+                self.retention.handle_kept(from, asker, kept);
+                self.keepers.handle_given_up(from, kept.expired, self.history.pruned().0);
+            }
             _ => outlet.counters.count(Counter::MessagesOutOfRole),
         }
     }
@@ -372,11 +388,18 @@ impl Archivist {
 
     fn handle_upkeep(&mut self, outlet: &mut Outlet, upkeep: Option<&Upkeep>) {
         self.handle_scrubbed(upkeep.map(|it| it.scrub_cursor));
-        let prunable = upkeep.map_or(0, |it| it.prunable);
+        let (pruned, prunable) = (self.history.pruned().0, upkeep.map_or(0, |it| it.prunable));
         if let Some(question) = self.retention.expire(&self.history, prunable) {
             for seat in outlet.node.seat().into_iter().flat_map(Seat::others) {
                 outlet.tell(seat, question.clone());
             }
+        } else {
+            for seat in self.keepers.next_to_ask(pruned) {
+                outlet.tell(seat, self.retention.question(pruned..=pruned));
+            }
+        }
+        if self.retention_blocks > 0 || pruned > 0 {
+            self.keepers.note(outlet);
         }
     }
 

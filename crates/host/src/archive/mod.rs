@@ -5,6 +5,7 @@
 mod archivist;
 mod checker;
 mod indexer;
+mod keepers;
 mod offers;
 mod refill;
 mod retention;

@@ -42,7 +42,12 @@ impl Retention {
     pub(super) fn expire(&mut self, history: &History, through: u64) -> Option<CatchUp> {
         self.expired = self.expired.max(through);
         let (first, last) = (self.cleared(history).saturating_add(1), self.expired);
-        (first <= last).then_some(CatchUp::WantKept { asker: self.boot, first, last })
+        (first <= last).then_some(self.question(first..=last))
+    }
+
+    /// Asks what a colleague does with `slots`, which this member must have given up.
+    pub(super) fn question(&self, slots: RangeInclusive<u64>) -> CatchUp {
+        CatchUp::WantKept { asker: self.boot, first: *slots.start(), last: *slots.end() }
     }
 
     /// An answer to an earlier process does not count: this one may have said since that it keeps them.

@@ -293,16 +293,16 @@ impl Leadership {
         self.next_round.min(self.surveys.deadline())
     }
 
-    /// Takes how many blocks this member has `pruned`.
-    pub(crate) fn report(&self, status: &mut Status, pruned: u64) {
+    pub(crate) fn report(&self, status: &mut Status) {
         status.drained = self.is_drained;
+    }
+
+    /// How many blocks this member keeps for certain, once it has `pruned` so many.
+    pub(crate) fn assured_blocks(&self, pruned: u64) -> u64 {
         let kept = self.report.executed.saturating_sub(pruned);
-        let assured = match self.readings.retention_blocks {
+        match self.readings.retention_blocks {
             0 => kept,
             retention => retention.min(kept),
-        };
-        if pruned == 0 || self.accord.keeps_at_most(assured) {
-            status.counters.count(Counter::KeepsLongest);
         }
     }
 

@@ -31,7 +31,12 @@ impl Replica {
         status.seated_generations = committee.seating.generations().into();
         self.rollback.report(&self.roster, status);
         self.replay.report(committee.last.index, status);
-        self.leadership.report(status, self.history.pruned().0);
+        self.leadership.report(status);
+        let pruned = self.history.pruned().0;
+        if pruned == 0 || self.archivist.others_keep_at_most(self.leadership.assured_blocks(pruned))
+        {
+            status.counters.count(Counter::KeepsLongest);
+        }
         self.report_stalls(status);
         if committee.standing == Standing::Empty {
             status.alarms.push(self.alarm_for_empty_disks());

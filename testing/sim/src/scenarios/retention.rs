@@ -16,6 +16,7 @@ use super::{Check, Cue, Plan, Run, committee, refusal, ticket};
 use crate::{
     agenda::{millis, seconds},
     coverage::Path,
+    plan::Growth,
     world::Stop,
 };
 
@@ -62,6 +63,31 @@ fn members_that_prune_give_no_wrong_or_shortened_answer_in_a_few_dozen_storms() 
     };
     let seeds = std::env::var("KEDGE_PRUNING_SEEDS").map_or(24, |it| it.parse().unwrap());
     assert!((0..seeds).into_par_iter().map(storm).sum::<u64>() > 100);
+}
+
+#[test]
+fn members_know_whether_a_dead_colleague_keeps_more_at_any_level_and_after_a_restart() -> Check {
+    for (keepers, is_strict) in [(0, false), (0, true), (1, false), (1, true)] {
+        let mut run = Run::pruning(1, keepers)?;
+        if is_strict {
+            run.make(Growth::Level)?;
+        }
+        let [dead, others @ ..] = committee(0).members();
+        run.age(0, 10)?;
+        run.world.stop(dead, Stop::Crash)?;
+        for node in others {
+            run.world.stop(node, Stop::Crash)?;
+            run.world.start(node)?;
+            run.run_for(seconds(10))?;
+        }
+        run.age(0, 10)?;
+        for node in others {
+            let counters = run.world.status(node).unwrap().counters;
+            assert!(run.pruned(node) > 0);
+            assert_eq!(counters.get(Counter::KeepsLongest) > 0, keepers == 0, "{is_strict}");
+        }
+    }
+    Ok(())
 }
 
 #[test]
