@@ -94,12 +94,18 @@ def lose_followers(faults, shard, rounds):
     """One after another, in mid-proof. The first loss makes the leader back up the later proofs."""
     ledger = faults.ledger
     ledger.insist("proof-cost", BACKED_UP_COST_MS, "--shard", shard)
-    for is_killed in [False, True] * (rounds // 2):
+    has_seen_backup = False
+    for turn, is_killed in enumerate([False, True] * (5 * rounds)):
+        # Provers that are short of CPU make no backups, so a busy machine can need more rounds.
+        if turn >= rounds and has_seen_backup:
+            break
         leader, *followers = line_up(faults, shard)
         before, end = hedged(faults, leader), time.monotonic() + 3
         while hedged(faults, leader) <= before and time.monotonic() < end:
             time.sleep(0.02)
-        when = "beside a backup" if hedged(faults, leader) > before else "with no backup"
+        has_backup = hedged(faults, leader) > before
+        has_seen_backup |= has_backup
+        when = "beside a backup" if has_backup else "with no backup"
         victim = catch_proving(ledger, followers)
         ledger.send(victim, signal.SIGKILL if is_killed else signal.SIGSTOP)
         faults.note(f"a prover lost {when}", victim)
