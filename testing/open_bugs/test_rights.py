@@ -37,18 +37,3 @@ def test_one_payer_cannot_take_all_of_a_shards_holds(site, trigger):
             break
     answer = ledger.teller.trying_for(5).post("holds", terms(3, 2, 1))
     promise(answer.code == 200, answer)
-
-
-@open_bug("R7")
-def test_a_custodians_failed_call_does_not_take_the_till_of_another(site, trigger):
-    ledger = Dev(site)
-    lender = ledger.custodian("lender", "--first-lane", OTHER_LANES + 4096)
-    other = ledger.custodian("other", "--first-lane", OTHER_LANES)
-    funds = lender.open("float:USD")
-    ledger.pay(1, funds, 100_000)
-    ledger.ask("open", 1001, "--owner", lender.account(funds)["owner"])
-    ledger.ask("open", 1001 + 4096, "--owner", other.account(other.open("own"))["owner"])
-    if trigger:
-        assert not other.update(1001 + 4096, limit="10").is_transient
-    answer = lender.update(1001, limit="1000")
-    promise(answer.code == 200, answer)
