@@ -46,16 +46,19 @@ impl History {
             |blocks| self.index().last_in_series(series, blocks).map_err(|it| self.refusal_of(it));
         Ok(self.read_kept(&(self.last_keyless().next()..=archived), find)?.0.flatten())
     }
-
-    /// The last block whose keys have left the disk.
-    fn last_keyless(&self) -> Height {
-        self.pruned().max(Height(self.index().last_stored_key_block()))
-    }
 }
 
 impl KeyArchive for History {
     fn pruned(&self) -> Height {
         History::pruned(self)
+    }
+
+    fn last_keyless(&self) -> Height {
+        self.pruned().max(Height(self.index().last_stored_key_block()))
+    }
+
+    fn has_lost(&self, blocks: RangeInclusive<Height>) -> bool {
+        self.last_signed_loss(blocks.end().0) >= blocks.start().0
     }
 
     fn find_keys(

@@ -58,7 +58,7 @@ impl History {
                 Recall::Delivery(it) if is_pruned => (Some(Key::Arrival(it)), Refusal::NotKept),
                 Recall::Delivery(it) => (Some(Key::Arrival(it)), Refusal::HistoryIncomplete),
                 // An earlier home must not be named for an order whose row may be in the store.
-                Recall::MovedOrder(id) if self.evicted() > 0 => {
+                Recall::MovedOrder(id) if self.may_have_stored_stay(id, archived) => {
                     return match self.find(Key::Order(id), archived) {
                         Err(refusal @ Refusal::HistoryIncomplete) => Err(refusal),
                         found => reply(recall, |_| found.ok()?),
@@ -73,6 +73,14 @@ impl History {
             }
         });
         reply.map(Some)
+    }
+
+    /// Whether any of the payer's present stay may be in the object store. An order from an earlier stay
+    /// is found by asking every home, this one too.
+    fn may_have_stored_stay(&self, id: OrderId, archived: Height) -> bool {
+        let (bucket, evicted) = (Some(id.payer.bucket()), Height(self.evicted()));
+        evicted > Height(0)
+            && !self.lookups(archived).shifts(bucket, evicted).is_ok_and(|it| !it.is_empty())
     }
 
     /// Answers orders until one needs a block to be read or the step's budget is spent, and then all

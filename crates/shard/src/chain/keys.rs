@@ -21,6 +21,12 @@ pub trait KeyArchive {
     /// The last block that a retention has dropped, or 0.
     fn pruned(&self) -> Height;
 
+    /// The last block whose keys have left the disk, for good or for the object store.
+    fn last_keyless(&self) -> Height;
+
+    /// Whether any of those blocks is gone because it was lost, and not for its age.
+    fn has_lost(&self, blocks: RangeInclusive<Height>) -> bool;
+
     /// The use of each of `keys` in those blocks, if it has one.
     fn find_keys(
         &self,
@@ -144,10 +150,17 @@ impl KeySearch {
     /// Searches the archive for the keys that were not in memory, and for their buckets' adoptions.
     /// `first_homes` is the map of the genesis.
     pub fn finish(
-        self,
+        mut self,
         archive: &impl KeyArchive,
         first_homes: &BucketMap,
     ) -> Result<KeyReport, Refusal> {
+        if self.is_deep
+            && let Some(first) = self.first_block_of_stays(archive)
+        {
+            for blocks in [&mut self.window, &mut self.keyed] {
+                *blocks = first.max(*blocks.start())..=*blocks.end();
+            }
+        }
         let Self { keys, mut report, mut adoptions, window, keyed, is_deep, settled_by } = self;
         let all = keys.into_iter().map(|(key, _)| key).zip(&mut report.keys);
         let (keys, statuses): (Vec<_>, Vec<_>) =
@@ -167,7 +180,7 @@ impl KeySearch {
 
         let has_moved =
             |it: &&mut KeyStatus| !matches!(it, KeyStatus::Unused { epoch: Epoch(0), .. });
-        let mut knows_all_adoptions = true;
+        let (mut knows_all_adoptions, mut lacks_live_blocks) = (true, false);
         if statuses.iter().any(has_moved) {
             let read = |blocks| archive.read_kept(blocks, |blocks| archive.adoptions(blocks));
             // A member that is filling its history has the blocks with keys first.
@@ -177,6 +190,8 @@ impl KeySearch {
             };
             adoptions.extend(archived.into_iter().flatten());
             knows_all_adoptions = first == *window.start();
+            lacks_live_blocks = !knows_all_adoptions
+                && (first > archive.pruned().next() || archive.has_lost(*window.start()..=first));
         }
 
         let by_stay = |(height, (bucket, epoch, source))| ((bucket, epoch), (height, source));
@@ -197,7 +212,9 @@ impl KeySearch {
                 // It may have come in a block that is pruned. Only its first home is known without.
                 None if epoch == Epoch(1) => Some(first_homes.home(bucket).shard),
                 None if is_deep => return Err(Refusal::NotKept),
-                None => return Ok(KeyStatus::NotYet),
+                None if lacks_live_blocks => return Ok(KeyStatus::NotYet),
+                // A block is pruned only once the keys of its time have lapsed, or before there were any.
+                None => None,
             };
             let earlier = source.map(|shard| Home { shard, epoch: Epoch(epoch.since(Epoch(1))) });
             Ok(KeyStatus::Unused { epoch, earlier })
@@ -208,6 +225,26 @@ impl KeySearch {
             }
         }
         Ok(report)
+    }
+
+    /// Where the earliest of the stays in question began, if the disk or the memory has that of each.
+    /// A deep search then needs no earlier block, which may be in the object store.
+    fn first_block_of_stays(&self, archive: &impl KeyArchive) -> Option<Height> {
+        let on_disk = archive.last_keyless().next()..=*self.window.end();
+        if on_disk.start() <= self.window.start() {
+            return None;
+        }
+        let (archived, _) = archive.read_kept(&on_disk, |blocks| archive.adoptions(blocks)).ok()?;
+        let adoptions = archived.iter().flatten().chain(&self.adoptions);
+        let by_stay = |&(height, (bucket, epoch, _))| ((bucket, epoch), height);
+        let arrivals = BTreeMap::from_iter(adoptions.map(by_stay));
+        let mut first = self.window.end().next();
+        for ((key, _), status) in self.keys.iter().zip(&self.report.keys) {
+            if let KeyStatus::Unused { epoch, .. } = *status {
+                first = first.min(*arrivals.get(&(key.scope.bucket(), epoch))?);
+            }
+        }
+        Some(first)
     }
 }
 

@@ -322,3 +322,32 @@ fn a_deep_lookup_from_a_block_of_the_stay_needs_no_earlier_home() {
         first.finish_block();
     }
 }
+
+#[test]
+fn a_bucket_whose_second_move_is_in_a_block_that_was_pruned_for_its_age_can_pay() {
+    let [mut first, mut second, mut third] = [0, 1, 2].map(Rig::new);
+    first.hand_payer_to(&mut second);
+    second.finish_block();
+    second.hand_payer_to(&mut third);
+    third.finish_blocks(2);
+    third.archive.0.remove(&Height(1));
+    assert_eq!(third.look_up(key(PAYER, "a"), None), unused(2, None));
+    for absence in [Absence::Lost, Absence::Stored] {
+        third.archive.1 = absence;
+        assert_eq!(third.look_up(key(PAYER, "a"), None), Ok(KeyStatus::NotYet));
+    }
+}
+
+#[test]
+fn a_deep_lookup_needs_no_stored_block_from_before_its_bucket_came() {
+    let [mut first, mut second] = [0, 1].map(Rig::new);
+    assert_eq!(second.send(second.chain.seen(), request(key(1, "own"), [])), None);
+    second.finish_block();
+    first.hand_payer_to(&mut second);
+    second.finish_blocks(2);
+    second.archive.1 = Absence::Stored;
+    second.archive.0.remove(&Height(1));
+    assert_eq!(deeply(&second, "a", None), unused(1, Some(0)));
+    second.archive.0.remove(&Height(2));
+    assert_eq!(deeply(&second, "a", None), Err(Refusal::HistoryIncomplete));
+}

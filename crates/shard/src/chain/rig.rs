@@ -33,9 +33,19 @@ pub(crate) struct Rig {
     pub(crate) archive: Archive,
 }
 
-/// Some blocks, by height.
+/// Some blocks, by height, and what became of those before the first.
 #[derive(Default)]
-pub(crate) struct Archive(pub(crate) BTreeMap<Height, Arc<Block>>);
+pub(crate) struct Archive(pub(crate) BTreeMap<Height, Arc<Block>>, pub(crate) Absence);
+
+#[derive(Default, PartialEq)]
+pub(crate) enum Absence {
+    #[default]
+    Pruned,
+    /// The retention has passed over their loss.
+    Lost,
+    /// They are in an object store that is down.
+    Stored,
+}
 
 impl Archive {
     fn blocks(&self, range: RangeInclusive<Height>) -> Result<Vec<&Arc<Block>>, Refusal> {
@@ -46,6 +56,14 @@ impl Archive {
 
 impl KeyArchive for Archive {
     fn pruned(&self) -> Height {
+        if self.1 == Absence::Stored { Height(0) } else { self.last_keyless() }
+    }
+
+    fn has_lost(&self, blocks: RangeInclusive<Height>) -> bool {
+        self.1 == Absence::Lost && *blocks.start() <= self.last_keyless()
+    }
+
+    fn last_keyless(&self) -> Height {
         Height(self.0.keys().next().map_or(0, |first| first.0 - 1))
     }
 

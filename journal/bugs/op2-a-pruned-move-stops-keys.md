@@ -1,0 +1,25 @@
+# OP2. After an upgrade, buckets that had moved twice could not pay by key
+
+## How it showed
+
+**Found by** an independent test of upgrades.
+
+A sixth of all buckets got 503 for every keyed write, on a healthy ledger.
+
+## Cause
+
+9ce1192c had pruned the blocks of their adoptions. A member gave no answer for a bucket that may have come in a missing block of the window.
+
+## Fix
+
+A block is pruned only once the keys of its time have lapsed, or before there were any. So an adoption in it names no earlier home. A block that is lost, or not fetched yet, still gives no answer.
+
+Noting the height of the migration was rejected, since ledgers that have already migrated lack that note.
+
+## Cost
+
+If a window is lengthened past pruned blocks, a key that had lapsed under the shorter window is not traced to its earlier home.
+
+## Tests
+
+`a_bucket_whose_second_move_is_in_a_block_that_was_pruned_for_its_age_can_pay`
