@@ -10,7 +10,7 @@ use kedge_teller::{FullId, HoldId, Marked, TransferId, refunded_leg};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
-use crate::{Event, Position};
+use crate::{Event, Position, decode_metadata};
 
 /// What it takes to write one ledger's events.
 #[derive(Clone, Debug)]
@@ -184,27 +184,6 @@ impl Wording {
     fn hold(&self, payer: AccountId, hold: OrderId) -> Text<Marked<HoldId>> {
         Text(Marked(HoldId { payer, hold }, self.mark))
     }
-}
-
-/// A request's metadata as JSON. A program that signs its own can put any bytes there, and those
-/// are shown as text. So is JSON that is nested too deeply for other programs to read.
-pub fn decode_metadata(bytes: &[u8]) -> Option<Value> {
-    /// The strictest of the common parsers reads 64 levels, and an answer adds a few.
-    const MAX_LEVELS: usize = 32;
-    if bytes.is_empty() {
-        return None;
-    }
-    let value = serde_json::from_slice(bytes).ok().filter(|it| levels(it) <= MAX_LEVELS);
-    Some(value.unwrap_or_else(|| String::from_utf8_lossy(bytes).into_owned().into()))
-}
-
-fn levels(value: &Value) -> usize {
-    let deepest = match value {
-        Value::Array(items) => items.iter().map(levels).max(),
-        Value::Object(fields) => fields.values().map(levels).max(),
-        _ => return 0,
-    };
-    deepest.unwrap_or(0).saturating_add(1)
 }
 
 pub(crate) fn leg_of(Transfer { payer, payee, currency, amount, reference, .. }: Transfer) -> Leg {

@@ -9,22 +9,16 @@ use futures_util::{
 use kedge_ledger::{MainHeight, OrderId, Place, ShardId, Timestamp, Transfer};
 use kedge_service::{Fact, Recorded, Refusal, Section};
 use parking_lot::Mutex;
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep_until, timeout},
-};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
     Error, Filter, Horizon, Position, Reader, Start,
     cache::{Cache, Origin, origin_in},
     merge::Merge,
     refunds::{self, Checked},
+    turns::{TURN_TIMEOUT, Turns},
 };
 
-/// The most questions that one shard has from this process at once.
-const FETCHES_PER_SHARD: usize = 2;
-/// How long a question waits for its turn among those.
-const TURN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often the main shard is asked for its newest cut, while readers wait for one.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -56,7 +50,7 @@ pub struct Stream<S> {
     started: Instant,
     pub(crate) cache: Mutex<Cache>,
     fetches: Mutex<BTreeMap<(ShardId, Place), Fetch>>,
-    turns: Mutex<BTreeMap<ShardId, Arc<Semaphore>>>,
+    turns: Mutex<BTreeMap<ShardId, Arc<Turns>>>,
     /// The newest cut, and when it was asked for.
     newest: tokio::sync::Mutex<Option<(Instant, Arc<Horizon>)>>,
 }
@@ -166,9 +160,11 @@ impl<S: Source> Stream<S> {
     }
 
     async fn fetch(&self, shard: ShardId, start: Place) -> Answer<Arc<Checked>> {
-        let new = || Arc::new(Semaphore::new(FETCHES_PER_SHARD));
-        let turns = self.turns.lock().entry(shard).or_insert_with(new).clone();
-        let _turn = timeout(TURN_TIMEOUT, turns.acquire()).await.map_err(|_| silent(shard))?;
+        let turns = self.turns.lock().entry(shard).or_default().clone();
+        turns.run(start.height, self.read(shard, start)).await.ok_or_else(|| silent(shard))?
+    }
+
+    async fn read(&self, shard: ShardId, start: Place) -> Answer<Arc<Checked>> {
         let mut first = None;
         for section in self.source.sections(shard, start).await? {
             let section = match refunds::check(&self.source, shard, section).await {

@@ -41,32 +41,14 @@ enum Failure {
 }
 
 impl Receiver {
-    /// Tries until the receiver accepts `message`. Gives up with the reason after `patience`.
+    /// Tries until the receiver accepts `message`, or wants no more.
     pub(crate) async fn deliver(
         &self,
         message: &Message,
         patience: Duration,
         vitals: &Vitals,
     ) -> Result<(), String> {
-        let (start, mut pause) = (Instant::now(), FIRST_PAUSE);
-        loop {
-            let Err(failure) = self.attempt(message).await else {
-                vitals.delivered.inc();
-                return Ok(());
-            };
-            vitals.failed_attempts.inc();
-            let Failure::Transient(why, retry_after) = failure else {
-                return Err(format!("it answered event {} with 410 Gone", message.id));
-            };
-            let left = patience.saturating_sub(start.elapsed());
-            if left.is_zero() {
-                return Err(format!("event {} has failed for {patience:?}: {why}", message.id));
-            }
-            let wait = pause.mul_f64(rand::random_range(0.75..1.25)).min(left).max(retry_after);
-            tracing::warn!("event {} is sent again in {wait:.1?}: {why}", message.id);
-            sleep(wait).await;
-            pause = (2 * pause).min(LONGEST_PAUSE);
-        }
+        insist(&message.id, || self.attempt(message), patience, vitals).await
     }
 
     async fn attempt(&self, Message { id, body }: &Message) -> Result<(), Failure> {
@@ -98,6 +80,38 @@ impl Receiver {
     }
 }
 
+/// Repeats the `attempt` to deliver event `id`. After `patience` the endpoint counts as disabled, and is
+/// tried only at the longest pause, until it takes the event.
+async fn insist<F: Future<Output = Result<(), Failure>>>(
+    id: &str,
+    attempt: impl Fn() -> F,
+    patience: Duration,
+    vitals: &Vitals,
+) -> Result<(), String> {
+    let (start, mut pause, mut overdue) = (Instant::now(), FIRST_PAUSE, None);
+    loop {
+        let Err(failure) = attempt().await else {
+            vitals.delivered.inc();
+            return Ok(());
+        };
+        vitals.failed_attempts.inc();
+        let Failure::Transient(why, retry_after) = failure else {
+            return Err(format!("it answered event {id} with 410 Gone"));
+        };
+        let left = patience.saturating_sub(start.elapsed());
+        if left.is_zero() {
+            overdue.get_or_insert_with(|| vitals.note_overdue());
+            tracing::error!("disabled until it takes event {id}, after {patience:?}: {why}");
+            sleep(LONGEST_PAUSE.max(retry_after)).await;
+            continue;
+        }
+        let wait = pause.mul_f64(rand::random_range(0.75..1.25)).min(left).max(retry_after);
+        tracing::warn!("event {id} is sent again in {wait:.1?}: {why}");
+        sleep(wait).await;
+        pause = (2 * pause).min(LONGEST_PAUSE);
+    }
+}
+
 /// The header has seconds, or a date.
 fn retry_after(text: &str, now: SystemTime) -> Option<Duration> {
     let until_date = || httpdate::parse_http_date(text).ok()?.duration_since(now).ok();
@@ -123,5 +137,17 @@ mod tests {
         assert_eq!(read("Thu, 01 Jan 1970 00:01:30 GMT"), Some(90));
         assert_eq!(read("18446744073709551615"), Some(3600));
         assert_eq!(read("soon"), None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_endpoint_that_is_mended_after_it_was_given_up_gets_its_event_and_is_enabled() {
+        let vitals = crate::metrics::Metrics::new().add("shop");
+        vitals.is_enabled.set(1);
+        let attempt = || async {
+            let is_mended = vitals.is_enabled.get() == 0;
+            is_mended.then_some(()).ok_or(Failure::Transient(String::new(), Duration::ZERO))
+        };
+        assert_eq!(insist("1", attempt, Duration::from_secs(60), &vitals).await, Ok(()));
+        assert_eq!((vitals.delivered.get(), vitals.is_enabled.get()), (1, 1));
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::{Router, http::header, routing::get};
 use kedge_events::Event;
+use parking_lot::Mutex;
 use prometheus_client::{
     encoding::prometheus_text,
     metrics::{counter::Counter, family::Family, gauge::Gauge},
@@ -27,6 +28,18 @@ pub(crate) struct Vitals {
     pub(crate) save_failures: Counter,
     pub(crate) is_enabled: Gauge,
     oldest_s: Gauge,
+    overdue_events: Mutex<usize>,
+}
+
+/// An event that has failed for too long. Its endpoint counts as disabled while it has any.
+pub(crate) struct Overdue<'a>(&'a Vitals);
+
+impl Drop for Overdue<'_> {
+    fn drop(&mut self) {
+        let mut count = self.0.overdue_events.lock();
+        *count -= 1;
+        self.0.is_enabled.set((*count == 0).into());
+    }
 }
 
 impl Metrics {
@@ -61,7 +74,15 @@ impl Metrics {
             self.counters.each_ref().map(|family| family.get_or_create_owned(&label));
         let [is_enabled, oldest_s] =
             self.gauges.each_ref().map(|family| family.get_or_create_owned(&label));
-        Vitals { delivered, failed_attempts, read_failures, save_failures, is_enabled, oldest_s }
+        Vitals {
+            delivered,
+            failed_attempts,
+            read_failures,
+            save_failures,
+            is_enabled,
+            oldest_s,
+            overdue_events: Mutex::new(0),
+        }
     }
 
     pub(crate) async fn serve(self, listener: TcpListener) {
@@ -80,6 +101,12 @@ impl Metrics {
 }
 
 impl Vitals {
+    pub(crate) fn note_overdue(&self) -> Overdue<'_> {
+        *self.overdue_events.lock() += 1;
+        self.is_enabled.set(0);
+        Overdue(self)
+    }
+
     pub(crate) fn note_oldest(&self, event: Option<&Event>) {
         self.oldest_s.set(event.map_or(0, |event| (event.time.0 / 1_000_000) as i64));
     }
