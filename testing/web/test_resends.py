@@ -4,6 +4,7 @@ import itertools
 import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import pytest
 from ledger import KEDGE, eventually
@@ -11,21 +12,27 @@ from test_teller import Teller, summary
 
 FLAGS = ["--custodial"]
 SHARD_1 = [f"shard-1-{seat}" for seat in range(5)]
+MAIN = [f"main-{seat}" for seat in range(5)]
 BRIEF = {"wait_for": "acknowledged", "timeout_ms": 20_000}
 NAMES = map("shop-{}".format, itertools.count())
+
+
+@contextmanager
+def second_teller(ledger, token, log, environment=None):
+    command = [KEDGE, "teller", "--listen", "127.0.0.1:0", "--config", ledger.folder / "teller"]
+    with log.open("w") as file, subprocess.Popen(command, stderr=file, env=environment) as process:
+        try:
+            found = eventually(lambda: re.search(r"serves callers at (\S+)\n", log.read_text()))
+            yield Teller(found[1], token)
+        finally:
+            process.kill()
 
 
 @pytest.fixture
 def other(ledger, teller, tmp_path):
     """A second teller, which knows no name yet."""
-    command = [KEDGE, "teller", "--listen", "127.0.0.1:0", "--config", ledger.folder / "teller"]
-    log = tmp_path / "log"
-    with log.open("w") as file, subprocess.Popen(command, stderr=file) as process:
-        try:
-            found = eventually(lambda: re.search(r"serves callers at (\S+)\n", log.read_text()))
-            yield Teller(found[1], teller.token)
-        finally:
-            process.kill()
+    with second_teller(ledger, teller.token, tmp_path / "log") as running:
+        yield running
 
 
 def open_name(teller, name):
@@ -92,3 +99,22 @@ def test_an_unknown_name_hides_no_fault_that_stops_a_batch(teller, malformed):
     body = {"transfers": [sound, {"key": "malformed", **malformed}]}
     assert teller.call("POST", "/v1/transfers/batch", json=body).status_code == 400
     assert teller.gain(14) == 0
+
+
+def test_a_cancellation_that_times_out_shows_what_its_key_has_refunded(ledger, teller):
+    paid = teller.pay(18, 20, 50).json()["id"]
+    with ledger.paused(*MAIN):
+        teller.call("POST", f"/v1/transfers/{paid}/refunds", {"Idempotency-Key": "r"}, json=BRIEF)
+
+        def cancel():
+            answer = teller.call("POST", "/v1/accounts/20/keys/r/cancel", json={"timeout_ms": 500})
+            return answer.json().get("transfer", {}).get("refund_of")
+
+        assert eventually(cancel) == paid
+
+
+def test_metadata_with_one_name_twice_is_refused(teller):
+    body = '{"from": "22", "to": "24", "amount": "1", "metadata": [{"a": 1, "a": 2}]}'
+    assert (
+        teller.call("POST", "/v1/transfers", {"Idempotency-Key": "a"}, data=body).status_code == 400
+    )

@@ -1,18 +1,111 @@
-//! Times as people write them.
+//! Times as people write them, and as the ledger has them.
 
-use jiff::{civil::Date, tz::TimeZone};
-use kedge_api::Malformed;
-use kedge_ledger::Timestamp;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use jiff::{
+    SignedDuration,
+    civil::{Date, DateTime},
+    fmt::temporal::Pieces,
+};
+use kedge_api::{Error, Malformed};
+use kedge_ledger::{NodeId, Seat, Timestamp};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Client;
+
+/// How long a comparison of clocks is relied on.
+const SKEW_LIFETIME: Duration = Duration::from_secs(5);
+/// Clocks that are this close count as agreeing.
+const TOLERANCE_US: i64 = 100_000;
+/// How long members may take to give their time, before one more is asked.
+const STAGGER: Duration = Duration::from_millis(25);
+/// The rest before a member that has failed is asked again.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// How far this machine's clock was behind the ledger's.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Skew {
+    behind_us: i64,
+    found_at: (Instant, i64),
+}
+
+impl Skew {
+    /// Whether it is recent, and the clock has not been set since.
+    fn holds(&self) -> bool {
+        let elapsed = self.found_at.0.elapsed();
+        let step_us = own_time_us() - self.found_at.1 - elapsed.as_micros() as i64;
+        elapsed < SKEW_LIFETIME && step_us.abs() < TOLERANCE_US
+    }
+}
+
+impl Client {
+    /// The ledger's time. It is the median of this machine's clock and two members' word, so that no
+    /// one wrong clock or liar decides it.
+    pub async fn time(&self) -> Result<Timestamp, Error> {
+        let behind_us = async {
+            let mut known = self.access.network.skew.lock().await;
+            if let Some(skew) = known.filter(Skew::holds) {
+                return skew.behind_us;
+            }
+            let behind_us = Box::pin(self.compare_clocks()).await;
+            *known = Some(Skew { behind_us, found_at: (Instant::now(), own_time_us()) });
+            behind_us
+        };
+        let behind_us = timeout(self.access.timeout, behind_us).await;
+        let behind_us =
+            behind_us.map_err(|_| Error::Unreachable("too few members gave the time".into()))?;
+        Ok(Timestamp(own_time_us().saturating_add(behind_us).try_into().unwrap_or(0)))
+    }
+
+    async fn compare_clocks(&self) -> i64 {
+        let shards = || self.access.network.shards();
+        let members =
+            Seat::ALL.into_iter().flat_map(|seat| shards().map(move |it| NodeId::Shard(it, seat)));
+        let mut replies = FuturesUnordered::new();
+        for (turn, node) in (0..).zip(members) {
+            replies.push(self.lead_of(node, STAGGER * turn));
+        }
+        match replies.next().await.unwrap_or(0) {
+            0 => 0,
+            first => replies.next().await.unwrap_or(0).clamp(first.min(0), first.max(0)),
+        }
+    }
+
+    /// How far the time of `node` is ahead of this machine's, or 0 if they agree.
+    async fn lead_of(&self, node: NodeId, delay: Duration) -> i64 {
+        sleep(delay).await;
+        loop {
+            let asked_us = own_time_us();
+            if let Ok(status) = self.access.member(node).status().await {
+                let came_us = own_time_us();
+                let theirs = status.time.map_or(came_us, |it| it.0.try_into().unwrap_or(i64::MAX));
+                let agrees = (asked_us - TOLERANCE_US..=came_us + TOLERANCE_US).contains(&theirs);
+                return if agrees { 0 } else { theirs.saturating_sub(asked_us) };
+            }
+            self.discover().await;
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+fn own_time_us() -> i64 {
+    jiff::Timestamp::now().as_microsecond()
+}
 
 /// Reads an RFC 3339 time, or a date, which stands for its first instant in UTC. A time of day
 /// without an offset is refused, since any guess at its zone could be wrong.
 pub fn parse_time(text: &str) -> Result<Timestamp, Malformed> {
-    let midnight = || {
-        let date = Date::strptime("%Y-%m-%d", text).ok()?;
-        Some(date.to_zoned(TimeZone::UTC).ok()?.timestamp())
+    // A `jiff::Timestamp` ends just before 9999-12-31, which is how many write "never".
+    let since_1970 = |time: DateTime| time.duration_since(Date::constant(1970, 1, 1).into());
+    let with_offset = || {
+        let pieces = Pieces::parse(text).ok()?;
+        let offset = SignedDuration::from_secs(pieces.to_numeric_offset()?.seconds().into());
+        Some(since_1970(pieces.date().to_datetime(pieces.time()?)) - offset)
     };
-    let time = text.parse::<jiff::Timestamp>().ok().or_else(midnight);
-    time.and_then(|it| it.as_microsecond().try_into().ok()).map(Timestamp).ok_or_else(|| {
+    let midnight = || Some(since_1970(Date::strptime("%Y-%m-%d", text).ok()?.into()));
+    let time = with_offset().or_else(midnight);
+    time.and_then(|it| it.as_micros().try_into().ok()).map(Timestamp).ok_or_else(|| {
         Malformed(format!(
             "`{text:.40}` is not a time since 1970, such as 2027-01-31, 2027-01-31T09:30:00Z or \
              2027-01-31T00:00:00+05:30; in a URL, write + as %2B"
@@ -48,5 +141,11 @@ mod tests {
         ] {
             assert!(parse_time(text).is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn the_last_date_is_a_time() {
+        assert_eq!(parse_time("9999-12-31"), Ok(Timestamp(253_402_214_400_000_000)));
+        assert_eq!(parse_time("9999-12-31T23:59:59Z"), Ok(Timestamp(253_402_300_799_000_000)));
     }
 }

@@ -105,6 +105,7 @@ impl Rhythm {
             gauges: Default::default(),
             waits: Default::default(),
             build: None,
+            time: None,
             certificate_expiry: None,
             refusing: None,
             linked: Vec::new(),

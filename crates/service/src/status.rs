@@ -87,6 +87,9 @@ pub struct Status {
     /// How long orders have waited here.
     #[serde(default)]
     pub waits: Waits,
+    /// The time by its committee's clocks, or by its own where it does not know those.
+    #[serde(default)]
+    pub time: Option<Timestamp>,
     /// When the certificate that it shows expires.
     pub certificate_expiry: Option<Timestamp>,
     /// The program that it runs. A node of the first release does not say.

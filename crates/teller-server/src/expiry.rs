@@ -22,19 +22,20 @@ pub(crate) async fn release_due_holds(teller: &Handle, client: &Client) -> ! {
     loop {
         let shards = ShardId::first(client.known_roster().committees.len());
         for shard in shards.skip(watchers.len()) {
-            let teller = teller.clone();
+            let (teller, client) = (teller.clone(), client.clone());
             watchers.spawn(async move {
-                tokio::join!(watch_holds(&teller, shard), watch_tills(&teller, shard))
+                tokio::join!(watch_holds(&teller, &client, shard), watch_tills(&teller, shard))
             });
         }
         sleep(INTERVAL).await;
     }
 }
 
-async fn watch_holds(teller: &Handle, shard: ShardId) {
+async fn watch_holds(teller: &Handle, client: &Client, shard: ShardId) {
     loop {
         sleep(INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
-        let tasks = vec![Task::release_due(shard, now())];
+        let Ok(now) = client.time().await else { continue };
+        let tasks = vec![Task::release_due(shard, now)];
         teller.call(Call { tasks, wait_for: WaitFor::Acknowledged, timeout: TIMEOUT }).await;
     }
 }

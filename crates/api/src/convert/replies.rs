@@ -273,6 +273,7 @@ impl From<Status> for proto::NodeStatus {
             gauges: status.gauges.0.into_iter().map(gauge).collect(),
             acknowledged_waits: Some(status.waits.acknowledged.into()),
             final_waits: Some(status.waits.finality.into()),
+            time_us: status.time.map(|time| time.0),
             certificate_expiry_us: status.certificate_expiry.map(|time| time.0),
             build: status.build.map(Into::into),
         }
@@ -326,6 +327,7 @@ impl TryFrom<proto::NodeStatus> for Status {
                 acknowledged: status.acknowledged_waits.map(Into::into).unwrap_or_default(),
                 finality: status.final_waits.map(Into::into).unwrap_or_default(),
             },
+            time: status.time_us.map(Timestamp),
             certificate_expiry: status.certificate_expiry_us.map(Timestamp),
             build: status.build.map(Build::try_from).transpose()?,
         })

@@ -189,6 +189,7 @@ impl World {
             gauges: Default::default(),
             waits: Default::default(),
             build: None,
+            time: None,
             certificate_expiry: None,
             refusing: None,
             linked: Vec::new(),

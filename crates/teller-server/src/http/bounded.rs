@@ -83,7 +83,10 @@ impl<'de> Visitor<'de> for Counted<'_> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut object: A) -> Result<Value, A::Error> {
         let mut fields = Map::new();
-        while let Some(name) = object.next_key()? {
+        while let Some(name) = object.next_key::<String>()? {
+            if fields.contains_key(&name) {
+                return Err(A::Error::custom("an object in `metadata` has one name twice"));
+            }
             fields.insert(name, object.next_value_seed(Counted(self.0))?);
         }
         Ok(fields.into())

@@ -20,7 +20,7 @@ use super::{
     views::TRANSFER_BYTES,
     writes::{transfer_in, write_request},
 };
-use crate::{Action, directory::Currencies, expiry};
+use crate::{Action, directory::Currencies};
 
 const DEFAULT_LIFETIME_S: u64 = 7 * 24 * 3600;
 const MAX_LIFETIME_S: u64 = 366 * 24 * 3600;
@@ -108,10 +108,11 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     let (currency, names) =
         (caller.currency(request.currency).await?, caller.names([from, to]).await);
     let id = ScopedKey { scope: names.subject(&caller, from)?, key: keyed.key };
+    let now = caller.in_time(caller.app.client.time()).await?;
     let task = names.payee(to).and_then(|payee| {
         let reference = request.reference.unwrap_or_default().0;
         let leg = Leg { payer: id.scope, payee, currency, amount, reference };
-        Ok(Task::hold(leg, (expiry::now(), Duration::from_secs(lifetime_s)), keyed)?)
+        Ok(Task::hold(leg, (now, Duration::from_secs(lifetime_s)), keyed)?)
     });
     caller.show_written(transfer_in(caller.write(id, task).await?)).await
 }

@@ -19,8 +19,8 @@ use super::{
 };
 use crate::{Action, directory::Currencies};
 
-/// How long a write whose time is up still waits for the leg that its key has refunded.
-const LEG_PATIENCE: Duration = Duration::from_millis(250);
+/// How long a call whose time is up still waits for what its answer needs.
+const GRACE: Duration = Duration::from_millis(250);
 
 /// Declares the body of a write, with the fields that they all have. Serde cannot both flatten a
 /// struct and refuse unknown fields.
@@ -160,7 +160,7 @@ impl Caller {
     ) -> Result<Arc<Currencies>, Problem> {
         let enough =
             |known: &Currencies| codes.clone().all(|code| currency_in(known, code).is_ok());
-        Ok(self.app.directory.currencies(enough).await?)
+        self.in_time(self.app.directory.currencies(enough)).await
     }
 
     pub(super) async fn currency(&self, code: Option<Text<Code>>) -> Result<Currency, Problem> {
@@ -192,7 +192,8 @@ impl Caller {
         &self,
         enough: impl Fn(&Currencies) -> bool + Copy,
     ) -> Result<Arc<Currencies>, Problem> {
-        let found = self.app.directory.currencies(enough).await.ok().filter(|it| enough(it));
+        let found = self.in_time(self.app.directory.currencies(enough)).await;
+        let found = found.ok().filter(|it| enough(it));
         let reason = if self.head.method.is_safe() { Reason::Unavailable } else { Reason::Unknown };
         found.ok_or_else(|| Problem::new(reason, "the ledger's roster cannot be read just now"))
     }
@@ -201,10 +202,21 @@ impl Caller {
         self.timeout.saturating_sub(self.began.elapsed())
     }
 
+    /// Gives a `read` up once the call's time is over.
+    pub(super) async fn in_time<T, E: Into<Problem>>(
+        &self,
+        read: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, Problem> {
+        let result = timeout(self.time_left().max(GRACE), read).await;
+        result.or(Err(Failure::Unavailable(None)))?.map_err(Into::into)
+    }
+
     pub(super) async fn run(&self, task: Task) -> Result<Answer, Problem> {
         let call = Call { tasks: vec![task], wait_for: self.wait_for, timeout: self.time_left() };
         match self.app.teller.call(call).await.next().expect("it has one task") {
-            Answer::Unfinished(transfer) => {
+            Answer::Unfinished(mut transfer) => {
+                // The outcome so far is worth more than the reason why its leg cannot be read.
+                _ = self.check_refund(&mut transfer).await;
                 let currencies =
                     self.known_for(currencies_of(&transfer), slice::from_ref(&transfer)).await?;
                 Err(Problem::unfinished(transfer, currencies))
@@ -257,20 +269,25 @@ impl Caller {
     /// Shows a transfer that was read, or whose key was to be cancelled.
     pub(super) async fn show(&self, answer: Answer) -> Result<Response, Problem> {
         let mut transfer = transfer_in(answer);
-        if let Some(content) = &mut transfer.content
-            && (content.refund_of().is_some() || content.kind() == Some(Kind::Refund))
-        {
-            let patience = self.time_left().max(LEG_PATIENCE);
-            let found = timeout(patience, Box::pin(self.leg_refunded_by(content))).await;
-            match found.unwrap_or_else(|_| Err(Failure::Unavailable(None).into())) {
-                Ok(Some(leg)) => transfer.refunded_block = Some(leg.block()),
-                Ok(None) => content.deny_refund(),
-                // A cancellation gives its key's outcome, whichever other shard is down.
-                Err(problem) if problem.reason.is_transient() && !self.head.method.is_safe() => {}
-                Err(problem) => return Err(problem),
-            }
+        match self.check_refund(&mut transfer).await {
+            // A cancellation gives its key's outcome, whichever other shard is down.
+            Err(problem) if problem.reason.is_transient() && !self.head.method.is_safe() => {}
+            checked => checked?,
         }
         self.show_with(StatusCode::OK, &transfer).await
+    }
+
+    /// Finds the leg that `transfer` claims to refund, unless that is known.
+    async fn check_refund(&self, transfer: &mut Transfer) -> Result<(), Problem> {
+        if let (Some(content), None) = (&mut transfer.content, transfer.refunded_block)
+            && (content.refund_of().is_some() || content.kind() == Some(Kind::Refund))
+        {
+            match self.in_time(Box::pin(self.leg_refunded_by(content))).await? {
+                Some(leg) => transfer.refunded_block = Some(leg.block()),
+                None => content.deny_refund(),
+            }
+        }
+        Ok(())
     }
 
     /// A payer that signs for itself can call any payment a refund.

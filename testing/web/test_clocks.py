@@ -1,0 +1,29 @@
+"""A teller whose clock is wrong goes by the ledger's."""
+
+import os
+import subprocess
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from ledger import ROOT
+from test_resends import second_teller
+
+FLAGS = ["--custodial"]
+
+
+@pytest.fixture(params=[-8 * 86400, 3600])
+def wrong(request, ledger, teller, tmp_path):
+    source, library = ROOT / "testing/open_bugs/faults/wrong_clock.c", tmp_path / "clock.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    environment = os.environ | {"LD_PRELOAD": str(library), "CLOCK_OFFSET_S": str(request.param)}
+    with second_teller(ledger, teller.token, tmp_path / "log", environment) as running:
+        yield running
+
+
+def test_a_hold_lasts_as_long_as_was_asked_and_the_past_is_not_called_the_future(wrong):
+    body = {"from": "2", "to": "4", "amount": "1", "expires_in_s": 600, "timeout_ms": 60_000}
+    before = datetime.now(UTC) - timedelta(seconds=1)
+    hold = wrong.call("POST", "/v1/holds", {"Idempotency-Key": wrong.url}, json=body).json()
+    made = datetime.fromisoformat(hold["expires_at"]) - timedelta(seconds=600)
+    assert before < made < before + timedelta(minutes=10)
+    assert wrong.call("GET", "/v1/events", params={"from": before.isoformat()}).ok
