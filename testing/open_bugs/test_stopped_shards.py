@@ -1,13 +1,14 @@
 """A stopped shard must hold up only its own accounts."""
 
 import json
+import signal
 
 from .caller import terms
 from .deployed import Deployed
 from .dev import Dev
 from .ledger import BUCKETS, members
 from .verdict import open_bug, promise
-from .waiting import within
+from .waiting import TIMEOUT_S, within
 
 
 @open_bug("U34")
@@ -110,3 +111,20 @@ def test_a_backup_of_the_other_shards_is_made_while_one_is_stopped(site, trigger
         ledger.kill(*members(1))
     made = ledger.attempt("backup", "backup", seconds=10)
     promise((site.root / "backup").exists(), made.stderr)
+
+
+@open_bug("U38")
+def test_a_shard_whose_admission_was_interrupted_does_not_stop_the_main_shard(site, trigger):
+    ledger = Deployed(site).init().boot()
+    (payee,) = ledger.open(1)
+    ledger.local("prepare", "--dir", ledger.folder, "--committee", ",".join(site.committee()))
+    ledger.install(*members(1))
+    ledger.start(*members(1))
+    fault = site.preload("dying_words", DYING_WORDS="Edition") if trigger else {}
+    admit = site.spawn("admit", ["admit", "--dir", ledger.folder, "--timeout", TIMEOUT_S], fault)
+    assert admit.wait() == (-signal.SIGKILL if trigger else 0), site.log("admit")
+    ledger.pay(0, payee, 1)
+    ledger.kill(*members("main"))
+    ledger.start(*members("main"))
+    paid = ledger.attempt("pay", 0, payee, 1, "--wait", "final", seconds=20)
+    promise(paid.returncode == 0, ledger.alarms())

@@ -1,0 +1,40 @@
+"""Payments by nonce, from the command and the Python client."""
+
+import kedge
+
+from .dev import Dev
+from .ledger import members
+from .verdict import open_bug, promise
+from .waiting import TIMEOUT_S
+
+
+@open_bug("U17")
+def test_two_signers_of_one_nonce_are_not_both_told_that_they_paid(site, trigger):
+    ledger = Dev(site, "--no-teller")
+    ledger.ask("open", 1001, "--owner", ledger.new_key("owner.key"))
+    ledger.pay(1, 1001, 1000)
+    key = kedge.Key.load(site.root / "owner.key")
+
+    def pay():
+        with kedge.Client(ledger.folder / "cluster.toml", timeout=TIMEOUT_S) as client:
+            sign = client.sign if trigger else client.sign_salted
+            signed = sign(key, kedge.Transfer(payer=1001, nonce=0, payee=2, amount=250))
+            try:
+                return client.submit(signed)[0].state
+            except kedge.KedgeError as error:
+                return error.reason
+
+    heard = [pay(), pay()]
+    promise(250 * heard.count("credited") == 1000 - ledger.node().balance(1001), heard)
+
+
+@open_bug("K18")
+def test_a_payment_to_a_closed_trial_account_on_a_stopped_shard_does_not_exit_0(site, trigger):
+    ledger = Dev(site, shards=2)
+    payer, payee = 2, 3
+    assert [ledger.shard_of(payer), ledger.shard_of(payee)] == [0, 1]
+    ledger.teller.update(payee, closed=True).ok()
+    if trigger:
+        ledger.kill(*members(1))
+    paid = ledger.attempt("pay", payer, payee, 5, "--wait", "acknowledged", seconds=60)
+    promise(paid.returncode != 0, paid.stdout)
