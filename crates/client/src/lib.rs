@@ -52,6 +52,7 @@ mod times;
 mod trust;
 mod turns;
 mod wallet;
+mod witnessed;
 
 pub use anchored::{Attested, BadEvidence, Cut};
 pub use client::{Client, Fate};

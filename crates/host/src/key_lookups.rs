@@ -11,7 +11,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use kedge_ledger::{BucketMap, Height, ShardId, Timestamp};
 use kedge_service::{
-    DeepLookup, KeyLookup, KeyReport, Readiness, Refusal, Reply, RequestId, Status,
+    Counter, DeepLookup, KeyLookup, KeyReport, Readiness, Refusal, Reply, RequestId, Status,
 };
 use kedge_shard::{Chain, Settings};
 
@@ -219,6 +219,8 @@ impl KeyLookups {
     /// out waits for it, while the others answer.
     pub(crate) fn report(&self, chain: &Chain, status: &mut Status) {
         status.gauges.set("key_lookups", self.waiting_keys as u64, MAX_WAITING_KEYS as u64);
+        let first_keyed = chain.first_block_with_keys(self.window_blocks(chain));
+        status.counters.add(Counter::FirstKeyBlock, first_keyed.unwrap_or(chain.sealed().next()).0);
         if status.readiness != Readiness::Healthy || self.counted_blocks == 0 {
             return;
         }

@@ -7,8 +7,8 @@ use std::{
 };
 
 use kedge_ledger::{
-    BucketId, BucketMap, Genesis, Input, LedgerId, Level, NodeId, Requests, Seat, SecretKey,
-    ShardId, Signed, Timestamp,
+    BucketId, BucketMap, Genesis, Input, LedgerId, Level, NodeId, Requests, ScopedKey, Seat,
+    SecretKey, ShardId, Signed, Timestamp,
 };
 use kedge_service::{Counters, Naming, Refusal, Reply, Request};
 use rand::SeedableRng;
@@ -32,6 +32,9 @@ use crate::{
 /// How often timeouts are looked for.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
 
+/// Why a key that was used before a restore must not be taken, if it was.
+type OldKeys = dyn Fn(ScopedKey) -> Option<Failure> + Send;
+
 /// What a teller starts from.
 pub struct Setup {
     /// The ledger.
@@ -40,7 +43,7 @@ pub struct Setup {
     pub map: BucketMap,
     /// The keys that it signs with.
     pub keyring: Keyring,
-    /// The operator's word that no key from before a restore will be sent again. Without it, a
+    /// The operator's word that callers may send keys again after a restore. Without it, a
     /// restored ledger's teller refuses whatever names a key.
     pub accepts_restore: bool,
     /// Chooses lanes and members. Tellers that run together need different seeds.
@@ -165,6 +168,7 @@ pub struct Teller {
     pub(crate) random: ChaCha8Rng,
     pub(crate) counters: Counters<Event>,
     refuses_keys: bool,
+    old_keys: Option<Box<OldKeys>>,
     next_review: Time,
     wake_at: Option<Time>,
     questions: VecDeque<Output>,
@@ -177,6 +181,7 @@ impl Teller {
             now: Time::ZERO,
             wall_clock: Timestamp(0),
             refuses_keys: genesis.is_restored() && !accepts_restore,
+            old_keys: None,
             calls: Calls::new(TransferId::mark_on(&genesis)),
             genesis,
             homes: map.lines().map(|(_, home)| home.shard).collect(),
@@ -194,6 +199,15 @@ impl Teller {
             wake_at: None,
             questions: VecDeque::new(),
         }
+    }
+
+    /// Has it fail whatever names a key for which `refusal` gives a reason. No member of a restored
+    /// ledger knows the keys from before.
+    pub fn refuse_old_keys(
+        &mut self,
+        refusal: impl Fn(ScopedKey) -> Option<Failure> + Send + 'static,
+    ) {
+        self.old_keys = Some(Box::new(refusal));
     }
 
     /// Notes the time of day, for the calls that follow.
@@ -224,12 +238,12 @@ impl Teller {
     ) {
         let (now, topic) = (self.now, Topic::first_of(&work));
         let shard = work.shard(&self.homes);
-        let is_refused = self.refuses_keys && work.key().is_some();
+        let refusal = work.key().and_then(|key| self.refusal_of(key));
         let is_read = !is_urgent && !work.is_write();
         let is_shed = is_read && topic.is_some() && self.shard(shard).congestion.is_overloaded(now);
         let (id, room) = self.calls.add(call, work, wait_for, shard, is_read);
         match (room, topic) {
-            _ if is_refused => self.calls.fail(id, Failure::Restored),
+            _ if let Some(refusal) = refusal => self.calls.fail(id, refusal),
             _ if is_shed => self.calls.fail(id, Failure::Full(Limit::Reads)),
             (Err(limit), _) => self.calls.fail(id, Failure::Full(limit)),
             _ if now >= expires => self.expire(id),
@@ -343,6 +357,10 @@ impl Teller {
             Purpose::Deliveries(entries) => self.handle_deliveries(entries, response),
             Purpose::Probe => self.shard(shard).leader.handle_probe(now, seat, &response),
         }
+    }
+
+    fn refusal_of(&self, key: ScopedKey) -> Option<Failure> {
+        if self.refuses_keys { Some(Failure::Restored) } else { self.old_keys.as_ref()?(key) }
     }
 
     fn expire_calls(&mut self) {

@@ -1,0 +1,61 @@
+//! A shard's feed, for a reader that acts on what is not in it. Two members must give the same.
+
+use std::collections::BTreeMap;
+
+use kedge_api::{Error, proto::question::Feed};
+use kedge_ledger::{Place, ShardId};
+use kedge_service::{MAX_PAGE, Page, Recorded};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use crate::{
+    Client, Member,
+    access::{Errand, SEARCH_HEDGE},
+    hearsay::unconfirmed,
+};
+
+impl Client {
+    /// Some of a shard's records of every kind, from `from` on. One member can neither add a record
+    /// nor leave one out.
+    pub async fn witnessed_feed(
+        &self,
+        shard: ShardId,
+        from: Place,
+    ) -> Result<Page<Recorded>, Error> {
+        let heard = &Mutex::new(BTreeMap::new());
+        let attempt = |member: Member| async move {
+            let page = member.feed_at(Feed::WHOLE, self.cursor(shard, from), MAX_PAGE).await?;
+            let page = page.map_next(|it| it.place);
+            let is_first = {
+                let mut heard = heard.lock();
+                heard.remove(&member.id());
+                if let Some(agreed) = heard.values().find_map(|it| common_part(from, &page, it)) {
+                    return Ok(agreed);
+                }
+                heard.insert(member.id(), page);
+                heard.len() == 1
+            };
+            if is_first {
+                // A failure has a third member asked, and the second is usually about to answer.
+                sleep(SEARCH_HEDGE).await;
+            }
+            Err(unconfirmed(member.id()))
+        };
+        self.access.wary().persist(self.committee(shard).await?, Errand::Witnessed, attempt).await
+    }
+}
+
+/// The stretch that both pages cover, if they have the same records in it.
+fn common_part(
+    from: Place,
+    one: &Page<Recorded>,
+    other: &Page<Recorded>,
+) -> Option<Page<Recorded>> {
+    let next = one.next.min(other.next);
+    let [items, others] = [one, other]
+        .map(|page| Vec::from_iter(page.items.iter().copied().filter(|it| it.place < next)));
+    let more = [one, other].iter().any(|page| page.more || page.items.len() > items.len());
+    let said = |it: &Recorded| (it.place, it.record);
+    let is_same = items.iter().map(said).eq(others.iter().map(said));
+    (is_same && (next > from || (next == from && !more))).then_some(Page { items, next, more })
+}
