@@ -93,8 +93,10 @@ def export(ledger: Ledger, height: int) -> list[Json]:
 
 
 def customers(ledger: Ledger, height: int) -> list[Json]:
-    """The export without the thousands of empty accounts that a teller or an import opens."""
-    return [row for row in export(ledger, height) if row["balance"] or row["account"] < 2**17]
+    """The export, without unused accounts if a teller or an import has opened thousands."""
+    rows = export(ledger, height)
+    used = [row for row in rows if row["balance"] or row["nonce"] or row["account"] < 2**17]
+    return used if len(rows) > len(used) + 1000 else rows
 
 
 def verify(ledger: Ledger, file: str) -> Json:
