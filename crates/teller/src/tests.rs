@@ -204,6 +204,22 @@ fn one_member_that_denies_a_used_key_cannot_have_it_signed() {
     }
 }
 
+/// K25.
+#[test]
+#[should_panic(expected = "a used key was signed again")]
+fn two_members_that_deny_a_used_key_cannot_have_it_signed() {
+    let task = pay(2, 1, 4, 5);
+    let used = KeyStatus::Used(row_of(task.0.request().unwrap()));
+    for liars in Seat::ALL.into_iter().flat_map(|one| Seat::ALL.map(|other| [one, other])) {
+        let mut rig = Rig::new();
+        rig.call([task.clone()], WaitFor::Settled);
+        let lies = |node: NodeId| liars.map(Some).contains(&node.seat());
+        let status = |node| if lies(node) { UNUSED } else { used };
+        rig.run(1900, |node, request| member(node, request, 5, status(node)), execute);
+        assert!(rig.sent.is_empty(), "a used key was signed again");
+    }
+}
+
 #[test]
 fn one_member_that_invents_an_outcome_or_a_height_is_not_believed() {
     let task = pay(2, 1, 4, 5);

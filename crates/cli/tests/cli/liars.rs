@@ -17,7 +17,7 @@ use kedge_ledger::{
     OrderId, Orders, Place, PublicKey, Seat, Signed,
     testing::{account, shard, transfer},
 };
-use kedge_service::{Overload, Query, Refusal, Request};
+use kedge_service::{Overload, Query, Refusal, Reply, Request};
 use serde_json::Value;
 
 use crate::{
@@ -396,4 +396,39 @@ fn a_lone_member_cannot_fill_an_auditors_memory_with_invented_accounts() {
     });
     succeed(&mut proxy.kedge("audit --timeout 400"));
     assert!(longest.load(Relaxed) < INVENTED, "it took in every invented account");
+}
+
+/// What `command` prints if one member falsifies the amount that `lie` picks. It is the first asked.
+fn shown_with_one_liar(command: &str, lie: fn(&mut Reply) -> Option<&mut Amount>) -> String {
+    let dev = Dev::start(&["--shards", "1"]);
+    dev.ask("pay 1 2 5 --wait final");
+    let (proxy, liar) = (Proxy::start(&dev), OnceLock::new());
+    proxy.edit_replies(move |node, reply| {
+        if let Some(amount) = lie(reply).filter(|_| *liar.get_or_init(|| node) == node) {
+            *amount = Amount(123_456_789);
+        }
+    });
+    succeed(&mut proxy.kedge(&format!("{command} --json --timeout 100")))
+}
+
+/// K23.
+#[test]
+#[should_panic(expected = "the false line is shown")]
+fn one_member_cannot_change_a_statement() {
+    let shown = shown_with_one_liar("statement 1", |reply| match reply {
+        Reply::Statement(page) => page.items.last_mut().map(|line| &mut line.balance),
+        _ => None,
+    });
+    assert!(!shown.contains("123456789"), "the false line is shown: {shown}");
+}
+
+/// U30.
+#[test]
+#[should_panic(expected = "the false balance is shown")]
+fn one_member_cannot_change_a_present_balance() {
+    let shown = shown_with_one_liar("balance 1", |reply| match reply {
+        Reply::Account(Some(account)) => Some(&mut account.balance),
+        _ => None,
+    });
+    assert!(!shown.contains("123456789"), "the false balance is shown: {shown}");
 }

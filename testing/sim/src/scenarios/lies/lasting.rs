@@ -97,16 +97,30 @@ fn lone(count: u32) -> Parcel {
 
 #[test]
 fn one_false_pull_does_not_lift_the_limit_of_a_channel() -> Check {
+    pay_a_stopped_shard_during_false_pulls(1)
+}
+
+/// K109.
+#[test]
+#[should_panic(expected = "receipts wait in a channel whose limit is 8")]
+fn false_pulls_that_keep_coming_do_not_lift_the_limit_of_a_channel() {
+    pay_a_stopped_shard_during_false_pulls(200).unwrap();
+}
+
+/// A false pull comes before each of the first `lies` payments.
+fn pay_a_stopped_shard_during_false_pulls(lies: u32) -> Check {
     let mut plan = Plan::quiet(2);
     plan.settings.limits.channel_receipts = 8;
     let mut run = Run::started(plan)?;
     let (source, (_, [liar, ..])) =
         (run.leader(committee(0))?, run.leader_and_followers(committee(1))?);
     run.cut_power(&committee(1).members())?;
-    run.lie((liar, source), pull(u64::MAX));
 
     let mut sent = 0;
-    for _ in 0..200 {
+    for payment in 0..200 {
+        if payment < lies {
+            run.lie((liar, source), pull(u64::MAX));
+        }
         let record = run.pay(0, 1)?.record;
         sent += u64::from(!matches!(record, Record::Declined(_, Decline::DestinationBusy)));
         run.run_for(millis(200))?;
