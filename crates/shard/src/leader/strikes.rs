@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_committee::Moment;
 use kedge_ledger::{
-    Amendment, Checked, Clause, Edition, Input, Level, RosterEvidence, check_inputs,
+    Amendment, Checked, Clause, Edition, Input, Level, RosterEvidence, Size, check_inputs,
 };
 
 use crate::{Chain, context::Context, settings::millis};
@@ -19,9 +19,15 @@ pub(crate) struct Strikes {
 
 impl Strikes {
     /// The input to propose, if the shard lacks one and it has not just been tried.
-    pub(crate) fn due(&mut self, context: &Context, chain: &Chain) -> Option<Checked> {
+    pub(crate) fn due(
+        &mut self,
+        context: &Context,
+        chain: &Chain,
+        drafted: Size,
+    ) -> Option<Checked> {
         let evidence = context.roster_evidence.as_ref().filter(|_| context.now >= self.retry_at)?;
-        let edition = strike_due(evidence, chain).or_else(|| level_due(evidence, chain))?;
+        let edition =
+            strike_due(evidence, chain).or_else(|| level_due(evidence, chain, drafted))?;
         self.retry_at = context.now + RETRY;
         let amendment = evidence.of_amendment(edition)?;
         check_inputs(&context.genesis, [Input::Amended(Arc::new(amendment))]).pop()
@@ -39,8 +45,9 @@ fn strike_due(evidence: &RosterEvidence, chain: &Chain) -> Option<Edition> {
     evidence.roster.last_strike().filter(|_| has_old_anchors)
 }
 
-fn level_due(evidence: &RosterEvidence, chain: &Chain) -> Option<Edition> {
-    if chain.books().is_strict() {
+/// The rules matter only to submissions, so the switch goes just ahead of one, and makes no block of its own.
+fn level_due(evidence: &RosterEvidence, chain: &Chain, drafted: Size) -> Option<Edition> {
+    if chain.books().is_strict() || drafted.operations == 0 {
         return None;
     }
     let is_strict =

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use kedge_host::{Identity, RebuildError, Rebuilder, StateSource};
 use kedge_ledger::{
-    Generation, Height, NodeId, Place, Seat, ThisThread,
+    Generation, Height, NodeId, Seat, ThisThread,
     testing::{account, shard},
 };
-use kedge_service::{Counter, Query, Refusal, Reply, Request};
+use kedge_service::{Counter, Reply, Request};
 use kedge_store::{Disk, MemoryDisk, objects::Weather};
 use rayon::prelude::*;
 
@@ -263,10 +263,7 @@ fn one_block_that_the_store_lacks_hides_no_other_from_a_rebuilt_committee() -> C
     run.run_for(seconds(20))?;
     for node in committee(0).members() {
         assert!(run.has_alarm(node, "no member has records 40 to 40"));
-        // Block 1 has only the switch of level, so the first record is in block 2.
-        assert_eq!(run.refusal_of(node, first_record())?, Some(Refusal::NoSuchRecord));
-        let payment = Query::RecordEvidence(Place { height: Height(2), index: 0 });
-        assert_eq!(run.refusal_of(node, payment)?, None);
+        assert_eq!(run.refusal_of(node, first_record())?, None);
     }
     Ok(())
 }
