@@ -14,6 +14,8 @@ Three questions at a time share the store's lane, and they began in order of arr
 
 The newest question begins first. As many are served, and those that are served have hardly waited.
 
+That passed 30 seeds, and was not enough: the next shift of the seeds failed again. Turns were counted in steps, so a walk of one block a step got little beside questions with longer steps. A turn is now 250 ms.
+
 ## Cost
 
 On a busy lane, it is the older questions that are turned away.

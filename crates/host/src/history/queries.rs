@@ -29,6 +29,9 @@ const MAX_RUNNING: usize = 8;
 const MAX_STORED_ROUND: usize = 3;
 /// How long a question waits for its first step. One that has begun keeps its turns.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How long a question keeps the object store's lane. By steps, one whose steps are short would get
+/// far less than its share.
+const STORED_TURN: Duration = Duration::from_millis(250);
 
 /// What came of one step.
 pub(crate) enum Stepped {
@@ -63,6 +66,8 @@ struct Queue {
     view: Option<Arc<View>>,
     /// The questions whose steps have been handed out, and have yet to end.
     running: Vec<RequestId>,
+    /// The question that has the object store's lane, and when its turn ends.
+    turn: Option<(RequestId, Moment)>,
 }
 
 impl Queue {
@@ -117,9 +122,12 @@ impl Queue {
                 Outcome::Queried(id, stepped)
             });
             self.running.push(id);
+            if lane == Lane::StoreQuery && self.turn.is_none_or(|(holder, _)| holder != id) {
+                self.turn = Some((id, outlet.now.moment + STORED_TURN));
+            }
             outlet.emit(Effect::Job(Job { lane, request: Some(id), work }));
         }
-        if self.round.is_empty() {
+        if self.round.is_empty() && self.turn.is_none() {
             self.view = None;
         }
     }
@@ -176,8 +184,13 @@ impl Queries {
         let queue =
             if self.stored.running.contains(&id) { &mut self.stored } else { self.queue_of(id) };
         queue.running.retain(|it| *it != id);
+        let turn = queue.turn.take();
         match stepped {
             Stepped::Answered(answer) => outlet.answer(id, answer),
+            Stepped::Unfinished(search) if turn.is_some_and(|(_, end)| outlet.now.moment < end) => {
+                queue.turn = turn;
+                queue.round.push_front(Question { id, search, expires: None });
+            }
             Stepped::Unfinished(search) => {
                 queue.waiting.push(Question { id, search, expires: None })
             }
