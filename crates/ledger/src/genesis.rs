@@ -92,9 +92,12 @@ impl Charter {
     /// milliseconds, little-endian. In an older ledger these bytes are random.
     const RESTORED_AT: Range<usize> = 16..26;
     const DATED: [u8; 4] = *b"time";
+    /// Where a salt that is dated has [`Self::old_keys`], or zeros.
+    const OLD_KEYS: Range<usize> = 26..32;
 
     /// Makes `salt` that of a ledger which is restored at `time`.
-    pub fn mark_restored(salt: &mut [u8; 32], time: Timestamp) {
+    pub fn mark_restored(salt: &mut [u8; 32], time: Timestamp, old_keys: Option<[u8; 6]>) {
+        salt[Self::OLD_KEYS].copy_from_slice(&old_keys.unwrap_or_default());
         let milliseconds = (time.0 / 1000).to_le_bytes();
         salt[..Self::RESTORED.len()].copy_from_slice(&Self::RESTORED);
         salt[Self::RESTORED_AT].copy_from_slice(&[&Self::DATED, &milliseconds[..6]].concat());
@@ -105,6 +108,12 @@ impl Charter {
         let mut milliseconds = [0; 8];
         milliseconds[..6].copy_from_slice(self.salt[Self::RESTORED_AT].strip_prefix(&Self::DATED)?);
         self.is_restored().then(|| Timestamp(u64::from_le_bytes(milliseconds).saturating_mul(1000)))
+    }
+
+    /// How the hash begins of the list of idempotency keys from before the restore, if there is one.
+    pub fn old_keys(&self) -> Option<[u8; 6]> {
+        self.restored_at()?;
+        self.salt[Self::OLD_KEYS].try_into().ok().filter(|mark| *mark != [0; 6])
     }
 
     /// Whether the ledger is known to start with the accounts 1 to `count`.

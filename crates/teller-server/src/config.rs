@@ -18,7 +18,7 @@ use rustls::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::TokenSecret;
+use crate::{Acceptance, OldKeys, TokenSecret};
 
 /// On a trial ledger, accounts from this number on are the custodian's. Tellers open theirs there.
 const TRIAL_KEYS_END: u64 = 1 << 32;
@@ -135,6 +135,13 @@ impl Config {
     /// Whether the operator has dealt with the keys from before this ledger was restored.
     pub fn accepts_restore(&self) -> bool {
         self.file.accepted_restore == Some(self.cluster.genesis.id().to_string())
+    }
+
+    /// Reads which keys a teller takes, which on a restored ledger is not all.
+    pub fn acceptance(&self) -> Result<Acceptance, FileError> {
+        let path = OldKeys::path_for(&self.folder.join(&self.file.cluster))?;
+        let old_keys = OldKeys::open(&self.cluster.genesis, &path)?;
+        Ok(Acceptance { takes_keys: self.accepts_restore(), old_keys })
     }
 
     /// Reads the signing keys.

@@ -11,7 +11,7 @@ use strum::VariantArray;
 use tower::Service;
 
 use crate::{
-    Action, ConfigError, Handle, Permit, TokenSecret,
+    Acceptance, Action, ConfigError, Handle, Permit, TokenSecret,
     http::{self, App, Events},
 };
 
@@ -27,9 +27,9 @@ impl Counter {
     pub async fn start(
         (cluster, client): (&Cluster, &Client),
         keyring: Keyring,
-        accepts_restore: bool,
+        acceptance: Acceptance,
     ) -> Result<Self, ConfigError> {
-        let teller = Handle::start(client, keyring, accepts_restore).await;
+        let teller = Handle::start(client, keyring, acceptance).await;
         let secret = TokenSecret::new(rand::random(), client.genesis().id());
         let actions = Action::VARIANTS.into();
         let token = secret.issue(&Permit { id: 0, expires_s: i64::MAX, actions, accounts: None });

@@ -21,6 +21,8 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
+use crate::Acceptance;
+
 /// How long a node may take over one question.
 const NODE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The most messages that are handled between two advances.
@@ -68,14 +70,23 @@ struct Driver {
 }
 
 impl Handle {
-    /// Starts a teller on the current Tokio runtime. See [`Setup`] for `accepts_restore`.
-    pub async fn start(client: &Client, keyring: Keyring, accepts_restore: bool) -> Self {
+    /// Starts a teller on the current Tokio runtime.
+    pub async fn start(
+        client: &Client,
+        keyring: Keyring,
+        acceptance: impl Into<Acceptance>,
+    ) -> Self {
+        let Acceptance { takes_keys: accepts_restore, old_keys } = acceptance.into();
         let (genesis, map) = (client.genesis().clone(), client.refresh_map().await);
         let setup = Setup { genesis, map, keyring, accepts_restore, seed: rand::random() };
+        let mut teller = Teller::new(setup);
+        if let Some(old_keys) = old_keys {
+            teller.refuse_old_keys(move |key| old_keys.refusal(key));
+        }
         let (inbox, messages) = mpsc::unbounded_channel();
         let (vitals, start) = (Arc::<Vitals>::default(), Instant::now());
         let driver = Driver {
-            teller: Teller::new(setup),
+            teller,
             client: client.with_timeout(NODE_TIMEOUT),
             start,
             inbox: inbox.downgrade(),

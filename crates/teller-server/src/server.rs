@@ -70,7 +70,7 @@ impl Server {
         let address = config.file.listen;
         let listener = listen(address).map_err(|error| ConfigError::Listen(address, error))?;
         let client = Client::connect(&config.cluster)?;
-        let teller = Handle::start(&client, keyring, config.accepts_restore()).await;
+        let teller = Handle::start(&client, keyring, config.acceptance()?).await;
         let events = Events::start(&config.cluster)?;
         let app = App::new(client, teller, events, config.token_secret, config.file.revoked_tokens);
         Ok(Self { listener, tls, app: Arc::new(app) })

@@ -243,10 +243,19 @@ pub enum Failure {
     Full(Limit),
     /// The ledger is a restored one, and the operator has not dealt with the old keys.
     #[error(
-        "this ledger was restored from a backup, and does not know which keys were used before; \
-         the operator must run `kedge teller accept-restore`"
+        "this ledger was restored from a backup, and takes no key until the operator has run \
+         `kedge teller accept-restore`"
     )]
     Restored,
+    /// The backup that this ledger was restored from has the effects of this key's request.
+    #[error(
+        "a request with this key was carried out before the ledger was restored; do not repeat it \
+         under another key"
+    )]
+    DoneBeforeRestore,
+    /// That backup has the key as declined or cancelled.
+    #[error("this key was used up before the ledger was restored, by a request that had no effect")]
+    SpentBeforeRestore,
     /// The shard refused for good.
     #[error(transparent)]
     Refused(Refusal),

@@ -1,4 +1,4 @@
-//! A backup's files. They need no checksums, because all that they hold is under anchored roots.
+//! A backup's files. All but the last two hold only what is under anchored roots.
 //!
 //! ```text
 //! cut.bin            every shard's header in one certified main block
@@ -6,6 +6,8 @@
 //! accounts-N.bin     shard N's books and accounts after that block
 //! receipts-N.bin     the bundles that it had sent and that had not arrived, with their evidence
 //! moving-N.bin       the accounts of the buckets that those bundles hand over
+//! keys-N.bin         the idempotency keys of shard N's window
+//! notes.bin          what else is known, with the checksums of the keys
 //! ```
 
 use std::{
@@ -22,7 +24,7 @@ use tokio::task::block_in_place;
 
 /// It goes up whenever the encoding of anything in a backup changes.
 pub(super) const MAGIC: [u8; 14] = *b"kedge/backup/2";
-/// Backups with this one have the same encodings, and do not say which files they should have.
+/// Backups with this one have the same encodings, but no keys or notes, and perhaps no roster.
 const FIRST_MAGIC: [u8; 14] = *b"kedge/backup/1";
 pub(super) const BUFFER_BYTES: usize = 1 << 16;
 
@@ -38,6 +40,10 @@ pub(super) enum Part {
     Receipts(ShardId),
     #[display("moving-{_0}.bin")]
     Moving(ShardId),
+    #[display("keys-{_0}.bin")]
+    Keys(ShardId),
+    #[display("notes.bin")]
+    Notes,
 }
 
 #[derive(Clone)]

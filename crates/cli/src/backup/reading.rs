@@ -17,6 +17,7 @@ use kedge_load::{Audit, Source};
 use super::{
     accounts_file::{Locator, Stored},
     folder::{Folder, Part},
+    notes::Notes,
 };
 use crate::{audit, output};
 
@@ -27,6 +28,7 @@ pub(super) struct Contents {
     pub(super) accounts: BTreeMap<AccountId, Account>,
     pub(super) receipts: Vec<Receipt>,
     pub(super) currencies: Vec<Issue>,
+    pub(super) notes: Notes,
     stored: BTreeMap<BucketId, Stored>,
     moving: BTreeMap<BucketId, Residents>,
     /// The first empty slot of each bucket that has accounts.
@@ -63,6 +65,10 @@ impl Contents {
 pub(super) async fn check(genesis: &Arc<Genesis>, folder: Folder) -> Result<(Audit, Contents)> {
     let cut = Cut::check(genesis, folder.read(Part::Cut)?)
         .context("that genesis did not anchor this backup: it is damaged, or of another ledger")?;
+    let notes = Notes::read(&folder, &cut.anchors)?;
+    for (shard, list) in ShardId::first(cut.anchors.len()).zip(&notes.keys) {
+        list.read((&folder, shard), |_, _| Ok(()))?;
+    }
     // They are read once, and first, since they say which accounts to keep.
     let bundles = ShardId::first(cut.anchors.len()).map(|shard| folder.read(Part::Receipts(shard)));
     let bundles: Arc<[Vec<Evidence<Bundle>>]> = bundles.collect::<Result<_>>()?;
@@ -87,7 +93,7 @@ pub(super) async fn check(genesis: &Arc<Genesis>, folder: Folder) -> Result<(Aud
             Part::Roster
         );
     }
-    Ok((found, Contents { receipts, currencies: reading.currencies, ..kept }))
+    Ok((found, Contents { receipts, notes, currencies: reading.currencies, ..kept }))
 }
 
 fn read_currencies(genesis: &Genesis, folder: &Folder) -> Result<Vec<Issue>> {

@@ -8,7 +8,7 @@ use jiff::SignedDuration;
 use kedge_client::Cluster;
 use kedge_ledger::{Amount, Genesis, SecretKey};
 use kedge_teller::{Custodian, Keyring};
-use kedge_teller_server::{Config, Counter};
+use kedge_teller_server::{Acceptance, Config, Counter};
 use serde_json::{Map, Value, json};
 
 use super::{answers::show, custody::Custody};
@@ -334,12 +334,14 @@ impl Actor {
             }
             let genesis = &cluster.genesis;
             let (key, is_own) = naming.map(|it| it.choose(genesis)).transpose()?.unzip();
-            let takes_key = is_own != Some(false) || config.is_some_and(Config::accepts_restore);
-            if genesis.is_restored() && !takes_key {
+            let takes_keys = is_own != Some(false) || config.is_some_and(Config::accepts_restore);
+            if genesis.is_restored() && !takes_keys {
                 let mark = hex::encode(salt::mark(genesis));
                 output::remark!("for a key that was chosen since the restore, add --ledger {mark}");
             }
-            let counter = Counter::start((&cluster, &client), keyring, takes_key).await?;
+            let old_keys = config.map(Config::acceptance).transpose()?.and_then(|it| it.old_keys);
+            let acceptance = Acceptance { takes_keys, old_keys };
+            let counter = Counter::start((&cluster, &client), keyring, acceptance).await?;
             if let Some(key) = &key
                 && naming.is_some_and(|it| it.idempotency_key.is_none())
             {

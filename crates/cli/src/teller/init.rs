@@ -18,6 +18,7 @@ use serde_json::json;
 
 use super::officers;
 use crate::{
+    backup::old_keys,
     output::{self, grouped},
     owner,
     target::{Connection, LONG_TIMEOUT, Target, operator_key},
@@ -164,6 +165,7 @@ impl Args {
         }
         // One by another name is the operator's own choice, and may be the operator's own file.
         if config.cluster == Path::new(CLUSTER) {
+            old_keys::hand_out(&cluster.genesis, &self.target.cluster, folder)?;
             write_cluster(folder, cluster)?;
         }
         Ok(())

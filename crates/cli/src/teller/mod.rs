@@ -39,7 +39,7 @@ enum Action {
     Dismiss(officers::DismissArgs),
     /// Make a token for a caller
     Token(token::Args),
-    /// Let tellers take keys on a restored ledger, once no caller will send an old key again
+    /// Let tellers take keys on a restored ledger, apart from those that its backup lists as used
     AcceptRestore(Location),
 }
 
@@ -137,8 +137,8 @@ fn accept_restore(file: &Path) -> Result<()> {
     document["accepted_restore"] = toml_edit::value(genesis.id().to_string());
     write_file(file, document.to_string(), PUBLIC)?;
     output::print_line(format!(
-        "Tellers that start from {} now take keys. A key that was paid before the backup will be \
-         paid again if it is sent again.",
+        "Tellers that start from {} now take keys. They refuse those that the backup lists as used, \
+         and carry out any other old request that is sent again.",
         file.display()
     ))
 }

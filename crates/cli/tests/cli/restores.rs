@@ -2,19 +2,22 @@
 
 use std::{fs, path::Path};
 
-use serde_json::Value;
+use rustix::process::Signal;
+use serde_json::{Value, json};
 
 use crate::{
-    common::{BALANCE, Dev, kedge, money, refuse, succeed},
+    common::{BALANCE, Dev, Node, eventually, kedge, money, refuse, succeed},
+    guides::RESTORING,
     recovery::restored,
+    tellers::Teller,
 };
 
-fn balance(dev: &Dev, account: &str) -> u64 {
+pub(crate) fn balance(dev: &Dev, account: &str) -> u64 {
     money(&dev.ask(&format!("balance {account}"))["accounts"][0]["balance"])
 }
 
 /// Restores the backup in `old` with more `flags`, and starts it with a teller.
-fn restored_with(old: &Path, flags: &str) -> Dev {
+pub(crate) fn restored_with(old: &Path, flags: &str) -> Dev {
     let mut dev = Dev::empty();
     let line =
         format!("restore backup operator/topology.toml --genesis operator/genesis.bin {flags}");
@@ -90,4 +93,144 @@ fn a_treasury_that_has_had_a_new_owner_keeps_it() {
         let dev = restored_with(old.path(), flags);
         assert!(succeed(&mut dev.command_line("export --all --at 0")) == before);
     }
+}
+
+/// Sends a transfer until its answer is certain.
+pub(crate) fn send(teller: &Teller, key: &str, body: &Value) -> Value {
+    eventually("a key has its outcome", || {
+        let answer = teller.call("POST /v1/transfers", key, &body.to_string())?;
+        let answer: Value = serde_json::from_str(&answer).ok()?;
+        let has_ended = answer["is_final"] == true
+            && (answer["status"] != "in_flight" || body["wait_for"] == "final");
+        (has_ended || (answer["reason"].is_string() && answer["retry_after_ms"].is_null()))
+            .then_some(answer)
+    })
+}
+
+pub(crate) fn teller_of(dev: &Dev) -> Teller {
+    if dev.cluster().genesis.is_restored() {
+        succeed(kedge(["teller", "accept-restore", "--config", "teller"]).current_dir(dev.path()));
+    }
+    Teller::start(&dev.path().join("teller"))
+}
+
+#[test]
+fn no_key_that_a_backup_holds_is_carried_out_again_even_after_two_restores() {
+    let pay =
+        |from: &str, amount: u64| json!({ "from": from, "to": "2", "amount": amount.to_string() });
+    let old = Dev::with_teller(&["--custodial"]);
+    let teller = teller_of(&old);
+    let bob = old.ask("account open bob --config teller")["id"].clone();
+    assert_eq!(send(&teller, "early", &pay("1", 1))["status"], "credited");
+    // The next backup takes that key from this one.
+    old.ask("backup earlier");
+    succeed(&mut old.command_line("move 1 --to 0"));
+    assert_eq!(send(&teller, "late", &pay("1", 10))["status"], "credited");
+    assert_eq!(send(&teller, "short", &pay("3", BALANCE + 1))["reason"], "insufficient_funds");
+    old.ask("pay 0 3 5");
+    old.ask("backup backup");
+
+    let dev = restored_with(old.into_folder().path(), "");
+    assert_eq!(send(&teller_of(&dev), "early", &pay("5", 100))["status"], "credited");
+    dev.ask("backup backup");
+    let dev = restored_with(dev.into_folder().path(), "");
+    let teller = teller_of(&dev);
+    for (key, body, words) in [
+        ("early", pay("1", 1), "was carried out"),
+        ("late", pay("1", 10), "was carried out"),
+        ("early", pay("5", 100), "was carried out"),
+        ("short", pay("3", BALANCE + 1), "had no effect"),
+    ] {
+        let answer = send(&teller, key, &body);
+        assert!(
+            answer["reason"] == "restored_ledger" && answer.to_string().contains(words),
+            "{answer}"
+        );
+    }
+    assert_eq!(balance(&dev, "2"), BALANCE + 111);
+    assert_eq!(dev.ask("account open bob --config teller")["id"], bob);
+
+    fs::remove_file(dev.path().join("operator/old-keys.bin")).unwrap();
+    let resend = "transfer pay 1 2 1 --idempotency-key early --config teller";
+    refuse(&mut dev.command_line(resend), "old-keys.bin");
+}
+
+/// Backs up at a height where `body` has left shard 1, and where shard 0 has yet to run `line` and
+/// then take the money in. Gives how the transfer ended, and the restored ledger.
+fn restored_in_flight(body: &Value, line: &str) -> (Value, Dev) {
+    let old = Dev::with_teller(&["--custodial"]);
+    let teller = teller_of(&old);
+    let members = |shard| [0, 1, 2, 3, 4].map(|seat| old.node(&format!("shard-{shard}-{seat}")));
+    let (payees, payers) = (members(0), members(1));
+    payees.iter().for_each(Node::kill);
+    let mut until_final = body.clone();
+    until_final["wait_for"] = "final".into();
+    assert_eq!(send(&teller, "invoice", &until_final)["status"], "in_flight");
+    let height = old.ask("balance 1 --anchored")["height"].clone();
+    payers.iter().for_each(|member| member.signal(Signal::STOP));
+    let restarted = payees.each_ref().map(Node::restart);
+    old.ask(line);
+    payers.iter().for_each(|member| member.signal(Signal::CONT));
+    let ending = send(&teller, "invoice", body);
+    old.ask(&format!("backup backup --at {height}"));
+    drop(restarted);
+    (ending["status"].clone(), restored_with(old.into_folder().path(), ""))
+}
+
+#[test]
+fn a_payment_in_flight_that_came_back_is_not_credited_by_the_restore() {
+    let body = json!({ "from": "1", "to": "2", "amount": "400" });
+    let (ending, dev) = restored_in_flight(&body, "account close 2 --config teller");
+    assert_eq!(ending, "returned");
+    assert_eq!(["1", "2"].map(|it| balance(&dev, it)), [BALANCE; 2]);
+}
+
+#[test]
+fn a_returned_leg_is_made_up_without_paying_the_other_legs_again() {
+    let old = Dev::with_teller(&["--custodial"]);
+    // The seller's opening is acknowledged, and never becomes final.
+    succeed(&mut old.command_line("proof-cost 60000 --shard 0"));
+    let _opening = crate::common::Process(old.command_line("open 5000").spawn().unwrap());
+    eventually("it is open", || {
+        old.command_line("balance 5000").output().ok().filter(|it| it.status.success())
+    });
+    let legs = json!([{ "to": "5000", "amount": "950" }, { "to": "3", "amount": "50" }]);
+    let split = json!({ "from": "1", "legs": legs, "wait_for": "final" });
+    assert_eq!(send(&teller_of(&old), "order", &split)["is_final"], true);
+    old.ask(&format!("backup backup --at {}", old.ask("balance 1 --anchored")["height"]));
+
+    let dev = restored_with(old.into_folder().path(), "");
+    dev.ask("open 5000");
+    let teller = teller_of(&dev);
+    assert_eq!(send(&teller, "order", &split)["reason"], "restored_ledger");
+    let settled = fs::read_to_string(dev.path().join("settled.csv")).unwrap();
+    for line in settled.lines().filter(|_| RESTORING.has_rule("pay-returned-legs")) {
+        if let [from, _, to, amount, _, "returned", ..] = Vec::from_iter(line.split(','))[..] {
+            send(&teller, "order-leg", &json!({ "from": from, "to": to, "amount": amount }));
+        }
+    }
+    assert_eq!(["1", "5000", "3"].map(|it| balance(&dev, it)), [BALANCE - 1000, 950, BALANCE + 50]);
+}
+
+#[test]
+fn a_lost_payment_whose_deadline_has_passed_is_made_again() {
+    let old = Dev::with_teller(&["--shards", "1", "--custodial"]);
+    old.ask("backup backup");
+    let (teller, mut tries) = (teller_of(&old), 0);
+    let (key, mut body, deadline) = eventually("it is paid in time", || {
+        tries += 1;
+        let deadline = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(tries);
+        let body =
+            json!({ "from": "1", "to": "2", "amount": "7", "deadline": deadline.to_string() });
+        let key = tries.to_string();
+        (send(&teller, &key, &body)["status"] == "credited").then_some((key, body, deadline))
+    });
+    let dev = restored_with(old.into_folder().path(), "");
+    eventually("it has passed", || (jiff::Timestamp::now() > deadline).then_some(()));
+
+    if RESTORING.has_rule("drop-the-deadline") {
+        body.as_object_mut().unwrap().remove("deadline");
+    }
+    send(&teller_of(&dev), &key, &body);
+    assert_eq!(balance(&dev, "2"), BALANCE + 7);
 }

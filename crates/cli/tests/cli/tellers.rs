@@ -252,7 +252,11 @@ fn a_restored_ledger_takes_no_old_token_and_no_key_until_the_operator_accepts_it
     succeed(kedge(["teller", "accept-restore", "--config"]).arg(&folder));
     let new = Teller::start(&folder);
     assert_eq!(new.pay_over_tls(&folder, &old.token, 5000)["reason"], "token_invalid");
-    let paid = new.pay_over_tls(&folder, &new.token, 5000);
+    assert_eq!(new.pay_over_tls(&folder, &new.token, 5000)["reason"], "restored_ledger");
+    assert_eq!(balance(&dev, 5000), 50);
+    let body = r#"{"from": "5000", "to": "1", "amount": "40", "timeout_ms": 60000}"#;
+    let paid =
+        new.curl(&folder, &new.token, "transfers", &["-H", "Idempotency-Key: 2", "-d", body]);
     assert_eq!(paid["status"], "credited");
 
     // A payment that the restore lost would have had this one's nonce.

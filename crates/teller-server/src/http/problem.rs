@@ -191,7 +191,9 @@ impl From<Failure> for Problem {
             Failure::Full(_) | Failure::Unavailable(Some(Refusal::Overloaded { .. })) => {
                 Reason::Overloaded
             }
-            Failure::Restored => Reason::RestoredLedger,
+            Failure::Restored | Failure::DoneBeforeRestore | Failure::SpentBeforeRestore => {
+                Reason::RestoredLedger
+            }
             Failure::Refused(refusal) => return Error::Refused(refusal).into(),
             Failure::BadLane(_) | Failure::Unavailable(_) => Reason::Unavailable,
             Failure::Unknown | Failure::Overtaken => Reason::Unknown,

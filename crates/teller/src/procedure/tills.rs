@@ -175,9 +175,10 @@ impl Errand<'_> {
         // The stride doubles, so that a key with many spent fills takes few reads.
         let (mut next, mut stride) = (first, 1);
         while stride > 0 {
-            match self.read_fill(desk, next + stride - 1, WaitFor::Acknowledged).await? {
-                Some(_) => (next, stride) = (next + stride, next + stride - first),
-                None => stride /= 2,
+            match self.read_fill(desk, next + stride - 1, WaitFor::Acknowledged).await {
+                Err(halt) if !halt.is_for_old_key() => return Err(halt),
+                Ok(None) => stride /= 2,
+                _ => (next, stride) = (next + stride, next + stride - first),
             }
         }
         if next > first {
@@ -197,7 +198,11 @@ impl Errand<'_> {
         number: u32,
         max_age: Duration,
     ) -> Result<Amount, Halt> {
-        let fill = match self.read_fill(desk, number, WaitFor::Acknowledged).await? {
+        let found = self.read_fill(desk, number, WaitFor::Acknowledged).await;
+        if found.as_ref().is_err_and(Halt::is_for_old_key) {
+            return Ok(Amount::ZERO);
+        }
+        let fill = match found? {
             Some(Transfer { status: Status::InFlight, .. }) => {
                 self.read_fill(desk, number, WaitFor::Credited).await?
             }
@@ -335,6 +340,11 @@ async fn is_in(
 }
 
 impl Halt {
+    /// Whether the key was used before a restore. What such a fill brought is left over.
+    fn is_for_old_key(&self) -> bool {
+        matches!(self, Self::Failed(Failure::DoneBeforeRestore | Failure::SpentBeforeRestore))
+    }
+
     /// The same about a write that is not the caller's own, whose outcome the caller must not be shown.
     pub(super) fn aside(self) -> Self {
         if let Self::Unfinished(_) = self { Failure::Unavailable(None).into() } else { self }

@@ -1,0 +1,64 @@
+//! An earlier backup of the same ledger, which a new one can build on.
+
+use std::{fs, path::Path};
+
+use anyhow::{Result, ensure};
+use kedge_ledger::{Anchor, Genesis, Height, ShardId};
+
+use super::{
+    DRAFT,
+    folder::{Folder, Part},
+    keys::KeysWriter,
+    notes::Notes,
+};
+
+pub(super) struct Older {
+    pub(super) folder: Folder,
+    pub(super) anchors: Vec<Anchor>,
+    pub(super) notes: Notes,
+}
+
+impl Older {
+    pub(super) fn open(genesis: &Genesis, path: &Path) -> Result<Self> {
+        let folder = Folder(path.into());
+        let anchors: Vec<Anchor> = folder.read(Part::Cut)?;
+        ensure!(
+            anchors.iter().all(|it| it.check(genesis).is_ok()),
+            "{} is damaged, or is a backup of another ledger",
+            path.display()
+        );
+        Ok(Self { notes: Notes::read(&folder, &anchors)?, folder, anchors })
+    }
+
+    /// The backup in `parent` that has the most blocks.
+    pub(super) fn newest_in(genesis: &Genesis, parent: &Path) -> Option<Self> {
+        let entries = fs::read_dir(parent).into_iter().flatten().flatten();
+        let finished = entries.filter(|it| !it.file_name().to_string_lossy().starts_with(DRAFT));
+        let backups = finished.filter_map(|it| Self::open(genesis, &it.path()).ok());
+        backups.max_by_key(|it| it.anchors.iter().map(|it| it.header.height().0).sum::<u64>())
+    }
+
+    /// Copies its keys of the blocks `first` to `last`, if it has all from `first` on. Gives the first
+    /// block that is still to be read.
+    pub(super) fn lend_keys(
+        &self,
+        shard: ShardId,
+        (first, last): (Height, Height),
+        writer: &mut KeysWriter,
+    ) -> Result<Height> {
+        let file = (&self.folder, shard);
+        let list = self.notes.keys.get(shard.index()).filter(|list| {
+            list.whole_from.is_some_and(|from| from <= first)
+                && list.read(file, |_, _| Ok(())).is_ok()
+        });
+        let Some((list, anchor)) = list.zip(self.anchors.get(shard.index())) else {
+            return Ok(first);
+        };
+        let blocks = first..=last;
+        list.read(
+            file,
+            |at, key| if blocks.contains(&at) { writer.push(at, key) } else { Ok(()) },
+        )?;
+        Ok(first.max(anchor.header.height().next()))
+    }
+}

@@ -1,0 +1,154 @@
+//! The idempotency keys that were used before a ledger was restored.
+//!
+//! No member of a restored ledger knows them, so every teller refuses them by a file that lies beside
+//! the genesis. It is a sorted list of [`OldKey`]s, and the genesis has the start of its hash.
+
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_client::{ClusterFile, FileError};
+use kedge_ledger::{Genesis, ScopedKey};
+use kedge_teller::Failure;
+
+const KEY_BYTES: usize = size_of::<OldKey>();
+/// A lookup reads one page.
+const PAGE_BYTES: u64 = 4096;
+
+/// 15 bytes of a key's hash, and then whether its request was carried out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct OldKey(pub [u8; 16]);
+
+impl OldKey {
+    /// The entry for `id`. A request that was declined or cancelled was not done.
+    pub fn new(id: ScopedKey, was_done: bool) -> Self {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&id.scope.get().to_le_bytes()).update(&id.key.0);
+        let mut bytes = [was_done.into(); KEY_BYTES];
+        hasher.finalize_xof().fill(&mut bytes[..KEY_BYTES - 1]);
+        Self(bytes)
+    }
+
+    /// The part that stands for the key.
+    pub fn hash(&self) -> &[u8] {
+        &self.0[..KEY_BYTES - 1]
+    }
+}
+
+/// The file, which has been checked against its genesis.
+#[derive(Debug)]
+pub struct OldKeys {
+    file: File,
+    length_bytes: u64,
+    /// The first entry of each page.
+    firsts: Vec<OldKey>,
+}
+
+/// Which keys a teller takes on a restored ledger.
+#[derive(Debug)]
+pub struct Acceptance {
+    /// Whether it takes any.
+    pub takes_keys: bool,
+    /// Those that it refuses even so.
+    pub old_keys: Option<OldKeys>,
+}
+
+/// For a program that sends only keys which it has made on this ledger.
+impl From<bool> for Acceptance {
+    fn from(takes_keys: bool) -> Self {
+        Self { takes_keys, old_keys: None }
+    }
+}
+
+impl OldKeys {
+    /// The file's name.
+    pub const NAME: &str = "old-keys.bin";
+
+    /// Where the file is for the ledger of a cluster file.
+    pub fn path_for(cluster_file: &Path) -> Result<PathBuf, FileError> {
+        let genesis = ClusterFile::load(cluster_file)?.genesis;
+        Ok(cluster_file.parent().unwrap_or(Path::new("")).join(genesis).with_file_name(Self::NAME))
+    }
+
+    /// Reads the file at `path`, unless the ledger has no old keys.
+    pub fn open(genesis: &Genesis, path: &Path) -> Result<Option<Self>, FileError> {
+        let opened = genesis.old_keys().map(|mark| Self::check(File::open(path)?, mark));
+        opened.transpose().map_err(|source| FileError { path: path.into(), source })
+    }
+
+    /// Every entry, a page at a time.
+    pub fn pages(&self) -> impl Iterator<Item = io::Result<Vec<OldKey>>> {
+        (0..self.length_bytes.div_ceil(PAGE_BYTES)).map(|number| self.page(number))
+    }
+
+    /// Why a teller must not take `id`, if it must not.
+    pub(crate) fn refusal(&self, id: ScopedKey) -> Option<Failure> {
+        let sought = OldKey::new(id, true);
+        let number = self.firsts.partition_point(|first| *first <= sought).checked_sub(1)?;
+        let Ok(page) = self.page(number as u64).inspect_err(|error| {
+            tracing::error!(%error, "cannot read {}", Self::NAME);
+        }) else {
+            return Some(Failure::Unavailable(None));
+        };
+        let found = page.into_iter().find(|it| it.hash() == sought.hash())?;
+        Some(if found == sought { Failure::DoneBeforeRestore } else { Failure::SpentBeforeRestore })
+    }
+
+    fn check(file: File, mark: [u8; 6]) -> io::Result<Self> {
+        let keys = Self { length_bytes: file.metadata()?.len(), file, firsts: Vec::new() };
+        if !blake3::Hasher::new()
+            .update_reader(&keys.file)?
+            .finalize()
+            .as_bytes()
+            .starts_with(&mark)
+        {
+            return Err(io::Error::other("it is damaged, or is another ledger's"));
+        }
+        let firsts = keys.pages().map(|page| Ok(page?[0])).collect::<io::Result<_>>()?;
+        Ok(Self { firsts, ..keys })
+    }
+
+    fn page(&self, number: u64) -> io::Result<Vec<OldKey>> {
+        let offset = number * PAGE_BYTES;
+        let mut bytes = vec![0; PAGE_BYTES.min(self.length_bytes - offset) as usize];
+        self.file.read_exact_at(&mut bytes, offset)?;
+        Ok(bytes.as_chunks().0.iter().copied().map(OldKey).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::{Key, testing::account};
+
+    use super::*;
+
+    fn open(bytes: &[u8], mark: [u8; 6]) -> io::Result<OldKeys> {
+        let path = std::env::temp_dir().join(format!("old-keys-{}", rand::random::<u64>()));
+        std::fs::write(&path, bytes)?;
+        let file = File::open(&path)?;
+        std::fs::remove_file(path)?;
+        OldKeys::check(file, mark)
+    }
+
+    #[test]
+    fn each_listed_key_is_refused_for_its_own_account_alone_and_a_short_file_is_not_taken() {
+        let id =
+            |scope, it: u32| ScopedKey { scope: account(scope), key: Key::of(&it.to_le_bytes()) };
+        let mut listed = Vec::from_iter((0..1000).map(|it| OldKey::new(id(1, it), it % 2 == 1).0));
+        listed.sort();
+        let bytes = listed.as_flattened();
+        let mark = *blake3::hash(bytes).as_bytes().first_chunk().unwrap();
+
+        let keys = open(bytes, mark).unwrap();
+        let failures = [Failure::SpentBeforeRestore, Failure::DoneBeforeRestore];
+        for number in 0..1000 {
+            assert_eq!(keys.refusal(id(1, number)), Some(failures[number as usize % 2]));
+            assert_eq!(keys.refusal(id(2, number)), None);
+        }
+        assert!(open(&bytes[KEY_BYTES..], mark).is_err());
+    }
+}
