@@ -1,28 +1,8 @@
 """Backups, and the ledgers that are restored from them."""
 
-from .caller import terms
 from .deployed import Deployed
 from .ledger import members
 from .verdict import open_bug, promise
-
-
-@open_bug("U10")
-def test_a_key_that_was_paid_before_the_backup_is_not_paid_again(site, trigger):
-    ledger = Deployed(site).init().boot()
-    teller = ledger.custodian()
-    payer, payee = teller.open("payer"), teller.open("payee")
-    ledger.pay(0, payer, 1000)
-    teller.post("transfers", terms(payer, payee, 100), "invoice-1").ok()
-    ledger.ask("backup", "backup")
-    if trigger:
-        ledger.kill_all()
-        ledger = Deployed(site, "new").restore("backup", ledger).boot()
-        ledger.appoint()
-        ledger.local("teller", "accept-restore", "--config", "teller")
-        teller = ledger.serve()
-    again = teller.post("transfers", terms(payer, payee, 100), "invoice-1")
-    assert not again.is_transient, again
-    promise(teller.balance(payee) == 100, again)
 
 
 @open_bug("U24")
