@@ -63,6 +63,8 @@ pub(crate) struct Machine {
     pub(super) listed: Edition,
     /// The earliest time at which the operator tries again to bootstrap it.
     pub(super) bootstrap_at: Time,
+    /// Whether it has ever been ready. Until then its disk is empty.
+    pub(super) has_joined: bool,
     pub(super) has_power: bool,
     pub(super) process: Option<Process>,
     pub(super) tap: Tap,
@@ -138,6 +140,7 @@ impl Machine {
             relocated_in: Edition(0),
             listed: Edition(0),
             bootstrap_at: Time::ZERO,
+            has_joined: false,
             has_power: false,
             process: None,
             tap: Tap::default(),

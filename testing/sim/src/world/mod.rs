@@ -321,6 +321,7 @@ impl World {
         let node = status.node;
         if status.readiness >= Readiness::FillingHistory {
             self.trace(node, format_args!("is ready"));
+            self.machine(node).has_joined = true;
             self.notices.push_back(Notice::Cue(Cue::Ready, node));
         }
         let Some(committee) = Committee::of(node) else { return };

@@ -140,11 +140,15 @@ impl World {
         is_healthy
     }
 
-    /// Whether `node`'s disk can be damaged without its committee having three damaged seats.
+    /// Whether `node`'s disk can be damaged without its committee having three damaged seats. Once a
+    /// committee has begun, the empty disk of a member that has yet to join counts as one.
     pub(crate) fn may_damage(&mut self, node: NodeId) -> bool {
         let Some(committee) = Committee::of(node) else { return false };
         let others = committee.members().into_iter().filter(|&other| other != node);
-        others.filter(|&other| !self.is_sound(other)).count() < 2
+        let mut joined = Vec::from(committee.members());
+        joined.retain(|it| self.machines.get(it).is_some_and(|it| it.has_joined));
+        let is_empty = |it| !joined.is_empty() && !joined.contains(&it);
+        others.filter(|&other| !self.is_sound(other) || is_empty(other)).count() < 2
     }
 
     pub(crate) fn is_sound(&mut self, node: NodeId) -> bool {
