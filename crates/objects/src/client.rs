@@ -1,11 +1,25 @@
 //! Calls that wait, on top of the library's asynchronous ones.
 
-use std::{io, path::PathBuf, sync::Arc, sync::mpsc, time::Duration};
+use std::{
+    error::Error,
+    io, iter,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
+    time::Duration,
+};
 
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use kedge_store::objects::{ObjectError, Objects, Result, Want};
-use object_store::{GetOptions, ObjectStore, ObjectStoreExt, local::LocalFileSystem, path::Path};
+use object_store::{
+    GetOptions, ObjectStore, ObjectStoreExt, PutPayload, local::LocalFileSystem, path::Path,
+};
 use tokio::runtime::{Builder, Runtime};
+
+use crate::directory;
 
 /// How long any request may take, and how much longer for each MiB that it carries.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -17,7 +31,13 @@ type Store = Arc<dyn ObjectStore>;
 
 pub(crate) enum Backend {
     Directory(PathBuf),
-    S3 { store: Store, secrets: Vec<String> },
+    S3 {
+        store: Store,
+        /// The same, with a checksum on each put. Object Lock needs that, and some servers refuse it.
+        checksummed: Store,
+        needs_checksums: AtomicBool,
+        secrets: Vec<String>,
+    },
 }
 
 pub(crate) struct Client {
@@ -91,9 +111,19 @@ impl Backend {
     /// A server's error may quote the request, with the key's id and the session's token.
     fn describe(&self, error: &object_store::Error) -> String {
         let mut text = error.to_string();
+        let cause =
+            iter::successors(error.source(), |&it| it.source()).last().map(|it| it.to_string());
+        if let Some(cause) = cause.filter(|it| !text.contains(it)) {
+            text = format!("{text}: {cause}");
+        }
         let body = text.find('<').map(|start| text.split_off(start)).unwrap_or_default();
-        let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<'));
-        text.push_str(code.map_or("", |(code, _)| code));
+        for tag in ["<Code>", "<Message>"] {
+            if let Some((value, _)) =
+                body.split_once(tag).and_then(|(_, rest)| rest.split_once('<'))
+            {
+                text = format!("{text} {value}");
+            }
+        }
         if let Self::S3 { secrets, .. } = self {
             secrets.iter().for_each(|secret| text = text.replace(secret, "***"));
         }
@@ -105,14 +135,66 @@ impl Backend {
 
     /// So many `others` are on their way at once, and share the link.
     async fn get(&self, store: &Store, Want { name, range }: Want, others: u64) -> Result<Vec<u8>> {
-        let (path, options) = (Path::from(&*name), GetOptions::new().with_range(range));
-        let found = match self.within(0, store.get_opts(&path, options)).await {
+        let (path, start) = (Path::from(&*name), range.as_ref().map(|it| it.start));
+        let request = async {
+            let found = store.get_opts(&path, GetOptions::new().with_range(range)).await;
+            // The library tells a range beyond the object's end from no other failure.
+            if let (Err(object_store::Error::Generic { .. }), Some(start)) = (&found, start)
+                && store.head(&path).await.is_ok_and(|it| it.size <= start)
+            {
+                return Ok(None);
+            }
+            found.map(Some)
+        };
+        let found = match self.within(0, request).await {
             Err(ObjectError::Missing(_)) => return Err(ObjectError::Missing(name)),
             found => found?,
         };
+        let Some(found) = found else { return Ok(Vec::new()) };
         let bytes = found.range.end.saturating_sub(found.range.start);
         Ok(self.within(bytes.saturating_mul(others), found.bytes()).await?.into())
     }
+
+    /// So many `bytes` are on their way at once.
+    async fn put(
+        &self,
+        store: &Store,
+        (path, content): (Path, PutPayload),
+        bytes: u64,
+    ) -> Result<()> {
+        let put =
+            async |store: &Store| match self.within(bytes, store.put(&path, content.clone())).await
+            {
+                Err(error @ ObjectError::Missing(_)) => {
+                    Err(ObjectError::Unavailable(error.to_string()))
+                }
+                done => done.map(drop),
+            };
+        let Self::S3 { checksummed, needs_checksums, .. } = self else { return put(store).await };
+        if !needs_checksums.load(Ordering::Relaxed) {
+            match put(store).await {
+                Err(error) if asks_for_checksum(&error) => {}
+                done => return done,
+            }
+        }
+        put(checksummed).await.inspect(|()| needs_checksums.store(true, Ordering::Relaxed))
+    }
+
+    /// Does `work` on the directory, if the store is one.
+    async fn in_directory(
+        &self,
+        work: impl FnOnce(PathBuf) -> io::Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let Self::Directory(root) = self else { return Ok(()) };
+        let root = root.clone();
+        let working = async { Ok(tokio::task::spawn_blocking(|| work(root)).await?) };
+        self.within(0, working).await?.map_err(|it| ObjectError::Unavailable(it.to_string()))
+    }
+}
+
+fn asks_for_checksum(error: &ObjectError) -> bool {
+    let text = error.to_string().to_lowercase();
+    text.contains("md5") || text.contains("checksum")
 }
 
 impl Objects for Client {
@@ -128,13 +210,10 @@ impl Objects for Client {
         let bytes = objects.iter().map(|(_, bytes)| bytes.len() as u64).sum();
         self.run(move |backend, store| async move {
             let (backend, store) = (&backend, &store);
-            let put = |(name, content): (String, Vec<u8>)| async move {
-                match backend.within(bytes, store.put(&name.into(), content.into())).await {
-                    Err(error @ ObjectError::Missing(_)) => {
-                        Err(ObjectError::Unavailable(error.to_string()))
-                    }
-                    done => done.map(drop),
-                }
+            let names = Vec::from_iter(objects.iter().map(|(name, _)| name.clone()));
+            backend.in_directory(move |root| directory::make_folders(&root, &names)).await?;
+            let put = |(name, content): (String, Vec<u8>)| {
+                backend.put(store, (name.into(), content.into()), bytes)
             };
             join_all(objects.into_iter().map(put)).await.into_iter().collect()
         })
@@ -161,7 +240,8 @@ impl Objects for Client {
                 }
             };
             let names = backend.within(0, names).await?;
-            stream::iter(names).map(remove).buffer_unordered(16).try_collect().await
+            stream::iter(names).map(remove).buffer_unordered(16).try_collect::<()>().await?;
+            backend.in_directory(move |root| directory::remove_drafts(&root, folder.as_ref())).await
         })
     }
 }

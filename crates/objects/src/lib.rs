@@ -4,6 +4,7 @@
 //! uses no proxy, follows no redirect, and never asks a cloud's metadata service.
 
 mod client;
+mod directory;
 mod s3;
 #[cfg(test)]
 mod tests;

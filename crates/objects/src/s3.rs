@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use object_store::{
     BackoffConfig, ClientOptions, RetryConfig, StaticCredentialProvider,
-    aws::{AmazonS3Builder, AwsCredential},
+    aws::{AmazonS3Builder, AwsCredential, Checksum},
     client::{HttpClient, HttpConnector},
     prefix::PrefixStore,
 };
@@ -72,16 +72,19 @@ pub(crate) fn open(
     let retry = RetryConfig { backoff, max_retries: 2, retry_timeout: Duration::from_secs(2) };
     let region = Some(location.region).filter(|it| !it.is_empty()).unwrap_or("us-east-1");
     // Without a provider of credentials, the library would ask a cloud's metadata service for some.
-    let store = AmazonS3Builder::new()
+    let builder = AmazonS3Builder::new()
         .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
         .with_http_connector(Connector(http_client(endpoint.scheme() == "https")?))
         .with_endpoint(origin)
         .with_region(region)
         .with_bucket_name(bucket)
-        .with_retry(retry)
-        .build()
-        .map_err(|error| LocationError::Client(error.to_string()))?;
-    Ok(Backend::S3 { store: Arc::new(PrefixStore::new(store, prefix)), secrets })
+        .with_retry(retry);
+    let build = |builder: AmazonS3Builder| match builder.build() {
+        Ok(store) => Ok(Arc::new(PrefixStore::new(store, prefix.clone()))),
+        Err(error) => Err(LocationError::Client(error.to_string())),
+    };
+    let checksummed = build(builder.clone().with_checksum_algorithm(Checksum::SHA256))?;
+    Ok(Backend::S3 { store: build(builder)?, checksummed, needs_checksums: false.into(), secrets })
 }
 
 fn read(location: &Location, folder: &Path) -> Result<Credentials, LocationError> {

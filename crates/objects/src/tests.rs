@@ -4,6 +4,7 @@ use std::{
     fs,
     io::{BufRead, BufReader, Write},
     net::{Ipv4Addr, TcpListener},
+    os::unix::fs::PermissionsExt,
     thread,
 };
 
@@ -26,13 +27,17 @@ fn folder_with(credentials: impl AsRef<[u8]>) -> TempDir {
 
 /// Gives every request the same answer. Tells its address.
 fn serve(answer: String) -> String {
+    serve_by_head(move |_| answer.clone())
+}
+
+fn serve_by_head(answer: impl Fn(String) -> String + Send + 'static) -> String {
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
             let head = BufReader::new(&stream).lines().map_while(Result::ok);
-            head.take_while(|line| !line.is_empty()).for_each(drop);
-            drop(stream.write_all(answer.as_bytes()));
+            let head = head.take_while(|line| !line.is_empty()).collect();
+            drop(stream.write_all(answer(head).as_bytes()));
         }
     });
     endpoint
@@ -124,5 +129,75 @@ fn an_endpoint_that_names_the_bucket_is_refused() {
     }
     for endpoint in ["http://s3.invalid", "http://bucket.invalid"] {
         open(endpoint).unwrap();
+    }
+}
+
+fn directory() -> (TempDir, Arc<dyn Objects>) {
+    let folder = TempDir::new().unwrap();
+    let objects = Location { url: ".", ..Location::default() }.open(folder.path());
+    (folder, objects.unwrap().unwrap())
+}
+
+#[test]
+fn a_range_beyond_an_objects_end_has_no_bytes_and_is_no_outage() {
+    let (_folder, objects) = directory();
+    for length in [0, 3, 4] {
+        objects.put("cut".into(), vec![1; length]).unwrap();
+        assert_eq!(objects.get(Want { name: "cut".into(), range: Some(4..8) }), Ok(vec![]));
+    }
+}
+
+#[test]
+fn a_killed_writers_draft_goes_with_its_folder() {
+    let (folder, objects) = directory();
+    objects.put("a/b/1".into(), vec![1]).unwrap();
+    fs::write(folder.path().join("a/b/2#1"), [2]).unwrap();
+    objects.remove("a/b").unwrap();
+    assert!(!folder.path().join("a/b").exists());
+}
+
+#[test]
+fn whoever_may_write_to_the_directory_may_write_in_its_old_and_new_folders() {
+    let (folder, objects) = directory();
+    objects.put("a/1".into(), vec![1]).unwrap();
+    fs::set_permissions(folder.path(), fs::Permissions::from_mode(0o777)).unwrap();
+    objects.put("a/b/c/1".into(), vec![1]).unwrap();
+    for name in ["a", "a/b", "a/b/c"] {
+        let mode = fs::metadata(folder.path().join(name)).unwrap().permissions().mode();
+        assert_eq!(mode & 0o777, 0o777, "{name}");
+    }
+}
+
+fn answer(status: &str, body: &str) -> String {
+    let length = body.len();
+    format!(
+        "HTTP/1.1 {status}\r\netag: \"1\"\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}"
+    )
+}
+
+#[test]
+fn a_put_has_a_checksum_if_and_only_if_the_server_needs_one() {
+    let refusal = "<Error><Code>InvalidRequest</Code><Message>Content-MD5 OR x-amz-checksum- HTTP \
+                   header is required</Message></Error>";
+    for needs_one in [true, false] {
+        let endpoint =
+            serve_by_head(move |head| match head.contains("x-amz-checksum-") == needs_one {
+                true => answer("200 OK", ""),
+                false => answer("400 No", refusal),
+            });
+        let objects = s3(&endpoint, "keys").open(folder_with(CREDENTIALS).path()).unwrap().unwrap();
+        (0..2).for_each(|_| objects.put("name".into(), Vec::new()).unwrap());
+    }
+}
+
+#[test]
+fn a_failure_is_told_with_its_cause() {
+    let refusal =
+        answer("403 No", "<Error><Code>Denied</Code><Message>Out of quota</Message></Error>");
+    for (answer, cause) in [(refusal, "Out of quota"), (String::new(), "connection closed")] {
+        let endpoint = serve(answer);
+        let objects = s3(&endpoint, "keys").open(folder_with(CREDENTIALS).path()).unwrap().unwrap();
+        let said = objects.get("name".to_owned()).unwrap_err().to_string();
+        assert!(said.contains(cause), "{said}");
     }
 }
