@@ -36,6 +36,8 @@ pub(crate) struct Cursors {
     /// The turn in which the newest base was last looked at, counted in [`BASE_TURNS`].
     base_turn: u64,
     has_old_bases: bool,
+    /// Whether the store has listed what it was given. Nothing is left to one that does not.
+    has_listed: bool,
     /// Missing rows are sought below here first, so that a lost block holds up no other.
     index_below: Option<u64>,
     /// Holes are filled below here first, so that a lost record holds up no other.
@@ -125,6 +127,10 @@ impl Offload {
         let next = |slot: &u64| Some(shelf.pack_of(slot.saturating_add(1))).map(|it| *it.end());
         let ends = iter::successors(next(&cursors.checked), next).take(STEP_PACKS);
         let ends = Vec::from_iter(ends.take_while(|&end| end <= self.horizons.blocks));
+        if !ends.is_empty() && !cursors.has_listed {
+            self.inspector.in_own_store(|| shelf.check_listing())?;
+            cursors.has_listed = true;
+        }
         for (&end, verdict) in ends.iter().zip(self.inspector.secure(&ends, u64::MAX)?) {
             match verdict {
                 Verdict::Stored => cursors.checked = end,

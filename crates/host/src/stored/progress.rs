@@ -87,8 +87,23 @@ impl Shelf {
 
     /// The word of `seat`, if it is there and `key` has signed it.
     pub(super) fn word_of(&self, seat: Seat, key: PublicKey) -> Result<Option<StoreProgress>> {
-        let parts = absent_if_lost(self.fetch_one(self.name(&format!("members/{seat}"))))?;
-        Ok(self.word_in(&parts.unwrap_or_default(), key))
+        match self.fetch_one(self.name(&format!("members/{seat}"))) {
+            Ok(parts) => Ok(self.word_in(&parts, key)),
+            Err(ObjectError::Missing(_)) => Ok(None),
+            // Nothing that such a store gives may count as lost.
+            Err(error) => Err(ObjectError::Unavailable(error.to_string())),
+        }
+    }
+
+    /// Fails unless a listing shows the words' folder. It does not if the server takes the bucket from
+    /// the endpoint's host, and so keeps every object under a stray prefix.
+    pub(super) fn check_listing(&self) -> Result<()> {
+        if self.objects.folders(&self.root)?.iter().any(|it| it == "members") {
+            return Ok(());
+        }
+        let why =
+            "it does not list what it stores; objects.endpoint must not have the bucket's name";
+        Err(ObjectError::Unavailable(why.into()))
     }
 
     fn word_in(&self, parts: &[Vec<u8>], key: PublicKey) -> Option<StoreProgress> {

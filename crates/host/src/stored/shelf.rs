@@ -26,7 +26,7 @@ pub(super) type Object = (String, Vec<u8>);
 pub(crate) struct Shelf {
     pub(super) kind: Kind,
     pub(crate) objects: Arc<dyn Objects>,
-    root: String,
+    pub(super) root: String,
 }
 
 impl Shelf {

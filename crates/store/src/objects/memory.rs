@@ -24,6 +24,8 @@ pub enum Weather {
     Empty,
     /// Every write fails, and has no effect.
     Full,
+    /// No listing finds anything, as through an endpoint that has the bucket's name.
+    Unlisted,
 }
 
 /// Its clones share their objects.
@@ -104,7 +106,10 @@ impl Objects for MemoryObjects {
 
     fn folders(&self, folder: &str) -> Result<Vec<String>> {
         self.call(|inner| {
-            let names = inner.objects.keys().filter(|_| inner.weather != Weather::Empty);
+            let names = inner
+                .objects
+                .keys()
+                .filter(|_| !matches!(inner.weather, Weather::Empty | Weather::Unlisted));
             let within = names.filter_map(|name| name.strip_prefix(folder)?.strip_prefix('/'));
             let mut folders =
                 Vec::from_iter(within.filter_map(|it| Some(it.split_once('/')?.0.to_owned())));

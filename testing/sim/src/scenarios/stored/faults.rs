@@ -239,3 +239,21 @@ fn a_store_that_has_been_emptied_is_not_taken_to_have_what_was_evicted() -> Chec
     assert!(run.count(Counter::BlocksEvicted) > evicted);
     run.finish()
 }
+
+#[test]
+fn nothing_is_evicted_to_a_store_that_lists_nothing_or_garbles_all_and_the_alarm_says_which()
+-> Check {
+    for (weather, alarm) in
+        [(Weather::Unlisted, "does not list"), (Weather::Garbling, "is damaged")]
+    {
+        let mut run = Run::started(plan(1))?;
+        run.objects().set_weather(weather);
+        run.write_lines(20)?;
+        run.run_for(seconds(8))?;
+        for node in committee(0).members() {
+            assert_eq!(run.counter(node, Counter::BlocksEvicted), 0);
+            assert!(run.has_alarm(node, alarm), "{weather:?}");
+        }
+    }
+    Ok(())
+}
