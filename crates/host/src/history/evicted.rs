@@ -161,7 +161,10 @@ impl History {
         if let Some((shelf, slot)) = self.shelf().zip(slot) {
             drop(self.admit_stored(slot, shelf.read(&[slot]).remove(0)));
         }
-        self.index.iter().for_each(|it| it.recheck_stored());
+        if let Some(index) = &self.index {
+            index.recheck_stored();
+            index.set_rebuilt(self.has_stored_rows());
+        }
     }
 
     /// The last block of the stored run with this name.

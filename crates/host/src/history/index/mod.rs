@@ -13,7 +13,7 @@ mod stored;
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering},
+    atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
 use kedge_ledger::{Genesis, ShardId};
@@ -39,6 +39,8 @@ pub(super) struct Index {
     keys: Table,
     place: Option<stored::Place>,
     stored: parking_lot::Mutex<stored::StoredRuns>,
+    /// Whether the doubted runs have been built again, but for blocks that are pruned or written off.
+    is_rebuilt: AtomicBool,
     buffer_bytes: u64,
     /// Failures of the disk that cost no file.
     failures: AtomicU64,
@@ -59,6 +61,7 @@ impl Index {
             keys: open("index-keys", settings.index_layout(settings.index_key_cache_bytes))?,
             place,
             stored: Default::default(),
+            is_rebuilt: false.into(),
             buffer_bytes: settings.index_memtable_bytes,
             failures: AtomicU64::new(0),
         })

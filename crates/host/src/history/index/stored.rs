@@ -2,7 +2,7 @@
 
 use std::{
     ops::{ControlFlow, RangeInclusive},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -135,6 +135,10 @@ impl Index {
         }
     }
 
+    pub(in crate::history) fn set_rebuilt(&self, is_rebuilt: bool) {
+        self.is_rebuilt.store(is_rebuilt, Ordering::Relaxed);
+    }
+
     pub(in crate::history) fn last_height_in(&self, name: &str) -> Option<u64> {
         self.tables().find_map(|table| table.last_height_in(name))
     }
@@ -168,6 +172,9 @@ impl Index {
         }
         let stored = self.stored();
         let own = stored.iter().filter(|(row, _)| row.is_of_keys == is_of_keys);
+        // A doubted run would displace the rows that were built again, unless they have all its heights.
+        let is_rebuilt = self.is_rebuilt.load(Ordering::Relaxed);
+        let own = own.filter(|(_, run)| !is_rebuilt || is_sound(run));
         let own = own.filter_map(|(row, run)| Some((run.as_ref()?, is_needed(row))));
         Reader::with_stored(self.table(is_of_keys), own)
     }

@@ -257,3 +257,18 @@ fn nothing_is_evicted_to_a_store_that_lists_nothing_or_garbles_all_and_the_alarm
     }
     Ok(())
 }
+
+#[test]
+fn statements_go_on_once_the_loss_of_a_block_and_its_run_is_signed() -> Check {
+    let mut run = Run::started(Plan { keepers: 0, ..plan(1) })?;
+    run.write_lines(30)?;
+    run.run_for(seconds(8))?;
+    let node = committee(0).members()[2];
+    run.unstore(7);
+    run.objects().with(|all| all.retain(|name, _| !name.contains("/index-lines-000000000001-")));
+    assert_eq!(run.refusal_of(node, oldest_lines())?, Some(Refusal::HistoryIncomplete));
+    run.accept_loss(committee(0), 7, 7)?;
+    run.run_for(seconds(8))?;
+    assert_eq!(run.refusal_of(node, oldest_lines())?, None);
+    Ok(())
+}
