@@ -49,9 +49,9 @@ impl Indexer {
         let (history, disk) = (self.history.clone(), self.disk.clone());
         let reserve_bytes = self.reserve_bytes;
         outlet.run(Lane::Index, move |_| {
-            let blocks = history.index_more(top);
             let spare_bytes = disk.free_bytes().unwrap_or(0).saturating_sub(reserve_bytes);
-            Indexed { blocks, has_written: history.maintain_index(spare_bytes) }.into()
+            let (blocks, has_written) = history.tend_index(top, spare_bytes);
+            Indexed { blocks, has_written }.into()
         });
     }
 }

@@ -72,8 +72,7 @@ impl Index {
     pub(super) fn add(&self, anchored: &AnchoredBlock) {
         let height = anchored.block.header.height().0;
         let add = |table: &Table, rows: fn(&AnchoredBlock) -> Batch| {
-            let has_room = table.buffered_bytes() / MOST_BUFFERS < self.buffer_bytes;
-            if has_room && table.first_missing_from(height) == height {
+            if self.takes_more(table) && table.first_missing_from(height) == height {
                 table.add(rows(anchored));
             }
         };
@@ -84,6 +83,11 @@ impl Index {
     /// Whether memory has room for old blocks, beside new ones.
     pub(super) fn has_room(&self) -> bool {
         self.tables().all(Table::has_room)
+    }
+
+    /// Whether memory has room for any block at all.
+    pub(super) fn has_any_room(&self) -> bool {
+        self.tables().all(|it| self.takes_more(it))
     }
 
     /// The highest gap that is not above `height`, or else 0.
@@ -121,6 +125,10 @@ impl Index {
         }
         tracing::error!(%error, "the index has failed");
         self.failures.fetch_add(matches!(error, StoreError::Io { .. }).into(), Ordering::Relaxed);
+    }
+
+    fn takes_more(&self, table: &Table) -> bool {
+        table.buffered_bytes() / MOST_BUFFERS < self.buffer_bytes
     }
 
     fn tables(&self) -> impl Iterator<Item = &Table> {
