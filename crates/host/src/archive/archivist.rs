@@ -17,7 +17,7 @@ use super::{
     offers::{self, Offer, Offers},
     refill::{RETRY, Records, Refill},
     retention::Retention,
-    scrub::Scrub,
+    scrub::{START_BYTES, Scrub},
     serve::Server,
     shortage::Shortage,
 };
@@ -124,7 +124,8 @@ impl Archivist {
         let indexer = |_| Indexer::new(history.clone(), disk.clone(), settings.reserve_bytes);
         Self {
             indexer: kind.shard.map(indexer),
-            scrub: Scrub::new(settings.scrub_pass(), history.heights()),
+            scrub: Scrub::new(settings.scrub_pass(), history.heights())
+                .starting_by(history.first_within(START_BYTES)),
             keepers: Keepers::open(seat, disk.clone(), history.pruned().0),
             kind,
             history,

@@ -16,6 +16,8 @@ use crate::Now;
 
 /// How many of the newest records a start reads at once.
 const START_RECORDS: u64 = 256;
+/// It reads older files too, while all that it reads take no more than this.
+pub(super) const START_BYTES: u64 = 256 << 20;
 
 pub(super) struct Scrub {
     pass_time: Duration,
@@ -32,6 +34,13 @@ impl Scrub {
         let (first, due) = (*heights.start(), *heights.end());
         let cursor = Spot::start_of(first.max(due.saturating_sub(START_RECORDS - 1)));
         Self { pass_time, heights, began: None, cursor, due }
+    }
+
+    /// Has the start read all records from `first` on too.
+    pub(super) fn starting_by(mut self, first: Option<u64>) -> Self {
+        let first = first.unwrap_or(u64::MAX).max(*self.heights.start());
+        self.cursor.height = self.cursor.height.min(first);
+        self
     }
 
     /// Whether the newest records that were there at the start have been read since.

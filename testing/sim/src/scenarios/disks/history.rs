@@ -175,6 +175,23 @@ fn a_member_whose_archive_was_cut_short_is_not_healthy_until_it_is_mended() -> C
     run.finish()
 }
 
+#[test]
+fn a_start_finds_old_damage_in_a_small_archive_before_the_member_is_healthy() -> Check {
+    let mut plan = forgetful(1000);
+    plan.settings.disk.scrub_seconds = 1_000_000;
+    let mut run = Run::started(plan)?;
+    make_blocks(&mut run, 300)?;
+    let (_, [node, ..]) = run.leader_and_followers(committee(0))?;
+    run.world.stop(node, Stop::Crash)?;
+    let disk = run.world.machine(node).disk.clone();
+    let (first, size_bytes) = disk.sizes().swap_remove(0);
+    disk.flip_bit_at(&first, 8 * (size_bytes - 1));
+    run.world.start(node)?;
+    await_health(&mut run, node)?;
+    assert_eq!(run.world.status(node).unwrap().counters.get(Counter::RecordsDamaged), 1);
+    Ok(())
+}
+
 /// The shard makes two blocks a second, as a busy one does by default.
 #[test]
 fn a_busy_member_comes_back_to_check_its_old_blocks_again() -> Check {
