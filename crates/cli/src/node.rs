@@ -37,7 +37,10 @@ fn start(args: &Args) -> Result<()> {
     let file =
         if args.config.is_dir() { args.config.join("node.toml") } else { args.config.clone() };
     let mut config = Config::load(&file, &args.set)?;
-    config.data = args.data.clone().unwrap_or(config.data);
+    if let Some(data) = &args.data {
+        kedge_node::check_data_override(&config, data)?;
+        config.data.clone_from(data);
+    }
     config.version = crate::VERSION.clone();
     if args.check {
         return check(config);

@@ -46,5 +46,5 @@ pub use host::{Host, Identity, OpenError};
 pub use job::{Done, Job, Lane};
 pub use settings::{DiskSettings, LeadershipSettings, ObjectSettings, Settings, VerifierSettings};
 pub use stopping::MAX_STOP;
-pub use stored::{RebuildError, Rebuilder, Storage};
+pub use stored::{RebuildError, Rebuilder, Storage, has_stored_blocks};
 pub use trial::{check_log, estimate_index_bytes};

@@ -1,17 +1,23 @@
 //! The mark that says that a member has taken part in its committee.
 //!
 //! It is kept apart from the data folder, so that a member whose volume is missing can still tell
-//! that its committee is not new.
+//! that its committee is not new. If the mark is lost too, the object store may still show that.
 
 use std::{
     fs::{self, File},
     io::{self, ErrorKind, Write},
     path::{Path, PathBuf},
+    sync::{Arc, OnceLock, mpsc},
+    thread,
+    time::Duration,
 };
 
 use kedge_service::{Readiness, Status};
 
 use crate::file;
+
+/// A start waits this long for the store's answer, and the store is asked again after as long.
+const STORE_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct Mark {
     path: PathBuf,
@@ -20,6 +26,8 @@ pub(crate) struct Mark {
     /// Whether it was there at this start. `None` if it could not have been left.
     was_found: Option<bool>,
     is_owed: bool,
+    /// Whether the object store has blocks of its committee, once it has answered.
+    has_stored: Arc<OnceLock<bool>>,
 }
 
 impl Mark {
@@ -32,7 +40,28 @@ impl Mark {
             _ => draft(&path, &text).and_then(fs::remove_file).map(|()| false),
         };
         let was_found = found.inspect_err(|error| warn(&path, error)).ok();
-        Self { path, text, was_found, is_owed: was_found == Some(false) }
+        Self {
+            path,
+            text,
+            was_found,
+            is_owed: was_found == Some(false),
+            has_stored: Arc::default(),
+        }
+    }
+
+    /// Unless the mark is there, calls `has_blocks` until the store answers.
+    pub(crate) fn ask_store(&self, has_blocks: impl Fn() -> Option<bool> + Send + 'static) {
+        if self.forbids_bootstrap() {
+            return;
+        }
+        let (has_stored, (tried, first_try)) = (self.has_stored.clone(), mpsc::channel());
+        drop(thread::Builder::new().spawn(move || {
+            while has_blocks().map(|it| has_stored.set(it)).is_none() {
+                _ = tried.send(());
+                thread::sleep(STORE_PATIENCE);
+            }
+        }));
+        _ = first_try.recv_timeout(STORE_PATIENCE);
     }
 
     /// Leaves the mark, durably, once the member's log has an entry. Call it before anything is sent.
@@ -47,11 +76,11 @@ impl Mark {
 
     /// Whether the member had run before this start, and so must take no word that it has not.
     pub(crate) fn forbids_bootstrap(&self) -> bool {
-        self.was_found == Some(true)
+        self.was_found == Some(true) || self.has_stored.get() == Some(&true)
     }
 
     pub(crate) fn report(&self, status: &mut Status) {
-        status.has_run_before = self.was_found;
+        status.has_run_before = self.forbids_bootstrap().then_some(true).or(self.was_found);
         if self.forbids_bootstrap() && status.readiness == Readiness::Empty {
             // The host's own alarm cannot know this, and may offer a bootstrap.
             let alarm =

@@ -14,14 +14,14 @@ use std::{
 };
 
 use kedge_committee::{BootId, Moment};
-use kedge_host::{Host, Identity, Now, ObjectSettings, StateSource, Storage};
+use kedge_host::{Host, Identity, Now, ObjectSettings, StateSource, Storage, has_stored_blocks};
 use kedge_ledger::{Generation, NodeId, Timestamp};
 use kedge_objects::Location;
 use kedge_store::{Disk, FORMAT_VERSION, FolderDisk, OverlayDisk, migrate, objects::Objects};
 
 use crate::{
-    Config, NodeError, cgroup::Limits, checkers::Checkers, file, level::NodeLevel, pki::Tls,
-    process, read_origin,
+    Config, NodeError, cgroup::Limits, checkers::Checkers, file, level::NodeLevel, mark::Mark,
+    pki::Tls, process, read_origin, rebuild::NEVER_STARTED,
 };
 
 /// Where folders of version 6 had their index, which nothing reads any more.
@@ -139,6 +139,7 @@ impl Opener {
         }
         let level = migrate(&*folder, &owner)?;
         let level = NodeLevel::new(level, Some((folder.clone(), owner)));
+        drop(fs::remove_file(folder.path().join(NEVER_STARTED)));
         let old_index = folder.path().join(OLD_INDEX_FOLDER);
         if old_index.is_dir() {
             // It may be large, and what is left is removed at the next start.
@@ -176,6 +177,17 @@ impl Opener {
                 )?
             }
         })
+    }
+
+    /// What shows whether a member has run before.
+    pub(crate) fn mark(&self) -> Mark {
+        let Config { node, folder, genesis, .. } = &*self.config;
+        let (mark, genesis) = (Mark::read(folder, genesis.id()), genesis.clone());
+        let shard = if let NodeId::Shard(shard, _) = *node { Some(shard) } else { None };
+        if let Some(objects) = self.storage.objects.clone() {
+            mark.ask_store(move || has_stored_blocks(objects.clone(), genesis.clone(), shard).ok());
+        }
+        mark
     }
 
     pub(crate) fn now(&self) -> Now {

@@ -1,16 +1,31 @@
 //! What a [`Rebuilder`] needs of real machines: their settings, their store and their data folders.
 
-use std::sync::Arc;
+use std::{fs, path::Path, sync::Arc};
 
 use kedge_host::{RebuildError, Rebuilder};
 use kedge_ledger::{Roster, SEATS, SecretKey, ShardId};
-use kedge_store::{Disk, FolderDisk, migrate};
+use kedge_store::{Disk, FolderDisk, migrate, write_note};
 
 use crate::{
     Config, NodeError,
     checkers::Checkers,
     opener::{identity, objects, owner, source},
 };
+
+/// A rebuilt data folder has this file until a node starts from it.
+pub(crate) const NEVER_STARTED: &str = "never-started";
+
+/// Fails if a node that is given `data` would pass over the rebuilt data in its own folder.
+pub fn check_data_override(config: &Config, data: &Path) -> Result<(), NodeError> {
+    let mut entries = fs::read_dir(data).into_iter().flatten().flatten();
+    if config.data.join(NEVER_STARTED).exists() && !entries.any(|it| it.path().is_file()) {
+        return Err(NodeError::RebuiltElsewhere {
+            rebuilt: config.data.clone(),
+            given: data.into(),
+        });
+    }
+    Ok(())
+}
 
 /// Begins to rebuild `shard`, from the store and the starting accounts that a member's `config` names.
 pub fn begin_rebuild(config: &Config, shard: ShardId) -> Result<Rebuilder, NodeError> {
@@ -29,6 +44,7 @@ pub fn finish_rebuild(
     for config in configs {
         let folder = FolderDisk::open(&config.data, &owner(config))?;
         migrate(&folder, &owner(config))?;
+        write_note(&folder, NEVER_STARTED, &[])?;
         disks.push(Arc::new(folder));
     }
     let members = std::array::from_fn(|seat| (identity(&configs[seat]), disks[seat].clone()));

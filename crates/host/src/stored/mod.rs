@@ -20,7 +20,11 @@ mod upload;
 
 use std::sync::Arc;
 
-use kedge_store::{Disk, objects::Objects};
+use kedge_ledger::{Genesis, ShardId};
+use kedge_store::{
+    Disk,
+    objects::{self, Objects},
+};
 
 pub use self::rebuilder::{RebuildError, Rebuilder};
 pub(crate) use self::{
@@ -28,6 +32,7 @@ pub(crate) use self::{
     keeper::{Horizons, Keeper, Sight, StoreOutcome},
     shelf::{Records, Shelf},
 };
+use crate::kind::Kind;
 
 /// Where a member keeps things.
 #[derive(Clone)]
@@ -36,6 +41,16 @@ pub struct Storage {
     pub disk: Arc<dyn Disk>,
     /// What it shares with its committee, if anything.
     pub objects: Option<Arc<dyn Objects>>,
+}
+
+/// Whether the store has a block of this committee, which therefore is not new. `None` is the main shard.
+pub fn has_stored_blocks(
+    objects: Arc<dyn Objects>,
+    genesis: Arc<Genesis>,
+    shard: Option<ShardId>,
+) -> objects::Result<bool> {
+    let shelf = Shelf::new(Kind { genesis, shard }, objects);
+    Ok(!shelf.objects.folders(&shelf.name("blocks"))?.is_empty())
 }
 
 impl From<Arc<dyn Disk>> for Storage {

@@ -252,3 +252,33 @@ impl Drop for Ends<'_> {
         self.0.store(true, SeqCst);
     }
 }
+
+/// A ledger whose first shard has made a final payment, and has then lost its five disks.
+fn lose_a_shard() -> Dev {
+    let dev = Dev::start(&["--shards", "2"]);
+    dev.ask("pay 2 4 1 --wait final");
+    await_stored(&dev, OrderId { payer: account(2), nonce: Nonce(0) });
+    named(&dev, "shard-0").iter().for_each(Node::kill);
+    take_away(&dev);
+    dev
+}
+
+#[test]
+fn a_rebuilt_member_does_not_start_on_an_empty_folder_beside_its_data() {
+    let dev = lose_a_shard();
+    let rebuild = "last-resort rebuild --accept-data-loss --shard 0 --dir .";
+    succeed(kedge(rebuild.split(' ')).current_dir(dev.path()));
+    refuse(dev.node("shard-0-0").command().arg("--check"), "rebuilt data is in");
+}
+
+#[test]
+fn a_member_without_its_mark_learns_from_the_store_that_it_has_run() {
+    let dev = lose_a_shard();
+    let _nodes = Vec::from_iter(named(&dev, "shard-0").iter().map(|node| {
+        fs::remove_dir_all(dev.path().join("nodes").join(&node.name).join("state")).unwrap();
+        node.restart()
+    }));
+    eventually("all five refuse a bootstrap", || {
+        (super::status(&dev).matches("takes no bootstrap").count() == 5).then_some(())
+    });
+}
