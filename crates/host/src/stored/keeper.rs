@@ -35,6 +35,9 @@ const MAX_BODIES: usize = 8;
 const MAX_REMEMBERED: usize = 1024;
 /// Once in so many blocks, the store is shown which receipts have arrived.
 const SETTLED_BLOCKS: u64 = 16;
+/// The main shard keeps only the newest anchors. So one that the uploads have fallen so many blocks
+/// behind with is stored beside the next sealed blocks.
+const ANCHOR_LAG_BLOCKS: u64 = 4;
 const ADVICE: &str = "see docs/operating/object-store.md#alarms";
 
 /// How far a member's history may leave its disk.
@@ -83,6 +86,8 @@ pub(crate) struct Keeper {
     pub(crate) horizons: Horizons,
     /// The headers of the sealed blocks that this member has stored.
     bodies: BTreeMap<u64, Hash>,
+    /// The last of those whose anchor has been sent with a later body.
+    late_anchor: u64,
     /// The slots that this member or three others have read back, or that the store does not need.
     stored: Heights,
     /// The block of the newest base.
@@ -140,6 +145,7 @@ impl Keeper {
             key,
             horizons: Horizons::default(),
             bodies: BTreeMap::new(),
+            late_anchor: 0,
             stored: Heights::default(),
             base: 0,
             unreplayable: 0,
@@ -200,11 +206,14 @@ impl Keeper {
         let is_round = |it: &Arc<Block>| it.header.height().0.is_multiple_of(SETTLED_BLOCKS);
         let (shelf, settled) =
             (self.shelf.clone(), blocks.iter().any(is_round).then(|| chain.settlements()));
+        let (history, late) = (self.history.clone(), self.take_late_anchors());
         outlet.run(Lane::StoreSealed, move |_| {
+            let anchors =
+                late.into_iter().filter_map(|(height, it)| history.anchor_with(height, it));
             let settled = settled.map(|it| shelf.settlements(&it));
-            let put = shelf
-                .objects
-                .put_all(blocks.iter().map(|it| shelf.body(it)).chain(settled).collect());
+            let objects = blocks.iter().map(|it| shelf.body(it)).chain(settled);
+            let put =
+                shelf.objects.put_all(objects.chain(anchors.map(|it| shelf.anchor(&it))).collect());
             let headers = blocks.iter().map(|it| (it.header.height().0, it.header.hash()));
             StoreOutcome::Sealed(put.map(|()| headers.collect())).into()
         });
@@ -338,6 +347,16 @@ impl Keeper {
         let unreplayable = self.unreplayable.max(self.history.last_signed_loss(self.top));
         let is_spoiled = self.cursors.spoiled_base == Some(self.base);
         (unreplayable > self.base || is_spoiled).then(|| unreplayable.max(self.base))
+    }
+
+    /// The final blocks whose anchors cannot wait for an upload, each with its header's hash.
+    fn take_late_anchors(&mut self) -> Vec<(u64, Hash)> {
+        let unsent =
+            self.bodies.range(self.late_anchor.saturating_add(1)..).map(|(&at, &it)| (at, it));
+        let late = unsent.take_while(|it| it.0 <= self.top.saturating_sub(ANCHOR_LAG_BLOCKS));
+        let late = Vec::from_iter(late.take(2 * MAX_BODIES));
+        self.late_anchor = late.last().map_or(self.late_anchor, |it| it.0);
+        late
     }
 
     fn inspector(&self) -> Inspector {

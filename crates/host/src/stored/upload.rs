@@ -6,12 +6,15 @@ use std::{
 };
 
 use kedge_ledger::Hash;
-use kedge_store::{Heights, objects::Result};
+use kedge_store::{Heights, Spot, objects::Result};
 
 use super::inspector::{Inspector, Verdict};
 
-/// The most packs that one job takes of the newest, and as many again of the oldest.
+/// One job takes so many packs of the newest, and as many again of the oldest.
 const STEP_PACKS: usize = 8;
+/// A job is several round trips however few it takes. So it takes up to so many, within so many bytes.
+const MOST_PACKS: usize = 64;
+const MOST_BYTES: usize = 32 << 20;
 
 /// One job, with all that it needs.
 pub(super) struct Upload {
@@ -49,7 +52,21 @@ impl Upload {
         let oldest =
             iter::successors(newer(1), |&it| newer(shelf.pack_of(it).end().saturating_add(1)))
                 .filter(|&slot| history.can_supply(shelf.pack_of(slot)));
-        let due = newest.take(STEP_PACKS).chain(oldest.take(STEP_PACKS));
+        let due = self.step_of(newest).into_iter().chain(self.step_of(oldest));
         Vec::from_iter(BTreeSet::from_iter(due.map(|slot| *shelf.pack_of(slot).end())))
+    }
+
+    /// As many of `slots` as one job takes.
+    fn step_of(&self, slots: impl Iterator<Item = u64>) -> Vec<u64> {
+        let mut slots = Vec::from_iter(slots.take(MOST_PACKS));
+        if slots.len() > STEP_PACKS {
+            let fitting = slots.iter().scan(MOST_BYTES, |room, &slot| {
+                let part = self.inspector.history.part(Spot::start_of(slot))?;
+                *room = room.checked_sub(part.bytes.len())?;
+                part.is_last.then_some(())
+            });
+            slots.truncate(fitting.count().max(STEP_PACKS));
+        }
+        slots
     }
 }
