@@ -89,7 +89,7 @@ mod tests {
     fn verdict(said: &[(usize, Refusal)], first_silent: usize) -> Option<Refusal> {
         let mut pruning = Pruning::default();
         said.iter().for_each(|&(seat, refusal)| pruning.note(Seat::ALL[seat], &refusal.into()));
-        pruning.verdict(|seat| seat.index() >= first_silent, |_| true)
+        pruning.verdict(|seat| seat.index() >= first_silent, |seat| seat.index() == 1)
     }
 
     #[test]

@@ -25,7 +25,10 @@ async fn begun_at_a_silent_member(errand: Errand, refusal: Refusal) -> usize {
         let asked = &Mutex::new(Vec::new());
         let attempt = |member: Member| async move {
             asked.lock().push(member.id());
-            access.note_longest_keeper(member.id());
+            // A member says this in its status, which these have not got.
+            if member.id() == committee.member(Seat::ALL[4]) && refusal == Refusal::NotKept {
+                access.note_longest_keeper(member.id());
+            }
             if member.id() == silent { pending().await } else { Err::<(), _>(refusal.into()) }
         };
         assert_eq!(access.persist(committee, errand, attempt).await, Err(refusal.into()));

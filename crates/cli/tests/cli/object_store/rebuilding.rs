@@ -11,7 +11,9 @@ use std::{
 
 use futures_util::future::join_all;
 use kedge_client::{Client, Fate, PayError, Progress, Stage, Wallet};
-use kedge_ledger::{AccountId, Amount, Order, OrderId, Orders, Signed, Transfer, testing::account};
+use kedge_ledger::{
+    AccountId, Amount, Nonce, Order, OrderId, Orders, Signed, Transfer, testing::account,
+};
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
 

@@ -272,3 +272,22 @@ fn statements_go_on_once_the_loss_of_a_block_and_its_run_is_signed() -> Check {
     assert_eq!(run.refusal_of(node, oldest_lines())?, None);
     Ok(())
 }
+
+#[test]
+fn members_keep_up_with_a_distant_store_so_that_a_rebuild_is_always_possible() -> Check {
+    let mut plan = plan(1);
+    (plan.settings.objects.wait_ms, plan.settings.objects.local_blocks) = (30_000, 10_000);
+    let mut run = Run::started(plan)?;
+    run.set_round_trip(millis(1500));
+    for _ in 0..240 {
+        run.pay(0, 1)?;
+        run.run_for(millis(500))?;
+        // The main shard has the anchors of the later blocks.
+        let last = run.world.oracle.final_height(shard(0)).0;
+        let forgotten = last.saturating_sub(kedge_wire::ANCHORS_KEPT as u64);
+        assert!(forgotten == 0 || run.has_stored(forgotten), "{forgotten}");
+        let leader = run.leader(committee(0))?;
+        assert!(run.counter(leader, Counter::BlocksNotStored) <= 60);
+    }
+    Ok(())
+}

@@ -43,6 +43,15 @@ fn a_keeper_that_starts_empty_without_the_store_has_nothing_deleted() -> Check {
 
 #[test]
 fn an_old_disk_and_an_empty_one_learn_what_was_pruned_before_the_retention_was_raised() -> Check {
+    bring_disks_back_under(Growth::Retention(100_000))
+}
+
+#[test]
+fn an_old_disk_and_an_empty_one_learn_what_was_pruned_before_the_retention_was_lifted() -> Check {
+    bring_disks_back_under(Growth::Retention(0))
+}
+
+fn bring_disks_back_under(retention: Growth) -> Check {
     let mut plan = Plan { keepers: 0, ..plan(1) };
     plan.settings.disk.retention_blocks = 40;
     let mut run = Run::started(plan)?;
@@ -53,7 +62,7 @@ fn an_old_disk_and_an_empty_one_learn_what_was_pruned_before_the_retention_was_r
     run.write_lines(160)?;
     run.run_for(seconds(8))?;
     assert!(!run.has_stored(1));
-    run.make(Growth::Retention(100_000))?;
+    run.make(retention)?;
 
     run.restart_empty(old)?;
     run.cut_power(&[old])?;
