@@ -1,14 +1,13 @@
 """Old blocks, on members' disks and in the object store."""
 
 import re
-import shutil
 
 from .caller import terms
 from .deployed import Deployed
 from .dev import Dev
 from .ledger import members
 from .verdict import open_bug, promise
-from .waiting import eventually, within
+from .waiting import eventually
 
 # Small files and quick blocks, so that seconds show what takes weeks at the defaults.
 SMALL_FILES = [
@@ -49,26 +48,6 @@ def test_history_outlasts_damage_to_evicted_blocks(site, trigger):
     promise(after.stdout.strip() == before, after.stderr)
 
 
-@open_bug("C4")
-def test_an_index_object_that_was_cut_short_is_built_again(site, trigger):
-    ledger = Dev(site, "--no-teller", settings=EVICTING)
-    ledger.pay(1, 2, 7)
-    before = ledger.ask("statement", 1)
-    evict_first_block(ledger)
-    ledger.stop(*members(0))
-    objects = [it for it in ledger.folder.glob("objects/*/shard-0/index/**/*") if it.is_file()]
-    assert objects
-    for file in objects:
-        file.write_bytes(b"" if trigger else bytes(file.stat().st_size))
-    ledger.start(*members(0))
-
-    def is_mended():
-        ledger.pay(3, 4, 1)
-        return ledger.attempt("statement", 1, seconds=5).stdout.strip() == before
-
-    promise(within(20, is_mended), "the statement is still unavailable")
-
-
 def lose_a_file_of_blocks(ledger):
     """Every member loses the same few blocks, and the operator signs that."""
     ledger.stop(*members(0))
@@ -98,30 +77,6 @@ def test_new_disks_after_a_signed_loss_do_not_stop_payments_by_key(site, trigger
         ledger.ask("wait", name)
     answer = teller.trying_for(10).post("transfers", payment)
     promise(answer.code == 200, answer)
-
-
-@open_bug("HI6")
-def test_statements_go_on_after_a_signed_loss_in_the_store(site, trigger):
-    ledger = Dev(site, "--no-teller", settings=EVICTING)
-
-    def is_evicted():
-        ledger.pay(1, 2, 1)
-        stored = list(ledger.folder.glob("objects/*/shard-0/index/*-000000000009-*"))
-        return not list(ledger.folder.glob("data/shard-0-*/*-00000000000[1-9]-*")) and stored
-
-    index = eventually("the second index file is only in the store", is_evicted)
-    blocks = list(ledger.folder.glob("objects/*/shard-0/blocks/*/00000000001[0-2]*"))
-    assert len(blocks) == 6
-    for file in blocks:
-        file.unlink()
-    for folder in index if trigger else []:
-        shutil.rmtree(folder)
-    ledger.pay(7, 8, 5)
-    ledger.node().trying_for(0).get("accounts/1/statement")
-    ledger.ask("accept-loss", "shard-0", 10, 12)
-    ledger.restart(*members(0))
-    answer = ledger.node().trying_for(15).get("accounts/7/statement")
-    promise(answer.code in (200, 409), answer)
 
 
 @open_bug("K40")

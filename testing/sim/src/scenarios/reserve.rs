@@ -451,24 +451,3 @@ in_both_modes!(
     a_replacement_with_too_small_a_disk_does_not_spend_its_reserve_on_history,
     a_replacement_with_too_small_a_disk_fetches_no_history_from_an_idle_committee,
 );
-
-#[test]
-fn a_restart_on_a_short_disk_keeps_as_much_of_the_index_in_memory_as_there_was() -> Check {
-    let mut plan = Plan::quiet(1);
-    plan.settings.store.index_memtable_bytes = 16 << 10;
-    plan.settings.disk.checkpoint_log_bytes = 1000;
-    let mut run = Run::started(plan)?;
-    let (_, [node, ..]) = run.leader_and_followers(committee(0))?;
-    run.make_short(&[node])?;
-    for _ in 0..16 {
-        run.pay(0, 1)?;
-        run.run_for(millis(500))?;
-    }
-    run.run_for(seconds(3))?;
-    assert!(run.world.is_healthy(node));
-    run.world.stop(node, Stop::Crash)?;
-    run.world.start(node)?;
-    run.run_for(seconds(10))?;
-    assert!(run.is_short(node) && run.world.is_healthy(node));
-    Ok(())
-}

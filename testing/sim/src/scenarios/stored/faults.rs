@@ -284,7 +284,7 @@ fn members_keep_up_with_a_distant_store_so_that_a_rebuild_is_always_possible() -
         run.run_for(millis(500))?;
         // The main shard has the anchors of the later blocks.
         let last = run.world.oracle.final_height(shard(0)).0;
-        let forgotten = last.saturating_sub(kedge_wire::ANCHORS_KEPT as u64);
+        let forgotten = last.saturating_sub(kedge_wire::ANCHORS_KEPT);
         assert!(forgotten == 0 || run.has_stored(forgotten), "{forgotten}");
         let leader = run.leader(committee(0))?;
         assert!(run.counter(leader, Counter::BlocksNotStored) <= 60);

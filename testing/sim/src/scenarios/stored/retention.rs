@@ -43,15 +43,16 @@ fn a_keeper_that_starts_empty_without_the_store_has_nothing_deleted() -> Check {
 
 #[test]
 fn an_old_disk_and_an_empty_one_learn_what_was_pruned_before_the_retention_was_raised() -> Check {
-    bring_disks_back_under(Growth::Retention(100_000))
+    bring_disks_back_under(Growth::Retention(100_000), &[])
 }
 
 #[test]
 fn an_old_disk_and_an_empty_one_learn_what_was_pruned_before_the_retention_was_lifted() -> Check {
-    bring_disks_back_under(Growth::Retention(0))
+    let alarm = "disk.retention_blocks prunes nothing until the operator runs `kedge retention 40`";
+    bring_disks_back_under(Growth::Retention(0), &[alarm])
 }
 
-fn bring_disks_back_under(retention: Growth) -> Check {
+fn bring_disks_back_under(retention: Growth, alarms: &[&str]) -> Check {
     let mut plan = Plan { keepers: 0, ..plan(1) };
     plan.settings.disk.retention_blocks = 40;
     let mut run = Run::started(plan)?;
@@ -73,7 +74,8 @@ fn bring_disks_back_under(retention: Growth) -> Check {
     run.run_for(seconds(20))?;
     for node in [old, emptied] {
         let status = run.world.status(node).unwrap();
-        assert_eq!((status.waiting_for, status.alarms), (None, Vec::new()));
+        assert_eq!(status.waiting_for, None);
+        assert_eq!(status.alarms, alarms);
         assert!(matches!(run.refusal_of(node, first_record())?, Some(Refusal::Pruned(_))));
     }
     Ok(())
