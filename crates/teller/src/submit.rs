@@ -69,6 +69,11 @@ impl Teller {
     pub(crate) fn post(&mut self, id: ItemId) {
         let Some(item) = self.calls.get(id) else { return };
         let (Some(key), Some(clearance)) = (item.work.key(), item.clearance) else { return };
+        // Lanes are chosen by their homes. If late news has changed the scope's, the custodian would seem
+        // to have none there, and the request would go by a lane with no rights.
+        if self.homes[key.scope.bucket().index()] != clearance.seen.shard {
+            return self.retry(Topic::Lookup, id.into());
+        }
         let needs_rights = item.work.request().is_some_and(needs_rights);
         let payer = (key.scope, self.calls.is_busy(key.scope));
         match self.lanes.route(payer, needs_rights, clearance.seen.shard, &self.homes) {

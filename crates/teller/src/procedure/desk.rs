@@ -22,7 +22,8 @@ use crate::{
     task::{Target, Work},
 };
 
-/// How long a search of all shards waits for one that is silent, before it asks again.
+/// How long a search of all shards waits for one that is silent, before it first asks again.
+/// Each round waits twice as long, since the shard may only be slow.
 const CANVASS_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Why a procedure ends early.
@@ -230,11 +231,12 @@ impl Desk {
             found => return found?.ok_or(Failure::NotFound),
         }
         let question = || Box::new(Request::Query(Query::Taken(id)));
+        let mut patience = CANVASS_PATIENCE;
         loop {
             let shards = ShardId::first(self.shards);
             let works = shards.map(|shard| Work::Ask(Target::Shard(shard), question())).collect();
             let mut obstacle = None;
-            for found in self.call(works, CANVASS_PATIENCE).await {
+            for found in self.call(works, patience).await {
                 match found {
                     Found::Reply(reply) => {
                         if let Reply::Record(Some(recorded)) = *reply {
@@ -247,7 +249,7 @@ impl Desk {
                 }
             }
             match obstacle {
-                Some(Failure::Unavailable(_)) if !self.tray().is_late => {}
+                Some(Failure::Unavailable(_)) if !self.tray().is_late => patience *= 2,
                 other => return Err(other.unwrap_or(Failure::Refused(Refusal::NotKept))),
             }
         }
