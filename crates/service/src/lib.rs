@@ -14,6 +14,7 @@ mod bulk;
 mod catalog;
 mod counters;
 mod cursor;
+mod deed;
 mod events;
 mod failure;
 mod keys;
@@ -28,6 +29,7 @@ pub use bulk::{Arrival, Bulk, BulkReply, MAX_BULK, WATCH_TIMEOUT};
 pub use catalog::{Catalog, CatalogReply, Hold, HoldPage, HoldState, Holder, Naming, Till};
 pub use counters::{Counter, Counters};
 pub use cursor::{Cursor, ForeignCursor, List, Mark};
+pub use deed::{Deed, refund_claim};
 pub use events::{Alteration, Cause, Entry, Fact, Held, MAX_SECTIONS, Section, Sections};
 pub use failure::{Failure, Overload, Refusal};
 pub use keys::{

@@ -1,9 +1,9 @@
 //! What a request asked for, with what only its records can tell.
 
-use kedge_ledger::{Currency, KeyedRequest, Leg, OrderId, Record, Step, Steps};
-use kedge_service::{Effects, Hold};
+use kedge_ledger::{AccountId, Currency, KeyedRequest, Leg, OrderId, Record, Step, Steps};
+use kedge_service::{Deed, Effects, Hold};
 
-use crate::{Kind, refunded_leg, task::legs_of};
+use crate::{Kind, kind::claimed_leg, task::legs_of};
 
 /// What a transfer's caller asked for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,6 +20,8 @@ pub struct Content {
 struct Detail {
     kind: Kind,
     refund_of: Option<OrderId>,
+    /// Whether a hold in its first step is all that it moved money for.
+    is_about_a_hold: bool,
     effects: Effects,
 }
 
@@ -33,13 +35,20 @@ impl Content {
         let Some(kind) = Kind::of(&request) else {
             return (Self::plain(request.steps, request.metadata), effects.records);
         };
-        let KeyedRequest { mut steps, metadata, second_key, .. } = request;
-        let payments = take_payments(&mut steps, &effects.records);
-        let refund_of = match (&steps[..], second_key) {
-            ([Step::Pay(payment)], Some(key)) => refunded_leg(key, payment),
-            _ => None,
-        };
-        let detail = Detail { kind, refund_of, effects };
+        let refund_of = claimed_leg(&request);
+        let KeyedRequest { mut steps, metadata, .. } = request;
+        // A request that was declined has no records, and did nothing.
+        let deed = Deed::of(&steps, &effects.records).unwrap_or_default();
+        for (step, (_, records)) in steps.iter_mut().zip(deed.steps()) {
+            if let (Step::Sweep { .. }, [Record::Paid(it) | Record::Sent(it, _)]) = (*step, records)
+            {
+                *step = Step::Pay(it.leg());
+            }
+        }
+        let payments = Vec::from_iter(deed.legs().map(|(_, record)| record));
+        let is_about_a_hold = payments.is_empty() || deed.capture().is_some();
+        let kind = if kind == Kind::Capture && !is_about_a_hold { Kind::Update } else { kind };
+        let detail = Detail { kind, refund_of, is_about_a_hold, effects };
         (Self { steps, metadata, detail: Some(Box::new(detail)) }, payments)
     }
 
@@ -75,7 +84,7 @@ impl Content {
 
     /// The hold that it made, or that it ended or tried to.
     pub fn hold(&self) -> Option<OrderId> {
-        match self.steps.first()? {
+        match self.step_of_hold()? {
             Step::Release(hold) => Some(*hold),
             _ => Some(self.held()?.id),
         }
@@ -83,17 +92,31 @@ impl Content {
 
     /// The hold that it made.
     pub fn held(&self) -> Option<Hold> {
-        let Step::Hold { leg, expires } = *self.steps.first()? else { return None };
+        let Step::Hold { leg, expires } = *self.step_of_hold()? else { return None };
         let Leg { payer, payee, currency, amount, .. } = leg;
         Some(Hold { id: self.made()?, payer, payee, currency, amount, expires })
     }
 
     /// The payment with which it gave a hold back to its payer.
     pub fn released(&self) -> Option<kedge_ledger::Transfer> {
-        match (self.steps.first()?, self.records().first()?) {
+        match (self.step_of_hold()?, self.records().first()?) {
             (Step::Release(_), Record::Paid(transfer)) => Some(*transfer),
             _ => None,
         }
+    }
+
+    /// The payer of the hold that it made or ended.
+    pub fn holder(&self) -> Option<AccountId> {
+        self.held().map(|hold| hold.payer).or_else(|| Some(self.released()?.payee))
+    }
+
+    fn step_of_hold(&self) -> Option<&Step> {
+        self.steps.first().filter(|_| self.detail.as_ref().is_some_and(|it| it.is_about_a_hold))
+    }
+
+    /// How many of its legs come before the step at this position.
+    pub(crate) fn legs_before(&self, step: u8) -> u8 {
+        legs_of(self.steps.get(..step.into()).unwrap_or(&self.steps)).count() as u8
     }
 
     /// The hold that it made, or the account that it opened.
@@ -105,32 +128,4 @@ impl Content {
     pub(crate) fn records(&self) -> &[Record] {
         self.detail.as_ref().map_or(&[], |detail| &detail.effects.records)
     }
-}
-
-/// The records of the steps that pay. Each sweep among those becomes the payment that it made.
-fn take_payments(steps: &mut [Step], records: &[Record]) -> Vec<Record> {
-    let (mut records, mut payments) = (records.iter().copied().peekable(), Vec::new());
-    for step in steps {
-        match *step {
-            Step::Pay(_) => payments.extend(records.next()),
-            Step::Sweep { payer, payee, currency, reference } => {
-                let Some(Record::Paid(made) | Record::Sent(made, _)) = records.peek() else {
-                    continue;
-                };
-                if (made.payer, made.payee, made.reference) == (payer, payee, reference) {
-                    let amount = made.amount;
-                    *step = Step::Pay(Leg { payer, payee, currency, amount, reference });
-                    payments.extend(records.next());
-                }
-            }
-            Step::Hold { .. } => _ = records.find(|it| matches!(it, Record::Paid(_))),
-            Step::Limit { .. } => _ = records.find(|it| matches!(it, Record::Changed(_))),
-            Step::Release(_)
-            | Step::Rekey(..)
-            | Step::Open { .. }
-            | Step::Freeze(..)
-            | Step::Close(..) => _ = records.next(),
-        }
-    }
-    payments
 }

@@ -461,12 +461,11 @@ impl Used {
         let block = self.block();
         let content = self.content.map(|it| *it).or(asked);
         let status = match (self.outcome, content.as_ref().and_then(Content::kind)) {
-            (Outcome::Done { .. }, Some(kind)) if !kind.pays() => Status::Done,
+            (Outcome::Done { .. }, Some(kind)) if !kind.pays() && legs.is_empty() => Status::Done,
             (Outcome::Done { .. }, Some(_)) if legs.is_empty() => Status::Credited,
             (Outcome::Done { .. }, _) => Status::of(&legs),
-            // A capture's first step is its release.
-            (Outcome::Declined { step, why }, kind) => {
-                let leg = step.saturating_sub((kind == Some(Kind::Capture)).into());
+            (Outcome::Declined { step, why }, _) => {
+                let leg = content.as_ref().map_or(step, |content| content.legs_before(step));
                 Status::Declined { leg, reason: why }
             }
         };

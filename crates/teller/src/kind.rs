@@ -2,6 +2,7 @@
 
 use borsh::BorshSerialize;
 use kedge_ledger::{Digest, Key, KeyedRequest, Leg, Nonce, OrderId, Record, Step};
+use kedge_service::refund_claim;
 use strum::VariantArray;
 
 /// The first twelve bits of a digest that has its [`Kind`] in the next four.
@@ -27,7 +28,7 @@ pub enum Kind {
     Capture = 4,
     /// It ends a hold, and pays nobody.
     Release = 5,
-    /// It opens or changes an account.
+    /// It opens or changes an account, or has steps that no other call has.
     Update = 6,
 }
 
@@ -48,12 +49,30 @@ impl Kind {
         Self::VARIANTS.iter().copied().find(|&kind| head == MARK | kind as u16)
     }
 
+    /// Any signer can mark its digest, so a mark counts only if the steps are that call's.
     pub(crate) fn of(request: &KeyedRequest) -> Option<Self> {
         let is_plain = |step: &Step| matches!(step, Step::Pay(it) if it.payer == request.id.scope);
         if request.second_key.is_none() && request.steps.iter().all(is_plain) {
             return None;
         }
-        Some(Self::marked_in(request.digest).unwrap_or(Self::Update))
+        Some(Self::marked_in(request.digest).filter(|it| it.fits(request)).unwrap_or(Self::Update))
+    }
+
+    fn fits(self, request: &KeyedRequest) -> bool {
+        let scope = request.id.scope;
+        match (self, &request.steps[..]) {
+            (Self::Sweep, [Step::Sweep { payer, .. }])
+            | (Self::Hold, [Step::Hold { leg: Leg { payer, .. }, .. }]) => *payer == scope,
+            (Self::Exchange, [Step::Pay(sell), Step::Pay(buy)]) => {
+                sell.payer == scope && buy.payer != scope
+            }
+            (Self::Refund, _) => claimed_leg(request).is_some(),
+            (Self::Capture, [Step::Release(_), legs @ ..]) => {
+                legs.iter().all(|step| matches!(step, Step::Pay(it) if it.payer == scope))
+            }
+            (Self::Release, [Step::Release(_)]) => true,
+            _ => false,
+        }
     }
 
     /// Whether its outcome is where its legs are.
@@ -81,6 +100,12 @@ pub fn refunded_leg(second_key: Key, payment: &Leg) -> Option<OrderId> {
     let bits = u128::from_be_bytes(second_key.0);
     let leg = OrderId { payer: payment.payee, nonce: Nonce((bits >> 16) as u64) };
     (second_key == refund_key(leg, bits as u16)).then_some(leg)
+}
+
+/// The leg that `request` claims to refund.
+pub(crate) fn claimed_leg(request: &KeyedRequest) -> Option<OrderId> {
+    let (second_key, payment) = refund_claim(request)?;
+    refunded_leg(second_key, &payment)
 }
 
 /// Whether `payment` goes from the payee of the leg with this `debit` to its payer, and is no larger.

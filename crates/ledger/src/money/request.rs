@@ -236,6 +236,14 @@ impl Leg {
     }
 }
 
+impl Transfer {
+    /// The leg that it was before it took its nonce.
+    pub fn leg(&self) -> Leg {
+        let Self { payer, payee, currency, amount, reference, .. } = *self;
+        Leg { payer, payee, currency, amount, reference }
+    }
+}
+
 /// Signed requests, with what their committee adds. The signature covers neither addition.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {

@@ -11,6 +11,7 @@ use kedge_ledger::{
 };
 
 use super::{Alteration, Cause, Entry, Fact, Held, SECTION_BYTES, Section};
+use crate::{Deed, refund_claim};
 
 impl Section {
     /// The section of `block` that starts at its record `first`. It is `None` if the block's
@@ -126,11 +127,11 @@ impl<'a> Reading<'a> {
         (start, own): (usize, &[Record]),
         entries: &mut Vec<Entry>,
     ) -> Option<Arc<Cause>> {
-        let (key, second_key, metadata) =
-            (request.id, request.second_key, request.metadata.clone());
-        let mut cause = Cause { key, second_key, first: None, released: None, metadata };
-        let is_leg = |step: &&Step| step.payee().is_some();
+        let (key, metadata) = (request.id, request.metadata.clone());
+        let second_key = refund_claim(request).map(|(key, _)| key);
+        let cause = Cause { key, second_key, first: None, released: None, metadata };
         if let Outcome::Declined { step, why } = outcome {
+            let is_leg = |step: &&Step| matches!(step, Step::Pay(_));
             let earlier_legs = request.steps.iter().take(step.into()).filter(is_leg).count();
             let leg = match request.steps.get(usize::from(step)) {
                 Some(&(Step::Pay(leg) | Step::Hold { leg, .. })) => Some(leg),
@@ -144,32 +145,17 @@ impl<'a> Reading<'a> {
             entries.push(self.entry(start, Fact::KeyCancelled(key.scope), 0));
         }
 
-        let (mut records, mut next_leg, mut dead_ends) = (own, 0u8, DeadEnds::new());
-        let mut steps = &request.steps[..];
-        while let Some((step, later)) = steps.split_first() {
-            let leg = next_leg;
-            (steps, next_leg) = (later, leg.saturating_add(is_leg(&step).into()));
-            let taken = facts_of(step, records);
-            if matches!(step, Step::Sweep { .. })
-                && !taken.as_ref().is_some_and(|(_, rest)| fit(later, rest, &mut dead_ends))
-            {
-                continue;
+        let (deed, mut indexes, mut leg) = (Deed::of(&request.steps, own)?, start.., 0u8);
+        for &(step, records) in deed.steps() {
+            for (&record, index) in records.iter().zip(&mut indexes) {
+                entries.extend(fact_of(step, record).map(|fact| self.entry(index, fact, leg)));
+                leg = leg.saturating_add(step.payee().is_some().into());
             }
-            let (facts, rest) = taken?;
-            let first = start.saturating_add(own.len().abs_diff(records.len()));
-            for (index, fact) in (first..).zip(facts).filter_map(|(at, it)| Some((at, it?))) {
-                match fact {
-                    Fact::Paid(it) | Fact::Sent(it) => cause.first = cause.first.or(Some(it.id())),
-                    Fact::Released(it) => {
-                        cause.released = cause.released.or(Some((it.payee, it.id())))
-                    }
-                    _ => {}
-                }
-                entries.push(self.entry(index, fact, leg));
-            }
-            records = rest;
         }
-        records.is_empty().then(|| Arc::new(cause))
+        let first = deed.legs().next().map(|(leg, _)| leg.id());
+        let release = if first.is_some() { deed.capture() } else { deed.release() };
+        let released = release.map(|it| (it.payee, it.id()));
+        Some(Arc::new(Cause { first, released, ..cause }))
     }
 
     /// No record of a new hold has its account's nonce. The release that ends the hold takes that
@@ -188,61 +174,22 @@ impl<'a> Reading<'a> {
     }
 }
 
-/// The counts of steps and of records left, from which the rest of a request is known not to fit.
-type DeadEnds = BTreeSet<(usize, usize)>;
-
-/// Whether `steps` can have left just these records. A sweep of nothing leaves none, and a later
-/// step's record can look like a sweep's, so only the rest of the request tells the two apart.
-fn fit(steps: &[Step], records: &[Record], dead_ends: &mut DeadEnds) -> bool {
-    let Some((step, later)) = steps.split_first() else { return records.is_empty() };
-    let state = (steps.len(), records.len());
-    let fits = !dead_ends.contains(&state)
-        && (facts_of(step, records).is_some_and(|(_, rest)| fit(later, rest, dead_ends))
-            || (matches!(step, Step::Sweep { .. }) && fit(later, records, dead_ends)));
-    if !fits {
-        dead_ends.insert(state);
-    }
-    fits
-}
-
-/// What each of the one or two records that `step` left did, and the records after those.
-fn facts_of<'a>(step: &Step, records: &'a [Record]) -> Option<([Option<Fact>; 2], &'a [Record])> {
-    let (&record, rest) = records.split_first()?;
-    let payment = |it| if let Record::Paid(_) = record { Fact::Paid(it) } else { Fact::Sent(it) };
-    let fact = match (*step, record) {
-        (Step::Pay(leg), Record::Paid(it) | Record::Sent(it, _)) if leg.with(it.nonce) == it => {
-            payment(it)
-        }
-        (Step::Sweep { payer, payee, reference, .. }, Record::Paid(it) | Record::Sent(it, _))
-            if (it.payer, it.payee, it.reference) == (payer, payee, reference) =>
-        {
-            payment(it)
-        }
-        (Step::Hold { .. }, Record::Opened(_) | Record::OpenedIn(..)) => {
-            let ([held, _], rest) = facts_of(step, rest)?;
-            return Some(([None, held], rest));
-        }
-        (Step::Hold { leg, expires }, Record::Paid(transfer)) => {
-            let hold = OrderId { payer: transfer.payee, nonce: Nonce(0) };
+/// What one of the records of `step` did. The opening of a hold's account is no news.
+fn fact_of(step: Step, record: Record) -> Option<Fact> {
+    Some(match (step, record) {
+        (Step::Pay(_) | Step::Sweep { .. }, Record::Paid(it)) => Fact::Paid(it),
+        (Step::Pay(_) | Step::Sweep { .. }, Record::Sent(it, _)) => Fact::Sent(it),
+        (Step::Hold { leg, expires }, Record::Paid(it)) => {
+            let hold = OrderId { payer: it.payee, nonce: Nonce(0) };
             Fact::Held(Box::new(Held { leg, hold, expires }))
         }
-        (Step::Release(hold), Record::Paid(it)) if it.id() == hold => Fact::Released(it),
-        (Step::Limit { .. }, Record::Paid(transfer)) => {
-            let ([changed @ Some(Fact::Changed(..)), _], rest) = facts_of(step, rest)? else {
-                return None;
-            };
-            return Some(([Some(Fact::Lent(transfer)), changed], rest));
-        }
-        (Step::Limit { limit, .. }, Record::Changed(id)) => {
-            Fact::Changed(id, Alteration::Limit(limit))
-        }
-        (Step::Open { currency, .. }, Record::Opened(opening) | Record::OpenedIn(opening, _)) => {
-            Fact::Opened(opening, currency)
-        }
-        (Step::Rekey(_, owner), Record::Changed(id)) => Fact::Changed(id, Alteration::Owner(owner)),
-        (Step::Freeze(_, is), Record::Changed(id)) => Fact::Changed(id, Alteration::Frozen(is)),
-        (Step::Close(_, is), Record::Changed(id)) => Fact::Changed(id, Alteration::Closed(is)),
+        (Step::Release(_), Record::Paid(it)) => Fact::Released(it),
+        (Step::Limit { .. }, Record::Paid(it)) => Fact::Lent(it),
+        (Step::Limit { account, limit, .. }, _) => Fact::Changed(account, Alteration::Limit(limit)),
+        (Step::Open { currency, .. }, _) => Fact::Opened(record.opening()?, currency),
+        (Step::Rekey(id, owner), _) => Fact::Changed(id, Alteration::Owner(owner)),
+        (Step::Freeze(id, is), _) => Fact::Changed(id, Alteration::Frozen(is)),
+        (Step::Close(id, is), _) => Fact::Changed(id, Alteration::Closed(is)),
         _ => return None,
-    };
-    Some(([Some(fact), None], rest))
+    })
 }
