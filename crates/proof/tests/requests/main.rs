@@ -3,6 +3,7 @@
 
 mod random;
 mod rules;
+mod signers;
 
 use std::{
     collections::{BTreeMap, VecDeque},
