@@ -59,6 +59,7 @@ impl<'a> Particulars<'a> {
             Role::Officer(Rights { recover: true, .. }) => {
                 Self { role: "recovery_officer", ..plain }
             }
+            Role::Officer(_) if account.is_reserved() => Self { role: "reserved_issuer", ..plain },
             Role::Officer(_) => Self { role: "officer", ..plain },
             Role::Borrower { lent, limit } => Self { role: "borrower", lent, limit, ..plain },
             Role::Hold { payer_slot, payee, expires } => Self {

@@ -101,6 +101,13 @@ impl Issue {
     }
 }
 
+impl Account {
+    /// Whether it is kept for the issuer of a currency. It is then an officer in name only.
+    pub fn is_reserved(&self) -> bool {
+        self.terms.currency != Currency::FIRST && self.terms.role == Role::Officer(Issue::RESERVED)
+    }
+}
+
 /// A hash of a custodian's own name for an account. Members keep it unique.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,

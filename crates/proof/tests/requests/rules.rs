@@ -324,6 +324,17 @@ fn a_request_whose_till_is_short_keeps_its_key() {
     assert_eq!(world.balances([0]), [1000]);
 }
 
+#[test]
+fn a_reserved_issuer_opens_no_account() {
+    let mut world = World::strict();
+    let (lane, owner) = (8 * STRIDE, world.owner(0).public());
+    let issuer = Opening { account: account(lane), owner };
+    let issue = Issue { currency: Currency(2), issuer, ..world.dollars() };
+    world.block(0, vec![world.by_operator(issue.reservation())]);
+    let open = Step::Open { owner, currency: Currency::FIRST, name: None };
+    assert_eq!(world.run(lane, steps(0, [open])), not_allowed(0));
+}
+
 /// No total covers dollars, so only the verifier's own sum stands in the way.
 #[test]
 fn a_block_that_loses_dollars_is_rejected() {

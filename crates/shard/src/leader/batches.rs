@@ -118,17 +118,18 @@ fn rekeyed(step: &Step) -> Option<AccountId> {
     if let Step::Rekey(account, _) = *step { Some(account) } else { None }
 }
 
-/// Whether a batch changes a credit line that its `lane` may not, on a shard whose rules are not yet
-/// strict enough to stop it.
+/// Whether a batch is a reserved issuer's, or changes a credit line that its `lane` may not, on a shard
+/// whose rules are not yet strict enough to stop it.
 pub(super) fn evades_controls(chain: &Chain, lane: &Account, signed: &Signed<Requests>) -> bool {
     if chain.books().is_strict() || lane.terms.role.rights().freeze {
         return false;
     }
-    signed.body.steps().any(|step| {
-        let Step::Limit { account, .. } = *step else { return false };
-        let borrower = chain.account(account).ok().flatten();
-        borrower.is_some_and(|it| it.obeys(signed.signer) && it.guards_its_credit())
-    })
+    lane.is_reserved()
+        || signed.body.steps().any(|step| {
+            let Step::Limit { account, .. } = *step else { return false };
+            let borrower = chain.account(account).ok().flatten();
+            borrower.is_some_and(|it| it.obeys(signed.signer) && it.guards_its_credit())
+        })
 }
 
 /// The most that `input` takes up, once its requests have their slots.

@@ -44,7 +44,8 @@ impl<A: PriorState> Execution<'_, A> {
         self.order(signer, &Order::Cancel(body.lane))?;
 
         let lane = self.slot(body.lane.payer).after().expect("it has just given an order");
-        let rights = lane.terms.role.rights();
+        let is_powerless = self.block.books.is_strict() && lane.is_reserved();
+        let rights = if is_powerless { Rights::default() } else { lane.terms.role.rights() };
         let mut running = Running {
             signer,
             rights,
