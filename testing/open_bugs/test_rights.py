@@ -26,14 +26,3 @@ def test_a_custodians_default_token_cannot_read_the_account_of_another(site, tri
         other.token = ledger.local("teller", "token", "read", *scope)
     answer = other.get(f"accounts/{victim}")
     promise(answer.code != 200, answer)
-
-
-@open_bug("U29")
-def test_one_payer_cannot_take_all_of_a_shards_holds(site, trigger):
-    ledger = Dev(site, "--custodial", settings=["accounts.live_holds=200"])
-    greedy = ledger.token("hold", "1")
-    for _ in range(200 if trigger else 2):
-        if greedy.post("holds", terms(1, 2, 1, wait_for="acknowledged")).code != 200:
-            break
-    answer = ledger.teller.trying_for(5).post("holds", terms(3, 2, 1))
-    promise(answer.code == 200, answer)

@@ -20,7 +20,7 @@ use kedge_service::{Hold, Till};
 /// The most that a name takes here, just after its table has grown.
 const NAME_BYTES: u64 = 21;
 /// The most that a hold takes in its four trees, whose nodes can be half empty.
-const HOLD_BYTES: u64 = 176;
+const HOLD_BYTES: u64 = 192;
 /// An account's terms, and the copy that a checkpoint holds.
 const TERMS_BYTES: u64 = 2 * size_of::<Terms>() as u64;
 
@@ -43,7 +43,8 @@ struct Bucket {
     live: BTreeMap<Slot, Live>,
     /// A payer's slot, and then its hold's.
     by_payer: BTreeSet<(Slot, Slot)>,
-    held: BTreeMap<Slot, Amount>,
+    /// The sum and the count of each payer's.
+    held: BTreeMap<Slot, (Amount, u64)>,
     ended: BTreeSet<(Currency, Slot)>,
 }
 
@@ -88,7 +89,8 @@ impl AccountIndex {
         let mut lines = Vec::from_iter(live.iter().map(|&(slot, it)| (it.payer, slot, it.amount)));
         lines.sort_unstable();
         let sum = |own: &[(Slot, Slot, Amount)]| {
-            (own[0].0, Amount(own.iter().fold(0, |sum, it| it.2.0.saturating_add(sum))))
+            let sum = Amount(own.iter().fold(0, |sum, it| it.2.0.saturating_add(sum)));
+            (own[0].0, (sum, own.len() as u64))
         };
         let bucket = Bucket {
             names: table,
@@ -143,6 +145,14 @@ impl AccountIndex {
 
     /// The sum of a payer's live holds.
     pub(crate) fn held(&self, payer: AccountId) -> Amount {
+        self.sum_and_count(payer).0
+    }
+
+    pub(crate) fn live_holds_of(&self, payer: AccountId) -> u64 {
+        self.sum_and_count(payer).1
+    }
+
+    fn sum_and_count(&self, payer: AccountId) -> (Amount, u64) {
         let bucket = self.buckets.get(&payer.bucket());
         bucket.and_then(|it| it.held.get(&payer.slot())).copied().unwrap_or_default()
     }
@@ -229,16 +239,16 @@ impl Bucket {
     fn add_hold(&mut self, slot: Slot, hold: Live) {
         self.live.insert(slot, hold);
         self.by_payer.insert((hold.payer, slot));
-        let held = &mut self.held.entry(hold.payer).or_default().0;
-        *held = held.saturating_add(hold.amount.0);
+        let (Amount(sum), count) = self.held.entry(hold.payer).or_default();
+        (*sum, *count) = (sum.saturating_add(hold.amount.0), count.saturating_add(1));
     }
 
     fn remove_hold(&mut self, slot: Slot) -> Option<Live> {
         let hold = self.live.remove(&slot)?;
         self.by_payer.remove(&(hold.payer, slot));
-        let rest = self.held.remove(&hold.payer).unwrap_or_default().saturating_sub(hold.amount);
-        if rest != Amount::ZERO {
-            self.held.insert(hold.payer, rest);
+        if let Some((sum, count @ 2..)) = self.held.remove(&hold.payer) {
+            self.held
+                .insert(hold.payer, (sum.saturating_sub(hold.amount), count.saturating_sub(1)));
         }
         Some(hold)
     }

@@ -263,6 +263,15 @@ fn the_slots_of_ended_holds_are_dealt_again_each_to_one_request_and_holds_have_a
     assert_eq!(leader.make(&[&[f]]), [None]);
 }
 
+#[test]
+fn one_payer_gets_half_of_a_shards_holds_however_many_it_asks_for_at_once() {
+    let mut leader = Leader::new();
+    leader.rig.context.settings.accounts.live_holds = 4;
+    let [a, b, c, d, e, f] = ["a", "b", "c", "d", "e", "f"].map(|it| hold(it, 1, 0));
+    assert_eq!(leader.make(&[&[a, b, c], &[d, e]]), [Some(0), Some(1), None, None, None]);
+    assert_eq!(leader.make(&[&[f]]), [None]);
+}
+
 /// The leader is one of the rebuilt shard, or of another that has been given its bucket.
 #[test]
 fn no_account_or_hold_gets_the_id_of_one_that_a_rebuild_has_lost() {

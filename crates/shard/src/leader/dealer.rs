@@ -19,6 +19,9 @@ use crate::{AccountSettings, Chain, context::Context};
 pub(super) struct Dealer {
     /// The slots of requests that are not yet applied.
     dealt: BTreeSet<AccountId>,
+    /// The payer of each hold among those, and how many each such payer has.
+    payers: BTreeMap<AccountId, AccountId>,
+    holds_by_payer: BTreeMap<AccountId, u64>,
     /// Whether this leader has the rosters under which earlier ones adopted buckets.
     is_informed: bool,
     /// The roster's renewals when the cursors were set.
@@ -50,8 +53,17 @@ impl Dealer {
         }
         let deal = |(position, request): (u16, &KeyedRequest)| {
             let step = request.steps.iter().find(|step| step.needs_slot())?;
+            let payer = step.payers().next();
+            if payer.is_some_and(|payer| !self.has_room_for_hold(settings, chain, payer)) {
+                return None;
+            }
             let account = self.choose(settings, chain, request.id.scope.bucket(), step)?;
             self.dealt.insert(account);
+            if let Some(payer) = payer {
+                self.payers.insert(account, payer);
+                let count = self.holds_by_payer.entry(payer).or_default();
+                *count = count.saturating_add(1);
+            }
             Some((position, account.slot()))
         };
         (0..=u16::MAX).zip(&batch.requests).filter_map(deal).collect()
@@ -60,11 +72,29 @@ impl Dealer {
     /// The request that was dealt `account` has been applied. If it left the slot empty, another gets it.
     pub(super) fn take_back(&mut self, chain: &Chain, account: AccountId) {
         self.dealt.remove(&account);
+        if let Some(payer) = self.payers.remove(&account)
+            && let Some(count @ 2..) = self.holds_by_payer.remove(&payer)
+        {
+            self.holds_by_payer.insert(payer, count.saturating_sub(1));
+        }
         if let (Ok(None), Some(it)) =
             (chain.account(account), self.cursors.get_mut(&account.bucket()))
         {
             it.empty = it.empty.min(account.slot());
         }
+    }
+
+    /// A payer gets no more holds than it leaves room for, so one alone takes half of the limit at most.
+    fn has_room_for_hold(
+        &self,
+        settings: &AccountSettings,
+        chain: &Chain,
+        payer: AccountId,
+    ) -> bool {
+        let all = chain.index().live_holds().saturating_add(self.payers.len() as u64);
+        let pending = self.holds_by_payer.get(&payer).copied().unwrap_or(0);
+        chain.index().live_holds_of(payer).saturating_add(pending)
+            < settings.live_holds.saturating_sub(all)
     }
 
     fn choose(
@@ -87,9 +117,6 @@ impl Dealer {
         };
         cursors.empty = end_of_run(cursors.empty, is_taken);
         if let Step::Hold { leg, .. } = step {
-            if chain.index().live_holds() >= settings.live_holds {
-                return None;
-            }
             // An account keeps its currency, because readers take that for its past balances too.
             let cursor = cursors.ended.get(&leg.currency).copied().unwrap_or(range.start);
             // A restored ledger has ended holds further on, in what will be a later range.
