@@ -129,3 +129,7 @@ impl Content {
         self.detail.as_ref().map_or(&[], |detail| &detail.effects.records)
     }
 }
+
+#[cfg(test)]
+#[path = "content_tests.rs"]
+mod tests;

@@ -32,7 +32,7 @@ impl View {
 
     /// An account's balance, with what it has in holds.
     fn funds(&self, id: AccountId) -> i128 {
-        let is_own = |(&other, account): &(&AccountId, &Account)| match account.terms.role {
+        let is_own = |&(&other, account): &(&AccountId, &Account)| match account.terms.role {
             Role::Hold { payer_slot, .. } => payer_slot == id.slot(),
             _ => other == id,
         };
