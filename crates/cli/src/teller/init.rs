@@ -29,7 +29,7 @@ pub(crate) const ROW: u32 = BUCKETS as u32;
 const DEFAULT_ROWS: u32 = 4;
 /// It leaves four billion numbers below it for the operator's own accounts.
 pub(crate) const DEFAULT_FIRST_LANE: u64 = 1 << 32;
-const MAX_ROWS: u32 = 256;
+pub(super) const MAX_ROWS: u32 = 256;
 /// Where a recovery officer's lanes begin, beyond all the rows that tellers can have.
 const RECOVERY_FIRST_LANE: u64 = DEFAULT_FIRST_LANE + (MAX_ROWS * ROW) as u64;
 const DEFAULT_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7200);
@@ -68,6 +68,10 @@ pub(super) struct Args {
 pub(super) fn run(args: Args) -> Result<()> {
     let (seed, path) = (owner::read_secret(&args.key)?, args.dir.join(ConfigFile::NAME));
     let config = args.config(&path, seed)?;
+    // A new secret ends all callers' tokens, and that must not wait for every shard to work.
+    if path.exists() {
+        ensure_seed(&args.dir.join(&config.token_secret), new_seed())?;
+    }
     let KeysFile { first_lane, lanes, recover, .. } = config.keys;
     let last_lane = first_lane + u64::from(lanes) - 1;
     let custodian = Custodian { key: SecretKey::from_seed(seed), lanes: first_lane..last_lane + 1 };

@@ -3,6 +3,7 @@
 mod answers;
 pub(crate) mod calls;
 pub(crate) mod custody;
+mod dismiss;
 pub(crate) mod init;
 pub(crate) mod officers;
 mod token;
@@ -36,7 +37,7 @@ enum Action {
     /// Open a custodian's lanes as officers, and make the folder that its tellers run from, as the operator
     Init(init::Args),
     /// Take the rights of a custodian's lanes away for good, as the operator
-    Dismiss(officers::DismissArgs),
+    Dismiss(dismiss::Args),
     /// Make a token for a caller
     Token(token::Args),
     /// Let tellers take keys on a restored ledger, apart from those that its backup lists as used
@@ -70,7 +71,7 @@ struct RunArgs {
 pub(crate) fn run(Args { action, run }: Args) -> Result<()> {
     match action {
         Some(Action::Init(args)) => init::run(args),
-        Some(Action::Dismiss(args)) => officers::dismiss(args),
+        Some(Action::Dismiss(args)) => dismiss::run(args),
         Some(Action::Token(args)) => token::run(args),
         Some(Action::AcceptRestore(location)) => accept_restore(&location.file()?),
         None => {

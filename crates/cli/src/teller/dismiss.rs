@@ -1,0 +1,195 @@
+//! `kedge teller dismiss`.
+//!
+//! A dismissed lane can be given to any key, so only a lane that is still an officer shows whose it is.
+//! The rows are therefore dismissed from the last to the first, and a run that is cut short leaves the
+//! first row for the next to go by.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
+use kedge_client::Client;
+use kedge_ledger::{Account, AccountId, Appointment, BucketId, PublicKey, Rights, SecretKey};
+use serde_json::json;
+
+use super::init::{MAX_ROWS, ROW};
+use crate::{
+    output::{self, grouped},
+    target::{LONG_TIMEOUT, Target, operator_key},
+};
+
+/// How long a silent shard holds up the dismissals on the others.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(clap::Args)]
+pub(super) struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// The first of the lanes: `first_lane` in teller.toml. The rows that follow it, with the same
+    /// owner, are dismissed too
+    first_lane: AccountId,
+}
+
+type Row = Vec<(AccountId, Account)>;
+
+struct Dismissal {
+    first: AccountId,
+    /// The custodian's key, once an officer has shown it.
+    key: Option<PublicKey>,
+    /// The number after the last row that had an officer of that key.
+    end: u64,
+    dismissed: u64,
+    /// The buckets that could not be read in this pass, and why one could not.
+    silent: BTreeSet<BucketId>,
+    obstacle: Option<kedge_client::Error>,
+}
+
+pub(super) fn run(args: Args) -> Result<()> {
+    args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
+        let (client, operator) = (&connection.client, operator_key(&connection.cluster)?);
+        let first = args.first_lane;
+        let (key, dismissed, silent, obstacle) = Default::default();
+        let mut work = Dismissal { first, key, end: first.get(), dismissed, silent, obstacle };
+        work.pass(&client.with_timeout(PATIENCE), client, operator).await?;
+        if work.obstacle.is_some() {
+            work.pass(client, client, operator).await?;
+        }
+        work.check(client).await?;
+
+        let Dismissal { end, dismissed, .. } = work;
+        let value =
+            json!({ "first_lane": first.get(), "lanes": end - first.get(), "dismissed": dismissed });
+        output::print(args.target.json, &value, || {
+            format!(
+                "{} lanes from {first} to {} have lost their rights for good. Their key still pays \
+                 from the accounts that it owns.",
+                grouped(dismissed),
+                end - 1
+            )
+        })
+    })
+}
+
+impl Dismissal {
+    /// Dismisses the lanes of every shard that answers `reader`.
+    async fn pass(&mut self, reader: &Client, client: &Client, operator: &SecretKey) -> Result<()> {
+        (self.silent, self.obstacle) = Default::default();
+        let mut rows = Vec::new();
+        for start in (self.first.get()..).step_by(ROW as usize) {
+            let mut row = self.read(reader, start).await;
+            if self.key.is_none() {
+                self.key = self.key_in(&row)?;
+            }
+            row.retain(|(_, account)| self.is_due(account));
+            if row.is_empty() {
+                break;
+            }
+            self.end = self.end.max(start + u64::from(ROW));
+            rows.push(row);
+        }
+        for mut row in rows.into_iter().rev() {
+            // A bucket that fell silent midway keeps its earlier lanes, which lead to its later ones.
+            row.retain(|(lane, _)| !self.silent.contains(&lane.bucket()));
+            let lanes = Vec::from_iter(row.iter().map(|&(lane, _)| Appointment::Dismiss(lane)));
+            let done = client.appoint(operator, &lanes).await;
+            done.context("some lanes may still have their rights; run this again")?;
+            self.dismissed += lanes.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// The key of the first officer in the first `row`. A mistyped number must not dismiss anybody.
+    fn key_in(&self, row: &Row) -> Result<Option<PublicKey>> {
+        let first = self.first;
+        let named = row.first().filter(|(id, _)| *id == first).map(|(_, account)| account.owner);
+        ensure!(
+            named.is_some() || self.silent.contains(&first.bucket()),
+            "account {first} does not exist; give the `first_lane` of teller.toml"
+        );
+        let Some(officer) = row.iter().find(|(_, it)| is_officer(it)) else { return Ok(None) };
+        ensure!(
+            named.is_none_or(|owner| owner == officer.1.owner),
+            "account {first} has no rights{}",
+            mention(officer)
+        );
+        Ok(Some(officer.1.owner))
+    }
+
+    /// Fails unless lanes were dismissed, and none of their key's is left beside them.
+    async fn check(&mut self, client: &Client) -> Result<()> {
+        let first = self.first;
+        if self.key.is_none() {
+            self.explain_why_none(client).await?;
+        }
+        if let Some(obstacle) = self.obstacle.take() {
+            return Err(obstacle).context(format!(
+                "{} lanes are dismissed, but those in {} buckets could not be read, and may still \
+                 have their rights; run this again once every shard works",
+                grouped(self.dismissed),
+                grouped(self.silent.len() as u64)
+            ));
+        }
+        let before = client.account(AccountId::new(first.get().saturating_sub(1))?).await?;
+        ensure!(
+            !before.is_some_and(|it| self.is_due(&it)),
+            "the lanes from {first} on are dismissed, but those before them have the same key and \
+             still have their rights; give the first of them"
+        );
+        Ok(())
+    }
+
+    /// Officers after a dismissed row may be a new custodian's, so they are only named.
+    async fn explain_why_none(&mut self, client: &Client) -> Result<()> {
+        let (first, mut start) = (self.first, self.first.get());
+        while self.obstacle.is_none() {
+            start += u64::from(ROW);
+            let row = self.read(client, start).await;
+            let next = row.iter().find(|(_, it)| is_officer(it));
+            let is_last =
+                row.len() < ROW as usize || start - first.get() >= u64::from(MAX_ROWS * ROW);
+            if self.obstacle.is_none() && (next.is_some() || is_last) {
+                bail!(
+                    "the accounts {first} to {} have no rights: they were dismissed already, or that \
+                     is not the `first_lane` of teller.toml{}",
+                    start - 1,
+                    next.map(mention).unwrap_or_default()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// The accounts of the row from `start` on that exist, but for those of silent buckets.
+    async fn read(&mut self, client: &Client, start: u64) -> Row {
+        let ids = (start..start + u64::from(ROW)).filter_map(|it| AccountId::new(it).ok());
+        let ids = Vec::from_iter(ids.filter(|id| !self.silent.contains(&id.bucket())));
+        let found = join_all(ids.iter().map(|&id| client.account(id))).await;
+        let mut row = Row::new();
+        for (id, found) in ids.into_iter().zip(found) {
+            match found {
+                Ok(account) => row.extend(account.map(|account| (id, account))),
+                Err(error) => {
+                    self.silent.insert(id.bucket());
+                    self.obstacle = Some(error);
+                }
+            }
+        }
+        row
+    }
+
+    fn is_due(&self, account: &Account) -> bool {
+        Some(account.owner) == self.key && is_officer(account)
+    }
+}
+
+fn is_officer(account: &Account) -> bool {
+    account.terms.role.rights() != Rights::default()
+}
+
+fn mention((lane, officer): &(AccountId, Account)) -> String {
+    format!(
+        ". Lane {lane} STILL HAS ITS RIGHTS, under the key {}. If that is the key to dismiss, run \
+         `kedge teller dismiss {lane}`",
+        officer.owner
+    )
+}
