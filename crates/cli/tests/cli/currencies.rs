@@ -106,3 +106,33 @@ fn tellers_can_open_and_freeze_until_they_are_dismissed_and_only_another_key_can
     refuse(&mut dev.command_line(&format!("teller dismiss {}", recovery + 9)), "before them");
     assert_eq!(dev.ask(&format!("teller dismiss {recovery}"))["dismissed"], 9);
 }
+
+#[test]
+fn a_dismissal_passes_a_stopped_shard_by_and_goes_on_whoever_owns_the_dismissed_lanes() {
+    const FIRST: u64 = 1 << 32;
+    let dev = Dev::start(&[]);
+    let [_, new] = ["old.key", "new.key"].map(|key| {
+        succeed(kedge(["key", "new", key]).current_dir(dev.path()));
+        succeed(kedge(["key", "show", key]).current_dir(dev.path()))
+    });
+    dev.ask("teller init old --rows 2 --key old.key");
+    dev.ask(&format!("teller init new --rows 1 --key new.key --first-lane {}", FIRST + 8192));
+    let is_officer = |lane| rights(&dev, FIRST + lane) != Some(Rights::default());
+    let dismiss = |lane: u64| {
+        let mut command = kedge(["teller", "dismiss", &(FIRST + lane).to_string()]);
+        command.args(["--timeout", "20", "--cluster"]).arg(dev.cluster_file());
+        command
+    };
+
+    let majority = ["shard-1-0", "shard-1-1", "shard-1-2"].map(|name| dev.node(name));
+    majority.iter().for_each(|node| node.signal(Signal::STOP));
+    refuse(&mut dismiss(0), "run this again");
+    majority.iter().for_each(|node| node.signal(Signal::CONT));
+    assert_eq!([0, 1, 4096, 4097].map(is_officer), [false, true, false, true]);
+
+    dev.ask(&format!("account rekey {FIRST} --owner {} --key old.key", new.trim()));
+    refuse(&mut dismiss(0), &format!("kedge teller dismiss {}", FIRST + 1));
+    dev.ask(&format!("teller dismiss {}", FIRST + 1));
+    refuse(&mut dismiss(0), "dismissed already");
+    assert_eq!([1, 8191, 8192].map(is_officer), [false, false, true]);
+}
