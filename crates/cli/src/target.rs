@@ -82,6 +82,7 @@ impl Target {
         let result = runtime.block_on(async {
             let client = Client::connect(&cluster)?.with_timeout(timeout);
             client.discover().await;
+            client.catch_up(cluster.edition).await;
             work(Connection { cluster, client, timeout }).await
         });
         // A name that is still being looked up must not hold the command back.

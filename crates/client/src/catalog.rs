@@ -6,11 +6,15 @@ use futures_util::future::try_join_all;
 use kedge_api::Error;
 use kedge_ledger::{AccountId, BucketId, OrderId, ShardId};
 use kedge_service::{
-    Catalog, CatalogReply, HoldPage, HoldState, Holder, MAX_BULK, Naming, Refusal, Reply, Request,
+    Catalog, CatalogReply, Cursor, HoldPage, HoldState, Holder, List, MAX_BULK, Naming, Query,
+    Refusal, Reply, Request, Selection,
 };
 use tokio::time::sleep;
 
 use crate::{Client, homes::ARRIVAL_POLL, network::Committee};
+
+/// How many lines are read at a time, on the way back to a final one.
+const NEWEST_LINES: u32 = 32;
 
 impl Client {
     /// Accounts as they stand, by number or by name and on any shards, each with what it has in holds.
@@ -38,6 +42,33 @@ impl Client {
             _ => None,
         };
         self.access.read_at_home(payer.bucket(), request, accept).await
+    }
+
+    /// Waits until the opening of `account`, which has been seen, is final.
+    pub async fn await_final_opening(&self, account: AccountId) -> Result<(), Error> {
+        let selection = Selection { newest_first: true, ..Selection::default() };
+        let accept = |reply| if let Reply::Statement(page) = reply { Some(page) } else { None };
+        let (remaining, mut place) = (self.countdown(), Cursor::END.place);
+        loop {
+            let from =
+                Cursor { place, ..Cursor::END }.marked(self.genesis(), List::Statement(account));
+            let request =
+                Request::Query(Query::Statement { account, from, limit: NEWEST_LINES, selection });
+            let page =
+                match remaining().access.read_at_home(account.bucket(), request, accept).await {
+                    Err(Error::Refused(Refusal::Pruned(_))) => return Ok(()),
+                    page => page?,
+                };
+            // Whatever is before a final line is final, and so is all that an earlier home has.
+            match page.items.last().map(|line| line.recorded).filter(|it| it.anchored.is_none()) {
+                None => return Ok(()),
+                Some(oldest) if oldest.record.opening().is_none() => place = oldest.place,
+                Some(_) if remaining().access.timeout <= ARRIVAL_POLL => {
+                    return Err(Refusal::NotYet.into());
+                }
+                Some(_) => sleep(ARRIVAL_POLL).await,
+            }
+        }
     }
 
     /// Asks each item's home about it, and asks again about those that turn out to have moved.

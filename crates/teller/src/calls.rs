@@ -159,7 +159,7 @@ impl Calls {
         let item = Item {
             wait_for: match work {
                 // Only a write that depends on a transfer has a read wait for it.
-                Work::ReadRecord(_) if !is_read => wait_for,
+                Work::ReadRecord(_) | Work::ReadOldKey { .. } if !is_read => wait_for,
                 _ if work.is_write() => wait_for,
                 _ => WaitFor::Acknowledged,
             },
@@ -322,6 +322,12 @@ impl Answers {
     pub fn newest_committee(&self) -> Option<kedge_ledger::Seen> {
         let blocks = self.0.as_slice().iter().filter_map(|item| Some(item.used.as_ref()?.block()));
         blocks.max_by_key(|block| block.rebuilds)
+    }
+
+    /// The shard that wrote each transfer, and its payer's bucket.
+    pub fn homes(&self) -> Vec<(kedge_ledger::ShardId, kedge_ledger::BucketId)> {
+        let home = |item: &Item| Some((item.used.as_ref()?.block().shard, item.work.bucket()?));
+        self.0.as_slice().iter().filter_map(home).collect()
     }
 
     /// The limit that the first task ran into, if every task ran into one.

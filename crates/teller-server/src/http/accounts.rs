@@ -3,7 +3,7 @@
 use axum::{http::StatusCode, response::Response};
 use kedge_ledger::{AccountId, AccountName, Amount, Currency, PublicKey, ScopedKey, Terms, Till};
 use kedge_service::Holder;
-use kedge_teller::{Answer, Change, CreditLine, NewAccount, Task, WaitFor};
+use kedge_teller::{Answer, Change, CreditLine, Failure, NewAccount, Task, WaitFor};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -117,6 +117,11 @@ pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
     let result = caller.run(Task::open(NewAccount { name, currency, owner, metadata })?).await;
     caller.app.metrics.note_writes(result_word(&result), 1);
     let Answer::Changed { holder, replayed } = result? else { unreachable!("it opens an account") };
+    // Somebody else may have opened it, under a key that this teller cannot follow.
+    if replayed && matches!(caller.wait_for, WaitFor::Final | WaitFor::Settled) {
+        let client = caller.app.client.with_timeout(caller.time_left());
+        Box::pin(client.await_final_opening(holder.id)).await.or(Err(Failure::Unknown))?;
+    }
     caller.app.directory.names.insert(name, holder.id);
     caller.show_account(&holder, Some(replayed)).await
 }

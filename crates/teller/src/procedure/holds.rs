@@ -170,11 +170,23 @@ async fn end(
         (HoldState::Ended, _) => match desk.replay(key, digest).await? {
             Some(outcome) => return Ok(Answer::Transfer(outcome)),
             // The ledger declines it, which makes the no as lasting as any other outcome.
-            None => release_of(&desk, id).await.map(|_| release),
+            None => await_final_end(&desk, id).await.map(|()| release),
         },
         (HoldState::Unknown, _) => Err(Failure::NoSuchHold),
     };
     Ok(Answer::Transfer(desk.write_or_replay((key, digest), made.map_err(Into::into)).await?))
+}
+
+/// If a rebuild lost the hold's end, a release that is sent only to be declined would be carried out.
+async fn await_final_end(desk: &Desk, id: HoldId) -> Result<(), Failure> {
+    let (recorded, _) = release_of(desk, id).await?;
+    if recorded.anchored.is_some() {
+        return Ok(());
+    }
+    match desk.until(WaitFor::Final).transfer(Work::ReadRecord(recorded.into())).await {
+        Ok(_) => Ok(()),
+        Err(_) => Err(Failure::Unavailable(None)),
+    }
 }
 
 fn digest_of(id: HoldId, capture: Option<&Capture>, keyed: &Keyed) -> Digest {

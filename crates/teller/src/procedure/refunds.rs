@@ -146,7 +146,7 @@ async fn pay_back(desk: Desk, refund: Refund, keyed: Keyed) -> Result<Transfer, 
     let (mut refunds, since) = (Refunds::of(&leg), leg.credit(&desk).await);
     loop {
         let next = async {
-            refunds.read_on(&desk, &leg, since?).await?;
+            refunds.read_final(&desk, &leg, since?).await?;
             let amount = refunds.room_for(amount)?;
             let step = Step::Pay(Leg { payer, payee, currency, amount, reference });
             let mut next = request(payer, digest, [step], keyed.clone());
@@ -247,6 +247,19 @@ impl Refunds {
             }
         }
         Ok(())
+    }
+
+    /// The same, once each is final. A refund that waited behind a lost one would not be counted.
+    async fn read_final(
+        &mut self,
+        desk: &Desk,
+        leg: &FoundLeg,
+        since: (ShardId, Height),
+    ) -> Result<(), Halt> {
+        match self.read_on(&desk.until(WaitFor::Final), leg, since).await {
+            Err(Halt::Unfinished(_)) => Err(Failure::Unavailable(None).into()),
+            read => read,
+        }
     }
 
     async fn add(

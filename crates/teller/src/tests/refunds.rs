@@ -120,3 +120,30 @@ fn a_leg_of_an_exchange_can_be_refunded_only_if_the_other_has_come_back() {
     assert_eq!(refundable(|_| Story::Exchange { is_whole: true }), 0);
     assert_eq!(refundable(|_| Story::Exchange { is_whole: false }), 40);
 }
+
+#[test]
+fn a_refund_is_not_sent_until_those_before_it_are_final() {
+    for (final_height, rebuilds, refunds) in [(9, 0, 1), (2, 0, 0), (9, 6, 0)] {
+        let read = |node, request: &Request| match request {
+            Request::Bulk(Bulk::Watch { height: Some(_), .. }) => {
+                let (final_height, arrivals) = (Height(final_height), Vec::new());
+                Some(Ok(Reply::Bulk(BulkReply::Progress { final_height, rebuilds, arrivals })))
+            }
+            Request::Bulk(Bulk::Arrivals(asked)) => {
+                let (final_height, arrivals) = (Height(0), vec![Arrival::Pending; asked.len()]);
+                Some(Ok(Reply::Bulk(BulkReply::Progress { final_height, rebuilds: 0, arrivals })))
+            }
+            _ => tell(Story::True, node, request),
+        };
+        let (mut rig, transfer) = (Rig::new(), OrderId { payer: account(2), nonce: Nonce(0) });
+        let call =
+            rig.call([Task::find_leg(LegId { transfer, position: None })], WaitFor::Acknowledged);
+        rig.run(100, read, execute);
+        let Answer::Leg(leg) = &rig.answers[&call][0] else { panic!("no leg was found") };
+        let refund = crate::Refund { leg: **leg, amount: None, reference: Reference::default() };
+        let task = Task::refund(refund, Key([1; 16]).into()).unwrap();
+        let call = rig.call([task], WaitFor::Acknowledged);
+        rig.run(2500, read, execute);
+        assert_eq!((rig.sent.len(), rig.outcome(call).is_ok()), (refunds, refunds == 1));
+    }
+}

@@ -106,3 +106,25 @@ fn what_was_signed_in_sight_of_a_lost_order_is_not_sent_after_another() {
     assert!(runtime.block_on(client.pay_after(seen, again.id(), &[leg(2, 6, 5)], &key)).is_err());
     assert_eq!(dev.ask("balance 2")["accounts"][0]["nonce"], 1);
 }
+
+#[test]
+fn an_opening_that_another_custodian_has_made_is_waited_for_until_it_is_final() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    let here = |line: &str| succeed(dev.command_line(line).current_dir(dev.path()));
+    let [owner, _] = ["owner.key", "second.key"]
+        .map(|it| succeed(kedge(["key", "new", it]).current_dir(dev.path())));
+    here("teller init second --key second.key --rows 1 --first-lane 8589934592");
+    let dev = stall(dev);
+    let open = |teller| {
+        let mut command =
+            dev.kedge(&["account", "open", "ada", "--timeout", "3", "--config", teller]);
+        run(command.args(["--owner", owner.trim()]).current_dir(dev.path())).code
+    };
+    eventually("the opening", || {
+        assert_eq!(open("teller"), 6);
+        (run(&mut dev.command_line("balance @ada")).code == 0).then_some(())
+    });
+    assert_eq!(open("second"), 6);
+    succeed(&mut dev.command_line("proof-cost 1"));
+    eventually("its finality", || (open("second") == 0).then_some(()));
+}
