@@ -148,7 +148,7 @@ impl Client {
         from.check(self.genesis(), List::Feed(shard))?;
         let attempt = |member: Member| async move { member.feed_at(level, from, limit).await };
         let read = self.access.persist(self.committee(shard).await?, Errand::Search, attempt).await;
-        mark(read, |it| self.cursor(shard, it.place))
+        mark(read, |it| it.marked(self.genesis(), List::Feed(shard)))
     }
 
     /// Each end of the period cuts the statement in one stay, whatever the times at other homes are.
@@ -309,7 +309,10 @@ impl Client {
 
     async fn lines_at(&self, home: ShardId, wanted: Wanted, from: Cursor) -> Lines {
         let from = from.marked(self.genesis(), wanted.list());
-        self.access.read(Committee::Shard(home), wanted.request(from), as_statement).await
+        let read =
+            self.access.read(Committee::Shard(home), wanted.request(from), as_statement).await;
+        let stay = Home { shard: home, epoch: from.epoch };
+        read.map_err(|error| self.access.doubt_stay(wanted.account.bucket(), stay, error))
     }
 }
 

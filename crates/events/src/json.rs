@@ -100,8 +100,9 @@ impl Wording {
 
     fn particulars(&self, event: &Event) -> Data<'_> {
         let cause = event.cause.as_deref();
-        let id_in =
-            |block, id| Text(Marked(FullId::new(id, self.rebuilds.behind(block)), self.mark));
+        let id_in = |block, id: TransferId| {
+            Text(Marked(FullId::new(id, self.rebuilds.behind(block, id.payer())), self.mark))
+        };
         let id = |id| Some(id_in(event.blocks.debit, id));
         let first = cause.and_then(|cause| cause.first).map(TransferId::Nonce);
         let key = || cause.and_then(|cause| id(TransferId::Key(cause.key)));

@@ -1,12 +1,41 @@
 //! The cursors of the `Node` service. A member's own cursors have no mark, so the mark comes off each
 //! that a caller brings, and goes on each that it is given.
+//!
+//! A shard that loses blocks gives their places to other records. So the mark of a place that is not
+//! final tells how many losses came before it, and such a cursor goes back to where a later loss began.
 
 use kedge_api::{
     Error, number,
     proto::{self, question, reply},
 };
-use kedge_ledger::{Genesis, NodeId};
-use kedge_service::{Cursor, List, Refusal};
+use kedge_ledger::{Genesis, Height, NodeId, Place, Rebuilds, Roster};
+use kedge_service::{Cursor, Finality, List, Refusal};
+
+/// What this member's committee has lost, and may yet lose.
+pub(crate) struct Losses {
+    /// The last block that was kept each time, oldest first.
+    kept: Vec<Height>,
+    final_height: Height,
+    /// Whether every node and teller can read a stamp.
+    may_stamp: bool,
+}
+
+impl Losses {
+    pub(crate) fn of(node: NodeId, roster: &Roster, finality: Finality) -> Result<Self, Error> {
+        let NodeId::Shard(shard, _) = node else { return Err(Refusal::WrongRole.into()) };
+        if roster.edition().0 < finality.rebuilds.into() {
+            return Err(Refusal::CatchingUp.into());
+        }
+        let rebuilds = Rebuilds::of(roster);
+        let own = rebuilds.of_shard(shard).filter(|(_, it)| it.0 <= finality.rebuilds.into());
+        let may_stamp = roster.level() >= kedge_ledger::Level::STRICT;
+        Ok(Self {
+            kept: own.map(|(kept, _)| kept).collect(),
+            final_height: finality.height,
+            may_stamp,
+        })
+    }
+}
 
 /// Checks a question's cursor, and takes its mark off. If the question is for a page, this gives the
 /// list, and the cursor as it came.
@@ -14,6 +43,7 @@ pub(crate) fn unmark(
     question: &mut proto::Question,
     genesis: &Genesis,
     node: NodeId,
+    losses: Option<&Losses>,
 ) -> Result<Option<(List, Cursor)>, Error> {
     let (list, from) = match (&mut question.kind, node) {
         (Some(question::Kind::Statement(it)), _) => {
@@ -27,18 +57,30 @@ pub(crate) fn unmark(
     };
     let cursor = Cursor::from(*from);
     cursor.check(genesis, list)?;
-    from.ledger = None;
+    let since = cursor.losses(genesis, list).and_then(|known| losses?.kept.get(known..));
+    let place = since.into_iter().flatten().map(|&kept| after(kept)).fold(cursor.place, Place::min);
+    *from = Cursor::new(cursor.epoch, place).into();
     Ok(Some((list, cursor)))
 }
 
 /// Marks a page's `next` as a position in `list`.
-pub(crate) fn mark_page(reply: &mut proto::Reply, genesis: &Genesis, list: List) {
+pub(crate) fn mark_page(reply: &mut proto::Reply, genesis: &Genesis, list: List, losses: &Losses) {
     let next = match &mut reply.kind {
         Some(reply::Kind::Statement(page)) => &mut page.next,
         Some(reply::Kind::Feed(page)) => &mut page.next,
         _ => return,
     };
-    *next = Some(Cursor::from(next.unwrap_or_default()).marked(genesis, list).into());
+    let cursor = Cursor::from(next.unwrap_or_default());
+    let cursor = if losses.may_stamp && cursor.place > after(losses.final_height) {
+        cursor.stamped(genesis, list, losses.kept.len())
+    } else {
+        cursor.marked(genesis, list)
+    };
+    *next = Some(cursor.into());
+}
+
+fn after(block: Height) -> Place {
+    Place { height: block.next(), index: 0 }
 }
 
 /// Marks the cursor that a refused page of `list` is to go on from.

@@ -50,6 +50,16 @@ impl Mark {
     /// The bits that a ledger's marks share, so that a refusal can say whose the cursor is not.
     const LEDGER_BITS: u64 = 0xff_ffff;
 
+    /// The bits that tell how many losses of blocks came before a position that is not final.
+    const STAMP_BITS: u64 = 0xff << Self::STAMP_SHIFT;
+    const STAMP_SHIFT: u32 = 24;
+
+    /// Its stamp, which may be 0 for none, if it is otherwise the same as `plain`.
+    fn stamp_on(self, plain: Self) -> Option<u8> {
+        let difference = self.0 ^ plain.0;
+        (difference & !Self::STAMP_BITS == 0).then_some((difference >> Self::STAMP_SHIFT) as u8)
+    }
+
     /// A feed has one mark, which a reader may add to any record's place. A statement's mark fits one
     /// position only: epoch 0 is also what a bare place has, so nothing else shows that it is meant.
     fn of(genesis: &Genesis, list: List, Cursor { epoch, place, .. }: Cursor) -> Self {
@@ -111,7 +121,22 @@ impl Cursor {
     /// known to be right.
     #[must_use]
     pub fn marked(self, genesis: &Genesis, list: List) -> Self {
-        Self { mark: Some(Mark::of(genesis, list, self)), ..self }
+        let plain = Mark::of(genesis, list, self);
+        Self { mark: self.mark.filter(|it| it.stamp_on(plain).is_some()).or(Some(plain)), ..self }
+    }
+
+    /// The same for a position after records that are not final, on a shard that has had so many
+    /// `losses` of blocks. A later loss gives its place to other records.
+    #[must_use]
+    pub fn stamped(self, genesis: &Genesis, list: List, losses: usize) -> Self {
+        let stamp = u8::try_from(losses.saturating_add(1)).unwrap_or_default();
+        let Mark(plain) = Mark::of(genesis, list, self);
+        Self { mark: Some(Mark(plain ^ u64::from(stamp) << Mark::STAMP_SHIFT)), ..self }
+    }
+
+    /// The number of losses that it was [stamped](Self::stamped) with, if it was.
+    pub fn losses(self, genesis: &Genesis, list: List) -> Option<usize> {
+        usize::from(self.mark?.stamp_on(Mark::of(genesis, list, self))?).checked_sub(1)
     }
 
     /// Whether it says which of `account`'s homes it is in. A record's place does not, nor does a
@@ -142,12 +167,12 @@ impl Cursor {
         // Until an account moves, its statement is a part of its shard's feed.
         let is_of_first_feed = || match list {
             List::Statement(account) => {
-                mark == Mark::of(genesis, List::Feed(genesis.map().shard_of(account)), self)
+                self == self.marked(genesis, List::Feed(genesis.map().shard_of(account)))
             }
             List::Feed(_) => false,
         };
         let of_ledger = Mark::of_ledger(genesis);
-        if mark == Mark::of(genesis, list, self)
+        if self == self.marked(genesis, list)
             || mark == of_ledger
             || (!has_epoch
                 && (mark == Mark::of_first_home(genesis, self.place) || is_of_first_feed()))

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kedge_ledger::{
     Anchor, Certified, Channel, Checked, EditionEvidence, Evidence, Format, Genesis, Input, Parcel,
-    Piece, at_most, check_pieces, encoded_length, formats,
+    Piece, Signed, Suspension, at_most, check_pieces, encoded_length, formats,
 };
 use kedge_wire::MAX_ITEMS;
 
@@ -32,6 +32,11 @@ pub enum Entry<I = Input> {
     Main(Box<Certified>),
     /// Parcels that may stage more than a leader can on its own word.
     Warranted(Warrant, #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Parcel>),
+    /// Entries may have been lost before this one. It closes the open block, and nobody is served until
+    /// the next kind has come.
+    Suspend(Box<Signed<Suspension>>),
+    /// This amendment notes the loss. Its edition is the shard's `rebuilds` from here on.
+    Resume(Box<EditionEvidence>),
 }
 
 formats!(Entry = "shard-entry");
@@ -95,6 +100,10 @@ impl Entry<Checked> {
                     warrant.is_genuine(genesis).then_some(Self::Warranted(warrant, parcels))
                 }
                 Ok(Entry::Main(main)) => main.check(genesis).is_ok().then_some(Self::Main(main)),
+                Ok(Entry::Suspend(word)) => word.is_genuine(genesis).then_some(Self::Suspend(word)),
+                Ok(Entry::Resume(evidence)) => {
+                    evidence.check(genesis).is_ok().then_some(Self::Resume(evidence))
+                }
                 Err(_) => None,
             };
             entries.push(entry);

@@ -8,7 +8,8 @@ use std::{collections::VecDeque, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Checked, Hash, Height, MAX_RECORDS, Piece, ScopedKey, Screened, Seen, ShardId, Tag, at_most,
+    Checked, Edition, Hash, Height, MAX_RECORDS, Piece, ScopedKey, Screened, Seen, ShardId, Tag,
+    at_most,
 };
 use kedge_locality::{WINDOW, prefetch};
 
@@ -20,7 +21,7 @@ pub(crate) const RECENT_BLOCKS: u64 = 8;
 /// What screening needs to know about the closed blocks. A clone shares their keys.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct RecentKeys {
-    /// How often the committee has been rebuilt from an earlier block than its last.
+    /// The edition that notes the shard's last loss of blocks, or 0.
     rebuilds: u32,
     /// The first block that used a key. A lookup needs no earlier one.
     first_keyed: Option<Height>,
@@ -108,6 +109,11 @@ impl RecentKeys {
     /// Notes that a block which a rebuild replays has used keys.
     pub(crate) fn note_keyed(&mut self, height: Height) {
         self.first_keyed.get_or_insert(height);
+    }
+
+    /// Makes every batch stale that was signed before the loss which this edition notes.
+    pub(crate) fn note_loss(&mut self, edition: Edition) {
+        self.rebuilds = self.rebuilds.max(u32::try_from(edition.0).unwrap_or(u32::MAX));
     }
 
     /// Those that a rebuilt committee begins with. It needs no block's keys, since every batch that

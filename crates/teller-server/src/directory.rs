@@ -1,9 +1,15 @@
 //! What a teller remembers so that a call need not ask: the roster, and which account has a name.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use kedge_client::{Client, Error};
-use kedge_ledger::{AccountId, AccountName, Currency, Edition, Issue, MainHeight, Rebuilds, Seen};
+use kedge_ledger::{
+    AccountId, AccountName, BucketId, Currency, Edition, Issue, MAX_SHARDS, MainHeight, Rebuilds,
+    Seen, ShardId,
+};
 use kedge_service::Recorded;
 use parking_lot::RwLock;
 use quick_cache::sync::Cache;
@@ -20,7 +26,11 @@ pub(crate) struct Directory {
     currencies: RwLock<Arc<Currencies>>,
     /// They are good for all that is anchored up to here.
     read_at: RwLock<MainHeight>,
-    /// A name is its account's for good, unless a rebuilt committee loses the opening. A rebuild
+    /// Where each bucket was when one of its transfers was last shown.
+    homes: RwLock<Vec<ShardId>>,
+    /// When each shard was last asked for its edition, because a bucket had come to it.
+    asked_at: Vec<tokio::sync::Mutex<Instant>>,
+    /// A name is its account's for good, unless its shard loses the opening. Such a loss
     /// changes the roster, so they are all forgotten whenever that changes.
     pub(crate) names: Cache<AccountName, AccountId>,
 }
@@ -37,7 +47,9 @@ impl Directory {
     pub(crate) fn new(client: &Client) -> Self {
         let client = client.with_timeout(ROSTER_INTERVAL);
         let (currencies, read_at) = Default::default();
-        Self { client, currencies, read_at, names: Cache::new(MAX_NAMES) }
+        let homes = RwLock::new(client.genesis().map().lines().map(|(_, it)| it.shard).collect());
+        let asked_at = (0..MAX_SHARDS).map(|_| Instant::now().into()).collect();
+        Self { client, currencies, read_at, homes, asked_at, names: Cache::new(MAX_NAMES) }
     }
 
     /// The currencies, read again unless they are `enough`.
@@ -63,6 +75,25 @@ impl Directory {
         }
         let needed = Box::pin(self.client.edition_at(recorded.shard)).await?;
         self.currencies(|known| known.edition.unwrap_or_default() >= needed).await
+    }
+
+    /// Reads the roster under which `bucket` came to `shard`, if it is new there. It may be from a shard
+    /// that has lost blocks, and its ids then go by that.
+    pub(crate) async fn follow(&self, (shard, bucket): (ShardId, BucketId)) -> Result<(), Error> {
+        if self.homes.read()[bucket.index()] == shard {
+            return Ok(());
+        }
+        let seen_at = Instant::now();
+        let mut asked_at = self.asked_at[shard.index()].lock().await;
+        if *asked_at <= seen_at {
+            let (now, time_left) =
+                (Instant::now(), ROSTER_INTERVAL.saturating_sub(seen_at.elapsed()));
+            let needed = Box::pin(self.client.with_timeout(time_left).edition_at(shard)).await?;
+            self.currencies(|known| known.edition.unwrap_or_default() >= needed).await?;
+            *asked_at = now;
+        }
+        self.homes.write()[bucket.index()] = shard;
+        Ok(())
     }
 
     pub(crate) async fn keep_fresh(&self) -> ! {

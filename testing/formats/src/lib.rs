@@ -59,6 +59,8 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::of::<ledger::Strikes>(),
     Decoder::of::<ledger::Succession>(),
     Decoder::of::<ledger::Summary>(),
+    Decoder::of::<ledger::Suspension>(),
+    Decoder::of::<ledger::Signed<ledger::Suspension>>(),
     Decoder::of::<ledger::Verdict>(),
     Decoder::of::<ledger::Witness>(),
     Decoder::of::<kedge_proof::Proof>().then(uses::proof),

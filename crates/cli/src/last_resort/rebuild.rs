@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use kedge_client::Client;
-use kedge_ledger::{Anchor, Clause, Height, Level, Loss, MAJORITY, NodeId, SEATS, Seat, ShardId};
+use kedge_ledger::{Anchor, Height, Level, MAJORITY, NodeId, SEATS, Seat, ShardId};
 use kedge_node::{Assignment, Config, Rebuilder, begin_rebuild, file, finish_rebuild};
 use kedge_service::{Reply, Request};
 use tokio::time::{Instant, sleep};
@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     POLL_INTERVAL, REQUEST_TIMEOUT,
     new_disks::{self, is_empty},
+    truncation::loss_after,
 };
 use crate::{
     enrol::{Office, Placement, committee},
@@ -74,7 +75,9 @@ fn rebuild(
     let finished = args.catch_up(ledger, &mut rebuilder).and_then(|()| {
         let configs = args.configs(ledger, members)?;
         let (roster, operator) = args.office.run(ledger, async |session| {
-            session.amend(Clause::Loss(Loss::of_rebuild(args.shard, rebuilder.height()))).await?;
+            let (kept, map) = ((args.shard, rebuilder.height()), rebuilder.map().clone());
+            let deadline = Instant::now() + args.office.timeout;
+            session.amend(loss_after(&session.client, kept, map, deadline).await?).await?;
             Ok((session.client.known_roster(), session.operator.clone()))
         })?;
         new_disks::write(configs, rebuilder.height(), |drafts| {

@@ -92,6 +92,11 @@ impl Rebuilder {
         Ok(Self { shard, shelf, source, replay, anchors: Vec::new() })
     }
 
+    /// Where the buckets are after the last block that has been replayed.
+    pub fn map(&self) -> &kedge_ledger::BucketMap {
+        self.replay.map()
+    }
+
     /// The last block that has been replayed.
     pub fn height(&self) -> Height {
         self.replay.height()

@@ -4,11 +4,14 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use kedge_committee::Position;
 use kedge_ledger::{
-    Anchor, Checked, Genesis, Height, LeftOut, Move, Piece, Record, Sealed, Size, hand_overs,
+    Anchor, Checked, Clause, Genesis, Height, LeftOut, Move, Piece, Record, Sealed, Size, Step,
+    Suspension, hand_overs,
 };
 use kedge_service::Counter;
 
-use super::{Chain, Diverged, Hashing, OPERATION_BYTES, Provable, Recent, Stage, catalog};
+use super::{
+    Chain, Diverged, Hashing, MAX_UNANCHORED, OPERATION_BYTES, Provable, Recent, Stage, catalog,
+};
 use crate::{Action, AnchoredBlock, Entry, Hashed, SealJob, context::Context};
 
 impl Chain {
@@ -20,13 +23,14 @@ impl Chain {
                 piece.moved_buckets().all(|it| foreseen.contains(&it))
                     && !self.executor.overflows(genesis, piece)
             }
-            Entry::Seal => false,
+            Entry::Seal | Entry::Suspend(_) => false,
             Entry::Anchors(all) => all.iter().all(|it| it.header.height() <= self.sealed()),
             Entry::Settled(_)
             | Entry::Parcels(_)
             | Entry::Warranted(..)
             | Entry::Unstage
             | Entry::Edition(_)
+            | Entry::Resume(_)
             | Entry::Main(_) => true,
         }
     }
@@ -56,6 +60,14 @@ impl Chain {
             Some(Entry::Parcels(parcels)) => self.stage(context, None, &parcels),
             Some(Entry::Warranted(warrant, parcels)) => {
                 self.stage(context, Some(&warrant), &parcels)
+            }
+            Some(Entry::Suspend(word)) => self.suspend(context, position, word.body),
+            Some(Entry::Resume(it)) => {
+                if matches!(&it.amendment.clause, Clause::Truncation(loss) if loss.shard == context.shard)
+                {
+                    self.recent_keys.note_loss(it.edition());
+                    context.act(Action::Final(self.finality()));
+                }
             }
             Some(Entry::Unstage) => self.executor.unstage(),
             Some(Entry::Main(it)) if it.block.height <= self.main_height() => {}
@@ -107,6 +119,16 @@ impl Chain {
         }
     }
 
+    /// What has survived gets blocks of its own, so that its ids stay as they were given.
+    fn suspend(&mut self, context: &mut Context, position: Position, word: Suspension) {
+        if word.shard == context.shard && !self.has_resumed_since(word.edition) {
+            self.suspension = self.suspension.max(Some(word.edition));
+            if self.unlogged.len() < MAX_UNANCHORED {
+                self.close(context, position, None);
+            }
+        }
+    }
+
     fn execute(&mut self, context: &mut Context, mut piece: Piece<Checked>) {
         let overflows = self.executor.overflows(&context.genesis, &piece);
         if overflows && !self.takes_seals() || self.moves_too_much(&piece) {
@@ -122,6 +144,11 @@ impl Chain {
         self.screen_names(&mut piece);
         let indexed = catalog::indexed_accounts(&piece);
         let known = self.executor.open().records().len();
+        let batches = piece.inputs.iter().filter_map(|input| input.as_ref().batch());
+        let reopens =
+            |step: &Step| if let Step::Close(id, false) = *step { Some(id) } else { None };
+        let reopened =
+            BTreeSet::from_iter(batches.flat_map(|it| it.signed.body.steps()).filter_map(reopens));
         if piece.inputs.iter().any(|input| input.sound().is_err()) {
             self.doubt();
         }
@@ -134,9 +161,12 @@ impl Chain {
         self.open_directory.extend(self.executor.open(), known);
         self.update_index(&indexed, known);
         for record in &self.executor.open().records()[known..] {
-            if let Record::Opened(opening) | Record::OpenedIn(opening, _) = record {
-                self.unfinal_openings.insert(opening.account, self.closed().next());
-            }
+            let opened = match record {
+                Record::Opened(opening) | Record::OpenedIn(opening, _) => opening.account,
+                Record::Changed(account) if reopened.contains(account) => *account,
+                _ => continue,
+            };
+            self.unfinal_openings.insert(opened, self.closed().next());
         }
         for (it, ticket) in hand_overs(&self.executor.open().records()[known..]) {
             self.departed.keep(it, ticket, self.executor.residents(it.bucket));

@@ -74,6 +74,11 @@ impl Replay {
         self.chain.closed()
     }
 
+    /// Where the buckets are after that block.
+    pub fn map(&self) -> &kedge_ledger::BucketMap {
+        self.chain.map()
+    }
+
     /// Whether the next block may need the accounts of `hand_over`.
     pub fn awaits(&self, hand_over: &HandOver) -> bool {
         self.chain.awaits(hand_over)

@@ -44,3 +44,17 @@ fn a_bucket_is_adopted_only_with_the_roster_under_which_it_was_handed_over() {
     home.context.roster_evidence = Some(source.ledger.roster());
     assert!(takes(&home, &[], &bundle));
 }
+
+#[test]
+fn a_credit_waits_until_its_payees_reopening_is_final() {
+    let [mut home, mut source] = [0, 1].map(Rig::with_officers);
+    source.execute([source.ledger.pay(transfer(4, 0, PAYER, 5))]);
+    let bundle = ship(&mut source);
+    for (key, closes) in [("close", true), ("reopen", false)] {
+        let change = doing(key, [kedge_ledger::Step::Close(account(PAYER), closes)]);
+        assert_eq!(home.send(home.chain.seen(), change), None);
+        assert_eq!(takes(&home, &[], &bundle), closes);
+        home.finish_block();
+    }
+    assert!(takes(&home, &[], &bundle));
+}

@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_events::claimed_leg;
-use kedge_ledger::{AccountId, Edition, OrderId, Rebuilds, Receipt, Record, ShardId};
+use kedge_ledger::{
+    AccountId, BucketId, Edition, Height, OrderId, Rebuilds, Receipt, Record, ShardId,
+};
 use kedge_service::{Line, Recorded};
 use kedge_teller::{Failure, FullId, TransferId};
 
@@ -14,12 +16,32 @@ use crate::directory::Currencies;
 /// The most debits that are looked up at once for one statement.
 const LOOKUPS_AT_ONCE: usize = 16;
 
-type Senders = BTreeMap<ShardId, Option<Edition>>;
+/// The blocks of each shard between which its credits were debited.
+type Senders = BTreeMap<ShardId, [Height; 2]>;
+
+const ANY_BLOCK: [Height; 2] = [Height(0), Height(u64::MAX)];
 
 impl Caller {
     /// The rebuild whose committee wrote a record that has just been read.
     pub(super) async fn rebuild_behind(&self, it: &Recorded) -> Result<Option<Edition>, Problem> {
-        Ok(self.known_as_of(it).await?.rebuilds.behind(it.block()))
+        let Some(order) = it.record.order() else { return Ok(None) };
+        Ok(self.known_as_of(it).await?.rebuilds.behind(it.block(), order.id().payer))
+    }
+
+    /// Makes sure of the roster that the ids of transfers go by, given the shard and bucket of each.
+    pub(super) async fn follow_buckets(
+        &self,
+        homes: Vec<(ShardId, BucketId)>,
+    ) -> Result<(), Problem> {
+        for home in homes {
+            if self.app.directory.follow(home).await.is_err() {
+                let is_read = self.head.method.is_safe();
+                return Err(
+                    if is_read { Failure::Unavailable(None) } else { Failure::Unknown }.into()
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Fails if `id` is that of a lost transfer, whose nonce `found` has taken.
@@ -38,34 +60,32 @@ impl Caller {
         let Some(newest) = records.iter().max_by_key(|it| it.place) else { return Ok(Vec::new()) };
         let rebuilds = &self.known_as_of(newest).await?.rebuilds;
         // A credit to an account that has moved may have been forwarded.
-        let is_direct =
-            rebuilds.shards().next().is_some() && !self.app.client.has_moved(account).await?;
+        let is_direct = !rebuilds.is_empty() && !self.app.client.has_moved(account).await?;
         let senders =
             if is_direct { self.senders(&records, rebuilds).await? } else { BTreeMap::new() };
         let ids = stream::iter(records).map(|it| self.id_of(it, rebuilds, &senders));
         ids.buffered(LOOKUPS_AT_ONCE).try_collect().await
     }
 
-    /// The rebuild behind each shard's credits, where that is one. A channel is in the order of its
-    /// blocks, so its first and last credit speak for those between.
+    /// A channel is in the order of its blocks, so its first and last credit speak for those between.
     async fn senders(&self, lines: &[Recorded], rebuilds: &Rebuilds) -> Result<Senders, Problem> {
         let mut ends = BTreeMap::new();
         for line in lines {
-            if let Record::Received(Receipt::Credit(it), ticket, _) = line.record {
+            if let Record::Received(Receipt::Credit(it), ticket, _) = line.record
+                && common_mark(rebuilds, ticket.source, ANY_BLOCK, it.payer).is_none()
+            {
                 let credit = (ticket.sequence, it.id());
                 let (first, last) = ends.entry(ticket.source).or_insert((credit, credit));
                 (*first, *last) = (credit.min(*first), credit.max(*last));
             }
         }
-        let mut senders = Senders::new();
+        let sources = lines.iter().filter_map(|line| line.record.arrival());
+        let mut senders = Senders::from_iter(sources.map(|ticket| (ticket.source, ANY_BLOCK)));
         for (source, ((_, first), (_, last))) in ends {
-            if !rebuilds.shards().any(|it| it == source) {
-                senders.insert(source, None);
-            } else if let (Some(first), Some(last)) =
+            if let (Some(first), Some(last)) =
                 tokio::try_join!(self.debit(first), self.debit(last))?
-                && rebuilds.behind(first.block()) == rebuilds.behind(last.block())
             {
-                senders.insert(source, rebuilds.behind(first.block()));
+                senders.insert(source, [first.place.height, last.place.height]);
             }
         }
         Ok(senders)
@@ -80,19 +100,20 @@ impl Caller {
         senders: &Senders,
     ) -> Result<Option<FullId>, Problem> {
         let (order, rebuild) = match line.record {
-            Record::Paid(it) | Record::Sent(it, _) => (it.id(), rebuilds.behind(line.block())),
-            Record::Received(receipt, ..) if rebuilds.shards().next().is_none() => {
-                (receipt.transfer().id(), None)
+            Record::Paid(it) | Record::Sent(it, _) => {
+                (it.id(), rebuilds.behind(line.block(), it.payer))
             }
+            Record::Received(receipt, ..) if rebuilds.is_empty() => (receipt.transfer().id(), None),
             Record::Received(Receipt::Credit(it), ticket, _)
-                if senders.contains_key(&ticket.source) =>
+                if let Some(&blocks) = senders.get(&ticket.source)
+                    && let Some(mark) = common_mark(rebuilds, ticket.source, blocks, it.payer) =>
             {
-                (it.id(), senders[&ticket.source])
+                (it.id(), mark)
             }
             Record::Received(receipt, ..) => {
                 let order = receipt.transfer().id();
                 let Some(debit) = self.debit(order).await? else { return Ok(None) };
-                (order, rebuilds.behind(debit.block()))
+                (order, rebuilds.behind(debit.block(), order.payer))
             }
             _ => return Ok(None),
         };
@@ -107,4 +128,15 @@ impl Caller {
     pub(super) async fn known_as_of(&self, it: &Recorded) -> Result<Arc<Currencies>, Problem> {
         Ok(self.app.directory.as_of(it).await?)
     }
+}
+
+/// The ending of the ids of `payer`, if it is the same all through these `blocks` of `shard`.
+fn common_mark(
+    rebuilds: &Rebuilds,
+    shard: ShardId,
+    blocks: [Height; 2],
+    payer: AccountId,
+) -> Option<Option<Edition>> {
+    let [first, last] = blocks.map(|height| rebuilds.behind((shard, height), payer));
+    (first == last).then_some(first)
 }

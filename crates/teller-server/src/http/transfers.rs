@@ -206,6 +206,7 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
         caller.app.metrics.note_writes(Reason::Overloaded.into(), count);
         return Err(Failure::Full(limit).into());
     }
+    caller.follow_buckets(answers.homes()).await?;
     let newest = answers.newest_committee();
     let currencies = caller.known_with(|known| newest.is_none_or(|it| known.can_name(it))).await?;
     let mut next = || match answers.next().expect("each task has its answer") {

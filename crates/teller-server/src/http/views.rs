@@ -74,11 +74,12 @@ impl<'a> TransferView<'a> {
         // The legs of an exchange have one each.
         let currency = content.and_then(Content::currency).filter(|_| kind != Some(Kind::Exchange));
         let refunded = content.and_then(Content::refund_of).zip(transfer.refunded_block);
-        let refund_of = refunded
-            .map(|(leg, block)| FullId::new(TransferId::Nonce(leg), known.rebuilds.behind(block)));
+        let refund_of = refunded.map(|(leg, block)| {
+            FullId::new(TransferId::Nonce(leg), known.rebuilds.behind(block, leg.payer))
+        });
         Self {
             key: None,
-            id: Text(Marked(FullId::new(id, known.rebuilds.behind_seen(block)), mark)),
+            id: Text(Marked(FullId::new(id, known.rebuilds.behind_seen(block, id.payer())), mark)),
             kind: kind.map(Into::into),
             status: status_word(status),
             reason,

@@ -181,6 +181,8 @@ impl Caller {
         shown: impl Iterator<Item = Currency> + Clone,
         transfers: &[Transfer],
     ) -> Result<Arc<Currencies>, Problem> {
+        let home = |it: &Transfer| (it.block.shard, it.id.payer().bucket());
+        self.follow_buckets(Vec::from_iter(transfers.iter().map(home))).await?;
         self.known_with(|known| {
             shown.clone().all(|it| known.can_show(it))
                 && transfers.iter().all(|it| known.can_name(it.block))

@@ -369,9 +369,11 @@ impl<'a> Attacker<'a> {
                 *shard = if self.choices.one_in(2) { self.shard(world) } else { *shard };
                 false
             }
-            Clause::Verifier(..) | Clause::Currency(_) | Clause::Key(..) | Clause::Strike(_) => {
-                false
-            }
+            Clause::Verifier(..)
+            | Clause::Currency(_)
+            | Clause::Key(..)
+            | Clause::Strike(_)
+            | Clause::Truncation(_) => false,
             Clause::Relocation(..)
             | Clause::Revocation(_)
             | Clause::Retirement(..)
@@ -489,6 +491,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::Inform(_) => "inform",
         Request::Status => "status",
         Request::ForceStart(_) => "force_start",
+        Request::Suspend(_) => "suspend",
         Request::StopWaiting => "stop_waiting",
         Request::Bootstrap => "bootstrap",
         Request::Excuse(_) => "excuse",

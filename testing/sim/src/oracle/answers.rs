@@ -113,6 +113,7 @@ impl Judge<'_> {
             | (
                 Request::Inform(_)
                 | Request::ForceStart(_)
+                | Request::Suspend(_)
                 | Request::StopWaiting
                 | Request::Bootstrap
                 | Request::Excuse(_)

@@ -1,8 +1,17 @@
 //! The ids of transfers, when a rebuild gives the nonces of lost ones to others.
 
-use serde_json::{Value, json};
+use std::{fs, thread};
 
-use super::rebuilding::{await_stored, named, rebuild, take_away};
+use kedge_client::Client;
+use kedge_ledger::testing::account;
+use kedge_service::{Reply, Request};
+use serde_json::{Value, json};
+use tokio::runtime::Runtime;
+
+use super::{
+    rebuilding::{await_stored, named, rebuild, take_away},
+    unfinal::{lose_shard, stall},
+};
 use crate::{
     common::{Dev, Node, eventually, refuse, succeed},
     proxy::run,
@@ -86,4 +95,99 @@ fn a_lost_transfers_id_is_not_found_and_every_other_transfer_keeps_one_id() {
         assert_eq!(Vec::from_iter(events[..5].iter().map(|it| &it["transfer"])), ids[..5]);
         assert_eq!([&events[3]["refund_of"], &events[4]["refund_of"]], ["4-0", twin]);
     }
+}
+
+/// The id of a new payment from account 4.
+fn pay(teller: &Teller, key: &str, wait_for: &str) -> String {
+    let body = json!({ "from": "4", "to": "6", "amount": "5", "wait_for": wait_for });
+    call(teller, "POST /v1/transfers", key, &body.to_string())["id"].as_str().unwrap().into()
+}
+
+#[test]
+fn a_lost_id_is_not_given_out_by_the_shard_that_its_payer_moves_to() {
+    let dev = Dev::with_teller(&["--shards", "2", "--custodial"]);
+    let teller = Teller::start(&dev.path().join("teller"));
+    let read = |path: &str| call(&teller, &format!("GET /v1/{path}"), "", "");
+    assert_eq!(pay(&teller, "kept", "settled"), "4-0");
+    let dev = stall(dev);
+    assert_eq!(pay(&teller, "lost", "acknowledged"), "4-1");
+
+    let _new = lose_shard(&dev);
+    succeed(&mut dev.command_line("wait"));
+    succeed(&mut dev.command_line("move 4 --to 1"));
+    let next = pay(&teller, "next", "settled");
+    assert!(next.starts_with("4-1-e"), "{next}");
+    refuse(&mut dev.command_line("transfer refund 4-1"), "no such transfer");
+    for id in ["4-0", &next] {
+        assert_eq!(read(&format!("transfers/{id}"))["id"], id);
+    }
+    for account in [4, 6] {
+        let page = read(&format!("accounts/{account}/statement?limit=1&order=desc"));
+        assert_eq!(page["lines"][0]["transfer"], next);
+    }
+    assert!(succeed(&mut dev.command_line("events --account 4")).contains(&next));
+    assert_eq!(dev.ask("transfer pay 3 5 1")["id"], "3-0");
+}
+
+#[test]
+fn nothing_that_the_last_resort_has_lost_is_called_final_or_lends_its_id_to_another() {
+    let patient = ["committee.excuse_closed_ms=3600000", "committee.excuse_silent_ms=3600000"];
+    let dev = Dev::with_teller(&[
+        "--shards",
+        "1",
+        "--custodial",
+        "--set",
+        patient[0],
+        "--set",
+        patient[1],
+    ]);
+    let teller = Teller::start(&dev.path().join("teller"));
+    let dev = stall(dev);
+    assert_eq!(pay(&teller, "kept", "acknowledged"), "4-0");
+    let members = named(&dev, "shard-0");
+    let (kept, emptied) = members.split_at(2);
+    kept.iter().for_each(|member| await_nonce(&dev, member, 1));
+    kept.iter().for_each(Node::kill);
+
+    assert_eq!(pay(&teller, "lost", "acknowledged"), "4-1");
+    let number_of_ada = || {
+        eventually("the opening", || {
+            run(&mut dev.kedge(&["account", "open", "ada", "--timeout", "2"]));
+            let is_open = run(&mut dev.command_line("balance @ada")).code == 0;
+            is_open.then(|| dev.ask("account show @ada")["id"].as_str().unwrap().to_owned())
+        })
+    };
+    let lost_number = number_of_ada();
+    let waiting = ["pay 2 6 5", "transfer pay 10 6 5"].map(|line| {
+        let mut command = dev.command_line(line);
+        thread::spawn(move || run(&mut command))
+    });
+    for line in ["balance 2", "balance 10"] {
+        eventually("the debit", || (dev.ask(line)["accounts"][0]["nonce"] == 1).then_some(()));
+    }
+    emptied.iter().for_each(Node::kill);
+    emptied.iter().for_each(|it| fs::remove_dir_all(&it.data_dir).unwrap());
+    let _back = Vec::from_iter(members.iter().map(Node::restart));
+    eventually("the start", || {
+        let started = run(&mut dev.command_line("last-resort start shard-0-0 --accept-data-loss"));
+        (started.code == 0).then_some(())
+    });
+
+    assert!(pay(&teller, "next", "settled").starts_with("4-1-e"));
+    assert_eq!(pay(&teller, "kept", "settled"), "4-0");
+    refuse(&mut dev.command_line("transfer refund 4-1"), "no such transfer");
+    assert_ne!(number_of_ada(), lost_number);
+    assert_eq!(waiting.map(|it| it.join().unwrap().code), [6; 2]);
+    dev.ask("audit");
+}
+
+/// Waits until `member` itself shows that account 4 has used so many nonces.
+fn await_nonce(dev: &Dev, member: &Node, nonce: u64) {
+    let (runtime, node) = (Runtime::new().unwrap(), member.name.parse().unwrap());
+    let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
+    eventually("the member has the payment", || {
+        let reply =
+            runtime.block_on(async { client.node(node).ask(Request::Account(account(4))).await });
+        matches!(reply, Ok(Reply::Account(Some(it))) if it.nonce.0 == nonce).then_some(())
+    });
 }

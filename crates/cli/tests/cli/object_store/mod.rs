@@ -1,6 +1,7 @@
 //! Ledgers whose old history is only in an object store.
 
 mod lost_ids;
+mod lost_places;
 mod rebuilding;
 mod s3;
 mod unfinal;

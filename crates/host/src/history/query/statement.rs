@@ -110,6 +110,13 @@ impl Past<'_> {
             (None, Some(gap)) if items.is_empty() => return Err(self.history.refusal_for(gap)),
             (None, Some(gap)) => (window.at(start_of(gap)), true),
             (None, None) if is_period_over => (window.at(from.max(end)), false),
+            // A move that is not final can be lost, and the account then has more lines here.
+            (None, None) if stay.end.is_some_and(|(height, _)| !self.is_final(height)) => {
+                if items.is_empty() {
+                    return Err(Refusal::Moving);
+                }
+                (window.at(end), true)
+            }
             (None, None) if stay.end.is_some() => {
                 (Cursor::at(window.cursor.epoch.next(), Height(0)), true)
             }
@@ -218,6 +225,11 @@ impl Past<'_> {
             Err(miss @ (Miss::Gap(_) | Miss::Paused(_))) => Ok((lines, Some(miss))),
             Err(miss) => Err(self.history.refusal_of(miss)),
         }
+    }
+
+    fn is_final(&self, height: Height) -> bool {
+        let anchored = self.view.blocks.iter().filter(|it| it.anchor.is_some()).count();
+        height <= self.view.archived.plus(anchored as u64)
     }
 
     fn exists(&self, account: AccountId) -> bool {
