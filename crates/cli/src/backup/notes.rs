@@ -2,7 +2,8 @@
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_ledger::{Anchor, OrderId};
+use kedge_client::Cut;
+use kedge_ledger::{Anchor, OrderId, Receipt, ShardId, Ticket};
 
 use super::{
     folder::{Folder, Part},
@@ -15,6 +16,23 @@ pub(super) struct Notes {
     pub(super) keys: Vec<KeyList>,
     /// The payments in flight that their payees' shards have since sent back, in order.
     pub(super) came_back: Vec<OrderId>,
+    pub(super) partial: Option<Partial>,
+}
+
+/// How a partial backup differs from a cut.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Partial {
+    /// The shards that were not read from their members.
+    pub(super) unheard: Vec<ShardId>,
+    /// The receipts that have arrived, and that their sources' blocks have yet to send, in order.
+    pub(super) unsent: Vec<(Ticket, Receipt)>,
+}
+
+impl Partial {
+    /// Its blocks, in the form of a cut at the newest height among them.
+    pub(super) fn cut(anchors: Vec<Anchor>) -> Cut {
+        Cut { height: anchors.iter().map(Anchor::main_height).max().unwrap_or_default(), anchors }
+    }
 }
 
 impl Notes {
@@ -34,6 +52,10 @@ impl Notes {
             Part::Cut
         );
         Ok(notes)
+    }
+
+    pub(super) fn unsent(&self) -> impl Iterator<Item = &Receipt> {
+        self.partial.iter().flat_map(|it| &it.unsent).map(|(_, receipt)| receipt)
     }
 
     pub(super) fn has_every_key(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::{fs, path::Path};
 
 use anyhow::{Result, ensure};
-use kedge_ledger::{Anchor, Genesis, Height, ShardId};
+use kedge_ledger::{Anchor, Bundle, Evidence, Genesis, Height, Residents, Sequence, ShardId};
 
 use super::{
     DRAFT,
@@ -23,7 +23,7 @@ impl Older {
         let folder = Folder(path.into());
         let anchors: Vec<Anchor> = folder.read(Part::Cut)?;
         ensure!(
-            anchors.iter().all(|it| it.check(genesis).is_ok()),
+            kedge_load::check_final(genesis, &anchors).is_ok(),
             "{} is damaged, or is a backup of another ledger",
             path.display()
         );
@@ -36,6 +36,35 @@ impl Older {
         let finished = entries.filter(|it| !it.file_name().to_string_lossy().starts_with(DRAFT));
         let backups = finished.filter_map(|it| Self::open(genesis, &it.path()).ok());
         backups.max_by_key(|it| it.anchors.iter().map(|it| it.header.height().0).sum::<u64>())
+    }
+
+    /// Its bundles past the counts that their destinations have `received`, each with the accounts
+    /// that it hands over.
+    pub(super) fn in_flight(
+        &self,
+        shard: ShardId,
+        received: impl Fn(ShardId) -> Sequence,
+    ) -> Result<Vec<(Evidence<Bundle>, Vec<Residents>)>> {
+        let bundles: Vec<Evidence<Bundle>> = self.folder.read(Part::Receipts(shard))?;
+        let mut moving = self.folder.read::<Vec<Residents>>(Part::Moving(shard))?.into_iter();
+        let with_accounts = bundles.into_iter().map(|bundle| {
+            let accounts = moving.by_ref().take(bundle.claim.hand_overs.len()).collect();
+            (bundle, accounts)
+        });
+        Ok(with_accounts
+            .filter(|(it, _)| it.claim.end() > received(it.claim.destination))
+            .collect())
+    }
+
+    /// Copies all its keys of `shard`, and gives the block from which it lacks none.
+    pub(super) fn copy_keys(
+        &self,
+        shard: ShardId,
+        writer: &mut KeysWriter,
+    ) -> Result<Option<Height>> {
+        let Some(list) = self.notes.keys.get(shard.index()) else { return Ok(None) };
+        list.read((&self.folder, shard), |at, key| writer.push(at, key))?;
+        Ok(list.whole_from)
     }
 
     /// Copies its keys of the blocks `first` to `last`, if it has all from `first` on. Gives the first

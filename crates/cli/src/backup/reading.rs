@@ -12,14 +12,14 @@ use kedge_ledger::{
     Account, AccountId, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Evidence,
     Genesis, Issue, Receipt, Residents, RosterEvidence, Scan, Scanned, Sequence, ShardId,
 };
-use kedge_load::{Audit, Source};
+use kedge_load::{Audit, Source, audit_uneven, check_final};
 
 use super::{
     accounts_file::{Locator, Stored},
     folder::{Folder, Part},
-    notes::Notes,
+    notes::{Notes, Partial},
 };
-use crate::{audit, output};
+use crate::{audit, output, watched::Watched};
 
 /// What is kept of a backup that has passed its audit.
 #[derive(Default)]
@@ -63,9 +63,14 @@ impl Contents {
 }
 
 pub(super) async fn check(genesis: &Arc<Genesis>, folder: Folder) -> Result<(Audit, Contents)> {
-    let cut = Cut::check(genesis, folder.read(Part::Cut)?)
+    let anchors: Vec<_> = folder.read(Part::Cut)?;
+    let notes = Notes::read(&folder, &anchors)?;
+    let cut = match notes.partial {
+        None => Cut::check(genesis, anchors),
+        Some(_) => check_final(genesis, &anchors).ok().map(|()| Partial::cut(anchors)),
+    };
+    let cut = cut
         .context("that genesis did not anchor this backup: it is damaged, or of another ledger")?;
-    let notes = Notes::read(&folder, &cut.anchors)?;
     for (shard, list) in ShardId::first(cut.anchors.len()).zip(&notes.keys) {
         list.read((&folder, shard), |_, _| Ok(()))?;
     }
@@ -74,7 +79,11 @@ pub(super) async fn check(genesis: &Arc<Genesis>, folder: Folder) -> Result<(Aud
     let bundles: Arc<[Vec<Evidence<Bundle>>]> = bundles.collect::<Result<_>>()?;
     let receipts =
         Vec::from_iter(bundles.iter().flatten().flat_map(|it| &it.claim.receipts).copied());
-    let parties = receipts.iter().map(Receipt::transfer).flat_map(|it| [it.payer, it.payee]);
+    let parties = receipts
+        .iter()
+        .chain(notes.unsent())
+        .map(Receipt::transfer)
+        .flat_map(|it| [it.payer, it.payee]);
     let has_roster = !folder.is_of_first_format()? || folder.path(Part::Roster).try_exists()?;
     let currencies = if has_roster { read_currencies(genesis, &folder)? } else { Vec::new() };
     let issuers = currencies.iter().map(|it| it.issuer.account).chain([AccountId::TREASURY]);
@@ -82,7 +91,10 @@ pub(super) async fn check(genesis: &Arc<Genesis>, folder: Folder) -> Result<(Aud
     let keeper = Keeper { wanted: Arc::new(wanted), contents: Arc::default() };
 
     let reading = Reading { genesis: genesis.clone(), folder, bundles, currencies, keeper };
-    let found = audit::audit(&reading, &cut).await?;
+    let found = match &notes.partial {
+        None => audit::audit(&reading, &cut).await?,
+        Some(partial) => audit_uneven(&Watched::new(&reading), &cut, &partial.unsent).await?,
+    };
     ensure!(found.ok, "the backup is damaged; use another:\n{}", audit::summary(&found));
     let kept = reading.keeper.contents(mem::take);
     ensure!(has_roster || !kept.has_terms, "the backup is damaged: it lacks {}", Part::Roster);

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures_util::future::join_all;
-use kedge_client::{Client, Cut, Error};
+use kedge_client::{Client, Error};
 use kedge_ledger::{Anchor, Bundle, Delivery, Evidence, OrderId, Place, Receipt, Record, Ticket};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -14,10 +14,10 @@ use tokio::time::{Instant, sleep, timeout};
 const PATIENCE: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Those of the payments in `bundles` that were sent back, in order, and how many have no known end.
+/// Those of the payments in `bundles` that `destinations` sent back, in order, and how many have no known end.
 pub(super) async fn find(
     client: &Client,
-    cut: &Cut,
+    destinations: impl Iterator<Item = &Anchor>,
     bundles: &[Evidence<Bundle>],
     limit: Duration,
 ) -> (Vec<OrderId>, usize) {
@@ -28,7 +28,7 @@ pub(super) async fn find(
         _ = timeout(limit, search.run(client, anchor)).await;
         search
     };
-    let searches = join_all(cut.anchors.iter().map(at_shard)).await;
+    let searches = join_all(destinations.map(at_shard)).await;
     let mut came_back = Vec::from_iter(searches.iter().flat_map(|it| &it.came_back).copied());
     came_back.sort();
     (came_back, searches.iter().map(|it| it.awaited.len()).sum())

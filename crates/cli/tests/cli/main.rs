@@ -31,6 +31,7 @@ mod object_store;
 mod operating;
 mod overwriting;
 mod owners;
+mod partial_backups;
 mod payout_batches;
 mod payouts;
 mod provision;

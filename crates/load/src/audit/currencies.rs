@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, iter::Sum, sync::Arc};
 
 use kedge_ledger::{
     AccountId, Amount, BucketId, BucketSink, BucketSummary, Bundle, Currency, Evidence, Issue,
-    Residents,
+    Residents, Transfer,
 };
 use serde::Serialize;
 use serde_with::{As, DisplayFromStr};
@@ -99,6 +99,7 @@ impl Sum for Purses {
 pub(super) fn check(
     issues: &[Issue],
     [settled, moving, receipts]: [Purses; 3],
+    unsent: &[&Transfer],
     findings: &mut Vec<Finding>,
 ) -> Vec<CurrencyAudit> {
     let mut all: Purses = [&settled, &moving, &receipts].into_iter().cloned().sum();
@@ -108,6 +109,8 @@ pub(super) fn check(
         let supply = unissued.map_or(Amount::ZERO, |_| Currency::SUPPLY);
         let code = issue.code().unwrap_or_default().to_owned();
         let money = all.totals.remove(&issue.currency).unwrap_or_default().amount;
+        let own = unsent.iter().filter(|it| it.currency == issue.currency);
+        let money = money.saturating_sub(own.map(|it| u128::from(it.amount)).sum());
         if money != supply.into() {
             findings.push(Finding::CurrencySupply(code.clone(), money));
         }
@@ -152,7 +155,7 @@ mod tests {
         let [mut settled, moving, mut receipts] = [(); 3].map(|()| Purses::new(&issues));
         settled.take(account(ISSUER).bucket(), &accounts, BucketSummary::empty());
         receipts.add(EURO, Total { count: 1, amount: sent });
-        (check(&issues, [settled, moving, receipts], &mut findings), findings)
+        (check(&issues, [settled, moving, receipts], &[], &mut findings), findings)
     }
 
     #[test]

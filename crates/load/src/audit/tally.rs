@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use kedge_ledger::{
     Anchor, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Channel, Currency,
-    Evidence, EvidenceError, Genesis, HandOver, MainHeight, Residents, Scanned, Sequence, ShardId,
+    Evidence, EvidenceError, Genesis, HandOver, MainHeight, Receipt, Residents, Scanned, Sequence,
+    ShardId, Ticket,
 };
 
 use crate::Fingerprint;
@@ -80,6 +81,17 @@ pub(crate) fn check_cut(
     Ok(())
 }
 
+/// Checks that `anchors` show a final block, or the starting state, of shards 0, 1, 2 and so on.
+pub fn check_final(genesis: &Genesis, anchors: &[Anchor]) -> Result<(), Finding> {
+    for (shard, anchor) in ShardId::first(anchors.len()).zip(anchors) {
+        let is_final = anchor.check(genesis).is_ok() || anchor.header == genesis.header(shard);
+        if anchor.header.shard() != shard || !is_final {
+            return Err(Finding::Cut(shard));
+        }
+    }
+    Ok(())
+}
+
 /// Checks that the books and accounts which were scanned are those of `anchor`.
 pub(crate) fn check_root(anchor: &Anchor, scanned: &Scanned) -> Result<(), Finding> {
     let header = &anchor.header;
@@ -93,12 +105,13 @@ pub(crate) fn received_from(source: ShardId, books: &[Books]) -> Vec<(ShardId, S
 
 /// Adds up the receipts of `source` that are in flight. They must fill, one by one, the gap between
 /// what it has sent and what each destination has received. Hand-overs fill it too, but are added up
-/// apart, from their accounts.
+/// apart, from their accounts. Where a destination is ahead, `unsent` must fill the gap.
 pub(crate) fn add_receipts(
     genesis: &Genesis,
     source: &Books,
     books: &[Books],
     bundles: &[Evidence<Bundle>],
+    unsent: &[(Ticket, Receipt)],
 ) -> Result<Total, Finding> {
     let mut reached: BTreeMap<_, _> =
         books.iter().map(|it| (it.shard, it.channel(source.shard).received)).collect();
@@ -122,7 +135,18 @@ pub(crate) fn add_receipts(
         total = total + each.sum();
     }
     for (destination, tally) in reached {
-        let Channel { sent, .. } = source.channel(destination);
+        let Channel { mut sent, .. } = source.channel(destination);
+        let ends = |(it, _): &(Ticket, Receipt)| (it.source, it.destination);
+        let later = &unsent[unsent.partition_point(|it| ends(it) < (source.shard, destination))..];
+        for (ticket, receipt) in
+            later.iter().take_while(|it| ends(it) == (source.shard, destination))
+        {
+            if ticket.sequence != sent.count {
+                return Err(Finding::Channel(source.shard, destination));
+            }
+            sent.count = sent.count.next();
+            sent.amount += u128::from(receipt.transfer().total());
+        }
         if tally != sent {
             return Err(Finding::Channel(source.shard, destination));
         }

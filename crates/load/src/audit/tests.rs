@@ -32,7 +32,7 @@ impl Scene {
 
     fn receipts(&self, bundles: &[Evidence<Bundle>]) -> Result<Total, Finding> {
         let books = self.states.each_ref().map(|state| state.sealed().books().clone());
-        add_receipts(&self.ledger.genesis, &books[0], &books, bundles)
+        add_receipts(&self.ledger.genesis, &books[0], &books, bundles, &[])
     }
 }
 

@@ -1,0 +1,128 @@
+//! Finding the newest final state of each shard while a part of the ledger is down or lost.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, bail};
+use futures_util::future::join_all;
+use kedge_client::{Client, Error};
+use kedge_ledger::{
+    Anchor, Genesis, Height, Listing, MAX_SHARDS, NodeId, Place, RosterEvidence, ShardId,
+};
+use kedge_service::{Refusal, Reply, Request, Status};
+
+use super::{
+    folder::Part,
+    keys::{KeysWriter, window_start},
+    older::Older,
+};
+use crate::output;
+
+/// The whole ledger has been waited for already, so no committee gets longer to show that it runs.
+const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Where one shard is copied from.
+pub(super) enum Remains<'a> {
+    Members,
+    Older(&'a Older),
+}
+
+/// The places to look in.
+#[derive(Clone, Copy)]
+pub(super) struct Search<'a> {
+    pub(super) client: &'a Client,
+    pub(super) statuses: &'a [Status],
+    pub(super) older: Option<&'a Older>,
+}
+
+impl<'a> Search<'a> {
+    /// The newest roster that any node has, or the older backup.
+    pub(super) async fn roster(&self) -> Result<Arc<RosterEvidence>> {
+        let client = self.client.with_timeout(PATIENCE);
+        let ask = async |it: &Status| match client.node(it.node).ask(Request::Roster).await {
+            Ok(Reply::Roster(evidence)) => Some(evidence),
+            _ => None,
+        };
+        let shown = join_all(self.statuses.iter().map(ask)).await.into_iter().flatten();
+        let kept = self.older.and_then(|it| it.folder.read(Part::Roster).ok()).map(Arc::new);
+        let genuine = shown.chain(kept).filter(|it| it.check(client.genesis()).is_ok());
+        genuine.max_by_key(|it| it.roster.edition()).context("no node or older backup has a roster")
+    }
+
+    /// Each shard's newest final block, and where that is.
+    pub(super) async fn shards(
+        &self,
+        roster: &RosterEvidence,
+    ) -> Result<Vec<(Anchor, Remains<'a>)>> {
+        let cut = self.client.with_timeout(PATIENCE).cut(None).await.ok();
+        let shards = ShardId::first(MAX_SHARDS).filter(|&it| roster.roster.committee(it).is_some());
+        let ask = async |shard: ShardId| {
+            let listed = cut.as_ref().and_then(|it| it.anchors.get(shard.index()));
+            (shard, self.at_members(shard, listed).await)
+        };
+        let mut found = Vec::new();
+        for (shard, heard) in join_all(shards.map(ask)).await {
+            let origin = || origin_anchor(self.client.genesis(), shard, roster);
+            let newest = match heard {
+                Ok(anchor) => Some((anchor.unwrap_or_else(origin), Remains::Members)),
+                Err(error) => {
+                    output::remark!("Shard {shard} cannot be read from its members: {error}.");
+                    None
+                }
+            };
+            let older = self
+                .older
+                .and_then(|it| Some((it.anchors.get(shard.index())?.clone(), Remains::Older(it))));
+            let Some(best) = older.into_iter().chain(newest).max_by_key(|it| it.0.header.height())
+            else {
+                bail!("nothing has shard {shard}; name an earlier backup with --older");
+            };
+            found.push(best);
+        }
+        Ok(found)
+    }
+
+    /// Writes a running shard's keys up to the block of `anchor`. Gives the window's first block, if
+    /// it has them all.
+    pub(super) async fn copy_keys(
+        &self,
+        anchor: &Anchor,
+        writer: &mut KeysWriter,
+    ) -> Result<Option<Height>> {
+        let (shard, last) = (anchor.header.shard(), anchor.header.height());
+        let first = window_start(self.statuses, shard).min(last.next());
+        let rest = self.older.map_or(Ok(first), |it| it.lend_keys(shard, (first, last), writer))?;
+        Ok(writer.download((self.client, shard), (rest, last)).await?.then_some(first))
+    }
+
+    /// The anchor that the main shard has `listed`, or else the last that the shard has logged for a
+    /// block with a record. A block with none has changed no account.
+    async fn at_members(&self, shard: ShardId, listed: Option<&Anchor>) -> Result<Option<Anchor>> {
+        let members = self
+            .statuses
+            .iter()
+            .filter(|it| matches!(it.node, NodeId::Shard(of, _) if of == shard));
+        let mut heights = Vec::from_iter(members.map(|it| it.anchored));
+        heights.sort();
+        // The highest may be a lie.
+        let &anchored = heights.iter().nth_back(1).context("too few of them answer")?;
+        let end = Place { height: anchored.next(), index: 0 };
+        self.client.with_timeout(PATIENCE).witnessed_feed(shard, end).await?;
+        if listed.is_some() {
+            return Ok(listed.cloned());
+        }
+        for height in (1..=anchored.0).rev().map(Height) {
+            match self.client.record_evidence(shard, Place { height, index: 0 }).await {
+                Err(Error::Refused(Refusal::NoSuchRecord)) => {}
+                evidence => return Ok(Some(evidence?.anchor)),
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Stands for a shard's starting state, which the genesis vouches for. Its path leads nowhere.
+fn origin_anchor(genesis: &Genesis, shard: ShardId, roster: &RosterEvidence) -> Anchor {
+    let mut anchor = Listing::origin(genesis).cut(&roster.main).swap_remove(0);
+    anchor.listed.header = genesis.header(shard);
+    anchor
+}

@@ -1,0 +1,119 @@
+//! While committees are lost, a backup saves all that is final and still somewhere, and says that it is partial.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::{
+    common::{BALANCE, Dev, eventually, kedge, money, refuse},
+    guides::RESTORING,
+    restores::{balance, restored_with, send, teller_of},
+};
+
+/// Kills the nodes whose names begin with any of `lost`, and makes a partial backup the one to restore.
+fn salvage(dev: &Dev, lost: &[&str]) {
+    let is_lost = |name: &str| lost.iter().any(|it| name.starts_with(it));
+    dev.nodes().iter().filter(|it| is_lost(&it.name)).for_each(|it| it.kill());
+    refuse(
+        dev.kedge(&["backup", "last", "--timeout", "15"]).current_dir(dev.path()),
+        "a PARTIAL backup",
+    );
+    assert!(!dev.path().join("last").exists());
+    fs::rename(dev.path().join("last.partial"), dev.path().join("backup")).unwrap();
+}
+
+fn refuse_to_restore(dev: &Dev, flags: &str, reason: &str) {
+    let line = format!(
+        "restore backup operator/topology.toml --genesis operator/genesis.bin --dir new {flags}"
+    );
+    refuse(kedge(line.split_whitespace()).current_dir(dev.path()), reason);
+}
+
+/// Two shards, with the odd accounts on shard 1.
+fn without_a_store() -> Dev {
+    Dev::with_teller(&["--custodial", "--set", "objects.url=\"\""])
+}
+
+#[test]
+fn the_loss_of_the_main_shard_undoes_no_final_payment_and_no_freeze() {
+    let old = Dev::with_teller(&["--shards", "3"]);
+    old.ask("pay 1 3 7 --wait final");
+    old.ask("account freeze 4 --config teller");
+    salvage(&old, &["main"]);
+    refuse_to_restore(&old, "", "add --partial");
+
+    let dev = restored_with(old.into_folder().path(), "--partial");
+    assert_eq!(["1", "3"].map(|it| balance(&dev, it)), [BALANCE - 7, BALANCE + 7]);
+    assert_eq!(dev.ask("account show 4 --config teller")["frozen"], true);
+}
+
+#[test]
+fn a_shard_that_never_made_a_block_is_saved_without_the_main_shard() {
+    let old = Dev::start(&[]);
+    old.ask("pay 1 3 7 --wait final");
+    salvage(&old, &["main"]);
+    assert_eq!(balance(&restored_with(old.into_folder().path(), "--partial"), "3"), BALANCE + 7);
+}
+
+#[test]
+fn the_loss_of_a_shard_undoes_only_its_own_payments_and_their_resends_give_the_old_books() {
+    let old = without_a_store();
+    let teller = teller_of(&old);
+    old.ask("backup nightly");
+    // Account 4 spends what the lost shard has paid it.
+    let payments = [(2, 6, 1), (2, 3, 20), (1, 5, 300), (1, 4, 500), (4, 6, BALANCE + 100)];
+    let payments = payments.map(|(from, to, amount): (u64, u64, u64)| {
+        let body =
+            json!({ "from": from.to_string(), "to": to.to_string(), "amount": amount.to_string() });
+        assert_eq!(send(&teller, &amount.to_string(), &body)["status"], "credited");
+        (amount.to_string(), body)
+    });
+    for (from, to) in [("1", "5000"), ("2", "5001")] {
+        let stray = json!({ "from": from, "to": to, "amount": "9" });
+        assert_eq!(send(&teller, "stray", &stray)["status"], "returned");
+    }
+    old.ask("pay 8 10 1 --wait final");
+    let books = |dev: &Dev| ["0", "1", "2", "3", "4", "5", "6"].map(|it| balance(dev, it));
+    let before = books(&old);
+    salvage(&old, &["shard-1"]);
+    refuse_to_restore(&old, "", "final ones of shard 1");
+    refuse_to_restore(&old, "--partial", "4,0,100");
+
+    let dev = restored_with(old.into_folder().path(), "--partial --advance-shortfalls");
+    assert_eq!(["3", "4", "6"].map(|it| balance(&dev, it)), [BALANCE + 20, 0, before[6]]);
+    let teller = teller_of(&dev);
+    let is_paid = payments.map(|(key, body)| send(&teller, &key, &body)["status"] == "credited");
+    assert_eq!(is_paid, [false, false, true, true, false]);
+    let advanced = fs::read_to_string(dev.path().join("advanced.csv")).unwrap();
+    for line in advanced.lines().skip(1).filter(|_| RESTORING.has_rule("repay-advances")) {
+        dev.ask(&format!("pay {}", line.replace(',', " ")));
+    }
+    assert_eq!(books(&dev), before);
+}
+
+/// The dealer's payment into its till is kept, with its key, and the exchange itself is lost.
+#[test]
+fn an_exchange_that_a_backup_cut_in_half_can_be_sent_again() {
+    let old = without_a_store();
+    let mut opened = (0..100).map(|it| {
+        money(&old.ask(&format!("account open euros-{it} --currency EUR --config teller"))["id"])
+    });
+    let customer = opened.find(|id| id % 2 == 1).unwrap().to_string();
+    old.ask(&format!("pay 131071 {customer} 10 --currency EUR"));
+    old.ask("backup nightly");
+    let body = json!({
+        "sell": { "from": customer, "to": "131071", "amount": "10", "currency": "EUR" },
+        "buy": { "from": "2", "to": "3", "amount": "11", "currency": "USD" },
+    });
+    let exchange = |dev: &Dev| {
+        let teller = teller_of(dev);
+        let answer = eventually("it has an outcome", || {
+            let answer = teller.call("POST /v1/exchanges", "fx", &body.to_string());
+            answer.filter(|it| !it.contains("retry_after_ms") && !it.contains("in_flight"))
+        });
+        assert_eq!(balance(dev, "3"), BALANCE + 11, "{answer}");
+    };
+    exchange(&old);
+    salvage(&old, &["shard-1"]);
+    exchange(&restored_with(old.into_folder().path(), "--partial"));
+}

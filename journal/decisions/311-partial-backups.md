@@ -1,0 +1,30 @@
+# 311. A last backup saves what is left of each shard
+
+The loss of one committee set every shard back to the last backup ([K2 and U3](../bugs/k2-one-lost-committee-undid-every-shard.md)). [181](181-rebuilding-a-committee.md) argued that the main shard cannot be rebuilt, but a restore needs no fence. These options were weighed, and only the last was built.
+
+| Option | Why, or why not |
+|---|---|
+| Rebuild the main shard in place | It must not sign a height twice, and no survivor is sure to know the last. |
+| Replay the survivors' records on the old backup | It takes a second implementation of every rule, and no root checks the result. |
+| Keep the lost shard's payments that others received | Their keys are lost, so their resends would pay again. A split would be kept in part. |
+| **Take each shard at its own newest final block** | Every account stays under an anchored root, and the audit still adds up to the supply. |
+
+## A payment goes by its payer's shard
+
+A payment is kept exactly if its debit, nonce and key are kept. So the manual's rules for lost payments hold unchanged, and so does [the list of keys](310-keys-outlast-a-restore.md).
+
+The two ends of each channel show the rest. What a source has sent and a destination has not received is in flight, as in any backup. What a destination has received and its source has not sent is *unsent*, and the restore takes it back. A payment that is both has bounced off the lost shard or passed through it, and needs nothing.
+
+Unsent receipts are the word of two members, or come from anchored blocks in the store. The audit checks their count and sum against both ends' books.
+
+## A payee that has spent the money
+
+Then some final payment has no funds, and no rule can keep both it and the supply. Undoing it would spread to its own payee. So the restore stops, and the operator may have the issuer advance the money.
+
+## It never passes for a whole backup
+
+It has another name, the command still exits 1, and the restore wants `--partial`. A scheduled backup that runs during an outage so saves what it can, and still raises its alarm.
+
+## Without the main shard
+
+A shard gives the anchor of a block with the evidence for one of its records. A shard that has never made a record is at its origin, for which the genesis vouches. A block that was anchored just before the loss, and whose shard never heard so, is left out. It is in that shard's feed.
