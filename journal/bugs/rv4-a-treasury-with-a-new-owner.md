@@ -12,7 +12,9 @@ The seed was checked against the treasury's present owner.
 
 ## Fix
 
-Every account keeps its owner. The seed beside the genesis is taken, with a remark if it no longer gives the treasury's key. A seed that is named and does not fit is still refused, unless `--keep-owners` is given.
+Every account keeps its owner. The seed must give the treasury's present owner, or its first one by the starting accounts beside the genesis. Any other is refused, unless `--keep-owners` is given.
+
+The first fix took any seed that lay beside the genesis. An independent test put another ledger's there, and got a treasury that could not pay (TG3).
 
 ## Cost
 

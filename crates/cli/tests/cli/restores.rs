@@ -93,6 +93,11 @@ fn a_treasury_that_has_had_a_new_owner_keeps_it() {
         let dev = restored_with(old.path(), flags);
         assert!(succeed(&mut dev.command_line("export --all --at 0")) == before);
     }
+
+    let operator = old.path().join("operator");
+    fs::copy(operator.join("nodes.seed"), operator.join("accounts.seed")).unwrap();
+    let line = "restore backup operator/topology.toml --genesis operator/genesis.bin --dir new";
+    refuse(kedge(line.split(' ')).current_dir(old.path()), "not the old ledger's accounts.seed");
 }
 
 /// Sends a transfer until its answer is certain.
