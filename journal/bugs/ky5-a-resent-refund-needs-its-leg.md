@@ -12,7 +12,9 @@ The scope of a refund's key is the leg's payee, which only the leg named.
 
 ## Fix
 
-Members index each second key under its series, which for a refund is its leg. If the leg cannot be read, or takes half a second, the teller asks every shard who has refunded it, and looks the key up under that account. A cancellation leaves `refund_of` out only if the leg cannot be read.
+Members index each second key under its series, which for a refund is its leg. If the leg cannot be read, or takes half of the call's time, the teller asks every shard who has refunded it, and looks the key up under that account. A cancellation leaves `refund_of` out only if the leg cannot be read.
+
+That wait was half a second at first. An independent test (TH10) showed that one paused member then cost a resend its `refund_of`.
 
 A field that names the payee was considered. It would have left every existing caller with the wrong answer.
 

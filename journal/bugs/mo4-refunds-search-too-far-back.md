@@ -16,7 +16,7 @@ One function, `read_kept`, reads from after the last block that is gone for good
 
 ## Cost
 
-None. A bucket whose second or later adoption is itself in a pruned block of the window still has no answer.
+None. [OP2](op2-a-pruned-move-stops-keys.md) has the case in which the adoption itself is pruned.
 
 ## Tests
 
@@ -24,4 +24,4 @@ None. A bucket whose second or later adoption is itself in a pruned block of the
 
 `an_adoption_after_the_pruned_blocks_of_the_window_names_the_earlier_home`
 
-The signed loss has no test of its own.
+`a_search_for_keys_goes_on_after_a_block_whose_loss_is_signed`

@@ -1,21 +1,28 @@
-"""A teller whose clock is wrong goes by the ledger's."""
+"""A teller or a relay whose clock is wrong goes by the ledger's."""
 
 import os
 import subprocess
+import time
 from datetime import UTC, datetime, timedelta
 
 import pytest
-from ledger import ROOT
-from test_resends import second_teller
+from ledger import ROOT, eventually
+from test_events import EVENT_SOURCE, follow, messages, read
+from test_resends import MAIN, second_teller
+from test_webhooks import configure, receiver
 
 FLAGS = ["--custodial"]
 
 
 @pytest.fixture(params=[-8 * 86400, 3600])
-def wrong(request, ledger, teller, tmp_path):
-    source, library = ROOT / "testing/open_bugs/faults/wrong_clock.c", tmp_path / "clock.so"
+def environment(request, tmp_path):
+    source, library = ROOT / "testing/web/wrong_clock.c", tmp_path / "clock.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
-    environment = os.environ | {"LD_PRELOAD": str(library), "CLOCK_OFFSET_S": str(request.param)}
+    return os.environ | {"LD_PRELOAD": str(library), "CLOCK_OFFSET_S": str(request.param)}
+
+
+@pytest.fixture
+def wrong(environment, ledger, teller, tmp_path):
     with second_teller(ledger, teller.token, tmp_path / "log", environment) as running:
         yield running
 
@@ -27,3 +34,27 @@ def test_a_hold_lasts_as_long_as_was_asked_and_the_past_is_not_called_the_future
     made = datetime.fromisoformat(hold["expires_at"]) - timedelta(seconds=600)
     assert before < made < before + timedelta(minutes=10)
     assert wrong.call("GET", "/v1/events", params={"from": before.isoformat()}).ok
+
+
+def test_an_event_source_that_is_told_to_come_back_starts_at_the_ledgers_time(
+    ledger, teller, wrong
+):
+    with ledger.paused(*MAIN):
+        _, start = messages(follow(wrong, "now", EVENT_SOURCE))
+    paid = teller.pay(6, 8, 1).json()["id"]
+    assert [it["data"]["transfer"] for it in read(teller, start["id"])] == [paid] * 2
+
+
+# A receiver refuses a message whose time is five minutes off.
+@pytest.mark.parametrize("environment", [-60, 60], indirect=True)
+def test_a_relay_starts_at_the_ledgers_time_of_its_file(ledger, teller, environment, tmp_path):
+    with receiver() as shop:
+        command = configure(tmp_path, ledger, shop={"url": shop.url})
+        written = time.time() + int(environment["CLOCK_OFFSET_S"])
+        os.utime(tmp_path / "webhooks.toml", (written, written))
+        paid = teller.pay(6, 8, 1).json()["id"]
+        with subprocess.Popen(command, env=environment) as process:
+            try:
+                eventually(lambda: any(it["data"]["transfer"] == paid for it in shop.accepted))
+            finally:
+                process.kill()

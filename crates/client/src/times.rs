@@ -81,7 +81,7 @@ impl Client {
                 let came_us = own_time_us();
                 let theirs = status.time.map_or(came_us, |it| it.0.try_into().unwrap_or(i64::MAX));
                 let agrees = (asked_us - TOLERANCE_US..=came_us + TOLERANCE_US).contains(&theirs);
-                return if agrees { 0 } else { theirs.saturating_sub(asked_us) };
+                return if agrees { 0 } else { theirs.saturating_sub(came_us) };
             }
             self.discover().await;
             sleep(RETRY_PAUSE).await;

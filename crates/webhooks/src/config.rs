@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeSet,
-    io,
     net::{IpAddr, SocketAddr},
     ops::RangeInclusive,
     path::{Path, PathBuf},
@@ -11,7 +10,7 @@ use std::{
 
 use kedge_client::Cluster;
 use kedge_events::{Filter, Kind, Start};
-use kedge_ledger::{AccountId, LedgerId, Timestamp};
+use kedge_ledger::{AccountId, LedgerId};
 use reqwest::{Certificate, Url, redirect::Policy};
 use serde::Deserialize;
 use strum::VariantNames;
@@ -36,6 +35,8 @@ pub(crate) struct Settings {
     pub(crate) receiver: Receiver,
     /// Where to begin, while there is no cursor.
     pub(crate) from: Start,
+    /// When the relay's file was written, by this machine's clock.
+    pub(crate) written_at: SystemTime,
     pub(crate) filter: Filter,
     pub(crate) types: Option<BTreeSet<Kind>>,
     pub(crate) concurrency: usize,
@@ -75,7 +76,8 @@ impl Config {
         }
         let folder = path.parent().unwrap_or(Path::new(""));
         let cluster = Cluster::load(&folder.join(&file.cluster))?;
-        let written_at = time_of_writing(path).map_err(|error| Error::of_file(path, error))?;
+        let written_at =
+            path.metadata().and_then(|it| it.modified()).map_err(|it| Error::of_file(path, it))?;
         let (mut names, mut endpoints) = (BTreeSet::new(), Vec::new());
         for table in file.endpoint {
             let name = table.name.clone();
@@ -92,19 +94,12 @@ impl Config {
     }
 }
 
-fn time_of_writing(path: &Path) -> io::Result<Timestamp> {
-    let written = path.metadata()?.modified()?.min(SystemTime::now());
-    Ok(Timestamp(
-        written.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64
-    ))
-}
-
 impl EndpointTable {
     fn settings(
         self,
         folder: &Path,
         ledger: LedgerId,
-        written_at: Timestamp,
+        written_at: SystemTime,
     ) -> Result<Settings, String> {
         const THREE_DAYS: u32 = 3 * 24 * 60 * 60;
 
@@ -117,8 +112,6 @@ impl EndpointTable {
             return Err(format!("`concurrency` must be from 1 to {MAX_CONCURRENCY}"));
         }
         let from = Start::parse(self.from.as_deref().unwrap_or("now"), ledger);
-        // The true `now` would move on with each start that finds no cursor, and with each failed read.
-        let from = from.map(|it| if it == Start::Now { Start::Time(written_at) } else { it });
         let kind = |text: &str| {
             let known = || Kind::VARIANTS.join(", ");
             text.parse().map_err(|_| format!("`{text}` is no type of event; they are {}", known()))
@@ -132,6 +125,7 @@ impl EndpointTable {
             },
             types: list("types", self.types, kind)?,
             concurrency,
+            written_at,
             patience: Duration::from_secs(self.give_up_seconds.unwrap_or(THREE_DAYS).into()),
             name: self.name,
         })
@@ -220,7 +214,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         std::fs::write(folder.path().join("secret"), secret).unwrap();
         let table: EndpointTable = toml::from_str(table).unwrap();
-        table.settings(folder.path(), LedgerId(Hash([0; 32])), Timestamp(0)).err()
+        table.settings(folder.path(), LedgerId(Hash([0; 32])), SystemTime::UNIX_EPOCH).err()
     }
 
     #[test]

@@ -3,7 +3,9 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, future::try_join_all};
+use kedge_client::Client;
 use kedge_events::{Error, Event, Ledger, Reader, Start, Stream};
+use kedge_ledger::Timestamp;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use tracing::Instrument;
@@ -25,6 +27,7 @@ pub(crate) struct Endpoint {
     pub(crate) settings: Settings,
     pub(crate) cursor: CursorFile,
     pub(crate) vitals: Vitals,
+    pub(crate) client: Client,
     pub(crate) stream: Arc<Stream<Ledger>>,
 }
 
@@ -46,9 +49,8 @@ impl Endpoint {
     }
 
     async fn relay(&self) -> Result<Infallible, String> {
-        let start = self.cursor.reached().map_or(self.settings.from, Start::After);
         let mut reader = loop {
-            match self.stream.open(start, self.settings.filter.clone()).await {
+            match self.open().await {
                 Ok(reader) => break reader,
                 Err(error) => self.wait_out(error).await?,
             }
@@ -63,6 +65,31 @@ impl Endpoint {
                 Err(error) => self.wait_out(error).await?,
             }
             self.cursor.reach(reader.position());
+        }
+    }
+
+    async fn open(&self) -> Result<Reader<Ledger>, Error> {
+        let open = |start| self.stream.open(start, self.settings.filter.clone());
+        let start = self.cursor.reached().map_or(self.settings.from, Start::After);
+        if start != Start::Now {
+            return open(start).await;
+        }
+        // The true `now` would move on with each start that finds no cursor, and with each failed read.
+        let now = self.client.time().await?;
+        let age = self.settings.written_at.elapsed().unwrap_or_default();
+        let written = Timestamp(now.0.saturating_sub(age.as_micros() as u64));
+        match open(Start::Time(written)).await {
+            // That time is from before the restore, so every event is later.
+            Err(Error::Ledger(kedge_client::Error::Malformed(_)))
+                if self.client.genesis().is_restored() =>
+            {
+                open(Start::Beginning).await
+            }
+            // Two readings of the ledger's time can differ a little.
+            Err(Error::Ledger(kedge_client::Error::Malformed(why))) => {
+                Err(kedge_client::Error::Unreachable(why.to_string()).into())
+            }
+            opened => opened,
         }
     }
 

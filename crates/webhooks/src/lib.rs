@@ -66,13 +66,14 @@ pub async fn relay(
 ) -> Result<(), Error> {
     kedge_files::create_folder(state, 0o700)?;
     let _lock = lock(state)?;
-    let (ledger, stream) =
-        (config.cluster.genesis.id(), Stream::of(Client::connect(&config.cluster)?));
+    let client = Client::connect(&config.cluster)?;
+    let (ledger, stream) = (config.cluster.genesis.id(), Stream::of(client.clone()));
     let (mut metrics, mut endpoints) = (Metrics::new(), Vec::new());
     for settings in config.endpoints {
         let cursor = CursorFile::open(state, &settings.name, ledger)?;
         let vitals = metrics.add(&settings.name);
-        endpoints.push(Endpoint { settings, cursor, vitals, stream: stream.clone() });
+        let (client, stream) = (client.clone(), stream.clone());
+        endpoints.push(Endpoint { settings, cursor, vitals, client, stream });
     }
     check_for_renaming(state, &endpoints)?;
     if let Some(address) = config.metrics {

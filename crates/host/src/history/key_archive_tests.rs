@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_ledger::{
-    Block, Digest, Key, Outcome, Place, Record, Requested,
+    Block, Clause, Digest, Key, Loss, Outcome, Place, Record, Requested,
     testing::{Setup, account, shard, transfer},
 };
 use kedge_shard::AnchoredBlock;
@@ -192,4 +192,22 @@ fn one_wrong_time_neither_ends_the_window_for_earlier_blocks_nor_holds_it_open()
         history.last_lapsed(Height(after)..=Height(BLOCKS), Timestamp(start)..=Timestamp(99))
     };
     assert_eq!([lapsed(0, 10), lapsed(8, 20), lapsed(18, 35)], [8, 18, 33].map(Height));
+}
+
+#[test]
+fn a_search_for_keys_goes_on_after_a_block_whose_loss_is_signed() {
+    let (kind, _, source) = keyed(&Settings::tiny());
+    let history = History::open(&kind, &MemoryDisk::new().shared(), &Settings::tiny()).unwrap();
+    for height in (1..=BLOCKS).filter(|&it| it != 9) {
+        history.append(&kind::Record::Shard(source.block(Height(height)).unwrap())).unwrap();
+    }
+    while history.maintain_index(u64::MAX) || history.index_more(BLOCKS) > 0 {}
+    let search = || history.read_kept(&ALL, |blocks| history.find_keys(&[key(0, 99)], blocks));
+    history.note_lost(9..=9);
+    assert_eq!(search(), Err(Refusal::HistoryIncomplete));
+
+    let mut ledger = Setup::new(1, [1000; 2]).build();
+    ledger.amend(Clause::Loss(Loss { shard: kind.shard, first: 9, last: 9 }));
+    history.accept_losses(&ledger.roster().roster);
+    assert_eq!(search(), Ok((Some(vec![None]), Height(10))));
 }

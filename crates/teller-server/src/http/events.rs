@@ -14,6 +14,7 @@ use axum::{
 use futures_util::{StreamExt, stream};
 use kedge_client::{Client, Cluster};
 use kedge_events::{Error, Event, Filter, Ledger, Reader, Start, Stream, Wording};
+use kedge_ledger::Timestamp;
 use serde::Deserialize;
 use tokio::{
     runtime::{self, Runtime},
@@ -43,6 +44,8 @@ const HEARTBEAT: Duration = Duration::from_secs(5);
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The rest after the ledger has failed a stream's read.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// How long a stream that cannot begin waits for the ledger's time.
+const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const STREAM_HEADERS: [(&str, &str); 3] = [
     ("content-type", "text/event-stream"),
     ("cache-control", "no-store"),
@@ -201,12 +204,14 @@ async fn fill_page(
 /// An `EventSource` gives up for good at any status but 200. So after a passing problem it gets a stream
 /// that ends at once, and it connects again.
 pub(super) async fn follow(caller: Caller) -> Result<Response, Problem> {
-    let asked_at = jiff::Timestamp::now();
     match open_stream(&caller).await {
         Err(problem) if problem.reason.is_transient() && caller.is_event_source() => {
             let mut body = format!(": {}\nretry: 1000\n\n", <&str>::from(problem.reason));
             if caller.selection()?.0 == Start::Now {
-                body += &starting_point(asked_at);
+                let now = caller.app.client.with_timeout(CLOCK_TIMEOUT).time().await;
+                let waited_us = caller.began.elapsed().as_micros() as u64;
+                let asked_at = Timestamp(now.or(Err(problem))?.0.saturating_sub(waited_us));
+                body += &starting_point(kedge_client::format_time(asked_at));
             }
             Ok((STREAM_HEADERS, body).into_response())
         }

@@ -1,6 +1,6 @@
 //! Making and listing refunds.
 
-use std::{pin::pin, time::Duration};
+use std::pin::pin;
 
 use axum::{http::StatusCode, response::Response};
 use futures_util::future::{Either, select};
@@ -16,9 +16,6 @@ use super::{
     views::{TRANSFER_BYTES, TransferView},
     writes::write_request,
 };
-
-/// A refund whose leg has not been found in this time may be a resend, which needs no leg.
-const RESEND_HEDGE: Duration = Duration::from_millis(500);
 
 write_request! {
     struct RefundRequest {
@@ -55,7 +52,7 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     }));
     let mut search = pin!(caller.leg(transfer, position, |leg| [leg.payment.payee; 2]));
     // The leg names the key's scope, but the key's outcome comes before a leg that cannot be read.
-    let found = match timeout(RESEND_HEDGE, &mut search).await {
+    let found = match timeout(caller.time_left() / 2, &mut search).await {
         Ok(found) => Either::Left((found, replay)),
         Err(_) => select(search, replay).await,
     };

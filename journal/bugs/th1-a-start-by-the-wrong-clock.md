@@ -1,0 +1,25 @@
+# TH1, TH2, TH3. A start at `now` went by one machine's clock
+
+## How it showed
+
+**Found by** an independent test of the fix of [U43](u43-now-moves-on.md).
+
+A relay disabled a new endpoint if its clock was fast (TH2), or if its file was older than a restore (TH1). A teller with a fast clock gave an `EventSource` a cursor in the future (TH3).
+
+## Cause
+
+That fix turned `now` into a time, and did not allow for times that the ledger refuses.
+
+## Fix
+
+Both count back from the ledger's time. A relay whose file is older than a restore starts at the beginning.
+
+## Cost
+
+An `EventSource` gets the 503 itself if no shard gives the time.
+
+## Tests
+
+`a_relay_starts_at_the_ledgers_time_of_its_file`
+
+`an_event_source_that_is_told_to_come_back_starts_at_the_ledgers_time`
