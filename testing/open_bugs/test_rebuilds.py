@@ -1,5 +1,7 @@
 """Shards that lose all five disks, and are rebuilt from the object store."""
 
+import tomllib
+
 from .deployed import Deployed
 from .ledger import members
 from .verdict import open_bug, promise
@@ -24,3 +26,39 @@ def test_a_payment_that_became_final_while_the_store_was_slow_outlasts_its_shard
     promise(rebuilt.returncode == 0, rebuilt.stderr.splitlines()[-1:])
     ledger.start_rebuilt(1)
     promise(ledger.node().balance(payee) == 100, "the rebuilt shard lacks the payment")
+
+
+def cut_off_from(site, addresses):
+    """Once the file `cut` exists, a process with this environment cannot dial those nodes."""
+    ports = [int(it.split(":")[1]) + offset for it in addresses for offset in (0, 1)]
+    listed = "".join(f",{port}," for port in ports)
+    return site.preload("cut_off", CUT_PORTS=listed, CUT_WHILE=site.root / "cut")
+
+
+@open_bug("K22")
+def test_the_old_members_of_a_rebuilt_shard_give_no_stale_balance(site, trigger):
+    ledger = Deployed(site).init()
+    topology = tomllib.loads(ledger.topology.read_text())
+    outside = cut_off_from(site, topology["shards"][0])
+    ledger.install(*members("main"), *members(0))
+    ledger.start(*members("main"), environment=outside)
+    ledger.start(*members(0), environment=cut_off_from(site, topology["main"]))
+    ledger.ask("bootstrap", "--dir", ledger.folder)
+    payer, payee = ledger.open(2)
+    ledger.pay(0, payer, 1000)
+    ledger.await_store()
+    old_member = ledger.node("shard-0-0")
+
+    if trigger:
+        (site.root / "cut").touch()
+        for name in members("main"):
+            ledger.stop(name)
+            ledger.start(name, environment=outside)
+            ledger.ask("wait", name)
+        elsewhere = [*ledger.rebuilding(0), "--committee", ",".join(site.committee())]
+        assert site.spawn("rebuild", elsewhere, outside).wait() == 0, site.log("rebuild")
+        ledger.machines = site.root / "new-machines"
+        ledger.start_rebuilt(0)
+    ledger.pay(payer, payee, 1000, "--key", "owner.key")
+    answer = old_member.get(f"accounts/{payer}")
+    promise(answer.get("balance") != "1000", answer)
