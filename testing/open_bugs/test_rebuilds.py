@@ -37,12 +37,14 @@ def cut_off_from(site, addresses):
 
 @open_bug("K22")
 def test_the_old_members_of_a_rebuilt_shard_give_no_stale_balance(site, trigger):
-    ledger = Deployed(site).init()
+    ledger = Deployed(site, shards=2).init()
     topology = tomllib.loads(ledger.topology.read_text())
     outside = cut_off_from(site, topology["shards"][0])
-    ledger.install(*members("main"), *members(0))
-    ledger.start(*members("main"), environment=outside)
-    ledger.start(*members(0), environment=cut_off_from(site, topology["main"]))
+    inside = cut_off_from(site, topology["main"] + topology["shards"][1])
+    others = members("main") + members(1)
+    ledger.install(*others, *members(0))
+    ledger.start(*others, environment=outside)
+    ledger.start(*members(0), environment=inside)
     ledger.ask("bootstrap", "--dir", ledger.folder)
     payer, payee = ledger.open(2)
     ledger.pay(0, payer, 1000)
@@ -51,7 +53,8 @@ def test_the_old_members_of_a_rebuilt_shard_give_no_stale_balance(site, trigger)
 
     if trigger:
         (site.root / "cut").touch()
-        for name in members("main"):
+        # Restarts end the connections that are open.
+        for name in others:
             ledger.stop(name)
             ledger.start(name, environment=outside)
             ledger.ask("wait", name)

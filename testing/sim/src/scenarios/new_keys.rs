@@ -155,8 +155,7 @@ fn a_block_that_an_old_key_has_endorsed_is_proved_again(mode: Mode) -> Check {
     run.finish()
 }
 
-#[test]
-fn three_retired_main_keys_forge_no_receipt_and_no_roster() -> Check {
+fn with_three_retired_main_keys() -> Check<Run> {
     let mut plan = Plan::quiet(2);
     plan.settings.disk.checkpoint_log_bytes = 1500;
     let mut run = Run::started(plan)?;
@@ -172,6 +171,24 @@ fn three_retired_main_keys_forge_no_receipt_and_no_roster() -> Check {
         run.strike()?;
         run.calm()?;
     }
+    Ok(run)
+}
+
+/// K32.
+#[test]
+#[should_panic(expected = "the forged roster passes")]
+fn three_retired_main_keys_do_not_fool_a_reader_who_has_only_the_genesis() {
+    let run = with_three_retired_main_keys().unwrap();
+    let mut ledger = run.world.fixture.clone();
+    ledger.amend(Clause::Revocation(1));
+    let mut roster = ledger.roster();
+    roster.main = run.sign_as_retired(&roster.main);
+    assert!(roster.check(&ledger.genesis).is_err(), "the forged roster passes");
+}
+
+#[test]
+fn three_retired_main_keys_forge_no_receipt_and_no_roster() -> Check {
+    let mut run = with_three_retired_main_keys()?;
 
     // The next receipt of the channel from shard 1, out of a block that was never made.
     let mut ledger = run.world.fixture.clone();
