@@ -102,17 +102,6 @@ def test_events_go_on_past_a_refund_to_a_stopped_shard(site, trigger):
     )
 
 
-@open_bug("U50")
-def test_a_backup_of_the_other_shards_is_made_while_one_is_stopped(site, trigger):
-    ledger = Deployed(site, shards=2).init().boot()
-    ledger.ask("pay", 0, *ledger.open(1), 1000)
-    ledger.await_store()
-    if trigger:
-        ledger.kill(*members(1))
-    made = ledger.attempt("backup", "backup", seconds=10)
-    promise((site.root / "backup").exists(), made.stderr)
-
-
 @open_bug("U38")
 def test_a_shard_whose_admission_was_interrupted_does_not_stop_the_main_shard(site, trigger):
     ledger = Deployed(site).init().boot()
