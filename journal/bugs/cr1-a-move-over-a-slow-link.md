@@ -16,6 +16,10 @@ A parcel got a fixed 400 ms, and an answer from an archive a fixed second. Each 
 
 At first it never shrank. `two_buckets_that_fit_only_apart_arrive_though_each_takes_minutes_to_fetch` then failed, since one late parcel left the requests too rare for a link that is seldom up. So a move's timeout halves when half would have done.
 
+## What is left
+
+An independent test of the fix still flooded a move at 1 Mbit/s (TH9), and a refill at 5 Mbit/s (TH11). Copies are asked for until the first late answer comes, and nothing withdraws them. Backing off in silence would fail the test above. A sender that drops an answer while its last is still queued has not been tried. `a_very_slow_link_is_not_flooded_before_its_first_answer` is expected to fail.
+
 ## Cost
 
 On a slow link, a peer that dies is noticed later: within 30 s for a move, and 64 s for a refill.

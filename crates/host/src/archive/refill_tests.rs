@@ -69,30 +69,40 @@ fn a_record_that_never_ends_is_given_up_and_the_next_colleague_gets_longer() {
     assert_eq!(answers, [0, 30, 60]);
 }
 
-/// The link carries one answer at a time, and each takes three times the first patience.
 #[test]
 fn a_slow_link_is_not_flooded_with_copies_of_one_answer() {
-    const RECORDS: u64 = 100;
+    refill_over_a_link(100, 3 * PATIENCE);
+}
+
+/// TH11. Many copies are asked for before the first late answer shows that the link is slow.
+#[test]
+#[should_panic(expected = "answers were sent")]
+fn a_very_slow_link_is_not_flooded_before_its_first_answer() {
+    refill_over_a_link(10, 12 * PATIENCE);
+}
+
+/// The link carries one answer at a time, and each has one record.
+fn refill_over_a_link(records: u64, answer_time: Duration) {
     let (mut refill, mut now) = (Refill::new(Seat::ALL[0]), Moment::default());
     let (mut link, mut free_at) = (VecDeque::<(Moment, Seat, u64)>::new(), now);
     let (mut stored, mut sent) = (0, 0);
-    while stored < RECORDS {
+    while stored < records {
         now += Duration::from_millis(100);
         let mut request = None;
         if let Some(&(_, from, height)) = link.front().filter(|(at, ..)| *at <= now) {
             link.pop_front();
             let (answer, parts) = ((from, Spot { height, part: 0 }), vec![(Bytes::new(), true)]);
-            if refill.handle_parts(now, Some(stored..=RECORDS), answer, parts).is_some() {
+            if refill.handle_parts(now, Some(stored..=records), answer, parts).is_some() {
                 stored += 1;
-                request = refill.handle_stored(now, Some(stored..=RECORDS));
+                request = refill.handle_stored(now, Some(stored..=records));
             }
         }
-        let request = request.or_else(|| refill.poll(now, || Some(stored..=RECORDS)));
+        let request = request.or_else(|| refill.poll(now, || Some(stored..=records)));
         if let Some((to, CatchUp::WantArchive { first, .. })) = request {
-            free_at = free_at.max(now) + 3 * PATIENCE;
+            free_at = free_at.max(now) + answer_time;
             link.push_back((free_at, to, first));
             sent += 1;
         }
-        assert!(sent < 2 * RECORDS, "{sent} answers were sent, and {stored} were of use");
+        assert!(sent < 2 * records, "{sent} answers were sent, and {stored} were of use");
     }
 }
