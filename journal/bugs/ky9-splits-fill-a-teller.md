@@ -12,7 +12,7 @@ The teller's room counted legs, while a payer's and a shard's counted payments. 
 
 ## Fix
 
-All three limits have one weight. A refused task gives its weight back at once.
+A shard's limit has the teller's weight, and a payer's counts legs. At first it counted metadata too, and an independent test of the fix showed that the largest batch then never fitted (TH4). A refused task gives its weight back at once.
 
 ## Cost
 

@@ -83,7 +83,7 @@ pub struct Answers(std::vec::IntoIter<Item>, Option<Mark>);
 /// One payer's payments that wait for their acknowledgement.
 #[derive(Default)]
 struct Backlog {
-    weight: usize,
+    payments: usize,
     legs: usize,
 }
 
@@ -207,9 +207,9 @@ impl Calls {
         let weight = weight_of(request);
         self.shard_backlogs[shard.index()] -= weight;
         let backlog = self.payer_backlogs.get_mut(&payer).expect("it was counted");
-        backlog.weight -= weight;
+        backlog.payments -= 1;
         backlog.legs -= legs;
-        if backlog.weight == 0 {
+        if backlog.payments == 0 {
             self.payer_backlogs.remove(&payer);
         }
     }
@@ -277,10 +277,10 @@ impl Calls {
     fn join_backlog(&mut self, request: &KeyedRequest, shard: ShardId) -> Result<(), Limit> {
         let of_payer = self.payer_backlogs.entry(request.id.scope).or_default();
         let of_shard = &mut self.shard_backlogs[shard.index()];
-        of_payer.weight += weight_of(request);
+        of_payer.payments += 1;
         of_payer.legs += request.steps.len();
         *of_shard += weight_of(request);
-        if of_payer.weight > MAX_PAYER_BACKLOG {
+        if of_payer.payments.max(of_payer.legs) > MAX_PAYER_BACKLOG {
             return Err(Limit::PayerBacklog);
         }
         if *of_shard > MAX_SHARD_BACKLOG {
@@ -312,7 +312,7 @@ impl Calls {
     }
 }
 
-/// What a write counts for, in the teller's room as in its shard's and its payer's.
+/// What a write counts for, in the teller's room and in its shard's.
 fn weight_of(request: &KeyedRequest) -> usize {
     request.steps.len().max(1) + request.metadata.len() / METADATA_UNIT_BYTES
 }
