@@ -12,7 +12,9 @@ It took each node's folder as it was, and wrote the disks in place.
 
 ## Fix
 
-It makes missing folders, and refuses one that names no store, both before the fence. Disks are written as drafts, and renamed last. A note says when all five are whole, so a later run only finishes the renaming.
+It makes missing folders, and refuses one that names no store, both before the fence. A note lasts for as long as the disks are being written. A run that finds it empties those folders, and rebuilds afresh.
+
+The first fix wrote drafts and renamed them, and kept its note. An independent test of it showed that a mount point cannot be renamed over (TG1), and that a second rebuild took the first one's disks for its own and fenced nothing (TG2).
 
 ## Tests
 

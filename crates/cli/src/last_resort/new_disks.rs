@@ -1,73 +1,57 @@
-//! The five data folders that a rebuild writes. A run that is killed leaves only drafts, or else a
-//! note that all five are whole, so the next run knows what it finds.
+//! The five data folders that a rebuild writes. A note in the operator's folder lasts for as long as
+//! that takes, so a run after a kill knows which folders are its own to empty.
 
 use std::{
     fs,
-    path::{self, Path, PathBuf},
+    path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use kedge_files::{PUBLIC, sync, write_file};
 use kedge_ledger::{Height, SEATS};
 use kedge_node::Config;
 
-/// Has `fill` write the blocks up to `height` in a draft of each data folder, and puts those in place.
-pub(super) fn write(
-    mut configs: [Config; SEATS],
-    height: Height,
-    fill: impl FnOnce(&[Config; SEATS]) -> Result<()>,
-) -> Result<()> {
-    let folders = configs.each_ref().map(|it| it.data.clone());
-    for config in &mut configs {
-        config.data = draft_of(&config.data)?;
-        if config.data.exists() {
-            fs::remove_dir_all(&config.data)?;
-        }
-    }
-    fill(&configs)?;
-    configs.iter_mut().zip(folders).for_each(|(config, folder)| config.data = folder);
-    write_file(&note_of(&configs)?, format!("{}{height}", owner_of(&configs)), PUBLIC)?;
-    put_in_place(&configs)
+/// Says that disks up to some block are being written for five members.
+pub(super) struct Note {
+    folder: PathBuf,
+    text: String,
 }
 
-/// The last block of the disks that were written for these very members, if all five are still here.
-pub(super) fn written_through(configs: &[Config; SEATS]) -> Result<Option<Height>> {
-    for config in configs {
-        if is_empty(&config.data) && is_empty(&draft_of(&config.data)?) {
-            return Ok(None);
-        }
-    }
-    let note = kedge_text::read_to_string(&note_of(configs)?).unwrap_or_default();
-    Ok(note.strip_prefix(&owner_of(configs)).and_then(|it| it.parse().ok()).map(Height))
-}
+impl Note {
+    const FILE: &str = "rebuilding";
 
-/// Gives each draft that is left its folder's name.
-pub(super) fn put_in_place(configs: &[Config; SEATS]) -> Result<()> {
-    for Config { data, .. } in configs.iter().filter(|it| is_empty(&it.data)) {
-        let folder = resolve(data)?;
-        let renamed = fs::rename(draft_of(data)?, &folder).and_then(|()| sync(&folder.join("..")));
-        renamed.with_context(|| format!("cannot make {}", data.display()))?;
+    pub(super) fn new(ledger: &Path, configs: &[Config; SEATS], height: Height) -> Self {
+        let line = |Config { node, generation, data, .. }: &Config| {
+            let data = std::path::absolute(data).unwrap_or_else(|_| data.clone());
+            format!("{node} in generation {generation}, up to block {height}: {}\n", data.display())
+        };
+        Self { folder: ledger.join("operator"), text: configs.iter().map(line).collect() }
     }
-    Ok(())
+
+    /// Whether a run that was killed has left this very note.
+    pub(super) fn is_left(&self) -> bool {
+        fs::read(self.folder.join(Self::FILE)).is_ok_and(|it| it == self.text.as_bytes())
+    }
+
+    /// Keeps the note on the disk until `write` has succeeded.
+    pub(super) fn during(self, write: impl FnOnce() -> Result<()>) -> Result<()> {
+        let path = self.folder.join(Self::FILE);
+        write_file(&path, self.text, PUBLIC)?;
+        write()?;
+        fs::remove_file(path)?;
+        Ok(sync(&self.folder)?)
+    }
 }
 
 pub(super) fn is_empty(folder: &Path) -> bool {
     fs::read_dir(folder).map_or(true, |mut entries| entries.next().is_none())
 }
 
-fn owner_of([first, ..]: &[Config; SEATS]) -> String {
-    format!("{} in generation {} was rebuilt up to block ", first.node, first.generation)
-}
-
-fn note_of([first, ..]: &[Config; SEATS]) -> Result<PathBuf> {
-    Ok(resolve(&first.data)?.with_added_extension("rebuilt"))
-}
-
-fn draft_of(data: &Path) -> Result<PathBuf> {
-    Ok(resolve(data)?.with_added_extension("rebuilding"))
-}
-
-/// A data folder may be a link to another disk, or may not exist yet.
-fn resolve(data: &Path) -> Result<PathBuf> {
-    Ok(fs::canonicalize(data).or_else(|_| path::absolute(data))?)
+/// The folder itself stays, since it may be a mount point or a link.
+pub(super) fn empty(folder: &Path) -> Result<()> {
+    for entry in fs::read_dir(folder).into_iter().flatten() {
+        let path = entry?.path();
+        if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
+    }
+    Ok(())
 }

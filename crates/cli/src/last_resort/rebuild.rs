@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     POLL_INTERVAL, REQUEST_TIMEOUT,
-    new_disks::{self, is_empty},
+    new_disks::{self, Note, is_empty},
     truncation::loss_after,
 };
 use crate::{
@@ -44,10 +44,8 @@ pub(super) fn run(args: &Args) -> Result<()> {
     let (mut ledger, _lock) = Ledger::lock(&args.office.dir)?;
     let members = Seat::ALL.map(|seat| NodeId::Shard(args.shard, seat));
     let survey = ensure_possible(&mut ledger, members)?;
-    let height = match args.finish_earlier_run(&mut ledger, members)? {
-        Some(height) => height,
-        None => rebuild(args, &mut ledger, &survey, members)?,
-    };
+    args.undo_killed_run(&mut ledger, members)?;
+    let height = rebuild(args, &mut ledger, &survey, members)?;
     report(args, &ledger, members, height)
 }
 
@@ -80,9 +78,8 @@ fn rebuild(
             session.amend(loss_after(&session.client, kept, map, deadline).await?).await?;
             Ok((session.client.known_roster(), session.operator.clone()))
         })?;
-        new_disks::write(configs, rebuilder.height(), |drafts| {
-            Ok(finish_rebuild(&rebuilder, (&roster, &operator), drafts)?)
-        })
+        let note = Note::new(&args.office.dir, &configs, rebuilder.height());
+        note.during(|| Ok(finish_rebuild(&rebuilder, (&roster, &operator), &configs)?))
     });
     finished.context("the old committee is fenced, and has no successor; run this again")?;
     Ok(rebuilder.height())
@@ -152,19 +149,14 @@ impl Args {
         Ok([a?, b?, c?, d?, e?])
     }
 
-    /// Gives the last block of disks that an earlier run has written, if the shard has made none since.
-    fn finish_earlier_run(
-        &self,
-        ledger: &mut Ledger,
-        members: [NodeId; SEATS],
-    ) -> Result<Option<Height>> {
+    /// Empties the data folders that a killed run was writing, unless the shard has made a block since.
+    fn undo_killed_run(&self, ledger: &mut Ledger, members: [NodeId; SEATS]) -> Result<()> {
         let configs = self.configs(ledger, members)?;
-        let Some(height) = new_disks::written_through(&configs)? else { return Ok(None) };
-        if self.anchors(ledger)?.iter().any(|it| it.header.height() > height) {
-            return Ok(None);
+        let newest = self.anchors(ledger)?.iter().map(|it| it.header.height()).max();
+        if Note::new(&self.office.dir, &configs, newest.unwrap_or_default()).is_left() {
+            configs.iter().try_for_each(|it| new_disks::empty(&it.data))?;
         }
-        new_disks::put_in_place(&configs)?;
-        Ok(Some(height))
+        Ok(())
     }
 
     fn anchors(&self, ledger: &mut Ledger) -> Result<Vec<Anchor>> {

@@ -230,18 +230,19 @@ fn a_rebuild_fences_nothing_while_the_store_has_a_gap_or_a_new_member_would_have
     let settings = fs::read_to_string(folder.join("node.toml")).unwrap();
     fs::write(folder.join("node.toml"), settings.replace("url = ", "# url = ")).unwrap();
     refuse(&mut rebuild(&dev), "shard-0-3/node.toml has no objects.url");
-    // A folder that is missing is made, and what a killed run has left is no obstacle.
+    // A folder that is missing is made.
     fs::remove_dir_all(folder).unwrap();
-    fs::create_dir_all(dev.path().join("data/shard-0-1.rebuilding/half")).unwrap();
 
     fs::remove_file(shelf.join("blocks/000000000001/000000000002")).unwrap();
     refuse(&mut rebuild(&dev), "`kedge accept-loss shard-0 2 2`");
     dev.ask("accept-loss shard-0 2 2");
-    succeed(rebuild(&dev).args(["--timeout", "100"]));
-    // A kill between two renames leaves this.
+    // A run that ends among the disks is done again. One that has ended well is not taken for it.
     let last = dev.path().join("data/shard-0-4");
-    fs::rename(&last, last.with_extension("rebuilding")).unwrap();
-    succeed(&mut rebuild(&dev));
+    fs::write(&last, "").unwrap();
+    refuse(rebuild(&dev).args(["--timeout", "100"]), "the old committee is fenced");
+    fs::remove_file(last).unwrap();
+    succeed(rebuild(&dev).args(["--timeout", "100"]));
+    refuse(&mut rebuild(&dev), "is not empty");
     let _new = Vec::from_iter(named(&dev, "shard-0").iter().map(Node::restart));
     dev.ask("pay 4 2 1 --wait final");
 }
