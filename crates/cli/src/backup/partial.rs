@@ -32,7 +32,8 @@ struct Salvage<'a> {
 /// Writes every file of a partial backup. Nothing has audited them yet.
 pub(super) async fn write(copying: &Copying, search: &Search<'_>, with_keys: bool) -> Result<()> {
     let (folder, roster) = (&copying.folder, search.roster().await?);
-    let (anchors, remains): (Vec<_>, Vec<_>) = search.shards(&roster).await?.into_iter().unzip();
+    let (anchors, remains): (Vec<_>, Vec<_>) =
+        search.shards(&roster, folder).await?.into_iter().unzip();
     folder.write(Part::Cut, &anchors)?;
     folder.write(Part::Roster, &*roster)?;
     let salvage = &Salvage { copying, search, cut: Partial::cut(anchors), remains };
@@ -64,6 +65,7 @@ impl Salvage<'_> {
         let new_writer = |books: &Books| AccountsWriter::create(&self.copying.folder, shard, books);
         let (scanned, writer) = match &self.remains[shard.index()] {
             Remains::Members => self.copying.client.scan(&self.cut, shard, new_writer).await?,
+            Remains::Store(stored) => return Ok(stored.books.clone()),
             Remains::Older(older) => {
                 output::remark!("Shard {shard} is taken from {}.", older.folder.0.display());
                 older
@@ -92,6 +94,7 @@ impl Salvage<'_> {
                 let moving = client.handed_over(&bundles).await?;
                 (bundles, moving)
             }
+            Remains::Store(stored) => apart(stored.in_flight(&client.genesis().limits, received)?),
             Remains::Older(older) => apart(older.in_flight(own.shard, received)?),
         };
         folder.write(Part::Receipts(own.shard), &bundles)?;
@@ -105,6 +108,7 @@ impl Salvage<'_> {
         };
         let arrivals = match &self.remains[own.shard.index()] {
             Remains::Members => self.arrivals_at_members(own, sent).await?,
+            Remains::Store(stored) => stored.arrivals(sent)?,
             Remains::Older(older) => {
                 let known = older.notes.partial.iter().flat_map(|it| &it.unsent).copied();
                 let is_unsent =
@@ -153,6 +157,7 @@ impl Salvage<'_> {
             Remains::Members => {
                 self.search.copy_keys(&self.cut.anchors[shard.index()], &mut writer).await
             }
+            Remains::Store(stored) => stored.copy_keys(&mut writer),
             Remains::Older(older) => older.copy_keys(shard, &mut writer),
         };
         writer.finish(whole_from.unwrap_or_else(|error| {

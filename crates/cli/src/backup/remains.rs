@@ -1,6 +1,6 @@
 //! Finding the newest final state of each shard while a part of the ledger is down or lost.
 
-use std::{sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
@@ -8,12 +8,15 @@ use kedge_client::{Client, Error};
 use kedge_ledger::{
     Anchor, Genesis, Height, Listing, MAX_SHARDS, NodeId, Place, RosterEvidence, ShardId,
 };
+use kedge_node::Assignment;
 use kedge_service::{Refusal, Reply, Request, Status};
+use tokio::task::block_in_place;
 
 use super::{
-    folder::Part,
+    folder::{Folder, Part},
     keys::{KeysWriter, window_start},
     older::Older,
+    stored::StoredShard,
 };
 use crate::output;
 
@@ -23,6 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// Where one shard is copied from.
 pub(super) enum Remains<'a> {
     Members,
+    Store(Box<StoredShard>),
     Older(&'a Older),
 }
 
@@ -32,6 +36,9 @@ pub(super) struct Search<'a> {
     pub(super) client: &'a Client,
     pub(super) statuses: &'a [Status],
     pub(super) older: Option<&'a Older>,
+    /// The folder of the cluster file. The operator's has the settings that name the object store.
+    pub(super) ledger_folder: &'a Path,
+    pub(super) assignments: &'a [Assignment],
 }
 
 impl<'a> Search<'a> {
@@ -48,10 +55,12 @@ impl<'a> Search<'a> {
         genuine.max_by_key(|it| it.roster.edition()).context("no node or older backup has a roster")
     }
 
-    /// Each shard's newest final block, and where that is.
+    /// Each shard's newest final block, and where that is. It writes the accounts of a shard that
+    /// comes from the store into `draft`, so that only one such state is in memory at once.
     pub(super) async fn shards(
         &self,
         roster: &RosterEvidence,
+        draft: &Folder,
     ) -> Result<Vec<(Anchor, Remains<'a>)>> {
         let cut = self.client.with_timeout(PATIENCE).cut(None).await.ok();
         let shards = ShardId::first(MAX_SHARDS).filter(|&it| roster.roster.committee(it).is_some());
@@ -66,7 +75,10 @@ impl<'a> Search<'a> {
                 Ok(anchor) => Some((anchor.unwrap_or_else(origin), Remains::Members)),
                 Err(error) => {
                     output::remark!("Shard {shard} cannot be read from its members: {error}.");
-                    None
+                    let stored = block_in_place(|| self.in_store(shard, draft));
+                    stored.map(|it| {
+                        (it.anchor.clone().unwrap_or_else(origin), Remains::Store(it.into()))
+                    })
                 }
             };
             let older = self
@@ -117,6 +129,14 @@ impl<'a> Search<'a> {
             }
         }
         Ok(None)
+    }
+
+    fn in_store(&self, shard: ShardId, draft: &Folder) -> Option<StoredShard> {
+        StoredShard::copy((self.ledger_folder, self.assignments), shard, draft)
+            .inspect_err(|error| {
+                output::remark!("Shard {shard} cannot be read from an object store: {error:#}.");
+            })
+            .ok()
     }
 }
 

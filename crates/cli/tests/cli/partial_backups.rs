@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::json;
 
 use crate::{
-    common::{BALANCE, Dev, eventually, kedge, money, refuse},
+    common::{BALANCE, Dev, eventually, kedge, money, refuse, succeed},
     guides::RESTORING,
     restores::{balance, restored_with, send, teller_of},
 };
@@ -89,6 +89,41 @@ fn the_loss_of_a_shard_undoes_only_its_own_payments_and_their_resends_give_the_o
         dev.ask(&format!("pay {}", line.replace(',', " ")));
     }
     assert_eq!(books(&dev), before);
+}
+
+#[test]
+fn the_object_store_keeps_what_was_done_since_the_last_backup_when_every_node_is_lost() {
+    let old = Dev::with_teller(&["--custodial"]);
+    old.ask(&format!("pay 1 8 {BALANCE} --wait final"));
+    old.ask("backup nightly");
+    // No books need show that the first was declined, and the last paid.
+    let lines = ["pay 1 2 100", "pay 4 1 100", "pay 1 3 100"];
+    assert_eq!(
+        lines.map(|it| old.command_line(it).output().unwrap().status.code()),
+        [3, 0, 0].map(Some)
+    );
+    succeed(&mut old.command_line("move 7 --to 0"));
+    let owner = succeed(kedge(["key", "new", "new.key"]).current_dir(old.path()));
+    old.ask(&format!("account rekey 5 --owner {} --config teller", owner.trim()));
+    old.ask("account freeze 6 --config teller");
+    let keyed = json!({ "from": "9", "to": "11", "amount": "1" });
+    send(&teller_of(&old), "once", &keyed);
+    let before = succeed(&mut old.command_line("export --all"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    eventually("the store has every block", || {
+        let status =
+            async { kedge_client::Client::connect(&old.cluster()).unwrap().status().await };
+        let lacking =
+            |it: kedge_service::Status| it.counters.get(kedge_service::Counter::BlocksNotStored);
+        runtime.block_on(status).into_values().all(|it| it.map(lacking) == Ok(0)).then_some(())
+    });
+    salvage(&old, &["main", "shard", "verifier"]);
+
+    let dev = restored_with(old.into_folder().path(), "--partial");
+    assert!(succeed(&mut dev.command_line("export --all --at 0")) == before);
+    assert_eq!(dev.ask("account show 5 --config teller")["owner"], owner.trim());
+    assert_eq!(dev.ask("account show 6 --config teller")["frozen"], true);
+    assert_eq!(send(&teller_of(&dev), "once", &keyed)["reason"], "restored_ledger");
 }
 
 /// The dealer's payment into its till is kept, with its key, and the exchange itself is lost.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use kedge_committee::{Ballot, Write};
 use kedge_ledger::{
     Anchor, Checked, Clause, Edition, Genesis, HandOver, Height, NodeId, Piece, PublicKey,
-    Residents, Roster, SEATS, Seat, SecretKey, ShardId, check_pieces,
+    Residents, Roster, SEATS, Seat, SecretKey, ShardId, Snapshot, check_pieces,
 };
 use kedge_shard::{AnchoredBlock, Replay, ReplayError};
 use kedge_store::{
@@ -166,6 +166,40 @@ impl Rebuilder {
             self.replay.apply((&genesis, &*threads), anchored, pieces, &arriving)?;
         }
         Ok(!heights.is_empty())
+    }
+
+    /// Replays the blocks that the store has with no gap, asking no main shard. If a block is there
+    /// and cannot be used, it stops and gives the reason.
+    pub fn go_as_far_as_stored(&mut self) -> Result<Option<RebuildError>, RebuildError> {
+        loop {
+            let heights = Vec::from_iter((self.height().next().0..).take(STEP_BLOCKS as usize));
+            for (&height, stored) in heights.iter().zip(self.shelf.anchors(&heights)) {
+                // One at a time, so that no sound block is given up with a damaged one.
+                self.anchors = match stored {
+                    Err(ObjectError::Missing(_)) => return Ok(None),
+                    Err(why @ ObjectError::Corrupt(_)) => {
+                        let (shard, height) = (self.shard, Height(height));
+                        return Ok(Some(RebuildError::Lacks { shard, height, why }));
+                    }
+                    anchor => vec![anchor?],
+                };
+                match self.step() {
+                    Err(obstacle @ RebuildError::Lacks { .. }) => return Ok(Some(obstacle)),
+                    stepped => stepped?,
+                };
+            }
+        }
+    }
+
+    /// The state after the last block that has been replayed.
+    pub fn snapshot(&self) -> &Snapshot {
+        self.replay.snapshot()
+    }
+
+    /// Drops that state, and gives a way to read final blocks by their heights.
+    pub fn into_blocks(self) -> impl Fn(&[u64]) -> Vec<Result<AnchoredBlock, ObjectError>> + use<> {
+        let shelf = self.shelf;
+        move |heights| shelf.blocks(shelf.anchors(heights))
     }
 
     /// Writes each new member's empty disk. The `roster` has given the five their keys, and the

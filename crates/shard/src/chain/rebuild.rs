@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_committee::{LogIndex, Position, Seating, Term};
 use kedge_ledger::{
     Anchor, Channel, Checked, Edition, Evidence, Format, Generation, Genesis, HandOver, Hash,
-    Header, Height, KeyUse, Parcel, Piece, Residents, SEATS, SecretKey, Signature, Staging,
-    Threads, formats,
+    Header, Height, KeyUse, Parcel, Piece, Residents, SEATS, SecretKey, Signature, Snapshot,
+    Staging, Threads, formats,
 };
 
 use super::{Chain, Hashing};
@@ -77,6 +77,11 @@ impl Replay {
     /// Where the buckets are after that block.
     pub fn map(&self) -> &kedge_ledger::BucketMap {
         self.chain.map()
+    }
+
+    /// The state after the last block.
+    pub fn snapshot(&self) -> &Snapshot {
+        self.chain.executor.closed()
     }
 
     /// Whether the next block may need the accounts of `hand_over`.

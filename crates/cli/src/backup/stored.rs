@@ -1,0 +1,139 @@
+//! A shard as the object store has it, for a partial backup.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use kedge_ledger::{
+    Anchor, Books, Bundle, Evidence, Height, Limits, NodeId, Record, Residents, Seat, Sequence,
+    ShardId,
+};
+use kedge_node::{Assignment, Config, begin_rebuild, file};
+use kedge_shard::{AnchoredBlock, Settings};
+use tokio::task::block_in_place;
+
+use super::{
+    folder::{Folder, Part},
+    keys::KeysWriter,
+};
+use crate::{output, provision::Ledger};
+
+/// So many blocks are fetched at once.
+const STEP_BLOCKS: u64 = 16;
+
+type Fetch = dyn Fn(&[u64]) -> Vec<Result<AnchoredBlock>>;
+
+pub(super) struct StoredShard {
+    /// That of its last block, unless it has none.
+    pub(super) anchor: Option<Anchor>,
+    pub(super) books: Books,
+    settings: Settings,
+    fetch: Box<Fetch>,
+}
+
+impl StoredShard {
+    /// Replays the shard as far as the store has it, and writes its accounts into `draft`.
+    pub(super) fn copy(
+        (ledger_folder, assignments): (&Path, &[Assignment]),
+        shard: ShardId,
+        draft: &Folder,
+    ) -> Result<Self> {
+        ensure!(Ledger::is_complete(ledger_folder), "that takes the operator's cluster file");
+        let ledger = Ledger::open(ledger_folder)?;
+        let node = ledger.node_folder(NodeId::Shard(shard, Seat::ALL[0]));
+        let config = Config::load(&node.join(file::SETTINGS), assignments)?;
+        let mut table = ledger.topology.settings;
+        assignments.iter().for_each(|it| it.apply(&mut table));
+        let block = kedge_node::Settings::from_table(table)?.host.block;
+        let mut replay = begin_rebuild(&config, shard)?;
+        if let Some(obstacle) = replay.go_as_far_as_stored()? {
+            output::remark!(
+                "The store gives shard {shard} only up to block {}: {obstacle}.",
+                replay.height()
+            );
+        }
+        draft.write(Part::Accounts(shard), replay.snapshot())?;
+
+        let books = replay.snapshot().books().clone();
+        let blocks = replay.into_blocks();
+        let fetch = move |heights: &[u64]| {
+            block_in_place(|| blocks(heights)).into_iter().map(|it| Ok(it?)).collect()
+        };
+        let settings = Settings { block, ..Settings::default() };
+        let stored = Self { anchor: None, books, settings, fetch: Box::new(fetch) };
+        let last = stored.newest_first().next().transpose()?;
+        Ok(Self { anchor: last.map(|it| Anchor::clone(&it.anchor)), ..stored })
+    }
+
+    /// The bundles past the counts that their destinations have `received`, each with the accounts
+    /// that it hands over.
+    pub(super) fn in_flight(
+        &self,
+        limits: &Limits,
+        received: impl Fn(ShardId) -> Sequence,
+    ) -> Result<Vec<(Evidence<Bundle>, Vec<Residents>)>> {
+        let mut found = Vec::new();
+        for anchored in self.newest_first() {
+            let AnchoredBlock { anchor, block } = anchored?;
+            for bundle in block.prove_bundles(limits) {
+                if bundle.claim.end() > received(bundle.claim.destination) {
+                    let own =
+                        block.hand_overs().filter(|it| bundle.claim.hand_overs.contains(&it.0));
+                    let accounts = own.map(|it| it.2.clone()).collect();
+                    found.push((bundle.anchored(Anchor::clone(&anchor)), accounts));
+                }
+            }
+            if block.prior_channels.iter().all(|it| it.sent.count <= received(it.peer)) {
+                break;
+            }
+        }
+        found.sort_by_key(|(it, _)| (it.claim.destination, it.claim.first));
+        Ok(found)
+    }
+
+    /// The records of what arrived past the counts that the sources have `sent`.
+    pub(super) fn arrivals(&self, sent: impl Fn(ShardId) -> Sequence) -> Result<Vec<Record>> {
+        let mut found = Vec::new();
+        for anchored in self.newest_first() {
+            let block = anchored?.block;
+            let is_later =
+                |it: &&Record| it.arrival().is_some_and(|it| it.sequence >= sent(it.source));
+            found.extend(block.records.iter().filter(is_later));
+            if block.prior_channels.iter().all(|it| it.received.count <= sent(it.peer)) {
+                break;
+            }
+        }
+        Ok(found)
+    }
+
+    /// Writes the keys of the window, by both its count of blocks and its hours. Gives the window's
+    /// first block, unless the store lacks one of its blocks.
+    pub(super) fn copy_keys(&self, writer: &mut KeysWriter) -> Result<Option<Height>> {
+        let hours = jiff::SignedDuration::from_hours(self.settings.block.key_window_hours.into());
+        let start = jiff::Timestamp::now().saturating_sub(hours)?.as_microsecond();
+        let (mut is_whole, mut lacking_in_a_row) = (true, 0);
+        for anchored in self.newest_first() {
+            let Ok(AnchoredBlock { block, .. }) = anchored else {
+                (is_whole, lacking_in_a_row) = (false, lacking_in_a_row + 1);
+                if lacking_in_a_row > STEP_BLOCKS {
+                    break;
+                }
+                continue;
+            };
+            let height = block.header.height();
+            if self.books.height.since(height) >= self.settings.key_window_blocks()
+                && block.stamps.last().is_some_and(|it| i128::from(it.time.0) < start.into())
+            {
+                return Ok(is_whole.then_some(height.next()));
+            }
+            block.records.iter().try_for_each(|record| writer.take(height, record))?;
+        }
+        Ok(is_whole.then_some(Height(1)))
+    }
+
+    fn newest_first(&self) -> impl Iterator<Item = Result<AnchoredBlock>> {
+        let lasts = (1..=self.books.height.0).rev().step_by(STEP_BLOCKS as usize);
+        lasts.flat_map(|last| {
+            (self.fetch)(&Vec::from_iter((1..=last).rev().take(STEP_BLOCKS as usize)))
+        })
+    }
+}
