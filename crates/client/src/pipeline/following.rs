@@ -156,7 +156,8 @@ impl Following {
             self.next_id += 1;
             match answers[index] {
                 Answer::Elsewhere(_) => {}
-                Answer::Recorded(it) | Answer::Conflict(it) => {
+                it @ Answer::Conflict(_) => self.taken(self.next_id, followed, it, at, out),
+                Answer::Recorded(it) => {
                     self.taken(self.next_id, followed, Answer::to(&order, it), at, out);
                 }
                 Answer::Replayed(it) if salt.is_none() => {

@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Instant};
 
 use kedge_api::Error;
-use kedge_ledger::{AccountId, Order, OrderId};
-use kedge_service::{Answer, Query, Refusal, Reply, Request};
+use kedge_ledger::{AccountId, Order, OrderId, Reference};
+use kedge_service::{Answer, Query, Recorded, Refusal, Reply, Request};
 use rustc_hash::FxHashMap;
 use tokio::{sync::OnceCell, time::sleep};
 
@@ -115,10 +115,15 @@ impl Lookup {
             return Ok(None);
         };
         let answer = Answer::to_repeat(&self.order, recorded);
+        let access = access.taking(&turns.salts);
+        if matches!((answer, self.salt), (Answer::Replayed(_), None))
+            && is_bare_payment_by_key(&access, &recorded).await?
+        {
+            return Ok(Some(Message::LookedUp(self.id, Answer::Conflict(recorded))));
+        }
         let (Answer::Replayed(_), Some(_)) = (answer, self.salt) else {
             return Ok(Some(Message::LookedUp(self.id, answer)));
         };
-        let access = access.taking(&turns.salts);
         // One batch can have many valid signatures, so only the salt tells whose it is.
         let holds = async |salt| {
             let query = Query::Salted { height: recorded.place.height, order, salt };
@@ -133,4 +138,19 @@ impl Lookup {
             Message::Lookalike(self.id, recorded)
         }))
     }
+}
+
+/// Asks what [`kedge_service::Executed::has_bare_payment`] tells a member.
+async fn is_bare_payment_by_key(access: &Access, recorded: &Recorded) -> Result<bool, Error> {
+    let Some(Order::Pay(payment)) = recorded.record.order() else { return Ok(false) };
+    if payment.reference != Reference::default() {
+        return Ok(false);
+    }
+    let query =
+        Query::Requests { height: recorded.place.height, indexes: vec![recorded.place.index] };
+    let accept = |reply| match reply {
+        Reply::Requests(found) => Some(found.first()?.is_some()),
+        _ => None,
+    };
+    access.read(Committee::Shard(recorded.shard), Request::Query(query), accept).await
 }

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use kedge_ledger::{Height, MainHeight, Order, OrderId, Place, Record, ShardId, Stamp, Ticket};
-use kedge_service::{Answer, Recorded, Refusal, Reply};
+use kedge_service::{Answer, Executed, Recorded, Refusal, Reply};
 use kedge_shard::{Recall, SealedBlock};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -61,7 +61,7 @@ impl History {
                 Recall::MovedOrder(id) if self.may_have_stored_stay(id, archived) => {
                     return match self.find(Key::Order(id), archived) {
                         Err(refusal @ Refusal::HistoryIncomplete) => Err(refusal),
-                        found => reply(recall, |_| found.ok()?),
+                        found => reply(recall, &self.kept, |_| found.ok()?),
                     };
                 }
                 _ => (None, Refusal::HistoryIncomplete),
@@ -69,7 +69,7 @@ impl History {
             match key.map(|key| self.find(key, archived)) {
                 Some(Ok(found)) => Ok(Reply::Record(Some(found.ok_or(if_absent)?))),
                 Some(Err(Refusal::Pruned(_))) => Err(Refusal::NotKept),
-                _ => reply(recall, |key| self.find(key, archived).ok()?),
+                _ => reply(recall, &self.kept, |key| self.find(key, archived).ok()?),
             }
         });
         reply.map(Some)
@@ -90,12 +90,12 @@ impl History {
         for (order, answer) in orders.iter_mut().filter(|(_, answer)| answer.is_none()) {
             let key = Key::Order(order.id());
             *answer = if has_read || budget.is_spent() {
-                self.kept.find(key, self.pruned()).map(|it| Answer::to_repeat(order, it))
+                self.kept.find(key, self.pruned()).map(|it| self.kept.answer(order, it))
             } else {
                 budget.count_lookup();
                 let found = self.steadily(|| self.find(key, archived).ok()?);
                 has_read = found.is_some_and(|it| self.keep(it.place.height));
-                Some(found.map_or(Answer::Used, |it| Answer::to_repeat(order, it)))
+                Some(found.map_or(Answer::Used, |it| self.kept.answer(order, it)))
             };
         }
         orders.iter().all(|(_, answer)| answer.is_some())
@@ -109,7 +109,7 @@ impl History {
             found_all &= found.is_some();
             found
         };
-        (reply(recall, find), found_all)
+        (reply(recall, &self.kept, find), found_all)
     }
 
     /// What took a nonce in an archived block, if anything did by block `through`.
@@ -144,7 +144,11 @@ impl History {
     }
 }
 
-fn reply(recall: &Recall, mut find: impl FnMut(Key) -> Option<Recorded>) -> Result<Reply, Refusal> {
+fn reply(
+    recall: &Recall,
+    kept: &Kept,
+    mut find: impl FnMut(Key) -> Option<Recorded>,
+) -> Result<Reply, Refusal> {
     let key = match recall {
         Recall::Order(id) => Key::Order(*id),
         Recall::MovedOrder(id) => {
@@ -154,7 +158,7 @@ fn reply(recall: &Recall, mut find: impl FnMut(Key) -> Option<Recorded>) -> Resu
         // Some of these orders may have just been applied, so this must never be a refusal.
         Recall::Orders(orders) => {
             let answer = |(order, known): &(Order, Option<Answer>)| {
-                let recalled = || Some(Answer::to_repeat(order, find(Key::Order(order.id()))?));
+                let recalled = || Some(kept.answer(order, find(Key::Order(order.id()))?));
                 known.or_else(recalled).unwrap_or(Answer::Used)
             };
             return Ok(Reply::Orders(orders.iter().map(answer).collect()));
@@ -167,6 +171,18 @@ impl Kept {
     /// Pruned blocks are passed over, so that an answer does not depend on what was asked before.
     fn find(&self, key: Key, pruned: Height) -> Option<Recorded> {
         self.0.lock().iter().filter(|block| block.height > pruned).find_map(|block| block.find(key))
+    }
+
+    /// The answer to an `order` whose nonce was taken by `recorded`, whose block has just been read.
+    fn answer(&self, order: &Order, recorded: Recorded) -> Answer {
+        let Place { height, index } = recorded.place;
+        let is_by_key = |block: &Arc<KeptBlock>| {
+            block.height == height && Executed::has_bare_payment(&block.records, index)
+        };
+        if self.0.lock().iter().any(is_by_key) {
+            return Answer::Conflict(recorded);
+        }
+        Answer::to_repeat(order, recorded)
     }
 
     fn has(&self, height: Height) -> bool {

@@ -7,7 +7,7 @@ use kedge_ledger::{
     Outcome, Place, Record, Requests, Signed, Stamp, Step, Ticket,
 };
 use kedge_locality::{HashIndex, WINDOW, spread};
-use kedge_service::{Effects, Fate, Ran, Recorded};
+use kedge_service::{Effects, Executed, Fate, Ran, Recorded};
 
 use super::{Adoption, Chain, Hashing};
 use crate::block_keys::BlockKeys;
@@ -113,6 +113,12 @@ impl Chain {
             return Lookup::NotYet;
         }
         self.find(|block| block.order(id))
+    }
+
+    /// Whether a block in memory [has a bare payment](Executed::has_bare_payment) by key at `place`.
+    pub(crate) fn has_bare_payment(&self, place: Place) -> bool {
+        let block = self.in_memory().find(|block| block.height == place.height);
+        block.is_some_and(|block| Executed::has_bare_payment(block.records, place.index))
     }
 
     /// What became of a receipt for this shard.

@@ -17,12 +17,14 @@ pub(super) fn answer_orders(
     let mut answers = Vec::with_capacity(orders.len());
     for (index, order) in orders.iter().enumerate() {
         chain.look_ahead(&orders, index);
-        let to = if repeats.binary_search(&index).is_ok() { Answer::to_repeat } else { Answer::to };
+        let is_repeat = repeats.binary_search(&index).is_ok();
         let answer = match chain.account(order.id().payer) {
             Err(Refusal::Elsewhere(home)) => Some(Answer::Elsewhere(home)),
             payer => match chain.order(order.id(), &payer.ok()??) {
                 Lookup::NotYet => return None,
-                Lookup::Found(recorded) => Some(to(order, recorded)),
+                Lookup::Found(it) if !is_repeat => Some(Answer::to(order, it)),
+                Lookup::Found(it) if chain.has_bare_payment(it.place) => Some(Answer::Conflict(it)),
+                Lookup::Found(it) => Some(Answer::to_repeat(order, it)),
                 Lookup::Archived => None,
             },
         };

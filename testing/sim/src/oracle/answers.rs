@@ -189,6 +189,11 @@ impl Judge<'_> {
         })
     }
 
+    fn is_bare_payment(&self, position: usize) -> bool {
+        let rest = self.shard.feed[position..].iter().take(2 * kedge_ledger::MAX_STEPS + 1);
+        kedge_service::Executed::has_bare_payment(&Vec::from_iter(rest.map(|it| it.record)), 0)
+    }
+
     fn submission(&self, input: &Checked, reply: &Reply) -> Option<Instant> {
         let order = |(order, answer): (&Order, &Answer)| {
             let id = order.id();
@@ -209,7 +214,8 @@ impl Judge<'_> {
             };
             let taken = *self.shard.orders.get(&id)?;
             let winner = self.shard.feed[taken - 1];
-            let is_true = has_won == (winner.record.order() == Some(*order));
+            let is_by_key = || self.is_bare_payment(taken - 1);
+            let is_true = has_won == (winner.record.order() == Some(*order) && !is_by_key());
             (is_true && shown.place == winner.place).then_some(taken)
         };
         let instants: Option<Vec<_>> = match (input.sound().ok()?, reply) {
