@@ -22,4 +22,4 @@ None.
 
 `a_teller_gives_the_lines_that_are_kept_before_it_says_that_the_rest_is_not`
 
-The missing balance has no test of its own.
+`a_tellers_page_has_its_balance_though_the_shards_first_page_is_empty`

@@ -23,3 +23,5 @@ An `EventSource` gets the 503 itself if no shard gives the time.
 `a_relay_starts_at_the_ledgers_time_of_its_file`
 
 `an_event_source_that_is_told_to_come_back_starts_at_the_ledgers_time`
+
+`a_relay_whose_file_is_older_than_a_restore_starts_at_the_beginning`

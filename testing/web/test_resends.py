@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
-from ledger import KEDGE, eventually
+from ledger import KEDGE, Account, eventually
 from test_teller import Teller, summary
 
 FLAGS = ["--custodial"]
@@ -118,3 +118,29 @@ def test_metadata_with_one_name_twice_is_refused(teller):
     assert (
         teller.call("POST", "/v1/transfers", {"Idempotency-Key": "a"}, data=body).status_code == 400
     )
+
+
+def test_an_order_by_nonce_is_not_told_of_an_equal_payment_by_key(ledger, teller):
+    payer = Account(ledger, 26)
+    assert teller.pay(26, 28, 5).json()["id"] == "26-0"
+    owner = {"owner": payer.key.public_key().public_bytes_raw().hex(), "timeout_ms": 60_000}
+    assert teller.call("PATCH", "/v1/accounts/26", {"Idempotency-Key": "give"}, json=owner).ok
+    assert payer.pay(0, 28, 5)["state"] == "conflict"
+    ledger.kedge("move", 26, "--to", 1)
+    assert payer.pay(0, 28, 5)["state"] == "conflict"
+
+
+def test_two_holds_with_one_digest_are_told_apart(ledger, teller):
+    def hold(amount):
+        body = {"from": "1", "to": "2", "amount": str(amount), "timeout_ms": 60_000}
+        return summary(teller.call("POST", "/v1/holds", {"Idempotency-Key": "twin"}, json=body))
+
+    ledger.kedge("pay", 0, 1, 5_000_000)
+    assert hold(4_892_982) == hold(4_892_982) == (200, "held")
+    assert hold(16_183_778) == (409, "key_reused")
+
+
+def test_an_array_is_not_taken_for_an_object(teller):
+    assert teller.pay(22, legs=[["24", "250", None]]).status_code == 400
+    batch = {"transfers": [["array", "22", "24", "250", *[None] * 7]]}
+    assert teller.call("POST", "/v1/transfers/batch", json=batch).status_code == 400

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     Answer, Content, Failure, Time, WaitFor,
     follow::Used,
+    likeness::Lookalike,
     limits::{
         Limit, MAX_OPEN, MAX_PAYER_BACKLOG, MAX_READS, MAX_SHARD_BACKLOG, METADATA_UNIT_BYTES,
     },
@@ -51,6 +52,9 @@ pub(crate) struct Item {
     pub(crate) retries: u8,
     /// How many batches with it may have been executed.
     pub(crate) in_doubt: u32,
+    pub(crate) lookalike: Option<Box<Lookalike>>,
+    /// Whether one member has said that its key's request is another.
+    pub(crate) needs_witness: bool,
     pub(crate) used: Option<Used>,
     is_in_backlog: bool,
     /// Whether it counts towards [`MAX_READS`].
@@ -175,6 +179,8 @@ impl Calls {
             asking: 0,
             retries: 0,
             in_doubt: 0,
+            lookalike: None,
+            needs_witness: false,
             used: None,
             end: None,
         };
@@ -193,6 +199,11 @@ impl Calls {
     pub(crate) fn get(&mut self, id: ItemId) -> Option<&mut Item> {
         let item = &mut self.open.get_mut(&id.call)?.items[id.index as usize];
         item.end.is_none().then_some(item)
+    }
+
+    /// The procedure that a task is part of.
+    pub(crate) fn parent_of(&self, id: ItemId) -> Option<ItemId> {
+        self.open.get(&id.call)?.parent
     }
 
     pub(crate) fn is_busy(&self, payer: AccountId) -> bool {

@@ -29,6 +29,7 @@ mod inquiry;
 mod kind;
 mod lanes;
 mod leader;
+mod likeness;
 pub mod limits;
 mod lookup;
 mod marked;

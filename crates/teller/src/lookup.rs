@@ -13,6 +13,7 @@ use crate::{
     Event, Failure, Teller, Time,
     calls::ItemId,
     inquiry::{Entry, Topic},
+    likeness::Lookalike,
     task::Work,
 };
 
@@ -87,7 +88,8 @@ impl Teller {
         match status {
             KeyStatus::Used(_) if is_second => self.calls.fail(id, Failure::Overtaken),
             KeyStatus::Used(row) => {
-                self.handle_used_key(id, seen, row, row.place.height <= final_height);
+                let is_final = row.place.height <= final_height;
+                self.handle_lookalike(id, Lookalike { seen, row, is_final });
             }
             KeyStatus::Unused { epoch, earlier } => {
                 if topic == Topic::Lookup {

@@ -372,6 +372,7 @@ impl Teller {
     /// Answers a task with whatever is known of it.
     pub(crate) fn expire(&mut self, id: ItemId) {
         self.hurry(id);
+        self.accept_lookalike(id);
         let Some(item) = self.calls.get(id) else { return };
         let obstacle = self.shards.get(&item.shard).and_then(|view| view.obstacle);
         let end = match &item.used {

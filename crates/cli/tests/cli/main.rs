@@ -53,3 +53,4 @@ mod tellers;
 mod treasury;
 mod upgrades;
 mod wallets;
+mod webhooks;

@@ -7,6 +7,7 @@ use serde_json::Value;
 use crate::{
     common::{BALANCE, Dev, money, refuse, succeed},
     proxy::Proxy,
+    tellers::Teller,
 };
 
 /// The changes of all lines, read one at a time.
@@ -119,4 +120,25 @@ fn balances_before_a_time_lack_a_later_payment_whose_shard_has_not_heard_of_its_
     let said = succeed(&mut proxy.kedge(&format!("balance 2 --before {time} --json")));
     let balance: Value = serde_json::from_str(&said).unwrap();
     assert_eq!(money(&balance["accounts"][0]["balance"]), BALANCE + 5);
+}
+
+#[test]
+fn a_tellers_page_has_its_balance_though_the_shards_first_page_is_empty() {
+    let dev = Dev::with_teller(&[]);
+    ["pay 2 4 1", "pay 2 4 20"].into_iter().for_each(|it| _ = dev.ask(it));
+    let (proxy, folder) = (Proxy::start(&dev), dev.path().join("teller"));
+    std::fs::copy(dev.path().join("proxied.toml"), dev.cluster_file()).unwrap();
+    proxy.edit(|_, request| {
+        if let Request::Query(Query::Statement { limit, .. }) = request {
+            *limit = 1;
+        }
+    });
+    proxy.edit_replies(|_, reply| {
+        if let Reply::Statement(page) = reply {
+            page.items.retain(|line| line.balance.0 != BALANCE - 1);
+        }
+    });
+    let page = Teller::start(&folder).call("GET /v1/accounts/2/statement", "", "").unwrap();
+    let page: Value = serde_json::from_str(&page).unwrap();
+    assert_eq!(page["brought_forward"], (BALANCE - 1).to_string(), "{page}");
 }

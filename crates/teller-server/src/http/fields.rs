@@ -257,3 +257,29 @@ pub(super) fn key(text: &str) -> Result<Key, Problem> {
     }
     Ok(Key::of(text.as_bytes()))
 }
+
+/// Has a struct be read only from an object, since serde would also fill it from an array, by position.
+/// It must derive `Deserialize` with `remote = "Self"`.
+macro_rules! only_from_object {
+    ($type:ty) => {
+        impl<'de> serde::Deserialize<'de> for $type {
+            fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+                use serde::de::{MapAccess, Visitor, value::MapAccessDeserializer};
+                struct Object;
+                impl<'de> Visitor<'de> for Object {
+                    type Value = $type;
+
+                    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+                        formatter.write_str("an object")
+                    }
+
+                    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<$type, A::Error> {
+                        <$type>::deserialize(MapAccessDeserializer::new(map))
+                    }
+                }
+                from.deserialize_map(Object)
+            }
+        }
+    };
+}
+pub(super) use only_from_object;

@@ -24,7 +24,7 @@ pub const MAX_BATCH_TRANSFERS: usize = 1000;
 
 /// A single transfer has its key in a header, and one in a batch takes the batch's wait.
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, remote = "Self")]
 struct TransferRequest<'a> {
     #[serde(borrow)]
     key: Option<KeyText<'a>>,
@@ -44,7 +44,7 @@ struct TransferRequest<'a> {
 struct KeyText<'a>(#[serde(borrow)] Cow<'a, str>);
 
 #[derive(Clone, Copy, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, remote = "Self")]
 pub(super) struct LegRequest {
     pub(super) to: Text<Naming>,
     amount: Text<Amount>,
@@ -52,7 +52,7 @@ pub(super) struct LegRequest {
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, bound = "TransferRequest<'a>: Deserialize<'de>")]
 struct BatchRequest<'a> {
     #[serde(borrow)]
     transfers: Head<TransferRequest<'a>, MAX_BATCH_TRANSFERS>,
@@ -79,7 +79,7 @@ write_request! {
 }
 
 #[derive(Clone, Copy, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, remote = "Self")]
 struct Side {
     from: Text<Naming>,
     to: Text<Naming>,
@@ -87,6 +87,10 @@ struct Side {
     currency: Option<Text<Code>>,
     reference: Option<Text<Reference>>,
 }
+
+fields::only_from_object!(TransferRequest<'de>);
+fields::only_from_object!(LegRequest);
+fields::only_from_object!(Side);
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]

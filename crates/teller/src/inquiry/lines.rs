@@ -48,6 +48,8 @@ pub(crate) enum Topic {
     Single,
     /// What requests asked for, and their legs' records.
     Content,
+    /// The same, only to tell a resend from another request with its digest.
+    Likeness,
     /// What has become of receipts so far.
     Arrivals,
     /// The same of the leader, who waits for one to arrive.
@@ -109,7 +111,8 @@ impl Topic {
 
     /// How long a member may take before another is asked as well.
     pub(super) fn hedge_delay(self) -> Duration {
-        let reads_a_block = matches!(self, Self::Content | Self::Recall | Self::Single);
+        let reads_a_block =
+            matches!(self, Self::Content | Self::Likeness | Self::Recall | Self::Single);
         Duration::from_millis(if reads_a_block { 600 } else { 150 })
     }
 
@@ -125,8 +128,16 @@ impl Topic {
             | Self::Arrivals
             | Self::Deliveries => (MAX_BULK, 4),
             Self::Content => (MAX_PLACES, 4),
+            Self::Likeness => (MAX_PLACES, 32),
             Self::Recall | Self::Single => (1, 32),
         }
+    }
+}
+
+impl Item {
+    /// Whether it has not gone on without an answer.
+    pub(crate) fn awaits(&self, topic: Topic) -> bool {
+        topic != Topic::Likeness || self.lookalike.is_some()
     }
 }
 
@@ -143,6 +154,7 @@ impl Teller {
                 item.account(entry.leg).map(|it| home(it.bucket()))
             }
             Topic::Holds | Topic::Single => Some(item.work.shard(&self.homes)),
+            Topic::Likeness => item.lookalike.as_ref().map(|it| it.seen.shard),
             Topic::Content => item.place().map(|(shard, _)| shard),
             Topic::Arrivals | Topic::Deliveries | Topic::Recall => {
                 item.ticket(entry.leg).map(|ticket| ticket.destination)
@@ -231,7 +243,8 @@ impl Teller {
             std::iter::from_fn(
                 || if skips_busy { line.queue.pop_shared() } else { line.queue.pop() },
             );
-        let live = queued.filter(|entry| self.calls.get(entry.item).is_some());
+        let live =
+            queued.filter(|entry| self.calls.get(entry.item).is_some_and(|it| it.awaits(topic)));
         Some(Vec::from_iter(live.take(most))).filter(|entries| !entries.is_empty())
     }
 
@@ -265,7 +278,9 @@ impl Teller {
             Topic::Arrivals => Request::Bulk(Bulk::Arrivals(self.gather(&entries, Item::ticket))),
             Topic::Recall => Request::Delivery(self.gather(&entries, Item::ticket)[0]),
             Topic::Deliveries => return self.watch_deliveries(shard, entries),
-            Topic::Content => return self.ask_for_contents(shard, entries),
+            Topic::Content | Topic::Likeness => {
+                return self.ask_for_contents(shard, topic, entries);
+            }
         };
         self.begin_inquiry(shard, topic, entries, request);
     }
@@ -299,14 +314,17 @@ impl Teller {
     }
 
     /// Asks one question for each block.
-    fn ask_for_contents(&mut self, shard: ShardId, entries: Vec<Entry>) {
-        let places = self.gather(&entries, |item, _| Some(item.place()?.1));
+    fn ask_for_contents(&mut self, shard: ShardId, topic: Topic, entries: Vec<Entry>) {
+        let places = self.gather(&entries, |item, _| match &item.lookalike {
+            Some(lookalike) => Some(lookalike.row.place),
+            None => Some(item.place()?.1),
+        });
         let mut placed = Vec::from_iter(places.into_iter().zip(entries));
         placed.sort_by_key(|&(place, _)| place);
         for block in placed.chunk_by(|one, next| one.0.height == next.0.height) {
             let (indexes, entries) = block.iter().map(|&(place, it)| (place.index, it)).unzip();
             let query = Query::Requests { height: block[0].0.height, indexes };
-            self.begin_inquiry(shard, Topic::Content, entries, Request::Query(query));
+            self.begin_inquiry(shard, topic, entries, Request::Query(query));
         }
     }
 

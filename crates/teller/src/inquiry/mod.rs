@@ -4,7 +4,10 @@ mod lines;
 mod ranking;
 mod witnesses;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use kedge_ledger::{SEATS, Seat, ShardId};
 use kedge_service::{
@@ -18,7 +21,9 @@ pub(crate) use self::{
     ranking::Ranking,
 };
 use crate::{
-    Failure, Question, Response, Teller, Time, calls::End, leader::QUESTION_TIMEOUT,
+    Failure, Question, Response, Teller, Time,
+    calls::{End, ItemId},
+    leader::QUESTION_TIMEOUT,
     teller::Purpose,
 };
 
@@ -27,6 +32,9 @@ const MAP_INTERVAL: Duration = Duration::from_millis(500);
 /// A write goes on without news of a leg once its payee's shard has been silent about it for this long,
 /// or has failed so many times in a row, which takes about as long. A read never does.
 const ARRIVAL_PATIENCE: (Duration, u8) = (Duration::from_secs(1), 16);
+
+/// The longest that the resend of a plain transfer waits for its key's block.
+const COMPARISON_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct InquiryId(u64);
@@ -39,6 +47,8 @@ pub(crate) struct Inquiries {
     /// What rests after a setback, by the time at which it joins a line again.
     resting: BTreeMap<Time, Vec<(Topic, Entry)>>,
     open: BTreeMap<InquiryId, Inquiry>,
+    /// When each task that is being compared with its key's request goes on without that.
+    comparisons: VecDeque<(Time, ItemId)>,
     count: u64,
     next_map: Time,
 }
@@ -141,7 +151,7 @@ impl Teller {
                 inquiry.replies.push((seat, reply));
                 if inquiry.replies.len() == inquiry.topic.members() {
                     let Inquiry { topic, entries, replies, .. } = self.close_inquiry(id);
-                    self.handle_replies(shard, topic, entries, replies);
+                    self.handle_replies(shard, (topic, false), entries, replies);
                 }
                 return;
             }
@@ -160,7 +170,10 @@ impl Teller {
         inquiry.failures += 1;
         // A member that is slow or silent may keep what the others have pruned.
         let possible_keepers = inquiry.has_pruned.iter().filter(|&&has| !has).count();
-        if possible_keepers < inquiry.topic.members() + usize::from(inquiry.needs_witness) {
+        let is_gone = possible_keepers < topic.members() + usize::from(inquiry.needs_witness);
+        if is_gone && topic == Topic::Likeness {
+            self.give_up(id);
+        } else if is_gone {
             for entry in self.close_inquiry(id).entries {
                 // A write's key is used by now, and a refusal would be taken for a no.
                 match self.calls.get(entry.item).is_some_and(|item| item.work.is_write()) {
@@ -175,10 +188,17 @@ impl Teller {
         }
     }
 
+    pub(crate) fn limit_comparison(&mut self, id: ItemId) {
+        self.inquiries.comparisons.push_back((self.now + COMPARISON_PATIENCE, id));
+    }
+
     /// Asks one more member wherever those that were asked are slow.
     pub(crate) fn review_inquiries(&mut self) {
         self.review_gaps();
         let now = self.now;
+        while let Some((_, id)) = self.inquiries.comparisons.pop_front_if(|it| it.0 <= now) {
+            self.accept_lookalike(id);
+        }
         let slow = self.inquiries.open.iter().filter(|(_, inquiry)| inquiry.hedge_at <= now);
         for id in Vec::from_iter(slow.map(|(&id, _)| id)) {
             let inquiry = &self.inquiries.open[&id];
@@ -232,6 +252,9 @@ impl Teller {
 
     fn give_up(&mut self, id: InquiryId) {
         let Inquiry { shard, topic, entries, began, .. } = self.close_inquiry(id);
+        if topic == Topic::Likeness {
+            return entries.into_iter().for_each(|entry| self.accept_lookalike(entry.item));
+        }
         let is_silent = self.now >= began + ARRIVAL_PATIENCE.0;
         for entry in entries {
             let is_overdue = self.calls.get(entry.item).is_some_and(|item| {
@@ -266,7 +289,7 @@ impl Teller {
     fn handle_replies(
         &mut self,
         shard: ShardId,
-        topic: Topic,
+        (topic, has_witness): (Topic, bool),
         entries: Vec<Entry>,
         mut replies: Vec<(Seat, Reply)>,
     ) {
@@ -309,7 +332,13 @@ impl Teller {
             ((_, Reply::Record(found)), _) => self.handle_recalled(entries[0], found),
             ((_, Reply::Requests(found)), _) => {
                 for (entry, executed) in entries.into_iter().zip(found) {
-                    self.handle_content(shard, entry.item, executed);
+                    if !self.check_likeness((topic, has_witness), entry.item, executed.as_ref()) {
+                        continue;
+                    }
+                    match topic {
+                        Topic::Likeness => self.accept_lookalike(entry.item),
+                        _ => self.handle_content(shard, entry.item, executed),
+                    }
                 }
             }
             _ => unreachable!("each reply fits its question"),

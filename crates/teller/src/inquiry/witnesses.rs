@@ -14,12 +14,13 @@ impl Teller {
         entries: &[Entry],
         request: &Request,
     ) -> bool {
-        let is_refund = |entry: &Entry| {
-            self.calls.get(entry.item).is_some_and(|it| matches!(it.work, Work::ReadOldKey { .. }))
+        let is_decisive = |entry: &Entry| {
+            let item = self.calls.get(entry.item);
+            item.is_some_and(|it| it.needs_witness || matches!(it.work, Work::ReadOldKey { .. }))
         };
         match topic {
             Topic::Single => !matches!(request, Request::Catalog(_)),
-            Topic::Content => entries.iter().any(is_refund),
+            Topic::Content | Topic::Likeness => entries.iter().any(is_decisive),
             _ => false,
         }
     }
@@ -29,7 +30,7 @@ impl Teller {
         let inquiry = self.inquiries.open.get_mut(&id).expect("it is open");
         if inquiry.replies.iter().any(|(_, earlier)| agree(earlier, &reply)) {
             let Inquiry { shard, topic, entries, .. } = self.close_inquiry(id);
-            return self.handle_replies(shard, topic, entries, vec![(seat, reply)]);
+            return self.handle_replies(shard, (topic, true), entries, vec![(seat, reply)]);
         }
         inquiry.replies.push((seat, reply));
         match inquiry.replies.len() {

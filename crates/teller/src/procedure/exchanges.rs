@@ -7,7 +7,7 @@ use super::{
     desk::{Desk, Halt},
     tills::Errand,
 };
-use crate::{Answer, Failure, InvalidPayment, Kind, Task, task::request};
+use crate::{Answer, Failure, InvalidPayment, Kind, Task, likeness::Likeness, task::request};
 
 impl Task {
     /// Has a customer pay `sell` and a dealer pay `buy`: both or neither. The customer is the scope of
@@ -18,7 +18,8 @@ impl Task {
         if sell.currency == buy.currency {
             return Err(InvalidPayment::SameCurrency);
         }
-        Ok(Self::procedure((sell, buy, keyed), exchange))
+        let likeness = Likeness::of_exchange(sell, buy, &keyed);
+        Ok(Self::procedure((sell, buy, keyed), exchange).with_likeness(likeness))
     }
 }
 

@@ -34,6 +34,7 @@ pub use self::{
 use crate::{
     Answer, Answers, CallId, Failure, InvalidPayment, Task, Teller, Time, WaitFor,
     calls::{End, ItemId},
+    likeness::Likeness,
     task::Work,
 };
 
@@ -53,6 +54,7 @@ pub struct Keyed {
 #[derive(Clone)]
 pub(crate) struct Procedure {
     pub(crate) is_write: bool,
+    pub(crate) likeness: Option<Likeness>,
     start: Arc<dyn Fn(Desk) -> Body + Send + Sync>,
 }
 
@@ -92,7 +94,13 @@ impl Task {
         F: Future<Output = Result<Answer, Halt>> + Send + 'static,
     {
         let start = Arc::new(move |desk| Box::pin(body(desk, input.clone())) as Body);
-        Self(Work::Run(Procedure { is_write: true, start }))
+        Self(Work::Run(Procedure { is_write: true, likeness: None, start }))
+    }
+
+    /// The same procedure, which takes only such a request for its own.
+    fn with_likeness(self, likeness: Likeness) -> Self {
+        let Work::Run(procedure) = self.0 else { return self };
+        Self(Work::Run(Procedure { likeness: Some(likeness), ..procedure }))
     }
 
     /// The same procedure, for one that changes nothing.

@@ -75,3 +75,33 @@ fn a_transfer_is_not_kept_only_once_every_member_has_said_so() {
         assert_eq!(rig.outcome(call).unwrap_err().is_transient(), pruners < SEATS);
     }
 }
+
+#[test]
+fn another_request_with_the_same_digest_is_no_replay_if_two_members_say_so() {
+    let task = pay(2, 1, 4, 5);
+    let (ours, other) = (task.0.request().unwrap(), pay(2, 1, 4, 6));
+    let (row, digest) = (row_of(ours), ours.digest);
+    let twin = KeyedRequest { digest, ..other.0.request().unwrap().clone() };
+    for only in Seat::ALL.map(Some).into_iter().chain([None]) {
+        let mut rig = Rig::new();
+        let call = rig.call([task.clone()], WaitFor::Acknowledged);
+        let read = |node: NodeId, question: &Request| {
+            let Request::Query(Query::Requests { .. }) = question else {
+                return member(node, question, 5, KeyStatus::Used(row));
+            };
+            let request = if only.is_none() || only == node.seat() { &twin } else { ours };
+            Some(Ok(Reply::Requests(vec![Some(kedge_service::Executed {
+                request: request.clone(),
+                outcome: row.outcome,
+                place: row.place,
+                time: Timestamp(0),
+                records: Vec::new(),
+                made: None,
+                anchored: None,
+            })])))
+        };
+        rig.run(100, read, execute);
+        let outcome = only.map(|_| (Status::Credited, true)).ok_or(Failure::KeyReused);
+        assert_eq!(rig.outcome(call), outcome);
+    }
+}

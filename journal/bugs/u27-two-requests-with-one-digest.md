@@ -1,0 +1,27 @@
+# U27. Another request with the same digest got a replay
+
+## How it showed
+
+**Found by** an independent reading of the code and the journal, and then reproduced.
+
+One core found two holds with one digest in 10 s. The second got 200 in place of 409.
+
+## Cause
+
+Only a digest of 48 or 64 bits was compared.
+
+## Fix
+
+A replay is also held against the request in its block (`teller/likeness.rs`). Two members must agree before it is refused.
+
+A wider digest was rejected. It would change every request, record and index row, and would not cover the keys of the last week.
+
+## Cost
+
+The resend of a plain transfer now reads a block. If that takes over a second, or the call has sent an attempt of its own, the digest alone decides, so that resends outlast an outage of the object store. A block does not show a hold's lifetime or an exchange's dealer, so those are compared only by the digest. So are captures, releases, refunds and changes of accounts.
+
+## Tests
+
+`another_request_with_the_same_digest_is_no_replay_if_two_members_say_so`
+
+`two_holds_with_one_digest_are_told_apart`
