@@ -1,6 +1,6 @@
 # ED28. A cluster file of which few nodes were left failed half the time
 
-**Part of this bug is open.** See [what is left](#what-is-left).
+[What was left](#what-is-left) has since been fixed, as [K107](k107-an-idle-client-after-many-moves.md).
 
 ## How it showed
 

@@ -300,9 +300,8 @@ fn a_cluster_file_works_when_one_node_in_a_hundred_is_still_where_it_says() {
     }
 }
 
-/// What is left of ED28. Each client finds the last node by chance only now and then.
+/// K107.
 #[test]
-#[should_panic(expected = "clients did not find the node that is left")]
 fn a_client_that_has_had_a_roster_finds_the_one_node_in_a_hundred_that_has_not_moved() {
     let dev = Dev::start(&["--shards", "1"]);
     let names = dev.cluster().nodes.into_keys().map(|it| it.to_string());
