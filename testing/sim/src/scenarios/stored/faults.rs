@@ -291,3 +291,18 @@ fn members_keep_up_with_a_distant_store_so_that_a_rebuild_is_always_possible() -
     }
     Ok(())
 }
+
+#[test]
+fn a_main_member_that_keeps_more_fills_its_disk_from_the_store() -> Check {
+    let mut run = Run::evicted(150)?;
+    let (leader, [keeper, ..]) = run.leader_and_followers(Committee::Main)?;
+    assert!(run.counter(leader, Counter::BlocksEvicted) > 0);
+    run.world.stop(keeper, Stop::Crash)?;
+    run.write_lines(150)?;
+    run.run_for(seconds(8))?;
+    run.world.settings.objects.local_blocks = 10_000;
+    run.world.start(keeper)?;
+    run.run_for(seconds(30))?;
+    assert_eq!(run.world.status(keeper).unwrap().waiting_for, None);
+    Ok(())
+}
