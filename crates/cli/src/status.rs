@@ -11,6 +11,7 @@ use serde::Serialize;
 use crate::{
     output::{self, table},
     record::utc,
+    safeguards::Safeguards,
     switched_off,
     target::Target,
 };
@@ -160,6 +161,12 @@ impl Overview {
         for Status { node, readiness, waiting_for, alarms, .. } in statuses(self.nodes()) {
             lines.extend(waiting_for.iter().map(|what| format!("{node} is {readiness}: {what}")));
             lines.extend(alarms.iter().map(|alarm| format!("ALARM at {node}: {alarm}")));
+        }
+        let ledger = Safeguards::of_ledger(statuses(self.nodes()));
+        for (shard, own) in Safeguards::by_committee(statuses(self.nodes())) {
+            if let (Some(shard), Err(why)) = (shard, own.ensure_at_least(ledger)) {
+                lines.push(format!("ALARM at shard {shard}: {why}"));
+            }
         }
         for (name, node, gauge @ Gauge { used, limit }) in
             Status::tightest(statuses(self.nodes()), TIGHTEST)

@@ -302,3 +302,31 @@ fn a_prepared_node_refuses_a_revoked_operators_token_and_takes_a_good_readers() 
     let _verifier = run_node(dev.path(), "verifier-5");
     await_refusal("needs the main shard");
 }
+
+#[test]
+fn no_shard_is_added_without_the_store_or_the_key_window_that_the_others_have() {
+    let dev = Dev::start(&["--shards", "1", "--set", "block.key_window_hours=720"]);
+    let five = Vec::from_iter((0..5).map(|pair| spare_address(&dev, pair))).join(",");
+    let prepare = || operate(dev.path(), &format!("prepare --force --committee {five}"));
+    let take_out = |file: &str, key: &str| {
+        let text = fs::read_to_string(dev.path().join(file)).unwrap();
+        fs::write(dev.path().join(file), text.replace(key, "#")).unwrap();
+        text
+    };
+    for (key, said) in [("url =", "objects.url is not set"), ("key_window_hours =", "has 720")] {
+        let whole = take_out("operator/topology.toml", key);
+        refuse(&mut prepare(), said);
+        fs::write(dev.path().join("operator/topology.toml"), whole).unwrap();
+    }
+
+    succeed(&mut prepare());
+    let _nodes = [0, 1, 2, 3, 4].map(|seat| {
+        take_out(&format!("nodes/shard-1-{seat}/node.toml"), "key_window_hours =");
+        run_node(dev.path(), &format!("shard-1-{seat}"))
+    });
+    refuse(&mut operate(dev.path(), "admit"), "block.key_window_hours is 168");
+    eventually("the status has an alarm", || {
+        let status = dev.command_line("status").output().unwrap().stdout;
+        String::from_utf8(status).unwrap().contains("ALARM at shard 1: block.key").then_some(())
+    });
+}

@@ -86,6 +86,8 @@ pub(crate) struct Leadership {
     pub(crate) accord: Accord,
     /// Its own settings, as its replies tell them.
     readings: Readings,
+    /// Those that its status tells, since the operator's commands compare them between committees.
+    safeguards: [(Counter, u64); 3],
     level: Level,
     /// What it last told its colleagues.
     report: Report,
@@ -130,6 +132,11 @@ impl Leadership {
                 retention_blocks: settings.disk.retention_blocks,
                 lacks_history: true,
             },
+            safeguards: [
+                (Counter::HasObjectStore, (!settings.objects.url.is_empty()).into()),
+                (Counter::KeyWindowHours, settings.block.key_window_hours.into()),
+                (Counter::FirstDealt, settings.accounts.first_dealt),
+            ],
             report: Report::default(),
             is_spared: false,
             feeder: None,
@@ -295,6 +302,7 @@ impl Leadership {
 
     pub(crate) fn report(&self, status: &mut Status) {
         status.drained = self.is_drained;
+        self.safeguards.into_iter().for_each(|(name, value)| status.counters.add(name, value));
     }
 
     /// How many blocks this member keeps for certain, once it has `pruned` so many.

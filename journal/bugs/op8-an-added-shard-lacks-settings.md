@@ -1,0 +1,19 @@
+# OP8, U8. An added shard silently lacked the object store or the key window
+
+## How it showed
+
+**Found by** independent tests of upgrades and of known losses.
+
+A setting was given in each `node.toml`, as the manual allows. A shard that was added later had the default. It could not be rebuilt, or paid a key of eight days again under a window of thirty.
+
+## Cause
+
+New nodes get the topology's settings, and nothing compared committees.
+
+## Fix
+
+Each member's status has the three settings on which promises rest. `Safeguards` compares a shard with the rest for `prepare`, `admit`, a rebuild and `status`. The store's address is not compared, since machines may reach one store by different names. Nor is the retention, since a shard without one only keeps more.
+
+## Tests
+
+`no_shard_is_added_without_the_store_or_the_key_window_that_the_others_have`
