@@ -32,6 +32,11 @@ pub(crate) struct LossArgs {
     first: u64,
     /// The last record that the alarm names
     last: u64,
+    /// Give up their idempotency keys too, so that payments by key go on. A repeat of one of those keys is paid again
+    // Off by default, because it can pay twice. Turn it on when the alarm names lost keys, once no
+    // client still repeats them. See journal/bugs/k45-lost-keys-stopped-payments.md.
+    #[arg(long)]
+    with_keys: bool,
 }
 
 pub(crate) fn retention(args: RetentionArgs) -> Result<()> {
@@ -91,11 +96,23 @@ pub(crate) fn accept_loss(args: LossArgs) -> Result<()> {
         };
         ensure!(last <= newest, "that committee has made only {newest} records so far");
         let loss = Loss { shard, first, last };
+        if args.with_keys {
+            let needed = Clause::LostKeys(loss).level();
+            ensure!(shard.is_some(), "the main shard has no idempotency keys");
+            ensure!(
+                client.roster().await?.roster.level() >= needed,
+                "--with-keys needs level {needed}; see `kedge upgrade`"
+            );
+        }
         if !client.roster().await?.roster.losses().any(|it| it == loss) {
             enact(cluster, client, Clause::Loss(loss)).await?;
         }
+        let clause = if args.with_keys { Clause::LostKeys(loss) } else { Clause::Loss(loss) };
+        if args.with_keys && !client.roster().await?.roster.lost_keys().any(|it| it == loss) {
+            enact(cluster, client, clause.clone()).await?;
+        }
         let value = json!({ "shard": shard, "first": first, "last": last });
-        output::print(args.target.json, &value, || Clause::Loss(loss))
+        output::print(args.target.json, &value, || clause)
     })
 }
 

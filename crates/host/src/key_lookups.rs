@@ -19,7 +19,7 @@ use crate::{
     Lane,
     accord::KeyWindow,
     effect::Outlet,
-    history::{History, Queries},
+    history::{History, Queries, SurvivingKeys},
     job::Outcome,
 };
 
@@ -183,7 +183,10 @@ impl KeyLookups {
                 id,
                 weight,
                 is_in_store: false,
-                report: search.finish(&*history, &first_homes),
+                report: match depth {
+                    Depth::Window => search.finish(&SurvivingKeys(&history), &first_homes),
+                    Depth::Deep { .. } => search.finish(&*history, &first_homes),
+                },
             })
         });
     }
@@ -226,6 +229,14 @@ impl KeyLookups {
         }
         let pruned_blocks = self.history.pruned().0.saturating_sub(self.last_uncounted(chain));
         let absent_runs = self.history.absent_key_runs(self.counted_window(chain));
+        let lost =
+            first_keyed.and_then(|it| self.history.first_with_lost_keys(it.0..=chain.archived().0));
+        if let Some(block) = lost {
+            status.alarms.push(format!(
+                "it lacks the keys of the lost block {block}, so it answers for no key; see \
+                 docs/operating/retention.md#lost-keys"
+            ));
+        }
         let awaited = if pruned_blocks > 0 {
             status.alarms.push(format!(
                 "its key window reaches {pruned_blocks} pruned blocks, so it refuses payments by \

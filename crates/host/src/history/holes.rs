@@ -26,19 +26,25 @@ pub(super) struct Holes {
     lost: Heights,
     /// The operator has signed that these are lost.
     accepted: Heights,
+    /// The operator has given up the idempotency keys of these too.
+    pub(super) keys_given_up: Heights,
     /// The next record to try again, of those that the device failed to read.
     retry_from: u64,
 }
 
 impl Holes {
     /// The first slot from `slot` on that is not both lost and accepted as such.
-    fn written_off_until(&self, slot: u64) -> u64 {
+    pub(super) fn written_off_until(&self, slot: u64) -> u64 {
         self.lost.first_absent_from(slot).min(self.accepted.first_absent_from(slot))
     }
 
     /// The last slot up to `slot` that is not both lost and accepted as such, or else 0.
     pub(super) fn last_not_written_off(&self, slot: u64) -> u64 {
         self.lost.last_absent_through(slot).max(self.accepted.last_absent_through(slot))
+    }
+
+    pub(super) fn first_lost_from(&self, slot: u64) -> Option<u64> {
+        self.lost.first_from(slot)
     }
 
     pub(super) fn is_accepted(&self, slot: u64) -> bool {
@@ -162,6 +168,9 @@ impl History {
         let own = roster.losses().filter(|it| it.shard == self.shard);
         for slots in own.map(|it| it.first..it.last.saturating_add(1)).filter(|it| !it.is_empty()) {
             holes.accepted.insert(slots);
+        }
+        for loss in roster.lost_keys().filter(|it| it.shard == self.shard && it.first <= it.last) {
+            holes.keys_given_up.insert(loss.first..loss.last.saturating_add(1));
         }
     }
 

@@ -111,6 +111,7 @@ impl Rosters {
                     | Clause::Retirement(..)
                     | Clause::Retention(_)
                     | Clause::Loss(_)
+                    | Clause::LostKeys(_)
                     | Clause::Truncation(_)
                     | Clause::Currency(_)
                     | Clause::Level(_),

@@ -1,13 +1,14 @@
 //! Ways to pay a key twice that the tellers' storms seldom reach. Account 0 pays, and is its own lane.
 
 use kedge_ledger::{
-    Digest, Input, KeyedRequest, MAJORITY, NodeId, Nonce, OrderId, Step, Timestamp, Unused,
-    check_inputs,
+    Clause, Digest, Input, KeyedRequest, Loss, MAJORITY, NodeId, Nonce, OrderId, Step, Timestamp,
+    Unused, check_inputs,
     testing::{account, key, leg},
 };
 use kedge_service::{
     BatchAnswer, Catalog, CatalogReply, Fate, KeyLookup, KeyStatus, Refusal, Reply, Request,
 };
+use kedge_store::Disk;
 
 use super::{Check, Plan, Run, committee, refusal};
 use crate::{
@@ -166,4 +167,45 @@ fn a_hold_is_due_only_where_its_bucket_has_gone() -> Check {
         }
     }
     run.finish()
+}
+
+#[test]
+fn lost_keys_raise_an_alarm_until_they_are_given_up_and_older_keys_still_count() -> Check {
+    let mut plan = Plan { keepers: 0, ..Plan::quiet(1) };
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    let mut run = Run::started(plan)?;
+    run.make(Growth::Level)?;
+    let leader = run.leader(committee(0))?;
+    let batch = run.sign_rent(leader)?;
+    let Fate::Used { row, .. } = run.fate_of(leader, batch)? else { panic!("it is not paid") };
+    for _ in 0..30 {
+        run.pay(1, 2)?;
+        run.run_for(millis(500))?;
+    }
+    let members = committee(0).members();
+    for node in members {
+        run.world.stop(node, Stop::Crash)?;
+        run.world.machine(node).disk.remove("archive-000000000005-000000000008").unwrap();
+        run.world.machine(node).lose_index();
+    }
+    members.into_iter().try_for_each(|node| run.world.start(node))?;
+    run.run_for(seconds(15))?;
+
+    let loss = Loss { shard: Some(kedge_ledger::testing::shard(0)), first: 5, last: 8 };
+    run.enact(Clause::Loss(loss))?;
+    for node in members {
+        assert_eq!(refusal(&run.call(node, lookup())?), Some(Refusal::HistoryIncomplete));
+        let alarms = run.world.status(node).unwrap().alarms;
+        assert!(alarms.iter().any(|it| it.contains("keys of the lost block 5")), "{alarms:?}");
+    }
+    run.enact(Clause::LostKeys(loss))?;
+    for node in members {
+        let keys = vec![(key(0, "rent"), None), (key(0, "new"), None)];
+        let reply = run.insist(node, Request::Keys(KeyLookup { keys, fresh: false }))?;
+        let Reply::Keys(report) = reply else { panic!("it is no report") };
+        assert_eq!(report.keys[0], KeyStatus::Used(row));
+        assert!(matches!(report.keys[1], KeyStatus::Unused { .. }));
+        assert_eq!(run.world.status(node).unwrap().alarms, [""; 0]);
+    }
+    Ok(())
 }

@@ -95,6 +95,11 @@ impl Index {
         self.tables().map(|table| table.last_missing_through(height)).fold(0, u64::max)
     }
 
+    /// The lowest block from `height` on whose keys are not on this disk.
+    pub(super) fn first_keyless_from(&self, height: u64) -> u64 {
+        self.keys.first_missing_from(height)
+    }
+
     /// Does a step of writing or merging in each table, and tells whether either had any to do. The
     /// index can be built again, so a failure is only logged and counted.
     pub(super) fn maintain(&self, pruned: u64, spare_bytes: u64) -> bool {

@@ -8,7 +8,7 @@ use super::{Check, Plan, RETENTION_BLOCKS, Run, Stop, committee, refusal, second
 use crate::world::Committee;
 
 impl Run {
-    fn enact(&mut self, clause: Clause) -> Check {
+    pub(in crate::scenarios) fn enact(&mut self, clause: Clause) -> Check {
         let signed = self.world.fixture.amendment(&self.world.roster, clause);
         self.world.oracle.signed(signed.body.clone());
         let main = self.leader(Committee::Main)?;
