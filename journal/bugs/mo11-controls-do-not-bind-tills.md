@@ -12,7 +12,7 @@ A closed account got a limit of 500 and spent it. An exchange that was sent agai
 
 ## Fix
 
-The teller refuses both at every level, and at level 4 the ledger declines the loan too.
+The teller refuses both at every level, and at level 4 the ledger declines the loan too. It lets a request that also reopens the account pass, in whichever order: an independent test of the first fix found an earlier teller's such call declined (TH7).
 
 ## Cost
 

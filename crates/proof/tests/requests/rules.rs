@@ -301,6 +301,8 @@ fn a_closed_account_is_lent_nothing_and_still_repays() {
     assert_eq!(world.as_officer([lend(0, 100), Step::Close(account(NEIGHBOUR), true)]), done(3));
     assert_eq!(world.as_officer([lend(0, 101)]), declined(0, Decline::NoSuchPayee));
     assert_eq!(world.as_officer([lend(0, 0)]), done(2));
+    let reopening = steps(NEIGHBOUR, [lend(0, 5), Step::Close(account(NEIGHBOUR), false)]);
+    assert_eq!(world.run(OFFICER, reopening), done(3));
 }
 
 #[test]

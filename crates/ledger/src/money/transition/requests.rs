@@ -21,6 +21,8 @@ pub(super) struct Running {
     pub(super) rights: Rights,
     pub(super) time: Timestamp,
     pub(super) scope: AccountId,
+    /// Whether any of its steps reopens the scope.
+    pub(super) reopens: bool,
     /// The slot that the leader has dealt, until a step takes it.
     pub(super) slot: Option<u32>,
     /// The account in that slot, and its nonce, once a step has taken it.
@@ -51,6 +53,7 @@ impl<A: PriorState> Execution<'_, A> {
             rights,
             time,
             scope: body.lane.payer,
+            reopens: false,
             slot: None,
             made: None,
             saved: Vec::new(),
@@ -61,6 +64,7 @@ impl<A: PriorState> Execution<'_, A> {
             self.look_ahead(&body.requests, position.into());
             running.scope = request.id.scope;
             running.slot = slots.next_if(|dealt| dealt.0 == position).map(|dealt| dealt.1);
+            running.reopens = request.steps.contains(&Step::Close(request.id.scope, false));
             running.saved.clear();
             let result = match screened {
                 Screened::Passed => self.request(&mut running, request),

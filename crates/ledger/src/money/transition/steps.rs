@@ -137,7 +137,8 @@ impl<A: PriorState> Execution<'_, A> {
         if self.block.books.is_strict() {
             let is_guarded = running.at_start(borrower).is_some_and(|it| it.guards_its_credit());
             require(running.rights.freeze || !is_guarded, Unused::NotAllowed(borrower))?;
-            require(limit <= before || !terms.is_closed, Decline::NoSuchPayee)?;
+            let is_open = !terms.is_closed || (running.reopens && borrower == running.scope);
+            require(limit <= before || is_open, Decline::NoSuchPayee)?;
         }
         let lent = limit.max(before.saturating_sub(balance));
         if lent > before {
