@@ -47,6 +47,8 @@ plain_data! {
         pub amount: u64,
         pub reference: u128,
         pub currency: Currency,
+        /// Whether a closed payee takes it.
+        pub is_binding: bool,
     }
 
     /// One use of a nonce.

@@ -255,7 +255,10 @@ impl Step<'_> {
     }
 
     fn takes(&self, transfer: Transfer) -> bool {
-        self.state(transfer.payee).is_some_and(|payee| payee.takes(transfer.currency))
+        self.state(transfer.payee).is_some_and(|mut payee| {
+            payee.terms.is_closed &= !transfer.is_binding;
+            payee.takes(transfer.currency)
+        })
     }
 
     /// Only an account's home can tell that it does not take a payment.

@@ -39,9 +39,13 @@ pub(crate) fn explain(request: &Request, scene: &Scene) -> Result<Vec<Option<Cha
     if declined != request.declined {
         return Err(format!("its decline should be {declined:?}"));
     }
+    let by_till = |step: &Step| matches!(*step, Step::Pay(leg) if run.source_behind(leg).is_some());
+    let is_binding = request.steps.iter().any(by_till);
     let due = if declined.is_some() { Vec::new() } else { run.records };
     let is_alike = |(&(due, _), &found): (&(Fact, _), &Fact)| match (due, found) {
-        (Fact::Paid(due), Fact::Sent(found, _)) => due == found && !(scene.is_local)(due.payee),
+        (Fact::Paid(due), Fact::Sent(found, _)) => {
+            Transfer { is_binding, ..due } == found && !(scene.is_local)(due.payee)
+        }
         _ => due == found,
     };
     if due.len() != scene.records.len() || !due.iter().zip(scene.records).all(is_alike) {
@@ -127,10 +131,19 @@ impl Run<'_> {
 
     fn pay(&mut self, leg: Leg) -> Result<(), Stop> {
         self.check_payer(leg)?;
-        let is_taken = self.find(leg.payee).is_some_and(|it| it.takes(leg.currency));
+        let is_taken = self.find(leg.payee).is_some_and(|mut payee| {
+            payee.terms.is_closed &= self.source_behind(leg) != Some(leg.payee);
+            payee.takes(leg.currency)
+        });
         decline((!is_taken && (self.scene.is_local)(leg.payee)).then_some(Decline::NoSuchPayee))?;
         self.transfer(leg, None);
         Ok(())
+    }
+
+    /// The source of the till that pays `leg`, if the request may pass over a closing.
+    fn source_behind(&self, leg: Leg) -> Option<Account> {
+        let may = self.request.is_strict && self.scene.rights.freeze;
+        (self.scene.find)(leg.payer)?.source_of_till().filter(|_| may)
     }
 
     fn hold(&mut self, leg: Leg, expires: u64) -> Result<(), Stop> {
@@ -214,8 +227,14 @@ impl Run<'_> {
             state.standing.balance = state.standing.balance.saturating_add(amount);
             self.copies.insert(payee, state);
         }
-        let transfer =
-            Transfer { id: OrderId { payer, nonce }, payee, amount, reference, currency };
+        let transfer = Transfer {
+            id: OrderId { payer, nonce },
+            payee,
+            amount,
+            reference,
+            currency,
+            is_binding: false,
+        };
         self.records.push((Fact::Paid(transfer), change));
     }
 

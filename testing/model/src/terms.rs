@@ -106,6 +106,13 @@ impl State {
         self.terms.currency == currency && !self.terms.is_closed && !self.is_hold()
     }
 
+    /// Whose money it keeps, if it is a till. Such a name has a tag, and ends with that number.
+    pub(crate) fn source_of_till(&self) -> Option<Account> {
+        let name = self.terms.name?.to_le_bytes();
+        let number = name[11..].iter().fold(0, |number, &byte| number << 8 | u64::from(byte));
+        (&name[2..10] == b"\0a till\0").then_some(number)
+    }
+
     /// What it has been given on credit, and how much of that it may spend.
     pub fn credit_line(&self) -> (u64, u64) {
         if let Role::Borrower { lent, limit } = self.terms.role { (lent, limit) } else { (0, 0) }

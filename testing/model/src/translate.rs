@@ -27,6 +27,7 @@ pub fn transfer(it: ledger::Transfer) -> Transfer {
         amount: it.amount.0,
         reference,
         currency: it.currency.0,
+        is_binding: it.is_binding,
     }
 }
 

@@ -28,15 +28,16 @@ pub(super) fn settle(
     let last = |cell| if known.are_undefined() { String::new() } else { format!(",{cell}") };
     let mut list = format!("payer,nonce,payee,amount,reference,outcome{}\n", last("currency"));
     let mut note = |transfer: &Transfer, outcome: &str| {
-        let Transfer { payer, nonce, payee, amount, reference, currency } = *transfer;
+        let Transfer { payer, nonce, payee, amount, reference, currency, .. } = *transfer;
         let code = last(known.code(currency));
         writeln!(list, "{payer},{nonce},{payee},{amount},{reference},{outcome}{code}")
     };
     let (in_flight, reversed) = cancel_out(receipts, notes.unsent());
     for receipt in in_flight {
         let transfer = receipt.transfer();
-        let is_taken = accounts.get(&transfer.payee).is_some_and(|it| it.takes(transfer.currency))
-            && notes.came_back.binary_search(&transfer.id()).is_err();
+        let is_taken =
+            accounts.get(&transfer.payee).is_some_and(|it| it.takes_receipt_of(transfer))
+                && notes.came_back.binary_search(&transfer.id()).is_err();
         let (owed, outcome) = match receipt {
             Receipt::Credit(_) if is_taken => (transfer.payee, "credited"),
             Receipt::Credit(_) | Receipt::Return(_) => (transfer.payer, "returned"),

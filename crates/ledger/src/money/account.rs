@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_merkle::{Hash, Leaf, Tree};
 
 use crate::{
-    AccountId, Amount, BucketId, Currency, Decline, Format, Nonce, PublicKey, Terms,
+    AccountId, Amount, BucketId, Currency, Decline, Format, Nonce, PublicKey, Terms, Transfer,
     format::write_at_once, formats,
 };
 
@@ -83,6 +83,17 @@ impl Account {
     #[inline]
     pub fn takes(&self, currency: Currency) -> bool {
         self.terms.currency == currency && !self.terms.is_closed && !self.terms.role.is_hold()
+    }
+
+    /// Whether it accepts `transfer`, which has been debited on another shard.
+    #[inline]
+    pub fn takes_receipt_of(&self, transfer: &Transfer) -> bool {
+        self.takes(transfer.currency) || (transfer.is_binding && self.could_take(transfer.currency))
+    }
+
+    /// Whether it would accept a payment in `currency` if it were not closed.
+    pub fn could_take(&self, currency: Currency) -> bool {
+        self.terms.currency == currency && !self.terms.role.is_hold()
     }
 
     /// Checks that it can spend so much of `currency`.

@@ -55,16 +55,21 @@ pub struct Transfer {
     pub reference: Reference,
     /// The money that both accounts must hold.
     pub currency: Currency,
+    /// Whether its payee takes it even while closed. Only a shard sets this, and never for an order.
+    pub is_binding: bool,
 }
 
 /// The currency is written in the top two bytes of the payer's number, which needs only five.
 const CURRENCY_SHIFT: u32 = 48;
+/// The bit between those says that the transfer is binding.
+const IS_BINDING: u64 = 1 << 47;
 
 impl BorshSerialize for Transfer {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { payer, nonce, payee, amount, reference, currency } = self;
-        let payer = payer.get() | u64::from(currency.0) << CURRENCY_SHIFT;
+        let Self { payer, nonce, payee, amount, reference, currency, is_binding } = self;
+        let binding = if *is_binding { IS_BINDING } else { 0 };
+        let payer = payer.get() | binding | u64::from(currency.0) << CURRENCY_SHIFT;
         let (payer, nonce) = (payer.to_le_bytes(), nonce.0.to_le_bytes());
         let (payee, amount) = (payee.get().to_le_bytes(), amount.0.to_le_bytes());
         write_at_once!(writer, 48, payer, nonce, payee, amount, reference.0)
@@ -75,10 +80,11 @@ impl BorshDeserialize for Transfer {
     #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let packed = u64::deserialize_reader(reader)?;
-        let payer = AccountId::new(packed & !(u64::MAX << CURRENCY_SHIFT));
+        let payer = AccountId::new(packed & !(u64::MAX << CURRENCY_SHIFT | IS_BINDING));
         Ok(Self {
             payer: payer.map_err(io::Error::other)?,
             currency: Currency((packed >> CURRENCY_SHIFT) as u16),
+            is_binding: packed & IS_BINDING != 0,
             nonce: Nonce::deserialize_reader(reader)?,
             payee: AccountId::deserialize_reader(reader)?,
             amount: Amount::deserialize_reader(reader)?,
@@ -96,7 +102,15 @@ impl Transfer {
         amount: Amount,
         reference: Reference,
     ) -> Self {
-        Self { payer, nonce, payee, amount, reference, currency: Currency::FIRST }
+        Self {
+            payer,
+            nonce,
+            payee,
+            amount,
+            reference,
+            currency: Currency::FIRST,
+            is_binding: false,
+        }
     }
 
     /// What it adds to the total of a channel.
@@ -115,9 +129,17 @@ impl Transfer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Order {
     /// Move money.
-    Pay(Transfer),
+    Pay(#[borsh(deserialize_with = "read_ordered")] Transfer),
     /// Take the nonce and do nothing, so that no transfer can.
     Cancel(OrderId),
+}
+
+fn read_ordered(reader: &mut impl io::Read) -> io::Result<Transfer> {
+    let transfer = Transfer::deserialize_reader(reader)?;
+    if transfer.is_binding {
+        return Err(io::Error::other("an order cannot be binding"));
+    }
+    Ok(transfer)
 }
 
 impl Order {

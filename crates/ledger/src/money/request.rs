@@ -232,7 +232,7 @@ impl Leg {
     /// The transfer that it becomes by taking `nonce`.
     pub fn with(self, nonce: Nonce) -> Transfer {
         let Self { payer, payee, currency, amount, reference } = self;
-        Transfer { payer, nonce, payee, amount, reference, currency }
+        Transfer { payer, nonce, payee, amount, reference, currency, is_binding: false }
     }
 }
 

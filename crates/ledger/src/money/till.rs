@@ -32,8 +32,8 @@ impl Till {
 }
 
 impl Account {
-    /// Whether it has a [`Till`]'s name, which only an officer or the operator can give.
-    pub fn is_till(&self) -> bool {
-        self.terms.name.and_then(Till::named).is_some()
+    /// The till that it is, if it has such a name. Only an officer or the operator can give one.
+    pub fn till(&self) -> Option<Till> {
+        self.terms.name.and_then(Till::named)
     }
 }

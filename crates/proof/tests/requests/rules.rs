@@ -337,6 +337,30 @@ fn a_reserved_issuer_opens_no_account() {
     assert_eq!(world.run(lane, steps(0, [open])), not_allowed(0));
 }
 
+#[test]
+fn a_payee_that_is_closed_while_an_exchange_is_on_its_way_takes_its_side_and_nothing_else() {
+    let mut world = World::strict();
+    let till = Till { source: account(2), is_for_credit: false };
+    let (owner, name) = (world.owner(0).public(), Some(till.name_in(account(0).bucket())));
+    let open = Step::Open { owner, currency: Currency::FIRST, name };
+    world.as_officer([open, pay(0, DEALT, 2)]).unwrap();
+    assert_eq!(world.as_officer([pay(0, 1, 100), pay(DEALT, NEIGHBOUR, 1)]), done(2));
+    assert_eq!(world.as_officer([pay(0, 1, 20), pay(0, NEIGHBOUR, 1)]), done(2));
+    assert_eq!(world.as_owner([pay(0, 1, 3), pay(DEALT, NEIGHBOUR, 1)]), done(2));
+
+    let closing = world.batch(STRIDE + 1, 0, vec![steps(1, [Step::Close(account(1), true)])]);
+    world.block(1, vec![Input::Requests(closing)]);
+    while world.deliver() {}
+    assert_eq!(world.balances([1]), [1100]);
+}
+
+#[test]
+fn no_signer_can_make_its_order_binding() {
+    let binding = Transfer { is_binding: true, ..transfer(0, 0, 1, 5) };
+    assert_eq!(borsh::from_slice::<Transfer>(&borsh::to_vec(&binding).unwrap()).unwrap(), binding);
+    assert!(borsh::from_slice::<Order>(&borsh::to_vec(&Order::Pay(binding)).unwrap()).is_err());
+}
+
 /// No total covers dollars, so only the verifier's own sum stands in the way.
 #[test]
 fn a_block_that_loses_dollars_is_rejected() {

@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_ledger::{
-    AccountId, AccountName, Amount, Digest, Key, Leg, Reference, ScopedKey, ShardId, Step,
+    Account, AccountId, AccountName, Amount, Digest, Key, Leg, Reference, ScopedKey, ShardId, Step,
     Timestamp,
 };
 use kedge_service::{Catalog, CatalogReply, Holder, MAX_BULK, Reply, Request, Till};
@@ -95,7 +95,8 @@ async fn give_back(
     if amount == Amount::ZERO || !account.obeys(desk.custodian()?) || account.terms.is_frozen {
         return Err(Failure::CannotFund(payer).into());
     }
-    if !source.is_some_and(|it| it.account.takes(currency)) {
+    let takes = if desk.is_strict { Account::could_take } else { Account::takes };
+    if !source.is_some_and(|it| takes(&it.account, currency)) {
         return Err(Failure::NoSuchPayee(payee).into());
     }
     // Tellers that come at once meet on one key.

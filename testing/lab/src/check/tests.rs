@@ -23,7 +23,14 @@ const OVERDRAFT: Transfer = pay(BOB, 0, ANN, 31);
 const CANCELLED: Transfer = pay(BOB, 1, ANN, 1);
 
 const fn pay(payer: u64, nonce: u64, payee: u64, amount: u64) -> Transfer {
-    Transfer { id: OrderId { payer, nonce }, payee, amount, reference: 0, currency: 0 }
+    Transfer {
+        id: OrderId { payer, nonce },
+        payee,
+        amount,
+        reference: 0,
+        currency: 0,
+        is_binding: false,
+    }
 }
 
 fn ticket(source: u16, sequence: u64) -> Ticket {

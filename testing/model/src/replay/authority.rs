@@ -125,6 +125,11 @@ impl<'a> Authority<'a> {
             Fact::Paid(transfer) | Fact::Sent(transfer, _) => {
                 let obstacle = step.obstacle(transfer);
                 require!(obstacle.is_none(), Rules, "it should be declined as {obstacle:?}");
+                let source = step.state(transfer.id.payer).and_then(|it| it.source_of_till());
+                let transfer = crate::facts::Transfer {
+                    is_binding: source == Some(transfer.payee),
+                    ..transfer
+                };
                 let is_welcome = step.takes(transfer) || matches!(fact, Fact::Sent(..));
                 require!(is_welcome, Rules, "its payee does not take that money");
             }

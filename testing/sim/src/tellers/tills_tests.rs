@@ -88,7 +88,9 @@ fn abandon_and_resend(mut run: Run) -> Check {
         totals.push(run.look_at_tills(&mut watch)?);
         run.run_for(Leftovers::INTERVAL)?;
     }
-    assert_eq!([totals[0], totals[24], totals[29]], [590, 590, 20]);
+    // Below level 4, the closed lender cannot be given its money.
+    let stranded = if run.world.roster.level() < kedge_ledger::Level::STRICT { 20 } else { 0 };
+    assert_eq!([totals[0], totals[24], totals[29]], [590, 590, stranded]);
     run.status_of(close(5, false))?;
     run.empty_tills()?;
     assert_eq!([run.funds_of(issuer())?, run.funds_of(id(LENDER))?], before);

@@ -31,6 +31,8 @@ const PAID: u64 = 1;
 const SENT: u64 = 2;
 const CREDITED: u64 = 3;
 const KIND_BITS: u32 = 2;
+/// The bit above the currency says that the payment is binding.
+const BINDING_SHIFT: u32 = KIND_BITS + u16::BITS;
 
 impl BorshSerialize for LineRow {
     #[inline]
@@ -44,13 +46,13 @@ impl BorshSerialize for LineRow {
             }
             _ => return (OTHER, time, anchored, before, record).serialize(writer),
         };
-        let Transfer { payer, nonce, payee, amount, reference, currency } = transfer;
+        let Transfer { payer, nonce, payee, amount, reference, currency, is_binding } = transfer;
         let (channel, sequence) = ticket.map_or((0, 0), |it| {
             (it.source.get() << u16::BITS | it.destination.get(), it.sequence.0)
         });
         let reference = u128::from_le_bytes(reference.0);
         let words = [
-            kind | u64::from(currency.0) << KIND_BITS,
+            kind | u64::from(currency.0) << KIND_BITS | u64::from(*is_binding) << BINDING_SHIFT,
             time.0,
             anchored.0,
             before.balance.0,
@@ -83,7 +85,8 @@ impl BorshDeserialize for LineRow {
 
         let (nonce, currency) =
             (Nonce(nonce ^ before.nonce.0), Currency((head >> KIND_BITS) as u16));
-        let transfer = Transfer { payer, nonce, payee, amount, reference, currency };
+        let is_binding = head >> BINDING_SHIFT != 0;
+        let transfer = Transfer { payer, nonce, payee, amount, reference, currency, is_binding };
         let ticket = Ticket { source, destination, sequence };
         let record = match head & !(u64::MAX << KIND_BITS) {
             PAID => Record::Paid(transfer),
@@ -108,7 +111,8 @@ mod tests {
     fn every_kind_of_line_comes_back_and_a_plain_payment_is_short() {
         let plain = transfer(600_000, 17, 400_000, 2500);
         let (reference, currency) = (Reference(*b"0123456789abcdef"), Currency(u16::MAX));
-        let full = Transfer { reference, currency, amount: Amount(u64::MAX), ..plain };
+        let full =
+            Transfer { reference, currency, amount: Amount(u64::MAX), is_binding: true, ..plain };
         let ticket = Ticket { source: shard(1023), destination: shard(2), sequence: Sequence(9) };
         let records = [plain, full].into_iter().flat_map(|it| {
             [

@@ -362,7 +362,9 @@ impl<A: PriorState> Execution<'_, A> {
         if let Some(shard) = self.elsewhere(beneficiary) {
             return Delivery::Forwarded(self.send(shard, receipt));
         }
-        if matches!(receipt, Receipt::Return(_)) || self.takes(beneficiary, transfer.currency) {
+        let takes =
+            |payee: Option<&Account>| payee.is_some_and(|it| it.takes_receipt_of(&transfer));
+        if matches!(receipt, Receipt::Return(_)) || self.slot(beneficiary).read(takes) {
             self.credit(beneficiary, transfer.amount);
             return Delivery::Credited;
         }

@@ -5,7 +5,7 @@ use derive_more::From;
 use super::{Execution, PriorState, Void};
 use crate::{
     Account, AccountId, Batch, BatchRun, Decline, Home, KeyedRequest, Order, OrderId, Outcome,
-    PublicKey, Receipt, Record, Rights, Screened, Step, Timestamp, Unused,
+    PublicKey, Receipt, Record, Rights, Screened, Step, Timestamp, Transfer, Unused,
 };
 
 /// Why a step could not be done. Only a decline uses the request's key.
@@ -139,14 +139,28 @@ impl<A: PriorState> Execution<'_, A> {
                 Stop::Declined(why) => Ok(Outcome::Declined { step: position, why }),
             };
         }
-        self.give_tickets(first);
+        self.give_tickets(first, self.is_binding(running, request));
         Ok(Outcome::Done { records: (self.block.records.len() - first) as u8 })
     }
 
+    /// A till pays one side of an exchange, or gives its source's money back. If a closing on another
+    /// shard sent either back, one side would be paid alone, or the money would be stranded.
+    fn is_binding(&self, running: &Running, request: &KeyedRequest) -> bool {
+        let is_paid_by_a_till = |step: &Step| {
+            let Step::Pay(leg) = step else { return false };
+            running.at_start(leg.payer).is_some_and(|it| it.till().is_some())
+        };
+        // A lane with this right could reopen the payee anyway.
+        self.block.books.is_strict()
+            && running.rights.freeze
+            && request.steps.iter().any(is_paid_by_a_till)
+    }
+
     /// Channels are written only once no step can fail, since a gap in one would stop it for good.
-    fn give_tickets(&mut self, first: usize) {
+    fn give_tickets(&mut self, first: usize, is_binding: bool) {
         for index in first..self.block.records.len() {
             if let Record::Sent(transfer, blank) = self.block.records[index] {
+                let transfer = Transfer { is_binding, ..transfer };
                 let ticket = self.send(blank.destination, Receipt::Credit(transfer));
                 self.block.records[index] = Record::Sent(transfer, ticket);
             }

@@ -56,7 +56,11 @@ impl<A: PriorState> Execution<'_, A> {
         self.check_payer(running, &leg)?;
         let Some(destination) = self.elsewhere(leg.payee) else {
             let payee = self.saved(running, leg.payee);
-            require(payee.is_some_and(|it| it.takes(leg.currency)), Decline::NoSuchPayee)?;
+            let takes = |it: Account| {
+                it.takes(leg.currency)
+                    || (self.gives_back(running, &leg) && it.could_take(leg.currency))
+            };
+            require(payee.is_some_and(takes), Decline::NoSuchPayee)?;
             self.pay_here(leg);
             return Ok(());
         };
@@ -67,6 +71,14 @@ impl<A: PriorState> Execution<'_, A> {
         Ok(())
     }
 
+    /// Whether `leg` gives a till's source its own money, which it takes even while closed.
+    fn gives_back(&self, running: &Running, leg: &Leg) -> bool {
+        let till = running.at_start(leg.payer).and_then(|payer| payer.till());
+        self.block.books.is_strict()
+            && running.rights.freeze
+            && till.is_some_and(|till| till.source == leg.payee)
+    }
+
     fn check_payer(&mut self, running: &mut Running, leg: &Leg) -> Result<(), Stop> {
         require(leg.amount != Amount::ZERO, Unused::ZeroAmount)?;
         let payer = self.owned(running, leg.payer)?;
@@ -75,7 +87,7 @@ impl<A: PriorState> Execution<'_, A> {
 
     /// A till is no party to a request, so its state is no reason to use up the request's key.
     fn blame(&self, id: AccountId, account: &Account, why: Decline) -> Stop {
-        if self.block.books.is_strict() && account.is_till() {
+        if self.block.books.is_strict() && account.till().is_some() {
             return Unused::NotAllowed(id).into();
         }
         why.into()
