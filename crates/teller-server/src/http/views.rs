@@ -2,9 +2,7 @@
 
 use kedge_events::decode_metadata;
 use kedge_ledger::{AccountId, Amount, Decline};
-use kedge_teller::{
-    Content, FullId, HoldId, Kind, LegStatus, Marked, Status, Transfer, TransferId,
-};
+use kedge_teller::{Content, FullId, HoldId, LegStatus, Marked, Status, Transfer, TransferId};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
@@ -42,7 +40,11 @@ pub(super) struct TransferView<'a> {
     metadata: Option<Value>,
 }
 
-struct Legs<'a>(&'a Transfer, &'a Currencies);
+struct Legs<'a> {
+    transfer: &'a Transfer,
+    known: &'a Currencies,
+    is_mixed: bool,
+}
 
 #[derive(Serialize)]
 struct LegView<'a> {
@@ -70,9 +72,13 @@ impl<'a> TransferView<'a> {
         };
         let content = content.as_ref();
         let kind = content.and_then(Content::kind);
-        let payer = content.and_then(Content::released).map_or(id.payer(), |it| it.payee);
-        // The legs of an exchange have one each.
-        let currency = content.and_then(Content::currency).filter(|_| kind != Some(Kind::Exchange));
+        let payer = content.and_then(Content::holder).unwrap_or(id.payer());
+        // Such legs, like those of an exchange, each show their own payer and currency.
+        let is_mixed = content.is_some_and(|content| {
+            let common = (payer, content.currency());
+            content.legs().any(|leg| (leg.payer, Some(leg.currency)) != common)
+        });
+        let currency = content.and_then(Content::currency).filter(|_| !is_mixed);
         let refunded = content.and_then(Content::refund_of).zip(transfer.refunded_block);
         let refund_of = refunded.map(|(leg, block)| {
             FullId::new(TransferId::Nonce(leg), known.rebuilds.behind(block, leg.payer))
@@ -92,7 +98,7 @@ impl<'a> TransferView<'a> {
                 .and_then(Content::hold)
                 .map(|hold| Text(Marked(HoldId { payer, hold }, mark))),
             refund_of: refund_of.map(|it| Text(Marked(it, mark))),
-            legs: content.is_some().then_some(Legs(transfer, known)),
+            legs: content.is_some().then_some(Legs { transfer, known, is_mixed }),
             metadata: content.and_then(|content| decode_metadata(&content.metadata)),
         }
     }
@@ -100,15 +106,15 @@ impl<'a> TransferView<'a> {
 
 impl Serialize for Legs<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let legs = self.0.content.iter().flat_map(|content| content.legs()).enumerate();
-        let is_exchange = self.0.content.as_ref().and_then(Content::kind) == Some(Kind::Exchange);
+        let Self { transfer, known, is_mixed } = *self;
+        let legs = transfer.content.iter().flat_map(|content| content.legs()).enumerate();
         serializer.collect_seq(legs.map(|(index, leg)| LegView {
-            from: is_exchange.then_some(Text(leg.payer)),
+            from: is_mixed.then_some(Text(leg.payer)),
             to: Text(leg.payee),
             amount: Text(leg.amount),
-            currency: is_exchange.then(|| self.1.code(leg.currency)).flatten(),
+            currency: is_mixed.then(|| known.code(leg.currency)).flatten(),
             reference: leg.reference.note(),
-            status: match self.0.legs.get(index) {
+            status: match transfer.legs.get(index) {
                 Some(LegStatus::Credited) => "credited",
                 Some(LegStatus::InFlight) => "in_flight",
                 Some(LegStatus::Returned) => "returned",
