@@ -91,7 +91,7 @@ impl Wording {
                 account: Some(Number(event.account.get())),
                 anchored_height: event.position.anchored().0,
                 change: event.change().map(Number),
-                metadata: event.cause.as_ref().and_then(|it| decode_metadata(&it.metadata)),
+                metadata: metadata_of(event),
                 ..self.particulars(event)
             },
         };
@@ -143,7 +143,7 @@ impl Wording {
             },
             Fact::Released(it) => Data {
                 currency: self.code(it.currency),
-                transfer: first.and_then(id),
+                transfer: cause.and_then(|cause| cause.released).and(first).and_then(id),
                 amount: Some(Number(it.amount.0)),
                 hold: Some(self.hold(it.payee, it.id())),
                 ..Data::default()
@@ -185,6 +185,13 @@ impl Wording {
     fn hold(&self, payer: AccountId, hold: OrderId) -> Text<Marked<HoldId>> {
         Text(Marked(HoldId { payer, hold }, self.mark))
     }
+}
+
+/// Anybody can release a hold that has expired, and must not put words into its payer's event.
+fn metadata_of(event: &Event) -> Option<Value> {
+    let cause = event.cause.as_ref()?;
+    let is_foreign = matches!(event.fact, Fact::Released(it) if it.payee != cause.key.scope);
+    if is_foreign { None } else { decode_metadata(&cause.metadata) }
 }
 
 pub(crate) fn leg_of(Transfer { payer, payee, currency, amount, reference, .. }: Transfer) -> Leg {
