@@ -6,14 +6,16 @@ use kedge_ledger::{
     AccountId, Amount, Currency, Digest, Key, KeyedRequest, Leg, MAX_STEPS, OrderId, Record,
     Reference, ScopedKey, ShardId, Step, Timestamp,
 };
-use kedge_service::{Catalog, CatalogReply, Hold, HoldPage, HoldState, Recorded, Reply, Request};
+use kedge_service::{
+    Catalog, CatalogReply, Deed, Executed, Hold, HoldPage, HoldState, Recorded, Reply, Request,
+};
 
 use super::{
     Keyed,
     desk::{Desk, Halt},
 };
 use crate::{
-    Answer, Failure, InvalidPayment, Kind, Payout, Task, Transfer, TransferId, WaitFor,
+    Answer, Failure, InvalidPayment, Kind, LegStatus, Payout, Task, Transfer, TransferId, WaitFor,
     kind::own_key,
     task::{Target, Work, request},
 };
@@ -69,10 +71,10 @@ pub enum Ending {
     Captured {
         /// That transfer's first leg.
         transfer: OrderId,
-        /// The sum of its legs.
+        /// The sum of its legs to other accounts, but for those that have come back.
         amount: Amount,
     },
-    /// A caller gave it back.
+    /// A caller gave it back, or its capture paid nobody.
     Released,
     /// A teller gave it back.
     Expired,
@@ -230,14 +232,8 @@ async fn read(desk: Desk, id: HoldId) -> Result<Answer, Halt> {
         HoldState::Ended => {
             let (recorded, release) = release_of(&desk, id).await?;
             let executed = desk.request_of(&recorded).await?.ok_or(Failure::Unavailable(None))?;
-            let payment = |record: &Record| match *record {
-                Record::Paid(it) | Record::Sent(it, _) if it.payer == id.payer => Some(it),
-                _ => None,
-            };
-            let legs = Vec::from_iter(executed.records.iter().filter_map(payment));
-            let amount = Amount(legs.iter().fold(0, |sum, leg| leg.amount.0.saturating_add(sum)));
-            let ending = match legs.first() {
-                Some(first) => Ending::Captured { transfer: first.id(), amount },
+            let ending = match captured(&desk, &recorded, &executed).await? {
+                Some(captured) => captured,
                 None if executed.request.id.key == expiry_key(id.hold) => Ending::Expired,
                 None => Ending::Released,
             };
@@ -246,6 +242,33 @@ async fn read(desk: Desk, id: HoldId) -> Result<Answer, Halt> {
         }
     };
     Ok(Answer::Hold(Box::new(report)))
+}
+
+/// What the request that ended a hold has paid out of it, if anything. A leg that went to the payer
+/// itself, or has come back, paid nobody.
+async fn captured(
+    desk: &Desk,
+    release: &Recorded,
+    executed: &Executed,
+) -> Result<Option<Ending>, Failure> {
+    let deed = Deed::of(&executed.request.steps, &executed.records).unwrap_or_default();
+    let Some((first, record)) = deed.capture().and(deed.legs().next()) else { return Ok(None) };
+    let mut statuses = Vec::new();
+    if deed.legs().any(|(_, record)| record.departure().is_some()) {
+        let read = Work::ReadRecord(Recorded { record, ..*release }.into());
+        statuses = match desk.until(WaitFor::Acknowledged).transfer(read).await {
+            Ok(capture) => capture.legs.to_vec(),
+            Err(Halt::Unfinished(capture)) => capture.legs.to_vec(),
+            Err(Halt::Failed(why)) => return Err(why),
+        };
+    }
+    let mut amount = Amount::ZERO;
+    for (position, (leg, _)) in deed.legs().enumerate() {
+        if leg.payee != leg.payer && statuses.get(position) != Some(&LegStatus::Returned) {
+            amount = Amount(amount.0.saturating_add(leg.amount.0));
+        }
+    }
+    Ok((amount != Amount::ZERO).then_some(Ending::Captured { transfer: first.id(), amount }))
 }
 
 /// The record of an ended hold's release, if the hold was that payer's.

@@ -269,7 +269,9 @@ impl Refunds {
         mut refund: Transfer,
     ) -> Result<(), Failure> {
         if let Some(content) = &mut refund.content {
-            let payment = content.legs().next().filter(|_| content.refund_of().is_some());
+            // A lookup also finds a request whose first key is this one, and whose second is another leg's.
+            let is_claimed = content.refund_of() == Some(leg.payment.id());
+            let payment = content.legs().next().filter(|_| is_claimed);
             match (payment.filter(|it| pays_back(it, &leg.debit.record)), content.records()) {
                 (None, _) => content.deny_refund(),
                 (Some(&Leg { amount, .. }), &[debit]) => {

@@ -78,8 +78,18 @@ impl Market {
                 Some((None, _)) => Ending::Released,
                 None => Ending::Expired,
             };
-            let is_true =
-                ending == truth && release_of(id.hold).is_some_and(|it| it.amount == amount);
+            // A leg counts until it has come back, and the read may have been before that or after.
+            let legs = endings.get(&id.hold).into_iter().copied().flatten();
+            let kept = sum(legs.filter(|leg| leg.1 != LegStatus::Returned));
+            let is_so = match (ending, truth) {
+                (
+                    Ending::Captured { transfer, amount },
+                    Ending::Captured { transfer: first, amount: all },
+                ) => transfer == first && (kept..=all).contains(&amount),
+                (Ending::Released, Ending::Captured { .. }) => kept == Amount::ZERO,
+                _ => ending == truth,
+            };
+            let is_true = is_so && release_of(id.hold).is_some_and(|it| it.amount == amount);
             require!(is_true, "holds", "{id} has ended as {truth:?}, and reads as {report:?}");
             world.paths.add(Path::HoldsExpired, (truth == Ending::Expired).into());
         }
