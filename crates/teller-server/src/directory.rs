@@ -124,8 +124,12 @@ impl Directory {
 }
 
 impl Currencies {
-    /// The first currency has none until the operator names it.
+    /// The first currency has none until the operator names it. A signer can put any number in a
+    /// request that is declined, and that shows as `?`.
     pub(crate) fn code(&self, currency: Currency) -> Option<&str> {
+        if !self.can_show(currency) {
+            return Some("?");
+        }
         self.issues.iter().find(|issue| issue.currency == currency)?.code()
     }
 
@@ -134,9 +138,9 @@ impl Currencies {
         named.map(|issue| issue.currency).or((code == NO_CODE).then_some(Currency::FIRST))
     }
 
-    /// Whether an answer can show `currency`. One with no code would be taken for the first.
+    /// Whether `currency` exists in this edition.
     pub(crate) fn can_show(&self, currency: Currency) -> bool {
-        currency == Currency::FIRST || self.code(currency).is_some()
+        currency == Currency::FIRST || self.issues.iter().any(|issue| issue.currency == currency)
     }
 
     /// Whether it has the rebuild of the committee that showed `block`.
