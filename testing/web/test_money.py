@@ -321,3 +321,18 @@ def test_a_name_that_was_given_away_does_not_open_again(bank: Bank) -> None:
     account = bank.open()
     assert bank.update(account, owner=bank.get("accounts/1")["owner"]).ok
     assert summary(bank.write("accounts", name=account[1:], currency="EUR")) == (409, "name_taken")
+
+
+def test_a_hold_whose_capture_came_back_does_not_read_as_captured(bank: Bank) -> None:
+    hold = bank.write("holds", from_="90", to="91", amount="400").json()["id"]
+    assert bank.update("91", closed=True).ok
+    assert summary(bank.write(f"holds/{hold}/capture")) == (200, "returned")
+    assert bank.get(f"holds/{hold}")["status"] == "released"
+
+
+def test_a_capture_counts_nothing_that_went_to_its_own_payer(bank: Bank) -> None:
+    payer, shop = bank.open(funds=500), bank.open()
+    hold = bank.hold(payer, shop, 500).json()["id"]
+    legs = [{"to": payer, "amount": "400"}, {"to": shop, "amount": "100"}]
+    assert summary(bank.write(f"holds/{hold}/capture", legs=legs)) == CREDITED
+    assert bank.get(f"holds/{hold}")["captured"] == "100"

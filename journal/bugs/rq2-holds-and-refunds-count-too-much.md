@@ -1,0 +1,23 @@
+# RQ2, R10, RQ3 and RQ4. Holds and refunds counted what was not paid
+
+## How it showed
+
+**Found by** an independent test of self-signed requests, and a reading of the code.
+
+A hold read as `captured` though its payer had only renewed it, or its capture had come back. One payment counted as the refund of two legs. A decline in a currency that does not exist read as an outage.
+
+## Cause
+
+A read of a hold added up every debit of the payer. A list of refunds took any leg's second key for its own. A teller waited for a roster that had the currency.
+
+## Fix
+
+A hold's read takes the legs of a true capture from `Deed`, and leaves out those to the payer and those that have come back. A refund must name this leg. A currency that the newest roster lacks shows as `?`.
+
+## Cost
+
+A read of a hold that was captured across shards asks the payee's shard too.
+
+## Tests
+
+`test_a_hold_whose_capture_came_back_does_not_read_as_captured`, `test_a_capture_counts_nothing_that_went_to_its_own_payer`
