@@ -15,6 +15,8 @@ use crate::Handle;
 const INTERVAL: Duration = Duration::from_secs(1);
 /// How long one look may take. What it leaves is found by the next.
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// How long releases that are stuck hold up those that are due after them.
+const PAGE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Each shard has a task of its own, so that one that is down holds up no other.
 pub(crate) async fn release_due_holds(teller: &Handle, client: &Client) -> ! {
@@ -32,11 +34,24 @@ pub(crate) async fn release_due_holds(teller: &Handle, client: &Client) -> ! {
 }
 
 async fn watch_holds(teller: &Handle, client: &Client, shard: ShardId) {
+    let look = async |patience| {
+        let Ok(now) = client.time().await else { return };
+        let tasks = vec![Task::release_due_within(shard, now, patience)];
+        teller.call(Call { tasks, wait_for: WaitFor::Acknowledged, timeout: TIMEOUT }).await;
+    };
     loop {
         sleep(INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
-        let Ok(now) = client.time().await else { continue };
-        let tasks = vec![Task::release_due(shard, now)];
-        teller.call(Call { tasks, wait_for: WaitFor::Acknowledged, timeout: TIMEOUT }).await;
+        // A release can be slow, or need a shard that is down. Meanwhile quicker looks pass it by.
+        let meanwhile = async {
+            loop {
+                sleep(PAGE_PATIENCE).await;
+                look(PAGE_PATIENCE).await;
+            }
+        };
+        tokio::select! {
+            () = look(TIMEOUT) => {}
+            _ = meanwhile => {}
+        }
     }
 }
 

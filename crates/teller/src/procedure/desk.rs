@@ -50,6 +50,8 @@ pub(super) struct Desk {
     pub(super) is_strict: bool,
     custodian: Option<(PublicKey, Range<u64>)>,
     shards: usize,
+    /// How long keys and records are waited for, if the procedure has so long.
+    patience: Duration,
 }
 
 #[derive(Default)]
@@ -77,7 +79,15 @@ impl Desk {
         began: Timestamp,
     ) -> Self {
         let is_strict = level >= Level::STRICT;
-        Self { tray: Arc::default(), wait_for, began, is_strict, custodian, shards }
+        Self {
+            tray: Arc::default(),
+            wait_for,
+            began,
+            is_strict,
+            custodian,
+            shards,
+            patience: Duration::MAX,
+        }
     }
 
     pub(super) fn take_order(&self) -> Order {
@@ -108,6 +118,11 @@ impl Desk {
         Self { wait_for, ..self.clone() }
     }
 
+    /// The same desk, for writes that are given up after so long.
+    pub(super) fn within(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
+    }
+
     pub(super) fn custodian(&self) -> Result<PublicKey, Failure> {
         self.custodian.as_ref().map(|it| it.0).ok_or(Failure::NoOfficer)
     }
@@ -131,7 +146,7 @@ impl Desk {
             Found::Answer(Answer::Unfinished(it)) => Err(Halt::Unfinished(Box::new(it))),
             other => Err(failure(other).into()),
         };
-        self.call(works, Duration::MAX).await.into_iter().map(transfer).collect()
+        self.call(works, self.patience).await.into_iter().map(transfer).collect()
     }
 
     pub(super) async fn transfer(&self, work: Work) -> Result<Transfer, Halt> {

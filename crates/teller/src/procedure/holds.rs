@@ -154,7 +154,12 @@ impl Task {
 
     /// Releases the holds of `shard` that have expired by `now`. It gives the last few as [`Answer::Holds`].
     pub fn release_due(shard: ShardId, now: Timestamp) -> Self {
-        Self::procedure((shard, now), release_due)
+        Self::release_due_within(shard, now, Duration::MAX)
+    }
+
+    /// The same, but it waits only so long for each page of releases.
+    pub fn release_due_within(shard: ShardId, now: Timestamp, patience: Duration) -> Self {
+        Self::procedure((shard, now), move |desk, due| release_due(desk.within(patience), due))
     }
 }
 
