@@ -12,7 +12,7 @@ The lender is known only by a name, which nothing checked, and which follows the
 
 ## Fix
 
-A teller opens `float:CODE` only in that currency. A standing line goes back to `float:XXX` if that has a till in the borrower's bucket and the newer float has none.
+A teller opens `float:CODE` only in that currency. A standing line goes back to `float:XXX` if that has a till in the borrower's bucket and the newer float has none. The newer is asked about first: otherwise every such change needed the shard of the older name (TH6).
 
 ## Cost
 
@@ -20,4 +20,4 @@ No account records its lender. So where both floats have lent in one bucket, the
 
 ## Tests
 
-`test_a_float_opens_only_in_its_own_currency`, and the test of a renamed currency in `testing/open_bugs/test_tills.py`
+`test_a_float_opens_only_in_its_own_currency`. R12 has only the script that found it.

@@ -193,8 +193,9 @@ impl Caller {
         if currency == Currency::FIRST
             && lender != unnamed
             && role.lent() != Amount::ZERO
-            && self.has_lent_beside(unnamed, borrower).await?
+            // This comes first, since the other name may be on a shard that is down.
             && !self.has_lent_beside(lender, borrower).await?
+            && self.has_lent_beside(unnamed, borrower).await?
         {
             lender = unnamed;
         }
