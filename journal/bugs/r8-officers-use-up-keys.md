@@ -16,8 +16,8 @@ At level 4 an officer uses a stranger's key only if every step exercises one of 
 
 ## Cost
 
-A teller can no longer cancel a key of an account that it does not own.
+The first fix left a teller unable to cancel its own freeze of another's account, as an independent test of it found (TH5). So a change now also uses a twin of its key that begins with the custodian's public key, and an officer may cancel that. A read of the caller's key then still finds nothing.
 
 ## Tests
 
-`an_officer_uses_a_strangers_key_only_for_its_rights_over_that_account`, `a_teller_cancels_no_key_of_a_stranger_at_any_level`
+`an_officer_uses_a_strangers_key_only_for_its_rights_over_that_account`, `a_teller_calls_off_its_freeze_of_a_stranger_and_leaves_the_strangers_key_free`

@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
 
-use crate::{AccountId, Decline, Height, Nonce, Place, Record, Sequence, ShardId, Tag};
+use crate::{AccountId, Decline, Height, Nonce, Place, PublicKey, Record, Sequence, ShardId, Tag};
 
 /// A hash of a caller's idempotency key.
 #[derive(
@@ -30,6 +30,14 @@ impl Key {
     /// The key for a caller's string.
     pub fn of(text: &[u8]) -> Self {
         Self(shortened(const { Tag::new("kedge/idempotency-key") }, text))
+    }
+
+    /// The twin of this key that `officer` may cancel in anybody's account. It begins with the officer's
+    /// public key, so it is no caller's key, and no other officer's.
+    #[must_use]
+    pub fn twin_for(mut self, officer: PublicKey) -> Self {
+        self.0[..8].copy_from_slice(&officer.0[..8]);
+        self
     }
 }
 

@@ -131,7 +131,11 @@ async fn update(
 ) -> Result<Answer, Halt> {
     let id = ScopedKey { scope: account, key: keyed.key };
     let digest = Kind::Update.digest(&(change, keyed.deadline, &keyed.metadata));
-    let with_till = |till| request(account, digest, change.steps(account, till), keyed.clone());
+    let twin = desk.twin_of(id);
+    let with_till = |till| KeyedRequest {
+        second_key: twin.map(|twin| twin.key),
+        ..request(account, digest, change.steps(account, till), keyed.clone())
+    };
     let outcome = match change.limit {
         _ if desk.is_lane(account) => {
             desk.write_or_replay((id, digest), Err(Failure::NotAllowed(account).into())).await
@@ -141,7 +145,14 @@ async fn update(
             set_limit(&desk, (id, digest), limit, (reopens, &keyed.metadata), with_till).await
         }
         None => desk.write(with_till(None)).await,
-    }?;
+    };
+    let outcome = match (outcome, twin) {
+        // The twin is used: it was cancelled, or another attempt has just used both keys.
+        (Err(Halt::Failed(Failure::Overtaken)), Some(twin)) => {
+            desk.replay(twin, digest).await?.ok_or(Failure::Unavailable(None))?
+        }
+        (outcome, _) => outcome?,
+    };
     if outcome.status != Status::Done {
         return Ok(Answer::Transfer(outcome));
     }

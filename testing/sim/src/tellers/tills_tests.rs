@@ -264,13 +264,20 @@ fn a_markets_calls_each_happen_once_and_leave_no_money_in_tills_at_level_4() -> 
 }
 
 #[test]
-fn a_teller_cancels_no_key_of_a_stranger_at_any_level() -> Check {
+fn a_teller_calls_off_its_freeze_of_a_stranger_and_leaves_the_strangers_key_free() -> Check {
     for mut run in [Run::quiet_market()?, Run::strict_market()?] {
-        let cancel = |scope| Task::cancel_as_owner(ScopedKey { scope, key: Key([1; 16]) });
-        let stranger = kedge_ledger::testing::account(1);
-        let refused = Answer::Failed(Failure::NotOwner(stranger));
-        assert_eq!(run.chore(cancel(stranger), MAX_TIMEOUT)?, refused);
-        assert_eq!(run.status_of(cancel(id(CUSTOMER)))?, Status::Cancelled);
+        for (scope, is_free) in [(kedge_ledger::testing::account(1), true), (id(CUSTOMER), false)] {
+            let change = Change { is_frozen: Some(true), ..Change::default() };
+            let [cancelled, done] = [1, 2].map(|key| ScopedKey { scope, key: Key([key; 16]) });
+            let freeze = |id: ScopedKey| Task::update(scope, change, id.key.into()).unwrap();
+            assert_eq!(run.status_of(Task::cancel_as_owner(cancelled))?, Status::Cancelled);
+            assert_eq!(run.status_of(freeze(cancelled))?, Status::Cancelled);
+            let found = run.chore(Task::read_key(cancelled, false), MAX_TIMEOUT)?;
+            assert_eq!(found == Answer::Failed(Failure::NotFound), is_free);
+
+            assert_eq!(run.status_of(freeze(done))?, Status::Done);
+            assert_eq!(run.status_of(Task::cancel_as_owner(done))?, Status::Done);
+        }
     }
     Ok(())
 }

@@ -89,7 +89,7 @@ impl<A: PriorState> Execution<'_, A> {
         }
         let is_owner = self.slot(id.scope).read(|scope| Some(scope?.obeys(running.signer)));
         let is_owner = is_owner.ok_or(Unused::NoSuchAccount(id.scope))?;
-        if !is_owner && !self.may_use_key(running.rights, request) {
+        if !is_owner && !self.may_use_key(running, request) {
             return Err(Unused::NotAllowed(id.scope));
         }
 
@@ -102,10 +102,16 @@ impl<A: PriorState> Execution<'_, A> {
         Ok(())
     }
 
-    /// An officer uses a key of somebody else's account only to exercise its rights on that account.
-    fn may_use_key(&self, rights: Rights, request: &KeyedRequest) -> bool {
+    /// An officer uses a key of somebody else's account only to exercise its rights on that account,
+    /// or to call off a request of its own.
+    fn may_use_key(&self, running: &Running, request: &KeyedRequest) -> bool {
+        let Running { signer, rights, .. } = *running;
         if !self.block.books.is_strict() {
             return rights != Rights::default();
+        }
+        if request.steps.is_empty() {
+            let are_its_own = request.keys().all(|id| id.key == id.key.twin_for(signer));
+            return (rights.freeze || rights.recover) && are_its_own;
         }
         let is_covered = |step: &Step| match *step {
             Step::Freeze(id, _) | Step::Close(id, _) => rights.freeze && id == request.id.scope,
@@ -117,7 +123,7 @@ impl<A: PriorState> Execution<'_, A> {
             | Step::Limit { .. }
             | Step::Open { .. } => false,
         };
-        !request.steps.is_empty() && request.steps.iter().all(is_covered)
+        request.steps.iter().all(is_covered)
     }
 
     fn all_or_nothing(
