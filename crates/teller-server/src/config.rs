@@ -108,6 +108,7 @@ pub struct Config {
     pub cluster: Cluster,
     /// What callers' tokens are made with.
     pub token_secret: TokenSecret,
+    pub(crate) path: PathBuf,
     folder: PathBuf,
 }
 
@@ -129,7 +130,7 @@ impl Config {
         let cluster = Cluster::load(&folder.join(&file.cluster))?;
         let seed = read_seed(&folder.join(&file.token_secret))?;
         let token_secret = TokenSecret::new(seed, cluster.genesis.id());
-        Ok(Self { file, cluster, token_secret, folder: folder.into() })
+        Ok(Self { file, cluster, token_secret, path: path.into(), folder: folder.into() })
     }
 
     /// Whether the operator has dealt with the keys from before this ledger was restored.
@@ -165,6 +166,12 @@ impl Config {
             custodian: holder.map(|holder| Custodian { key: trial.key(holder), lanes }),
             own_key: Box::new(move |account| has_own_key(account).then(|| trial.key(account))),
         })
+    }
+
+    /// The contents of those of the certificate's two files that can be read.
+    pub(crate) fn tls_files(&self) -> Vec<Vec<u8>> {
+        let names = self.file.tls.iter().flat_map(|tls| [&tls.certificate, &tls.key]);
+        names.filter_map(|name| std::fs::read(self.folder.join(name)).ok()).collect()
     }
 
     pub(crate) fn tls(&self) -> Result<Option<Arc<ServerConfig>>, ConfigError> {

@@ -1,6 +1,6 @@
 //! The API with no listener, for a program that holds the keys itself, such as the command line.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{io, sync::Arc};
 
 use axum::{Router, body::Body, extract::Request, http::header};
 use http_body_util::BodyExt;
@@ -33,8 +33,7 @@ impl Counter {
         let secret = TokenSecret::new(rand::random(), client.genesis().id());
         let actions = Action::VARIANTS.into();
         let token = secret.issue(&Permit { id: 0, expires_s: i64::MAX, actions, accounts: None });
-        let app =
-            App::new(client.clone(), teller, Events::start(cluster)?, secret, BTreeSet::new());
+        let app = App::new(client.clone(), teller, Events::start(cluster)?, secret, Arc::default());
         // Without the roster, answers leave the first currency's code out, and mean the same.
         _ = app.directory.refresh().await;
         Ok(Self { routes: http::routes(Arc::new(app)), token })

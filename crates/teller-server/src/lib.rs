@@ -20,6 +20,7 @@
 
 mod config;
 mod counter;
+mod credentials;
 mod directory;
 mod driver;
 mod expiry;

@@ -15,11 +15,12 @@ use tokio::{
     sync::{Notify, Semaphore, watch},
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsAcceptor;
 use tower::Service;
 
 use crate::{
-    Config, ConfigError, Handle, expiry,
+    Config, ConfigError, Handle,
+    credentials::Credentials,
+    expiry,
     http::{self, App, Events, MAX_TIMEOUT},
     strangers::{Strangers, Visitor},
 };
@@ -46,7 +47,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// A teller that listens, and has yet to serve.
 pub struct Server {
     listener: TcpListener,
-    tls: Option<TlsAcceptor>,
+    config: Arc<Config>,
     app: Arc<App>,
 }
 
@@ -55,14 +56,14 @@ pub struct Server {
 struct Door {
     app: Arc<App>,
     routes: Router,
-    tls: Option<TlsAcceptor>,
     stopping: watch::Receiver<()>,
 }
 
 impl Server {
     /// Reads the keys, starts the loop and listens. The ledger need not be up.
     pub async fn bind(config: Config) -> Result<Self, ConfigError> {
-        let (keyring, tls) = (config.keyring()?, config.tls()?.map(TlsAcceptor::from));
+        let keyring = config.keyring()?;
+        let credentials = Credentials::new(&config)?.into();
         let grant = config.cluster.token.check(&config.cluster.genesis);
         if !grant.is_ok_and(|grant| grant.scope >= Scope::Pay) {
             return Err(ConfigError::NodeToken);
@@ -72,25 +73,27 @@ impl Server {
         let client = Client::connect(&config.cluster)?;
         let teller = Handle::start(&client, keyring, config.acceptance()?).await;
         let events = Events::start(&config.cluster)?;
-        let app = App::new(client, teller, events, config.token_secret, config.file.revoked_tokens);
-        Ok(Self { listener, tls, app: Arc::new(app) })
+        let secret = config.token_secret.clone();
+        let app = App::new(client, teller, events, secret, credentials);
+        Ok(Self { listener, config: config.into(), app: Arc::new(app) })
     }
 
     /// Where it listens.
     pub fn url(&self) -> std::io::Result<String> {
-        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        let scheme = if self.app.credentials.tls().is_some() { "https" } else { "http" };
         Ok(format!("{scheme}://{}", self.listener.local_addr()?))
     }
 
     /// Serves until `stop`, and then until the calls that it has taken are answered.
     pub async fn serve(self, stop: impl Future<Output = ()>) {
-        let Self { listener, tls, app } = self;
+        let Self { listener, config, app } = self;
         let (stopper, stopping) = watch::channel(());
-        let door = Door { routes: http::routes(app.clone()), app: app.clone(), tls, stopping };
+        let door = Door { routes: http::routes(app.clone()), app: app.clone(), stopping };
         tokio::select! {
             () = accept(listener, door) => {}
             () = stop => {}
             _ = app.directory.keep_fresh() => {}
+            _ = app.credentials.clone().keep_fresh(config) => {}
             _ = expiry::release_due_holds(&app.teller, &app.client) => {}
             () = app.teller.failure() => panic!("the teller's loop has stopped"),
         }
@@ -144,7 +147,9 @@ async fn accept(listener: TcpListener, door: Door) {
 impl Door {
     async fn greet(self, socket: TcpStream, visitor: Arc<Visitor>) {
         _ = socket.set_nodelay(true);
-        let Some(tls) = &self.tls else { return self.converse(socket, visitor).await };
+        let Some(tls) = self.app.credentials.tls() else {
+            return self.converse(socket, visitor).await;
+        };
         if let Ok(Ok(stream)) = timeout(STRANGER_TIMEOUT, tls.accept(socket)).await {
             self.converse(stream, visitor).await;
         }

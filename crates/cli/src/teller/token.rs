@@ -49,7 +49,7 @@ pub(super) fn run(Args { location, actions, accounts, expires_in, json }: Args) 
     let token = secret.issue(&Permit { id, expires_s, actions, accounts });
     output::remark!(
         "Token {id} expires at {expires}. To end it sooner, add {id} to `revoked_tokens` in \
-         teller.toml, and restart the tellers."
+         each teller's teller.toml."
     );
     output::print(json, &json!({ "token": token, "id": id, "expires": expires }), || &token)
 }

@@ -244,10 +244,12 @@ async fn open_stream(caller: &Caller) -> Result<Response, Problem> {
     let left_s = caller.permit.expires_s.saturating_sub(jiff::Timestamp::now().as_second());
     let until_expiry = Duration::from_secs(left_s.try_into().unwrap_or(0));
     let (mut is_stopping, (outlet, chunks)) = (events.is_stopping.subscribe(), mpsc::channel(2));
+    let (credentials, token) = (caller.app.credentials.clone(), caller.permit.id);
     let task = events.spawn(async move {
         tokio::select! {
             () = pour(&stream, reader, outlet) => {}
             () = sleep(until_expiry) => {}
+            () = credentials.until_revoked(token) => {}
             _ = is_stopping.wait_for(|&it| it) => {}
         }
         drop(place);

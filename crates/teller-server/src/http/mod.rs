@@ -17,7 +17,6 @@ mod views;
 mod writes;
 
 use std::{
-    collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
@@ -44,7 +43,8 @@ use self::{
     problem::{Problem, Reason},
 };
 use crate::{
-    Action, Handle, Permit, TokenError, TokenSecret, directory::Directory, metrics::Metrics,
+    Action, Handle, Permit, TokenError, TokenSecret, credentials::Credentials,
+    directory::Directory, metrics::Metrics,
 };
 
 /// How long a call waits, unless it says otherwise.
@@ -64,7 +64,7 @@ pub(crate) struct App {
     pub(crate) events: Events,
     pub(crate) metrics: Metrics,
     token_secret: TokenSecret,
-    revoked_tokens: BTreeSet<u32>,
+    pub(crate) credentials: Arc<Credentials>,
     bodies: Bodies,
 }
 
@@ -185,7 +185,7 @@ impl App {
         teller: Handle,
         events: Events,
         token_secret: TokenSecret,
-        revoked_tokens: BTreeSet<u32>,
+        credentials: Arc<Credentials>,
     ) -> Self {
         let metrics = Metrics::new(teller.vitals.clone());
         let directory = Directory::new(&client);
@@ -196,7 +196,7 @@ impl App {
             events,
             metrics,
             token_secret,
-            revoked_tokens,
+            credentials,
             bodies: Bodies::default(),
         }
     }
@@ -208,7 +208,7 @@ impl App {
             return Err(TokenError::Missing);
         }
         let permit = self.token_secret.check(token.trim(), jiff::Timestamp::now().as_second())?;
-        if self.revoked_tokens.contains(&permit.id) {
+        if self.credentials.is_revoked(permit.id) {
             return Err(TokenError::Revoked);
         }
         Ok(permit)
