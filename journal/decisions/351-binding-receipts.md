@@ -8,6 +8,6 @@
 | A new kind of receipt | Bundles are made from records, so it needs a new record too. Every reader that matches on `Sent` would pass over it in silence. |
 | **One spare bit of the transfer** | It travels through forwards, backups and the index with no new format. |
 
-Only the last was built.
+Only the last was built. At first the gRPC form of a record dropped the bit, so a teller did not recognise a leg's credit. It has a field now.
 
 **Who may bind.** The ledger has no notion of an exchange, and any signer can mark a digest. So the bit goes by facts: a till pays one of the legs, and the lane has the right to freeze, with which it could reopen the payee anyway. An order that has the bit does not decode.

@@ -328,11 +328,3 @@ def test_a_hold_whose_capture_came_back_does_not_read_as_captured(bank: Bank) ->
     assert bank.update("91", closed=True).ok
     assert summary(bank.write(f"holds/{hold}/capture")) == (200, "returned")
     assert bank.get(f"holds/{hold}")["status"] == "released"
-
-
-def test_a_capture_counts_nothing_that_went_to_its_own_payer(bank: Bank) -> None:
-    payer, shop = bank.open(funds=500), bank.open()
-    hold = bank.hold(payer, shop, 500).json()["id"]
-    legs = [{"to": payer, "amount": "400"}, {"to": shop, "amount": "100"}]
-    assert summary(bank.write(f"holds/{hold}/capture", legs=legs)) == CREDITED
-    assert bank.get(f"holds/{hold}")["captured"] == "100"

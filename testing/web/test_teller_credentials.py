@@ -20,5 +20,6 @@ def test_a_revoked_token_is_turned_away_and_loses_its_stream_with_no_restart(led
     rest = re.sub(r"(?m)^revoked_tokens.*\n", "", settings.read_text())
     settings.write_text(f"revoked_tokens = [{made['id']}]\n{rest}")
     eventually(lambda: teller.call("GET", "/v1/accounts/1").status_code == 401)
-    for count, _ in enumerate(stream.iter_lines()):
-        assert count < 60, "the stream goes on"
+    heartbeats = (it for it in stream.iter_lines() if it == b"event: heartbeat")
+    for count, _ in enumerate(heartbeats):
+        assert count < 12, "the stream goes on"
