@@ -69,7 +69,17 @@ class Deal:
         legs = sides or self.content.get("legs", [self.content])
         self.legs = [it for it in legs if "reference" in it]
         self.debits: list[Fact] = [it for leg in self.legs for it in case.debits[leg["reference"]]]
+        self.debits = [it for it in self.debits if not self.is_between_dealer_and_till(it)]
         self.events = case.of_deal[self.asked["key"]]
+
+    def is_between_dealer_and_till(self, debit: Fact) -> bool:
+        """Such a payment has the reference of the dealer's leg, and is no leg itself."""
+        if self.kind != "exchange":
+            return False
+        named = self.content["buy"]["from"]
+        dealer = int(self.case.numbers.get(named[1:], named))
+        ends = {int(debit.record["transfer"][it]) for it in ("payer", "payee")}
+        return dealer in ends and not ends <= set(self.case.numbers.values())
 
     @property
     def amount(self) -> int:
@@ -168,6 +178,10 @@ def check_holds(case: Market, deals: list[Deal]) -> None:
         if not is_transient(entry["code"]):
             status, known = finals.get(entry["hold"], ("none", inf))
             allowed = [status] if known < entry["began"] else [status, "held"]
+            legs = [leg for it in ends[entry["hold"]] for leg in it.debits]
+            # A capture that has come back has paid nobody.
+            if legs and all(it.state == "returned" for it in legs):
+                allowed.append("released")
             holds = entry["reply"]["status"] in allowed
             case.need("B50 D99", holds, "a hold's status is false", (entry, status), entry["ended"])
 
