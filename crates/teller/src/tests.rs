@@ -387,13 +387,22 @@ fn one_payers_splits_leave_room_for_another() {
     let leg = Payout { to: account(4), amount: Amount(1), reference: Reference::default() };
     let split = |number: usize| {
         let (from, key, legs) = (account(2), Key::of(&number.to_le_bytes()), [leg; MAX_STEPS]);
-        Task::pay(Payment { from, key, currency, legs, deadline: None, metadata: Vec::new() })
-            .unwrap()
+        Task::pay(Payment {
+            from,
+            key,
+            currency,
+            legs,
+            deadline: None,
+            metadata: vec![b'1'; MAX_METADATA_BYTES],
+        })
+        .unwrap()
     };
-    rig.call((0..17_000).map(split), WaitFor::Acknowledged);
+    let first = rig.call((0..1000).map(split), WaitFor::Acknowledged);
+    rig.call((1000..17_000).map(split), WaitFor::Acknowledged);
     assert!(!rig.teller.is_nearly_full());
     let modest = rig.call([pay(6, 0, 4, 5)], WaitFor::Acknowledged);
-    rig.run(100, honest, execute);
+    rig.run(1000, honest, execute);
+    assert!(rig.answers[&first].iter().all(|it| matches!(it, Answer::Transfer(_))));
     assert_eq!(rig.outcome(modest), Ok((Status::Credited, false)));
 }
 
