@@ -12,7 +12,7 @@ A repeat was looked for only among the topology's last nodes.
 
 ## Fix
 
-Each committee and verifier is looked for among all that are prepared. The command is a repeat if any that it finds is not yet admitted.
+Each committee and verifier is looked for among all that are prepared. The command is a repeat if any that it finds is not yet admitted. Both lists are paired from their ends, since a test of this fix showed that an address with no port could take another's node (TG6).
 
 ## Tests
 

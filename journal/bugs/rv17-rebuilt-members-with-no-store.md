@@ -14,7 +14,7 @@ It took each node's folder as it was, and wrote the disks in place.
 
 It makes missing folders, and refuses one that names no store, both before the fence. A note lasts for as long as the disks are being written. A run that finds it empties those folders, and rebuilds afresh.
 
-The first fix wrote drafts and renamed them, and kept its note. An independent test of it showed that a mount point cannot be renamed over (TG1), and that a second rebuild took the first one's disks for its own and fenced nothing (TG2).
+The first fix wrote drafts and renamed them, and kept its note. An independent test of it showed that a mount point cannot be renamed over (TG1), and that a second rebuild took the first one's disks for its own and fenced nothing (TG2). A third test showed that a folder with only `lost+found` was not taken for empty (TI4).
 
 ## Tests
 

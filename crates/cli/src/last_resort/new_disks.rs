@@ -2,7 +2,7 @@
 //! that takes, so a run after a kill knows which folders are its own to empty.
 
 use std::{
-    fs,
+    fs, io,
     path::{Path, PathBuf},
 };
 
@@ -44,12 +44,18 @@ impl Note {
 }
 
 pub(super) fn is_empty(folder: &Path) -> bool {
-    fs::read_dir(folder).map_or(true, |mut entries| entries.next().is_none())
+    entries(folder).next().is_none()
+}
+
+/// A new file system has a `lost+found`, which is none of the node's.
+fn entries(folder: &Path) -> impl Iterator<Item = io::Result<fs::DirEntry>> {
+    let all = fs::read_dir(folder).into_iter().flatten();
+    all.filter(|entry| !entry.as_ref().is_ok_and(|it| it.file_name() == "lost+found"))
 }
 
 /// The folder itself stays, since it may be a mount point or a link.
 pub(super) fn empty(folder: &Path) -> Result<()> {
-    for entry in fs::read_dir(folder).into_iter().flatten() {
+    for entry in entries(folder) {
         let path = entry?.path();
         if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
     }

@@ -358,6 +358,8 @@ fn only_the_same_preparation_is_taken_for_one_that_is_run_again() {
             succeed(&mut machine.kedge(&format!("prepare --files-only --committee {hosts}")));
         assert_eq!(said.matches(&format!("shard-{shard}-")).count(), 5, "{said}");
     }
+    let two = "prepare --files-only --verifier 127.0.5.1 --verifier 127.0.5.1:9000";
+    assert_eq!(succeed(&mut machine.kedge(two)), succeed(&mut machine.kedge(two)));
 }
 
 #[test]

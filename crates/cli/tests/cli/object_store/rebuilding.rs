@@ -239,6 +239,7 @@ fn a_rebuild_fences_nothing_while_the_store_has_a_gap_or_a_new_member_would_have
     // A run that ends among the disks is done again. One that has ended well is not taken for it.
     let last = dev.path().join("data/shard-0-4");
     fs::write(&last, "").unwrap();
+    fs::create_dir_all(dev.path().join("data/shard-0-0/lost+found")).unwrap();
     refuse(rebuild(&dev).args(["--timeout", "100"]), "the old committee is fenced");
     fs::remove_file(last).unwrap();
     succeed(rebuild(&dev).args(["--timeout", "100"]));
