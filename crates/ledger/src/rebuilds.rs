@@ -33,6 +33,8 @@ pub struct Truncation {
     pub shard: ShardId,
     /// The last block from before the loss.
     pub kept: Height,
+    /// Whether the shard is rebuilt. Its five new keys have then [renewed](Roster::renewals) the roster.
+    pub is_rebuild: bool,
     /// A bit for each bucket that the shard held, or that was on its way there.
     buckets: [u8; BUCKETS / 8],
     /// Each shard's last final block. Those buckets had left it by then, if they were ever there.
@@ -44,6 +46,7 @@ impl Truncation {
     /// `map` has the moves in the shard's kept blocks, and in the others' up to `final_heights`.
     pub fn new(
         (shard, kept): (ShardId, Height),
+        is_rebuild: bool,
         map: &BucketMap,
         final_heights: Vec<Height>,
     ) -> Self {
@@ -51,7 +54,7 @@ impl Truncation {
         for (bucket, _) in map.lines().filter(|(_, home)| home.shard == shard) {
             buckets[bucket.index() / 8] |= 1 << (bucket.index() % 8);
         }
-        Self { shard, kept, buckets, final_heights }
+        Self { shard, kept, is_rebuild, buckets, final_heights }
     }
 
     /// Whether a record of `bucket` in `block` came after the loss, which `edition` notes.
@@ -112,7 +115,16 @@ impl<'a> FromIterator<&'a Amendment> for Rebuilds {
             // A rebuild below level 4 names no buckets.
             let Clause::Loss(loss) = clause else { return None };
             let (shard, kept) = loss.rebuild()?;
-            Some((Truncation { shard, kept, buckets: [0; _], final_heights: Vec::new() }, *edition))
+            Some((
+                Truncation {
+                    shard,
+                    kept,
+                    is_rebuild: true,
+                    buckets: [0; _],
+                    final_heights: Vec::new(),
+                },
+                *edition,
+            ))
         };
         Self(amendments.into_iter().filter_map(truncation).collect())
     }
@@ -160,7 +172,7 @@ mod tests {
     fn a_loss_follows_its_buckets_and_changes_no_earlier_id() {
         let mut map = Setup::new(2, [1; 4]).build().genesis.map();
         map.learn(account(3).bucket(), Home { shard: shard(0), epoch: Epoch(1) });
-        let loss = Truncation::new((shard(0), Height(4)), &map, vec![Height(4), Height(7)]);
+        let loss = Truncation::new((shard(0), Height(4)), true, &map, vec![Height(4), Height(7)]);
         let clause = Clause::Truncation(loss.into());
         let known = Rebuilds::from_iter([&Amendment { edition: Edition(6), clause }]);
         let is_marked = |(number, height, payer)| {

@@ -75,7 +75,7 @@ fn rebuild(
         let (roster, operator) = args.office.run(ledger, async |session| {
             let (kept, map) = ((args.shard, rebuilder.height()), rebuilder.map().clone());
             let deadline = Instant::now() + args.office.timeout;
-            session.amend(loss_after(&session.client, kept, map, deadline).await?).await?;
+            session.amend(loss_after(&session.client, kept, true, map, deadline).await?).await?;
             Ok((session.client.known_roster(), session.operator.clone()))
         })?;
         let note = Note::new(&args.office.dir, &configs, rebuilder.height());

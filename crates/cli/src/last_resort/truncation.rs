@@ -67,7 +67,8 @@ pub(super) async fn note_if_due(
         return Ok(());
     }
     let clause =
-        loss_after(client, (shard, kept), client.holdings(shard).await?.map, deadline).await?;
+        loss_after(client, (shard, kept), false, client.holdings(shard).await?.map, deadline)
+            .await?;
     let amendment = Amendment { edition: roster.edition().next(), clause };
     client.amend(&Signed::new(cluster.genesis.id(), amendment, operator_key(cluster)?)).await?;
     Ok(())
@@ -118,6 +119,7 @@ pub(super) fn has_started(outlook: &Outlook) -> bool {
 pub(super) async fn loss_after(
     client: &Client,
     kept: (ShardId, Height),
+    is_rebuild: bool,
     mut map: BucketMap,
     deadline: Instant,
 ) -> Result<Clause> {
@@ -146,5 +148,5 @@ pub(super) async fn loss_after(
         }
     }
     let heights = headers.iter().map(|it| it.map(|it| it.height()).unwrap_or_default());
-    Ok(Clause::Truncation(Truncation::new(kept, &map, heights.collect()).into()))
+    Ok(Clause::Truncation(Truncation::new(kept, is_rebuild, &map, heights.collect()).into()))
 }
