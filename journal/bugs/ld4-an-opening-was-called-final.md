@@ -12,7 +12,7 @@ The opening's key was the first custodian's, so the second answered from a plain
 
 ## Fix
 
-When an account was open already, the teller reads its newest lines, and waits if they begin with an opening that is not final.
+When an account was open already, the teller reads its lines after the last final block, and waits if they begin with the opening. The first form read the newest 32 lines, and an independent test found that it failed while the object store was down (TJ3).
 
 ## Cost
 

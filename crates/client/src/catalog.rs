@@ -6,15 +6,12 @@ use futures_util::future::try_join_all;
 use kedge_api::Error;
 use kedge_ledger::{AccountId, BucketId, OrderId, ShardId};
 use kedge_service::{
-    Catalog, CatalogReply, Cursor, HoldPage, HoldState, Holder, List, MAX_BULK, Naming, Query,
-    Refusal, Reply, Request, Selection,
+    Catalog, CatalogReply, Cursor, HoldPage, HoldState, Holder, List, MAX_BULK, Naming, Refusal,
+    Reply, Request,
 };
 use tokio::time::sleep;
 
 use crate::{Client, homes::ARRIVAL_POLL, network::Committee};
-
-/// How many lines are read at a time, on the way back to a final one.
-const NEWEST_LINES: u32 = 32;
 
 impl Client {
     /// Accounts as they stand, by number or by name and on any shards, each with what it has in holds.
@@ -46,28 +43,25 @@ impl Client {
 
     /// Waits until the opening of `account`, which has been seen, is final.
     pub async fn await_final_opening(&self, account: AccountId) -> Result<(), Error> {
-        let selection = Selection { newest_first: true, ..Selection::default() };
-        let accept = |reply| if let Reply::Statement(page) = reply { Some(page) } else { None };
-        let (remaining, mut place) = (self.countdown(), Cursor::END.place);
+        let remaining = self.countdown();
+        self.account(account).await?.ok_or(Refusal::NoSuchAccount(account))?;
+        let home = self.access.network.home(account.bucket());
+        let accept = |reply| if let Reply::Status(it) = reply { Some(it.anchored) } else { None };
+        let anchored =
+            remaining().access.read(Committee::Shard(home.shard), Request::Status, accept).await?;
+        // No final block is read, since those may be only in an object store that is down.
+        let from = Cursor::at(home.epoch, anchored.next())
+            .marked(self.genesis(), List::Statement(account));
         loop {
-            let from =
-                Cursor { place, ..Cursor::END }.marked(self.genesis(), List::Statement(account));
-            let request =
-                Request::Query(Query::Statement { account, from, limit: NEWEST_LINES, selection });
-            let page =
-                match remaining().access.read_at_home(account.bucket(), request, accept).await {
-                    Err(Error::Refused(Refusal::Pruned(_))) => return Ok(()),
-                    page => page?,
-                };
-            // Whatever is before a final line is final, and so is all that an earlier home has.
-            match page.items.last().map(|line| line.recorded).filter(|it| it.anchored.is_none()) {
-                None => return Ok(()),
-                Some(oldest) if oldest.record.opening().is_none() => place = oldest.place,
-                Some(_) if remaining().access.timeout <= ARRIVAL_POLL => {
-                    return Err(Refusal::NotYet.into());
-                }
-                Some(_) => sleep(ARRIVAL_POLL).await,
+            let first =
+                remaining().statement(account, from, 1).await?.items.pop().map(|it| it.recorded);
+            if first.is_none_or(|it| it.anchored.is_some() || it.record.opening().is_none()) {
+                return Ok(());
             }
+            if remaining().access.timeout <= ARRIVAL_POLL {
+                return Err(Refusal::NotYet.into());
+            }
+            sleep(ARRIVAL_POLL).await;
         }
     }
 
