@@ -113,7 +113,7 @@ impl Past<'_> {
             // A move that is not final can be lost, and the account then has more lines here.
             (None, None) if stay.end.is_some_and(|(height, _)| !self.is_final(height)) => {
                 if items.is_empty() {
-                    return Err(Refusal::Moving);
+                    return Err(Refusal::CatchingUp);
                 }
                 (window.at(end), true)
             }
