@@ -14,6 +14,8 @@ That fix turned `now` into a time, and did not allow for times that the ledger r
 
 Both count back from the ledger's time. A relay whose file is older than a restore starts at the beginning.
 
+The file's age alone was not enough: a slow relay then skipped events if the file had its true time (TJ2). It takes the earlier of the two.
+
 ## Cost
 
 An `EventSource` gets the 503 itself if no shard gives the time.

@@ -47,14 +47,17 @@ def test_an_event_source_that_is_told_to_come_back_starts_at_the_ledgers_time(
 
 # A receiver refuses a message whose time is five minutes off.
 @pytest.mark.parametrize("environment", [-60, 60], indirect=True)
-def test_a_relay_starts_at_the_ledgers_time_of_its_file(ledger, teller, environment, tmp_path):
+@pytest.mark.parametrize("is_dated_alike", [True, False])
+def test_a_relay_starts_at_the_ledgers_time_of_its_file(
+    ledger, teller, environment, is_dated_alike, tmp_path
+):
     with receiver() as shop:
         command = configure(tmp_path, ledger, shop={"url": shop.url})
-        written = time.time() + int(environment["CLOCK_OFFSET_S"])
+        written = time.time() + is_dated_alike * int(environment["CLOCK_OFFSET_S"])
         os.utime(tmp_path / "webhooks.toml", (written, written))
         paid = teller.pay(6, 8, 1).json()["id"]
         with subprocess.Popen(command, env=environment) as process:
             try:
-                eventually(lambda: any(it["data"]["transfer"] == paid for it in shop.accepted))
+                eventually(lambda: any(it["data"].get("transfer") == paid for it in shop.accepted))
             finally:
                 process.kill()

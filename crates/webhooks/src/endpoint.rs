@@ -1,6 +1,10 @@
 //! One endpoint's way through the stream, a batch at a time.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use futures_util::{FutureExt, future::try_join_all};
 use kedge_client::Client;
@@ -77,7 +81,10 @@ impl Endpoint {
         // The true `now` would move on with each start that finds no cursor, and with each failed read.
         let now = self.client.time().await?;
         let age = self.settings.written_at.elapsed().unwrap_or_default();
-        let written = Timestamp(now.0.saturating_sub(age.as_micros() as u64));
+        // The file's time may be by this clock or by another, and an early start loses nothing.
+        let dated = self.settings.written_at.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let by_age_us = now.0.saturating_sub(age.as_micros() as u64);
+        let written = Timestamp(by_age_us.min(dated.as_micros() as u64));
         match open(Start::Time(written)).await {
             // That time is from before the restore, so every event is later.
             Err(Error::Ledger(kedge_client::Error::Malformed(_)))
