@@ -118,8 +118,7 @@ def run(flags: argparse.Namespace) -> None:
     # Small index files, so that keys are soon on the disk and their files are merged.
     ledger.settings["store"] = {"index_memtable_bytes": 65536}
     if flags.wide:
-        # A rebuild needs a store that has every final block, also on a busy machine.
-        ledger.settings["objects"] |= {"sync_ms": 500, "wait_ms": 4000}
+        ledger.settings["objects"] |= {"sync_ms": 500}
     elif not flags.upgrade_from:
         (store := flags.dir / "objects").mkdir()
         ledger.settings["objects"] = {"url": f'"{store}"', "sync_ms": 500}
