@@ -72,21 +72,6 @@ class Caller:
     def balance(self, account: int | str) -> int:
         return int(self.account(account)["balance"])
 
-    def statement(self, account: int | str) -> list[Json]:
-        return self._pages(f"accounts/{account}/statement?limit=1000", "lines", "")
-
-    def events(self) -> list[Json]:
-        return self._pages("events?limit=1000", "events", "beginning")
-
-    def _pages(self, path: str, field: str, cursor: str) -> list[Json]:
-        found: list[Json] = []
-        while True:
-            page = self.get(f"{path}&from={cursor}" if cursor else path).ok()
-            found += page[field]
-            if not page["more"]:
-                return found
-            cursor = page["next"]
-
     def _attempt(self, method: str, path: str, body: Json, key: str) -> Answer:
         headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
         if key:

@@ -60,7 +60,7 @@ def lose_a_file_of_blocks(ledger):
     ledger.ask("wait", *members(0))
 
 
-@open_bug("RV16, K45")
+@open_bug("RV16")
 def test_new_disks_after_a_signed_loss_do_not_stop_payments_by_key(site, trigger):
     ledger = Deployed(site, settings=SMALL_FILES, has_store=False).init().boot()
     teller = ledger.custodian()

@@ -1,7 +1,11 @@
 """Backups, and the ledgers that are restored from them."""
 
+from .caller import terms
 from .deployed import Deployed
+from .ledger import members
+from .test_history import SMALL_FILES
 from .verdict import open_bug, promise
+from .waiting import eventually
 
 
 @open_bug("U24")
@@ -33,3 +37,70 @@ def test_an_account_that_was_frozen_after_the_backup_cannot_spend(site, trigger)
     new = Deployed(site, "new").restore("before" if trigger else "after", old).boot()
     spent = new.attempt("pay", account, thief, 900, "--key", "owner.key")
     promise(new.node().balance(thief) == 0, spent)
+
+
+def restore_without_shard_1(site, old):
+    """Loses the shard, and restores a partial backup. Gives the ledger and the command's end."""
+    old.lose(*members(1))
+    partial = site.root / "backups/last.partial"
+
+    def is_made():
+        old.attempt("backup", "backups/last", seconds=8)
+        return partial.exists()
+
+    eventually("a partial backup is made", is_made)
+    old.kill_all()
+    new = Deployed(site, "new", has_store=False)
+    flags = ["--dir", new.folder, "--force", "--genesis", old.folder / "operator/genesis.bin"]
+    flags += ["--partial", "--advance-shortfalls"]
+    return new, new.run("restore", partial, new.topology, *flags)
+
+
+@open_bug("U3")
+def test_a_final_payment_outlasts_its_shard_in_a_ledger_with_no_store(site, trigger):
+    old = Deployed(site, shards=2, has_store=False).init().boot()
+    payer, payee = old.open(2, shard=1)
+    old.ask("pay", 0, payer, 1000)
+    old.ask("backup", "backups/first")
+    old.pay(payer, payee, 100, "--key", "owner.key")
+    if not trigger:
+        old.ask("backup", "backups/second")
+    new, restored = restore_without_shard_1(site, old)
+    assert restored.returncode == 0, restored
+    paid = new.boot().node().balance(payee)
+    promise(paid == 100, f"the payee has {paid}")
+
+
+@open_bug("TI2")
+def test_a_partial_backup_restores_though_the_treasury_is_empty(site, trigger):
+    old = Deployed(site, shards=2, has_store=False).init().boot()
+    bank, customer, shop = 1001, 1002, 1004
+    assert [old.shard_of(it) for it in (bank, customer, shop)] == [1, 0, 0]
+    old.ask("open", bank, customer, shop, "--owner", old.new_key("owner.key"))
+    old.ask("pay", 0, bank, old.node().balance(0) - (0 if trigger else 1000))
+    old.ask("backup", "backups/first")
+    old.ask("pay", bank, customer, 500, "--key", "owner.key")
+    old.pay(customer, shop, 5, "--key", "owner.key")
+    _, restored = restore_without_shard_1(site, old)
+    promise(restored.returncode == 0, restored.stderr.splitlines()[-1:])
+
+
+@open_bug("TI5")
+def test_a_backup_is_made_while_the_store_is_down(site, trigger):
+    evicting = [*SMALL_FILES, "objects.local_blocks=4", "objects.sync_ms=300"]
+    ledger = Deployed(site, settings=evicting).init().boot()
+    teller = ledger.custodian()
+    payment = terms(teller.open("payer"), teller.open("payee"), 1)
+    ledger.pay(0, payment["from"], 100_000)
+
+    def all_have_evicted():
+        teller.post("transfers", payment).ok()
+        status = ledger.status()
+        counters = [status.get(it, {}).get("counters", {}) for it in members(0)]
+        return all(it.get("blocks_evicted", 0) > 20 for it in counters)
+
+    eventually("blocks of the key window are evicted", all_have_evicted)
+    if trigger:
+        ledger.store.rename(site.root / "away")
+    made = ledger.attempt("backup", "backup", seconds=10)
+    promise(made.returncode == 0, made.stderr)
