@@ -18,7 +18,7 @@ The file's age alone was not enough: a slow relay then skipped events if the fil
 
 ## Cost
 
-An `EventSource` gets the 503 itself if no shard gives the time.
+If no shard gives the time, an `EventSource` gets the teller's own. A 503 there stopped it for good (TJ1).
 
 ## Tests
 

@@ -195,3 +195,8 @@ def test_metadata_that_is_too_deep_for_other_parsers_is_shown_as_text(teller):
     start, text = now(teller), "[" * 100 + "]" * 100
     assert teller.pay(90, 92, 1, metadata=json.loads(text)).ok
     assert [it["data"]["metadata"] for it in read_some(teller, start, 2)] == [text] * 2
+
+
+def test_an_event_source_is_told_to_come_back_while_no_node_answers(ledger, teller):
+    with ledger.paused(*ledger.addresses):
+        assert follow(teller, "now", EVENT_SOURCE).status_code == 200
