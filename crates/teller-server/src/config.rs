@@ -135,7 +135,8 @@ impl Config {
 
     /// Whether the operator has dealt with the keys from before this ledger was restored.
     pub fn accepts_restore(&self) -> bool {
-        self.file.accepted_restore == Some(self.cluster.genesis.id().to_string())
+        let ledger = self.cluster.genesis.id().to_string();
+        self.file.accepted_restore.as_ref().is_some_and(|it| it.starts_with(&ledger))
     }
 
     /// Reads which keys a teller takes, which on a restored ledger is not all.

@@ -135,7 +135,9 @@ fn accept_restore(file: &Path) -> Result<()> {
         "this ledger was not restored, so its tellers take keys already"
     );
     let mut document: toml_edit::DocumentMut = kedge_text::read_to_string(file)?.parse()?;
-    document["accepted_restore"] = toml_edit::value(genesis.id().to_string());
+    // A build that knows no list of old keys takes only the bare id, and so goes on refusing all keys.
+    let acceptance = format!("{}, but for its old keys", genesis.id());
+    document["accepted_restore"] = toml_edit::value(acceptance);
     write_file(file, document.to_string(), PUBLIC)?;
     output::print_line(format!(
         "Tellers that start from {} now take keys. They refuse those that the backup lists as used, \
