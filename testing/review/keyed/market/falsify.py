@@ -96,8 +96,11 @@ def a_false_past_balance(it: Forgery) -> None:
 
 
 def half_an_exchange(it: Forgery) -> None:
-    bought = next(it.answers("exchange"))["deal"]["content"]["buy"]
-    it.debit(bought["reference"])["transfer"]["reference"] = "ff" * 16
+    """The dealer's payment into its till has the same reference, so the leg goes by its payee."""
+    bought = next(it.answers("exchange"))["reply"]["legs"][1]
+    paid = (x["transfer"] for x in it.records("paid", "sent"))
+    wanted = bought["reference"], bought["to"]
+    next(x for x in paid if (x["reference"], str(x["payee"])) == wanted)["reference"] = "ff" * 16
 
 
 def a_hold_ends_twice(it: Forgery) -> None:
