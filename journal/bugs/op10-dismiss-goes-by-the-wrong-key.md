@@ -14,9 +14,11 @@ It took the key from the first lane's present owner, and dismissed that lane fir
 
 It takes the key only from a lane that is still an officer, and dismisses the rows from the last to the first. It passes over a silent shard after 3 s, and comes back to it. Officers after a dismissed row are named, and not dismissed. `kedge teller init` writes a missing token secret before it asks the ledger.
 
+An independent test of that fix found two gaps. A dismissed lane's new owner could still vouch for the next officer (TJ6), so the named lane must now be an officer itself. A shard that refused writes stopped all (TJ5), so each shard is now written by itself. Neither gap has a test of its own.
+
 ## Cost
 
-After an interrupted run of an earlier build, the operator must run the command that the message gives.
+Once the named lane is dismissed, the operator must go on with the command that the message gives.
 
 ## Tests
 

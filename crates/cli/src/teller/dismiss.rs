@@ -4,7 +4,10 @@
 //! The rows are therefore dismissed from the last to the first, and a run that is cut short leaves the
 //! first row for the next to go by.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
@@ -39,7 +42,7 @@ struct Dismissal {
     /// The number after the last row that had an officer of that key.
     end: u64,
     dismissed: u64,
-    /// The buckets that could not be read in this pass, and why one could not.
+    /// The buckets that could not be read or written in this pass, and why one could not.
     silent: BTreeSet<BucketId>,
     obstacle: Option<kedge_client::Error>,
 }
@@ -87,31 +90,42 @@ impl Dismissal {
             self.end = self.end.max(start + u64::from(ROW));
             rows.push(row);
         }
-        for mut row in rows.into_iter().rev() {
+        // Each shard goes by itself, so that one which refuses writes holds up no other.
+        let mut by_shard = BTreeMap::<_, Vec<AccountId>>::new();
+        for (lane, _) in rows.into_iter().flatten().rev() {
             // A bucket that fell silent midway keeps its earlier lanes, which lead to its later ones.
-            row.retain(|(lane, _)| !self.silent.contains(&lane.bucket()));
-            let lanes = Vec::from_iter(row.iter().map(|&(lane, _)| Appointment::Dismiss(lane)));
-            let done = client.appoint(operator, &lanes).await;
-            done.context("some lanes may still have their rights; run this again")?;
-            self.dismissed += lanes.len() as u64;
+            if !self.silent.contains(&lane.bucket()) {
+                by_shard.entry(client.shard_of(lane)).or_default().push(lane);
+            }
+        }
+        let dismiss = async |lanes: &Vec<AccountId>| {
+            let lines = Vec::from_iter(lanes.iter().copied().map(Appointment::Dismiss));
+            client.appoint(operator, &lines).await
+        };
+        let results = join_all(by_shard.values().map(dismiss)).await;
+        for (lanes, result) in by_shard.values().zip(results) {
+            match result {
+                Ok(_) => self.dismissed += lanes.len() as u64,
+                Err(error) => {
+                    self.silent.extend(lanes.iter().map(|lane| lane.bucket()));
+                    self.obstacle = Some(error);
+                }
+            }
         }
         Ok(())
     }
 
-    /// The key of the first officer in the first `row`. A mistyped number must not dismiss anybody.
+    /// The key of the named lane, or if that cannot be read, of the next officer in its `row`. A mistyped
+    /// number, or a dismissed lane, must not dismiss anybody.
     fn key_in(&self, row: &Row) -> Result<Option<PublicKey>> {
         let first = self.first;
-        let named = row.first().filter(|(id, _)| *id == first).map(|(_, account)| account.owner);
+        let named = row.first().filter(|(id, _)| *id == first).map(|(_, account)| account);
         ensure!(
             named.is_some() || self.silent.contains(&first.bucket()),
             "account {first} does not exist; give the `first_lane` of teller.toml"
         );
         let Some(officer) = row.iter().find(|(_, it)| is_officer(it)) else { return Ok(None) };
-        ensure!(
-            named.is_none_or(|owner| owner == officer.1.owner),
-            "account {first} has no rights{}",
-            mention(officer)
-        );
+        ensure!(named.is_none_or(is_officer), "account {first} has no rights{}", mention(officer));
         Ok(Some(officer.1.owner))
     }
 
@@ -123,7 +137,7 @@ impl Dismissal {
         }
         if let Some(obstacle) = self.obstacle.take() {
             return Err(obstacle).context(format!(
-                "{} lanes are dismissed, but those in {} buckets could not be read, and may still \
+                "{} lanes are dismissed, but those in {} buckets could not be done, and may still \
                  have their rights; run this again once every shard works",
                 grouped(self.dismissed),
                 grouped(self.silent.len() as u64)
