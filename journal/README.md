@@ -199,6 +199,12 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 
 ## Where keys, history and recovery meet
 
+- 310 [Tellers refuse the keys from before a restore](decisions/310-keys-outlast-a-restore.md)
+- 311 [A last backup saves what is left of each shard](decisions/311-partial-backups.md)
 - 320 [Asking the store](decisions/320-asking-the-store.md)
-- 340 [340. A committee's time and key window](decisions/340-a-committees-time.md)
+- 330 [One fact for every loss of blocks](decisions/330-one-fact-for-every-loss.md)
+- 340 [A committee's time and key window](decisions/340-a-committees-time.md)
+- 350 [A till is no party to a request](decisions/350-a-till-is-no-party.md)
+- 351 [A closed account takes an exchange's receipt](decisions/351-binding-receipts.md)
 - 360 [Files that fail safe](decisions/360-files-that-fail-safe.md)
+- 370 [The simulator counts a seat that has yet to join as damaged](decisions/370-empty-seats-count-as-damaged.md)

@@ -429,49 +429,157 @@ Those that are not fixed come first. Each of them is in the [known issues](../..
 
 Each file says how far its bug is fixed. The open ones are in [the README](../../README.md#known-issues).
 
+- [C2. One payer's metadata could stop the readers of events](c2-deep-metadata-stops-readers.md)
+- [C3: a failed delete had a checkpoint stored without end (narrowed)](c3-a-failed-delete-repeated-a-base.md)
+- [C4, C10, C14, C15 and C17i: the store's client misread its library](c4-real-buckets-and-directories.md)
+- [C7: the systemd unit ignored a rebuilt member's data](c7-the-unit-ignored-rebuilt-data.md)
+- [C9. Two certificates of tellers clashed](c9-two-certificates-of-tellers-clashed.md)
+- [C11. Slow bodies with no length held up every other write](c11-bodies-with-no-length.md)
 - [C13: an endpoint with the bucket's name half worked](c13-an-endpoint-with-the-buckets-name.md)
+- [C17a, C17b, C17e. Bodies and times were read loosely](c17b-bodies-and-times-were-read-loosely.md)
 - [C17h, OP1. A cell was read in two ways](c17h-a-cell-was-read-in-two-ways.md)
 - [C17j. Root locked a teller out](c17j-root-locked-a-teller-out.md)
-- [C9. Two certificates of tellers clashed](c9-two-certificates-of-tellers-clashed.md)
 - [CN1, KY4, MO7, CN11. A cancelled key exited 0](cn1-a-cancelled-key-exited-0.md)
+- [CN2. Rows above the header vanished](cn2-rows-above-the-header-vanished.md)
+- [CN3, CT2, CN22, K14. A respelled reference was paid again](cn3-a-respelled-reference-was-paid-again.md)
+- [CN4. On a restored ledger, an import skipped balances with exit 0](cn4-an-import-after-a-restore.md)
+- [CN6. Paid lines were called not sent](cn6-paid-lines-were-called-not-sent.md)
+- [CN8, C1, CN7, C12, C17c. Clients stayed with a bad teller](cn8-clients-stayed-with-a-bad-teller.md)
+- [CN9. A name on stdin needed spaces](cn9-a-name-on-stdin-needed-spaces.md)
 - [CN10. A resend exited 1 while unknown](cn10-a-resend-exited-1-while-unknown.md)
 - [CN12, K15, U13. A respelled name was funded again](cn12-a-respelled-name-was-funded-again.md)
 - [CN14, TB6. The marketplace undid its answers](cn14-the-marketplace-undid-its-answers.md)
 - [CN15, C17f, C17g, CN26. Four wrong assumptions about libraries](cn15-four-wrong-assumptions-about-libraries.md)
+- [CN16. In Go, a call with no body got 400](cn16-null-for-no-body.md)
 - [CN17, CN24. Two imports stopped each other](cn17-two-imports-stopped-each-other.md)
 - [CN18. A command refused a key that is not ASCII](cn18-a-command-refused-a-key-that-is-not-ascii.md)
 - [CN19. A freeze ended payments of bills](cn19-a-freeze-ended-payments-of-bills.md)
-- [CN2. Rows above the header vanished](cn2-rows-above-the-header-vanished.md)
 - [CN20, MO13. A released hold counted as paid](cn20-a-released-hold-counted-as-paid.md)
+- [CN21. A payout run that waited through a rebuild paid a line twice](cn21-a-payout-line-paid-twice.md)
+- [CN23. Python's `submit` said `credited` of a lost payment, and sent nothing](cn23-python-repeated-a-lost-answer.md)
+- [CN25. `kedge import` exited 0 before its accounts were final](cn25-an-import-ended-before-finality.md)
 - [CN27. A refund dropped its key](cn27-a-refund-dropped-its-key.md)
-- [CN3, CT2, CN22, K14. A respelled reference was paid again](cn3-a-respelled-reference-was-paid-again.md)
-- [CN6. Paid lines were called not sent](cn6-paid-lines-were-called-not-sent.md)
-- [CN8, C1, CN7, C12, C17c. Clients stayed with a bad teller](cn8-clients-stayed-with-a-bad-teller.md)
-- [CN9. A name on stdin needed spaces](cn9-a-name-on-stdin-needed-spaces.md)
+- [CN28. A bill was paid twice when one caller waited through a rebuild](cn28-a-bill-paid-twice.md)
+- [CR1, CR2. A move or a refill over a slow link never ended](cr1-a-move-over-a-slow-link.md)
+- [CR3. A leader that could not write its archive kept the lead](cr3-a-leader-that-cannot-archive.md)
+- [CR4: a restart on a short disk left the member without its index](cr4-a-restart-on-a-short-disk.md)
 - [CT1. A shifted row was paid](ct1-a-shifted-row-was-paid.md)
 - [HI1, RC2. A teller's statement dropped lines that were kept](hi1-a-teller-drops-kept-lines.md)
-- [HI11 and RV8: members waited for blocks that a retention had deleted](hi11-a-member-waited-for-pruned-blocks.md)
-- [HI12: a member that was left on the old store raised no alarm](hi12-a-member-left-on-the-old-store.md)
-- [HI13. Over HTTP/1.0, a CSV that broke off looked whole](hi13-a-short-csv-looks-whole.md)
 - [HI2, HI8, HI10. Adjacent periods lost a line across a move](hi2-periods-lose-lines-across-a-move.md)
 - [HI3. Balances before a time held later payments](hi3-a-time-takes-in-later-payments.md)
 - [HI4: an empty member with no retention had the store's history deleted](hi4-an-empty-keeper-had-the-store-deleted.md)
 - [HI5: a remount left a hole in the store](hi5-a-remount-left-a-hole-in-the-store.md)
+- [HI6: a signed loss in the store stopped statements for good](hi6-a-signed-loss-stopped-statements.md)
 - [HI7: a retention could not free a full store](hi7-a-full-store-was-never-pruned.md)
-- [K104: a member acknowledged into a removed log file](k104-a-removed-log-still-acknowledged.md)
+- [HI9. Readers of old events stopped new events for everybody](hi9-old-readers-stop-new-events.md)
+- [HI11 and RV8: members waited for blocks that a retention had deleted](hi11-a-member-waited-for-pruned-blocks.md)
+- [HI12: a member that was left on the old store raised no alarm](hi12-a-member-left-on-the-old-store.md)
+- [HI13. Over HTTP/1.0, a CSV that broke off looked whole](hi13-a-short-csv-looks-whole.md)
+- [K2 and U3. The loss of one committee undid every shard's final payments](k2-one-lost-committee-undid-every-shard.md)
+- [K4: a second bootstrap was taken though the store had the history (narrowed)](k4-a-second-bootstrap-beside-the-store.md)
 - [K13, CN13, U23, U59. A split number was paid](k13-a-split-number-was-paid.md)
+- [K16 and K66. A closing made an exchange pay one side, or stranded a till's money](k16-an-exchange-pays-one-side.md)
+- [K17. A lost transfer's id named the next payment, once its payer had moved](k17-a-lost-id-after-a-move.md)
+- [K19, R4 and RC1. A funded call was declined for good because its till was short](k19-a-short-till-uses-the-key.md)
+- [K20. A lost payment was called credited when its twin arrived](k20-a-twins-arrival.md)
+- [K22. A rebuilt shard's old members served commands that had the old file](k22-old-members-served-commands.md)
+- [K29. A teller's revoked token worked until a restart](k29-a-revoked-token-works-on.md)
+- [K41. A mended endpoint stayed disabled](k41-a-mended-endpoint-stays-disabled.md)
+- [K43. A backup, audit or export of a large shard timed out](k43-a-long-download-timed-out.md)
+- [K44: a main member that kept more waited for evicted records](k44-a-main-member-waited-for-evicted-records.md)
+- [K45 and RV16: a lost block stopped payments by key for a week](k45-lost-keys-stopped-payments.md)
+- [K104: a member acknowledged into a removed log file](k104-a-removed-log-still-acknowledged.md)
+- [K107. An idle client could not find a ledger whose nodes had nearly all moved](k107-an-idle-client-after-many-moves.md)
 - [KY1. One slow clock had keys paid twice after a longer block interval](ky1-one-early-time-ends-the-key-window.md)
+- [KY2. After a move, a split with a closed payee was partly paid](ky2-a-split-is-partly-paid.md)
 - [KY3. An old use of a key hid the new one after its bucket moved back](ky3-an-old-use-hides-the-new.md)
+- [KY5, MO2, MO8. A resent refund needed its payment](ky5-a-resent-refund-needs-its-leg.md)
+- [KY6, KY10, KY12. A name that could not be read hid the key, or a fault](ky6-names-come-before-the-key.md)
+- [KY8. Sixteen bodies of 4 MiB could kill a teller](ky8-small-values-take-gigabytes.md)
+- [KY9. One payer's splits filled a whole teller](ky9-splits-fill-a-teller.md)
+- [A freeze was refused as not allowed, just after a move](late-news-of-a-move-takes-a-lanes-rights.md)
+- [LD1. A bucket that had moved often could not pay from another region](ld1-a-lookup-that-never-ends.md)
+- [LD2. After a restore and a rebuild, a lost hold's id captured another hold](ld2-a-lost-holds-id-after-a-restore.md)
 - [LD3: a shard could not be rebuilt after a signed loss](ld3-no-rebuild-after-a-signed-loss.md)
+- [LD4. An opening with `wait_for: final` was answered before it was final](ld4-an-opening-was-called-final.md)
+- [LD6. A killed import could not be finished after a name was corrected](ld6-an-edited-import-lacks-funds.md)
+- [LD7. A stop that was called safe ended payments by key](ld7-safe-to-stop-ends-keys.md)
+- [LD8. Events from a time before a restore began at the restore, with no sign](ld8-events-from-before-a-restore.md)
+- [LD9 and R12. A float in the wrong currency, and a repayment to the wrong float](ld9-the-wrong-float.md)
+- [LS1. `kedge pay --wait acknowledged` waited for finality](ls1-wait-acknowledged-waited-for-finality.md)
+- [MO1. An owner emptied its frozen account by lowering a credit line](mo1-an-owner-empties-its-frozen-account.md)
+- [MO3 and AN1. Changes of a limit kept the float's money in a till](mo3-a-lower-limit-drains-the-float.md)
 - [MO4, R11, KY7. Lookups needed blocks that could not matter, or waited for lost ones](mo4-refunds-search-too-far-back.md)
+- [MO6, U22 and MO5. A resend debited the dealer again, or was refused for good](mo6-a-late-resend-starts-afresh.md)
+- [MO9. Opening a name whose account had another owner got 200](mo9-a-replayed-opening-hides-a-new-owner.md)
+- [MO10. A dealer could not tell which exchange a debit was for](mo10-a-dealers-debits-are-bare.md)
+- [MO11. A closed account was lent money, and a frozen dealer's exchange was paid](mo11-controls-do-not-bind-tills.md)
+- [MO12. One hold that needed a stopped shard delayed all expiries of a healthy one](mo12-one-hold-delays-all-expiries.md)
+- [MO14, RQ1 and TB4. A request that its owner signed read as what it was not](mo14-a-request-reads-as-what-it-was-not.md)
+- [OP2. After an upgrade, buckets that had moved twice could not pay by key](op2-a-pruned-move-stops-keys.md)
+- [OP4. `kedge dev` left a used ledger at its old level](op4-dev-keeps-an-old-level.md)
+- [OP5. The manual's roll restarted nothing, and exited 0](op5-a-roll-that-restarts-nothing.md)
+- [OP6. A script of preparations that was run again prepared everything twice](op6-a-script-of-preparations-run-again.md)
+- [OP8, U8. An added shard silently lacked the object store or the key window](op8-an-added-shard-lacks-settings.md)
+- [OP10, LD5 and OP9. `kedge teller dismiss` left officers, or dismissed the wrong custodian](op10-dismiss-goes-by-the-wrong-key.md)
+- [R1. After `last-resort start`, a name paid another customer](r1-the-last-resort-gave-ids-away.md)
 - [R2: one shard's retention stopped another's rebuild](r2-a-retention-stopped-another-rebuild.md)
+- [R3. A backup lacked an acknowledged payment in a second currency](r3-a-backup-without-a-later-currency.md)
+- [R5. A payment that was answered as final and credited came back after a rebuild](r5-a-final-payment-came-back.md)
+- [R6. A call that had taken effect was answered as refused](r6-refused-but-done.md)
+- [R7. A second custodian's failed call blocked the first one's overdrafts](r7-a-stranger-takes-a-tills-name.md)
+- [R8. Any teller could cancel any account's keys](r8-officers-use-up-keys.md)
+- [R9. A capture could be answered as `credited` when it paid nobody](r9-a-capture-that-paid-nobody.md)
+- [RC3, RC4. A teller's answer at its timeout was short, or late](rc3-a-tellers-answer-at-its-timeout.md)
+- [RQ2, R10, RQ3 and RQ4. Holds and refunds counted what was not paid](rq2-holds-and-refunds-count-too-much.md)
+- [RV1. A rebuild said that nothing final was lost, though the store lacked final blocks](rv1-a-rebuild-over-a-gap.md)
+- [RV2. A restored ledger gave the backup's balances as those of any earlier time](rv2-balances-from-before-a-restore.md)
+- [RV3 and CN5. On a restored ledger, an owner's resend was refused though it had paid](rv3-an-owners-resend-after-a-restore.md)
+- [RV4. Once the treasury had a new owner, no backup restored with its owners](rv4-a-treasury-with-a-new-owner.md)
+- [RV5: one damaged object hid all older history](rv5-one-damaged-object-hid-older-history.md)
+- [RV6. A statement whose period began before a restore was cut with no sign](rv6-a-period-across-a-restore.md)
+- [RV9. A restore's openings and freezes were refused until the tellers were back](rv9-a-restores-steps-out-of-order.md)
+- [RV10. A backup that lacked its roster passed as whole](rv10-a-backup-without-its-roster.md)
+- [RV11. A restore credited a payment that had come back](rv11-a-restore-credited-a-return.md)
+- [RV12. After a restore, the resend of a split paid a leg twice](rv12-a-resent-split-paid-a-leg-twice.md)
 - [RV13: a false alarm of lost history, which a signature made true](rv13-a-false-alarm-of-lost-history.md)
 - [RV14. A slow backup exited 0, passed its audit, and could not be restored](rv14-a-slow-backup-that-cannot-be-restored.md)
-- [RV5: one damaged object hid all older history](rv5-one-damaged-object-hid-older-history.md)
+- [RV17, RV7, RV15. A rebuild trusted the folders that it found](rv17-rebuilt-members-with-no-store.md)
+- [A read from the object store had no answer for 15 s](stored-reads-wait-out-their-patience.md)
+- [TA1. A refund that waited through a rebuild was not counted](ta1-a-refund-behind-a-lost-one.md)
 - [TA2: finality did not wait for `objects.wait_ms`](ta2-finality-did-not-wait-for-the-store.md)
+- [TA3. A lost move ended a bucket's statements](ta3-a-lost-moves-epoch.md)
+- [TB1. A period that had ended later gained lines](tb1-an-ended-period-gains-lines.md)
+- [TB2. An order by nonce was told of an equal payment by key](tb2-an-order-is-told-of-a-payment-by-key.md)
+- [TB5. A saved cursor skipped final payments after a rebuild](tb5-a-cursor-skipped-final-payments.md)
 - [TB7. The console misread keys](tb7-the-console-misread-keys.md)
-- [U11. A leader with a slow clock changed a closed period](u11-a-slow-leader-changes-a-closed-period.md)
-- [U17. Two signers were told of one payment](u17-two-signers-were-told-of-one-payment.md)
+- [TC3. The steps after a restore left a payment with a deadline unpaid](tc3-a-lost-payment-past-its-deadline.md)
+- [TD1. After a move, new refunds and reads needed the object store](td1-a-move-needs-the-store.md)
+- [TD3. Reads at a slow object store stopped new refunds](td3-old-reads-hold-up-refunds.md)
+- [TD4. A shard that was short of disk got no reads through a teller](td4-a-full-disk-sheds-reads.md)
+- [TD5. A moved payer's old payment could not be refunded from a slow store](td5-a-search-drops-slow-answers.md)
+- [TE3, TE4, TE5. More respelled references and names were paid twice](te3-more-respellings.md)
+- [TE6. Python never got a page that took over 11 s](te6-a-slow-page-never-arrived.md)
+- [TF1: with a retention, one dead member stopped payout files](tf1-a-dead-member-stopped-pruned-reads.md)
+- [TF2: uploads fell ever further behind a slow store](tf2-uploads-fell-behind-a-slow-store.md)
+- [TH1, TH2, TH3. A start at `now` went by one machine's clock](th1-a-start-by-the-wrong-clock.md)
+- [TI1. A teller of 249b0461 paid a listed key again after a restore](ti1-an-old-teller-after-a-restore.md)
+- [TI3. The manual left a lost shard's keyed payments unpaid](ti3-resends-after-a-partial-backup.md)
+- [U2. `kedge pay` exited 0 for a payment that a rebuild then lost](u2-commands-ended-before-finality.md)
+- [U4: a member with old damage was called healthy (narrowed)](u4-old-damage-was-called-healthy.md)
 - [U5: a member acknowledged into a covered folder](u5-a-swapped-folder-lost-a-payment.md)
 - [U8. Two members with a shorter key window had keys paid twice](u8-two-short-windows-pay-twice.md)
 - [U9, U14, U37, U54. History was called gone while its keepers were silent](u9-silence-taken-for-pruning.md)
+- [U10. A restore forgot every idempotency key](u10-a-restore-forgot-keys.md)
+- [U11. A leader with a slow clock changed a closed period](u11-a-slow-leader-changes-a-closed-period.md)
+- [U12. A teller with a slow clock made holds that had already expired](u12-a-slow-teller-ends-holds.md)
+- [U17, TE1. Two signers are told of one payment](u17-two-signers-were-told-of-one-payment.md)
+- [U21. A shard that had not heard of a rebuild dealt a lost account's number](u21-a-lost-number-dealt-after-a-move.md)
+- [U24 and K12. A restore undid freezes, new owners and payments that the store still had](u24-a-restore-undid-freezes.md)
+- [U27. Another request with the same digest got a replay](u27-two-requests-with-one-digest.md)
+- [U28. Callers with no token could fill a teller's connections](u28-strangers-fill-a-teller.md)
+- [U29 and TA4. One payer took all of a shard's holds, and holds at once passed the limit](u29-one-payer-takes-all-holds.md)
+- [U32. An interrupted `kedge currency add` left the issuer's key an officer](u32-a-reserved-issuer-is-an-officer.md)
+- [U43, TB3, C5, C6. Readers from `now` skipped events, or stopped](u43-now-moves-on.md)
+- [U50. A backup saved nothing while any shard was down](u50-no-backup-during-an-outage.md)
+- [U52. A rebalance stopped at a bucket that is too large to move](u52-a-rebalance-stops-at-a-large-bucket.md)
