@@ -19,6 +19,7 @@ use crate::{
     enrol::{Office, Placement, committee},
     output,
     provision::{Address, Ledger},
+    safeguards::Safeguards,
     survey::Survey,
 };
 
@@ -122,6 +123,8 @@ fn ensure_possible(ledger: &mut Ledger, members: [NodeId; SEATS]) -> Result<Surv
              had no object store, only a restore is left",
             settings.display()
         );
+        let enough = Safeguards::of_settings(&written).ensure_at_least(survey.safeguards());
+        enough.with_context(|| format!("mend {}, and run this again", settings.display()))?;
     }
     Ok(survey)
 }
