@@ -9,7 +9,7 @@ use crate::{
     Options,
     agenda::{Time, seconds},
     coverage::Path,
-    hostile, play_harsh, play_hostile, play_storm, run,
+    hostile, play_harsh, play_hostile, play_mixed, play_storm, run,
 };
 
 #[test]
@@ -27,6 +27,13 @@ fn every_promise_holds_in_a_few_dozen_storms() {
     assert_eq!((report.seeds, &report.failed[..]), (36, &[][..]), "{report}");
     assert!(report.paths.contains_key("leads_passed_for_placement"), "{report}");
     assert!(report.paths.contains_key("switched_off_exits"), "{report}");
+}
+
+/// K92. A walk through evicted blocks takes over 15 s while the store is slow.
+#[test]
+#[should_panic(expected = "liveness: no answer to")]
+fn a_read_of_evicted_history_is_answered_in_time_while_the_store_is_slow() {
+    assert_eq!(play_mixed(168, false).failure, None);
 }
 
 #[test]
