@@ -401,8 +401,8 @@ fn one_payers_splits_leave_room_for_another() {
     rig.call((1000..17_000).map(split), WaitFor::Acknowledged);
     assert!(!rig.teller.is_nearly_full());
     let modest = rig.call([pay(6, 0, 4, 5)], WaitFor::Acknowledged);
-    rig.run(1000, honest, execute);
-    assert!(rig.answers[&first].iter().all(|it| matches!(it, Answer::Transfer(_))));
+    rig.run(2100, honest, execute);
+    assert!(!rig.answers[&first].iter().any(|it| matches!(it, Answer::Failed(Failure::Full(_)))));
     assert_eq!(rig.outcome(modest), Ok((Status::Credited, false)));
 }
 

@@ -317,6 +317,8 @@ impl World {
                     pieces.flat_map(Piece::salted_batches).any(|it| it.signature == signature),
                 )
             }
+            // This ledger runs no keyed requests.
+            Query::Requests { ref indexes, .. } => Reply::Requests(vec![None; indexes.len()]),
             Query::Salted { height, order, salt } => {
                 let pieces = shard.blocks[height.0 as usize - 1].pieces.iter();
                 let mut batches = pieces.flat_map(Piece::salted_batches);

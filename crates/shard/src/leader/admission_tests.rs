@@ -73,7 +73,7 @@ fn an_order_is_not_called_paid_when_a_request_with_the_same_terms_took_its_nonce
     let order = leader.submit(leader.rig.ledger.pay(transfer(PAYER, 0, PAYEE, 1)));
     assert_eq!(leader.commit(), 1);
     let Some(Ok(Reply::Orders(answers))) = leader.answer(order) else { panic!("no answer") };
-    assert!(matches!(answers[..], [Answer::Replayed(_)]), "{answers:?}");
+    assert!(matches!(answers[..], [Answer::Conflict(_)]), "{answers:?}");
     assert_eq!((leader.admission.pending(), leader.admission.drafts.len()), (0, 0));
 }
 
