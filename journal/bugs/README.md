@@ -565,6 +565,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [TH1, TH2, TH3. A start at `now` went by one machine's clock](th1-a-start-by-the-wrong-clock.md)
 - [TI1. A teller of 249b0461 paid a listed key again after a restore](ti1-an-old-teller-after-a-restore.md)
 - [TI3. The manual left a lost shard's keyed payments unpaid](ti3-resends-after-a-partial-backup.md)
+- [TS1, K92. Three mixed seeds leave a question unanswered](ts1-a-lookup-with-no-answer.md)
 - [U2. `kedge pay` exited 0 for a payment that a rebuild then lost](u2-commands-ended-before-finality.md)
 - [U4: a member with old damage was called healthy (narrowed)](u4-old-damage-was-called-healthy.md)
 - [U5: a member acknowledged into a covered folder](u5-a-swapped-folder-lost-a-payment.md)

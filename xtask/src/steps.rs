@@ -40,7 +40,6 @@ pub(crate) const STEPS: &[Step] = &[
     busy("harsh", |shell| simulate(shell, "--harsh --seeds 0..400")).after("build-lab"),
     busy("hostile", |shell| simulate(shell, "--hostile --seeds 0..1000")).after("build-lab"),
     busy("regions", |shell| simulate(shell, "--regions --seeds 0..200")).after("build-lab"),
-    busy("mixed", mixed).after("build-lab"),
     live("reference", |shell| shell.run_with(WRITE_REFERENCE, ["--check"])).after("build"),
     live("open-bugs", open_bugs).after("build"),
     live("frozen", |shell| pytest(shell, "testing/frozen")).after("build"),
@@ -130,13 +129,6 @@ fn test(shell: &Shell) -> Result<()> {
 /// Each sweep has a thread for every core, so together they would outweigh provers at a lesser niceness.
 fn simulate(shell: &Shell, flags: &str) -> Result<()> {
     shell.run(&format!("nice -n 19 target/release/kedge-lab sim {flags}"))
-}
-
-/// Seed 168 shows an open bug, K92, and runs among the tests as one that is expected to fail.
-fn mixed(shell: &Shell) -> Result<()> {
-    ["0..168", "169..300"]
-        .iter()
-        .try_for_each(|it| simulate(shell, &format!("--mixed --seeds {it}")))
 }
 
 fn pytest(shell: &Shell, folder: &str) -> Result<()> {

@@ -36,6 +36,13 @@ fn a_read_of_evicted_history_is_answered_in_time_while_the_store_is_slow() {
     assert_eq!(play_mixed(168, false).failure, None);
 }
 
+/// TS1. One lookup of keys gets no answer in 15 s, while the member answers others.
+#[test]
+#[should_panic(expected = "request: Keys(KeyLookup")]
+fn every_lookup_of_keys_is_answered_in_a_mixed_storm() {
+    assert_eq!(play_mixed(135, false).failure, None);
+}
+
 #[test]
 fn tellers_pay_each_key_once_in_a_dozen_storms() {
     let play = |seed| Run::new(Plan::draw(seed).with_tellers(100), false).play();
