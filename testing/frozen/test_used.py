@@ -31,6 +31,10 @@ class TestTheTeller:
             # The answer about an account shows it as it stands now.
             first = omit(sent["answer"], "balance held limit available frozen closed owner")
             again = call(used, *sent["call"])
+            if sent["call"][0] == "POST accounts" and sent["call"][1]["name"] == "rekeyed":
+                # It has another owner now, so its name must not be given to the first one again.
+                assert again["reason"] == "name_taken"
+                continue
             assert list(differences(first | {"replayed": True}, again, str(sent["call"]))) == []
         assert changes(used, "teller") == []
 

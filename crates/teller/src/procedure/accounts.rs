@@ -108,13 +108,11 @@ pub(super) async fn open(desk: &Desk, account: NewAccount) -> Result<(Holder, bo
     for _ in 0..MAX_OPENINGS {
         match desk.write(opening.clone()).await {
             Ok(Transfer { content, replayed, .. }) => {
-                let own = content.and_then(|it| it.made()).ok_or(Failure::NameTaken)?;
+                content.and_then(|it| it.made()).ok_or(Failure::NameTaken)?;
                 // The number chooses who is paid, so it is not taken from one member's answer.
                 let [made] = desk.accounts([name.into()]).await?;
                 let made = made.ok_or(Failure::Unavailable(None))?;
-                // Its own account may have had a new owner since. After a loss, the name may be another's.
-                let is_own = !replayed || own.payer == made.id;
-                return if is_own { Ok((made, replayed)) } else { open_already(made) };
+                return if replayed { open_already(made) } else { Ok((made, false)) };
             }
             Err(Halt::Failed(Failure::NameTaken | Failure::KeyReused)) => {}
             Err(Halt::Failed(Failure::NotAllowed(_))) => return Err(Failure::NoOfficer.into()),
