@@ -16,8 +16,8 @@ A refund is written only once those before it are final.
 
 ## Cost
 
-Refunds of one leg follow each other at the pace of finality, about one a second.
+Refunds of one leg follow each other at the pace of finality, about one a second. [TJ4](tj4-refunds-waited-for-finality.md) has since removed that cost.
 
 ## Tests
 
-- `a_refund_is_not_sent_until_those_before_it_are_final`
+- `a_refund_follows_one_that_is_not_final_only_to_the_same_committee`

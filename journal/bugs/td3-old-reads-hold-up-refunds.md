@@ -12,8 +12,8 @@ All of a teller's single questions to one shard shared 32 places and one queue.
 
 ## Fix
 
-Callers' reads of history wait in lines of their own.
+Callers' reads of history wait in lines of their own. That cured the expiries, but at first not the refunds: a refund's search for its leg still counted as a read. It now counts as part of the write.
 
 ## Tests
 
-`reads_of_history_that_hang_hold_up_no_question_about_the_present`
+`reads_of_history_that_hang_hold_up_no_question_about_the_present`, and `a_refund_finds_its_leg_while_reads_of_history_hang`

@@ -1,6 +1,6 @@
 //! What a request asked for, with what only its records can tell.
 
-use kedge_ledger::{AccountId, Currency, KeyedRequest, Leg, OrderId, Record, Step, Steps};
+use kedge_ledger::{AccountId, Currency, Key, KeyedRequest, Leg, OrderId, Record, Step, Steps};
 use kedge_service::{Deed, Effects, Hold};
 
 use crate::{Kind, kind::claimed_leg, task::legs_of};
@@ -19,7 +19,8 @@ pub struct Content {
 #[derive(Clone, Debug, PartialEq, Eq)]
 struct Detail {
     kind: Kind,
-    refund_of: Option<OrderId>,
+    /// The leg that it claims to refund, and its position among that leg's refunds.
+    refund_of: Option<(OrderId, u16)>,
     /// Whether a hold in its first step is all that it moved money for.
     is_about_a_hold: bool,
     effects: Effects,
@@ -35,7 +36,8 @@ impl Content {
         let Some(kind) = Kind::of(&request) else {
             return (Self::plain(request.steps, request.metadata), effects.records);
         };
-        let refund_of = claimed_leg(&request);
+        let position = |Key([.., high, low])| u16::from_be_bytes([high, low]);
+        let refund_of = claimed_leg(&request).zip(request.second_key.map(position));
         let KeyedRequest { mut steps, metadata, .. } = request;
         // A request that was declined has no records, and did nothing.
         let deed = Deed::of(&steps, &effects.records).unwrap_or_default();
@@ -79,7 +81,13 @@ impl Content {
 
     /// The leg that it claims to refund.
     pub fn refund_of(&self) -> Option<OrderId> {
-        self.detail.as_ref()?.refund_of
+        Some(self.detail.as_ref()?.refund_of?.0)
+    }
+
+    /// How many of that leg's refunds it claims to follow, if it was paid.
+    pub fn refunds_before(&self) -> Option<usize> {
+        let (_, position) = self.detail.as_ref()?.refund_of?;
+        (!self.records().is_empty()).then_some(position.into())
     }
 
     /// The hold that it made, or that it ended or tried to.

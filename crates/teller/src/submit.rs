@@ -75,6 +75,9 @@ impl Teller {
             return self.retry(Topic::Lookup, id.into());
         }
         let needs_rights = item.work.request().is_some_and(needs_rights);
+        if self.lacks_its_premise(id, clearance.seen) {
+            return self.calls.fail(id, Failure::Overtaken);
+        }
         let payer = (key.scope, self.calls.is_busy(key.scope));
         match self.lanes.route(payer, needs_rights, clearance.seen.shard, &self.homes) {
             Some(route) => self.outboxes.0.entry(route).or_default().queue.push_back(id),

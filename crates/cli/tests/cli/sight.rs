@@ -164,6 +164,21 @@ fn a_payer_that_signs_for_itself_cannot_pass_a_payment_off_as_a_strangers_refund
 }
 
 #[test]
+fn refunds_that_the_payee_signs_do_not_add_up_to_more_than_their_leg() {
+    let ledger = Ledger::on(Dev::with_teller(&["--shards", "1"]));
+    ledger.dev.ask("pay 1 2 100 --wait final");
+    let claims = [(60, true), (60, false), (40, true), (1, false)];
+    for (position, (amount, counts)) in (0..).zip(claims) {
+        let second_key = Some(Key((0xf1u128 << 120 | 1 << 80 | position).to_be_bytes()));
+        let id = key(2, &format!("back-{position}"));
+        let back = KeyedRequest::new(id, Digest::default(), [Step::Pay(leg(2, 1, amount))]);
+        ledger.send(2, &KeyedRequest { second_key, ..back });
+        let shown = ledger.dev.ask(&format!("transfer show 2-{}", 2 * position + 1));
+        assert_eq!(shown["refund_of"] == "1-0", counts, "{shown}");
+    }
+}
+
+#[test]
 fn an_account_with_a_new_owner_keeps_its_opening_its_statement_and_its_holds_through_a_move() {
     let ledger = Ledger::start();
     let (client, operator) = (&ledger.client, ledger.dev.cluster().operator.unwrap());

@@ -50,7 +50,9 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     let replay = Box::pin(caller.earlier_refund(transfer, position, |refunded| {
         Task::replay_refund(refunded, (amount, reference), &keyed)
     }));
-    let mut search = pin!(caller.leg(transfer, position, |leg| [leg.payment.payee; 2]));
+    let mut search = pin!(
+        caller.leg((transfer, position), Task::find_leg_to_refund, |leg| [leg.payment.payee; 2])
+    );
     // The leg names the key's scope, but the key's outcome comes before a leg that cannot be read.
     let found = match timeout(caller.time_left() / 2, &mut search).await {
         Ok(found) => Either::Left((found, replay)),
@@ -81,7 +83,8 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
 pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
     let Choice { leg } = caller.query()?;
     let transfer = caller.transfer_in_path(leg).await?;
-    let leg = caller.leg(transfer, leg, |leg| [leg.payment.payer, leg.payment.payee]).await;
+    let parties = |leg: &FoundLeg| [leg.payment.payer, leg.payment.payee];
+    let leg = caller.leg((transfer, leg), Task::find_leg, parties).await;
     let leg = leg.map_err(|problem| caller.conceal(problem))?;
     let Answer::Refunds(mut found) = caller.run(Task::read_refunds(leg)).await? else {
         unreachable!("refunds were asked for")
@@ -133,14 +136,12 @@ impl Caller {
     /// [conceal](Self::conceal) a problem.
     async fn leg(
         &self,
-        id: FullId,
-        position: Option<u8>,
+        (id, position): (FullId, Option<u8>),
+        find: fn(LegId) -> Task,
         parties: fn(&FoundLeg) -> [AccountId; 2],
     ) -> Result<FoundLeg, Problem> {
         let found = match id.id {
-            TransferId::Nonce(transfer) => {
-                self.run(Task::find_leg(LegId { transfer, position })).await
-            }
+            TransferId::Nonce(transfer) => self.run(find(LegId { transfer, position })).await,
             TransferId::Key(_) => Err(Failure::NotRefundable.into()),
         };
         match found {

@@ -301,6 +301,16 @@ impl Caller {
         };
         let leg = self.debit(id).await?;
         let Some(leg) = leg.filter(|leg| pays_back(payment, &leg.record)) else { return Ok(None) };
+        if let Some(position @ 1..) = content.refunds_before() {
+            let listed = match self.run(Task::read_first_refunds(leg, position + 1)).await {
+                Ok(Answer::Refunds(listed)) => listed.all,
+                Err(problem) if problem.reason != Reason::NotKept => return Err(problem),
+                _ => return Ok(None),
+            };
+            if listed.get(position).and_then(|it| it.content.as_ref()?.refund_of()).is_none() {
+                return Ok(None);
+            }
+        }
         self.known_as_of(&leg).await?;
         Ok(Some(leg))
     }

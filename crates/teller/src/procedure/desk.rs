@@ -9,7 +9,7 @@ use std::{
 };
 
 use kedge_ledger::{
-    AccountId, BUCKETS, BucketId, Digest, KeyedRequest, Level, OrderId, PublicKey, ScopedKey,
+    AccountId, BUCKETS, BucketId, Digest, KeyedRequest, Level, OrderId, PublicKey, ScopedKey, Seen,
     ShardId, Timestamp,
 };
 use kedge_service::{
@@ -52,6 +52,7 @@ pub(super) struct Desk {
     shards: usize,
     /// How long keys and records are waited for, if the procedure has so long.
     patience: Duration,
+    premise: Option<Seen>,
 }
 
 #[derive(Default)]
@@ -69,6 +70,7 @@ pub(super) struct Order {
     pub(super) works: Vec<Work>,
     pub(super) wait_for: WaitFor,
     pub(super) patience: Duration,
+    pub(super) premise: Option<Seen>,
 }
 
 impl Desk {
@@ -87,6 +89,7 @@ impl Desk {
             custodian,
             shards,
             patience: Duration::MAX,
+            premise: None,
         }
     }
 
@@ -121,6 +124,13 @@ impl Desk {
     /// The same desk, for writes that are given up after so long.
     pub(super) fn within(&self, patience: Duration) -> Self {
         Self { patience, ..self.clone() }
+    }
+
+    /// The same desk, for a write that rests on a block which may not be final. Only the committee
+    /// that made the block gets the write, so no loss can take the block and leave the write. If the
+    /// bucket has another committee by then, the write fails as [overtaken](Failure::Overtaken).
+    pub(super) fn after(&self, premise: Option<Seen>) -> Self {
+        Self { premise, ..self.clone() }
     }
 
     pub(super) fn custodian(&self) -> Result<PublicKey, Failure> {
@@ -279,7 +289,8 @@ impl Desk {
     }
 
     async fn call(&self, works: Vec<Work>, patience: Duration) -> Vec<Found> {
-        self.tray().order = Some(Order { works, wait_for: self.wait_for, patience });
+        let Self { wait_for, premise, .. } = *self;
+        self.tray().order = Some(Order { works, wait_for, patience, premise });
         let answered = || self.tray().answers.take().map_or(Poll::Pending, Poll::Ready);
         let mut answers = poll_fn(|_| answered()).await;
         std::iter::from_fn(|| answers.next_found()).collect()

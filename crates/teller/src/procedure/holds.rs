@@ -176,24 +176,33 @@ async fn end(
         (HoldState::Live(_), None) => Ok(release),
         (HoldState::Ended, _) => match desk.replay(key, digest).await? {
             Some(outcome) => return Ok(Answer::Transfer(outcome)),
-            // The ledger declines it, which makes the no as lasting as any other outcome.
-            None => await_final_end(&desk, id).await.map(|()| release),
+            None => return decline(&desk, id, release).await.map(Answer::Transfer),
         },
         (HoldState::Unknown, _) => Err(Failure::NoSuchHold),
     };
     Ok(Answer::Transfer(desk.write_or_replay((key, digest), made.map_err(Into::into)).await?))
 }
 
-/// If a rebuild lost the hold's end, a release that is sent only to be declined would be carried out.
-async fn await_final_end(desk: &Desk, id: HoldId) -> Result<(), Failure> {
-    let (recorded, _) = release_of(desk, id).await?;
-    if recorded.anchored.is_some() {
-        return Ok(());
+/// Has the ledger decline the `release` of an ended hold, which makes the no as lasting as any other
+/// outcome. If a rebuild lost the hold's end, the release would be carried out.
+async fn decline(desk: &Desk, id: HoldId, release: KeyedRequest) -> Result<Transfer, Halt> {
+    let asked = (release.id, release.digest);
+    let recorded = match release_of(desk, id).await {
+        Ok((recorded, _)) => recorded,
+        Err(why) => return desk.write_or_replay(asked, Err(why.into())).await,
+    };
+    if recorded.anchored.is_none() {
+        let read = |wait_for| async move {
+            let end = desk.until(wait_for).transfer(Work::ReadRecord(recorded.into())).await;
+            end.or(Err(Failure::Unavailable(None)))
+        };
+        let end = read(WaitFor::Acknowledged).await?;
+        match desk.after(Some(end.block)).write(release.clone()).await {
+            Err(Halt::Failed(Failure::Overtaken)) => read(WaitFor::Final).await?,
+            outcome => return outcome,
+        };
     }
-    match desk.until(WaitFor::Final).transfer(Work::ReadRecord(recorded.into())).await {
-        Ok(_) => Ok(()),
-        Err(_) => Err(Failure::Unavailable(None)),
-    }
+    desk.write(release).await
 }
 
 fn digest_of(id: HoldId, capture: Option<&Capture>, keyed: &Keyed) -> Digest {

@@ -22,7 +22,7 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use kedge_ledger::{Key, Timestamp};
+use kedge_ledger::{Key, Seen, Timestamp};
 
 use self::desk::{Desk, Halt, Order};
 pub use self::{
@@ -65,6 +65,8 @@ pub(crate) struct Running {
     is_write: bool,
     expires: Time,
     call: Option<CallId>,
+    /// The block that the writes of that call [rest on](Desk::after).
+    premise: Option<Seen>,
     /// Whether any of its writes has been executed, or may yet be.
     has_written: bool,
 }
@@ -116,7 +118,17 @@ impl Teller {
         let ledger = (self.shard_count, self.level);
         let desk = Desk::new(wait_for, self.lanes.custodian(), ledger, self.wall_clock);
         let (body, is_write) = ((procedure.start)(desk.clone()), procedure.is_write);
-        self.proceed(id, Running { body, desk, is_write, expires, call: None, has_written: false });
+        let (call, premise) = (None, None);
+        self.proceed(
+            id,
+            Running { body, desk, is_write, expires, call, premise, has_written: false },
+        );
+    }
+
+    /// Whether a write that is signed as of `seen` would [outlast what it rests on](Desk::after).
+    pub(crate) fn lacks_its_premise(&self, id: ItemId, seen: Seen) -> bool {
+        let premise = self.calls.parent_of(id).and_then(|it| self.procedures.get(&it)?.premise);
+        premise.is_some_and(|block| !are_of_one_committee(block, seen))
     }
 
     /// Goes on with each procedure whose call has been answered.
@@ -147,13 +159,13 @@ impl Teller {
                 return self.proceed(id, running);
             }
             Poll::Pending => {
-                let Order { works, wait_for, patience } = running.desk.take_order();
+                let Order { works, wait_for, patience, premise } = running.desk.take_order();
                 let expires = running.expires.min(self.now.saturating_add(patience));
                 let call = self.calls.begin(works.len(), expires, Some(id));
                 for work in works {
                     self.admit(call, work, (wait_for, expires), running.is_write);
                 }
-                self.procedures.insert(id, Running { call: Some(call), ..running });
+                self.procedures.insert(id, Running { call: Some(call), premise, ..running });
                 return;
             }
             Poll::Ready(Ok(answer)) => answer,
@@ -166,4 +178,8 @@ impl Teller {
         };
         self.calls.end(id, End::Answer(Box::new(answer)));
     }
+}
+
+fn are_of_one_committee(one: Seen, other: Seen) -> bool {
+    (one.shard, one.rebuilds) == (other.shard, other.rebuilds)
 }

@@ -5,12 +5,13 @@
 //! Each amount, and each reason not to count one, is the word of two members.
 
 use kedge_ledger::{
-    Amount, Currency, Height, Leg, Order, OrderId, Record, Reference, ScopedKey, ShardId, Step,
+    Amount, Currency, Height, Leg, Order, OrderId, Record, Reference, ScopedKey, Seen, ShardId,
+    Step,
 };
 use kedge_service::{Arrival, Effects, Recorded, Request};
 
 use super::{
-    Keyed,
+    Keyed, are_of_one_committee,
     desk::{Desk, Halt},
 };
 use crate::{
@@ -74,6 +75,11 @@ impl Task {
         Self::procedure(id, find).reading()
     }
 
+    /// The same for a refund, which must not wait behind readers or be shed with them.
+    pub fn find_leg_to_refund(id: LegId) -> Self {
+        Self::procedure(id, find)
+    }
+
     /// Pays a credited leg back, in whole or in part.
     pub fn refund(refund: Refund, keyed: Keyed) -> Result<Self, InvalidPayment> {
         keyed.check()?;
@@ -93,19 +99,31 @@ impl Task {
 
     /// Lists a leg's refunds, which gives [`Answer::Refunds`].
     pub fn read_refunds(leg: FoundLeg) -> Self {
-        Self::procedure(leg, |desk, leg| async move {
-            let mut refunds = Refunds::of(&leg);
-            match leg.credit(&desk).await {
-                Ok(since) => refunds.read_on(&desk, &leg, since).await?,
-                Err(Failure::NotRefundable | Failure::NotCredited) => {
-                    refunds.refundable = Amount::ZERO;
-                }
-                Err(failure) => return Err(failure.into()),
-            }
-            Ok(Answer::Refunds(Box::new(refunds)))
+        Self::procedure(leg, |desk, leg| async move { list(&desk, &leg, MAX_REFUNDS).await })
+            .reading()
+    }
+
+    /// Lists the first `count` refunds of the leg with this `debit`, to tell whether the last counts.
+    pub fn read_first_refunds(debit: Recorded, count: usize) -> Self {
+        Self::procedure(debit, move |desk, debit| async move {
+            let Some(Order::Pay(payment)) = debit.record.order() else {
+                return Err(Failure::NoSuchLeg.into());
+            };
+            let leg = FoundLeg { payment, debit, is_refundable: true, counterpart: None };
+            list(&desk, &leg, count.min(MAX_REFUNDS)).await
         })
         .reading()
     }
+}
+
+async fn list(desk: &Desk, leg: &FoundLeg, most: usize) -> Result<Answer, Halt> {
+    let mut refunds = Refunds::of(leg);
+    match leg.credit(desk).await {
+        Ok(since) => refunds.read_on(desk, leg, since, most).await?,
+        Err(Failure::NotRefundable | Failure::NotCredited) => refunds.refundable = Amount::ZERO,
+        Err(failure) => return Err(failure.into()),
+    }
+    Ok(Answer::Refunds(Box::new(refunds)))
 }
 
 async fn find(desk: Desk, LegId { transfer, position }: LegId) -> Result<Answer, Halt> {
@@ -144,9 +162,10 @@ async fn pay_back(desk: Desk, refund: Refund, keyed: Keyed) -> Result<Transfer, 
     }
     leg.outlast_rebuilds(&desk).await?;
     let (mut refunds, since) = (Refunds::of(&leg), leg.credit(&desk).await);
+    let mut was_overtaken = false;
     loop {
         let next = async {
-            refunds.read_final(&desk, &leg, since?).await?;
+            refunds.catch_up(&desk, &leg, since?, was_overtaken).await?;
             let amount = refunds.room_for(amount)?;
             let step = Step::Pay(Leg { payer, payee, currency, amount, reference });
             let mut next = request(payer, digest, [step], keyed.clone());
@@ -154,8 +173,10 @@ async fn pay_back(desk: Desk, refund: Refund, keyed: Keyed) -> Result<Transfer, 
             Ok(next)
         };
         let next = next.await;
-        match desk.write_or_replay((id, digest), next).await {
-            Err(Halt::Failed(Failure::Overtaken)) => {}
+        // A refund that outlasted one before it would be behind a gap, and would not be counted.
+        let premise = refunds.unfinal_blocks().next();
+        match desk.after(premise).write_or_replay((id, digest), next).await {
+            Err(Halt::Failed(Failure::Overtaken)) => was_overtaken = true,
             outcome => return outcome,
         }
     }
@@ -229,15 +250,16 @@ impl Refunds {
         Self { all: Vec::new(), refunded: Amount::ZERO, refundable, currency }
     }
 
-    /// Reads to the end of the list, in all history `since` the leg's credit.
+    /// Reads to the end of the list, or until it has the `most`, in all history `since` the leg's credit.
     async fn read_on(
         &mut self,
         desk: &Desk,
         leg: &FoundLeg,
         since: (ShardId, Height),
+        most: usize,
     ) -> Result<(), Halt> {
-        while self.all.len() < MAX_REFUNDS {
-            let positions = self.all.len()..(4 * self.all.len() + 4).min(MAX_REFUNDS);
+        while self.all.len() < most {
+            let positions = self.all.len()..(4 * self.all.len() + 4).min(most);
             let read = |position| Work::ReadOldKey { id: leg.key_of_refund(position), since };
             for result in desk.transfers(positions.map(read).collect()).await {
                 match result {
@@ -249,17 +271,35 @@ impl Refunds {
         Ok(())
     }
 
-    /// The same, once each is final. A refund that waited behind a lost one would not be counted.
-    async fn read_final(
+    /// Reads on, for the next refund to follow. If those that are not final may have been lost, it
+    /// reads them all again and waits until they are.
+    async fn catch_up(
         &mut self,
         desk: &Desk,
         leg: &FoundLeg,
         since: (ShardId, Height),
+        was_overtaken: bool,
     ) -> Result<(), Halt> {
-        match self.read_on(&desk.until(WaitFor::Final), leg, since).await {
+        let read = async {
+            let known = self.all.len();
+            self.read_on(&desk.until(WaitFor::Acknowledged), leg, since, MAX_REFUNDS).await?;
+            let unfinal = Vec::from_iter(self.unfinal_blocks());
+            let has_new_committee = (was_overtaken && self.all.len() == known)
+                || unfinal.iter().any(|&block| !are_of_one_committee(block, unfinal[0]));
+            if has_new_committee {
+                *self = Self::of(leg);
+                self.read_on(&desk.until(WaitFor::Final), leg, since, MAX_REFUNDS).await?;
+            }
+            Ok(())
+        };
+        match read.await {
             Err(Halt::Unfinished(_)) => Err(Failure::Unavailable(None).into()),
             read => read,
         }
+    }
+
+    fn unfinal_blocks(&self) -> impl Iterator<Item = Seen> {
+        self.all.iter().filter(|refund| !refund.is_final).map(|refund| refund.block)
     }
 
     async fn add(
@@ -281,9 +321,14 @@ impl Refunds {
                             Err(Failure::NotCredited) => false,
                             found => found?,
                         };
-                    if !is_back {
-                        self.refunded = Amount(self.refunded.0.saturating_add(amount.0));
-                        self.refundable = self.refundable.saturating_sub(amount);
+                    match self.refundable.checked_sub(amount) {
+                        _ if is_back => {}
+                        Some(left) => {
+                            self.refunded = Amount(self.refunded.0.saturating_add(amount.0));
+                            self.refundable = left;
+                        }
+                        // Only a payee that signs for itself can pay back more than is left.
+                        None => content.deny_refund(),
                     }
                 }
                 // It was declined, and so has no record.

@@ -7,6 +7,14 @@ fn progress(rebuilds: u32, arrivals: Vec<Arrival>) -> Reaction {
     Some(Ok(Reply::Bulk(BulkReply::Progress { final_height: Height(9), rebuilds, arrivals })))
 }
 
+/// The same report on keys, from a committee that has been rebuilt so often.
+pub(super) fn rebuilt(rebuilds: u32, mut reaction: Reaction) -> Reaction {
+    if let Some(Ok(Reply::Keys(report))) = &mut reaction {
+        report.seen.rebuilds = rebuilds;
+    }
+    reaction
+}
+
 #[test]
 fn a_payment_that_was_not_seen_final_is_not_called_credited_by_its_ticket_alone() {
     let task = pay(2, 1, 1, 5);
@@ -85,6 +93,9 @@ fn a_capture_that_is_to_be_declined_is_not_sent_if_the_end_of_its_hold_is_lost()
             Request::Catalog(_) => {
                 Some(Ok(Reply::Catalog(CatalogReply::Holds(vec![Ok(HoldState::Ended)]))))
             }
+            Request::Keys(_) => rebuilt(rebuilds, honest(node, request)),
+            // With no rebuild, the end never becomes final.
+            Request::Bulk(Bulk::Watch { .. }) if rebuilds == 0 => None,
             Request::Order(_) => Some(Ok(Reply::Record(Some(recorded)))),
             Request::Query(Query::Requests { .. }) => Some(Ok(Reply::Requests(vec![None]))),
             Request::Bulk(Bulk::Watch { .. }) => progress(rebuilds, Vec::new()),

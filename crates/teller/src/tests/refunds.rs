@@ -1,6 +1,6 @@
 //! Refunds, while one member lies about history.
 
-use super::*;
+use super::{rebuilds::rebuilt, *};
 use crate::{Kind, LegId, kind::refund_key};
 
 /// What the members say of the payment 2-0 of 100 to account 1, and of its one refund of 60.
@@ -121,9 +121,10 @@ fn a_leg_of_an_exchange_can_be_refunded_only_if_the_other_has_come_back() {
     assert_eq!(refundable(|_| Story::Exchange { is_whole: false }), 40);
 }
 
+/// The refund before it is read from the first committee, and is not final then.
 #[test]
-fn a_refund_is_not_sent_until_those_before_it_are_final() {
-    for (final_height, rebuilds, refunds) in [(9, 0, 1), (2, 0, 0), (9, 6, 0)] {
+fn a_refund_follows_one_that_is_not_final_only_to_the_same_committee() {
+    for (final_height, rebuilds, refunds) in [(9, 0, 1), (2, 0, 1), (2, 6, 0), (9, 6, 0)] {
         let read = |node, request: &Request| match request {
             Request::Bulk(Bulk::Watch { height: Some(_), .. }) => {
                 let (final_height, arrivals) = (Height(final_height), Vec::new());
@@ -133,6 +134,7 @@ fn a_refund_is_not_sent_until_those_before_it_are_final() {
                 let (final_height, arrivals) = (Height(0), vec![Arrival::Pending; asked.len()]);
                 Some(Ok(Reply::Bulk(BulkReply::Progress { final_height, rebuilds: 0, arrivals })))
             }
+            Request::Keys(_) => rebuilt(rebuilds, honest(node, request)),
             _ => tell(Story::True, node, request),
         };
         let (mut rig, transfer) = (Rig::new(), OrderId { payer: account(2), nonce: Nonce(0) });
@@ -146,4 +148,19 @@ fn a_refund_is_not_sent_until_those_before_it_are_final() {
         rig.run(2500, read, execute);
         assert_eq!((rig.sent.len(), rig.outcome(call).is_ok()), (refunds, refunds == 1));
     }
+}
+
+#[test]
+fn a_refund_finds_its_leg_while_reads_of_history_hang() {
+    let mut rig = Rig::new();
+    let leg = |nonce| LegId { transfer: OrderId { payer: account(2), nonce }, position: None };
+    let read = |node, request: &Request| match request {
+        Request::Order(id) if id.nonce > Nonce(0) => None,
+        _ => tell(Story::True, node, request),
+    };
+    rig.call((1..100).map(|nonce| Task::find_leg(leg(Nonce(nonce)))), WaitFor::Acknowledged);
+    rig.run(50, read, execute);
+    let call = rig.call([Task::find_leg_to_refund(leg(Nonce(0)))], WaitFor::Acknowledged);
+    rig.run(100, read, execute);
+    assert!(matches!(rig.answers[&call][..], [Answer::Leg(_)]));
 }

@@ -1,0 +1,23 @@
+# W33. Refunds that a payee signed added up to more than their leg
+
+## How it showed
+
+**Found by** a comparison of the manual's promises.
+
+A payee signed two refunds of 100 for a payment of 100. Both had `refund_of`, and the list said that 200 were refunded.
+
+## Cause
+
+Each refund was held against the whole leg, and not against what was left of it.
+
+## Fix
+
+One that is more than is left at its place in the list is a plain transfer. A read of any refund but the first goes by the same list.
+
+## Cost
+
+Such a read also reads the refunds before it.
+
+## Tests
+
+`refunds_that_the_payee_signs_do_not_add_up_to_more_than_their_leg`
