@@ -1,19 +1,24 @@
-# TS1, K92. Three mixed seeds leave a question unanswered
-
-**Open.**
+# TS1. A lookup of keys waited over 15 s for its turn
 
 ## How it showed
 
-**Found by** `kedge-lab sim --mixed --seeds 0..300`, on c325b3cd. In seed 135, one lookup of keys got no answer in 15 s, while its member answered a hundred others a second. Seeds 54 and 168 did the same with `InFlightAt`. It has not been shown on real processes.
+**Found by** `kedge-lab sim --mixed --seeds 135`, on c325b3cd. One lookup of keys got no answer in 15 s, while its member answered a hundred others a second. It has not been shown on real processes. Seeds 54 and 168 showed K92, which is another bug.
 
 ## Cause
 
-That of seed 135 was not traced. A lookup that reaches before the window runs in the lane of history queries, and may have waited there. Seed 168 is K92, a walk through evicted blocks at a slow store, and seed 54 looks alike.
+Four members of a shard refused everything, so the tellers kept asking for a majority's word. The fifth got 350 lookups a second, and its disk did 130. Its queue was bounded at 16,384 lookups, and not in time, so it served callers who had long gone while new ones waited behind them.
+
+The first guess, that the lookup had waited behind history queries, was wrong.
 
 ## Fix
 
-None. The same 300 seeds had passed on an earlier commit, and had joined CI on that evidence. They are out of CI again until this is fixed.
+A lane is given 64 lookups at a time. One that has not had its turn within 2 s is refused as overloaded, as history queries already were.
+
+## Cost
+
+A member whose disk stalls for over 2 s refuses the lookups beyond those 64, and tellers ask again.
 
 ## Tests
 
-`every_lookup_of_keys_is_answered_in_a_mixed_storm` and `a_read_of_evicted_history_is_answered_in_time_while_the_store_is_slow` are expected to fail.
+- `lookups_that_a_slow_disk_cannot_reach_in_time_are_turned_away`
+- `every_lookup_of_keys_is_answered_in_a_mixed_storm`, which is seed 135

@@ -7,6 +7,8 @@
 //! low once the block interval has been raised, and the clocks can be wrong. Both the window's length and
 //! the time are the [committee's](crate::accord).
 
+mod queue;
+
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use kedge_ledger::{BucketMap, Height, ShardId, Timestamp};
@@ -15,6 +17,7 @@ use kedge_service::{
 };
 use kedge_shard::{Chain, Settings};
 
+use self::queue::Queue;
 use crate::{
     Lane,
     accord::KeyWindow,
@@ -48,6 +51,8 @@ pub(crate) struct KeyLookups {
     is_dating: bool,
     waiting_keys: usize,
     stored_keys: usize,
+    /// For the rows of the window, and for older ones.
+    queues: [Queue; 2],
 }
 
 /// How far back a lookup searches.
@@ -61,7 +66,7 @@ pub(crate) enum Depth {
 pub(crate) struct LookedUp {
     pub(crate) id: RequestId,
     weight: usize,
-    is_in_store: bool,
+    lane: Lane,
     report: Result<KeyReport, Refusal>,
 }
 
@@ -78,6 +83,7 @@ impl KeyLookups {
             is_dating: false,
             waiting_keys: 0,
             stored_keys: 0,
+            queues: [Lane::Keys, Lane::Query].map(Queue::new),
         }
     }
 
@@ -178,17 +184,22 @@ impl KeyLookups {
         let first_needed = chain.first_block_with_keys(window_blocks);
         let is_old = first_needed.is_some_and(|first| search.first_block() < first);
         let (history, first_homes) = (self.history.clone(), self.first_homes.clone());
-        outlet.run(if is_old { Lane::Query } else { Lane::Keys }, move |_| {
-            Outcome::LookedUp(LookedUp {
-                id,
-                weight,
-                is_in_store: false,
-                report: match depth {
-                    Depth::Window => search.finish(&SurvivingKeys(&history), &first_homes),
-                    Depth::Deep { .. } => search.finish(&*history, &first_homes),
-                },
-            })
+        let queue = &mut self.queues[usize::from(is_old)];
+        let lane = queue.lane;
+        queue.push(outlet.now.moment, (id, weight), move || {
+            let report = match depth {
+                Depth::Window => search.finish(&SurvivingKeys(&history), &first_homes),
+                Depth::Deep { .. } => search.finish(&*history, &first_homes),
+            };
+            LookedUp { id, weight, lane, report }
         });
+        self.advance(outlet);
+    }
+
+    fn advance(&mut self, outlet: &mut Outlet) {
+        for queue in &mut self.queues {
+            self.waiting_keys -= queue.advance(outlet);
+        }
     }
 
     /// These have a count of their own, so that a slow object store gets no other lookup refused.
@@ -208,14 +219,17 @@ impl KeyLookups {
         let first_homes = self.first_homes.clone();
         outlet.run(Lane::StoreQuery, move |_| {
             let report = search.finish(&history, &first_homes);
-            Outcome::LookedUp(LookedUp { id, weight, is_in_store: true, report })
+            Outcome::LookedUp(LookedUp { id, weight, lane: Lane::StoreQuery, report })
         });
     }
 
     pub(crate) fn finish(&mut self, outlet: &mut Outlet, done: LookedUp) {
-        let waiting = if done.is_in_store { &mut self.stored_keys } else { &mut self.waiting_keys };
+        let is_in_store = done.lane == Lane::StoreQuery;
+        let waiting = if is_in_store { &mut self.stored_keys } else { &mut self.waiting_keys };
         *waiting -= done.weight;
         outlet.answer(done.id, done.report.map(Reply::Keys));
+        self.queues.iter_mut().for_each(|queue| queue.handle_finished(done.lane));
+        self.advance(outlet);
     }
 
     /// A member that lacks keys of its window is not healthy, so a change of the window that is rolled

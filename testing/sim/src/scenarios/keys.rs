@@ -209,3 +209,18 @@ fn lost_keys_raise_an_alarm_until_they_are_given_up_and_older_keys_still_count()
     }
     Ok(())
 }
+
+/// TS1. Tellers ask again and again while they lack a majority, and the one member that serves gets it all.
+#[test]
+fn lookups_that_a_slow_disk_cannot_reach_in_time_are_turned_away() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    let (_, [member, ..]) = run.leader_and_followers(committee(0))?;
+    run.world.machine(member).disk_delay = millis(15);
+    for _ in 0..4000 {
+        run.world.ask(member, lookup());
+    }
+    run.run_for(seconds(4))?;
+    assert_eq!(run.world.oracle.waiting_at(member).len(), 0);
+    assert!(matches!(run.call(member, lookup())?, Some(Ok(Reply::Keys(_)))));
+    run.finish()
+}
