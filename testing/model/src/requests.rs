@@ -20,7 +20,7 @@ pub(crate) struct Scene<'a> {
     /// An account of the request's shard, if it exists.
     pub(crate) find: &'a dyn Fn(Account) -> Option<State>,
     pub(crate) is_local: &'a dyn Fn(Account) -> bool,
-    pub(crate) rights: Rights,
+    pub(crate) lane: Terms,
     pub(crate) time: u64,
     /// The request's own records, as the feed has them.
     pub(crate) records: &'a [Fact],
@@ -34,7 +34,8 @@ enum Stop {
 
 /// The change that goes with each of the scene's records, if `request` explains those.
 pub(crate) fn explain(request: &Request, scene: &Scene) -> Result<Vec<Option<Change>>, String> {
-    let mut run = Run { request, scene, copies: BTreeMap::new(), records: Vec::new() };
+    let rights = rights_of(scene.lane, request.is_strict);
+    let mut run = Run { request, scene, rights, copies: BTreeMap::new(), records: Vec::new() };
     let declined = run.all_steps().map_err(|why| format!("it should be void, since {why}"))?;
     if declined != request.declined {
         return Err(format!("its decline should be {declined:?}"));
@@ -54,9 +55,17 @@ pub(crate) fn explain(request: &Request, scene: &Scene) -> Result<Vec<Option<Cha
     Ok(due.into_iter().map(|(_, change)| change).collect())
 }
 
+/// An account that is only kept for a currency's issuer looks like an officer, and at level 4 is none.
+fn rights_of(lane: Terms, is_strict: bool) -> Rights {
+    let Role::Officer(rights) = lane.role else { return Rights::default() };
+    let is_reserved = lane.currency != 0 && rights == Rights { open: true, ..Rights::default() };
+    if is_strict && is_reserved { Rights::default() } else { rights }
+}
+
 struct Run<'a> {
     request: &'a Request,
     scene: &'a Scene<'a>,
+    rights: Rights,
     copies: BTreeMap<Account, State>,
     /// A payment to another shard is written as `Paid` too.
     records: Vec<(Fact, Option<Change>)>,
@@ -65,10 +74,7 @@ struct Run<'a> {
 impl Run<'_> {
     fn all_steps(&mut self) -> Result<Option<(u8, Decline)>, &'static str> {
         let scope = self.find(self.request.scope).ok_or("its scope does not exist")?;
-        let Request { scope: number, steps, is_strict, .. } = self.request;
-        let controls_scope = |step: &Step| matches!(step, Step::Freeze(it, _) | Step::Close(it, _) | Step::Rekey(it, _) if it == number);
-        let is_covered = !is_strict || (!steps.is_empty() && steps.iter().all(controls_scope));
-        if !self.owns(&scope) && (self.scene.rights == Rights::default() || !is_covered) {
+        if !self.owns(&scope) && !self.may_use_key() {
             return Err("its scope is somebody else's");
         }
         if self.request.deadline.is_some_and(|deadline| deadline < self.scene.time) {
@@ -84,8 +90,31 @@ impl Run<'_> {
         Ok(None)
     }
 
+    /// Whether the lane may use a key of somebody else's account for this request.
+    fn may_use_key(&self) -> bool {
+        let (request, rights) = (self.request, self.rights);
+        if !request.is_strict {
+            return rights != Rights::default();
+        }
+        if request.steps.is_empty() {
+            return (rights.freeze || rights.recover) && request.has_signers_keys;
+        }
+        request.steps.iter().all(|&step| match step {
+            Step::Freeze(it, _) | Step::Close(it, _) => rights.freeze && it == request.scope,
+            Step::Rekey(it, _) => rights.recover && it == request.scope,
+            _ => false,
+        })
+    }
+
+    /// At level 4, the state of a till uses up no key.
+    fn decline_for(&self, culprit: &State, why: Option<Decline>) -> Result<(), Stop> {
+        let is_spared = self.request.is_strict && culprit.source_of_till().is_some();
+        void_unless(why.is_none() || !is_spared, "a till cannot do its part")?;
+        decline(why)
+    }
+
     fn step(&mut self, step: Step) -> Result<(), Stop> {
-        let rights = self.scene.rights;
+        let rights = self.rights;
         match step {
             Step::Pay(leg) => self.pay(leg),
             Step::Sweep(leg) => {
@@ -126,7 +155,8 @@ impl Run<'_> {
 
     fn check_payer(&self, leg: Leg) -> Result<(), Stop> {
         void_unless(leg.amount > 0, "it pays nothing")?;
-        decline(self.owned(leg.payer)?.obstacle(leg.currency, leg.amount))
+        let payer = self.owned(leg.payer)?;
+        self.decline_for(&payer, payer.obstacle(leg.currency, leg.amount))
     }
 
     fn pay(&mut self, leg: Leg) -> Result<(), Stop> {
@@ -142,7 +172,7 @@ impl Run<'_> {
 
     /// The source of the till that pays `leg`, if the request may pass over a closing.
     fn source_behind(&self, leg: Leg) -> Option<Account> {
-        let may = self.request.is_strict && self.scene.rights.freeze;
+        let may = self.request.is_strict && self.rights.freeze;
         (self.scene.find)(leg.payer)?.source_of_till().filter(|_| may)
     }
 
@@ -183,17 +213,21 @@ impl Run<'_> {
     fn limit(&mut self, account: Account, till: Account, limit: u64) -> Result<(), Stop> {
         let (borrower, lender) = (self.owned(account)?, self.owned(till)?);
         let (currency, (before, _)) = (borrower.terms.currency, borrower.credit_line());
-        decline((account == till || !lender.takes(currency)).then_some(Decline::NoSuchPayee))?;
+        decline((account == till).then_some(Decline::NoSuchPayee))?;
+        self.decline_for(&lender, (!lender.takes(currency)).then_some(Decline::NoSuchPayee))?;
         let leg = |payer, payee, amount| Leg { payer, payee, currency, amount, reference: 0 };
         let repaid = before.saturating_sub(limit).min(borrower.standing.balance);
         if self.request.is_strict {
             let at_start = (self.scene.find)(account);
             let is_free = at_start.is_none_or(|it| !it.terms.is_frozen && it.credit_line().0 == 0);
-            void_unless(is_free || self.scene.rights.freeze, "its lane may not change that line")?;
-            decline((limit > before && borrower.terms.is_closed).then_some(Decline::NoSuchPayee))?;
+            void_unless(is_free || self.rights.freeze, "its lane may not change that line")?;
+            let is_reopened = account == self.request.scope
+                && self.request.steps.contains(&Step::Close(account, false));
+            let is_closed = borrower.terms.is_closed && !is_reopened;
+            decline((limit > before && is_closed).then_some(Decline::NoSuchPayee))?;
         }
         if limit > before {
-            decline(lender.obstacle(currency, limit - before))?;
+            self.decline_for(&lender, lender.obstacle(currency, limit - before))?;
             self.transfer(leg(till, account, limit - before), None);
         } else if repaid > 0 {
             self.transfer(leg(account, till, repaid), None);

@@ -81,6 +81,8 @@ plain_data! {
         pub declined: Option<(u8, Decline)>,
         /// Whether it ran by the rules of level 4.
         pub is_strict: bool,
+        /// Whether each of its keys begins as its signer's public key does.
+        pub has_signers_keys: bool,
     }
 }
 

@@ -107,6 +107,7 @@ pub fn request(
         deadline: it.deadline.map(|time| time.0),
         steps: it.steps.iter().copied().map(step).collect(),
         is_strict: false,
+        has_signers_keys: it.keys().all(|id| id.key.0[..8] == signer.0[..8]),
         declined: match outcome {
             ledger::Outcome::Done { .. } => None,
             ledger::Outcome::Declined { step, why } => Some((step, decline(why))),

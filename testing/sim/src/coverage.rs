@@ -131,6 +131,7 @@ pub(crate) enum Path {
     RecordsRequested,
     RecordsReturned,
     RecordsSent,
+    ShardsStrict,
     SimulatedSeconds,
     SplitsPaid,
     SplitsUndone,

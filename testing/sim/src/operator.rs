@@ -58,6 +58,12 @@ impl Operator {
         self.next_at = now;
     }
 
+    /// Puts `growth` ahead of all that is planned, none of which may be under way.
+    pub(super) fn begin_with(&mut self, now: Time, growth: Growth) {
+        self.todo.push_front(growth);
+        self.next_at = now;
+    }
+
     pub(super) fn unfinished(&self) -> Option<Growth> {
         self.todo.front().copied()
     }
@@ -123,7 +129,6 @@ impl Operator {
             Growth::Relocation => self.relocation(&roster),
             Growth::Currency => Clause::Currency(bank::euros()),
             Growth::Retention(blocks) => Clause::Retention(blocks),
-            #[cfg(test)]
             Growth::Level => Clause::Level(kedge_ledger::Level::highest()),
             #[cfg(test)]
             Growth::Key(node) => world.fixture.new_key(node, roster.edition().next()),
@@ -148,8 +153,8 @@ impl Operator {
             Growth::Verifier => world.faults.count(Injected::VerifierAdmitted),
             Growth::Relocation => world.faults.count(Injected::NodeRelocated),
             #[cfg(test)]
-            Growth::Level | Growth::Key(_) | Growth::Strike => {}
-            Growth::Retention(_) | Growth::Currency => {}
+            Growth::Key(_) | Growth::Strike => {}
+            Growth::Retention(_) | Growth::Currency | Growth::Level => {}
         }
         if let Clause::Relocation(node, _) = made.body.clause {
             world.machine(node).relocated_in = made.body.edition;

@@ -58,6 +58,16 @@ pub(super) struct Plan {
     pub(super) harshness: Option<Harshness>,
     /// Whether the nodes share an object store. It is slow, down and corrupt by turns during the storm.
     pub(super) has_store: bool,
+    /// When the ledger goes to the highest level, if it does.
+    pub(super) upgrade: Option<Upgrade>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Upgrade {
+    BeforeStorms,
+    InFirstStorm,
+    /// That is the storm with keyed requests, if there is one. They then run on both sides of the switch.
+    InLastStorm,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +78,6 @@ pub(super) enum Growth {
     /// The operator signs a retention of so many blocks.
     Retention(u64),
     /// The ledger goes to the highest level.
-    #[cfg(test)]
     Level,
     #[cfg(test)]
     Key(kedge_ledger::NodeId),
@@ -130,6 +139,7 @@ impl Plan {
             steering_gap: None,
             harshness: None,
             has_store: false,
+            upgrade: None,
         }
     }
 
@@ -186,6 +196,7 @@ impl Plan {
             steering_gap: None,
             harshness: None,
             has_store: false,
+            upgrade: None,
         };
         plan.with_placement(&mut Dice::new(seed.rotate_right(7)))
     }
@@ -204,6 +215,19 @@ impl Plan {
         // No run outlasts a window of keys, and no rows leave within one.
         block.key_window_hours *= u32::from(self.tellers || self.bank || self.market);
         Self { has_store: true, ..self }
+    }
+
+    pub(super) fn with_upgrade(self) -> Self {
+        use Upgrade::{BeforeStorms, InFirstStorm, InLastStorm};
+        let last =
+            if self.tellers || self.bank || self.market { InLastStorm } else { BeforeStorms };
+        let times = [BeforeStorms, BeforeStorms, InFirstStorm, last];
+        Self { upgrade: Some(Dice::new(self.setup.seed.rotate_right(37)).pick(&times)), ..self }
+    }
+
+    /// How many storms it has.
+    pub(super) fn storms(&self) -> usize {
+        1 + usize::from(self.tellers) + usize::from(self.bank) + usize::from(self.market)
     }
 
     pub(super) fn with_tellers(self, percent: u64) -> Self {

@@ -31,7 +31,7 @@ impl Outcome {
 pub struct Report {
     /// What the command line needs to give the seeds the meaning that they had.
     #[serde(skip)]
-    pub flag: &'static str,
+    pub flag: String,
     /// How many seeds ran.
     pub seeds: u64,
     /// Those in which a promise was broken, in order.
@@ -95,7 +95,7 @@ impl fmt::Display for Report {
         }
         writeln!(out, "{} of {} seeds failed", self.failed.len(), self.seeds)?;
         if let Some(seed) = self.failed.first() {
-            let flag = self.flag;
+            let flag = &self.flag;
             writeln!(out, "to see one again: kedge-lab sim{flag} --seeds {seed} --trace")?;
         }
         Ok(())

@@ -22,7 +22,7 @@ use super::{
     nemesis::Nemesis,
     operator::Operator,
     oracle::{Check, broken, require},
-    plan::Plan,
+    plan::{Growth, Plan, Upgrade},
     report::Outcome,
     tellers::Tellers,
     world::{Committee, Cue, Notice, Response, Soundness, Stop, World},
@@ -44,6 +44,7 @@ pub(super) struct Run {
     pub(super) dice: Dice,
     pub(super) nemesis: Nemesis,
     plan: Plan,
+    storms_begun: usize,
 }
 
 impl Run {
@@ -58,7 +59,7 @@ impl Run {
         let operator = Operator::new(&plan, Dice::new(plan.setup.seed.rotate_right(1)));
         let tellers = Tellers::new(Dice::new(plan.setup.seed.rotate_right(19)));
         let bank = Bank::new(Dice::new(plan.setup.seed.rotate_right(29)));
-        Self { world, clients, tellers, bank, operator, nemesis, dice, plan }
+        Self { world, clients, tellers, bank, operator, nemesis, dice, plan, storms_begun: 0 }
     }
 
     pub(super) fn play(mut self) -> Outcome {
@@ -90,6 +91,15 @@ impl Run {
 
     /// The plan's faults strike for this long, under load.
     pub(super) fn storm(&mut self, length: Duration) -> Check {
+        self.storms_begun += 1;
+        let is_upgrade_due = match self.plan.upgrade {
+            Some(Upgrade::InFirstStorm) => self.storms_begun == 1,
+            Some(Upgrade::InLastStorm) => self.storms_begun == self.plan.storms(),
+            Some(Upgrade::BeforeStorms) | None => false,
+        };
+        if is_upgrade_due {
+            self.operator.begin(self.world.now + self.dice.up_to(length / 2), Growth::Level);
+        }
         self.nemesis.begin(self.world.now);
         match self.plan.harshness.clone() {
             Some(harshness) => self.harsh_storm(length, &harshness.troubles),
@@ -203,7 +213,19 @@ impl Run {
         None
     }
 
+    /// Takes the ledger to the highest level, if the plan has that come first.
+    pub(super) fn upgrade_early(&mut self) -> Check {
+        if self.plan.upgrade != Some(Upgrade::BeforeStorms) {
+            return Ok(());
+        }
+        self.operator.begin_with(self.world.now, Growth::Level);
+        self.wait_for(|run| {
+            (run.operator.unfinished() == Some(Growth::Level)).then(|| "no level is set".into())
+        })
+    }
+
     fn play_phases(&mut self) -> Check {
+        self.upgrade_early()?;
         let lull = self.dice.millis(0..600);
         self.run_for(lull)?;
         self.storm(self.plan.storm)?;
@@ -231,7 +253,7 @@ impl Run {
         }
         if self.plan.market {
             if !self.plan.bank {
-                self.operator.begin(self.world.now, crate::plan::Growth::Currency);
+                self.operator.begin(self.world.now, Growth::Currency);
             }
             self.market_storm(self.plan.setup.balances.len(), self.plan.storm)?;
         }

@@ -8,7 +8,7 @@ use crate::{
     facts::{Currency, Entry, Fact, Promise::*},
     requests::{Change, Scene, explain},
     require,
-    terms::{Request, Rights, Role, Signatures, State, Terms},
+    terms::{Request, Role, Signatures, State, Terms},
 };
 
 pub(super) struct Authority<'a> {
@@ -72,10 +72,7 @@ impl<'a> Authority<'a> {
         let scene = Scene {
             find: &|account| step.state(account),
             is_local: &|account| step.is_local(account),
-            rights: match running.lane.map(|lane| lane.terms.role) {
-                Some(Role::Officer(rights)) => rights,
-                _ => Rights::default(),
-            },
+            lane: running.lane.map(|lane| lane.terms).unwrap_or_default(),
             time,
             records: &Vec::from_iter(feed.iter().map(|entry| entry.fact)),
         };
@@ -125,11 +122,12 @@ impl<'a> Authority<'a> {
             Fact::Paid(transfer) | Fact::Sent(transfer, _) => {
                 let obstacle = step.obstacle(transfer);
                 require!(obstacle.is_none(), Rules, "it should be declined as {obstacle:?}");
+                // A record of a request gets here only if nobody knows what was signed.
+                let may_be_leg = self.signatures.requests.is_empty();
+                require!(may_be_leg || !transfer.is_binding, Rules, "no order is binding");
                 let source = step.state(transfer.id.payer).and_then(|it| it.source_of_till());
-                let transfer = crate::facts::Transfer {
-                    is_binding: source == Some(transfer.payee),
-                    ..transfer
-                };
+                let is_binding = may_be_leg && source == Some(transfer.payee);
+                let transfer = crate::facts::Transfer { is_binding, ..transfer };
                 let is_welcome = step.takes(transfer) || matches!(fact, Fact::Sent(..));
                 require!(is_welcome, Rules, "its payee does not take that money");
             }

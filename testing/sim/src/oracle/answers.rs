@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_ledger::{
     Account, AccountId, Anchor, Appointment, Bundle, Checked, Claim, Epoch, Evidence, Height,
-    Input, Move, Order, Place, SaltedBatch, Sequence, ShardId, Snapshot, State,
+    Input, Move, Order, Outcome, Place, SaltedBatch, Sequence, ShardId, Snapshot, State,
 };
 use kedge_merkle::Path;
 use kedge_service::{
@@ -189,9 +189,15 @@ impl Judge<'_> {
         })
     }
 
+    /// Whether a keyed request made the payment at `position`, and gave it no reference.
     fn is_bare_payment(&self, position: usize) -> bool {
-        let rest = self.shard.feed[position..].iter().take(2 * kedge_ledger::MAX_STEPS + 1);
-        kedge_service::Executed::has_bare_payment(&Vec::from_iter(rest.map(|it| it.record)), 0)
+        let rest = &self.shard.feed[position..];
+        let block = rest.iter().take_while(|it| it.place.height == rest[0].place.height);
+        let mut ends = (0..).zip(block).filter_map(|(at, it)| Some((at, it.record.requested()?)));
+        matches!(rest[0].record.order(), Some(Order::Pay(it)) if it.reference.0 == [0; 16])
+            && ends.next().is_some_and(|(distance, end)| {
+                matches!(end.outcome, Outcome::Done { records } if distance <= u32::from(records))
+            })
     }
 
     fn submission(&self, input: &Checked, reply: &Reply) -> Option<Instant> {

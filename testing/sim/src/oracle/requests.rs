@@ -12,7 +12,7 @@ use kedge_service::{
 use super::{
     Check, Oracle,
     answers::{Judge, holds},
-    model::Instant,
+    model::{Instant, Shard},
 };
 
 impl Oracle {
@@ -103,7 +103,8 @@ impl Judge<'_> {
 
     /// Whether the bucket was here in `epoch`, and came from `earlier`: no run outlasts a key's window.
     /// A member that is asked about a stay that `is_over` vouches for all of it. It need not say where
-    /// the bucket came from if that was in the first records, up to the block that it was told to begin at.
+    /// the bucket came from if that was in the first records, up to the block that it was told to begin at,
+    /// and no earlier home has used the key.
     fn is_sound_lead(
         &self,
         id: ScopedKey,
@@ -120,8 +121,21 @@ impl Judge<'_> {
             requests.all(|it| it.keys().all(|key| key != id))
         };
         let came_from = epoch.0.checked_sub(1).map(Epoch).and_then(home);
-        (earlier == came_from || (earlier.is_none() && start <= unsearched))
+        (earlier == came_from
+            || (earlier.is_none() && start <= unsearched && !self.was_used_before(id, epoch)))
             && (!is_over || end.is_some_and(is_unused))
+    }
+
+    fn was_used_before(&self, id: ScopedKey, epoch: Epoch) -> bool {
+        let is_used_in = |shard: &Shard, epoch| {
+            let Some((start, end)) = shard.stay(id.scope.bucket(), epoch) else { return false };
+            let stay = &shard.feed[start..end.unwrap_or(shard.feed.len())];
+            stay.iter()
+                .filter_map(|it| it.record.requested())
+                .any(|it| it.keys().any(|key| key == id))
+        };
+        let mut shards = self.model.shards().iter();
+        shards.any(|shard| (0..epoch.0).any(|earlier| is_used_in(shard, Epoch(earlier))))
     }
 
     pub(super) fn executed(&self, found: &[Option<Executed>]) -> Option<Instant> {

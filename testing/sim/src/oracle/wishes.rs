@@ -16,11 +16,15 @@ use kedge_ledger::{
     Appointment, Input, Issue, KeyedRequest, Order, OrderId, Outcome, PublicKey, Record, Requested,
     Requests, ScopedKey, Signed,
 };
-use kedge_model::{terms::Signatures, translate};
+use kedge_model::{
+    terms::{Request, Signatures},
+    translate,
+};
 use kedge_service::{Answer, Failure, Recorded, Reply};
 
 use super::{
     Check, broken,
+    levels::Levels,
     model::{Instant, Model, Shard},
     require,
 };
@@ -36,8 +40,7 @@ pub(super) struct Wishes {
     /// By the nonce of their lane.
     batches: BTreeMap<OrderId, Vec<Arc<Signed<Requests>>>>,
     appointments: Vec<Appointment>,
-    /// Whether the operator has signed for level 4. No record shows where a shard took it up.
-    pub(super) may_be_strict: bool,
+    pub(super) levels: Levels,
 }
 
 impl Wishes {
@@ -88,12 +91,11 @@ impl Wishes {
                 let Record::Requested(left) = recorded.record else { continue };
                 let signed = self.requests_behind(feed, at, left)?;
                 let plain = signed.map(|(signer, it)| translate::request(signer, it, left.outcome));
-                let by_either_rules = plain.flat_map(|lax| {
-                    let mut strict = lax.clone();
-                    strict.is_strict = true;
-                    self.may_be_strict.then_some(strict).into_iter().chain([lax])
+                let strictness = self.levels.strictness(lane_of(feed, at)?, recorded);
+                let by_its_rules = plain.flat_map(|it| {
+                    strictness.iter().map(move |&is_strict| Request { is_strict, ..it.clone() })
                 });
-                all.requests.insert((shard, at), by_either_rules.collect());
+                all.requests.insert((shard, at), by_its_rules.collect());
             }
         }
         Ok(all)
@@ -145,18 +147,23 @@ impl Wishes {
         at: Instant,
         left: Requested,
     ) -> Check<impl Iterator<Item = (PublicKey, &KeyedRequest)>> {
-        let mut before = &feed[..=at];
-        while let [rest @ .., Recorded { record: Record::Requested(it), .. }] = before {
-            before = &rest[..start_of(*it, rest.len())];
-        }
-        let last = before.last().filter(|it| it.place.height == feed[at].place.height);
-        let Some(Record::Cancelled(lane)) = last.map(|it| it.record) else {
-            broken!("keys", "{left:?} is in no batch: the requests begin after {last:?}");
-        };
-        let batches = self.batches.get(&lane).into_iter().flatten();
+        let batches = self.batches.get(&lane_of(feed, at)?).into_iter().flatten();
         let all = batches.flat_map(|batch| batch.body.requests.iter().map(|it| (batch.signer, it)));
         Ok(all.filter(move |(_, it)| it.ended(left.outcome) == left))
     }
+}
+
+/// The nonce that was taken by the batch of the request whose `Requested` is at `at`.
+fn lane_of(feed: &[Recorded], at: Instant) -> Check<OrderId> {
+    let mut before = &feed[..=at];
+    while let [rest @ .., Recorded { record: Record::Requested(it), .. }] = before {
+        before = &rest[..start_of(*it, rest.len())];
+    }
+    let last = before.last().filter(|it| it.place.height == feed[at].place.height);
+    let Some(Record::Cancelled(lane)) = last.map(|it| it.record) else {
+        broken!("keys", "{:?} is in no batch: the requests begin after {last:?}", feed[at]);
+    };
+    Ok(lane)
 }
 
 /// Where the records begin of the request whose `Requested` is at `at`.

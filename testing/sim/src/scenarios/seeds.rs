@@ -6,10 +6,12 @@ use strum::VariantArray;
 
 use super::{Check, Plan, Run, committee};
 use crate::{
-    Options,
+    Manner, Options,
     agenda::{Time, seconds},
     coverage::Path,
-    hostile, play_harsh, play_hostile, play_mixed, play_storm, run,
+    hostile,
+    plan::Upgrade,
+    play_harsh, play_hostile, play_mixed, play_storm, run,
 };
 
 #[test]
@@ -21,6 +23,7 @@ fn every_promise_holds_in_a_few_dozen_storms() {
         harsh: false,
         regions: false,
         mixed: false,
+        strict: false,
         threads: None,
     };
     let report = run(&options, &ProgressBar::hidden());
@@ -33,14 +36,13 @@ fn every_promise_holds_in_a_few_dozen_storms() {
 #[test]
 #[should_panic(expected = "liveness: no answer to")]
 fn a_read_of_evicted_history_is_answered_in_time_while_the_store_is_slow() {
-    assert_eq!(play_mixed(168, false).failure, None);
+    assert_eq!(play_mixed(168, Manner::default()).failure, None);
 }
 
-/// TS1. One lookup of keys gets no answer in 15 s, while the member answers others.
+/// The storm that first showed TS1. `keys.rs` has its story.
 #[test]
-#[should_panic(expected = "request: Keys(KeyLookup")]
 fn every_lookup_of_keys_is_answered_in_a_mixed_storm() {
-    assert_eq!(play_mixed(135, false).failure, None);
+    assert_eq!(play_mixed(135, Manner::default()).failure, None);
 }
 
 #[test]
@@ -108,9 +110,20 @@ fn every_step_of_a_request_keeps_the_rules_in_a_dozen_storms() {
 }
 
 #[test]
+fn every_promise_holds_at_the_highest_level_in_a_dozen_storms() {
+    for seed in 0..12 {
+        let plan = Plan::draw(seed).with_bank(50).with_market(50).with_upgrade();
+        let is_early = plan.upgrade == Some(Upgrade::BeforeStorms);
+        let outcome = Run::new(plan, false).play();
+        assert_eq!(outcome.failure, None, "seed {seed}");
+        assert!(!is_early || outcome.paths.get(Path::ShardsStrict) > 0, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
-    let outcomes = [100, 101, 102, 103].map(|seed| play_storm(seed, false));
-    assert_eq!(outcomes, [100, 101, 102, 103].map(|seed| play_storm(seed, false)));
+    let outcomes = [100, 101, 102, 103].map(|seed| play_storm(seed, Manner::default()));
+    assert_eq!(outcomes, [100, 101, 102, 103].map(|seed| play_storm(seed, Manner::default())));
     assert_ne!(outcomes[0].digest, outcomes[1].digest);
 }
 
@@ -123,29 +136,30 @@ fn every_promise_holds_in_a_dozen_harsh_storms() {
         harsh: true,
         regions: false,
         mixed: false,
+        strict: false,
         threads: None,
     };
     let report = run(&options, &ProgressBar::hidden());
     assert_eq!((report.seeds, &report.failed[..]), (12, &[][..]), "{report}");
     assert!(report.faults.keys().any(|it| it.starts_with("decay_")), "{report}");
-    assert_eq!(play_harsh(100, false), play_harsh(100, false));
+    assert_eq!(play_harsh(100, Manner::default()), play_harsh(100, Manner::default()));
 }
 
 /// The storm that first showed ST41. `retention/copies.rs` has its story.
 #[test]
 fn a_member_finds_all_of_its_history_after_a_harsh_storm() {
-    assert_eq!(play_harsh(63391, false).failure, None);
+    assert_eq!(play_harsh(63391, Manner::default()).failure, None);
 }
 
 /// The storm that first showed SI15: a clock jumps, and its member reads back a log with a flipped bit.
 #[test]
 fn no_member_stops_on_a_disk_that_a_harsh_storm_counts_as_good() {
-    assert_eq!(play_harsh(62440, false).failure, None);
+    assert_eq!(play_harsh(62440, Manner::default()).failure, None);
 }
 
 #[test]
 fn a_stopped_shard_stops_no_other_after_a_storm_that_repeats_old_messages() {
-    assert_eq!(play_harsh(72408, false).failure, None);
+    assert_eq!(play_harsh(72408, Manner::default()).failure, None);
 }
 
 #[test]
@@ -157,6 +171,7 @@ fn no_hostile_request_breaks_anything_in_a_few_dozen_scripts() {
         harsh: false,
         regions: false,
         mixed: false,
+        strict: false,
         threads: None,
     };
     let report = run(&options, &ProgressBar::hidden());
@@ -175,7 +190,7 @@ fn no_hostile_request_breaks_anything_in_a_few_dozen_scripts() {
 
 #[test]
 fn a_hostile_script_replays_exactly() {
-    assert_eq!(play_hostile(100, false), play_hostile(100, false));
+    assert_eq!(play_hostile(100, Manner::default()), play_hostile(100, Manner::default()));
 }
 
 /// One dead and two empty disks are outside the fault model, and the last resort then loses a payment.

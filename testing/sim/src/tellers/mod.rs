@@ -358,6 +358,9 @@ impl Run {
         if !self.tellers.are_clocks_still {
             self.empty_tills()?;
         }
+        self.await_all_final()?;
+        self.tellers.market.read_every_hold(self.world.now);
+        self.tellers.schedule_errands();
         self.await_all_final()
     }
 

@@ -3,7 +3,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kedge_ledger::{AccountId, Amount, Decline, Order, OrderId, Outcome, Record, ScopedKey, Step};
+use kedge_ledger::{
+    AccountId, AccountName, Amount, Decline, Order, OrderId, Outcome, Record, ScopedKey, Step,
+};
 use kedge_service::Hold;
 use kedge_teller::{Ending, Failure, HoldReport, Kind, LegStatus, Status, Till, TransferId};
 
@@ -18,6 +20,9 @@ use crate::{
 /// A deal's debits, and where the money of each ended up.
 type Legs = Vec<(kedge_ledger::Transfer, LegStatus)>;
 
+/// The accounts that were opened with each name.
+type Named = BTreeMap<AccountName, BTreeSet<AccountId>>;
+
 impl Market {
     pub(in crate::tellers) fn judge(
         &self,
@@ -25,9 +30,10 @@ impl Market {
         records: &[Record],
         used: &UsedKeys,
     ) -> Check {
+        let named = named_accounts(records, used);
         let mut done = Vec::new();
         for (&id, deal) in &self.deals {
-            let legs = debits_of(id, deal.subject, records);
+            let legs = debits_of(id, deal.subject, records, &named);
             let outcome = used.get(&id).and_then(|(request, it)| {
                 Some((request.steps.is_empty(), it.record.requested()?.outcome))
             });
@@ -46,7 +52,7 @@ impl Market {
         world.paths.add(Path::RefundsCapped, self.refusals.iter().filter(is_capped).count() as u64);
         self.judge_holds(world, &done, records)?;
         judge_refunds(&done, records)?;
-        self.judge_openings(records, used)
+        self.judge_openings(records, &named)
     }
 
     /// Invariant 7: a hold ends once, and pays no more than it held.
@@ -69,7 +75,7 @@ impl Market {
             require!(is_back, "holds", "{hold:?} is said to end, and went as {:?}", release_of(id));
             require!(sum(legs.iter()) <= amount, "holds", "{hold:?} has paid {legs:?}");
         }
-        for (id, report) in &self.holds {
+        for (number, (id, report)) in self.holds.iter().enumerate() {
             let HoldReport::Ended { amount, ending, .. } = *report else { continue };
             let truth = match endings.get(&id.hold).map(|legs| (legs.first(), sum(legs.iter()))) {
                 Some((Some((first, _)), amount)) => {
@@ -78,15 +84,14 @@ impl Market {
                 Some((None, _)) => Ending::Released,
                 None => Ending::Expired,
             };
-            // A leg counts until it has come back, and the read may have been before that or after.
-            let legs = endings.get(&id.hold).into_iter().copied().flatten();
-            let kept = sum(legs.filter(|leg| leg.1 != LegStatus::Returned));
+            let legs = endings.get(&id.hold).map_or(&[][..], |legs| legs);
+            let amounts = captured_amounts(legs, number < self.early_hold_reads);
             let is_so = match (ending, truth) {
                 (
                     Ending::Captured { transfer, amount },
-                    Ending::Captured { transfer: first, amount: all },
-                ) => transfer == first && (kept..=all).contains(&amount),
-                (Ending::Released, Ending::Captured { .. }) => kept == Amount::ZERO,
+                    Ending::Captured { transfer: first, .. },
+                ) => transfer == first && amounts.contains(&amount.0),
+                (Ending::Released, Ending::Captured { .. }) => amounts.contains(&0),
                 _ => ending == truth,
             };
             let is_true = is_so && release_of(id.hold).is_some_and(|it| it.amount == amount);
@@ -97,14 +102,7 @@ impl Market {
     }
 
     /// Each name is one account, and each till has given back all that it was not to pay or lend.
-    fn judge_openings(&self, records: &[Record], used: &UsedKeys) -> Check {
-        let mut named = BTreeMap::<_, BTreeSet<AccountId>>::new();
-        for pair in records.windows(2) {
-            let [Record::Opened(opening), Record::Requested(end)] = pair else { continue };
-            if let [Step::Open { name: Some(name), .. }] = used[&end.id].0.steps[..] {
-                named.entry(name).or_default().insert(opening.account);
-            }
-        }
+    fn judge_openings(&self, records: &[Record], named: &Named) -> Check {
         for (name, id) in &self.opened {
             let truth = named.get(name);
             require!(truth == Some(&[*id].into()), "names", "{name:?} is {truth:?}, and not {id}");
@@ -213,14 +211,48 @@ fn judge_refunds(done: &[(Subject, Legs)], records: &[Record]) -> Check {
 
 /// The payment into a hold has its reference too, and is no leg. Nor are those between a dealer and
 /// its till. Any other debit is one, whoever is paid: the refund of an exchange's second leg goes to a till.
-fn debits_of(id: ScopedKey, subject: Subject, records: &[Record]) -> Legs {
+fn debits_of(id: ScopedKey, subject: Subject, records: &[Record], named: &Named) -> Legs {
     let is_known = |payee| super::accounts().any(|(account, _)| account == payee);
-    let is_leg = |payee| !matches!(subject, Subject::Hold | Subject::Exchange) || is_known(payee);
+    let is_till_of = |till, source| {
+        let mut names = named.iter().filter(|(_, ids)| ids.contains(&till));
+        names.any(|(&name, _)| Till::named(name).is_some_and(|it| it.source == source))
+    };
+    let is_leg = |payer, payee| match subject {
+        Subject::Hold => is_known(payee),
+        Subject::Exchange => !is_till_of(payee, payer) && !is_till_of(payer, payee),
+        _ => true,
+    };
     let debit = |(record, status): (Record, _)| match record.order()? {
-        Order::Pay(debit) if is_leg(debit.payee) => Some((debit, status)),
+        Order::Pay(debit) if is_leg(debit.payer, debit.payee) => Some((debit, status)),
         _ => None,
     };
     legs_of(id, records).into_iter().filter_map(debit).collect()
+}
+
+fn named_accounts(records: &[Record], used: &UsedKeys) -> Named {
+    let mut named = Named::new();
+    for pair in records.windows(2) {
+        let [Record::Opened(opening) | Record::OpenedIn(opening, _), Record::Requested(end)] = pair
+        else {
+            continue;
+        };
+        if let [Step::Open { name: Some(name), .. }] = used[&end.id].0.steps[..] {
+            named.entry(name).or_default().insert(opening.account);
+        }
+    }
+    named
+}
+
+/// What a capture can read as. A leg that comes back counts whole, and only for a read that `is_early`.
+fn captured_amounts(legs: &[(kedge_ledger::Transfer, LegStatus)], is_early: bool) -> Vec<u64> {
+    legs.iter().fold(vec![0], |without, &(leg, status)| {
+        let with = Vec::from_iter(without.iter().map(|sum| sum + leg.amount.0));
+        match status {
+            LegStatus::Returned if is_early => [without, with].concat(),
+            LegStatus::Returned => without,
+            _ => with,
+        }
+    })
 }
 
 fn sum<'a>(legs: impl Iterator<Item = &'a (kedge_ledger::Transfer, LegStatus)>) -> Amount {

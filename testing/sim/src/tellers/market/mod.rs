@@ -63,6 +63,8 @@ pub(super) struct Market {
     deals: BTreeMap<ScopedKey, Deal>,
     opened: Vec<(AccountName, AccountId)>,
     holds: Vec<(HoldId, HoldReport)>,
+    /// How many of those were read while money could still be on its way.
+    early_hold_reads: usize,
     refusals: Vec<Failure>,
     unfinished: usize,
     /// Errands that have yet to be put on the agenda.
@@ -73,7 +75,16 @@ pub(super) struct Market {
 impl Market {
     pub(super) fn new(dice: Dice) -> Self {
         let (deals, opened, holds, refusals, due) = Default::default();
-        Self { deals, opened, holds, refusals, unfinished: 0, due, dice }
+        Self {
+            deals,
+            opened,
+            holds,
+            early_hold_reads: usize::MAX,
+            refusals,
+            unfinished: 0,
+            due,
+            dice,
+        }
     }
 
     pub(super) fn take_due(&mut self) -> Vec<(Time, Errand)> {
@@ -90,6 +101,12 @@ impl Market {
             }
         }
         !self.due.is_empty()
+    }
+
+    /// Reads each hold once more. Every receipt must have arrived.
+    pub(super) fn read_every_hold(&mut self, now: Time) {
+        self.early_hold_reads = self.holds.len();
+        self.due.extend(self.holds.iter().map(|&(id, _)| (now, Errand::ReadHold(id))));
     }
 
     pub(super) fn call(&mut self, world: &World, errand: Errand) -> Call {
