@@ -401,9 +401,10 @@ fn one_payers_splits_leave_room_for_another() {
     rig.call((1000..17_000).map(split), WaitFor::Acknowledged);
     assert!(!rig.teller.is_nearly_full());
     let modest = rig.call([pay(6, 0, 4, 5)], WaitFor::Acknowledged);
-    rig.run(2100, honest, execute);
-    assert!(!rig.answers[&first].iter().any(|it| matches!(it, Answer::Failed(Failure::Full(_)))));
+    rig.run(100, honest, execute);
     assert_eq!(rig.outcome(modest), Ok((Status::Credited, false)));
+    rig.run(2000, honest, execute);
+    assert!(!rig.answers[&first].iter().any(|it| matches!(it, Answer::Failed(Failure::Full(_)))));
 }
 
 #[test]

@@ -34,6 +34,9 @@ async fn a_credit_that_is_heard_of_first_is_still_reported_after_final() {
     events.next().await;
     rig.world().anchor_quietly();
     rig.world().deliver();
+    // The arrival gets a head start, and proves nothing alone: it could be that of a lost payment's twin.
+    tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    assert!(events.is_quiet());
     rig.world().anchor();
     assert_eq!(events.kind().await, (Final, false));
     assert!(matches!(events.kind().await, (Credited(_), true)));
