@@ -12,12 +12,12 @@ The leader compared only the applied holds of the whole shard with the limit.
 
 ## Fix
 
-It counts pending holds too, and deals a payer a slot only while that payer has fewer than are left.
+It counts pending holds too, and deals a payer a slot only while that payer has fewer than are left. Each payer could still halve what was left, so some twenty took it all. The last eighth is now only for payers with fewer than four holds.
 
 ## Cost
 
-One payer can have half of the limit. An owner of some twenty accounts can still take it all.
+One payer can have half of the limit. Busy payers have seven eighths between them. It now takes 131,000 funded accounts to fill the default limit. Any fixed limit can be filled by enough payers, and a limit for each owner would be one for a whole custodian.
 
 ## Tests
 
-`one_payer_gets_half_of_a_shards_holds_however_many_it_asks_for_at_once`
+`one_payer_gets_half_of_a_shards_holds_however_many_it_asks_for_at_once`, and `an_owner_of_a_hundred_thousand_accounts_leaves_a_hold_for_another_payer`

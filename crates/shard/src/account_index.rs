@@ -32,6 +32,7 @@ pub(crate) struct AccountIndex {
     buckets: BTreeMap<BucketId, Bucket>,
     by_expiry: BTreeSet<(Timestamp, AccountId)>,
     tills: BTreeSet<AccountId>,
+    officers: BTreeSet<(BucketId, Slot)>,
     /// Officers choose names, so the hash function has a secret seed. Only speed depends on it.
     hasher: ahash::RandomState,
 }
@@ -67,7 +68,7 @@ impl AccountIndex {
         let (mut names, mut live, mut ended) = (Vec::new(), Vec::new(), Vec::new());
         for (slot, account) in accounts.with_terms() {
             names.extend(self.name_line(at(id, slot), &account));
-            self.note_till(at(id, slot), &account);
+            self.note_purpose(at(id, slot), &account);
             match Live::kept_by(at(id, slot), &account) {
                 Some(hold) => live.push((slot, hold)),
                 None if account.terms.role.is_hold() => ended.push((account.terms.currency, slot)),
@@ -104,6 +105,7 @@ impl AccountIndex {
 
     pub(crate) fn remove_bucket(&mut self, id: BucketId) {
         self.tills.retain(|till| till.bucket() != id);
+        self.officers.extract_if((id, 0)..=(id, Slot::MAX), |_| true).for_each(drop);
         for (slot, hold) in self.buckets.remove(&id).unwrap_or_default().live {
             self.by_expiry.remove(&(hold.expires, at(id, slot)));
         }
@@ -112,7 +114,7 @@ impl AccountIndex {
     /// Takes in an account as it is now. A name never changes, and a hold's account stays one.
     pub(crate) fn update(&mut self, id: AccountId, account: &Account) {
         let slot = id.slot();
-        self.note_till(id, account);
+        self.note_purpose(id, account);
         if let Some(line) = self.name_line(id, account) {
             let names = &mut self.buckets.entry(id.bucket()).or_default().names;
             names.entry(spread(line.0), |it| *it == line, |it| spread(it.0)).or_insert(line);
@@ -180,6 +182,11 @@ impl AccountIndex {
         lines.take_while(move |(expires, _)| *expires < now).map(|&(_, id)| id)
     }
 
+    /// The lanes of a bucket that may freeze. Some may have been dismissed since.
+    pub(crate) fn officers(&self, bucket: BucketId) -> impl Iterator<Item = AccountId> {
+        self.officers.range((bucket, 0)..=(bucket, Slot::MAX)).map(|&(id, slot)| at(id, slot))
+    }
+
     /// The tills, in order.
     pub(crate) fn tills(&self, after: Option<AccountId>) -> impl Iterator<Item = AccountId> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
@@ -212,9 +219,12 @@ impl AccountIndex {
         self.buckets.values().map(of).sum()
     }
 
-    fn note_till(&mut self, id: AccountId, account: &Account) {
+    fn note_purpose(&mut self, id: AccountId, account: &Account) {
         if account.terms.name.and_then(Till::named).is_some() {
             self.tills.insert(id);
+        }
+        if account.terms.role.rights().freeze {
+            self.officers.insert((id.bucket(), id.slot()));
         }
     }
 

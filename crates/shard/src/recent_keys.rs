@@ -73,6 +73,13 @@ impl RecentKeys {
                 unseen.iter().for_each(|keys| firsts.iter().for_each(|key| keys.prefetch(key)));
                 windows.peek().inspect(|(next, _)| prefetch(*next));
                 for ((request, first), verdict) in requests.iter().zip(&firsts).zip(verdicts) {
+                    if *verdict == Screened::Barred {
+                        // An earlier attempt may have run, and this one takes no key.
+                        if unseen.iter().any(|keys| keys.get(first).is_some()) {
+                            *verdict = Screened::Repeated;
+                        }
+                        continue;
+                    }
                     let are_free =
                         is_free(first) && request.keys().skip(1).all(|it| is_free(&it.into()));
                     *verdict = if are_free { Screened::Passed } else { Screened::Repeated };

@@ -308,6 +308,9 @@ pub enum Screened {
     /// It names an account after another bucket than its scope's, and is skipped as
     /// [`Unused::OtherBucket`].
     NameElsewhere,
+    /// Its leader found that it controls an account of another custodian's, and it is skipped as
+    /// [`Unused::NotAllowed`]. Members keep this verdict, which takes [level 4](crate::Level::STRICT).
+    Barred,
 }
 
 /// What came of a batch that took its lane's nonce. With the records, it answers the batch's sender.

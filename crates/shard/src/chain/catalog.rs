@@ -51,7 +51,8 @@ impl Chain {
     /// Skips each request that would give an account a name that is not free. Like the screening of
     /// keys, this decides what executes, so it goes only by the accounts and the piece.
     pub(super) fn screen_names(&self, piece: &mut Piece<Checked>) {
-        let mut in_piece = BTreeSet::from_iter(appointed(piece).map(|(_, name)| name));
+        let appointed = appointments(piece).filter_map(Appointment::named);
+        let mut in_piece = BTreeSet::from_iter(appointed.map(|(_, name)| name));
         piece.screen(|batch, verdicts| {
             for (request, verdict) in batch.requests.iter().zip(verdicts) {
                 let Some(name) = request.steps.iter().find_map(Step::name) else { continue };
@@ -124,7 +125,7 @@ pub(super) struct Indexed {
 
 /// A name or a hold comes only with a dealt slot or an appointment, and a hold goes only by a release.
 pub(super) fn indexed_accounts(piece: &Piece<Checked>) -> Indexed {
-    let mut ids = Vec::from_iter(appointed(piece).map(|(id, _)| id));
+    let mut ids = Vec::from_iter(appointments(piece).map(Appointment::account));
     for batch in piece.inputs.iter().filter_map(|input| input.as_ref().batch()) {
         ids.extend(batch.dealt());
         let released =
@@ -134,13 +135,12 @@ pub(super) fn indexed_accounts(piece: &Piece<Checked>) -> Indexed {
     Indexed { ids, moves_buckets: piece.moves_buckets() }
 }
 
-/// The named accounts that the operator opens in `piece`.
-fn appointed(piece: &Piece<Checked>) -> impl Iterator<Item = (AccountId, AccountName)> {
+fn appointments(piece: &Piece<Checked>) -> impl Iterator<Item = &Appointment> {
     let all = piece.inputs.iter().filter_map(|input| match input.sound() {
         Ok(Input::Appointments(signed)) => Some(&signed.body.0),
         _ => None,
     });
-    all.flatten().filter_map(Appointment::named)
+    all.flatten()
 }
 
 #[cfg(test)]

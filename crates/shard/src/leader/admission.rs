@@ -25,6 +25,7 @@ use super::{
     answers::{answer_opened, answer_openings, answer_orders},
     appointments,
     batches::{self, PendingBatches},
+    custody,
     dealer::Dealer,
     early::{Early, Gap, Submission},
     room::Room,
@@ -277,6 +278,9 @@ impl Admission {
                     self.batches.add(chain, signed);
                 }
                 let mut input = submission.input;
+                input.bar(|batch, verdicts| {
+                    custody::bar(context, chain, &self.dealer, batch, verdicts)
+                });
                 input.deal(|batch| self.dealer.deal(context, chain, batch));
                 let dealt = input.as_ref().batch().into_iter().flat_map(Batch::dealt).collect();
                 self.draft(input);

@@ -1,8 +1,8 @@
 //! Batches of keyed requests, alone and among orders by nonce.
 
 use kedge_ledger::{
-    Amount, Appointments, Clause, Currency, Digest, KeyedRequest, Level, NodeId, Openings, Rights,
-    Seat, Step, Unused,
+    Amount, Appointments, Clause, Currency, Digest, Issue, KeyedRequest, Level, NodeId, Openings,
+    Rights, Seat, Step, Unused,
     testing::{account, key, leg, request, shard, transfer},
 };
 use kedge_service::{Answer, BatchAnswer, Fate, Opened};
@@ -327,4 +327,73 @@ fn an_opening_is_not_told_that_a_hold_with_its_number_and_owner_is_its_account()
     let id = leader.submit(Input::Openings(ledger.sign(openings, &ledger.keys.operator())));
     let Some(Ok(Reply::Openings { results, .. })) = leader.answer(id) else { panic!("no answer") };
     assert_eq!(results, [Opened::Taken]);
+}
+
+impl Leader {
+    /// Opens an account in the payer's bucket, for the owner of account `owner`.
+    fn appoint(&mut self, slot: u32, owner: u64, rights: Rights) -> AccountId {
+        let (ledger, id) = (&self.rig.ledger, account(PAYER).bucket().account(slot).unwrap());
+        let opening = Opening { account: id, owner: ledger.keys.owner(account(owner)).public() };
+        let open = Appointment::Open { opening, currency: Currency::FIRST, name: None, rights };
+        self.by_operator(open);
+        id
+    }
+
+    fn by_operator(&mut self, appointment: Appointment) {
+        let ledger = &self.rig.ledger;
+        let signed = ledger.sign(Appointments(vec![appointment]), &ledger.keys.operator());
+        self.submit(Input::Appointments(signed));
+        self.commit();
+    }
+
+    /// Whether `step` is done if the owner of account `signer` asks for it on `lane`.
+    fn lets(&mut self, (signer, lane): (u64, AccountId), step: Step) -> bool {
+        let Rig { ledger, chain, .. } = &self.rig;
+        let id = key(lane.get(), &self.submitted.to_string());
+        let lane = OrderId { payer: lane, nonce: chain.account(lane).unwrap().unwrap().nonce };
+        let requests = vec![KeyedRequest::new(id, Digest::default(), [step])];
+        let body = Requests { lane, seen: chain.seen(), requests };
+        let id = self.submit(ledger.sign(body, &ledger.keys.owner(account(signer))).into());
+        self.commit();
+        let fate = self.batch_answer(id).ran.unwrap().fates.remove(0);
+        self.rig.finish_block();
+        match fate {
+            Fate::Used { .. } => true,
+            Fate::Unused(Unused::NotAllowed(_)) => false,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[test]
+fn a_custodian_controls_neither_the_accounts_of_another_nor_their_common_issuer() {
+    let mut leader = Leader::new();
+    let rights = Rights { open: true, freeze: true, recover: false };
+    let [own, others, unheld, issuer] =
+        [11, 12, 13, 14].map(|it| leader.appoint(it, it.into(), Rights::default()));
+    let custodian = (11, leader.appoint(1, 11, rights));
+    let officer = (15, leader.appoint(2, 15, Rights { recover: true, ..rights }));
+    let Rig { ledger, context, .. } = &mut leader.rig;
+    let opening = Opening { account: issuer, owner: ledger.keys.owner(account(14)).public() };
+    let (currency, code) = (Currency(1), *b"EUR\0\0\0\0\0");
+    ledger.amend(Clause::Currency(Issue { currency, code, decimals: 2, issuer: opening }));
+    ledger.amend(Clause::Level(Level::STRICT));
+    context.roster = ledger.roster().roster;
+
+    let controls = |leader: &mut Leader, who| {
+        [own, others, unheld, issuer].map(|id| {
+            let steps = [true, false].map(|to| [Step::Freeze(id, to), Step::Close(id, to)]);
+            let done =
+                BTreeSet::from_iter(steps.as_flattened().iter().map(|&it| leader.lets(who, it)));
+            assert_eq!(done.len(), 1);
+            done.contains(&true)
+        })
+    };
+    assert_eq!(controls(&mut leader, custodian), [true; 4]);
+    let second = leader.appoint(3, 12, rights);
+    assert_eq!(controls(&mut leader, custodian), [true, false, true, false]);
+    assert_eq!(controls(&mut leader, (12, second)), [false, true, true, false]);
+    assert_eq!(controls(&mut leader, officer), [true; 4]);
+    leader.by_operator(Appointment::Dismiss(second));
+    assert_eq!(controls(&mut leader, custodian), [true; 4]);
 }

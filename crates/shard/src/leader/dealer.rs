@@ -15,6 +15,10 @@ use kedge_ledger::{AccountId, BUCKETS, BucketId, Currency, KeyedRequest, Request
 
 use crate::{AccountSettings, Chain, context::Context};
 
+/// One in so many of a shard's holds is kept for the payers that have fewer than [`FEW_HOLDS`].
+const RESERVED_PART: u64 = 8;
+const FEW_HOLDS: u64 = 4;
+
 #[derive(Default)]
 pub(super) struct Dealer {
     /// The slots of requests that are not yet applied.
@@ -69,6 +73,11 @@ impl Dealer {
         (0..=u16::MAX).zip(&batch.requests).filter_map(deal).collect()
     }
 
+    /// Whether a request that is not yet applied may make this account.
+    pub(super) fn has_dealt(&self, account: AccountId) -> bool {
+        self.dealt.contains(&account)
+    }
+
     /// The request that was dealt `account` has been applied. If it left the slot empty, another gets it.
     pub(super) fn take_back(&mut self, chain: &Chain, account: AccountId) {
         self.dealt.remove(&account);
@@ -84,7 +93,6 @@ impl Dealer {
         }
     }
 
-    /// A payer gets no more holds than it leaves room for, so one alone takes half of the limit at most.
     fn has_room_for_hold(
         &self,
         settings: &AccountSettings,
@@ -93,8 +101,8 @@ impl Dealer {
     ) -> bool {
         let all = chain.index().live_holds().saturating_add(self.payers.len() as u64);
         let pending = self.holds_by_payer.get(&payer).copied().unwrap_or(0);
-        chain.index().live_holds_of(payer).saturating_add(pending)
-            < settings.live_holds.saturating_sub(all)
+        let own = chain.index().live_holds_of(payer).saturating_add(pending);
+        gets_a_hold(own, all, settings.live_holds)
     }
 
     fn choose(
@@ -131,6 +139,15 @@ impl Dealer {
         }
         bucket.account(cursors.empty).ok()
     }
+}
+
+/// Whether a payer that has its `own` of `all` a shard's holds gets another.
+///
+/// It gets no more than it leaves room for, so one alone takes half of the `limit` at most. A few
+/// payers could so take it all between them, and therefore its last part is kept from them.
+fn gets_a_hold(own: u64, all: u64, limit: u64) -> bool {
+    let left = limit.saturating_sub(all);
+    own < left && (own < FEW_HOLDS || left > limit / RESERVED_PART)
 }
 
 fn knows_what_the_log_does(context: &Context, chain: &Chain) -> bool {

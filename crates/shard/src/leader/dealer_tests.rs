@@ -36,3 +36,12 @@ fn a_new_leader_deals_nothing_until_it_has_the_roster_that_its_log_shows() {
     rig.context.roster = evidence.roster;
     assert_eq!(dealer.deal(&rig.context, &rig.chain, batch).len(), 1);
 }
+
+#[test]
+fn an_owner_of_a_hundred_thousand_accounts_leaves_a_hold_for_another_payer() {
+    let (limit, mut all) = (AccountSettings::default().live_holds, 0);
+    for _ in 0..100_000 {
+        all += (0..limit).take_while(|&own| gets_a_hold(own, all + own, limit)).count() as u64;
+    }
+    assert!(all > limit / 8 * 7 && gets_a_hold(0, all, limit), "{all} are taken");
+}

@@ -72,6 +72,7 @@ impl<A: PriorState> Execution<'_, A> {
                 Screened::Stale => Err(Unused::Stale),
                 Screened::NameTaken => Err(Unused::NameTaken),
                 Screened::NameElsewhere => Err(Unused::OtherBucket(request.id.scope)),
+                Screened::Barred => Err(Unused::NotAllowed(request.id.scope)),
             };
             unused.extend(result.err().map(|why| (position, why)));
             made.extend(running.made.take().map(|id| (position, id)));
