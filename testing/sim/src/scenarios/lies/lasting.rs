@@ -100,11 +100,9 @@ fn one_false_pull_does_not_lift_the_limit_of_a_channel() -> Check {
     pay_a_stopped_shard_during_false_pulls(1)
 }
 
-/// K109.
 #[test]
-#[should_panic(expected = "receipts wait in a channel whose limit is 8")]
-fn false_pulls_that_keep_coming_do_not_lift_the_limit_of_a_channel() {
-    pay_a_stopped_shard_during_false_pulls(200).unwrap();
+fn false_pulls_that_keep_coming_do_not_lift_the_limit_of_a_channel() -> Check {
+    pay_a_stopped_shard_during_false_pulls(200)
 }
 
 /// A false pull comes before each of the first `lies` payments.
