@@ -1,6 +1,6 @@
 # ST26. A liar can spoil a main member's oldest cuts
 
-**This bug is open** for liars beside other faults, or beside answers that are cut short.
+**This bug is open** where no honest answer reaches the spoiled record. [K50](k50-two-liars-spoil-cuts.md) has since fixed the other cases below.
 
 ## How it showed
 
@@ -50,8 +50,8 @@ If a member's cuts are spoiled all the same, clients ask another. To mend it, st
 - `two_colleagues_cannot_fill_a_short_hole_at_the_start_of_a_pruned_archive_falsely`
 - `two_liars_beside_two_honest_colleagues_spoil_no_cut_of_a_hole_of_any_length`
 - `one_liar_beside_one_honest_colleague_spoils_no_cut`
-- `two_liars_beside_one_honest_colleague_spoil_no_cut`, which is expected to fail
-- `two_liars_beside_two_honest_colleagues_whose_answers_are_short_spoil_no_cut`, which is expected to fail
+- `two_liars_beside_one_honest_colleague_spoil_no_cut`
+- `two_liars_beside_two_honest_colleagues_whose_answers_are_short_spoil_no_cut`
 - `a_refill_that_cannot_be_checked_ends_though_two_colleagues_are_mute_and_one_is_late`
 
 ## Review

@@ -2,13 +2,13 @@
 //!
 //! Those just after pruned or lost records cannot, and a false one would spoil the cuts that need it.
 //! So every colleague is asked first, and what two have sent alike comes before what one has. Two liars
-//! can agree too, so between equals the cuts decide: no false record can make one.
+//! can agree too, so unless three do, the cuts decide: no false record can make one.
 
 use std::mem;
 
 use bytes::Bytes;
 use kedge_anchor::{ArchivedRound, REPEAT_BLOCKS, cut_from_archive};
-use kedge_ledger::{MainHeight, SEATS, Seat};
+use kedge_ledger::{MAJORITY, MainHeight, SEATS, Seat};
 
 use crate::history::History;
 
@@ -61,7 +61,29 @@ pub(super) fn choose(history: &History, offers: &[Vec<ArchivedRound>]) -> Vec<Ar
     }
     rivals.dedup();
     let best = rivals.into_iter().max_by_key(|it| (cuts_with(history, it), it.len()));
-    best.unwrap_or_default().to_vec()
+    let best = best.unwrap_or_default();
+    if offers.iter().filter(|it| it.starts_with(best)).count() >= MAJORITY {
+        return best.to_vec();
+    }
+    offers.iter().fold(best.to_vec(), |kept, offer| improve(history, kept, offer))
+}
+
+/// Puts `offer` in the place of the first of the `kept` records, if that is sure to be better: they then
+/// make every cut that they did and more, and one of those cuts has all that later ones need of them.
+fn improve(
+    history: &History,
+    kept: Vec<ArchivedRound>,
+    offer: &[ArchivedRound],
+) -> Vec<ArchivedRound> {
+    let (start, rest) = (offer.iter().take(kept.len()), kept.iter().skip(offer.len()));
+    let mended = Vec::from_iter(start.chain(rest).cloned());
+    if mended == kept {
+        return kept;
+    }
+    let [before, after] = [&kept, &mended].map(|it| cuts_with(history, it));
+    let loses_none = before.iter().zip(&after).all(|(before, after)| after >= before);
+    let reaches_the_end = after.iter().rev().skip(kept.len().saturating_sub(1)).any(|&it| it);
+    if loses_none && reaches_the_end && after != before { mended } else { kept }
 }
 
 /// Whether each cut that could need `offer` can be made with it, newest first. Unless another hole follows,

@@ -298,9 +298,7 @@ fn one_liar_beside_one_honest_colleague_spoils_no_cut() -> Check {
     Run::refill_among(10, &[3], &[1, 2])
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it lacks a cut")]
 fn two_liars_beside_one_honest_colleague_spoil_no_cut() {
     Run::refill_among(10, &[1, 2], &[3]).unwrap();
 }
@@ -363,9 +361,8 @@ fn a_refill_that_cannot_be_checked_ends_though_two_colleagues_are_mute_and_one_i
     Ok(())
 }
 
-/// A known issue. The liars send the whole hole, and so make more recent cuts than one true record does.
+/// The liars send the whole hole, and so make more recent cuts than one true record does.
 #[test]
-#[should_panic(expected = "it lacks a cut")]
 fn two_liars_beside_two_honest_colleagues_whose_answers_are_short_spoil_no_cut() {
     let story = || -> Check {
         let (mut run, victim, [one, other, honest @ ..]) = Run::with_liars(&[])?;

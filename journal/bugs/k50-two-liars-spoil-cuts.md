@@ -1,0 +1,23 @@
+# K50. Two liars spoiled a refilling member's cuts
+
+## How it showed
+
+**Found by** an earlier review of [ST26](st26-a-short-hole-filled-falsely.md).
+
+Two liars beat one honest colleague, or two whose answers were short.
+
+## Cause
+
+What two had sent alike always came before what one had, and a long answer made more cuts than a short one.
+
+## Fix
+
+Unless three agree, each offer is tried in the place of the first of the chosen records. It stays if they then make every cut that they did and more, one of which is at their end or later.
+
+## Cost
+
+Up to eight more rounds of 128 cuts, and only if offers differ. Liars still win where no honest answer reaches the record that they spoil.
+
+## Tests
+
+`two_liars_beside_one_honest_colleague_spoil_no_cut` and `two_liars_beside_two_honest_colleagues_whose_answers_are_short_spoil_no_cut`
