@@ -1,6 +1,6 @@
 # CL51. One member could raise the limit of a download while the others were busy
 
-**This bug is open** while all the other members are down or lack the height. The rest is mended.
+[K37](k37-a-lone-member-fills-memory.md) has since fixed what this left open.
 
 ## How it showed
 
@@ -31,7 +31,7 @@ A download of over 8 MiB waits for a second member while any says that it is bus
 ## Tests
 
 - `one_member_does_not_raise_the_limit_of_a_download_while_the_others_are_only_busy`
-- `a_lone_member_cannot_fill_an_auditors_memory_with_invented_accounts` is expected to fail. While the other four are down, `kedge audit` takes in all 524,288 accounts that a liar invents.
+- `a_lone_member_cannot_fill_an_auditors_memory_with_invented_accounts`
 
 ## Review
 

@@ -16,7 +16,7 @@ The timeout runs from the last progress, which is 64 KiB more than that member h
 
 ## Cost
 
-A liar whose colleagues are all down can hold a download up for 128 timeouts, in place of one. A limit that one member raises alone gives no more time, so a client that reaches only one member still needs `--timeout` for a large shard.
+A liar whose colleagues are all down can hold a download up for some hundreds of timeouts, in place of one. [K37](k37-a-lone-member-fills-memory.md) bounds what it sends.
 
 ## What is left
 
@@ -25,4 +25,4 @@ An independent test found that a backup passes at 1 Mbit/s, and fails at 500 kbi
 ## Tests
 
 - `a_backup_outlasts_its_timeout_while_its_download_makes_progress`
-- `a_lone_member_gains_no_time_by_repeating_itself_or_by_raising_the_limit`
+- `a_lone_member_gains_room_and_time_only_up_to_the_size_that_is_chosen`

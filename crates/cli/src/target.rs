@@ -26,6 +26,10 @@ pub(crate) struct Target {
     /// How long to wait for each answer
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     timeout: Option<Duration>,
+    /// The longest download to take from a shard's only member that answers
+    // Only the error that calls for it names it, since few commands download anything.
+    #[arg(long, value_name = "MIB", hide = true)]
+    lone_member_mib: Option<u32>,
     /// Print JSON
     #[arg(long)]
     pub(crate) json: bool,
@@ -80,7 +84,10 @@ impl Target {
     ) -> Result<()> {
         let (cluster, timeout) = (self.load()?, self.timeout.unwrap_or(default));
         let result = runtime.block_on(async {
-            let client = Client::connect(&cluster)?.with_timeout(timeout);
+            let mut client = Client::connect(&cluster)?.with_timeout(timeout);
+            if let Some(mib) = self.lone_member_mib {
+                client = client.with_lone_member_bytes((mib as usize) << 20);
+            }
             client.discover().await;
             client.catch_up(cluster.edition).await;
             work(Connection { cluster, client, timeout }).await

@@ -1,11 +1,11 @@
 //! How much of a download is kept before it can be checked, and how long it may take.
 //!
 //! Nothing proves its size beforehand. So one that passes the limit is dropped, and the limit rises
-//! only at every second such download. One member raises it alone only if no other has said in between
-//! that it is busy, since the last member of a shard must still be able to give a backup.
+//! only once two members have passed it. The last member of a shard must still be able to give a backup.
+//! So if no other has said that it is busy, one may go on alone, to a size that the caller has chosen.
 //!
 //! Its timeout runs from its last progress. A member makes progress only by getting further than it
-//! has under the same limit, and a limit that it raised alone gives no time. So a liar's time runs out.
+//! has under the same limit. So a liar's time runs out.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,6 +15,8 @@ use tokio::time::Instant;
 
 /// The first limit, which is about 150,000 accounts.
 const FIRST_BYTES: usize = 8 << 20;
+/// The most that one member alone may send, unless the caller says otherwise.
+pub(crate) const LONE_BYTES: usize = 2 * FIRST_BYTES;
 /// How many times higher each next limit is.
 const GROWTH: usize = 16;
 /// The least that counts as progress.
@@ -23,8 +25,8 @@ pub(crate) const STEP_BYTES: usize = 64 << 10;
 const FIRST_SILENCE: Duration = Duration::from_secs(2);
 
 /// The limit for all attempts at one download.
-#[derive(Default)]
 pub(crate) struct Allowance {
+    lone_bytes: usize,
     limit: Mutex<Limit>,
     pace: Mutex<Pace>,
 }
@@ -34,7 +36,6 @@ struct Pace {
     /// The most steps that each member has sent in one attempt, since the limit last rose.
     steps: BTreeMap<NodeId, usize>,
     last_progress: Option<Instant>,
-    is_raised_alone: bool,
     /// How many attempts have been given up while they waited for a part.
     silences: u32,
 }
@@ -46,33 +47,47 @@ struct Limit {
     passed_by: Option<NodeId>,
     /// Whether another has said since then that it is busy, and so will be able to answer.
     awaits_another: bool,
+    /// Whether one member has passed it twice, with no word from another.
+    is_alone: bool,
 }
 
 impl Allowance {
+    pub(crate) fn new(lone_bytes: usize) -> Self {
+        Self { lone_bytes, limit: Mutex::default(), pace: Mutex::default() }
+    }
+
     /// For a caller that has named the member, and takes its word.
     pub(crate) fn boundless() -> Self {
-        Self {
-            limit: Mutex::new(Limit { rises: usize::BITS, ..Limit::default() }),
-            ..Self::default()
-        }
+        let limit = Mutex::new(Limit { is_alone: true, ..Limit::default() });
+        Self { limit, ..Self::new(usize::MAX) }
     }
 
     /// Whether an attempt at `member` may go on that has come to `bytes`.
     pub(crate) fn admits(&self, member: NodeId, bytes: usize) -> bool {
         let (mut limit, mut pace) = (self.limit.lock(), self.pace.lock());
-        if bytes <= FIRST_BYTES.saturating_mul(GROWTH.saturating_pow(limit.rises)) {
+        if bytes <= FIRST_BYTES.saturating_mul(GROWTH.saturating_pow(limit.rises))
+            || (limit.is_alone && bytes <= self.lone_bytes)
+        {
             pace.note(member, bytes / STEP_BYTES);
             return true;
         }
-        let rises = limit.rises;
-        *limit = match limit.passed_by {
-            Some(first) if first != member || !limit.awaits_another => {
-                (pace.steps, pace.is_raised_alone) = (BTreeMap::new(), first == member);
-                Limit { rises: rises + 1, ..Limit::default() }
+        let awaited_another = std::mem::take(&mut limit.awaits_another);
+        match limit.passed_by.take() {
+            Some(first) if first != member => limit.rises += 1,
+            Some(_) if !awaited_another && !limit.is_alone => limit.is_alone = true,
+            _ => {
+                limit.passed_by = Some(member);
+                return false;
             }
-            _ => Limit { rises, passed_by: Some(member), awaits_another: false },
-        };
+        }
+        pace.steps.clear();
         false
+    }
+
+    /// The member that has sent more than one alone may, if no other has borne that out.
+    pub(crate) fn overrun_by(&self) -> Option<NodeId> {
+        let limit = self.limit.lock();
+        limit.passed_by.filter(|_| limit.is_alone)
     }
 
     pub(crate) fn note_busy(&self, member: NodeId) {
@@ -98,7 +113,7 @@ impl Allowance {
 impl Pace {
     fn note(&mut self, member: NodeId, steps: usize) {
         let most = self.steps.entry(member).or_default();
-        if steps > *most && !self.is_raised_alone {
+        if steps > *most {
             (*most, self.last_progress) = (steps, Some(Instant::now()));
         }
     }
@@ -108,23 +123,34 @@ impl Pace {
 mod tests {
     use super::*;
 
+    fn members() -> [NodeId; 2] {
+        ["shard-0-0", "shard-0-1"].map(|it| it.parse().unwrap())
+    }
+
     #[test]
     fn a_long_download_is_kept_once_two_have_been_as_long() {
-        let (allowance, node) = (Allowance::default(), "shard-0-0".parse().unwrap());
-        assert_eq!([(); 3].map(|()| allowance.admits(node, FIRST_BYTES + 1)), [false, false, true]);
-        assert!(!allowance.admits(node, FIRST_BYTES * GROWTH + 1));
-        assert!(Allowance::boundless().admits(node, usize::MAX));
+        let (allowance, [one, other]) = (Allowance::new(LONE_BYTES), members());
+        let admits = |node| allowance.admits(node, FIRST_BYTES * GROWTH);
+        assert_eq!([one, other, one].map(admits), [false, false, true]);
+        assert!(!allowance.admits(one, FIRST_BYTES * GROWTH + 1));
+        assert!(Allowance::boundless().admits(one, usize::MAX));
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_lone_member_gains_no_time_by_repeating_itself_or_by_raising_the_limit() {
-        let (allowance, node) = (Allowance::default(), "shard-0-0".parse().unwrap());
-        allowance.admits(node, FIRST_BYTES);
-        let first = allowance.last_progress().unwrap();
+    async fn a_lone_member_gains_room_and_time_only_up_to_the_size_that_is_chosen() {
+        let (most, [node, _]) = (100 * FIRST_BYTES, members());
+        let allowance = Allowance::new(most);
+        assert_eq!([(); 3].map(|()| allowance.admits(node, FIRST_BYTES + 1)), [false, false, true]);
         tokio::time::advance(FIRST_SILENCE).await;
-        for times in 1..=4 {
-            allowance.admits(node, times * FIRST_BYTES);
-            assert_eq!(allowance.last_progress(), Some(first));
+        assert!(allowance.admits(node, most) && allowance.overrun_by().is_none());
+        let last = Instant::now();
+        tokio::time::advance(FIRST_SILENCE).await;
+        for _ in 0..4 {
+            assert!(allowance.admits(node, most) && !allowance.admits(node, most + 1));
+            assert_eq!(
+                (allowance.last_progress(), allowance.overrun_by()),
+                (Some(last), Some(node))
+            );
         }
     }
 }

@@ -364,9 +364,17 @@ fn one_member_does_not_raise_the_limit_of_a_download_while_the_others_are_only_b
     succeed(&mut proxy.kedge("audit --timeout 400"));
 }
 
-/// CL51. The other four are down for the liar's first eight downloads.
 #[test]
-#[should_panic(expected = "it took in every invented account")]
+fn the_last_member_of_a_large_shard_gives_as_much_as_the_caller_allows() {
+    let dev = Dev::start(&["--shards", "1", "--accounts", "400000"]);
+    let (proxy, lone): (_, NodeId) = (Proxy::start(&dev), "shard-0-0".parse().unwrap());
+    proxy.fail_downloads(move |node, _| (node != lone).then(|| Error::Unreachable("down".into())));
+    common::refuse(&mut proxy.kedge("audit --timeout 20"), "--lone-member-mib");
+    succeed(&mut proxy.kedge("audit --timeout 400 --lone-member-mib 64"));
+}
+
+/// The other four are down for the liar's first eight downloads.
+#[test]
 fn a_lone_member_cannot_fill_an_auditors_memory_with_invented_accounts() {
     const INVENTED: usize = 1 << 19;
     const LIES: usize = 8;
