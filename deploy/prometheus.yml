@@ -10,11 +10,16 @@ global:
 
 rule_files: [alerts.yml]
 
+# One job for each line under [nodes] in cluster.toml. A job asks for its node's own name, so that no
+# other node can answer in its place.
 scrape_configs:
-  - job_name: kedge
+  - job_name: main-0
     scheme: https
-    tls_config: { ca_file: authority.pem, server_name: kedge.internal }
+    tls_config: { ca_file: authority.pem, server_name: main-0 }
     authorization: { credentials_file: token }
-    static_configs:
-      # Every address under [nodes] in cluster.toml.
-      - targets: ["10.0.0.1:7101", "10.0.0.2:7101"]
+    static_configs: [{ targets: ["10.0.0.1:7101"], labels: { job: kedge } }]
+  - job_name: main-1
+    scheme: https
+    tls_config: { ca_file: authority.pem, server_name: main-1 }
+    authorization: { credentials_file: token }
+    static_configs: [{ targets: ["10.0.0.2:7101"], labels: { job: kedge } }]

@@ -28,7 +28,7 @@ None beyond that.
 ## Tests
 
 - `an_authority_stays_readable_however_many_nodes_are_retired_and_rules_out_the_latest`
-- `an_authority_rules_out_the_first_of_sixty_retired_nodes` is expected to fail.
+- `an_authority_rules_out_the_first_of_sixty_retired_nodes`
 
 ## Review
 

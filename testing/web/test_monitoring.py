@@ -4,6 +4,7 @@ import json
 import re
 import shutil
 import socket
+import ssl
 import subprocess
 from contextlib import ExitStack
 
@@ -87,7 +88,11 @@ def query(ledger, tmp_path_factory):
     folder = tmp_path_factory.mktemp("prometheus")
     settings = yaml.safe_load((ROOT / "deploy/prometheus.yml").read_text())
     settings["global"]["scrape_interval"] = "2s"
-    settings["scrape_configs"][0]["static_configs"] = [{"targets": [*ledger.addresses.values()]}]
+    job = yaml.safe_dump(settings["scrape_configs"][0])
+    settings["scrape_configs"] = [
+        yaml.safe_load(job.replace("main-0", node).replace("10.0.0.1:7101", address))
+        for node, address in ledger.addresses.items()
+    ]
     (folder / "prometheus.yml").write_text(yaml.safe_dump(settings))
     (folder / "token").write_text(ledger.kedge("token", "read"))
     shutil.copy(ALERTS, folder)
@@ -110,6 +115,24 @@ def query(ledger, tmp_path_factory):
             yield ask
         finally:
             prometheus.terminate()
+
+
+def test_one_node_cannot_pose_as_another_to_the_sample_prometheus(ledger):
+    trust = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    trust.load_verify_locations(ledger.authority)
+
+    def passes_for(node, name):
+        host, port = ledger.addresses[node].split(":")
+        with socket.create_connection((host, port)) as link:
+            try:
+                trust.wrap_socket(link, server_hostname=name).close()
+            except ssl.SSLCertVerificationError:
+                return False
+        return True
+
+    for job in yaml.safe_load((ROOT / "deploy/prometheus.yml").read_text())["scrape_configs"]:
+        name = job["tls_config"]["server_name"]
+        assert [node for node in ledger.addresses if passes_for(node, name)] == [job["job_name"]]
 
 
 def test_waits_count_each_order_once_and_every_role_passes_the_linter(ledger, query):

@@ -25,3 +25,19 @@ def test_a_public_key_that_is_saved_beside_its_secret_is_not_loaded_as_one(tmp_p
     (tmp_path / "public.key").write_text(key.public.hex())
     with pytest.raises(kedge.InvalidArgument, match="holds the public key of"):
         kedge.Key.load(tmp_path / "public.key")
+
+
+def test_a_saved_public_key_is_given_no_accounts_wherever_its_secret_is(tmp_path):
+    path = tmp_path / "saved"
+    for _ in range(20):
+        path.write_text(digits := kedge.Key.generate().public.hex())
+        with pytest.raises(kedge.InvalidArgument, match="seems to hold a public key"):
+            kedge.Opening(account=1, owner=kedge.Key.load(path).public)
+    path.write_text(f"secret: {digits}\n")
+    assert kedge.Key.load(path).public == kedge.Key(bytes.fromhex(digits)).public
+    kedge.Key.load(path).save(tmp_path / "copy")
+    assert kedge.Key.load(tmp_path / "copy").public == kedge.Key.load(path).public
+
+    # A point of the curve, but not of the order that every public key has.
+    path.write_text("03" + "00" * 31)
+    assert kedge.Key.load(path).public

@@ -12,15 +12,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use kedge_client::{Cluster, read_seed};
+use kedge_client::{Cluster, SECRET_MARK, read_seed};
 use kedge_ledger::{PublicKey, SecretKey};
 
 use crate::provision::is_nodes_seed;
 
 /// The most entries of the working folder that are looked at, so that a huge one costs little.
 const MAX_ENTRIES: usize = 4096;
-/// The sizes of a key file, with each kind of line ending.
-const KEY_FILE_BYTES: [u64; 3] = [64, 65, 66];
+/// The sizes of a key file, with or without a mark and a line ending.
+const KEY_FILE_BYTES: std::ops::Range<u64> = 64..80;
 
 /// Reads the public key in `text`. No error repeats the text, since it may be a secret.
 pub(crate) fn parse(text: &str, cluster: &Cluster) -> Result<PublicKey> {
@@ -71,12 +71,10 @@ pub(crate) fn read_secret(file: &Path) -> Result<[u8; 32]> {
             secret.display()
         );
     }
-    let is_kept_secret = file.extension().is_none_or(|it| it != "pub")
-        && file.metadata().is_ok_and(|it| is_private(&it));
     ensure!(
-        is_kept_secret,
+        kedge_text::read_to_string(file)?.trim_start().starts_with(SECRET_MARK),
         "{} seems to hold a public key, and anybody could spend with a secret made of that. If it \
-         is a secret key, keep it in a file of mode 600 whose name does not end in .pub",
+         is a secret key from another tool or the first release, write `{SECRET_MARK}` before its digits",
         file.display()
     );
     Ok(seed)

@@ -205,10 +205,14 @@ pub fn new_seed() -> [u8; 32] {
     }
 }
 
+/// What comes before the digits in a key's file, to say that they are no public key.
+pub const SECRET_MARK: &str = "secret:";
+
 /// Reads a key's seed, or the seed of the trial accounts.
 pub fn read_seed(path: &Path) -> Result<[u8; 32], FileError> {
     with_file(path, |path| {
-        hex::FromHex::from_hex(kedge_text::read_to_string(path)?.trim())
+        let text = kedge_text::read_to_string(path)?;
+        hex::FromHex::from_hex(text.trim().trim_start_matches(SECRET_MARK).trim_start())
             .map_err(|_| io::Error::other("it should hold 64 hexadecimal digits"))
     })
 }

@@ -9,7 +9,7 @@ use std::{
 };
 
 use kedge_client::{FileError, read_genesis, read_seed};
-use kedge_ledger::{Edition, Generation, Genesis, NodeId, SecretKey};
+use kedge_ledger::{Edition, Format, Generation, Genesis, NodeId, RosterEvidence, SecretKey};
 use serde::{Deserialize, Serialize};
 use toml::Table;
 
@@ -31,6 +31,8 @@ pub mod file {
     pub const CERTIFICATE: &str = "certificate.pem";
     /// The authority's certificate.
     pub const AUTHORITY: &str = "authority.pem";
+    /// Evidence of a roster to start from, if the ledger had retired a main key by then.
+    pub const ROSTER: &str = "roster.bin";
     /// The peers' [`Addresses`](crate::Addresses).
     pub const PEERS: &str = "peers.toml";
     /// The accounts that a member's shard starts from.
@@ -129,6 +131,18 @@ impl Config {
             credentials,
             addresses,
         })
+    }
+
+    /// The roster that the operator has put in its folder. Without it, the node is only as wary as
+    /// its data folder makes it, so a damaged one is no reason to stay down.
+    pub(crate) fn first_roster(&self) -> Option<Arc<RosterEvidence>> {
+        let path = self.folder.join(file::ROSTER);
+        let read = std::fs::read(&path).ok().and_then(|it| RosterEvidence::decode(&it).ok());
+        let sound = read.filter(|it| it.check(&self.genesis).is_ok());
+        if sound.is_none() && path.exists() {
+            tracing::warn!("{} is not a roster of this ledger's; copy it again", path.display());
+        }
+        sound.map(Arc::new)
     }
 }
 

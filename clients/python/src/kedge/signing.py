@@ -15,6 +15,7 @@ from .model import Cancellation, Opening, Order, Transfer
 from .text import read_text
 
 MAX_BATCH = 4096
+SECRET_MARK = "secret:"
 
 Name = Literal["orders", "openings"]
 Items = Sequence[Order] | Sequence[Opening]
@@ -27,7 +28,18 @@ class Key:
         if not isinstance(secret, bytes) or len(secret) != 32:
             raise InvalidArgument("a secret key is 32 bytes")
         self._key = Ed25519PrivateKey.from_private_bytes(secret)
-        self.public: bytes = self._key.public_key().public_bytes_raw()
+        self._public = self._key.public_key().public_bytes_raw()
+        self._doubtful_file: str | Path | None = None
+
+    @property
+    def public(self) -> bytes:
+        """The owner to give accounts to. A file that may hold a public key gives none, but signs."""
+        if self._doubtful_file:
+            raise InvalidArgument(
+                f"{self._doubtful_file} seems to hold a public key. If it is a secret key from "
+                f"another tool or the first release, write `{SECRET_MARK}` before its digits"
+            )
+        return self._public
 
     @classmethod
     def generate(cls) -> Self:
@@ -42,19 +54,23 @@ class Key:
         if Path(path).suffix == ".pub":
             raise InvalidArgument(f"{path} is named as a public key; give the secret key's file")
         try:
-            key = cls(secret := bytes.fromhex(read_text(path)))
+            key = cls(secret := _digits(text := read_text(path)))
         except OSError as error:
             raise InvalidArgument(f"cannot read a key: {error}") from None
         except (ValueError, InvalidArgument):
             raise InvalidArgument(f"{path} is not a key; `kedge key new` makes one") from None
         if _is_curve_point(secret) and (own := _secret_of(secret, Path(path).parent)):
             raise InvalidArgument(f"{path} holds the public key of {own}; give that file")
+        if SECRET_MARK not in text and _is_public_key(secret):
+            key._doubtful_file = path
         return key
 
     def save(self, path: str | Path) -> None:
         """Writes a new file that only its owner can read. It never replaces one."""
         with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
-            print(self._key.private_bytes_raw().hex(), file=file, flush=True)
+            secret = self._key.private_bytes_raw()
+            needs_mark = _is_public_key(secret) and not self._doubtful_file
+            print(SECRET_MARK * needs_mark + secret.hex(), file=file, flush=True)
             os.fsync(file.fileno())
         if os.name == "posix":
             # Until its folder is synced, a power cut can take the file's name.
@@ -69,17 +85,21 @@ class Key:
         signature = self._key.sign(signing_bytes(ledger_id, name, items))
         return {
             name: [item.model_dump(mode="json") for item in items],
-            "signer": self.public.hex(),
+            "signer": self._public.hex(),
             "signature": signature.hex(),
         }
+
+
+def _digits(text: str) -> bytes:
+    return bytes.fromhex(text.strip().removeprefix(SECRET_MARK))
 
 
 def _secret_of(public: bytes, folder: Path) -> Path | None:
     """The `*.key` file in the folder that has this public key, if any."""
     for path in folder.glob("*.key"):
         with suppress(OSError, ValueError, InvalidArgument):
-            is_key_sized = 64 <= path.stat().st_size <= 66
-            if is_key_sized and Key(bytes.fromhex(read_text(path))).public == public:
+            is_key_sized = 64 <= path.stat().st_size < 80
+            if is_key_sized and Key(_digits(read_text(path))).public == public:
                 return path
     return None
 
@@ -90,6 +110,24 @@ def _is_curve_point(encoded: bytes) -> bool:
     d = -121665 * pow(121666, -1, prime)
     y = int.from_bytes(encoded, "little") % 2**255
     return pow((y * y - 1) * (d * y * y + 1), (prime - 1) // 2, prime) != prime - 1
+
+
+def _is_public_key(encoded: bytes) -> bool:
+    """Whether they give a point of the curve's prime order, as 1 in 16 of all values do."""
+    prime, order = 2**255 - 19, 2**252 + 27742317777372353535851937790883648493
+    y = int.from_bytes(encoded, "little") % 2**255 % prime
+    if y in (1, prime - 1) or not _is_curve_point(encoded):
+        return False
+    # Montgomery's ladder multiplies the point by that order. A z of 0 is the neutral point.
+    u = (1 + y) * pow(1 - y, -1, prime) % prime
+    points = [(1, 0), (u, 1)]
+    for bit in map(int, f"{order:b}"):
+        (x, z), (other_x, other_z) = points[bit], points[1 - bit]
+        total = (x * other_x - z * other_z) ** 2, u * (x * other_z - z * other_x) ** 2
+        double = (x * x - z * z) ** 2, 4 * x * z * (x * x + 486662 * x * z + z * z)
+        points[1 - bit] = total[0] % prime, total[1] % prime
+        points[bit] = double[0] % prime, double[1] % prime
+    return points[0][1] == 0
 
 
 def signing_bytes(ledger_id: bytes, name: Name, items: Items) -> bytes:

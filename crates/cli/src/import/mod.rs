@@ -30,7 +30,6 @@ use crate::{
     currency::Currencies,
     flaws::Flaws,
     output::{self, grouped, table},
-    owner,
     target::Connection,
     teller::custody::Custody,
 };
@@ -164,8 +163,9 @@ impl Args {
         survey: &Survey,
         owners: Owners,
     ) -> Result<BTreeMap<Currency, Issuer>> {
-        let given = self.key.iter().map(|file| owner::read_secret(file).map(SecretKey::from_seed));
-        let given: Vec<_> = given.collect::<Result<_>>()?;
+        let given =
+            self.key.iter().map(|file| kedge_client::read_seed(file).map(SecretKey::from_seed));
+        let given: Vec<_> = given.collect::<Result<_, _>>()?;
         let tills = find_tills(&connection.client, owners, survey.needs.keys().copied()).await?;
         let mut owed = BTreeMap::<_, u128>::new();
         for (id, need) in &survey.needs {

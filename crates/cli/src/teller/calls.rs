@@ -355,7 +355,7 @@ impl Actor {
                 work(connection, config.keyring()?, Some(&config)).await
             }),
             Some(file) => {
-                let key = SecretKey::from_seed(owner::read_secret(file)?);
+                let key = SecretKey::from_seed(kedge_client::read_seed(file)?);
                 let keyring = Custodian { key, lanes: 0..0 }.into();
                 let target = &self.custody.target;
                 target.run_with_timeout(LONG_TIMEOUT, async |it| work(it, keyring, None).await)

@@ -8,7 +8,7 @@ use std::{
 };
 
 use kedge_client::Client;
-use kedge_service::{Readiness, Request};
+use kedge_service::{Readiness, Reply, Request};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -239,4 +239,31 @@ fn a_running_machine_does_not_take_up_the_certificate_of_the_one_that_it_replace
 fn files_only_is_offered_only_where_it_works() {
     let offers = |words: &[&str]| succeed(kedge(words).arg("--help")).contains("--files-only");
     assert!(offers(&["last-resort", "stand-in"]) && !offers(&["replace"]));
+}
+
+/// Retired main keys could otherwise certify any roster for it.
+#[test]
+fn a_new_machine_knows_the_retired_main_keys_before_it_hears_from_any_node() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (main, lost) = (dev.node("main-4"), dev.node("shard-0-4"));
+    for node in [&main, &lost] {
+        // As in a copy of the folder that did not make the first replacement.
+        drop(fs::remove_file(dev.path().join("operator/roster.bin")));
+        node.kill();
+        let mut command = replace(&dev, node, &["--fence"]);
+        eventually("there is a leader", || {
+            command.output().unwrap().status.success().then_some(())
+        });
+    }
+    dev.nodes().iter().filter(|it| it.is_alive()).for_each(Node::kill);
+    let _new = start_new(&dev, &lost, "new");
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
+    let ask = |request| {
+        runtime.block_on(async { client.node(lost.name.parse().unwrap()).ask(request).await })
+    };
+    eventually("it answers", || ask(Request::Status).ok());
+    let Ok(Reply::Roster(known)) = ask(Request::Roster) else { panic!("it has only the genesis") };
+    assert_ne!(known.roster.main_keys(), Default::default());
 }

@@ -1,0 +1,25 @@
+# K27 and K28. A public key was taken for a secret one, or the reverse
+
+## How it showed
+
+**Found by** earlier reviews of the handling of keys.
+
+A saved public key in a file of mode 600 was taken as a secret, and anybody could spend from the accounts that it was given (K27). One in 16 secrets of another tool is accepted as an owner (K28).
+
+## Cause
+
+Both are 64 hexadecimal digits, and a file was judged by its name and mode.
+
+## Fix
+
+Digits that are a valid public key give no owner unless their file has `secret:` before them. That holds for `key show`, `teller init` and Python's `Key.public`. No new secret is such a key. An unmarked one still signs, so its accounts can be spent from.
+
+**K28 cannot be fixed** while the API takes an owner as bare digits, which it must. The same digits are one caller's secret and another's public key, and the two calls are the same byte for byte.
+
+## Cost
+
+One in 16 keys of the first release or another tool needs the mark before those commands take it.
+
+## Tests
+
+`a_saved_public_key_is_not_taken_for_a_secret` and `test_a_saved_public_key_is_given_no_accounts_wherever_its_secret_is`. `test_a_secret_key_of_another_tool_is_not_published_as_an_owner` is expected to fail.
