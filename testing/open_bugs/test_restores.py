@@ -71,20 +71,6 @@ def test_a_final_payment_outlasts_its_shard_in_a_ledger_with_no_store(site, trig
     promise(paid == 100, f"the payee has {paid}")
 
 
-@open_bug("TI2")
-def test_a_partial_backup_restores_though_the_treasury_is_empty(site, trigger):
-    old = Deployed(site, shards=2, has_store=False).init().boot()
-    bank, customer, shop = 1001, 1002, 1004
-    assert [old.shard_of(it) for it in (bank, customer, shop)] == [1, 0, 0]
-    old.ask("open", bank, customer, shop, "--owner", old.new_key("owner.key"))
-    old.ask("pay", 0, bank, old.node().balance(0) - (0 if trigger else 1000))
-    old.ask("backup", "backups/first")
-    old.ask("pay", bank, customer, 500, "--key", "owner.key")
-    old.pay(customer, shop, 5, "--key", "owner.key")
-    _, restored = restore_without_shard_1(site, old)
-    promise(restored.returncode == 0, restored.stderr.splitlines()[-1:])
-
-
 @open_bug("TI5")
 def test_a_backup_is_made_while_the_store_is_down(site, trigger):
     evicting = [*SMALL_FILES, "objects.local_blocks=4", "objects.sync_ms=300"]

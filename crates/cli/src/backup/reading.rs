@@ -24,7 +24,7 @@ use crate::{audit, output, watched::Watched};
 /// What is kept of a backup that has passed its audit.
 #[derive(Default)]
 pub(super) struct Contents {
-    /// The accounts that a restore may change: the issuers, and the parties to the receipts.
+    /// The accounts that a restore may change: the issuers, the lenders, and the parties to the receipts.
     pub(super) accounts: BTreeMap<AccountId, Account>,
     pub(super) receipts: Vec<Receipt>,
     pub(super) currencies: Vec<Issue>,
@@ -62,7 +62,12 @@ impl Contents {
     }
 }
 
-pub(super) async fn check(genesis: &Arc<Genesis>, folder: Folder) -> Result<(Audit, Contents)> {
+/// Keeps the accounts of `lenders` too.
+pub(super) async fn check(
+    genesis: &Arc<Genesis>,
+    folder: Folder,
+    lenders: &[AccountId],
+) -> Result<(Audit, Contents)> {
     let anchors: Vec<_> = folder.read(Part::Cut)?;
     let notes = Notes::read(&folder, &anchors)?;
     let cut = match notes.partial {
@@ -87,7 +92,11 @@ pub(super) async fn check(genesis: &Arc<Genesis>, folder: Folder) -> Result<(Aud
     let has_roster = !folder.is_of_first_format()? || folder.path(Part::Roster).try_exists()?;
     let currencies = if has_roster { read_currencies(genesis, &folder)? } else { Vec::new() };
     let issuers = currencies.iter().map(|it| it.issuer.account).chain([AccountId::TREASURY]);
-    let wanted = parties.chain(issuers).map(|id| (id.bucket(), id.slot())).collect();
+    let wanted = parties
+        .chain(issuers)
+        .chain(lenders.iter().copied())
+        .map(|id| (id.bucket(), id.slot()))
+        .collect();
     let keeper = Keeper { wanted: Arc::new(wanted), contents: Arc::default() };
 
     let reading = Reading { genesis: genesis.clone(), folder, bundles, currencies, keeper };

@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, fmt::Write};
 
 use anyhow::{Context, Result};
-use kedge_ledger::{Account, AccountId, Amount, Currency, Issue, OrderId, Receipt, Transfer};
+use kedge_ledger::{Account, AccountId, Amount, Issue, OrderId, Receipt, Transfer};
 
-use super::notes::Notes;
+use super::{advances::Shortfall, notes::Notes};
 use crate::currency::Currencies;
 
 pub(super) struct Settlement {
@@ -13,7 +13,7 @@ pub(super) struct Settlement {
     /// column has each payment's.
     pub(super) list: String,
     /// What each payee of a reversed payment could not give back.
-    pub(super) shortfalls: BTreeMap<AccountId, Amount>,
+    pub(super) shortfalls: BTreeMap<AccountId, Shortfall>,
 }
 
 /// Gives the money of each receipt in flight to whom the ledger would have. It then takes back each
@@ -48,39 +48,19 @@ pub(super) fn settle(
         note(transfer, outcome)?;
     }
 
-    let mut shortfalls = BTreeMap::<_, Amount>::new();
+    let mut shortfalls = BTreeMap::<_, Shortfall>::new();
     for transfer in reversed {
         let payee = accounts.get_mut(&transfer.payee).context("a credit has no payee")?;
         let lacking = transfer.amount.saturating_sub(payee.balance);
         payee.balance = payee.balance.saturating_sub(transfer.amount);
         if lacking != Amount::ZERO {
-            let sum = shortfalls.entry(transfer.payee).or_default();
-            *sum = sum.checked_add(lacking).context("a shortfall overflows")?;
+            let Shortfall { amount, payers } = shortfalls.entry(transfer.payee).or_default();
+            *amount = amount.checked_add(lacking).context("a shortfall overflows")?;
+            payers.push(transfer.payer);
         }
         note(&transfer, "reversed")?;
     }
     Ok(Settlement { list, shortfalls })
-}
-
-/// Has each currency's issuer make up the `shortfalls`, and lists them as CSV.
-pub(super) fn advance(
-    shortfalls: &BTreeMap<AccountId, Amount>,
-    accounts: &mut BTreeMap<AccountId, Account>,
-    currencies: &[Issue],
-) -> Result<String> {
-    let mut list = "account,issuer,amount\n".to_owned();
-    for (debtor, &amount) in shortfalls {
-        let issuer = match accounts[debtor].terms.currency {
-            Currency::FIRST => Some(AccountId::TREASURY),
-            later => currencies.iter().find(|it| it.currency == later).map(|it| it.issuer.account),
-        };
-        let lacking = || format!("no issuer has the {amount} that account {debtor} lacks");
-        let issuer = issuer.with_context(lacking)?;
-        let funds = &mut accounts.get_mut(&issuer).with_context(lacking)?.balance;
-        *funds = funds.checked_sub(amount).with_context(lacking)?;
-        writeln!(list, "{debtor},{issuer},{amount}")?;
-    }
-    Ok(list)
 }
 
 /// A payment that has passed through a shard which is behind is both in flight and unsent, and its
@@ -104,7 +84,7 @@ fn cancel_out<'a>(
 
 #[cfg(test)]
 mod tests {
-    use kedge_ledger::{Nonce, PublicKey, Reference, Role, Terms};
+    use kedge_ledger::{Currency, Nonce, PublicKey, Reference, Role, Terms};
 
     use super::*;
 

@@ -92,6 +92,25 @@ fn the_loss_of_a_shard_undoes_only_its_own_payments_and_their_resends_give_the_o
 }
 
 #[test]
+fn a_lost_payment_that_was_spent_is_advanced_by_its_payer_if_the_treasury_is_empty() {
+    let old = without_a_store();
+    old.ask(&format!("pay 0 3 {} --wait final", balance(&old, "0")));
+    old.ask("backup nightly");
+    old.ask("pay 1 4 500");
+    old.ask(&format!("pay 4 6 {}", BALANCE + 100));
+    let books = |dev: &Dev| ["0", "1", "3", "4", "6"].map(|it| balance(dev, it));
+    let before = books(&old);
+    salvage(&old, &["shard-1"]);
+
+    let dev = restored_with(old.into_folder().path(), "--partial --advance-shortfalls");
+    let advanced = fs::read_to_string(dev.path().join("advanced.csv")).unwrap();
+    assert_eq!(advanced, "account,lender,amount\n4,1,100\n");
+    dev.ask("pay 1 4 500");
+    dev.ask("pay 4 1 100");
+    assert_eq!(books(&dev), before);
+}
+
+#[test]
 fn the_object_store_keeps_what_was_done_since_the_last_backup_when_every_node_is_lost() {
     let old = Dev::with_teller(&["--custodial"]);
     old.ask(&format!("pay 1 8 {BALANCE} --wait final"));
