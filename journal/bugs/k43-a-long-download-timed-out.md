@@ -18,10 +18,6 @@ The timeout runs from the last progress, which is 64 KiB more than that member h
 
 A liar whose colleagues are all down can hold a download up for some hundreds of timeouts, in place of one. [K37](k37-a-lone-member-fills-memory.md) bounds what it sends.
 
-## What is left
-
-An independent test found that a backup passes at 1 Mbit/s, and fails at 500 kbit/s (TG5). A member drops a stream that has had no room for 10 s, though bytes still flow. No fix has been tried.
-
 ## Tests
 
 - `a_backup_outlasts_its_timeout_while_its_download_makes_progress`

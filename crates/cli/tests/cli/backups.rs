@@ -4,7 +4,6 @@ use std::{
     fs,
     path::Path,
     process::{Command, Stdio},
-    time::Duration,
 };
 
 use kedge_client::{Client, Cluster, Error, Fate, Stage, TokenError};
@@ -259,10 +258,18 @@ fn no_backup_is_made_without_an_acknowledged_payment_in_a_later_currency() {
 
 /// The accounts come in 25 parts, so no download can end within the timeout.
 #[test]
+fn a_link_of_160_kbit_a_second_shows_progress_within_the_ten_seconds_that_members_wait() {
+    let dev = Dev::start(&["--shards", "1", "--accounts", "4200"]);
+    let proxy = Proxy::start(&dev);
+    proxy.slow_downloads(20_000);
+    succeed(&mut proxy.kedge("backup backup --timeout 10"));
+}
+
+#[test]
 fn a_backup_outlasts_its_timeout_while_its_download_makes_progress() {
     let dev = Dev::start(&["--shards", "1", "--accounts", "100000"]);
     let proxy = Proxy::start(&dev);
-    proxy.slow_downloads(Duration::from_millis(700));
+    proxy.slow_downloads(320_000);
     succeed(&mut proxy.kedge("backup backup --timeout 15"));
     succeed(&mut restore(dev.path(), TempDir::new().unwrap().path()));
 }

@@ -60,7 +60,7 @@ struct Script {
     boaster: OnceLock<NodeId>,
     old_roster: OnceLock<proto::Reply>,
     keeper_of_old_roster: OnceLock<NodeId>,
-    pause_before_parts: OnceLock<Duration>,
+    time_per_byte: OnceLock<Duration>,
     false_downloads: Mutex<Vec<Replies<proto::Part>>>,
 }
 
@@ -184,9 +184,9 @@ impl Proxy {
         self.script.false_downloads.lock().unwrap().push(parts.map(Ok).boxed());
     }
 
-    /// Holds each part of every download back for `pause`, as a slow link would.
-    pub(crate) fn slow_downloads(&self, pause: Duration) {
-        self.script.pause_before_parts.set(pause).unwrap();
+    /// Holds each part of every download back for as long as a link of that pace would.
+    pub(crate) fn slow_downloads(&self, bytes_per_s: u32) {
+        self.script.time_per_byte.set(Duration::from_secs(1) / bytes_per_s).unwrap();
     }
 
     pub(crate) fn is_holding(&self) -> bool {
@@ -326,11 +326,13 @@ impl Node for Front {
             return Ok(Response::new(parts));
         }
         let parts = self.behind.clone().download(self.edited(&call)).await?;
-        let Some(&pause) = self.script.pause_before_parts.get() else {
+        let Some(&time_per_byte) = self.script.time_per_byte.get() else {
             return Ok(parts.map(StreamExt::boxed));
         };
-        let delay = move |part| async move {
-            tokio::time::sleep(pause).await;
+        let delay = move |part: Result<proto::Part, Status>| async move {
+            let kind = part.as_ref().ok().and_then(|it| it.kind.as_ref());
+            let bytes = kind.map_or(0, proto::part::Kind::encoded_len);
+            tokio::time::sleep(time_per_byte * bytes as u32).await;
             part
         };
         Ok(parts.map(|parts| parts.then(delay).boxed()))
