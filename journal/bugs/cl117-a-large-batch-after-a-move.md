@@ -1,6 +1,6 @@
 # CL117. After a bucket's move, Python could never settle a large batch
 
-It is narrowed: see [what is left](#what-is-left).
+This narrowed it. [K42](k42-a-large-resend-never-ended.md) fixed what was left.
 
 ## How it showed
 

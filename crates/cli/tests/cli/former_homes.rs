@@ -450,3 +450,22 @@ fn a_statement_that_runs_short_of_time_gives_a_cursor_for_the_stays_that_it_has_
     let page = proxy.runtime.block_on(client.statement(account(3), Cursor::default(), 1)).unwrap();
     assert_eq!((page.items.len(), page.next.epoch, page.more), (0, Epoch(1), true));
 }
+
+#[test]
+fn a_large_batch_that_is_sent_again_after_a_move_is_not_looked_up_order_by_order() {
+    let dev = Dev::start(&[]);
+    let (cluster, proxy) = (dev.cluster(), Proxy::start(&dev));
+    let key = cluster.trial.as_ref().unwrap().key(account(3));
+    let orders = (0..2000).map(|nonce| Order::Pay(transfer(3, nonce, 5, 1)));
+    let orders = Signed::new(cluster.genesis.id(), Orders(orders.collect()), &key);
+    proxy.fail(|_, request| {
+        matches!(request, Request::Query(Query::Taken(id)) if id.nonce.0 > 0).then(silence)
+    });
+    proxy.runtime.block_on(async {
+        newcomer(&dev).submit(orders.clone(), Stage::Final).await;
+        dev.ask("move 3 --to 0");
+        let fates = proxy.client().submit(orders, Stage::Acknowledged).await;
+        let is_replayed = |it: &&Fate| matches!(it, Fate::Acknowledged(it) if it.replayed);
+        assert_eq!(fates.iter().filter(is_replayed).count(), 2000);
+    });
+}

@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use tokio::{sync::OnceCell, time::sleep};
 
 use super::{
+    batch::Batch,
     route::{Message, TICK},
     watches::Watch,
 };
@@ -85,6 +86,7 @@ impl Lookup {
         access: Access,
         turns: LookupTurns,
         last: Option<Arc<LastOrder>>,
+        batch: Batch,
     ) -> Message {
         // With a shorter timeout, it would lose its place in a long line.
         let access = access.within(self.deadline.saturating_duration_since(Instant::now()));
@@ -94,7 +96,7 @@ impl Lookup {
             return Message::NotKept(self.id);
         }
         loop {
-            match self.ask(&access, &turns).await {
+            match self.ask(&access, &turns, &batch).await {
                 Ok(Some(message)) => return message,
                 Err(Error::Refused(Refusal::NotKept | Refusal::Pruned(_))) => {
                     return Message::NotKept(self.id);
@@ -109,14 +111,24 @@ impl Lookup {
 
     /// A leader puts a batch in its log only if the batch will take a nonce. So of all the salted
     /// batches for one nonce, the record's block holds only the one that took it, if any did.
-    async fn ask(&self, access: &Access, turns: &LookupTurns) -> Result<Option<Message>, Error> {
+    async fn ask(
+        &self,
+        access: &Access,
+        turns: &LookupTurns,
+        batch: &Batch,
+    ) -> Result<Option<Message>, Error> {
         let order = self.order.id();
-        let Some(recorded) = access.taking(&turns.records).order(order).await? else {
-            return Ok(None);
+        let in_line = access.taking(&turns.records);
+        let (recorded, may_be_bare) = tokio::select! {
+            biased;
+            Some(found) = batch.find(order) => (Some(found.recorded), found.is_bare),
+            alone = in_line.order(order) => (alone?, true),
         };
+        let Some(recorded) = recorded else { return Ok(None) };
         let answer = Answer::to_repeat(&self.order, recorded);
         let access = access.taking(&turns.salts);
         if matches!((answer, self.salt), (Answer::Replayed(_), None))
+            && may_be_bare
             && is_bare_payment_by_key(&access, &recorded).await?
         {
             return Ok(Some(Message::LookedUp(self.id, Answer::Conflict(recorded))));
