@@ -83,9 +83,16 @@ export class Attempts {
     const headers = { ...this.#tellers.headers, ...(keyHeader !== undefined && { "Idempotency-Key": keyHeader }) };
     const url = urls[this.#position] ?? "";
     const timeout = new AbortController();
-    const timer = setTimeout(() => {
-      timeout.abort(new Error("it timed out"));
-    }, this.waitMs() + GRACE_MS);
+    let timer: NodeJS.Timeout | undefined;
+    // This limits a silence. An answer that keeps coming gets all the time that is left.
+    const awaitMore = (): void => {
+      clearTimeout(timer);
+      const milliseconds = Math.min(this.#end - performance.now(), MAX_WAIT_MS) + GRACE_MS;
+      timer = setTimeout(() => {
+        timeout.abort(new Error("it timed out"));
+      }, Math.max(0, milliseconds));
+    };
+    awaitMore();
     // `AbortSignal.any` would leave a reference in the caller's signal for good.
     const { signal } = timeout;
     const abort = (): void => {
@@ -98,7 +105,7 @@ export class Attempts {
     let response: Response | undefined;
     try {
       response = await fetch(url + path, { method, headers, body, signal, redirect: "manual" });
-      const json = parseJson(await response.text());
+      const json = parseJson(await textOf(response, awaitMore));
       if (response.status === 402) {
         // Whatever a write gives when it succeeds, it is declined as a transfer.
         return new Problem("declined", "declined", "acknowledged", undefined, readTransfer(json));
@@ -138,6 +145,17 @@ export class Attempts {
     this.#position = (this.#position + 1) % this.#tellers.urls.length;
     this.#tellers.preferred = this.#position;
   }
+}
+
+/** Reads a body, and tells of each piece that comes. */
+function textOf(response: Response, onPiece: () => void): Promise<string> {
+  const watch = new TransformStream<Uint8Array, Uint8Array>({
+    transform(piece, rest) {
+      onPiece();
+      rest.enqueue(piece);
+    },
+  });
+  return new Response(response.body?.pipeThrough(watch)).text();
 }
 
 function noAnswer(detail: string): Problem {

@@ -1,11 +1,14 @@
 /** The installed package against real tellers. Even accounts live on shard 0. */
 
 import assert from "node:assert/strict";
+import { Buffer } from "node:buffer";
 import { execFileSync } from "node:child_process";
 import { generateKeyPairSync } from "node:crypto";
 import { getEventListeners, once } from "node:events";
 import process from "node:process";
+import { ReadableStream } from "node:stream/web";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import * as errors from "kedge";
 import { Teller } from "kedge";
@@ -196,6 +199,21 @@ test("a call that its caller aborts leaves a teller that hangs, and nothing on t
   await failure(errors.ReadFailed, client.account(1, { signal: caller.signal }));
   await client.account(1);
   assert.deepEqual([hung, getEventListeners(caller.signal, "abort")], [1, []]);
+});
+
+test("an answer that keeps coming may outlast the wait of one attempt", async () => {
+  const trickle = async (url, init) => {
+    const text = await (await fetch(url, init)).text();
+    const pieces = [...Array(12).fill(" "), text];
+    const pull = async (body) => {
+      await sleep(1000);
+      init.signal.throwIfAborted();
+      return pieces.length > 0 ? body.enqueue(Buffer.from(pieces.shift())) : body.close();
+    };
+    return new Response(new ReadableStream({ pull }));
+  };
+  const client = new Teller({ ...access, fetch: trickle });
+  assert.equal((await client.account(98)).balance, BALANCE);
 });
 
 test("a teller that is not trusted is passed over", async () => {
