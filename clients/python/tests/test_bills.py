@@ -55,3 +55,12 @@ def test_a_payment_in_the_moment_of_a_release_is_no_capture():
         records = [placed, released, paid(place, 1, 3, "other")]
         found, _ = kedge.bills.find_payments(placed.transfer, records, lambda _: True)
         assert bool(found) == is_paid
+
+
+def test_a_hold_whose_capture_came_back_leaves_its_reference_unpaid(bank):
+    bill = kedge.Transfer(payer=8, nonce=0, payee=9, amount=50, reference="inv-1")
+    placed = bank.ledger.kedge("hold", "place", 8, 9, 50, "--reference", "inv-1", "--json")
+    bank.ledger.kedge("account", "close", 9)
+    with pytest.raises(Exception, match="returned"):
+        bank.ledger.kedge("hold", "capture", json.loads(placed)["id"])
+    assert bank.client.transfer_for(bill).nonce == bank.client.account(8).nonce

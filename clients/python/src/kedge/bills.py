@@ -1,7 +1,6 @@
 """What a payer's statement says of one reference."""
 
 from collections.abc import Callable, Iterable
-from itertools import chain, pairwise
 
 from .model import Record, Transfer
 
@@ -12,32 +11,53 @@ def find_payments(
     """The transfers that have paid the bill's reference, and whether each nonce seen is final."""
     paid: list[Transfer] = []
     seen: dict[int, bool] = {}
-    last_to: dict[int, Transfer] = {}
-    for record, following in pairwise(chain(records, [None])):
-        assert record is not None
+    holds = _Holds(bill)
+    for record in records:
+        holds.note(record)
         transfer = record.transfer
         order = transfer or record
         if order.payer != bill.payer:
-            held = last_to.pop(transfer.payer, None) if transfer else None
-            if held and held in paid and not _is_capture(following, record) and is_hold(held.payee):
-                paid.remove(held)
             continue
         if record.kind in ("paid", "sent", "declined", "cancelled") and order.nonce is not None:
             seen[order.nonce] = record.anchored_height is not None
-        if transfer and record.kind == "paid":
-            last_to[transfer.payee] = transfer
         if transfer and transfer.reference == bill.reference:
             if record.kind in ("paid", "sent"):
                 paid.append(transfer)
             elif record.repays_payer and transfer in paid:
                 paid.remove(transfer)
-    return paid, seen
+    return [it for it in paid if not (holds.is_repaid(it) and is_hold(it.payee))], seen
 
 
-def _is_capture(record: Record | None, release: Record) -> bool:
-    """A capture gives the hold back to its payer, and pays in the block's very next record."""
-    if not (record and record.transfer and release.transfer):
-        return False
-    is_own = record.kind in ("paid", "sent") and record.transfer.payer == release.transfer.payee
-    height, index = release.place.split(".")
-    return is_own and record.place == f"{height}.{int(index) + 1}"
+class _Holds:
+    """A hold looks like a payment. It has paid nobody if it is released, or its capture came back."""
+
+    def __init__(self, bill: Transfer) -> None:
+        self._bill = bill
+        self._last_to: dict[int, Transfer] = {}
+        # By the nonce of each payment of the bill that its payee has given back: the nonces of the
+        # capture's legs that are still out. A capture pays in the block's very next records.
+        self._legs: dict[int, set[int]] = {}
+        self._next_leg: tuple[tuple[int, str], set[int]] | None = None
+
+    def note(self, record: Record) -> None:
+        awaited, self._next_leg = self._next_leg, None
+        if (transfer := record.transfer) is None:
+            return
+        height, index = record.place.split(".")
+        following = (record.shard, f"{height}.{int(index) + 1}")
+        if transfer.payer != self._bill.payer:
+            held = self._last_to.pop(transfer.payer, None)
+            if held and held.reference == self._bill.reference:
+                self._next_leg = (following, self._legs.setdefault(held.nonce, set()))
+        elif record.kind in ("paid", "sent"):
+            if record.kind == "paid":
+                self._last_to[transfer.payee] = transfer
+            if awaited and awaited[0] == (record.shard, record.place):
+                awaited[1].add(transfer.nonce)
+                self._next_leg = (following, awaited[1])
+        elif record.repays_payer:
+            for legs in self._legs.values():
+                legs.discard(transfer.nonce)
+
+    def is_repaid(self, payment: Transfer) -> bool:
+        return self._legs.get(payment.nonce) == set()

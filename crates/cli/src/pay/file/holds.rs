@@ -1,10 +1,11 @@
 //! A hold looks like a payment in its payer's statement, but one that is released has paid nobody.
+//! Nor has one whose whole capture has come back.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
 use kedge_client::Client;
-use kedge_ledger::{AccountId, Place, Record, Transfer};
+use kedge_ledger::{AccountId, Nonce, Place, Record, Transfer};
 use kedge_service::{Naming, Recorded};
 
 /// Finds the released holds among one payer's records.
@@ -15,27 +16,52 @@ pub(super) struct Holds {
     /// One that has just come back. A capture gives it back too, and pays in the block's very next
     /// record. After a release, that record is the end of the request.
     ended: Option<(Transfer, Place)>,
+    /// The hold behind each leg of a capture that has not come back.
+    legs: BTreeMap<Nonce, Transfer>,
     repaid: Vec<Transfer>,
 }
 
 impl Holds {
     pub(super) fn note(&mut self, payer: AccountId, recorded: &Recorded) {
-        let pays =
-            matches!(recorded.record, Record::Paid(it) | Record::Sent(it, _) if it.payer == payer);
-        let ended = self.ended.take().filter(|&(_, next)| !pays || next != recorded.place);
-        self.repaid.extend(ended.map(|(placed, _)| placed));
+        let debit = match recorded.record {
+            Record::Paid(it) | Record::Sent(it, _) if it.payer == payer => Some(it.nonce),
+            _ => None,
+        };
+        let next = Place { index: recorded.place.index + 1, ..recorded.place };
+        match (self.ended, debit) {
+            (Some((placed, place)), Some(leg)) if place == recorded.place => {
+                self.legs.insert(leg, placed);
+                self.ended = Some((placed, next));
+            }
+            _ => self.close_ended(),
+        }
         let Record::Paid(transfer) = recorded.record else { return };
-        if !pays {
-            let next = Place { index: recorded.place.index + 1, ..recorded.place };
+        if debit.is_none() {
             self.ended = self.last.remove(&transfer.payer).map(|placed| (placed, next));
         } else if transfer.payee.bucket() == payer.bucket() {
             self.last.insert(transfer.payee, transfer);
         }
     }
 
+    /// Takes note that the payer's payment with this nonce has come back.
+    pub(super) fn note_return(&mut self, leg: Nonce) {
+        let Some(placed) = self.legs.remove(&leg) else { return };
+        let mut neighbours =
+            self.legs.range(..leg).rev().take(1).chain(self.legs.range(leg..).take(1));
+        if neighbours.all(|(_, it)| *it != placed) {
+            self.repaid.push(placed);
+        }
+    }
+
+    fn close_ended(&mut self) {
+        let last_captured = self.legs.values().next_back();
+        let ended = self.ended.take().map(|(placed, _)| placed);
+        self.repaid.extend(ended.filter(|it| Some(it) != last_captured));
+    }
+
     /// The payments into holds that have been released. The statement must have been read to its end.
     pub(super) async fn take_released(&mut self, client: &Client) -> Result<Vec<Transfer>> {
-        self.repaid.extend(self.ended.take().map(|(placed, _)| placed));
+        self.close_ended();
         let payees = Vec::from_iter(self.repaid.iter().map(|it| Naming::from(it.payee)));
         let holders = client.holders(&payees).await?;
         let are_holds =
@@ -46,5 +72,30 @@ impl Holds {
             .zip(are_holds)
             .filter_map(|(it, is_hold)| is_hold.then_some(it))
             .collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::testing::{account, shard, transfer};
+
+    use super::*;
+
+    #[test]
+    fn a_capture_has_paid_until_its_last_leg_has_come_back() {
+        let (mut holds, placed) = (Holds::default(), transfer(1, 0, 4097, 5));
+        let records = [placed, transfer(4097, 0, 1, 5), transfer(1, 1, 2, 3), transfer(1, 2, 4, 2)];
+        for (index, record) in (0..).zip(records.map(Record::Paid)) {
+            let (place, time) = (Place { index, ..Place::default() }, Default::default());
+            holds.note(
+                account(1),
+                &Recorded { shard: shard(1), place, time, record, anchored: None },
+            );
+        }
+        holds.close_ended();
+        holds.note_return(Nonce(2));
+        assert_eq!(holds.repaid, []);
+        holds.note_return(Nonce(1));
+        assert_eq!(holds.repaid, [placed]);
     }
 }
