@@ -32,6 +32,41 @@ def test_a_lost_credit_is_not_reported_again(later, failure):
         client.submit(signed, "credited")
 
 
+def losing(*reads):
+    """A client whose writes are acknowledged and not final, and whose reads get these answers."""
+    reads, writes = list(reads), []
+
+    def reply(request):
+        if request.url.path in READS:
+            return httpx.Response(200, json=READS[request.url.path])
+        if request.method == "GET":
+            return httpx.Response(200, json=reads.pop(0))
+        writes.append(request)
+        paid = answer("credited", 1)
+        is_cancel = request.url.path.endswith("cancel")
+        return httpx.Response(200, json=paid.json()["payments"][0]) if is_cancel else paid
+
+    return kedge.Client(CLUSTER, timeout=5, transport=httpx.MockTransport(reply)), writes
+
+
+UNUSED = {"state": "unused", "is_final": False}
+KEPT, FINAL = (answer("credited", 1, it).json()["payments"][0] for it in (False, True))
+
+
+def test_a_wait_that_outlasts_a_loss_does_not_send_the_lost_order_again():
+    client, writes = losing(KEPT, UNUSED)
+    with pytest.raises(kedge.Unknown, match="has lost"):
+        client.submit(client.sign(KEY, TRANSFER))
+    assert len(writes) == 2
+
+
+def test_a_cancellation_names_no_winner_that_can_still_be_lost():
+    assert losing(KEPT, FINAL)[0].cancel(KEY, 1, 0).is_final
+    assert not losing()[0].cancel(KEY, 1, 0, "acknowledged").is_final
+    with pytest.raises(kedge.Unknown, match="has lost"):
+        losing(KEPT, UNUSED)[0].cancel(KEY, 1, 0)
+
+
 def test_a_wallet_takes_a_lost_nonce_and_does_not_send_the_lost_payment_again():
     client, sent = scripted(answer("credited", 1), answer("credited", 2))
     wallet = kedge.Wallet(client, 1, KEY)

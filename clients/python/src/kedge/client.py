@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import reduce
 from pathlib import Path
-from typing import Any, Self, TypeVar, get_args
+from typing import Any, Literal, Self, TypeVar, get_args
 
 import httpx
 
@@ -40,6 +40,8 @@ FOLLOW_PAUSE = 0.1
 FINALITY_PAUSE = 0.25
 # The states that speak only for one attempt, and say nothing of what took the nonce.
 UNANSWERED = ("unknown", "refused")
+# The reason given for an order that was acknowledged, and that the ledger no longer has.
+LOST = "lost"
 # A reader of a lower level is not shown every order, such as one that a freeze declined.
 WHOLE_LEVEL = 2
 
@@ -193,7 +195,15 @@ class Client:
     ) -> list[Payment]:
         signed = submission._call
         call = Call(signed.path, {**(signed.body or {}), "wait_for": wait_for}, None, signed.doubts)
-        answers = self._nodes.answers(call, model.Payments, deadline)
+
+        def ensure_none_is_lost() -> None:
+            # A shard loses its newest records first.
+            seen = [it for it in enumerate(submission.payments) if it[0] not in unconfirmed]
+            for index, payment in _newest_by_shard(seen):
+                order = submission.orders[index]
+                self._confirm(order.payer, order.nonce, payment, deadline)
+
+        answers = self._nodes.answers(call, model.Payments, deadline, ensure_none_is_lost)
         try:
             # One view decides all, since another thread may add to the submission at any time.
             while not _is_wait_over(known := submission.payments, wait_for) or unconfirmed:
@@ -202,13 +212,29 @@ class Client:
         except KedgeError as error:
             is_acknowledged = _is_wait_over(submission.payments, "acknowledged")
             failure = Pending if is_acknowledged else _failure(call)
-            if is_acknowledged and error.reason == "nonce_gap":
-                failure = Unknown  # The ledger has lost it, and orders before it too.
+            if error.reason == LOST or (is_acknowledged and error.reason == "nonce_gap"):
+                failure = Unknown  # Only the caller may send again what the ledger has lost.
             raise failure(error.reason, error.detail, submission) from None
         return known
 
-    def cancel(self, key: Key, payer: int, nonce: int, *, timeout: float | None = None) -> Payment:
-        """Races a payment for its nonce, and gives whichever won. That answer is definite.
+    def _confirm(self, payer: int, nonce: int, seen: Payment, deadline: float) -> Payment:
+        """Reads again what was seen to take a nonce, and raises if a rebuild has lost that."""
+        now = self.payment(payer, nonce, timeout=deadline - time.monotonic())
+        places = {it.record and _position(it.record) for it in (seen, now)}
+        if len(places) > 1 and now.state != "not_kept":
+            raise KedgeError(LOST, f"the ledger has lost what took nonce {nonce} of account {payer}")
+        return now
+
+    def cancel(
+        self,
+        key: Key,
+        payer: int,
+        nonce: int,
+        wait_for: Literal["acknowledged", "final"] = "final",
+        *,
+        timeout: float | None = None,
+    ) -> Payment:
+        """Races a payment for its nonce, and gives whichever won, once that is final.
 
         The state `not_kept` names no winner: the nonce is used, and the payment may have been made.
         If a transfer won, it may be another process's. Submitting your own again tells. With no
@@ -218,9 +244,15 @@ class Client:
         body = self._sign(key, "orders", [Cancellation(payer=payer, nonce=nonce)], deadline)
         del body["orders"]
         try:
-            return self._write(Call(f"payments/{payer}/{nonce}/cancel", body), Payment, deadline)
+            won = self._write(Call(f"payments/{payer}/{nonce}/cancel", body), Payment, deadline)
+            while wait_for == "final" and _can_be_lost(won):
+                time.sleep(FOLLOW_PAUSE)
+                won = self._confirm(payer, nonce, won, deadline)
         except Refused as error:
             raise Unknown(error.reason, f"the nonce is not cancelled: {error.detail}") from None
+        except KedgeError as error:
+            raise Unknown(error.reason, f"no winner is final: {error.detail}") from None
+        return won
 
     def open_accounts(
         self, operator: Key, *openings: Opening, timeout: float | None = None
@@ -356,6 +388,12 @@ def _is_wait_over(payments: list[Payment], stage: Stage) -> bool:
 
 def _can_be_lost(payment: Payment) -> bool:
     return not payment.is_final and payment.state not in (*UNANSWERED, "not_kept")
+
+
+def _newest_by_shard(seen: list[tuple[int, Payment]]) -> list[tuple[int, Payment]]:
+    """Of the payments of one batch that can be lost, the last on each shard, with its position."""
+    newest = {it.record.shard: (at, it) for at, it in seen if it.record and _can_be_lost(it)}
+    return list(newest.values())
 
 
 def _position(record: model.Record) -> tuple[int, str, int]:

@@ -4,7 +4,7 @@ import random
 import re
 import time
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -80,10 +80,16 @@ class Nodes:
     def close(self) -> None:
         self._connections.close()
 
-    def answers(self, call: Call, model: type[M], deadline: float) -> Iterator[M]:
-        """Sends the call again for each answer wanted. It ends only by raising `KedgeError`."""
+    def answers(
+        self, call: Call, model: type[M], deadline: float, guard: Callable[[], None] = lambda: None
+    ) -> Iterator[M]:
+        """Sends the call again for each answer wanted. It ends only by raising `KedgeError`.
+
+        `guard` runs before each attempt, and can raise that too.
+        """
         backoff, extra = FIRST_PAUSE, 0.0
         while True:
+            guard()
             node, start = self.current, time.monotonic()
             answer = self._attempt(node, call, model, deadline - start, extra)
             # A node that was silent, and so was left, does not show that the call needs longer.
