@@ -15,7 +15,10 @@ use kedge_service::{Counter, Readiness, Refusal, Status};
 use kedge_teller_server::OldKey;
 use tokio::task::block_in_place;
 
-use super::folder::{BUFFER_BYTES, Folder, MAGIC, Part};
+use super::{
+    folder::{BUFFER_BYTES, Folder, MAGIC, Part},
+    statuses,
+};
 
 /// What is known of one shard's file.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -89,13 +92,12 @@ impl KeysWriter {
         (client, shard): (&Client, ShardId),
         (first, last): (Height, Height),
     ) -> Result<bool> {
-        let start = Place { height: first, index: 0 };
-        let (mut from, mut is_whole) = (start, true);
+        let (mut from, mut is_whole) = (Place { height: first, index: 0 }, true);
         while from.height <= last {
             let next = match client.witnessed_feed(shard, from).await {
-                // The window may have moved on since it was asked for. A later gap is lost history.
+                // The window may have moved on since it was asked for. A gap within it is lost history.
                 Err(Error::Refused(Refusal::Pruned(kept))) => {
-                    is_whole &= from == start;
+                    is_whole &= kept.place.height <= window_start(&statuses(client).await, shard);
                     kept.place
                 }
                 page => {

@@ -7,8 +7,10 @@ use std::{
 };
 
 use kedge_client::{Client, Cluster, Error, Fate, Stage, TokenError};
-use kedge_ledger::{AccountId, Amount, Flaw, Nonce, Order, Orders, Reference, Signed, Transfer};
-use kedge_service::Refusal;
+use kedge_ledger::{
+    AccountId, Amount, Flaw, Nonce, Order, Orders, Place, Reference, Signed, Transfer,
+};
+use kedge_service::{Query, Refusal, Request};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -257,6 +259,23 @@ fn no_backup_is_made_without_an_acknowledged_payment_in_a_later_currency() {
 }
 
 /// The accounts come in 25 parts, so no download can end within the timeout.
+#[test]
+fn a_backup_that_lacks_the_first_blocks_of_the_key_window_does_not_claim_every_key() {
+    let dev = Dev::with_teller(&["--shards", "1", "--custodial"]);
+    dev.ask("transfer pay 1 2 1 --config teller");
+    let proxy = Proxy::start(&dev);
+    let cut = proxy.runtime.block_on(async { proxy.client().cut(None).await.unwrap() });
+    let kept = Place { height: cut.anchors[0].header.height().next(), index: 0 };
+    proxy.fail(move |_, request| {
+        let is_lost = matches!(request, Request::Query(Query::Feed { from, .. }) if *from < kept);
+        is_lost.then(|| Refusal::Pruned(kept.into()).into())
+    });
+    succeed(&mut proxy.kedge("backup backup"));
+    let restored = restore(dev.path(), TempDir::new().unwrap().path()).output().unwrap();
+    let said = String::from_utf8_lossy(&restored.stderr);
+    assert!(said.contains("not every idempotency key is known"), "{said}");
+}
+
 #[test]
 fn a_link_of_160_kbit_a_second_shows_progress_within_the_ten_seconds_that_members_wait() {
     let dev = Dev::start(&["--shards", "1", "--accounts", "4200"]);

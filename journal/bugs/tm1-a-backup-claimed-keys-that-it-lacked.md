@@ -1,0 +1,19 @@
+# TM1. A backup claimed keys that a signed loss had taken
+
+## How it showed
+
+**Found by** an independent test of the operator's tools.
+
+All five archives lost a file, and the operator signed that loss. The next backup called its list of keys whole, and after the restore three resends paid again.
+
+## Cause
+
+A gap at the first block that the backup read was always taken for a key window that had moved on.
+
+## Fix
+
+The backup asks where the window begins now. A gap within it marks the list as partial.
+
+## Tests
+
+`a_backup_that_lacks_the_first_blocks_of_the_key_window_does_not_claim_every_key`
