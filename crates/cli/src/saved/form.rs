@@ -50,8 +50,10 @@ enum Kind {
 pub(crate) fn traces(text: &str) -> Vec<Trace> {
     // This is an id in hexadecimal, which comes to harm only if it is taken for a number.
     if text.len() > 16 {
-        let kept = text.parse().map(|number| [number_of(number), Kept::Exponent]);
-        return kept.into_iter().flatten().map(|it| (it, "id".into())).collect();
+        let form =
+            if text.trim_matches('0').len() <= KEPT_DIGITS as usize { "round id" } else { "id" };
+        let kept = text.parse().map(|number| [(number_of(number), form), (Kept::Exponent, "id")]);
+        return kept.into_iter().flatten().map(|(it, form)| (it, form.into())).collect();
     }
     let form = if text.trim().starts_with('=') { "formula" } else { "" };
     let mut traces = vec![(Kept::Anything, form.into())];
