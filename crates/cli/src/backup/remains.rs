@@ -10,7 +10,7 @@ use kedge_ledger::{
 };
 use kedge_node::Assignment;
 use kedge_service::{Refusal, Reply, Request, Status};
-use tokio::task::block_in_place;
+use tokio::{task::block_in_place, time::Instant};
 
 use super::{
     folder::{Folder, Part},
@@ -18,7 +18,7 @@ use super::{
     older::Older,
     stored::StoredShard,
 };
-use crate::output;
+use crate::{last_resort::rebuild::newest_anchors, output};
 
 /// The whole ledger has been waited for already, so no committee gets longer to show that it runs.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -68,6 +68,7 @@ impl<'a> Search<'a> {
             let listed = cut.as_ref().and_then(|it| it.anchors.get(shard.index()));
             (shard, self.at_members(shard, listed).await)
         };
+        let patience = if cut.is_some() { PATIENCE } else { Duration::ZERO };
         let mut found = Vec::new();
         for (shard, heard) in join_all(shards.map(ask)).await {
             let origin = || origin_anchor(self.client.genesis(), shard, roster);
@@ -75,7 +76,9 @@ impl<'a> Search<'a> {
                 Ok(anchor) => Some((anchor.unwrap_or_else(origin), Remains::Members)),
                 Err(error) => {
                     output::remark!("Shard {shard} cannot be read from its members: {error}.");
-                    let stored = block_in_place(|| self.in_store(shard, draft));
+                    let shown = newest_anchors(self.client, shard, Instant::now() + patience).await;
+                    let stored =
+                        block_in_place(|| self.in_store(shard, shown.unwrap_or_default(), draft));
                     stored.map(|it| {
                         (it.anchor.clone().unwrap_or_else(origin), Remains::Store(it.into()))
                     })
@@ -131,8 +134,8 @@ impl<'a> Search<'a> {
         Ok(None)
     }
 
-    fn in_store(&self, shard: ShardId, draft: &Folder) -> Option<StoredShard> {
-        StoredShard::copy((self.ledger_folder, self.assignments), shard, draft)
+    fn in_store(&self, shard: ShardId, shown: Vec<Anchor>, draft: &Folder) -> Option<StoredShard> {
+        StoredShard::copy((self.ledger_folder, self.assignments), (shard, shown), draft)
             .inspect_err(|error| {
                 output::remark!("Shard {shard} cannot be read from an object store: {error:#}.");
             })

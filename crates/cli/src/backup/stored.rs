@@ -31,10 +31,11 @@ pub(super) struct StoredShard {
 }
 
 impl StoredShard {
-    /// Replays the shard as far as the store has it, and writes its accounts into `draft`.
+    /// Replays the shard as far as the store has it, and writes its accounts into `draft`. `shown`
+    /// are its newest anchors, if the main shard runs.
     pub(super) fn copy(
         (ledger_folder, assignments): (&Path, &[Assignment]),
-        shard: ShardId,
+        (shard, shown): (ShardId, Vec<Anchor>),
         draft: &Folder,
     ) -> Result<Self> {
         ensure!(Ledger::is_complete(ledger_folder), "that takes the operator's cluster file");
@@ -45,6 +46,7 @@ impl StoredShard {
         assignments.iter().for_each(|it| it.apply(&mut table));
         let block = kedge_node::Settings::from_table(table)?.host.block;
         let mut replay = begin_rebuild(&config, shard)?;
+        replay.learn(shown);
         if let Some(obstacle) = replay.go_as_far_as_stored()? {
             output::remark!(
                 "The store gives shard {shard} only up to block {}: {obstacle}.",

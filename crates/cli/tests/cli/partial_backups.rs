@@ -2,11 +2,13 @@
 
 use std::fs;
 
+use kedge_ledger::{Nonce, OrderId, testing::account};
 use serde_json::json;
 
 use crate::{
     common::{BALANCE, Dev, eventually, kedge, money, refuse, succeed},
     guides::RESTORING,
+    object_store::rebuilding::await_stored,
     restores::{balance, restored_with, send, teller_of},
 };
 
@@ -143,6 +145,24 @@ fn the_object_store_keeps_what_was_done_since_the_last_backup_when_every_node_is
     assert_eq!(dev.ask("account show 5 --config teller")["owner"], owner.trim());
     assert_eq!(dev.ask("account show 6 --config teller")["frozen"], true);
     assert_eq!(send(&teller_of(&dev), "once", &keyed)["reason"], "restored_ledger");
+}
+
+/// Finality waits for a block's body to be stored, and its anchor follows later.
+#[test]
+fn a_final_block_is_saved_though_the_store_has_yet_to_get_its_anchor() {
+    let old = Dev::start(&[]);
+    old.ask("pay 2 4 7 --wait final");
+    await_stored(&old, OrderId { payer: account(2), nonce: Nonce(0) });
+    old.nodes().iter().filter(|it| it.name.starts_with("shard-0")).for_each(|it| it.kill());
+    let blocks = format!("objects/{}/shard-0/blocks/000000000001", old.cluster().genesis.id());
+    for object in fs::read_dir(old.path().join(blocks)).unwrap().flatten() {
+        let is_anchor = object.file_name().to_string_lossy().parse::<u64>().is_ok();
+        if is_anchor {
+            fs::remove_file(object.path()).unwrap();
+        }
+    }
+    salvage(&old, &[]);
+    assert_eq!(balance(&restored_with(old.into_folder().path(), "--partial"), "4"), BALANCE + 7);
 }
 
 /// The dealer's payment into its till is kept, with its key, and the exchange itself is lost.

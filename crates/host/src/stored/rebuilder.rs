@@ -168,14 +168,17 @@ impl Rebuilder {
         Ok(!heights.is_empty())
     }
 
-    /// Replays the blocks that the store has with no gap, asking no main shard. If a block is there
-    /// and cannot be used, it stops and gives the reason.
+    /// Replays the blocks that the store has with no gap. The newest may lack their anchors there, and
+    /// need those that were [learnt](Self::learn). If a final block cannot be used, it gives the reason.
     pub fn go_as_far_as_stored(&mut self) -> Result<Option<RebuildError>, RebuildError> {
+        let shown = std::mem::take(&mut self.anchors);
         loop {
             let heights = Vec::from_iter((self.height().next().0..).take(STEP_BLOCKS as usize));
             for (&height, stored) in heights.iter().zip(self.shelf.anchors(&heights)) {
                 // One at a time, so that no sound block is given up with a damaged one.
-                self.anchors = match stored {
+                let from_main = shown.iter().find(|it| it.header.height().0 == height);
+                let lacks_anchor = stored.is_err();
+                self.anchors = match stored.or_else(|why| from_main.cloned().ok_or(why)) {
                     Err(ObjectError::Missing(_)) => return Ok(None),
                     Err(why @ ObjectError::Corrupt(_)) => {
                         let (shard, height) = (self.shard, Height(height));
@@ -185,6 +188,10 @@ impl Rebuilder {
                 };
                 match self.step() {
                     Err(obstacle @ RebuildError::Lacks { .. }) => return Ok(Some(obstacle)),
+                    // The anchor could not be added to the store.
+                    Err(obstacle @ RebuildError::Store(_)) if lacks_anchor => {
+                        return Ok(Some(obstacle));
+                    }
                     stepped => stepped?,
                 };
             }

@@ -2,7 +2,7 @@
 
 mod lost_ids;
 mod lost_places;
-mod rebuilding;
+pub(crate) mod rebuilding;
 mod s3;
 mod unfinal;
 

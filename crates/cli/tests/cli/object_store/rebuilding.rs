@@ -109,7 +109,7 @@ pub(super) fn take_away(dev: &Dev) -> Vec<Command> {
 }
 
 /// Waits until the store has the blocks of shard 0, up to that of `order`.
-pub(super) fn await_stored(dev: &Dev, order: OrderId) {
+pub(crate) fn await_stored(dev: &Dev, order: OrderId) {
     let runtime = Runtime::new().unwrap();
     let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
     let found = runtime.block_on(client.with_timeout(PATIENCE).order(order));
