@@ -18,10 +18,16 @@ A wider digest was rejected. It would change every request, record and index row
 
 ## Cost
 
-The resend of a plain transfer now reads a block. If that takes over a second, or the call has sent an attempt of its own, the digest alone decides, so that resends outlast an outage of the object store. A block does not show a hold's lifetime or an exchange's dealer, so those are compared only by the digest. So are captures, releases, refunds and changes of accounts.
+The resend of a plain transfer now reads a block. If that takes over a second, or the call has sent an attempt of its own, the digest alone decides, so that resends outlast an outage of the object store. A block does not show an exchange's dealer, a hold's lifetime to within a minute, a capture's deadline past its hold's end, what the capture of an ended hold asked for, or whether an amount was given or was all that was left. Those are compared only by the digest.
 
 ## Tests
 
 `another_request_with_the_same_digest_is_no_replay_if_two_members_say_so`
 
 `two_holds_with_one_digest_are_told_apart`
+
+`a_capture_of_another_amount_with_the_same_digest_is_no_replay`
+
+`a_refund_of_another_amount_with_the_same_digest_is_no_replay`
+
+`another_change_of_an_account_with_the_same_digest_is_no_replay`

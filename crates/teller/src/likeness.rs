@@ -3,16 +3,27 @@
 //! A digest is so short that a caller can find two requests with one. So a replay is also held against
 //! the request in the block.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use kedge_ledger::{KeyUse, KeyedRequest, Leg, Seen, Step, Timestamp};
+use kedge_ledger::{
+    AccountId, Amount, Digest, KeyUse, KeyedRequest, Leg, OrderId, Reference, Seen, Step, Timestamp,
+};
 use kedge_service::Executed;
 
-use crate::{Failure, Keyed, Kind, Teller, calls::ItemId, inquiry::Topic, task::Work};
+use crate::{
+    Capture, Change, Failure, Keyed, Kind, Teller,
+    calls::ItemId,
+    inquiry::Topic,
+    refunded_leg,
+    task::{Work, legs_of},
+};
+
+/// About the longest time from a call to its block.
+const MAX_DELAY_S: u64 = 60;
 
 /// Tells whether a procedure can have signed a request. What it reads from the ledger is left open.
 #[derive(Clone)]
-pub(crate) struct Likeness(Arc<dyn Fn(&KeyedRequest) -> bool + Send + Sync>);
+pub(crate) struct Likeness(Arc<dyn Fn(&Executed) -> bool + Send + Sync>);
 
 /// A key's use that has a write's digest, while its request is being read.
 #[derive(Debug)]
@@ -23,6 +34,60 @@ pub(crate) struct Lookalike {
 }
 
 impl Likeness {
+    /// A block shows only when a hold ends, and that was counted by its teller's clock. So a lifetime is
+    /// called another only if one that fits the block has the `digest_with` it, and this one does not fit.
+    pub(crate) fn of_hold(
+        (leg, lifetime): (Leg, Duration),
+        keyed: &Keyed,
+        digest_with: impl Fn(Duration) -> Digest + Send + Sync + 'static,
+    ) -> Self {
+        let deadline = keyed.deadline;
+        Self::with_any_deadline(keyed, move |Executed { request, time, .. }| {
+            let [Step::Hold { leg: held, expires }] = request.steps[..] else { return false };
+            let left_s = Duration::from_micros(expires.0.saturating_sub(time.0)).as_secs();
+            let mut fitting_s = left_s.saturating_sub(MAX_DELAY_S)..=left_s + MAX_DELAY_S;
+            (held, request.deadline) == (leg, deadline)
+                && (fitting_s.contains(&lifetime.as_secs())
+                    || fitting_s.all(|it| digest_with(Duration::from_secs(it)) != request.digest))
+        })
+    }
+
+    pub(crate) fn of_ending(hold: OrderId, capture: Option<Capture>, keyed: &Keyed) -> Self {
+        // A capture's deadline is at most its hold's time.
+        let deadline = keyed.deadline.unwrap_or(Timestamp(u64::MAX));
+        Self::with_any_deadline(keyed, move |Executed { request, .. }| {
+            let legs = Vec::from_iter(legs_of(&request.steps));
+            let pays_alike = match (&capture, &legs[..]) {
+                // The capture of a hold that had ended is signed as a release.
+                (_, []) => true,
+                (Some(Capture::Payee { amount, reference }), [leg]) => {
+                    has_terms(leg, *amount, *reference)
+                }
+                (Some(Capture::Split(payouts)), legs) => {
+                    let asked = payouts.iter().map(|it| (it.to, it.amount, it.reference));
+                    asked.eq(legs.iter().map(|it| (it.payee, it.amount, it.reference)))
+                }
+                _ => false,
+            };
+            request.steps.first() == Some(&Step::Release(hold))
+                && request.deadline.unwrap_or(Timestamp(u64::MAX)) <= deadline
+                && pays_alike
+        })
+    }
+
+    pub(crate) fn of_refund(
+        refunded: OrderId,
+        (amount, reference): (Option<Amount>, Reference),
+        keyed: &Keyed,
+    ) -> Self {
+        Self::new(keyed, move |request| {
+            let ([Step::Pay(leg)], Some(key)) = (&request.steps[..], request.second_key) else {
+                return false;
+            };
+            refunded_leg(key, leg) == Some(refunded) && has_terms(leg, amount, reference)
+        })
+    }
+
     pub(crate) fn of_exchange(sell: Leg, buy: Leg, keyed: &Keyed) -> Self {
         Self::new(keyed, move |request| {
             let [Step::Pay(sold), Step::Pay(bought)] = request.steps[..] else { return false };
@@ -30,18 +95,35 @@ impl Likeness {
         })
     }
 
+    pub(crate) fn of_change(account: AccountId, change: Change, keyed: &Keyed) -> Self {
+        Self::new(keyed, move |request| {
+            let till = |step: &Step| match *step {
+                Step::Limit { till, .. } => Some(till),
+                _ => None,
+            };
+            let till = request.steps.iter().find_map(till).unwrap_or(account);
+            // Tellers of different versions put the steps in different orders.
+            let steps = change.steps(account, Some(till));
+            steps.len() == request.steps.len() && steps.iter().all(|it| request.steps.contains(it))
+        })
+    }
+
     fn new(keyed: &Keyed, fits: impl Fn(&KeyedRequest) -> bool + Send + Sync + 'static) -> Self {
         let deadline = keyed.deadline;
-        Self::with_any_deadline(keyed, move |it| it.deadline == deadline && fits(it))
+        Self::with_any_deadline(keyed, move |it| {
+            it.request.deadline == deadline && fits(&it.request)
+        })
     }
 
     /// The writes that a procedure makes under keys of its own are not judged.
     fn with_any_deadline(
         keyed: &Keyed,
-        fits: impl Fn(&KeyedRequest) -> bool + Send + Sync + 'static,
+        fits: impl Fn(&Executed) -> bool + Send + Sync + 'static,
     ) -> Self {
         let (key, metadata) = (keyed.key, keyed.metadata.clone());
-        Self(Arc::new(move |it| it.id.key != key || (it.metadata == metadata && fits(it))))
+        Self(Arc::new(move |it| {
+            it.request.id.key != key || (it.request.metadata == metadata && fits(it))
+        }))
     }
 }
 
@@ -80,7 +162,7 @@ impl Teller {
         if !self.calls.get(id).is_some_and(|item| item.awaits(topic)) {
             return false;
         }
-        if executed.is_none_or(|it| self.can_have_signed(id, &it.request)) {
+        if executed.is_none_or(|it| self.can_have_signed(id, it)) {
             return true;
         }
         if has_witness {
@@ -92,29 +174,26 @@ impl Teller {
         false
     }
 
-    fn can_have_signed(&mut self, id: ItemId, theirs: &KeyedRequest) -> bool {
-        let parent = self.calls.parent_of(id);
+    fn can_have_signed(&mut self, id: ItemId, executed: &Executed) -> bool {
+        let (parent, theirs) = (self.calls.parent_of(id), &executed.request);
         let likeness = match parent.and_then(|it| self.calls.get(it)).map(|it| &it.work) {
             Some(Work::Run(procedure)) => procedure.likeness.clone(),
             _ => None,
         };
         match self.calls.get(id).map(|item| &item.work) {
             Some(Work::Write(ours)) if ours.digest == theirs.digest && parent.is_none() => {
-                (ours.deadline, &ours.metadata) == (theirs.deadline, &theirs.metadata)
-                    && ours.steps.iter().map(timeless).eq(theirs.steps.iter().map(timeless))
+                (ours.deadline, &ours.metadata, &ours.steps)
+                    == (theirs.deadline, &theirs.metadata, &theirs.steps)
             }
             Some(Work::Write(KeyedRequest { digest, .. }) | Work::Replay { digest, .. }) => {
-                *digest != theirs.digest || likeness.is_none_or(|it| it.0(theirs))
+                *digest != theirs.digest || likeness.is_none_or(|it| it.0(executed))
             }
             _ => true,
         }
     }
 }
 
-/// A hold's end is counted from each attempt.
-fn timeless(step: &Step) -> Step {
-    match *step {
-        Step::Hold { leg, .. } => Step::Hold { leg, expires: Timestamp(0) },
-        other => other,
-    }
+/// With no `amount`, the call took whatever was left.
+fn has_terms(leg: &Leg, amount: Option<Amount>, reference: Reference) -> bool {
+    amount.is_none_or(|it| it == leg.amount) && leg.reference == reference
 }

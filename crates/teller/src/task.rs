@@ -225,16 +225,6 @@ impl Task {
         Self(Work::ReadKey { id, with_content: false, is_for_write: true })
     }
 
-    /// Gives the outcome of a refund of `leg` by `payee` if its key is used, with no need to read the leg.
-    pub fn replay_refund(
-        (leg, payee): (OrderId, AccountId),
-        (amount, reference): (Option<Amount>, Reference),
-        keyed: &Keyed,
-    ) -> Self {
-        let digest = refund_digest(leg, amount, reference, keyed);
-        Self(Work::Replay { id: ScopedKey { scope: payee, key: keyed.key }, digest })
-    }
-
     /// Reads the transfer that `recorded` is a leg of.
     pub fn read_record(recorded: Recorded) -> Self {
         Self(Work::ReadRecord(Box::new(recorded)))
@@ -325,15 +315,6 @@ pub(crate) fn request(
         metadata,
         ..KeyedRequest::new(ScopedKey { scope, key }, digest, steps)
     }
-}
-
-pub(crate) fn refund_digest(
-    leg: OrderId,
-    amount: Option<Amount>,
-    reference: Reference,
-    keyed: &Keyed,
-) -> Digest {
-    Kind::Refund.digest(&(leg, amount, reference, keyed.deadline, &keyed.metadata))
 }
 
 /// The payments among `steps`.

@@ -13,7 +13,8 @@ use super::{
     tills::Errand,
 };
 use crate::{
-    Answer, Failure, InvalidPayment, Kind, Status, Task, Transfer, kind::own_key, task::request,
+    Answer, Failure, InvalidPayment, Kind, Status, Task, Transfer, kind::own_key,
+    likeness::Likeness, task::request,
 };
 
 const MAX_NAME_BYTES: usize = 128;
@@ -84,7 +85,8 @@ impl Task {
         if change == Change::default() {
             return Err(InvalidPayment::NoChange);
         }
-        Ok(Self::procedure((id, change, keyed), update))
+        let likeness = Likeness::of_change(id, change, &keyed);
+        Ok(Self::procedure((id, change, keyed), update).with_likeness(likeness))
     }
 }
 
@@ -194,7 +196,7 @@ async fn set_limit(
 impl Change {
     /// An owner cannot rekey a frozen account, or set the limit of one that it has given away. A
     /// closed account is lent nothing.
-    fn steps(self, account: AccountId, till: Option<AccountId>) -> Steps {
+    pub(crate) fn steps(self, account: AccountId, till: Option<AccountId>) -> Steps {
         let freeze = |to| (self.is_frozen == Some(to)).then_some(Step::Freeze(account, to));
         let close = |to| (self.is_closed == Some(to)).then_some(Step::Close(account, to));
         let limit = self.limit.zip(till);

@@ -17,6 +17,7 @@ use super::{
 use crate::{
     Answer, Failure, InvalidPayment, Kind, LegStatus, Payout, Task, Transfer, TransferId, WaitFor,
     kind::own_key,
+    likeness::Likeness,
     task::{Target, Work, request},
 };
 
@@ -108,10 +109,15 @@ impl Task {
     ) -> Result<Self, InvalidPayment> {
         keyed.check()?;
         InvalidPayment::check_leg(&leg)?;
-        let lifetime_us = u64::try_from(lifetime.as_micros()).unwrap_or(u64::MAX);
-        let digest = Kind::Hold.digest(&(leg, lifetime_us, keyed.deadline, &keyed.metadata));
-        let step = Step::Hold { leg, expires: Timestamp(now.0.saturating_add(lifetime_us)) };
-        Ok(Self(Work::Write(request(leg.payer, digest, [step], keyed))))
+        let in_us = |lifetime: Duration| u64::try_from(lifetime.as_micros()).unwrap_or(u64::MAX);
+        let Keyed { deadline, metadata, .. } = keyed.clone();
+        let digest_with =
+            move |lifetime| Kind::Hold.digest(&(leg, in_us(lifetime), deadline, &metadata));
+        let step = Step::Hold { leg, expires: Timestamp(now.0.saturating_add(in_us(lifetime))) };
+        let hold = request(leg.payer, digest_with(lifetime), [step], keyed.clone());
+        let write = |desk: Desk, hold| async move { desk.write(hold).await.map(Answer::Transfer) };
+        let likeness = Likeness::of_hold((leg, lifetime), &keyed, digest_with);
+        Ok(Self::procedure(hold, write).with_likeness(likeness))
     }
 
     /// Ends a hold, and pays up to its amount. The payer is the scope of the key.
@@ -126,13 +132,15 @@ impl Task {
             }
             Capture::Split(_) => Err(InvalidPayment::LegCount(MAX_STEPS - 1)),
         }?;
-        Ok(Self::procedure((id, Some(capture), keyed), end))
+        let likeness = Likeness::of_ending(id.hold, Some(capture.clone()), &keyed);
+        Ok(Self::procedure((id, Some(capture), keyed), end).with_likeness(likeness))
     }
 
     /// Ends a hold, and pays nobody. The payer is the scope of the key.
     pub fn release(id: HoldId, keyed: Keyed) -> Result<Self, InvalidPayment> {
         keyed.check()?;
-        Ok(Self::procedure((id, None, keyed), end))
+        let likeness = Likeness::of_ending(id.hold, None, &keyed);
+        Ok(Self::procedure((id, None, keyed), end).with_likeness(likeness))
     }
 
     /// Reads a hold, or how it ended. It gives [`Answer::Hold`].

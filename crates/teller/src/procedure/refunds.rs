@@ -5,8 +5,8 @@
 //! Each amount, and each reason not to count one, is the word of two members.
 
 use kedge_ledger::{
-    Amount, Currency, Height, Leg, Order, OrderId, Record, Reference, ScopedKey, Seen, ShardId,
-    Step,
+    AccountId, Amount, Currency, Digest, Height, Leg, Order, OrderId, Record, Reference, ScopedKey,
+    Seen, ShardId, Step,
 };
 use kedge_service::{Arrival, Effects, Recorded, Request};
 
@@ -17,6 +17,7 @@ use super::{
 use crate::{
     Answer, Content, Failure, InvalidPayment, Kind, Status, Task, Transfer, WaitFor,
     kind::{pays_back, refund_key},
+    likeness::Likeness,
     task::{Target, Work, request},
 };
 
@@ -86,7 +87,9 @@ impl Task {
         if refund.amount == Some(Amount::ZERO) {
             return Err(InvalidPayment::ZeroAmount);
         }
-        Ok(Self::procedure((refund, keyed), |desk, (refund, keyed)| async move {
+        let terms = (refund.amount, refund.reference);
+        let likeness = Likeness::of_refund(refund.leg.payment.id(), terms, &keyed);
+        let task = Self::procedure((refund, keyed), |desk, (refund, keyed)| async move {
             match pay_back(desk, refund, keyed).await {
                 Ok(it) => Ok(Answer::Transfer(refund.leg.refunded_by(it))),
                 Err(Halt::Unfinished(it)) => {
@@ -94,7 +97,21 @@ impl Task {
                 }
                 Err(halt) => Err(halt),
             }
-        }))
+        });
+        Ok(task.with_likeness(likeness))
+    }
+
+    /// Gives the outcome of a refund of `leg` by `payee` if its key is used, with no need to read the leg.
+    pub fn replay_refund(
+        (leg, payee): (OrderId, AccountId),
+        terms: (Option<Amount>, Reference),
+        keyed: &Keyed,
+    ) -> Self {
+        let asked = (ScopedKey { scope: payee, key: keyed.key }, digest_of(leg, terms, keyed));
+        let replay = |desk: Desk, (id, digest)| async move {
+            Ok(Answer::Transfer(desk.replay(id, digest).await?.ok_or(Failure::NotFound)?))
+        };
+        Self::procedure(asked, replay).with_likeness(Likeness::of_refund(leg, terms, keyed))
     }
 
     /// Lists a leg's refunds, which gives [`Answer::Refunds`].
@@ -151,12 +168,19 @@ async fn find(desk: Desk, LegId { transfer, position }: LegId) -> Result<Answer,
     Ok(Answer::Leg(Box::new(FoundLeg { payment, debit, is_refundable, counterpart })))
 }
 
+fn digest_of(
+    leg: OrderId,
+    (amount, reference): (Option<Amount>, Reference),
+    keyed: &Keyed,
+) -> Digest {
+    Kind::Refund.digest(&(leg, amount, reference, keyed.deadline, &keyed.metadata))
+}
+
 async fn pay_back(desk: Desk, refund: Refund, keyed: Keyed) -> Result<Transfer, Halt> {
     let Refund { leg, amount, reference } = refund;
     let kedge_ledger::Transfer { payer: payee, payee: payer, currency, .. } = leg.payment;
     let id = ScopedKey { scope: payer, key: keyed.key };
-    let asked = (leg.payment.id(), amount, reference, keyed.deadline, &keyed.metadata);
-    let digest = Kind::Refund.digest(&asked);
+    let digest = digest_of(leg.payment.id(), (amount, reference), &keyed);
     if let Some(outcome) = desk.replay(id, digest).await? {
         return Ok(outcome);
     }

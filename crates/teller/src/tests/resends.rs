@@ -1,6 +1,10 @@
 //! A key's outcome comes before any refusal, and no refusal rests on a guess.
 
 use super::*;
+use crate::{Capture, HoldId, Kind, kind::refund_key};
+
+/// No deadline and no metadata, as a digest covers them.
+const NO_EXTRAS: (Option<Timestamp>, &[u8]) = (None, &[]);
 
 #[test]
 fn a_batch_that_is_refused_after_a_lost_attempt_gives_the_keys_outcome_or_unknown() {
@@ -104,4 +108,59 @@ fn another_request_with_the_same_digest_is_no_replay_if_two_members_say_so() {
         let outcome = only.map(|_| (Status::Credited, true)).ok_or(Failure::KeyReused);
         assert_eq!(rig.outcome(call), outcome);
     }
+}
+
+/// Whether `task` is taken for a resend of a request with its `digest`, and these `steps`.
+fn is_replayed(task: &Task, digest: Digest, second_key: Option<Key>, steps: &[Step]) -> bool {
+    let id = ScopedKey { scope: account(2), key: Key([1; 16]) };
+    let request = KeyedRequest { second_key, ..KeyedRequest::new(id, digest, steps.to_vec()) };
+    let outcome = Outcome::Declined { step: 0, why: Decline::InsufficientFunds };
+    let place = Place { height: Height(3), index: 1 };
+    let read = |node, question: &Request| {
+        let (request, (time, records, made, anchored)) = (request.clone(), Default::default());
+        let executed =
+            kedge_service::Executed { request, outcome, place, time, records, made, anchored };
+        let row = KeyUse { digest, outcome, place, first: None };
+        match question {
+            Request::Query(_) => Some(Ok(Reply::Requests(vec![Some(executed)]))),
+            Request::Catalog(_) => {
+                Some(Ok(Reply::Catalog(CatalogReply::Holds(vec![Ok(HoldState::Ended)]))))
+            }
+            _ => member(node, question, 5, KeyStatus::Used(row)),
+        }
+    };
+    let mut rig = Rig::new();
+    let call = rig.call([task.clone()], WaitFor::Acknowledged);
+    rig.run(100, read, execute);
+    rig.outcome(call).inspect_err(|&failure| assert_eq!(failure, Failure::KeyReused)).is_ok()
+}
+
+#[test]
+fn a_capture_of_another_amount_with_the_same_digest_is_no_replay() {
+    let hold = OrderId { payer: account(4098), nonce: Nonce(0) };
+    let (amount, reference) = (Some(Amount(5)), Reference::default());
+    let (id, capture) = (HoldId { payer: account(2), hold }, Capture::Payee { amount, reference });
+    let task = Task::capture(id, capture, Key([1; 16]).into()).unwrap();
+    let digest = Kind::Capture.digest(&((hold, NO_EXTRAS), false, amount, reference));
+    let steps = |amount| [Step::Release(hold), Step::Pay(testing::leg(2, 4, amount))];
+    assert_eq!([5, 6].map(|it| is_replayed(&task, digest, None, &steps(it))), [true, false]);
+}
+
+#[test]
+fn a_refund_of_another_amount_with_the_same_digest_is_no_replay() {
+    let leg = OrderId { payer: account(4), nonce: Nonce(0) };
+    let terms = (Some(Amount(5)), Reference::default());
+    let task = Task::replay_refund((leg, account(2)), terms, &Key([1; 16]).into());
+    let (digest, claim) = (Kind::Refund.digest(&(leg, terms, NO_EXTRAS)), Some(refund_key(leg, 0)));
+    let steps = |amount| [Step::Pay(testing::leg(2, 4, amount))];
+    assert_eq!([5, 6].map(|it| is_replayed(&task, digest, claim, &steps(it))), [true, false]);
+}
+
+#[test]
+fn another_change_of_an_account_with_the_same_digest_is_no_replay() {
+    let change = crate::Change { is_frozen: Some(true), ..Default::default() };
+    let task = Task::update(account(2), change, Key([1; 16]).into()).unwrap();
+    let digest = Kind::Update.digest(&(change, NO_EXTRAS));
+    let steps = |is_frozen| [Step::Freeze(account(2), is_frozen)];
+    assert_eq!([true, false].map(|it| is_replayed(&task, digest, None, &steps(it))), [true, false]);
 }
