@@ -21,8 +21,8 @@ const ORIGIN_BYTES: usize = 80;
 /// The request that sent a payment, if one did, which of its legs that was, and where.
 pub(crate) type Origin = (Option<Arc<Cause>>, u8, Blocks);
 
-pub(crate) fn origin_in(section: &Checked, entry: &Entry) -> Origin {
-    (entry.cause.clone(), entry.leg, section.blocks_of(entry))
+fn origin_in(section: &Checked, entry: &Entry) -> Option<Origin> {
+    Some((entry.cause.clone(), entry.leg, section.blocks_of(entry)?))
 }
 
 struct Stay {
@@ -53,7 +53,7 @@ impl Cache {
 
     pub(crate) fn origin(&self, id: OrderId) -> Option<Origin> {
         let (section, at) = self.origins.get(&id)?;
-        Some(origin_in(section, &section.entries[*at]))
+        origin_in(section, &section.entries[*at])
     }
 
     pub(crate) fn size_bytes(&self) -> usize {

@@ -196,7 +196,8 @@ pub struct Filter {
 }
 
 impl Filter {
-    pub(crate) fn passes(&self, account: AccountId) -> bool {
+    /// Whether the reader gets this account's events.
+    pub fn passes(&self, account: AccountId) -> bool {
         let is_listed =
             |ranges: &Vec<RangeInclusive<_>>| ranges.iter().any(|it| it.contains(&account));
         self.buckets.as_ref().is_none_or(|it| it.0.contains(&account.bucket().index()))

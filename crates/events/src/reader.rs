@@ -77,7 +77,7 @@ impl<S: Source> Reader<S> {
     async fn take(
         &mut self,
         shard: ShardId,
-        section: &Checked,
+        section: &Arc<Checked>,
         limit: usize,
     ) -> Result<Vec<Event>, Error> {
         let read = self.merge.position();
@@ -94,16 +94,19 @@ impl<S: Source> Reader<S> {
                     is_finished = false;
                     break 'entries;
                 }
-                reached = position(entry.index, is_second);
-                if reached > read && self.filter.passes(account) {
-                    events.push(Event::new(
-                        reached,
-                        account,
-                        is_second,
-                        entry,
-                        section.blocks_of(entry),
-                    ));
+                let next = position(entry.index, is_second);
+                if next > read && self.filter.passes(account) {
+                    let blocks = match section.blocks_of(entry) {
+                        Some(blocks) => blocks,
+                        None if events.is_empty() => self.stream.blocks_of(section, entry).await?,
+                        None => {
+                            is_finished = false;
+                            break 'entries;
+                        }
+                    };
+                    events.push(Event::new(next, account, is_second, entry, blocks));
                 }
+                reached = next;
             }
         }
         // The events before a credit whose debit cannot be read are given, and then the error.

@@ -1,29 +1,92 @@
 //! Any signer can give its payment a refund's second key, so each is held against the leg that it names.
+//!
+//! That leg may be on a shard that is down. Only the readers that are given the payment wait for it.
 
-use std::{collections::BTreeMap, ops::Deref};
+use std::{collections::BTreeMap, ops::Deref, sync::OnceLock, time::Duration};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{
+    StreamExt,
+    future::{BoxFuture, Shared},
+    stream,
+};
 use kedge_ledger::{Height, Leg, OrderId, ShardId};
 use kedge_service::{Entry, Fact, Recorded, Refusal, Section};
 use kedge_teller::{pays_back, refunded_leg};
+use parking_lot::Mutex;
+use tokio::time::timeout;
 
 use crate::{Error, Source, event::Blocks, json::leg_of};
 
 /// The most legs that are looked up at once for one section.
 const LOOKUPS_AT_ONCE: usize = 16;
+/// A section's claims are left to its readers once none has been settled for so long.
+const PATIENCE: Duration = Duration::from_secs(1);
 
-/// A section whose claims of refunds have been checked.
+pub(crate) type Lookup = Shared<BoxFuture<'static, Result<(), Error>>>;
+
+/// A section, and what is known of its claims of refunds.
 pub(crate) struct Checked {
-    shard: ShardId,
+    pub(crate) shard: ShardId,
     section: Section,
-    /// For each true refund's index, the block of its leg.
-    refunded: BTreeMap<u32, (ShardId, Height)>,
+    /// By the index of the entry.
+    claims: BTreeMap<u32, Claim>,
+    /// Those that readers have asked to have settled, until that ends.
+    pub(crate) lookups: Mutex<BTreeMap<u32, Lookup>>,
+}
+
+struct Claim {
+    leg: OrderId,
+    payment: Leg,
+    /// Once it is settled, the block of the leg, or `None` if the claim is false.
+    verdict: OnceLock<Option<(ShardId, Height)>>,
 }
 
 impl Checked {
-    pub(crate) fn blocks_of(&self, entry: &Entry) -> Blocks {
-        let refunded = self.refunded.get(&entry.index).copied();
-        Blocks { debit: (self.shard, self.start.height), refunded }
+    /// Settles as many claims as can be soon.
+    pub(crate) async fn new(source: &impl Source, shard: ShardId, section: Section) -> Self {
+        let claim = |entry: &Entry| {
+            let (leg, payment) = claim_in(entry)?;
+            Some((entry.index, Claim { leg, payment, verdict: OnceLock::new() }))
+        };
+        let claims = section.entries.iter().filter_map(claim).collect();
+        let checked = Self { shard, section, claims, lookups: Mutex::default() };
+        let indexes = stream::iter(Vec::from_iter(checked.claims.keys().copied()));
+        let mut settled =
+            indexes.map(|index| checked.settle(source, index)).buffer_unordered(LOOKUPS_AT_ONCE);
+        while let Ok(Some(_)) = timeout(PATIENCE, settled.next()).await {}
+        drop(settled);
+        checked
+    }
+
+    /// The blocks that an entry's ids go by, unless it has a claim that is not settled.
+    pub(crate) fn blocks_of(&self, entry: &Entry) -> Option<Blocks> {
+        let refunded = match self.claims.get(&entry.index) {
+            Some(claim) => *claim.verdict.get()?,
+            None => None,
+        };
+        Some(Blocks { debit: (self.shard, self.start.height), refunded })
+    }
+
+    /// The first few claims that are not settled, from the entry at `index` on.
+    pub(crate) fn open_claims(&self, index: u32) -> impl Iterator<Item = u32> {
+        let open = self.claims.range(index..).filter(|(_, claim)| claim.verdict.get().is_none());
+        open.map(|(&index, _)| index).take(LOOKUPS_AT_ONCE)
+    }
+
+    /// Finds out whether the entry at `index` is the refund that it claims to be.
+    pub(crate) async fn settle(&self, source: &impl Source, index: u32) -> Result<(), Error> {
+        let (Claim { leg, payment, verdict }, anchored) = (&self.claims[&index], self.anchored);
+        let leg = claimed_leg(source.order(*leg).await)?;
+        let mut leg = leg.filter(|leg| pays_back(payment, &leg.record));
+        // A leg that is made later must not change an event that has been read. Members hear of
+        // anchors at different times, so it takes a cut to show that.
+        if let Some(it) = leg.filter(|it| it.anchored.is_none_or(|at| at > anchored))
+            && !source.horizon(Some(anchored)).await?.covers(it.shard, it.place)
+        {
+            leg = None;
+        }
+        verdict.get_or_init(|| leg.map(|it| it.block()));
+        Ok(())
     }
 }
 
@@ -33,29 +96,6 @@ impl Deref for Checked {
     fn deref(&self) -> &Section {
         &self.section
     }
-}
-
-/// Finds the leg of each entry that claims to be a refund, and can be shown to be one.
-pub(crate) async fn check(
-    source: &impl Source,
-    shard: ShardId,
-    section: Section,
-) -> Result<Checked, Error> {
-    let anchored = section.anchored;
-    let entries = section.entries.iter();
-    let claims = Vec::from_iter(entries.filter_map(|entry| Some((entry.index, claim_in(entry)?))));
-    let check = |(index, (id, payment))| async move {
-        let leg = claimed_leg(source.order(id).await)?;
-        let Some(leg) = leg.filter(|leg| pays_back(&payment, &leg.record)) else { return Ok(None) };
-        // A leg that is made later must not change an event that has been read. Members hear of
-        // anchors at different times, so it takes a cut to show that.
-        let is_earlier = leg.anchored.is_some_and(|it| it <= anchored)
-            || source.horizon(Some(anchored)).await?.covers(leg.shard, leg.place);
-        Ok::<_, Error>(is_earlier.then_some((index, leg.block())))
-    };
-    let verdicts = stream::iter(claims).map(check).buffer_unordered(LOOKUPS_AT_ONCE);
-    let refunded = verdicts.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
-    Ok(Checked { shard, section, refunded })
 }
 
 /// What a search for the leg that a payment claims to refund has `found`. A signer can name any leg,

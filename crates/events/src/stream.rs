@@ -7,15 +7,16 @@ use futures_util::{
     future::{BoxFuture, Shared},
 };
 use kedge_ledger::{MainHeight, OrderId, Place, ShardId, Timestamp, Transfer};
-use kedge_service::{Fact, Recorded, Refusal, Section};
+use kedge_service::{Entry, Fact, Recorded, Refusal, Section};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
     Error, Filter, Horizon, Position, Reader, Start,
-    cache::{Cache, Origin, origin_in},
+    cache::{Cache, Origin},
+    event::Blocks,
     merge::Merge,
-    refunds::{self, Checked},
+    refunds::{Checked, Lookup},
     turns::{TURN_TIMEOUT, Turns},
 };
 
@@ -167,12 +168,13 @@ impl<S: Source> Stream<S> {
     async fn read(&self, shard: ShardId, start: Place) -> Answer<Arc<Checked>> {
         let mut first = None;
         for section in self.source.sections(shard, start).await? {
-            let section = match refunds::check(&self.source, shard, section).await {
-                Ok(section) => Arc::new(section),
-                Err(error) => return first.ok_or(error),
-            };
+            let section = Arc::new(Checked::new(&self.source, shard, section).await);
+            let is_delayed = section.open_claims(0).next().is_some();
             first.get_or_insert_with(|| section.clone());
             self.cache.lock().add(shard, section, self.started.elapsed());
+            if is_delayed {
+                break;
+            }
         }
         first.ok_or(Error::Disagreement(shard))
     }
@@ -190,7 +192,38 @@ impl<S: Source> Stream<S> {
         let found = section.entries.binary_search_by_key(&place.index, |entry| entry.index);
         let entry = found.ok().map(|at| &section.entries[at]);
         let entry = entry.filter(|entry| entry.fact == Fact::Sent(transfer));
-        entry.map(|entry| origin_in(&section, entry)).ok_or(Error::Disagreement(shard))
+        let entry = entry.ok_or(Error::Disagreement(shard))?;
+        Ok((entry.cause.clone(), entry.leg, self.blocks_of(&section, entry).await?))
+    }
+
+    /// Waits for the claim of `entry` to be settled, if it has one.
+    pub(crate) async fn blocks_of(
+        self: &Arc<Self>,
+        section: &Arc<Checked>,
+        entry: &Entry,
+    ) -> Answer<Blocks> {
+        loop {
+            if let Some(blocks) = section.blocks_of(entry) {
+                return Ok(blocks);
+            }
+            // The legs may only be slow to read, so the next few are looked up meanwhile.
+            section.open_claims(entry.index).for_each(|index| drop(self.settle(section, index)));
+            self.settle(section, entry.index).await?;
+        }
+    }
+
+    /// As a fetch does, a lookup serves all readers, and goes on when none waits for it.
+    fn settle(self: &Arc<Self>, section: &Arc<Checked>, index: u32) -> Lookup {
+        let begin = || {
+            let (stream, section, shard) = (self.clone(), section.clone(), section.shard);
+            let task = tokio::spawn(async move {
+                let result = section.settle(&stream.source, index).await;
+                section.lookups.lock().remove(&index);
+                result
+            });
+            task.unwrap_or_else(move |_| Err(silent(shard))).boxed().shared()
+        };
+        section.lookups.lock().entry(index).or_insert_with(begin).clone()
     }
 }
 
