@@ -174,3 +174,34 @@ def test_an_endpoint_with_no_cursor_misses_nothing_since_it_was_set_up_or_rename
         command = configure(tmp_path, ledger, store={"url": shop.url})
         ended = subprocess.run(command, capture_output=True, check=False, timeout=PATIENCE)
         assert (ended.returncode, b"rename it to `store.cursor`" in ended.stderr) == (1, True)
+
+
+def test_a_refused_event_holds_up_only_its_own_account_also_after_a_restart(
+    ledger, teller, tmp_path
+):
+    start, events = pay(teller, 6)
+    refused = events[0]
+
+    def pay_more():
+        pay(teller, 6)
+        events[:] = read_some(teller, start, len(events) + 14)
+        return [it for it in events if it["data"]["account"] != refused["data"]["account"]]
+
+    def by_account(some):
+        return sorted(some, key=lambda it: it["data"]["account"])
+
+    with receiver(lambda it: (500 if it == refused else 204, {})) as shop:
+        command = configure(tmp_path, ledger, shop={"url": shop.url, "from": start})
+        cursor, ahead = tmp_path / "state/shop.cursor", tmp_path / "state/shop.ahead"
+        for _ in range(2):
+            with relay(command) as metric:
+                others = pay_more()
+                eventually(lambda: ahead.exists() and ahead.read_text() > events[-1]["id"])
+                assert by_account(shop.accepted) == by_account(others)
+                assert cursor.read_text() == start + "\n"
+                eventually(lambda: metric("oldest_timestamp_seconds", "shop") > 0)
+        shop.answer = lambda _: (204, {})
+        with relay(command):
+            pay_more()
+            eventually(lambda: cursor.read_text() > events[-1]["id"] and not ahead.exists())
+        assert by_account(shop.accepted) == by_account(events)

@@ -117,7 +117,7 @@ impl EndpointTable {
             text.parse().map_err(|_| format!("`{text}` is no type of event; they are {}", known()))
         };
         Ok(Settings {
-            receiver: self.receiver(folder)?,
+            receiver: self.receiver(folder, concurrency)?,
             from: from.map_err(|error| format!("`from`: {error}"))?,
             filter: Filter {
                 buckets: self.buckets.map(|text| text.parse()).transpose()?,
@@ -131,7 +131,7 @@ impl EndpointTable {
         })
     }
 
-    fn receiver(&self, folder: &Path) -> Result<Receiver, String> {
+    fn receiver(&self, folder: &Path, concurrency: usize) -> Result<Receiver, String> {
         let url = Url::parse(&self.url).map_err(|error| format!("`url`: {error}"))?;
         let is_local = is_loopback(&url);
         if url.scheme() != "https" && !(url.scheme() == "http" && is_local) {
@@ -172,7 +172,7 @@ impl EndpointTable {
             builder = builder.tls_certs_only([]);
         }
         let client = builder.build().map_err(|error| crate::delivery::explain(&error))?;
-        Ok(Receiver { client, url, secrets })
+        Ok(Receiver { client, url, secrets, turns: tokio::sync::Semaphore::new(concurrency) })
     }
 }
 

@@ -1,7 +1,7 @@
 //! An endpoint's cursor on disk: one line of text, which an operator may replace while no relay runs.
 
 use std::{
-    io,
+    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -12,18 +12,19 @@ use kedge_ledger::LedgerId;
 use parking_lot::Mutex;
 use tokio::{task::spawn_blocking, time::sleep};
 
-use crate::{Error, metrics::Vitals};
+use crate::{Error, metrics::Vitals, progress::Progress};
 
 /// A crash repeats the deliveries of about this long.
 const SAVE_INTERVAL: Duration = Duration::from_millis(500);
+/// The extension of the file that has the whole [`Progress`], while some accounts are behind.
+const AHEAD: &str = "ahead";
 
 pub(crate) struct CursorFile {
     pub(crate) path: PathBuf,
     ledger: LedgerId,
-    /// Everything up to here has been delivered.
-    reached: Mutex<Option<Position>>,
-    /// What the file has. It is locked during a write, so that an older cursor never lands last.
-    saved: Arc<Mutex<Option<Position>>>,
+    reached: Arc<Mutex<Option<Progress>>>,
+    /// What was last written. It is locked during a write, so that an older cursor never lands last.
+    saved: Arc<Mutex<Option<Progress>>>,
 }
 
 impl CursorFile {
@@ -43,28 +44,44 @@ impl CursorFile {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             Err(error) => return Err(Error::of_file(&path, error)),
         };
-        Ok(Self { path, ledger, reached: Mutex::new(saved), saved: Arc::new(Mutex::new(saved)) })
+        // Without this file, events are only repeated.
+        let ahead = kedge_text::read_to_string(path.with_extension(AHEAD)).ok();
+        let ahead = ahead.and_then(|text| Progress::parse(&text, ledger));
+        let reached = saved.map(|at| ahead.map_or(Progress::at(at), |it| it.moved_to(at)));
+        Ok(Self { path, ledger, reached: Arc::new(Mutex::new(reached)), saved: Arc::default() })
     }
 
-    pub(crate) fn reached(&self) -> Option<Position> {
-        *self.reached.lock()
+    pub(crate) fn reached(&self) -> Option<Progress> {
+        self.reached.lock().clone()
     }
 
-    pub(crate) fn reach(&self, position: Position) {
-        *self.reached.lock() = Some(position);
+    pub(crate) fn reach(&self, head: Position) {
+        self.reached.lock().get_or_insert_with(|| Progress::at(head)).head = head;
     }
 
-    /// Makes the cursor durable, if it has moved.
+    pub(crate) fn change<T>(&self, change: impl FnOnce(&mut Progress) -> T) -> T {
+        change(self.reached.lock().as_mut().expect("the start is noted before any delivery"))
+    }
+
+    /// Makes the progress durable, if there has been any.
     pub(crate) async fn save(&self) -> Result<(), Error> {
-        let Some(reached) = self.reached() else { return Ok(()) };
-        let (path, saved) = (self.path.clone(), self.saved.clone());
-        let line = reached.text(self.ledger) + "\n";
+        let (path, ledger) = (self.path.clone(), self.ledger);
+        let (reached, saved) = (self.reached.clone(), self.saved.clone());
         let write = move || {
             let mut saved = saved.lock();
-            if *saved < Some(reached) {
-                kedge_files::write_file(&path, line, kedge_files::PUBLIC)?;
-                *saved = Some(reached);
+            let reached = reached.lock().clone();
+            let Some(progress) = reached.filter(|it| saved.as_ref() != Some(it)) else {
+                return Ok(());
+            };
+            let line = progress.cursor().text(ledger) + "\n";
+            kedge_files::write_file(&path, line, kedge_files::PUBLIC)?;
+            let ahead = path.with_extension(AHEAD);
+            if !progress.behind.is_empty() {
+                kedge_files::write_file(&ahead, progress.text(ledger), kedge_files::PUBLIC)?;
+            } else if ahead.exists() {
+                fs::remove_file(&ahead).map_err(|error| Error::of_file(&ahead, error))?;
             }
+            *saved = Some(progress);
             Ok(())
         };
         spawn_blocking(write).await.map_err(|error| Error::of_file(&self.path, error))?

@@ -8,12 +8,17 @@ use std::{
 
 use bytes::Bytes;
 use reqwest::{StatusCode, Url, header};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
 
 use crate::{metrics::Vitals, secret::Secret};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
-/// The pause doubles up to this. All of an endpoint's later events wait, so it is not hours.
+/// An event may be set aside once it has waited out the pauses before this one.
+const PAUSE_TO_SET_ASIDE: Duration = Duration::from_secs(4);
+/// The pause doubles up to this. An account's later events wait, so it is not hours.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5 * 60);
 /// The longest `Retry-After` that is obeyed.
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(60 * 60);
@@ -25,6 +30,8 @@ pub(crate) struct Receiver {
     pub(crate) url: Url,
     /// Each signs every message, so that a receiver can change its secret at any time.
     pub(crate) secrets: Vec<Secret>,
+    /// One for each attempt that may be under way.
+    pub(crate) turns: Semaphore,
 }
 
 /// An event as it is sent. Every attempt has the same id and body.
@@ -41,17 +48,19 @@ enum Failure {
 }
 
 impl Receiver {
-    /// Tries until the receiver accepts `message`, or wants no more.
+    /// Tries until the receiver accepts `message`, or wants no more, or the caller can `set_aside` the message.
     pub(crate) async fn deliver(
         &self,
         message: &Message,
         patience: Duration,
         vitals: &Vitals,
+        set_aside: impl FnMut() -> bool,
     ) -> Result<(), String> {
-        insist(&message.id, || self.attempt(message), patience, vitals).await
+        insist(&message.id, || self.attempt(message), patience, vitals, set_aside).await
     }
 
     async fn attempt(&self, Message { id, body }: &Message) -> Result<(), Failure> {
+        let _turn = self.turns.acquire().await;
         let now_s = jiff::Timestamp::now().as_second();
         let sign = |secret: &Secret| secret.sign(id, now_s, body);
         let request = (self.client.post(self.url.clone()))
@@ -87,6 +96,7 @@ async fn insist<F: Future<Output = Result<(), Failure>>>(
     attempt: impl Fn() -> F,
     patience: Duration,
     vitals: &Vitals,
+    mut set_aside: impl FnMut() -> bool,
 ) -> Result<(), String> {
     let (start, mut pause, mut overdue) = (Instant::now(), FIRST_PAUSE, None);
     loop {
@@ -109,6 +119,9 @@ async fn insist<F: Future<Output = Result<(), Failure>>>(
         tracing::warn!("event {id} is sent again in {wait:.1?}: {why}");
         sleep(wait).await;
         pause = (2 * pause).min(LONGEST_PAUSE);
+        if pause >= PAUSE_TO_SET_ASIDE && set_aside() {
+            return Ok(());
+        }
     }
 }
 
@@ -147,7 +160,7 @@ mod tests {
             let is_mended = vitals.is_enabled.get() == 0;
             is_mended.then_some(()).ok_or(Failure::Transient(String::new(), Duration::ZERO))
         };
-        assert_eq!(insist("1", attempt, Duration::from_secs(60), &vitals).await, Ok(()));
+        assert_eq!(insist("1", attempt, Duration::from_secs(60), &vitals, || false).await, Ok(()));
         assert_eq!((vitals.delivered.get(), vitals.is_enabled.get()), (1, 1));
     }
 }

@@ -1,17 +1,24 @@
 //! One endpoint's way through the stream, a batch at a time.
+//!
+//! An account whose event is refused again and again is set aside, so that the others can go on.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
 
-use futures_util::{FutureExt, future::try_join_all};
+use futures_util::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{try_join, try_join_all},
+    stream::poll_fn,
+};
 use kedge_client::Client;
-use kedge_events::{Error, Event, Ledger, Reader, Start, Stream};
-use kedge_ledger::Timestamp;
+use kedge_events::{Error, Event, Filter, Ledger, Position, Reader, Start, Stream};
+use kedge_ledger::{AccountId, Timestamp};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::{sync::mpsc, time::sleep};
 use tracing::Instrument;
 
 use crate::{
@@ -19,6 +26,7 @@ use crate::{
     cursor::CursorFile,
     delivery::{Message, explain},
     metrics::Vitals,
+    progress::Progress,
 };
 
 /// The most events that are read before they are delivered. A restart repeats no more than these,
@@ -35,9 +43,19 @@ pub(crate) struct Endpoint {
     pub(crate) stream: Arc<Stream<Ledger>>,
 }
 
-/// Which events of a batch have been accepted.
-struct Progress {
-    is_delivered: Vec<bool>,
+/// What the batches share with the accounts that are behind. All run in one task.
+struct Run {
+    /// The end of the newest batch. An account that is behind must deliver its events up to here itself.
+    read: Mutex<Position>,
+    /// Takes each account that is set aside, and where its events are to go on.
+    laggards: mpsc::UnboundedSender<(AccountId, Position)>,
+    /// When the oldest event happened that waits in the batch, and that of each account that is behind.
+    oldest: Mutex<BTreeMap<Option<AccountId>, Timestamp>>,
+}
+
+/// Which events of a batch have been accepted or set aside.
+struct Batch {
+    is_done: Vec<bool>,
     /// The first that has not.
     oldest: usize,
 }
@@ -53,28 +71,54 @@ impl Endpoint {
     }
 
     async fn relay(&self) -> Result<Infallible, String> {
-        let mut reader = loop {
-            match self.open().await {
-                Ok(reader) => break reader,
-                Err(error) => self.wait_out(error).await?,
-            }
-        };
+        let reader = self.persist(|| self.open()).await?;
         // After a restart, `now` would be a later place.
         self.cursor.reach(reader.position());
+        let (laggards, mut set_aside) = mpsc::unbounded_channel();
+        self.cursor.change(|Progress { behind, .. }| {
+            behind.retain(|&account, _| self.settings.filter.passes(account));
+            behind.iter().for_each(|(&account, &after)| _ = laggards.send((account, after)));
+        });
         self.cursor.save().await.map_err(|error| explain(&error))?;
         tracing::info!("goes on after {}", self.stream.wording().cursor(reader.position()));
+        let run = &Run { read: Mutex::new(reader.position()), laggards, oldest: Mutex::default() };
+        let catch_up = |(account, after)| self.catch_up(account, after, run);
+        let laggards = poll_fn(|context| set_aside.poll_recv(context)).map(Ok);
+        let both =
+            try_join(self.lead(reader, run), laggards.try_for_each_concurrent(None, catch_up));
+        both.await.map(|(never, ())| never)
+    }
+
+    /// Delivers the events of all accounts that are not behind.
+    async fn lead(&self, mut reader: Reader<Ledger>, run: &Run) -> Result<Infallible, String> {
         loop {
-            match self.gather(&mut reader).await {
-                Ok(events) => self.deliver(&events).await?,
+            let start = reader.position();
+            let mut events = match self.gather(&mut reader).await {
+                Ok(events) => events,
+                Err(error) => self.wait_out(error).await.map(|()| Vec::new())?,
+            };
+            *run.read.lock() = reader.position();
+            self.cursor.change(|it| events.retain(|event| !it.behind.contains_key(&event.account)));
+            self.deliver(start, &events, run).await?;
+            self.cursor.reach(reader.position());
+        }
+    }
+
+    async fn persist<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, String> {
+        loop {
+            match attempt().await {
+                Ok(done) => return Ok(done),
                 Err(error) => self.wait_out(error).await?,
             }
-            self.cursor.reach(reader.position());
         }
     }
 
     async fn open(&self) -> Result<Reader<Ledger>, Error> {
         let open = |start| self.stream.open(start, self.settings.filter.clone());
-        let start = self.cursor.reached().map_or(self.settings.from, Start::After);
+        let start = self.cursor.reached().map_or(self.settings.from, |it| Start::After(it.head));
         if start != Start::Now {
             return open(start).await;
         }
@@ -123,36 +167,93 @@ impl Endpoint {
         Ok(events)
     }
 
-    /// Each account's events go in order, in one lane. The lanes go side by side.
-    async fn deliver(&self, events: &[Event]) -> Result<(), String> {
-        let Settings { receiver, concurrency, patience, .. } = &self.settings;
-        let mut lanes = vec![Vec::new(); *concurrency];
+    /// Each account's events go in order, in one lane. The lanes go side by side. The batch is all
+    /// that comes after `start`.
+    async fn deliver(&self, start: Position, events: &[Event], run: &Run) -> Result<(), String> {
+        let concurrency = self.settings.concurrency;
+        let mut lanes = vec![Vec::new(); concurrency];
         for (index, event) in events.iter().enumerate() {
             lanes[event.account.index() % concurrency].push(index);
         }
-        let wording = &self.stream.wording();
-        let progress = &Mutex::new(Progress { is_delivered: vec![false; events.len()], oldest: 0 });
-        self.vitals.note_oldest(events.first());
+        let batch = &Mutex::new(Batch { is_done: vec![false; events.len()], oldest: 0 });
+        self.note_oldest(run, None, events.first());
         let run_lane = async |lane: Vec<usize>| {
+            let mut aside = BTreeSet::new();
             for index in lane {
-                let mut body = Vec::new();
-                wording.write(&events[index], &mut body);
-                let message =
-                    Message { id: wording.cursor(events[index].position), body: body.into() };
-                receiver.deliver(&message, *patience, &self.vitals).await?;
-                self.note_delivered(events, index, &mut progress.lock());
+                let account = events[index].account;
+                let before = index.checked_sub(1).map_or(start, |it| events[it].position);
+                if !aside.contains(&account) {
+                    let set_aside =
+                        || self.set_aside(account, before, run) && aside.insert(account);
+                    self.send(&events[index], set_aside).await?;
+                }
+                self.note_done(events, index, &mut batch.lock(), run);
             }
             Ok::<_, String>(())
         };
         try_join_all(lanes.into_iter().map(run_lane)).await.map(drop)
     }
 
-    fn note_delivered(&self, events: &[Event], index: usize, progress: &mut Progress) {
-        progress.is_delivered[index] = true;
-        while progress.is_delivered.get(progress.oldest) == Some(&true) {
-            self.cursor.reach(events[progress.oldest].position);
-            progress.oldest += 1;
+    async fn send(&self, event: &Event, set_aside: impl FnMut() -> bool) -> Result<(), String> {
+        let (wording, mut body) = (self.stream.wording(), Vec::new());
+        wording.write(event, &mut body);
+        let message = Message { id: wording.cursor(event.position), body: body.into() };
+        let Settings { receiver, patience, .. } = &self.settings;
+        receiver.deliver(&message, *patience, &self.vitals, set_aside).await
+    }
+
+    /// Leaves the events of `account` from `after` on to [`catch_up`](Self::catch_up), if there is room.
+    /// With a concurrency of one there is none, so all events stay in order.
+    fn set_aside(&self, account: AccountId, after: Position, run: &Run) -> bool {
+        self.cursor.change(|Progress { behind, .. }| {
+            let has_room = behind.len() + 1 < self.settings.concurrency;
+            if has_room {
+                behind.insert(account, after);
+                _ = run.laggards.send((account, after));
+            }
+            has_room
+        })
+    }
+
+    /// Delivers the events of an account that was set aside, until it is level with the others.
+    async fn catch_up(&self, account: AccountId, after: Position, run: &Run) -> Result<(), String> {
+        let filter = Filter { accounts: Some(vec![account..=account]), buckets: None };
+        let open = || self.stream.open(Start::After(after), filter.clone());
+        let mut reader = self.persist(open).await?;
+        'reading: while reader.position() < *run.read.lock() {
+            let events = match self.gather(&mut reader).await {
+                Ok(events) => events,
+                Err(error) => self.wait_out(error).await.map(|()| Vec::new())?,
+            };
+            for event in &events {
+                if event.position > *run.read.lock() {
+                    break 'reading;
+                }
+                self.note_oldest(run, Some(account), Some(event));
+                self.send(event, || false).await?;
+                self.cursor.change(|it| it.behind.insert(account, event.position));
+            }
         }
-        self.vitals.note_oldest(events.get(progress.oldest));
+        self.note_oldest(run, Some(account), None);
+        self.cursor.change(|it| it.behind.remove(&account));
+        Ok(())
+    }
+
+    fn note_done(&self, events: &[Event], index: usize, batch: &mut Batch, run: &Run) {
+        batch.is_done[index] = true;
+        while batch.is_done.get(batch.oldest) == Some(&true) {
+            self.cursor.reach(events[batch.oldest].position);
+            batch.oldest += 1;
+        }
+        self.note_oldest(run, None, events.get(batch.oldest));
+    }
+
+    fn note_oldest(&self, run: &Run, laggard: Option<AccountId>, event: Option<&Event>) {
+        let mut oldest = run.oldest.lock();
+        match event {
+            Some(event) => oldest.insert(laggard, event.time),
+            None => oldest.remove(&laggard),
+        };
+        self.vitals.note_oldest(oldest.values().min().copied());
     }
 }

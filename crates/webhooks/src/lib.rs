@@ -10,6 +10,7 @@ mod cursor;
 mod delivery;
 mod endpoint;
 mod metrics;
+mod progress;
 mod secret;
 
 use std::{

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{Router, http::header, routing::get};
-use kedge_events::Event;
+use kedge_ledger::Timestamp;
 use parking_lot::Mutex;
 use prometheus_client::{
     encoding::prometheus_text,
@@ -107,7 +107,7 @@ impl Vitals {
         Overdue(self)
     }
 
-    pub(crate) fn note_oldest(&self, event: Option<&Event>) {
-        self.oldest_s.set(event.map_or(0, |event| (event.time.0 / 1_000_000) as i64));
+    pub(crate) fn note_oldest(&self, time: Option<Timestamp>) {
+        self.oldest_s.set(time.map_or(0, |time| (time.0 / 1_000_000) as i64));
     }
 }
