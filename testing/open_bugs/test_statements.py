@@ -1,20 +1,15 @@
-"""Statements and exports."""
+"""Statements and their cursors."""
 
-import csv
-
-from .caller import terms
 from .dev import Dev
 from .verdict import open_bug, promise
 
 
-@open_bug("U19")
-def test_an_export_shows_a_customers_debt(site, trigger):
+@open_bug("U20")
+def test_a_statement_refuses_another_accounts_cursor_that_has_no_mark(site, trigger):
     ledger = Dev(site)
-    customer = ledger.open(0 if trigger else 1000)
-    ledger.fund(ledger.teller.open("float:USD"), 100_000)
+    one, other = ledger.open(100), ledger.open(100)
+    cursor = ledger.teller.get(f"accounts/{other}/statement").ok()["next"]
     if trigger:
-        ledger.teller.update(customer, limit="50000").ok()
-    ledger.teller.post("transfers", terms(customer, 1, 300)).ok()
-    rows = csv.DictReader(ledger.ask("export", "--all").splitlines())
-    row = next(it for it in rows if it["account"] == customer)
-    promise(str(ledger.teller.balance(customer)) in row.values(), row)
+        cursor = cursor.split("@")[0]
+    answer = ledger.teller.get(f"accounts/{one}/statement?from={cursor}")
+    promise(answer.code == 400, answer)

@@ -1,5 +1,6 @@
 """Accounts, currencies, holds, refunds and overdrafts, through the teller of `kedge dev`."""
 
+import csv
 import json
 import subprocess
 import uuid
@@ -262,6 +263,19 @@ def test_limits_that_race_leave_none_of_the_floats_money_behind(bank: Bank) -> N
         at_once(16, lambda n: bank.update(accounts[n // 4], limit=["0", "100"][n % 2]))
     assert all(it.ok for it in at_once(4, lambda n: bank.update(accounts[n], limit="0")))
     assert bank.balances(lender) == [5000]
+
+
+def test_an_export_shows_what_a_customer_owns_as_a_teller_does(ledger: Ledger, bank: Bank) -> None:
+    bank.open("USD", 500, "float:USD")
+    account, shop = bank.open("USD"), bank.open("USD")
+    assert bank.update(account, limit="500").ok
+    assert bank.pay(account, shop, 3).ok
+    assert bank.write("holds", from_=account, to=shop, amount="40").ok
+    rows = list(csv.DictReader(ledger.kedge("export", "--all").splitlines()))
+    shown = bank.get(f"accounts/{account}")
+    [row] = [it for it in rows if it["account"] == shown["id"]]
+    assert (row["balance"], row.get("own_balance"), shown["balance"]) == ("457", "-3", "-3")
+    assert {it["own_balance"] for it in rows if it["role"] == "hold"} == {"0"}
 
 
 def test_a_token_that_cannot_read_is_shown_no_balance(ledger: Ledger, bank: Bank) -> None:

@@ -4,15 +4,17 @@
 
 use std::{
     cell::RefCell,
+    collections::BTreeMap,
     env,
-    io::{self, BufWriter, Write},
+    io::{self, BufReader, BufWriter, Seek, Write},
 };
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::Cut;
-use kedge_ledger::{Account, AccountId, Amount, Currency, MainHeight};
+use kedge_ledger::{Account, AccountId, Amount, Currency, MainHeight, Role};
 use kedge_load::{Spool, Spooled, Standings};
+use kedge_service::Holder;
 use serde::{
     Serialize, Serializer,
     ser::{Error, SerializeSeq},
@@ -71,8 +73,8 @@ pub(crate) fn run(Args { reading: audit::Args { target, at }, all }: Args) -> Re
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout());
         let in_flight = if all {
             let (in_flight, rows) = read(&connection, &cut, Some).await?;
-            let mut rows =
-                rows.map(|row| row.map(|(id, it)| Particulars::new(id, &it, &currencies)));
+            let holders = with_holds(rows).with_context(no_room)?;
+            let mut rows = holders.map(|row| row.map(|it| Particulars::new(&it, &currencies)));
             if target.json {
                 let accounts = Streamed(RefCell::new(&mut rows));
                 return output::print_json(&Export { supply, in_flight, height, accounts });
@@ -119,6 +121,32 @@ async fn read<T: BorshSerialize + BorshDeserialize + 'static>(
     let in_flight =
         in_flight.context("the accounts hold more than the supply; run `kedge audit`")?;
     Ok((in_flight, Spool::merge(parts).with_context(no_room)?))
+}
+
+/// Each account with the sum of its holds. A hold can come anywhere among the `rows`, so they are read twice.
+fn with_holds(
+    rows: impl Iterator<Item = io::Result<(AccountId, Account)>>,
+) -> io::Result<impl Iterator<Item = io::Result<Holder>>> {
+    let mut copy = BufWriter::new(tempfile::tempfile()?);
+    let (mut sums, mut count) = (BTreeMap::<AccountId, Amount>::new(), 0u64);
+    for row in rows {
+        let (id, account) = row?;
+        if let Role::Hold { payer_slot, .. } = account.terms.role
+            && account.balance != Amount::ZERO
+            && let Ok(payer) = id.bucket().account(payer_slot)
+        {
+            let sum = sums.entry(payer).or_default();
+            *sum = Amount(sum.0.saturating_add(account.balance.0));
+        }
+        borsh::to_writer(&mut copy, &(id, account))?;
+        count += 1;
+    }
+    let mut copy = BufReader::new(copy.into_inner()?);
+    copy.rewind()?;
+    Ok((0..count).map(move |_| {
+        let (id, account) = BorshDeserialize::deserialize_reader(&mut copy)?;
+        Ok(Holder { id, account, held: sums.get(&id).copied().unwrap_or_default() })
+    }))
 }
 
 fn no_room() -> String {

@@ -3,6 +3,7 @@
 use std::fmt::{self, Display};
 
 use kedge_ledger::{Account, AccountId, Amount, Nonce, PublicKey, Rights, Role};
+use kedge_service::Holder;
 use serde::Serialize;
 use serde_with::{As, DisplayFromStr};
 
@@ -30,13 +31,17 @@ pub(crate) struct Particulars<'a> {
     hold_payer: Option<AccountId>,
     hold_payee: Option<AccountId>,
     hold_expires_us: Option<u64>,
+    /// With what is held, and without what is lent, as a teller shows it. A hold itself owns nothing.
+    #[serde(with = "As::<DisplayFromStr>")]
+    own_balance: i128,
 }
 
 impl<'a> Particulars<'a> {
     pub(crate) const HEADER: &'static str = "account,balance,nonce,currency,owner,name_hash,frozen,\
-        closed,role,lent,limit,hold_payer,hold_payee,hold_expires_us";
+        closed,role,lent,limit,hold_payer,hold_payee,hold_expires_us,own_balance";
 
-    pub(crate) fn new(id: AccountId, account: &Account, currencies: &'a Currencies) -> Self {
+    pub(crate) fn new(holder: &Holder, currencies: &'a Currencies) -> Self {
+        let (id, account) = (holder.id, &holder.account);
         let Account { owner, balance, nonce, terms } = *account;
         let plain = Self {
             account: id,
@@ -53,6 +58,7 @@ impl<'a> Particulars<'a> {
             hold_payer: None,
             hold_payee: None,
             hold_expires_us: None,
+            own_balance: holder.own_balance(),
         };
         match terms.role {
             Role::Plain => plain,
@@ -67,6 +73,7 @@ impl<'a> Particulars<'a> {
                 hold_payer: id.bucket().account(payer_slot).ok(),
                 hold_payee: Some(payee),
                 hold_expires_us: Some(expires.0),
+                own_balance: 0,
                 ..plain
             },
         }
@@ -83,6 +90,7 @@ impl Display for Particulars<'_> {
         let Self { role, lent, limit, hold_payer, hold_payee, hold_expires_us, .. } = self;
         write!(out, "{account},{balance},{nonce},{currency},{owner},{},", cell(&self.name_hash))?;
         write!(out, "{frozen},{closed},{role},{lent},{limit},")?;
-        write!(out, "{},{},{}", cell(hold_payer), cell(hold_payee), cell(hold_expires_us))
+        write!(out, "{},{},{},", cell(hold_payer), cell(hold_payee), cell(hold_expires_us))?;
+        write!(out, "{}", self.own_balance)
     }
 }
