@@ -18,7 +18,7 @@ The file's age alone was not enough: a slow relay then skipped events if the fil
 
 ## Cost
 
-If no shard gives the time, an `EventSource` gets the teller's own. A 503 there stopped it for good (TJ1).
+If no shard gives the time, the teller counts on from when one last did. Only a teller that has never reached a shard gives its own. A 503 there stopped it for good (TJ1).
 
 ## Tests
 
@@ -27,3 +27,5 @@ If no shard gives the time, an `EventSource` gets the teller's own. A 503 there 
 `an_event_source_that_is_told_to_come_back_starts_at_the_ledgers_time`
 
 `a_relay_whose_file_is_older_than_a_restore_starts_at_the_beginning`
+
+`an_event_source_starts_at_the_ledgers_time_while_no_node_answers`

@@ -45,6 +45,15 @@ def test_an_event_source_that_is_told_to_come_back_starts_at_the_ledgers_time(
     assert [it["data"]["transfer"] for it in read(teller, start["id"])] == [paid] * 2
 
 
+def test_an_event_source_starts_at_the_ledgers_time_while_no_node_answers(ledger, teller, wrong):
+    before = datetime.now(UTC)
+    assert wrong.call("GET", "/v1/events", params={"from": before.isoformat()}).ok
+    with ledger.paused(*ledger.nodes):
+        _, start = messages(follow(wrong, "now", EVENT_SOURCE))
+    assert abs(datetime.fromisoformat(start["id"]) - before) < timedelta(minutes=10)
+    assert teller.pay(6, 8, 1).ok
+
+
 # A receiver refuses a message whose time is five minutes off.
 @pytest.mark.parametrize("environment", [-60, 60], indirect=True)
 @pytest.mark.parametrize("is_dated_alike", [True, False])

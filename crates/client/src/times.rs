@@ -44,18 +44,29 @@ impl Client {
     /// one wrong clock or liar decides it.
     pub async fn time(&self) -> Result<Timestamp, Error> {
         let behind_us = async {
-            let mut known = self.access.network.skew.lock().await;
-            if let Some(skew) = known.filter(Skew::holds) {
+            let (network, _turn) =
+                (&self.access.network, self.access.network.comparing_clocks.lock().await);
+            if let Some(skew) = network.skew.lock().filter(Skew::holds) {
                 return skew.behind_us;
             }
             let behind_us = Box::pin(self.compare_clocks()).await;
-            *known = Some(Skew { behind_us, found_at: (Instant::now(), own_time_us()) });
+            *network.skew.lock() =
+                Some(Skew { behind_us, found_at: (Instant::now(), own_time_us()) });
             behind_us
         };
         let behind_us = timeout(self.access.timeout, behind_us).await;
         let behind_us =
             behind_us.map_err(|_| Error::Unreachable("too few members gave the time".into()))?;
         Ok(Timestamp(own_time_us().saturating_add(behind_us).try_into().unwrap_or(0)))
+    }
+
+    /// The ledger's time, counted on from when it was last known, or else this machine's. It asks nobody.
+    pub fn presumed_time(&self) -> Timestamp {
+        let counted_on = |Skew { behind_us, found_at: (instant, own_us) }: Skew| {
+            own_us.saturating_add(behind_us).saturating_add(instant.elapsed().as_micros() as i64)
+        };
+        let time_us = self.access.network.skew.lock().map_or_else(own_time_us, counted_on);
+        Timestamp(time_us.try_into().unwrap_or(0))
     }
 
     async fn compare_clocks(&self) -> i64 {

@@ -209,7 +209,7 @@ pub(super) async fn follow(caller: Caller) -> Result<Response, Problem> {
             let mut body = format!(": {}\nretry: 1000\n\n", <&str>::from(problem.reason));
             if caller.selection()?.0 == Start::Now {
                 let now = caller.app.client.with_timeout(CLOCK_TIMEOUT).time().await;
-                let now = now.unwrap_or_else(|_| crate::expiry::now());
+                let now = now.unwrap_or_else(|_| caller.app.client.presumed_time());
                 let waited_us = caller.began.elapsed().as_micros() as u64;
                 let asked_at = Timestamp(now.0.saturating_sub(waited_us));
                 body += &starting_point(kedge_client::format_time(asked_at));
