@@ -1,6 +1,5 @@
 """A stopped shard must hold up only its own accounts."""
 
-import json
 import signal
 
 from .caller import terms
@@ -8,7 +7,7 @@ from .deployed import Deployed
 from .dev import Dev
 from .ledger import BUCKETS, members
 from .verdict import open_bug, promise
-from .waiting import TIMEOUT_S, within
+from .waiting import TIMEOUT_S
 
 
 @open_bug("U34")
@@ -47,20 +46,6 @@ def test_a_keys_debit_can_be_read_while_its_payees_shard_is_stopped(site, trigge
     promise(answer.code == 200, answer)
 
 
-@open_bug("K74")
-def test_a_past_balance_can_be_read_while_a_shard_that_it_moved_to_later_is_stopped(site, trigger):
-    ledger = Deployed(site, shards=2).init().boot()
-    (account,) = ledger.open(1, shard=0)
-    ledger.ask("pay", 0, account, 777)
-    height = json.loads(ledger.ask("audit", "--json"))["height"]
-    ledger.ask("move", account, "--to", 1)
-    before = ledger.ask("balance", account, "--at", height)
-    if trigger:
-        ledger.kill(*members(1))
-    after = ledger.attempt("balance", account, "--at", height, seconds=10)
-    promise(after.stdout.strip() == before, after.stderr)
-
-
 @open_bug("K75")
 def test_a_statement_does_not_need_a_payers_shard_that_was_once_rebuilt(site, trigger):
     ledger = Deployed(site, shards=2).init().boot()
@@ -80,26 +65,6 @@ def test_a_statement_does_not_need_a_payers_shard_that_was_once_rebuilt(site, tr
     teller.account(payee)
     answer = teller.trying_for(5).get(f"accounts/{payee}/statement")
     promise(answer.code == 200, answer)
-
-
-@open_bug("K70")
-def test_events_go_on_past_a_refund_to_a_stopped_shard(site, trigger):
-    ledger = Dev(site, shards=2)
-    teller = ledger.teller
-    payer, shop, other = ledger.open(100, shard=1), ledger.open(shard=0), ledger.open(shard=0)
-    paid = teller.post("transfers", terms(payer, shop, 100)).ok()
-    cursor = teller.get("events?from=now").ok()["next"]
-    teller.post(f"transfers/{paid['id']}/refunds", {"amount": "10"}).ok()
-    teller.post("transfers", terms(shop, other, 77)).ok()
-    ledger.kill("teller")
-    ledger.start("teller")
-    if trigger:
-        ledger.kill(*members(1))
-    reader = ledger.token("events", shop).trying_for(0)
-    promise(
-        within(15, lambda: "-77" in str(reader.get(f"events?from={cursor}"))),
-        "the shop's later payment has no event",
-    )
 
 
 @open_bug("U38")

@@ -1,17 +1,13 @@
 //! What a caller can be shown. A reader that knows one currency would take any other for it, so a
 //! caller must say that it knows more before it is shown an amount of another.
 
-use std::{collections::BTreeSet, future::pending, time::Duration};
+use std::collections::BTreeSet;
 
 use kedge_api::{Error, LEVEL_HEADER, Malformed, proto::question::Feed};
 use kedge_client::Client;
 use kedge_ledger::{AccountId, Amount, Currency, Record, ShardId, Standing};
-use kedge_service::{Cursor, Line, Naming, Page, Recorded};
-use tokio::time::sleep;
+use kedge_service::{Cursor, Line, Page, Recorded};
 use tonic::Request;
-
-/// How long accounts' shards have to tell their currencies, before the main shard is asked too.
-const HEAD_START: Duration = Duration::from_millis(250);
 
 /// Whether a caller knows currencies, and the records and terms that came with them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +74,7 @@ impl Sight {
         let mut records = lines.iter().map(|line| &line.recorded.record);
         let currency = match records.find(|record| record.postings().next().is_some()) {
             Some(record) => record.currency(),
-            None => currencies(client, &[account]).await?[0],
+            None => client.currencies_of(&[account]).await?[0],
         };
         self.allow(account, currency).map(|()| currency)
     }
@@ -94,7 +90,7 @@ impl Sight {
         if self == Self::Plain && standings.iter().all(is_empty) {
             return Ok(vec![Currency::FIRST; accounts.len()]);
         }
-        let all = currencies(client, accounts).await?;
+        let all = client.currencies_of(accounts).await?;
         accounts.iter().zip(&all).try_for_each(|(&account, &it)| self.allow(account, it))?;
         Ok(all)
     }
@@ -108,30 +104,9 @@ pub(crate) async fn keep_plain(client: &Client, page: &mut Vec<Recorded>) -> Res
     page.retain(|it| it.record.is_plain());
     let accounts = Vec::from_iter(BTreeSet::from_iter(page.iter().filter_map(canceller)));
     if !accounts.is_empty() {
-        let all = accounts.iter().zip(currencies(client, &accounts).await?);
+        let all = accounts.iter().zip(client.currencies_of(&accounts).await?);
         let others = BTreeSet::from_iter(all.filter(|it| it.1 != Currency::FIRST).map(|it| *it.0));
         page.retain(|it| canceller(it).is_none_or(|account| !others.contains(&account)));
     }
     Ok(())
-}
-
-/// An account has its currency for life, so the present tells it for any height. While its shard is
-/// silent, the main shard can still say that the ledger has only one. This node's roster may be old.
-async fn currencies(client: &Client, accounts: &[AccountId]) -> Result<Vec<Currency>, Error> {
-    let has_one_currency = async {
-        sleep(HEAD_START).await;
-        match client.roster().await {
-            Ok(it) if it.roster.currencies().all(|issue| issue.currency == Currency::FIRST) => {}
-            _ => pending().await,
-        }
-    };
-    let namings = Vec::from_iter(accounts.iter().copied().map(Naming::from));
-    let holders = tokio::select! {
-        holders = client.holders(&namings) => holders?,
-        () = has_one_currency => return Ok(vec![Currency::FIRST; accounts.len()]),
-    };
-    Ok(holders
-        .iter()
-        .map(|it| it.map(|it| it.account.terms.currency).unwrap_or_default())
-        .collect())
 }

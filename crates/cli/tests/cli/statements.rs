@@ -142,3 +142,14 @@ fn a_tellers_page_has_its_balance_though_the_shards_first_page_is_empty() {
     let page: Value = serde_json::from_str(&page).unwrap();
     assert_eq!(page["brought_forward"], (BALANCE - 1).to_string(), "{page}");
 }
+
+#[test]
+fn a_past_balance_needs_no_shard_that_its_account_moved_to_later() {
+    let dev = Dev::with_teller(&[]);
+    dev.ask("pay 4 2 777 --wait final");
+    let height = dev.ask("audit")["height"].clone();
+    dev.ask("move 2 --to 1");
+    dev.nodes().iter().filter(|it| it.shard == 1).for_each(crate::common::Node::kill);
+    let past = dev.ask(&format!("balance 2 --at {height}"));
+    assert_eq!(money(&past["accounts"][0]["balance"]), BALANCE + 777);
+}

@@ -1,0 +1,23 @@
+# K74. A past balance needed the account's present shard
+
+## How it showed
+
+**Found by** a review of the known issues. **Part of it is open.**
+
+`kedge balance --at` failed while a shard was down to which the account had moved later.
+
+## Cause
+
+The command read the present account for its currency. So did a node, unless the main shard said that there was only one.
+
+## Fix
+
+Both now use `Client::currencies_of`, which also takes the currency from the first lines of the account's statement.
+
+## Cost
+
+With several currencies, the present shard is still needed for an account that has no line at a former home, or whose first lines are pruned. An empty page of a statement needs it too, since later lines may be there.
+
+## Tests
+
+`a_past_balance_needs_no_shard_that_its_account_moved_to_later`
