@@ -16,12 +16,16 @@ Members index each second key under its series, which for a refund is its leg. I
 
 That wait was half a second at first. An independent test (TH10) showed that one paused member then cost a resend its `refund_of`.
 
+A resent change of limit likewise needed its float's shard. It now gives the key's outcome if the float cannot be read.
+
 A field that names the payee was considered. It would have left every existing caller with the wrong answer.
 
 ## Cost
 
-One index row for each refund, and a new question, `last_in_series`. Blocks that an earlier build indexed have no such rows. The leg's nonce is presumed from the id and `leg`, so the second leg of an exchange is not found in this way. Only the newest claim is given, so a signer's false claim can hide a true one.
+One index row for each refund, and a new question, `last_in_series`. Blocks that an earlier build indexed have no such rows: see [TH8](th8-keys-of-the-release-are-refused.md). The leg's nonce is presumed from the id and `leg`, so the second leg of an exchange is not found in this way. Only the newest claim is given, so a signer's false claim can hide a true one.
 
 ## Tests
 
 `a_refunds_key_gives_its_outcome_while_its_leg_cannot_be_read`
+
+`a_limit_is_replayed_while_its_floats_shard_is_down`

@@ -144,3 +144,46 @@ def test_an_array_is_not_taken_for_an_object(teller):
     assert teller.pay(22, legs=[["24", "250", None]]).status_code == 400
     batch = {"transfers": [["array", "22", "24", "250", *[None] * 7]]}
     assert teller.call("POST", "/v1/transfers/batch", json=batch).status_code == 400
+
+
+def test_a_used_key_gives_its_outcome_to_a_spelling_that_only_an_earlier_release_took(teller):
+    paid = teller.pay(30, 32, 5, "old", metadata={"a": 2}).json()["id"]
+    for terms in [
+        '"to": "32", "amount": "5", "metadata": {"a": 1, "a": 2}',
+        '"legs": [["32", "5", null]], "metadata": {"a": 2}',
+    ]:
+        body = f'{{"from": "30", {terms}}}'
+        again = teller.call("POST", "/v1/transfers", {"Idempotency-Key": "old"}, data=body)
+        assert again.json().get("id") == paid
+        for key, status in [("old", 200), ("new", 400)]:
+            body = f'{{"transfers": [{{"key": "{key}", "from": "30", {terms}}}]}}'
+            assert teller.call("POST", "/v1/transfers/batch", data=body).status_code == status
+    assert teller.gain(30) == -5
+
+    open_name(teller, "old")
+    for name, status in [("old", 200), ("new", 400)]:
+        body = f'{{"name": "{name}", "metadata": {{"a": 1, "a": 2}}}}'
+        assert teller.call("POST", "/v1/accounts", data=body).status_code == status
+
+
+def test_a_limit_is_replayed_while_its_floats_shard_is_down(ledger, teller, other):
+    lender = open_name(teller, "float:USD")
+    assert teller.pay(34, lender, 100).ok
+    borrower = 37 - lender % 2
+
+    def lend(to, key):
+        body = {"limit": "50", **BRIEF}
+        return to.call("PATCH", f"/v1/accounts/{borrower}", {"Idempotency-Key": key}, json=body)
+
+    assert lend(teller, "limit").ok
+    members = [f"shard-{lender % 2}-{seat}" for seat in range(5)]
+    with ledger.paused(*members), ThreadPoolExecutor() as pool:
+        old, new = pool.map(lend, [other] * 2, ["limit", "another"])
+    assert (old.status_code, new.status_code) == (200, 503)
+
+
+def test_a_keys_debit_is_shown_while_its_payees_shard_is_down(ledger, teller):
+    paid = teller.pay(38, 39, 5, "debited").json()["id"]
+    with ledger.paused(*SHARD_1):
+        read = teller.key(38, "debited")
+    assert (read.status_code, read.json().get("transfer", {}).get("id")) == (503, paid)

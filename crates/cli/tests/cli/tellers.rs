@@ -9,12 +9,14 @@ use std::{
     thread,
 };
 
+use kedge_service::{KeySeries, Query, Refusal, Request};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::{
     common::{BALANCE, Dev, Lines, Process, eventually, kedge, money, refuse, succeed},
+    proxy::Proxy,
     treasury::restored,
 };
 
@@ -29,7 +31,8 @@ impl Teller {
         let mut command = kedge(["teller", "--listen", "127.0.0.1:0", "--config"]);
         let mut process = Process(command.arg(folder).stderr(Stdio::piped()).spawn().unwrap());
         let line = Lines::of(process.0.stderr.take().unwrap()).expect("serves callers at ");
-        let token = succeed(kedge(["teller", "token", "read,pay,metrics", "--config"]).arg(folder));
+        let token =
+            succeed(kedge(["teller", "token", "read,pay,refund,metrics", "--config"]).arg(folder));
         Self { process, url: line.rsplit(' ').next().unwrap().into(), token: token.trim().into() }
     }
 
@@ -340,4 +343,28 @@ fn pruning_stops_at_the_key_window_and_each_key_in_it_is_paid_once() {
     });
     assert_eq!(Vec::from_iter((18..48).map(pay)), ids[18..]);
     assert_eq!(balance(&dev, 2), BALANCE + 48);
+}
+
+#[test]
+fn a_refund_that_no_member_has_indexed_by_its_leg_is_replayed_once_that_is_pruned() {
+    let dev = Dev::with_teller(&[]);
+    let proxy = Proxy::start(&dev);
+    fs::copy(dev.path().join("proxied.toml"), dev.cluster_file()).unwrap();
+    let teller = Teller::start(&dev.path().join("teller"));
+    let route = format!("POST /v1/transfers/{}/refunds", eventually("it pays", || teller.pay(1)));
+    let refund = |key| -> Value {
+        serde_json::from_str(&teller.call(&route, key, r#"{"timeout_ms": 60000}"#).unwrap())
+            .unwrap()
+    };
+    let first = refund("return");
+    assert_eq!(first["status"], "credited");
+
+    proxy.fail(|_, it| matches!(it, Request::Order(_)).then_some(Refusal::NotKept.into()));
+    proxy.edit(|_, request| {
+        if let Request::Query(Query::LastInSeries(series)) = request {
+            *series = KeySeries([0; _]);
+        }
+    });
+    assert_eq!(refund("return")["id"], first["id"]);
+    assert_eq!(refund("another")["reason"], "not_kept");
 }

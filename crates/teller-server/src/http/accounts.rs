@@ -5,11 +5,13 @@ use kedge_ledger::{AccountId, AccountName, Amount, Currency, PublicKey, ScopedKe
 use kedge_service::Holder;
 use kedge_teller::{Answer, Change, CreditLine, Failure, NewAccount, Task, WaitFor};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 use super::{
     Caller, Problem, Reason,
     bounded::Metadata,
     fields::{self, Code, Field, Text, Timeout},
+    flaws::Flaw,
     parse, respond,
     writes::{result_word, write_request},
 };
@@ -105,15 +107,18 @@ pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
         return Err(Problem::new(Reason::Forbidden, "opening takes a token for all accounts"));
     }
     let (currency, owner) = (caller.currency(currency).await?, owner.map(|it| it.0));
+    let Metadata { bytes: metadata, mut flaw } = metadata.unwrap_or_default();
     // A name is taken for good, and a float in another currency could never lend.
-    if let Some(code) = float_of
-        && caller.currency(Some(Text(code))).await? != currency
-    {
-        return Err(Problem::malformed(
-            "an account named `float:CODE` needs CODE as its `currency`",
-        ));
+    if let Some(code) = float_of {
+        let known = caller.currencies_with([Some(Text(code))].into_iter()).await?;
+        if known.with_code(code.as_str()) != Some(currency) {
+            flaw = Some(Flaw::ForeignFloat);
+        }
     }
-    let metadata = metadata.unwrap_or_default().0;
+    if let Some(flaw) = flaw {
+        let earlier = caller.named(name).await?.filter(|it| it.account.terms.currency == currency);
+        earlier.ok_or_else(|| Problem::malformed(flaw))?;
+    }
     let result = caller.run(Task::open(NewAccount { name, currency, owner, metadata })?).await;
     caller.app.metrics.note_writes(result_word(&result), 1);
     let Answer::Changed { holder, replayed } = result? else { unreachable!("it opens an account") };
@@ -138,14 +143,19 @@ pub(super) async fn update(mut caller: Caller) -> Result<Response, Problem> {
     ];
     needs.into_iter().filter(|it| it.1).try_for_each(|(action, _)| caller.may(action))?;
     let id = ScopedKey { scope: caller.account_in_path().await?, key: keyed.key };
-    let limit = match limit {
-        Some(Text(amount)) => {
-            Some(CreditLine { amount, lender: caller.lender_of(id.scope).await? })
-        }
-        None => None,
+    let lender = match limit {
+        Some(_) => timeout(caller.time_left() * 3 / 4, caller.lender_of(id.scope)).await,
+        None => Ok(Ok(None)),
     };
+    // A resend needs no lender, so the key's outcome comes before one that cannot be read.
+    let (lender, setback) = match lender.unwrap_or(Err(Failure::Unavailable(None).into())) {
+        Err(problem) if problem.reason.is_transient() => (None, Some(problem)),
+        found => (found?, None),
+    };
+    let limit = limit.map(|Text(amount)| CreditLine { amount, lender });
     let change = Change { is_frozen, is_closed, owner: owner.map(|it| it.0), limit };
-    match caller.write(id, Ok(Task::update(id.scope, change, keyed)?)).await? {
+    let result = caller.write(id, Ok(Task::update(id.scope, change, keyed)?)).await;
+    match result.map_err(|it| setback.filter(|_| it.reason == Reason::CannotFund).unwrap_or(it))? {
         Answer::Changed { holder, replayed } => caller.show_account(&holder, Some(replayed)).await,
         Answer::Transfer(transfer) => caller.show_undone(transfer).await,
         _ => unreachable!("it changes an account"),
@@ -211,14 +221,14 @@ impl Caller {
         float: AccountName,
         borrower: AccountId,
     ) -> Result<bool, Problem> {
-        let Some(source) = self.number_of(float).await? else { return Ok(false) };
+        let Some(Holder { id: source, .. }) = self.named(float).await? else { return Ok(false) };
         let till = Till { source, is_for_credit: true }.name_in(borrower.bucket());
-        Ok(self.number_of(till).await?.is_some())
+        Ok(self.named(till).await?.is_some())
     }
 
-    async fn number_of(&self, name: AccountName) -> Result<Option<AccountId>, Problem> {
+    async fn named(&self, name: AccountName) -> Result<Option<Holder>, Problem> {
         match self.run(Task::read_account(name)).await {
-            Ok(Answer::Account(holder)) => Ok(Some(holder.id)),
+            Ok(Answer::Account(holder)) => Ok(Some(*holder)),
             Err(problem) if problem.reason != Reason::NoSuchAccount => Err(problem),
             _ => Ok(None),
         }

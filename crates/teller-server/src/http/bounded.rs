@@ -9,9 +9,14 @@ use serde::{
 };
 use serde_json::{Map, Value};
 
+use super::flaws::Flaw;
+
 /// The one spelling of a JSON value, so that a retry has the same digest whatever wrote it.
 #[derive(Clone, Default)]
-pub(super) struct Metadata(pub(super) Vec<u8>);
+pub(super) struct Metadata {
+    pub(super) bytes: Vec<u8>,
+    pub(super) flaw: Option<Flaw>,
+}
 
 /// A list's first `N` items.
 pub(super) struct Head<T, const N: usize> {
@@ -21,13 +26,20 @@ pub(super) struct Head<T, const N: usize> {
 }
 
 /// Reads a JSON value, and counts the values in it. Each takes at least a byte of metadata.
-struct Counted<'a>(&'a mut usize);
+struct Counted<'a>(&'a mut Tally);
+
+#[derive(Default)]
+struct Tally {
+    values: usize,
+    flaw: Option<Flaw>,
+}
 
 impl<'de> Deserialize<'de> for Metadata {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut value = Counted(&mut 0).deserialize(deserializer)?;
+        let mut tally = Tally::default();
+        let mut value = Counted(&mut tally).deserialize(deserializer)?;
         value.sort_all_objects();
-        serde_json::to_vec(&value).map(Self).map_err(D::Error::custom)
+        Ok(Self { bytes: serde_json::to_vec(&value).map_err(D::Error::custom)?, flaw: tally.flaw })
     }
 }
 
@@ -35,8 +47,8 @@ impl<'de> DeserializeSeed<'de> for Counted<'_> {
     type Value = Value;
 
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Value, D::Error> {
-        *self.0 += 1;
-        if *self.0 > MAX_METADATA_BYTES {
+        self.0.values += 1;
+        if self.0.values > MAX_METADATA_BYTES {
             let detail = format!("the metadata is over the limit of {MAX_METADATA_BYTES} bytes");
             return Err(D::Error::custom(detail));
         }
@@ -85,7 +97,7 @@ impl<'de> Visitor<'de> for Counted<'_> {
         let mut fields = Map::new();
         while let Some(name) = object.next_key::<String>()? {
             if fields.contains_key(&name) {
-                return Err(A::Error::custom("an object in `metadata` has one name twice"));
+                self.0.flaw = Some(Flaw::NameTwice);
             }
             fields.insert(name, object.next_value_seed(Counted(self.0))?);
         }

@@ -258,13 +258,13 @@ pub(super) fn key(text: &str) -> Result<Key, Problem> {
     Ok(Key::of(text.as_bytes()))
 }
 
-/// Has a struct be read only from an object, since serde would also fill it from an array, by position.
+/// Has a struct note in its `flaw` that serde has filled it from an array, by position.
 /// It must derive `Deserialize` with `remote = "Self"`.
-macro_rules! only_from_object {
+macro_rules! note_arrays {
     ($type:ty) => {
         impl<'de> serde::Deserialize<'de> for $type {
             fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-                use serde::de::{MapAccess, Visitor, value::MapAccessDeserializer};
+                use serde::de::{MapAccess, SeqAccess, Visitor, value};
                 struct Object;
                 impl<'de> Visitor<'de> for Object {
                     type Value = $type;
@@ -274,12 +274,18 @@ macro_rules! only_from_object {
                     }
 
                     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<$type, A::Error> {
-                        <$type>::deserialize(MapAccessDeserializer::new(map))
+                        <$type>::deserialize(value::MapAccessDeserializer::new(map))
+                    }
+
+                    fn visit_seq<A: SeqAccess<'de>>(self, list: A) -> Result<$type, A::Error> {
+                        let mut it = <$type>::deserialize(value::SeqAccessDeserializer::new(list))?;
+                        it.flaw = Some(super::flaws::Flaw::Array);
+                        Ok(it)
                     }
                 }
-                from.deserialize_map(Object)
+                from.deserialize_any(Object)
             }
         }
     };
 }
-pub(super) use only_from_object;
+pub(super) use note_arrays;

@@ -128,6 +128,7 @@ pub(super) async fn capture(mut caller: Caller) -> Result<Response, Problem> {
         }
         (None, None, Some(legs)) => {
             caller.may(Action::Pay)?;
+            caller.flaw = caller.flaw.or(legs.iter().find_map(|leg| leg.flaw));
             let names = caller.names(legs.iter().map(|leg| leg.to.0)).await;
             legs.iter().map(|leg| leg.payout(&names)).collect::<Result<_, _>>().map(Capture::Split)
         }

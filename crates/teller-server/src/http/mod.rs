@@ -5,6 +5,7 @@ mod bodies;
 mod bounded;
 mod events;
 mod fields;
+mod flaws;
 mod holds;
 mod ids;
 mod places;
@@ -76,6 +77,8 @@ struct Caller {
     /// A body is not `Sync`.
     body: Mutex<Body>,
     wait_for: WaitFor,
+    /// What its write is refused for, unless that is a resend.
+    flaw: Option<flaws::Flaw>,
     /// How long its answer may take, from when it `began`, which is once its body has arrived.
     timeout: Duration,
     began: Instant,
@@ -147,8 +150,8 @@ fn guarded_by_any<
         let response = match app.admit(operation, &actions, &head) {
             Ok(permit) => {
                 let (app, wait_for, timeout) = (app.clone(), WaitFor::default(), DEFAULT_TIMEOUT);
-                let caller =
-                    Caller { app, permit, head, body: Mutex::new(body), wait_for, timeout, began };
+                let (body, flaw) = (Mutex::new(body), None);
+                let caller = Caller { app, permit, head, body, wait_for, flaw, timeout, began };
                 handler(caller).await.into_response()
             }
             Err(problem) => {

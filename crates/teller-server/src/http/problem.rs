@@ -121,8 +121,12 @@ impl Problem {
     pub(super) fn unfinished(transfer: Transfer, currencies: Arc<Currencies>) -> Self {
         let detail = "the key has an outcome, but the wait did not end in time; send the same \
                       request with the same key to go on waiting";
-        let extra = Some(Box::new(Extra::Transfer(transfer, currencies)));
-        Self { extra, ..Self::new(Reason::WaitTimedOut, detail) }
+        Self::new(Reason::WaitTimedOut, detail).with_transfer(transfer, currencies)
+    }
+
+    /// Adds as much as is known of the key's outcome.
+    pub(super) fn with_transfer(self, transfer: Transfer, currencies: Arc<Currencies>) -> Self {
+        Self { extra: Some(Box::new(Extra::Transfer(transfer, currencies))), ..self }
     }
 
     pub(super) fn unknown_payee(name: AccountName) -> Self {

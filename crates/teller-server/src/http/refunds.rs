@@ -1,11 +1,16 @@
 //! Making and listing refunds.
 
-use std::pin::pin;
+use std::{collections::BTreeSet, pin::pin};
 
 use axum::{http::StatusCode, response::Response};
 use futures_util::future::{Either, select};
-use kedge_ledger::{AccountId, Amount, MAX_STEPS, OrderId, Reference, ScopedKey};
-use kedge_teller::{Answer, Failure, FoundLeg, FullId, LegId, Marked, Refund, Task, TransferId};
+use kedge_client::Error;
+use kedge_ledger::{AccountId, Amount, MAX_STEPS, OrderId, Record, Reference, ScopedKey};
+use kedge_service::{Refusal, Selection};
+use kedge_teller::{
+    Answer, Call, Failure, FoundLeg, FullId, LegId, Marked, Refund, Status, Task, TransferId,
+    WaitFor,
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -16,6 +21,10 @@ use super::{
     views::{TRANSFER_BYTES, TransferView},
     writes::write_request,
 };
+
+/// The most pages of a payer's statement that are searched for a refund whose leg is pruned.
+const MAX_PAGES: usize = 16;
+const PAGE_LINES: u32 = 1024;
 
 write_request! {
     struct RefundRequest {
@@ -47,9 +56,8 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
         RefundRequest::read(&mut caller).await?;
     let (transfer, position) = (caller.transfer_in_path(leg).await?, leg);
     let (amount, reference) = (amount.map(|it| it.0), reference.unwrap_or_default().0);
-    let replay = Box::pin(caller.earlier_refund(transfer, position, |refunded| {
-        Task::replay_refund(refunded, (amount, reference), &keyed)
-    }));
+    let replay_of = |refunded| Task::replay_refund(refunded, (amount, reference), &keyed);
+    let replay = Box::pin(caller.earlier_refund(transfer, position, replay_of));
     let mut search = pin!(
         caller.leg((transfer, position), Task::find_leg_to_refund, |leg| [leg.payment.payee; 2])
     );
@@ -74,6 +82,11 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
             search.await.map_err(|it| if it.reason == Reason::NotKept { doubt } else { it })
         }
     };
+    if found.as_ref().is_err_and(|problem| problem.reason == Reason::NotKept)
+        && let Some(task) = caller.credited_refund(transfer, position, replay_of).await?
+    {
+        return caller.show_outcome(caller.run(task).await?).await;
+    }
     let leg = found.map_err(|problem| caller.conceal(problem))?;
     let id = ScopedKey { scope: leg.payment.payee, key: keyed.key };
     let task = Task::refund(Refund { leg, amount, reference }, keyed.clone())?;
@@ -130,6 +143,52 @@ impl Caller {
             Err(unused) if unused.reason == Reason::NotFound => None,
             outcome => Some(outcome),
         })
+    }
+
+    /// The key's `replay` under whichever account has used it to pay the leg's payer back. Members
+    /// cannot name that account if an earlier release indexed the refund, or a false claim has followed it.
+    async fn credited_refund(
+        &self,
+        id: FullId,
+        position: Option<u8>,
+        replay: impl Fn((OrderId, AccountId)) -> Task,
+    ) -> Result<Option<Task>, Problem> {
+        let TransferId::Nonce(transfer) = id.id else { return Ok(None) };
+        let (leg, _) = LegId { transfer, position }.presumed();
+        let selection = Selection { newest_first: true, ..Selection::default() };
+        let (mut from, mut tried) = (selection.start(), BTreeSet::from([leg.payer]));
+        let mut doubt = None;
+        for _ in 0..MAX_PAGES {
+            let client = self.app.client.with_timeout(self.time_left());
+            let page = match client.selected_statement(leg.payer, selection, from, PAGE_LINES).await
+            {
+                Err(Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) => break,
+                page => page?,
+            };
+            let payers = page.items.iter().filter_map(|line| match line.recorded.record {
+                Record::Paid(it) => Some(it.payer),
+                other => Some(other.received()?.payer),
+            });
+            let untried = payers.filter(|&it| self.permit.covers(it) && tried.insert(it));
+            let tasks = Vec::from_iter(untried.map(|payee| replay((leg, payee))));
+            let (wait_for, timeout) = (WaitFor::Acknowledged, self.time_left());
+            let answers = self.app.teller.call(Call { tasks: tasks.clone(), wait_for, timeout });
+            for (task, answer) in tasks.into_iter().zip(answers.await) {
+                match answer {
+                    Answer::Failed(failure) => {
+                        doubt = doubt.or(failure.is_transient().then_some(failure))
+                    }
+                    // Any account may have cancelled this key.
+                    Answer::Transfer(it) if it.status == Status::Cancelled => {}
+                    _ => return Ok(Some(task)),
+                }
+            }
+            if !page.more {
+                break;
+            }
+            from = page.next;
+        }
+        doubt.map_or(Ok(None), |failure| Err(failure.into()))
     }
 
     /// A leg of a transfer, if the token covers either of its `parties`. The caller must

@@ -3,7 +3,10 @@
 use std::{borrow::Cow, sync::atomic::Ordering};
 
 use axum::{http::StatusCode, response::Response};
-use futures_util::future::join_all;
+use futures_util::{
+    TryFutureExt,
+    future::{join_all, try_join_all},
+};
 use kedge_ledger::{AccountId, Amount, Key, Leg, Reference, ScopedKey, Timestamp};
 use kedge_service::Naming;
 use kedge_teller::{Answer, Call, Failure, Payment, Payout, Task, WaitFor, limits::Limit};
@@ -13,6 +16,7 @@ use super::{
     Caller, Problem, Reason,
     bounded::{Head, Metadata},
     fields::{self, Code, Text, Timeout},
+    flaws::Flaw,
     parse, respond,
     views::{TRANSFER_BYTES, TransferView},
     writes::{Names, currency_in, result_word, write_request},
@@ -38,6 +42,8 @@ struct TransferRequest<'a> {
     deadline: Option<Text<Timestamp>>,
     wait_for: Option<Text<WaitFor>>,
     timeout_ms: Option<Timeout>,
+    #[serde(skip)]
+    flaw: Option<Flaw>,
 }
 
 #[derive(Deserialize)]
@@ -49,6 +55,8 @@ pub(super) struct LegRequest {
     pub(super) to: Text<Naming>,
     amount: Text<Amount>,
     reference: Option<Text<Reference>>,
+    #[serde(skip)]
+    pub(super) flaw: Option<Flaw>,
 }
 
 #[derive(Deserialize)]
@@ -86,11 +94,13 @@ struct Side {
     amount: Text<Amount>,
     currency: Option<Text<Code>>,
     reference: Option<Text<Reference>>,
+    #[serde(skip)]
+    flaw: Option<Flaw>,
 }
 
-fields::only_from_object!(TransferRequest<'de>);
-fields::only_from_object!(LegRequest);
-fields::only_from_object!(Side);
+fields::note_arrays!(TransferRequest<'de>);
+fields::note_arrays!(LegRequest);
+fields::note_arrays!(Side);
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -116,6 +126,7 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     }
     caller.wait_for = request.wait_for.unwrap_or_default().0;
     caller.timeout = request.timeout_ms.unwrap_or_default().0;
+    caller.flaw = request.flaw();
     let currencies = caller.currencies_with([request.currency].into_iter()).await?;
     request.check_before_names(&currencies)?;
     let names = caller.names(request.accounts()).await;
@@ -140,14 +151,15 @@ pub(super) async fn sweep(mut caller: Caller) -> Result<Response, Problem> {
 
 pub(super) async fn exchange(mut caller: Caller) -> Result<Response, Problem> {
     let (ExchangeRequest { sell, buy, .. }, keyed) = ExchangeRequest::read(&mut caller).await?;
+    caller.flaw = caller.flaw.or(sell.flaw).or(buy.flaw);
     let currencies = caller.currencies_with([sell.currency, buy.currency].into_iter()).await?;
     let names = caller.names([sell.from, sell.to, buy.from, buy.to].map(|it| it.0)).await;
     let id = ScopedKey { scope: names.subject(&caller, sell.from.0)?, key: keyed.key };
-    let leg = |Side { from, to, amount, currency, reference }| {
+    let leg = |Side { from, to, amount, currency, reference, flaw }| {
         let (payer, currency) =
             (names.subject(&caller, from.0)?, currency_in(&currencies, currency)?);
         Ok::<Leg, Problem>(
-            LegRequest { to, amount, reference }.payout(&names)?.paid_by(payer, currency),
+            LegRequest { to, amount, reference, flaw }.payout(&names)?.paid_by(payer, currency),
         )
     };
     let task = leg(buy).and_then(|buy| Ok(Task::exchange(leg(sell)?, buy, keyed)?));
@@ -183,12 +195,17 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
     }
     let names = caller.names(transfers.iter().flat_map(TransferRequest::accounts)).await;
     let (mut keys, mut tasks) = (Vec::with_capacity(count), Vec::with_capacity(count));
-    let mut setbacks = Vec::new();
+    let (mut setbacks, mut flawed) = (Vec::new(), Vec::new());
     for (index, mut request) in transfers.into_iter().enumerate() {
         let (text, key) = request.take_batch_key().map_err(|problem| problem.at(index))?;
         keys.push(text);
         let id = names.subject(&caller, request.from.0).map(|scope| ScopedKey { scope, key });
         let known = id.as_ref().ok().copied();
+        if let Some(flaw) = request.flaw() {
+            let scope = names.subject(&caller, request.from.0);
+            let scope = scope.map_err(|problem| flaw.beside(problem).at(index))?;
+            flawed.push((index, ScopedKey { scope, key }, flaw));
+        }
         match (id.and_then(|id| request.task(id, |to| names.payee(to), &currencies)), known) {
             (Ok(task), _) => tasks.push(task),
             (Err(it), _) if matches!(it.reason, Reason::Malformed | Reason::Forbidden) => {
@@ -197,6 +214,9 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
             (Err(problem), id) => setbacks.push((index, id, problem)),
         }
     }
+
+    let excuse = |(index, id, flaw)| caller.excuse(id, flaw).map_err(move |it| it.at(index));
+    try_join_all(flawed.into_iter().map(excuse)).await?;
 
     let call = Call { tasks, wait_for: caller.wait_for, timeout: caller.time_left() };
     let settle = async |(index, id, problem): (usize, Option<ScopedKey>, Problem)| match id {
@@ -253,6 +273,11 @@ impl<'a> TransferRequest<'a> {
         fields::key(&text).map(|key| (text, key))
     }
 
+    fn flaw(&self) -> Option<Flaw> {
+        let of_legs = || self.legs.iter().flatten().find_map(|leg| leg.flaw);
+        self.flaw.or_else(|| self.metadata.as_ref()?.flaw).or_else(of_legs)
+    }
+
     fn accounts(&self) -> impl Iterator<Item = Naming> {
         let payees = self.to.into_iter().chain(self.legs.iter().flatten().map(|leg| leg.to));
         [self.from].into_iter().chain(payees).map(|it| it.0)
@@ -278,14 +303,14 @@ impl<'a> TransferRequest<'a> {
         let &Self { to, amount, currency, reference, ref legs, ref metadata, deadline, .. } = self;
         let ScopedKey { scope: from, key } = id;
         let (currency, deadline) = (currency_in(known, currency)?, deadline.map(|it| it.0));
-        let metadata = metadata.clone().unwrap_or_default().0;
+        let metadata = metadata.clone().unwrap_or_default().bytes;
         let pay = |legs: &[Payout]| {
             let legs = legs.iter().copied();
             Ok(Task::pay(Payment { from, key, currency, legs, deadline, metadata })?)
         };
         match (to, amount, reference, legs) {
             (Some(to), Some(amount), _, None) => {
-                pay(&[LegRequest { to, amount, reference }.payout_by(number_of)?])
+                pay(&[LegRequest { to, amount, reference, flaw: None }.payout_by(number_of)?])
             }
             (None, None, None, Some(legs)) => pay(&legs
                 .iter()

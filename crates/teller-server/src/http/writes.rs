@@ -45,9 +45,10 @@ macro_rules! write_request {
                 let key = caller.idempotency_key()?;
                 let mut this: Self = super::parse(if body.is_empty() { b"{}" } else { &body })?;
                 (caller.wait_for, caller.timeout) = (this.wait_for.0, this.timeout_ms.0);
-                let metadata = this.metadata.take().unwrap_or_default().0;
+                let metadata = this.metadata.take().unwrap_or_default();
+                caller.flaw = metadata.flaw;
                 let deadline = this.deadline.map(|it| it.0);
-                Ok((this, kedge_teller::Keyed { key, deadline, metadata }))
+                Ok((this, kedge_teller::Keyed { key, deadline, metadata: metadata.bytes }))
             }
         }
     };
@@ -236,6 +237,9 @@ impl Caller {
         id: ScopedKey,
         made: Result<Task, Problem>,
     ) -> Result<Answer, Problem> {
+        if let Some(flaw) = self.flaw {
+            Box::pin(self.excuse(id, flaw)).await?;
+        }
         let result = match made {
             Ok(task) => self.run(task).await,
             Err(problem) if is_about_request(&problem) => return Err(problem),

@@ -1,0 +1,29 @@
+# TH8. Calls that 249b0461 had paid were refused when they were resent
+
+## How it showed
+
+**Found by** an independent test of the upgrade.
+
+A resent transfer whose metadata had a name twice got 400. A resent refund of a pruned payment got 409 `not_kept`. Both had been credited.
+
+## Cause
+
+New checks of the body came before the key. The same held for an array in place of a leg, and for a float in another currency. And blocks that the release indexed have no rows by which a refund is found from its leg.
+
+## Fix
+
+Those checks are now flaws (`http/flaws.rs`), which refuse a call only if its key is unused, or its name is free.
+
+Before it says `not_kept`, a teller reads the statement of the leg's payer, whom the id names, and looks the key up under each account that has paid it. That also finds a true refund behind a false claim.
+
+Indexing the window again was rejected, since a member answers for no key meanwhile, and a week takes hours.
+
+## Cost
+
+A refund of a pruned payment costs up to 16 pages of a statement, and a lookup for each payer in them. An old refund is still not found if it is further back than that, or was declined or returned. A flawed call gets 503 in place of 400 while its shard is down.
+
+## Tests
+
+`a_used_key_gives_its_outcome_to_a_spelling_that_only_an_earlier_release_took`
+
+`a_refund_that_no_member_has_indexed_by_its_leg_is_replayed_once_that_is_pruned`
