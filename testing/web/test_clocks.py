@@ -47,7 +47,9 @@ def test_an_event_source_that_is_told_to_come_back_starts_at_the_ledgers_time(
 
 def test_an_event_source_starts_at_the_ledgers_time_while_no_node_answers(ledger, teller, wrong):
     before = datetime.now(UTC)
-    assert wrong.call("GET", "/v1/events", params={"from": before.isoformat()}).ok
+    # A hold makes sure that the teller has once had the time.
+    body = {"from": "2", "to": "4", "amount": "1", "timeout_ms": 60_000}
+    assert wrong.call("POST", "/v1/holds", {"Idempotency-Key": wrong.url}, json=body).ok
     with ledger.paused(*ledger.nodes):
         _, start = messages(follow(wrong, "now", EVENT_SOURCE))
     assert abs(datetime.fromisoformat(start["id"]) - before) < timedelta(minutes=10)
