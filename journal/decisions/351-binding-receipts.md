@@ -10,4 +10,4 @@
 
 Only the last was built. At first the gRPC form of a record dropped the bit, so a teller did not recognise a leg's credit. It has a field now.
 
-**Who may bind.** The ledger has no notion of an exchange, and any signer can mark a digest. So the bit goes by facts: a till pays one of the legs, and the lane has the right to freeze, with which it could reopen the payee anyway. An order that has the bit does not decode.
+**Who may bind.** The ledger has no notion of an exchange, and any signer can mark a digest. So the bit goes by facts: a till pays one of the legs, and the lane has the right to freeze, with which it could reopen the payee anyway. Without that right, the request must be two payments in two currencies ([TL6](../bugs/tl6-a-dismissed-custodians-exchange.md)). An order that has the bit does not decode.

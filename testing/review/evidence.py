@@ -71,8 +71,10 @@ class Reader:
         shards = {it: self.number(2, 1024) for it in ("source", "destination")}
         return shards | {"sequence": self.number()}
 
-    def transfer(self):
-        order = {"payer": self.account(), "nonce": self.number(), "payee": self.account()}
+    def transfer(self, may_bind):
+        payer = self.number() & ~(may_bind << 47)
+        require(payer < 2**40)
+        order = {"payer": payer, "nonce": self.number(), "payee": self.account()}
         return order | {"amount": str(self.number()), "reference": self.take(16).hex()}
 
     def record(self):
@@ -87,7 +89,7 @@ class Reader:
             return record | {"ticket": self.ticket()}
         if kind == "received":
             record["is_return"] = self.choice([False, True])
-        record["transfer"] = self.transfer()
+        record["transfer"] = self.transfer(may_bind=kind in ("sent", "received"))
         if kind == "declined":
             record["reason"] = self.choice(
                 ["insufficient_funds", "no_such_payee", "destination_busy"]

@@ -147,13 +147,14 @@ impl Record {
         if let Self::Requested(requested) = self { Some(requested) } else { None }
     }
 
-    /// The order that took a nonce here, if any did.
+    /// The order that took a nonce here, if any did. It is as its payer would give it, and so is
+    /// never binding.
     #[inline]
     pub fn order(&self) -> Option<Order> {
         match *self {
             Self::Cancelled(id) => Some(Order::Cancel(id)),
             Self::Declined(transfer, _) | Self::Paid(transfer) | Self::Sent(transfer, _) => {
-                Some(Order::Pay(transfer))
+                Some(Order::Pay(Transfer { is_binding: false, ..transfer }))
             }
             Self::Opened(_)
             | Self::OpenedIn(..)

@@ -355,6 +355,32 @@ fn a_payee_that_is_closed_while_an_exchange_is_on_its_way_takes_its_side_and_not
 }
 
 #[test]
+fn a_dismissed_custodians_exchange_pays_both_sides_too() {
+    let mut world = World::strict();
+    let till = Till { source: account(2), is_for_credit: false };
+    let (owner, name) = (world.owner(0).public(), Some(till.name_in(account(0).bucket())));
+    let open = Step::Open { owner, currency: Currency::FIRST, name };
+    world.as_officer([open, pay(0, DEALT, 90)]).unwrap();
+    world.block(1, vec![world.appointment(NEIGHBOUR + 1, DOLLARS, Rights::default())]);
+    world.block(0, vec![world.by_operator(Appointment::Dismiss(account(OFFICER)))]);
+    let sell = Step::Pay(Leg { currency: DOLLARS, ..leg(ISSUER, NEIGHBOUR + 1, 100) });
+    assert_eq!(world.as_officer([sell, pay(DEALT, 1, 90)]), done(2));
+
+    let closing = world.batch(STRIDE + 1, 0, vec![steps(1, [Step::Close(account(1), true)])]);
+    world.block(1, vec![Input::Requests(closing)]);
+    while world.deliver() {}
+    assert_eq!(world.balances([NEIGHBOUR + 1, 1]), [100, 1090]);
+}
+
+#[test]
+fn a_binding_leg_reads_as_the_order_with_its_terms() {
+    let plain = transfer(0, 0, 1, 5);
+    let ticket = Ticket { source: shard(0), destination: shard(1), sequence: Sequence(0) };
+    let record = Record::Sent(Transfer { is_binding: true, ..plain }, ticket);
+    assert_eq!(record.order(), Some(Order::Pay(plain)));
+}
+
+#[test]
 fn no_signer_can_make_its_order_binding() {
     let binding = Transfer { is_binding: true, ..transfer(0, 0, 1, 5) };
     assert_eq!(borsh::from_slice::<Transfer>(&borsh::to_vec(&binding).unwrap()).unwrap(), binding);

@@ -55,8 +55,9 @@ impl<'a> Paid<'a> {
         let request = payout.request;
         for reference in [payout.strict_reference, request.reference] {
             let all = &self.exact[&reference.0];
-            let is_same =
-                |it: Transfer| it == Request { reference, ..request }.with_nonce(it.nonce);
+            let is_same = |it: Transfer| {
+                it.leg() == Request { reference, ..request }.with_nonce(it.nonce).leg()
+            };
             // A hold and its capture can both have the reference.
             if let Some(&(paid, recorded)) = all.iter().find(|it| is_same(it.0)).or(all.first()) {
                 let (id, amount, payee) = (paid.id(), paid.amount, paid.payee);

@@ -157,9 +157,14 @@ impl<A: PriorState> Execution<'_, A> {
             let Step::Pay(leg) = step else { return false };
             running.at_start(leg.payer).is_some_and(|it| it.till().is_some())
         };
-        // A lane with this right could reopen the payee anyway.
+        // A lane that may freeze could reopen the payee anyway. A custodian that has been dismissed
+        // keeps its tills, and can still make exchanges with them.
+        let is_exchange = matches!(
+            request.steps[..],
+            [Step::Pay(sell), Step::Pay(buy)] if sell.currency != buy.currency
+        );
         self.block.books.is_strict()
-            && running.rights.freeze
+            && (running.rights.freeze || is_exchange)
             && request.steps.iter().any(is_paid_by_a_till)
     }
 

@@ -1,0 +1,38 @@
+"""The leg of an exchange is marked in the ledger, and must read as any other payment."""
+
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+from ledger import KEDGE, ROOT
+from test_money import CREDITED, Bank
+from test_teller import summary
+
+sys.path.append(str(ROOT))
+from testing.review.evidence import Verifier
+
+
+def test_an_exchanges_leg_has_evidence_and_pays_a_files_line_as_any_payment_does(
+    ledger, teller, tmp_path
+):
+    bank, key, lines = Bank(teller.url, teller.token), tmp_path / "new.key", tmp_path / "pay.csv"
+    payer = int(bank.get(f"accounts/{bank.open('USD', 5000)}")["id"])
+    # It is on the other shard.
+    payee = 1 + payer % 2
+    sell = {"from": str(payer), "to": str(payee), "amount": "100", "reference": "jan/e17"}
+    buy = {"from": bank.open(funds=90), "to": bank.open(), "amount": "90", "currency": "EUR"}
+    assert summary(bank.write("exchanges", sell=sell | {"currency": "USD"}, buy=buy)) == CREDITED
+
+    genesis = tomllib.loads((ledger.folder / "cluster.toml").read_text())["genesis"]
+    verifier = Verifier(Path(KEDGE), ledger.folder / genesis)
+    for path in "evidence", "arrival/evidence":
+        shown = ledger.get(f"/v1/payments/{payer}/0/{path}").json()
+        assert shown["record"]["kind"] in ("sent", "received")
+        assert verifier.by_document(shown["evidence"])
+
+    owner = subprocess.check_output([KEDGE, "key", "new", key], text=True).strip()
+    assert bank.update(str(payer), owner=owner).ok
+    lines.write_text(f"payer,payee,amount,reference\n{payer},{payee},100,jan/e17\n")
+    ledger.kedge("pay", "--file", lines, "--key", key)
+    assert bank.balances(str(payer)) == [4900]
