@@ -12,15 +12,15 @@ A credit is reported before its own block is final, because its source sends a l
 
 ## Fix
 
-A leader takes no bundle that pays an account whose opening is not final. This is at the shard, so it holds for every client, also for old ones.
+A member says that a receipt has not arrived until its payee's opening is final. This is at the shard, so it holds for every client, also for old ones. At first the leader held the whole bundle back, which [stopped channels](tk5-updates-of-one-account-stopped-a-channel.md).
 
 Having each client wait for the credit's own block would have added a proof's time to every payment between shards.
 
 ## Cost
 
-The first payment from another shard to a new account waits for the opening's finality, and so do the receipts behind it in that channel. Its own debit had to be final anyway, so this shows only while the payee's shard lags.
+The first payment from another shard to a new account waits for the opening's finality. Its own debit had to be final anyway, so this shows only while the payee's shard lags.
 
 ## Tests
 
-- `a_credit_waits_until_its_payees_opening_is_final`
+- `a_credit_is_told_once_its_payees_opening_is_final_and_holds_up_no_other`
 - `an_account_that_can_still_be_lost_is_paid_at_once_only_from_its_own_shard`

@@ -24,15 +24,16 @@ struct Watch {
     until: Moment,
     height: Option<Height>,
     tickets: Vec<Ticket>,
-    /// A channel delivers in order, so only each source's first ticket needs looking at.
+    /// A channel delivers in order, so there is no news before some source's first ticket has arrived.
     firsts: BTreeMap<ShardId, Sequence>,
 }
 
 impl Watch {
     fn has_news(&self, chain: &Chain) -> bool {
         let has_arrived = |(&source, &first)| first < chain.books().channel(source).received.count;
+        let is_told = |&ticket| !matches!(chain.delivery(ticket), Lookup::NotYet);
         self.height.is_some_and(|height| height <= chain.finality().height)
-            || self.firsts.iter().any(has_arrived)
+            || self.firsts.iter().any(has_arrived) && self.tickets.iter().any(is_told)
     }
 
     fn weight(&self) -> usize {

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use kedge_committee::Position;
 use kedge_ledger::{
-    Anchor, Checked, Clause, Genesis, Height, LeftOut, Move, Piece, Record, Sealed, Size, Step,
-    Suspension, hand_overs,
+    AccountId, Anchor, Checked, Clause, Delivery, Genesis, Height, LeftOut, Move, Piece, Receipt,
+    Record, Sealed, Size, Step, Suspension, hand_overs,
 };
 use kedge_service::Counter;
 
@@ -144,11 +144,7 @@ impl Chain {
         self.screen_names(&mut piece);
         let indexed = catalog::indexed_accounts(&piece);
         let known = self.executor.open().records().len();
-        let batches = piece.inputs.iter().filter_map(|input| input.as_ref().batch());
-        let reopens =
-            |step: &Step| if let Step::Close(id, false) = *step { Some(id) } else { None };
-        let reopened =
-            BTreeSet::from_iter(batches.flat_map(|it| it.signed.body.steps()).filter_map(reopens));
+        let reopened = self.reopened_by(&piece);
         if piece.inputs.iter().any(|input| input.sound().is_err()) {
             self.doubt();
         }
@@ -160,16 +156,40 @@ impl Chain {
         }
         self.open_directory.extend(self.executor.open(), known);
         self.update_index(&indexed, known);
-        for record in &self.executor.open().records()[known..] {
-            let opened = match record {
-                Record::Opened(opening) | Record::OpenedIn(opening, _) => opening.account,
-                Record::Changed(account) if reopened.contains(account) => *account,
-                _ => continue,
-            };
-            self.unfinal_openings.insert(opened, self.closed().next());
-        }
+        self.note_openings(&reopened, known);
         for (it, ticket) in hand_overs(&self.executor.open().records()[known..]) {
             self.departed.keep(it, ticket, self.executor.residents(it.bucket));
+        }
+    }
+
+    /// The closed accounts that `piece` asks to reopen.
+    fn reopened_by(&self, piece: &Piece<Checked>) -> BTreeSet<AccountId> {
+        let batches = piece.inputs.iter().filter_map(|input| input.as_ref().batch());
+        let reopens = |step: &Step| {
+            let Step::Close(id, false) = *step else { return None };
+            self.account(id).ok()??.terms.is_closed.then_some(id)
+        };
+        batches.flat_map(|it| it.signed.body.steps()).filter_map(reopens).collect()
+    }
+
+    /// Notes the openings after the open block's first `known` records, and the credits that rest on any.
+    fn note_openings(&mut self, reopened: &BTreeSet<AccountId>, known: usize) {
+        let open = self.closed().next();
+        for record in &self.executor.open().records()[known..] {
+            match record {
+                Record::Opened(opening) | Record::OpenedIn(opening, _) => {
+                    self.unfinal_openings.insert(opening.account, open);
+                }
+                Record::Changed(account) if reopened.contains(account) => {
+                    self.unfinal_openings.insert(*account, open);
+                }
+                Record::Received(Receipt::Credit(transfer), ticket, Delivery::Credited) => {
+                    if let Some(&opened) = self.unfinal_openings.get(&transfer.payee) {
+                        self.unsure_credits.insert((ticket.source, ticket.sequence), opened);
+                    }
+                }
+                _ => {}
+            }
         }
     }
 
@@ -224,6 +244,7 @@ impl Chain {
         let Stage::Unanchored { books, .. } = stage else { unreachable!("it was the next") };
         self.anchored = Some((anchor.clone(), books));
         self.unfinal_openings.retain(|_, opened| *opened > height);
+        self.unsure_credits.retain(|_, opened| *opened > height);
         context.act(Action::Final(self.finality()));
         context.act(Action::Archive(AnchoredBlock { anchor, block }));
         self.note_anchor(context);

@@ -121,9 +121,11 @@ impl Chain {
         block.is_some_and(|block| Executed::has_bare_payment(block.records, place.index))
     }
 
-    /// What became of a receipt for this shard.
+    /// What became of a receipt for this shard. A credit is told only once no loss could turn it back.
     pub(crate) fn delivery(&self, ticket: Ticket) -> Lookup {
-        if ticket.sequence >= self.books().channel(ticket.source).received.count {
+        if ticket.sequence >= self.books().channel(ticket.source).received.count
+            || self.unsure_credits.contains_key(&(ticket.source, ticket.sequence))
+        {
             return Lookup::NotYet;
         }
         self.find(|block| block.arrival(ticket))
@@ -194,3 +196,7 @@ impl Chain {
         Lookup::Archived
     }
 }
+
+#[cfg(test)]
+#[path = "lookup_tests.rs"]
+mod tests;

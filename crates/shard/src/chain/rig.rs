@@ -223,6 +223,12 @@ impl Rig {
         anchored
     }
 
+    /// The first bundle of the open block, once that is final.
+    pub(crate) fn ship(&mut self) -> Input {
+        let (block, anchor) = self.finish_block();
+        self.ledger.bundles(&block, &anchor).remove(0).into()
+    }
+
     pub(crate) fn finish_blocks(&mut self, count: u64) {
         (0..count).for_each(|_| _ = self.finish_block());
     }

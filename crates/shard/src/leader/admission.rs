@@ -6,11 +6,7 @@
 //! Admission foresees what execution will do. It passes over *strangers*, the payers of a batch who
 //! live elsewhere. So no bucket may be adopted between the judging of such a batch and its execution.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kedge_committee::{LogIndex, Moment};
 use kedge_ledger::{
@@ -143,20 +139,6 @@ impl Admission {
     /// Whether any of those are in the log.
     pub(crate) fn has_proposed(&self) -> bool {
         !self.proposed.is_empty()
-    }
-
-    /// The accounts that those may open.
-    pub(crate) fn proposed_openings(&self) -> BTreeSet<AccountId> {
-        let mut accounts = BTreeSet::new();
-        for waiter in self.proposed.iter().flat_map(|(.., waiters)| waiters) {
-            match &waiter.asked {
-                Asked::Openings(all) => accounts.extend(all.iter().map(|it| it.account)),
-                Asked::Appointments(all) => accounts.extend(all.iter().map(Appointment::account)),
-                Asked::Requests { .. } => accounts.extend(&waiter.dealt),
-                Asked::Orders(..) => {}
-            }
-        }
-        accounts
     }
 
     /// How many wait for an earlier nonce.

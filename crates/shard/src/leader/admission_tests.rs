@@ -1,5 +1,7 @@
 //! Batches of keyed requests, alone and among orders by nonce.
 
+use std::collections::BTreeSet;
+
 use kedge_ledger::{
     Amount, Appointments, Clause, Currency, Digest, Issue, KeyedRequest, Level, NodeId, Openings,
     Rights, Seat, Step, Unused,

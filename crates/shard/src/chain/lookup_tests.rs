@@ -1,0 +1,63 @@
+//! Credits that are not told yet, because a lost block could turn them back.
+
+use kedge_ledger::{
+    Input, Opening, Openings, Sequence,
+    testing::{account, shard, transfer},
+};
+
+use super::*;
+use crate::chain::rig::*;
+
+/// Has `home` take one bundle, with a payment to each of `payees`.
+fn credit(home: &mut Rig, payees: [u64; 2]) {
+    let mut source = Rig::new(1);
+    for (nonce, payee) in (0..).zip(payees) {
+        source.execute([source.ledger.pay(transfer(4, nonce, payee, 5))]);
+    }
+    home.execute([source.ship()]);
+}
+
+fn told(home: &Rig) -> [bool; 2] {
+    let ticket = |it| Ticket { source: shard(1), destination: shard(0), sequence: Sequence(it) };
+    [0, 1].map(|it| !matches!(home.chain.delivery(ticket(it)), Lookup::NotYet))
+}
+
+fn set_closed(home: &mut Rig, key: &str, is_closed: bool) {
+    let change = doing(key, [Step::Close(account(PAYER), is_closed)]);
+    assert_eq!(home.send(home.chain.seen(), change), None);
+}
+
+#[test]
+fn a_credit_is_told_once_its_payees_opening_is_final_and_holds_up_no_other() {
+    let (mut home, payee) = (Rig::new(0), account(PAYER + 4096));
+    let openings = Openings(vec![Opening { account: payee, owner: home.ledger.genesis.operator }]);
+    home.execute([Input::Openings(home.ledger.sign(openings, &home.ledger.keys.operator()))]);
+    credit(&mut home, [payee.get(), PAYEE]);
+    assert_eq!(told(&home), [false, true]);
+    home.finish_block();
+    assert_eq!(told(&home), [true, true]);
+}
+
+#[test]
+fn a_credit_is_told_once_its_payees_reopening_is_final_however_many_follow() {
+    let mut home = Rig::with_officers(0);
+    set_closed(&mut home, "close", true);
+    home.finish_block();
+    set_closed(&mut home, "reopen", false);
+    credit(&mut home, [PAYER, PAYEE]);
+    home.apply(crate::Entry::Seal);
+    let job = home.take_seal_job();
+    set_closed(&mut home, "close again", true);
+    set_closed(&mut home, "reopen again", false);
+    assert_eq!(told(&home), [false, true]);
+    home.hash_and_anchor(*job);
+    assert_eq!(told(&home), [true, true]);
+}
+
+#[test]
+fn reopening_an_account_that_is_open_delays_no_credit() {
+    let mut home = Rig::with_officers(0);
+    set_closed(&mut home, "reopen", false);
+    credit(&mut home, [PAYER, PAYEE]);
+    assert_eq!(told(&home), [true, true]);
+}
