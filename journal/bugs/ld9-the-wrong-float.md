@@ -12,12 +12,12 @@ The lender is known only by a name, which nothing checked, and which follows the
 
 ## Fix
 
-A teller opens `float:CODE` only in that currency. A standing line goes back to `float:XXX` if that has a till in the borrower's bucket and the newer float has none. The newer is asked about first: otherwise every such change needed the shard of the older name (TH6).
+A teller opens `float:CODE` only in that currency. A standing line goes back to `float:XXX` if that has a till in the borrower's bucket and the newer float's till there has never paid the borrower. That till's statement is read only if the older float has a till too, or its name cannot be read at once. So a line of the newer does not need the shard of the older name (TH6).
 
 ## Cost
 
-No account records its lender. So where both floats have lent in one bucket, the newer is repaid. A line that `kedge import` lent from the issuer is still repaid to the float.
+No account records its lender. So where both floats have lent in one bucket and the newer till's history is pruned, the newer is repaid. A line that `kedge import` lent from the issuer is still repaid to the float.
 
 ## Tests
 
-`test_a_float_opens_only_in_its_own_currency`. R12 has only the script that found it.
+`test_a_float_opens_only_in_its_own_currency` and `test_each_line_goes_back_to_the_float_that_lent_it`

@@ -1,8 +1,10 @@
 //! Opening, changing and reading accounts, and listing the currencies.
 
+use std::{pin::pin, time::Duration};
+
 use axum::{http::StatusCode, response::Response};
 use kedge_ledger::{AccountId, AccountName, Amount, Currency, PublicKey, ScopedKey, Terms, Till};
-use kedge_service::Holder;
+use kedge_service::{Holder, Selection};
 use kedge_teller::{Answer, Change, CreditLine, Failure, NewAccount, Task, WaitFor};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -19,6 +21,9 @@ use crate::{Action, directory::NO_CODE};
 
 /// How the name of a currency's lender begins.
 const FLOAT: &str = "float:";
+/// How long the name of a float that has probably lent nothing is waited for.
+const NAME_PATIENCE: Duration = Duration::from_millis(250);
+const PAGE_LINES: u32 = 256;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -203,9 +208,7 @@ impl Caller {
         if currency == Currency::FIRST
             && lender != unnamed
             && role.lent() != Amount::ZERO
-            // This comes first, since the other name may be on a shard that is down.
-            && !self.has_lent_beside(lender, borrower).await?
-            && self.has_lent_beside(unnamed, borrower).await?
+            && Box::pin(self.owes_the_older(borrower, unnamed, lender)).await?
         {
             lender = unnamed;
         }
@@ -215,15 +218,55 @@ impl Caller {
         }
     }
 
-    /// Whether `float` has a till in the bucket of `borrower`.
-    async fn has_lent_beside(
+    /// Whether the `older` of two floats has lent the standing line of `borrower`.
+    async fn owes_the_older(
+        &self,
+        borrower: AccountId,
+        older: AccountName,
+        newer: AccountName,
+    ) -> Result<bool, Problem> {
+        let mut old_till = pin!(self.till_beside(older, borrower));
+        let Some(new_till) = self.till_beside(newer, borrower).await? else {
+            return Ok(old_till.await?.is_some());
+        };
+        // The older name may be on a shard that is down, and the newer till's history may be evicted.
+        // Either can show alone that the newer has lent.
+        let found = timeout(NAME_PATIENCE.min(self.time_left() / 4), &mut old_till).await;
+        if matches!(found, Ok(Ok(None)))
+            || self.in_time(self.may_have_paid(new_till, borrower)).await?
+        {
+            return Ok(false);
+        }
+        Ok(if let Ok(found) = found { found? } else { old_till.await? }.is_some())
+    }
+
+    /// The till of `float` in the bucket of `borrower`.
+    async fn till_beside(
         &self,
         float: AccountName,
         borrower: AccountId,
-    ) -> Result<bool, Problem> {
-        let Some(Holder { id: source, .. }) = self.named(float).await? else { return Ok(false) };
+    ) -> Result<Option<AccountId>, Problem> {
+        let Some(Holder { id: source, .. }) = self.named(float).await? else { return Ok(None) };
         let till = Till { source, is_for_credit: true }.name_in(borrower.bucket());
-        Ok(self.named(till).await?.is_some())
+        Ok(self.named(till).await?.map(|it| it.id))
+    }
+
+    /// It is false only if the whole statement of `till` is kept, and has no line with `borrower`.
+    async fn may_have_paid(&self, till: AccountId, borrower: AccountId) -> Result<bool, Problem> {
+        let selection = Selection { newest_first: true, ..Selection::default() };
+        let mut from = selection.start();
+        loop {
+            let read = self.app.client.selected_statement(till, selection, from, PAGE_LINES).await;
+            let page = match read.map_err(Problem::from) {
+                Err(problem) if problem.reason == Reason::NotKept => return Ok(true),
+                page => page?,
+            };
+            let has_paid = page.items.iter().any(|line| line.recorded.record.concerns(borrower));
+            if has_paid || !page.more {
+                return Ok(has_paid);
+            }
+            from = page.next;
+        }
     }
 
     async fn named(&self, name: AccountName) -> Result<Option<Holder>, Problem> {
