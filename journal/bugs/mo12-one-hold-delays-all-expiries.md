@@ -20,4 +20,4 @@ A backlog of expiries is looked at twice.
 
 ## Tests
 
-Only the script that found it, since a test would be timed.
+`a_release_that_needs_a_stopped_shard_holds_up_no_later_expiry`, for the quicker look. That the server starts one has no test, which would be timed.

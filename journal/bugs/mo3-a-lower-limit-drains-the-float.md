@@ -20,4 +20,4 @@ Both remain below level 4, where this would widen K19.
 
 ## Tests
 
-`a_change_of_limit_takes_only_the_difference_from_the_float`. The partial payment back has no test of its own.
+`a_change_of_limit_takes_only_the_difference_from_the_float` and `limits_that_race_leave_nothing_in_the_till_whichever_comes_when`

@@ -22,4 +22,4 @@ Once the named lane is dismissed, the operator must go on with the command that 
 
 ## Tests
 
-`a_dismissal_passes_a_stopped_shard_by_and_goes_on_whoever_owns_the_dismissed_lanes`
+`a_dismissal_passes_a_stopped_shard_by_and_goes_on_whoever_owns_the_dismissed_lanes`, and those of `crates/cli/tests/cli/dismissals.rs`

@@ -20,4 +20,4 @@ A read of a hold that was captured across shards asks the payee's shard too.
 
 ## Tests
 
-`test_a_hold_whose_capture_came_back_does_not_read_as_captured`, and `no_signer_passes_a_control_and_every_request_reads_as_what_it_did` for what is a capture. RQ3 and RQ4 have only the scripts that found them.
+`test_a_hold_whose_capture_came_back_does_not_read_as_captured`, and `no_signer_passes_a_control_and_every_request_reads_as_what_it_did` for what is a capture. `one_payment_is_not_the_refund_of_two_legs` and `a_decline_in_a_currency_that_does_not_exist_can_be_read` show RQ3 and RQ4.

@@ -16,7 +16,7 @@ One that is more than is left at its place in the list is a plain transfer. A re
 
 ## Cost
 
-Such a read also reads the refunds before it.
+Such a read also reads the refunds before it. An event is still held against the whole leg alone, as its page says. A sum there would make the stream search old keys for every second refund, and was not built.
 
 ## Tests
 

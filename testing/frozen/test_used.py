@@ -1,5 +1,6 @@
 """What callers did through a released teller still holds at the current one."""
 
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
 import pytest
@@ -73,6 +74,29 @@ class TestTheTeller:
     def test_an_old_import_gives_no_balance_twice(self, used):
         used.kedge("import customers.csv --config ledger/teller")
         assert [available(used, name) for name in ("cust-1", "cust-2")] == [12050, 4700]
+
+
+def test_a_ledger_with_exchanges_goes_to_level_4_and_makes_more(thaw):
+    sell, buy = terms("@alice-eur", "@dealer-eur", 10, "EUR"), terms("@dealer", "@alice", 11)
+    names = ["alice-eur", "dealer-eur", "dealer", "alice"]
+    frozen = thaw("249b0461/used")
+    [old] = [it for it in frozen.record["sent"] if it["call"][0] == "POST exchanges"]
+
+    def exchange(number):
+        return call(frozen, "POST exchanges", {"sell": sell, "buy": buy}, f"deal-{number}")
+
+    with frozen.resumed(teller=True) as ledger, ThreadPoolExecutor(8) as pool:
+        assert ledger.ask("upgrade")["level"] == 4
+        before = [available(ledger, name) for name in names]
+        made = list(pool.map(exchange, range(24)))
+        assert {it["status"] for it in made} == {"credited"}
+
+    with frozen.resumed(teller=True) as ledger:
+        assert call(ledger, *old["call"])["id"] == old["answer"]["id"]
+        assert [exchange(it)["id"] for it in range(24)] == [it["id"] for it in made]
+        after = [available(ledger, name) for name in names]
+        assert [new - old for new, old in zip(after, before, strict=True)] == [-240, 240, -264, 264]
+        assert ledger.ask("audit")["ok"]
 
 
 def test_an_old_backup_keeps_currencies_names_limits_and_controls(thaw):

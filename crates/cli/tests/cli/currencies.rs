@@ -14,7 +14,7 @@ use crate::{
 
 const SUPPLY: &str = "9223372036854775807";
 
-fn rights(dev: &Dev, lane: u64) -> Option<Rights> {
+pub(crate) fn rights(dev: &Dev, lane: u64) -> Option<Rights> {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let read = async {
         Client::connect(&dev.cluster()).unwrap().account(AccountId::new(lane).unwrap()).await

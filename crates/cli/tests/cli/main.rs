@@ -9,6 +9,7 @@ mod comparing;
 mod credentials;
 mod currencies;
 mod dev;
+mod dismissals;
 mod edges;
 mod false_events;
 mod false_seating;

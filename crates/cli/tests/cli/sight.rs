@@ -4,8 +4,9 @@ use std::{fs, process::Command};
 
 use kedge_client::{Client, ClusterFile, Fate, Stage};
 use kedge_ledger::{
-    Amount, Appointment, Currency, Digest, Key, KeyedRequest, NodeId, Opening, Order, OrderId,
-    Orders, Outcome, Requests, Rights, Seat, SecretKey, Signed, Step, Timestamp, Transfer,
+    Amount, Appointment, Currency, Digest, Key, KeyedRequest, Leg, NodeId, Opening, Order, OrderId,
+    Orders, Outcome, Requests, Rights, ScopedKey, Seat, SecretKey, Signed, Step, Timestamp,
+    Transfer,
     testing::{account, key, leg, shard, transfer},
 };
 use kedge_service::{HoldState, KeyLookup, Opened, Reply, Request};
@@ -58,6 +59,23 @@ impl Ledger {
     }
 
     fn send(&self, lane: u64, request: &KeyedRequest) -> Option<OrderId> {
+        let (outcome, made) = self.outcome_of(lane, request);
+        assert!(matches!(outcome, Outcome::Done { .. }));
+        made
+    }
+
+    fn get_from_teller(&self, path: &str) -> Value {
+        let listing = fs::read(self.dev.path().join("teller.json")).unwrap();
+        let listing: Value = serde_json::from_slice(&listing).unwrap();
+        let [url, token] = ["url", "token"].map(|it| listing[it].as_str().unwrap());
+        let mut curl = Command::new("curl");
+        curl.args(["-sf", "--oauth2-bearer", token, &format!("{url}/v1/{path}")]);
+        eventually("the teller answers", || {
+            serde_json::from_slice(&curl.output().ok()?.stdout).ok()
+        })
+    }
+
+    fn outcome_of(&self, lane: u64, request: &KeyedRequest) -> (Outcome, Option<OrderId>) {
         let members = Seat::ALL.map(|seat| self.client.node(NodeId::Shard(shard(0), seat)));
         let attempt = async || {
             let lookup = Request::Keys(KeyLookup { keys: Vec::new(), fresh: true });
@@ -71,8 +89,7 @@ impl Ledger {
                 if let Ok(Reply::Batch(answer)) = member.submit(&input).await
                     && let kedge_service::Fate::Used { row, effects, .. } = &answer.ran?.fates[0]
                 {
-                    assert!(matches!(row.outcome, Outcome::Done { .. }));
-                    return Some(effects.as_ref().and_then(|it| it.made));
+                    return Some((row.outcome, effects.as_ref().and_then(|it| it.made)));
                 }
             }
             None
@@ -176,6 +193,32 @@ fn refunds_that_the_payee_signs_do_not_add_up_to_more_than_their_leg() {
         let shown = ledger.dev.ask(&format!("transfer show 2-{}", 2 * position + 1));
         assert_eq!(shown["refund_of"] == "1-0", counts, "{shown}");
     }
+    assert_eq!(ledger.get_from_teller("transfers/1-0/refunds")["refunded"], "100");
+}
+
+#[test]
+fn one_payment_is_not_the_refund_of_two_legs() {
+    let ledger = Ledger::on(Dev::with_teller(&["--shards", "1"]));
+    let [first, second] = [0, 1u128].map(|nonce| {
+        ledger.dev.ask("pay 1 2 100 --wait final");
+        Key((0xf1 << 120 | 1 << 80 | nonce << 16).to_be_bytes())
+    });
+    let id = ScopedKey { scope: account(2), key: first };
+    let back = KeyedRequest::new(id, Digest::default(), [Step::Pay(leg(2, 1, 100))]);
+    ledger.send(2, &KeyedRequest { second_key: Some(second), ..back });
+    let refunded =
+        |id| ledger.get_from_teller(&format!("transfers/{id}/refunds"))["refunded"].take();
+    assert_eq!(["1-0", "1-1"].map(refunded), ["0", "100"]);
+}
+
+#[test]
+fn a_decline_in_a_currency_that_does_not_exist_can_be_read() {
+    let ledger = Ledger::on(Dev::with_teller(&["--shards", "1"]));
+    let odd = Step::Pay(Leg { currency: Currency(978), ..leg(2, 1, 5) });
+    let request = KeyedRequest::new(key(2, "odd"), Digest::default(), [odd]);
+    assert!(matches!(ledger.outcome_of(2, &request).0, Outcome::Declined { .. }));
+    let id = kedge_teller::TransferId::Key(request.id);
+    assert_eq!(ledger.get_from_teller(&format!("transfers/{id}"))["reason"], "wrong_currency");
 }
 
 #[test]

@@ -124,3 +124,43 @@ fn status_checks_of_payees_on_many_shards_share_their_calls() {
     assert!(calls.iter().all(|&it| rig.outcome(it) == Ok((Status::Credited, false))));
     assert!(to_payees < 1500, "10,000 checks took {to_payees} calls");
 }
+
+/// The first hold's payer has moved from a shard that is down, so its keys cannot be looked up.
+#[test]
+fn a_release_that_needs_a_stopped_shard_holds_up_no_later_expiry() {
+    let holds = [2, 4].map(|payer| Hold {
+        id: OrderId { payer: account(4096 + payer), nonce: Nonce(0) },
+        payer: account(payer),
+        payee: account(6),
+        currency: Currency::FIRST,
+        amount: Amount(5),
+        expires: Timestamp(payer),
+    });
+    let read = |node, request: &Request| match request {
+        _ if matches!(node, NodeId::Shard(it, _) if it == shard(1)) => None,
+        Request::Catalog(Catalog::Due { after, .. }) => {
+            let (holds, more) = (vec![holds[usize::from(after.is_some())]], after.is_none());
+            Some(Ok(Reply::Catalog(CatalogReply::Page(HoldPage { payer: None, holds, more }))))
+        }
+        Request::Catalog(Catalog::Holds(ids)) => {
+            let asked = holds.iter().filter(|hold| ids.contains(&hold.id));
+            let states = asked.map(|&hold| Ok(HoldState::Live(hold))).collect();
+            Some(Ok(Reply::Catalog(CatalogReply::Holds(states))))
+        }
+        Request::Keys(lookup) if lookup.keys[0].0.scope == account(2) => {
+            let earlier = Some(Home { shard: shard(1), epoch: Epoch(0) });
+            member(node, request, 2, KeyStatus::Unused { epoch: Epoch(1), earlier })
+        }
+        _ => honest(node, request),
+    };
+    for (patience_ms, released) in [(200, vec![account(4)]), (60_000, vec![])] {
+        let (mut rig, patience) = (Rig::new(), Duration::from_millis(patience_ms));
+        rig.call(
+            [Task::release_due_within(shard(0), Timestamp(9), patience)],
+            WaitFor::Acknowledged,
+        );
+        rig.run(400, read, |_, _| None);
+        let requests = rig.sent.iter().flat_map(|(_, batch)| &batch.requests);
+        assert_eq!(Vec::from_iter(requests.map(|it| it.id.scope)), released);
+    }
+}

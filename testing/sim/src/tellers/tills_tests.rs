@@ -281,3 +281,22 @@ fn a_teller_calls_off_its_freeze_of_a_stranger_and_leaves_the_strangers_key_free
     }
     Ok(())
 }
+
+/// One of these orders has the raise lend part of what the other change is about to pay back.
+#[test]
+fn limits_that_race_leave_nothing_in_the_till_whichever_comes_when() -> Check {
+    let mut run = Run::strict_market()?;
+    for round in 0..40 {
+        run.status_of(limit(3 * round, 20))?;
+        let (lower, higher) = (limit(3 * round + 1, 2), limit(3 * round + 2, 18));
+        let call = Call { tasks: vec![higher], wait_for: WaitFor::Settled, timeout: MAX_TIMEOUT };
+        run.tellers
+            .agenda
+            .add(run.world.now + millis(round.into()) / 2, Due::Call(Wish::Chore(call)));
+        assert_eq!(run.status_of(lower)?, Status::Done);
+        run.run_for(Duration::from_secs(5))?;
+        run.tellers.chore = None;
+        assert_eq!(run.look_at_tills(&mut Watch::new())?, 0, "in round {round}");
+    }
+    Ok(())
+}
