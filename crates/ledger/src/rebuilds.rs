@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     AccountId, Amendment, BUCKETS, BucketId, BucketMap, Clause, Edition, Genesis, Height, Loss,
-    MAX_SHARDS, Roster, Seen, ShardId, at_most, formats,
+    MAX_SHARDS, Roster, Seen, Sequence, ShardId, at_most, formats,
 };
 
 /// The operator's word that a shard may have lost blocks. Its committee serves nobody until it has
@@ -37,24 +37,43 @@ pub struct Truncation {
     pub is_rebuild: bool,
     /// A bit for each bucket that the shard held, or that was on its way there.
     buckets: [u8; BUCKETS / 8],
-    /// Each shard's last final block. Those buckets had left it by then, if they were ever there.
+    /// How far each shard had got. Those buckets had left it by then, if they were ever there.
     #[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")]
-    final_heights: Vec<Height>,
+    tips: Vec<FinalTip>,
+}
+
+/// A shard's last final block at the time of a [`Truncation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalTip {
+    /// The block.
+    pub height: Height,
+    /// How many receipts it had sent to the truncated shard by then, unless it could not be asked.
+    pub sent: Option<Sequence>,
+}
+
+impl FinalTip {
+    /// That of a shard which had no block.
+    pub const ORIGIN: Self = Self { height: Height(0), sent: Some(Sequence(0)) };
 }
 
 impl Truncation {
-    /// `map` has the moves in the shard's kept blocks, and in the others' up to `final_heights`.
+    /// `map` has the moves in the shard's kept blocks, and in the others' up to their `tips`.
     pub fn new(
         (shard, kept): (ShardId, Height),
         is_rebuild: bool,
         map: &BucketMap,
-        final_heights: Vec<Height>,
+        tips: Vec<FinalTip>,
     ) -> Self {
         let mut buckets = [0; _];
         for (bucket, _) in map.lines().filter(|(_, home)| home.shard == shard) {
             buckets[bucket.index() / 8] |= 1 << (bucket.index() % 8);
         }
-        Self { shard, kept, is_rebuild, buckets, final_heights }
+        Self { shard, kept, is_rebuild, buckets, tips }
+    }
+
+    /// How far `shard` had got.
+    pub fn tip(&self, shard: ShardId) -> FinalTip {
+        self.tips.get(shard.index()).copied().unwrap_or(FinalTip::ORIGIN)
     }
 
     /// Whether a record of `bucket` in `block` came after the loss, which `edition` notes.
@@ -62,7 +81,7 @@ impl Truncation {
         if block.shard == self.shard {
             return self.kept < block.height && edition.0 <= block.rebuilds.into();
         }
-        let then = self.final_heights.get(block.shard.index()).copied().unwrap_or_default();
+        let then = self.tip(block.shard).height;
         then < block.height && self.buckets[bucket.index() / 8] & (1 << (bucket.index() % 8)) != 0
     }
 }
@@ -92,6 +111,11 @@ impl Rebuilds {
         self.0.iter().rfind(|(it, _)| it.shard == shard).map(|&(_, edition)| edition)
     }
 
+    /// The last loss by `shard`.
+    pub fn last_truncation_of(&self, shard: ShardId) -> Option<&Truncation> {
+        self.0.iter().map(|(it, _)| it).rfind(|it| it.shard == shard)
+    }
+
     /// The last loss that may have freed nonces of `payer`, before the block that `shard` now has at
     /// `height`.
     pub fn behind(&self, (shard, height): (ShardId, Height), payer: AccountId) -> Option<Edition> {
@@ -116,13 +140,7 @@ impl<'a> FromIterator<&'a Amendment> for Rebuilds {
             let Clause::Loss(loss) = clause else { return None };
             let (shard, kept) = loss.rebuild()?;
             Some((
-                Truncation {
-                    shard,
-                    kept,
-                    is_rebuild: true,
-                    buckets: [0; _],
-                    final_heights: Vec::new(),
-                },
+                Truncation { shard, kept, is_rebuild: true, buckets: [0; _], tips: Vec::new() },
                 *edition,
             ))
         };
@@ -172,7 +190,8 @@ mod tests {
     fn a_loss_follows_its_buckets_and_changes_no_earlier_id() {
         let mut map = Setup::new(2, [1; 4]).build().genesis.map();
         map.learn(account(3).bucket(), Home { shard: shard(0), epoch: Epoch(1) });
-        let loss = Truncation::new((shard(0), Height(4)), true, &map, vec![Height(4), Height(7)]);
+        let tips = [4, 7].map(|it| FinalTip { height: Height(it), sent: None });
+        let loss = Truncation::new((shard(0), Height(4)), true, &map, tips.into());
         let clause = Clause::Truncation(loss.into());
         let known = Rebuilds::from_iter([&Amendment { edition: Edition(6), clause }]);
         let is_marked = |(number, height, payer)| {

@@ -49,7 +49,13 @@ impl RecentKeys {
 
     /// Decides which requests of `piece` may run in the block after `closed`, which has used the
     /// `open` keys so far.
-    pub(crate) fn screen(&self, closed: Seen, open: &BlockKeys, piece: &mut Piece<Checked>) {
+    pub(crate) fn screen(
+        &self,
+        closed: Seen,
+        open: &BlockKeys,
+        is_strict: bool,
+        piece: &mut Piece<Checked>,
+    ) {
         let mut in_piece = BlockKeys::default();
         let batches = piece.inputs.iter().filter_map(|input| input.as_ref().batch());
         in_piece.reserve(batches.map(|batch| batch.screened.len()).sum());
@@ -73,6 +79,10 @@ impl RecentKeys {
                 unseen.iter().for_each(|keys| firsts.iter().for_each(|key| keys.prefetch(key)));
                 windows.peek().inspect(|(next, _)| prefetch(*next));
                 for ((request, first), verdict) in requests.iter().zip(&firsts).zip(verdicts) {
+                    if *verdict == Screened::Repeated && is_strict {
+                        // The leader has put it off.
+                        continue;
+                    }
                     if *verdict == Screened::Barred {
                         // An earlier attempt may have run, and this one takes no key.
                         if unseen.iter().any(|keys| keys.get(first).is_some()) {

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{join, join_all, try_join_all};
 use kedge_client::Client;
 use kedge_ledger::{
-    Amendment, Anchor, BucketMap, Clause, Edition, Height, Level, Loss, MAJORITY, NodeId, Rebuilds,
-    Seat, ShardId, Signed, Suspension, Truncation,
+    Amendment, Anchor, BucketMap, Clause, Edition, FinalTip, Header, Height, Level, Loss, MAJORITY,
+    NodeId, Rebuilds, Seat, ShardId, Signed, Suspension, Truncation,
 };
 use kedge_service::{Counter, Outlook, Status};
 use tokio::time::{Instant, sleep};
@@ -136,9 +136,10 @@ pub(super) async fn loss_after(
     let others =
         headers.iter().flatten().filter(|it| it.shard() != kept.0 && it.state.map != map.root());
     let client = client.with_timeout(MAP_PATIENCE);
-    for (shard, other) in
-        join_all(others.map(async |it| (it.shard(), client.map_of(it).await))).await
-    {
+    let maps = join_all(others.map(async |it| (it.shard(), client.map_of(it).await)));
+    let tips = join_all(headers.iter().map(|it| tip(&client, it.as_ref(), kept.0)));
+    let (maps, tips) = join(maps, tips).await;
+    for (shard, other) in maps {
         match other {
             Ok(other) => other.lines().for_each(|(bucket, home)| _ = map.learn(bucket, home)),
             Err(error) => output::remark!(
@@ -147,6 +148,16 @@ pub(super) async fn loss_after(
             ),
         }
     }
-    let heights = headers.iter().map(|it| it.map(|it| it.height()).unwrap_or_default());
-    Ok(Clause::Truncation(Truncation::new(kept, is_rebuild, &map, heights.collect()).into()))
+    Ok(Clause::Truncation(Truncation::new(kept, is_rebuild, &map, tips).into()))
+}
+
+/// What a shard had sent to `truncated` by its `newest` final block.
+async fn tip(client: &Client, newest: Option<&Header>, truncated: ShardId) -> FinalTip {
+    let Some(header) = newest else { return FinalTip::ORIGIN };
+    let height = header.height();
+    if header.shard() == truncated || height == Height(0) {
+        return FinalTip { height, ..FinalTip::ORIGIN };
+    }
+    let books = client.books_of(header).await.ok();
+    FinalTip { height, sent: books.map(|it| it.channel(truncated).sent.count) }
 }

@@ -299,7 +299,8 @@ impl From<Signed<Requests>> for Batch {
 pub enum Screened {
     /// Its keys are in no block after the one that its signer has seen.
     Passed,
-    /// It is skipped as [`Unused::Repeated`].
+    /// It is skipped as [`Unused::Repeated`], so its signer looks its key up and tries again. Under
+    /// [level 4](crate::Level::STRICT)'s rules, members keep this verdict if their leader gives it.
     Repeated,
     /// It is skipped as [`Unused::Stale`].
     Stale,

@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use super::{
     Log, PIECE_BYTES,
     answers::{answer_opened, answer_openings, answer_orders},
-    appointments,
+    appointments, arrears,
     batches::{self, PendingBatches},
     custody,
     dealer::Dealer,
@@ -96,6 +96,8 @@ pub(crate) struct Admission {
     last_adoption: LogIndex,
     /// What waits for that entry because it has strangers, or for a keyed request of its payer.
     held: Vec<Submission>,
+    /// Whether closings must wait for [lost credits](arrears).
+    pub(super) is_in_arrears: bool,
 }
 
 impl Admission {
@@ -261,7 +263,10 @@ impl Admission {
                 }
                 let mut input = submission.input;
                 input.bar(|batch, verdicts| {
-                    custody::bar(context, chain, &self.dealer, batch, verdicts)
+                    custody::bar(context, chain, &self.dealer, batch, verdicts);
+                    if self.is_in_arrears {
+                        arrears::put_off_closings(&batch.body, verdicts);
+                    }
                 });
                 input.deal(|batch| self.dealer.deal(context, chain, batch));
                 let dealt = input.as_ref().batch().into_iter().flat_map(Batch::dealt).collect();

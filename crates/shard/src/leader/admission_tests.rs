@@ -399,3 +399,19 @@ fn a_custodian_controls_neither_the_accounts_of_another_nor_their_common_issuer(
     leader.by_operator(Appointment::Dismiss(second));
     assert_eq!(controls(&mut leader, custodian), [true; 4]);
 }
+
+#[test]
+fn a_closing_waits_for_lost_credits_and_holds_up_nothing_else() {
+    let mut leader = Leader { rig: Rig::with_officers(0), ..Leader::new() };
+    leader.rig.ledger.amend(Clause::Level(Level::STRICT));
+    let evidence = leader.rig.ledger.roster();
+    let level = evidence.of_amendment(evidence.roster.edition()).unwrap();
+    leader.rig.execute([Input::Amended(level.into())]);
+    for (is_in_arrears, key) in [(true, "a"), (false, "b")] {
+        leader.admission.is_in_arrears = is_in_arrears;
+        let closing = doing("close", [Step::Close(account(PAYER), true)]);
+        leader.submit_batch(0, &[closing, payment(key)]);
+        leader.commit();
+        assert_eq!([key, "close"].map(|it| leader.rig.has_used(it)), [true, !is_in_arrears]);
+    }
+}

@@ -25,6 +25,8 @@ pub(crate) struct Departures {
     proposed: Option<(RequestId, Arc<MoveOrder>, LogIndex)>,
     pub(crate) copies: Copies,
     offer_at: Moment,
+    /// Whether moves must wait for [lost credits](super::arrears).
+    pub(super) is_in_arrears: bool,
 }
 
 impl Departures {
@@ -47,7 +49,8 @@ impl Departures {
         } else if has_work && channels.lacks_disk(context, order.signed.body.destination) {
             context.fail(id, overloaded(context, Overload::Disk));
         } else if has_work
-            && (channels.is_yet_to_hear(context, order.signed.body.destination)
+            && (self.is_in_arrears
+                || channels.is_yet_to_hear(context, order.signed.body.destination)
                 || channels.checks_rumour(context, order.signed.body.destination))
         {
             context.fail(id, Refusal::Moving);

@@ -4,8 +4,8 @@ use std::{fs, thread};
 
 use kedge_client::{Client, Fate};
 use kedge_ledger::{
-    Order, Orders, Signed,
-    testing::{account, leg, transfer},
+    Epoch, Move, Order, Orders, Signed,
+    testing::{account, leg, shard, transfer},
 };
 use tokio::runtime::Runtime;
 
@@ -127,4 +127,26 @@ fn an_opening_that_another_custodian_has_made_is_waited_for_until_it_is_final() 
     assert_eq!(open("second"), 6);
     succeed(&mut dev.command_line("proof-cost 1"));
     eventually("its finality", || (open("second") == 0).then_some(()));
+}
+
+#[test]
+fn a_rebuilt_shard_moves_no_payee_before_its_lost_credit_has_come_again() {
+    let dev = stalled();
+    assert_eq!(dev.ask("pay 1 6 400")["outcome"], "credited");
+    named(&dev, "shard-0").iter().for_each(Node::kill);
+    take_away(&dev);
+    succeed(rebuild(&dev).args(["--timeout", "100"]));
+    named(&dev, "shard-1").iter().for_each(Node::kill);
+    let _rebuilt = Vec::from_iter(named(&dev, "shard-0").iter().map(Node::restart));
+    dev.ask("pay 2 4 1");
+
+    let runtime = Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
+    let order = Move { destination: shard(1), buckets: vec![(account(6).bucket(), Epoch(0))] };
+    let operator = dev.cluster().operator.unwrap();
+    let hand_over =
+        |client: Client| runtime.block_on(client.hand_over(&operator, shard(0), order.clone()));
+    assert!(hand_over(client.clone()).is_err());
+    let _source = Vec::from_iter(named(&dev, "shard-1").iter().map(Node::restart));
+    hand_over(client.with_timeout(PATIENCE)).unwrap();
 }
