@@ -33,6 +33,7 @@ use super::{
         write_frame,
     },
     error::LinkError,
+    underway::Underway,
 };
 
 /// The pause between dials starts here, and doubles.
@@ -162,6 +163,7 @@ impl Queue {
         &mut self,
         mut stream: impl AsyncWrite + Unpin,
         endpoint: &Endpoint,
+        underway: &mut Underway,
     ) -> Result<(), LinkError> {
         while timeout(endpoint.settings.idle(), self.wait()).await == Ok(true) {
             let delay = self.delay;
@@ -172,8 +174,11 @@ impl Queue {
             let (mut frames, mut tail) = (Vec::new(), Rope::default());
             while frames.len() < STEP_BYTES
                 && tail.is_empty()
-                && let Some(Queued { message, length_bytes, .. }) = self.pop_if(is_due)
+                && let Some(Queued { message, length_bytes, since }) = self.pop_if(is_due)
             {
+                if !underway.admit(&message, length_bytes, since) {
+                    continue;
+                }
                 // The node was raised before its host made the message, so this is read after.
                 let level = endpoint.level.get();
                 let encode = move || {
@@ -190,6 +195,7 @@ impl Queue {
                 }
             }
             stream.flush().await?;
+            underway.handle_written();
             endpoint.sent_bytes.fetch_add(tail.len() as u64, Ordering::Relaxed);
         }
         Ok(())
@@ -254,7 +260,8 @@ impl Link {
             dialled.inspect_err(|_| self.queue.drop_older_than(Duration::ZERO))?;
         self.queue.drop_older_than(self.endpoint.settings.stall());
         let socket = stream.get_ref().0;
-        *self.ends.lock() = Some([socket.local_addr()?, socket.peer_addr()?]);
+        let ends = [socket.local_addr()?, socket.peer_addr()?];
+        *self.ends.lock() = Some(ends);
         if self.complaint.take().is_some() {
             tracing::info!("the {:?} link to {} is up", self.traffic, self.peer);
         }
@@ -263,8 +270,9 @@ impl Link {
         let Self { endpoint, queue, watches_colleague, .. } = self;
         let endpoint = &**endpoint;
         let write = async {
+            let mut underway = Underway::new(ends);
             loop {
-                queue.write_to(&mut writer, endpoint).await?;
+                queue.write_to(&mut writer, endpoint, &mut underway).await?;
                 if queue.receiver.is_closed() || !(*watches_colleague || endpoint.stands_by()) {
                     return Ok(());
                 }

@@ -174,6 +174,30 @@ fn two_buckets_that_fit_only_apart_arrive_though_each_takes_minutes_to_fetch() -
     broken!("liveness", "they are frozen after half an hour, and {dropped} fresh starts");
 }
 
+#[test]
+fn a_bucket_that_is_stuck_on_its_way_raises_an_alarm_until_it_arrives() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.settings.limits.uncopied_accounts = 1 << 20;
+    plan.setup.balances.extend((1..12 * 4096).map(|slot| (account(slot * 4096), Amount(1))));
+    let mut run = Run::started(plan)?;
+    let [source, destination] = [0, 1].map(|it| committee(it).members());
+    for from in source {
+        run.world.network.distances.extend(destination.map(|to| ((from, to), millis(350))));
+    }
+    run.begin_move(1);
+    run.run_for(seconds(3))?;
+    run.world.network.cut(&source, &destination, run.world.now + seconds(40));
+
+    for (pause, is_raised) in [(20, false), (15, true), (20, false)] {
+        run.run_for(seconds(pause))?;
+        let leader = run.leader(committee(1))?;
+        let alarms = run.world.status(leader).expect("it runs").alarms;
+        assert_eq!(alarms.iter().any(|it| it.starts_with("bucket 0 has left shard 0")), is_raised);
+    }
+    run.world.network.distances.clear();
+    run.finish()
+}
+
 /// The member says it once, and is honest from then on.
 #[test]
 fn a_false_word_that_a_copy_has_arrived_freezes_no_bucket() -> Check {
