@@ -46,6 +46,8 @@ pub(crate) struct Vitals {
     pub(crate) open_and_counters: Mutex<(usize, Counters<Event>)>,
     /// Whether the processors are overloaded.
     pub(crate) is_strained: AtomicBool,
+    /// Whether callers' connections wait to be read.
+    pub(crate) is_behind: AtomicBool,
     /// See [`Teller::is_nearly_full`].
     pub(crate) is_nearly_full: AtomicBool,
     /// Whether the last node to respond turned the teller's own token away.
@@ -196,6 +198,7 @@ impl Driver {
         self.teller.handle_level(roster.level());
         let open = self.teller.open_tasks();
         *self.vitals.open_and_counters.lock() = (open, self.teller.counters().clone());
-        self.vitals.is_strained.store(lateness >= STRAIN.0 && open >= STRAIN.1, Ordering::Relaxed);
+        let is_late = lateness >= STRAIN.0 || self.vitals.is_behind.load(Ordering::Relaxed);
+        self.vitals.is_strained.store(is_late && open >= STRAIN.1, Ordering::Relaxed);
     }
 }

@@ -25,6 +25,7 @@ mod directory;
 mod driver;
 mod expiry;
 mod http;
+mod intake;
 mod metrics;
 mod old_keys;
 mod server;

@@ -1,6 +1,6 @@
 //! Connections: accepting them, TLS, and stopping without dropping a call.
 
-use std::{net::SocketAddr, pin::pin, sync::Arc, time::Duration};
+use std::{net::SocketAddr, pin::pin, sync::{Arc, atomic::Ordering::Relaxed}, time::Duration};
 
 use axum::Router;
 use hyper::{Request, body::Incoming, service::service_fn};
@@ -13,6 +13,7 @@ use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::{Notify, Semaphore, watch},
+    task::JoinSet,
     time::{sleep, timeout},
 };
 use tower::Service;
@@ -22,6 +23,7 @@ use crate::{
     credentials::Credentials,
     expiry,
     http::{self, App, Events, MAX_TIMEOUT},
+    intake::{Backlog, Intake, Paced},
     strangers::{Strangers, Visitor},
 };
 
@@ -41,6 +43,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
 const PING_INTERVAL: Duration = Duration::from_secs(30);
 /// How long a call's answer gets to leave, once its connection is being closed.
 const LINGER: Duration = Duration::from_secs(1);
+/// How long the calls that were read from a stale connection get to be answered.
+const STALE_LINGER: Duration = Duration::from_secs(2);
 /// The rest after a failure to accept, which is usually for want of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
@@ -56,6 +60,7 @@ pub struct Server {
 struct Door {
     app: Arc<App>,
     routes: Router,
+    intake: Arc<Intake>,
     stopping: watch::Receiver<()>,
 }
 
@@ -88,7 +93,11 @@ impl Server {
     pub async fn serve(self, stop: impl Future<Output = ()>) {
         let Self { listener, config, app } = self;
         let (stopper, stopping) = watch::channel(());
-        let door = Door { routes: http::routes(app.clone()), app: app.clone(), stopping };
+        let (intake, vitals) = (Intake::new(), app.teller.vitals.clone());
+        // It ends with this function, since the last calls' bodies have yet to be read after `stop`.
+        let mut renewal = JoinSet::new();
+        renewal.spawn(intake.clone().renew(move |it| vitals.is_behind.store(it, Relaxed)));
+        let door = Door { routes: http::routes(app.clone()), app: app.clone(), intake, stopping };
         tokio::select! {
             () = accept(listener, door) => {}
             () = stop => {}
@@ -114,6 +123,7 @@ async fn accept(listener: TcpListener, door: Door) {
     let (room, mut strangers) = (Arc::new(Semaphore::new(MAX_CONNECTIONS)), Strangers::default());
     let closed = Arc::new(Notify::new());
     loop {
+        door.intake.admit_connection().await;
         let socket = match listener.accept().await {
             Ok((socket, _)) => socket,
             Err(error) => {
@@ -147,11 +157,13 @@ async fn accept(listener: TcpListener, door: Door) {
 impl Door {
     async fn greet(self, socket: TcpStream, visitor: Arc<Visitor>) {
         _ = socket.set_nodelay(true);
+        let backlog = Arc::<Backlog>::default();
+        let socket = Paced::new(socket, self.intake.clone(), backlog.clone());
         let Some(tls) = self.app.credentials.tls() else {
-            return self.converse(socket, visitor).await;
+            return self.converse(socket, visitor, backlog).await;
         };
         if let Ok(Ok(stream)) = timeout(STRANGER_TIMEOUT, tls.accept(socket)).await {
-            self.converse(stream, visitor).await;
+            self.converse(stream, visitor, backlog).await;
         }
     }
 
@@ -159,13 +171,15 @@ impl Door {
         self,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         visitor: Arc<Visitor>,
+        backlog: Arc<Backlog>,
     ) {
         let Self { app, routes, mut stopping, .. } = self;
-        let caller = visitor.clone();
+        let (caller, calls) = (visitor.clone(), backlog.clone());
         let service = service_fn(move |request: Request<Incoming>| {
             if !caller.is_known() && app.permit(request.headers()).is_ok() {
                 caller.recognise();
             }
+            calls.count_call();
             routes.clone().call(request)
         });
         let mut builder = auto::Builder::new(TokioExecutor::new());
@@ -185,6 +199,11 @@ impl Door {
             _ = &mut connection => return,
             _ = stopping.changed() => {}
             true = is_stranger => {}
+            () = backlog.until_stale() => {
+                connection.as_mut().graceful_shutdown();
+                _ = timeout(STALE_LINGER, connection).await;
+                return;
+            }
         }
         connection.as_mut().graceful_shutdown();
         let calls = if visitor.is_known() { MAX_TIMEOUT } else { Duration::ZERO };
