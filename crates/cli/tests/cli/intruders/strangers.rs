@@ -63,6 +63,31 @@ fn questions_that_wait_behind_unread_answers_hold_little_memory() {
     });
 }
 
+#[test]
+fn strangers_that_use_every_connection_hold_little_memory() {
+    kedge_node::allow_many_files();
+    let dev = Dev::start(&["--shards", "1"]);
+    let questions = framed(&bytes(7, &[b'a'; 1000])).repeat(30);
+    assert_grows_by_less(&dev, NODE, 100, || {
+        let hold = |_| {
+            let mut wire = Wire::to(&dev, NODE);
+            let call = wire.open(REFLECTION, None);
+            wire.send(call, &framed(&bytes(4, b"kedge.v1.Node")));
+            wire.send(call, &questions);
+            wire.settle();
+            wire
+        };
+        Vec::from_iter((0..4000).map(hold))
+    });
+}
+
+#[test]
+fn strangers_that_leave_every_connection_idle_hold_little_memory() {
+    kedge_node::allow_many_files();
+    let dev = Dev::start(&["--shards", "1"]);
+    assert_grows_by_less(&dev, NODE, 100, || Vec::from_iter((0..4000).map(|_| Wire::to(&dev, NODE))));
+}
+
 /// HTTP/2 lets a connection remember about a hundred short paths, and each would keep the buffer that it came in.
 #[test]
 fn the_paths_that_connections_remember_hold_little_memory() {
