@@ -41,6 +41,21 @@ pub enum Entry<I = Input> {
 
 formats!(Entry = "shard-entry");
 
+impl Entry {
+    /// The main blocks that a shard logs with `payload`. None of them is checked.
+    pub fn main_blocks_in(payload: &[u8]) -> Vec<Certified> {
+        if Entry::can_wait(payload) {
+            return Vec::new();
+        }
+        match Self::decode(payload) {
+            Ok(Self::Anchors(anchors)) => anchors.into_iter().map(|it| it.main).collect(),
+            Ok(Self::Edition(evidence) | Self::Resume(evidence)) => vec![evidence.main],
+            Ok(Self::Main(main)) => vec![*main],
+            _ => Vec::new(),
+        }
+    }
+}
+
 impl Entry<Checked> {
     /// Whether `payload` is a piece, a settlement or parcels, going by its tag. Those only change
     /// the state, and give a follower nothing to do.

@@ -53,6 +53,12 @@ pub enum NewestAnchor {
     Edition(Box<EditionEvidence>),
     /// A shard's answer, if its log has a later main block than that of its newest anchor.
     Beyond(Inquiry, Option<Box<Anchor>>, Box<Certified>),
+    /// From a main member that has no answer, from level 4 on: asks what the receiver's own disk shows.
+    WantTestimony(Inquiry),
+    /// The newest main block on the sender's disk, whether or not it has committed there.
+    Testimony(Inquiry, Option<Box<Certified>>),
+    /// In place of that: all five disks of the sender's committee are empty.
+    AllEmpty(Inquiry),
 }
 
 /// Pairs an answer with its question, so that one from before the disks went back counts for nothing.

@@ -2,7 +2,7 @@
 
 use super::Replica;
 use crate::lineage::{Lineage, Offers};
-use crate::log::{LogIndex, Position};
+use crate::log::{Entry, LogIndex, Position};
 use crate::message::RaftBody;
 
 impl Replica {
@@ -52,6 +52,18 @@ impl Replica {
         if self.position(position.index.0) == position {
             self.recalled = self.recalled.max(position.index);
         }
+    }
+
+    /// Of the entries that a checkpoint has replaced, only the last term is known here.
+    pub(crate) fn may_hold(&self, position: Position) -> bool {
+        if position.index < self.base().index {
+            return !self.base().excludes(position);
+        }
+        self.position(position.index.0) == position
+    }
+
+    pub(crate) fn stored_entries(&self) -> impl Iterator<Item = &Entry> {
+        self.raft.store().iter()
     }
 
     pub(crate) fn commit_recalled(&mut self) {

@@ -70,6 +70,9 @@ pub(crate) enum Kind {
     WantMainBlock,
     HasMainBlock,
     AnchorAndMainBlock,
+    WantTestimony,
+    Testimony,
+    AllEmpty,
 }
 
 impl Kind {
@@ -101,6 +104,9 @@ impl Kind {
             Message::NewestAnchor(NewestAnchor::Response(..)) => Self::NewestAnchor,
             Message::NewestAnchor(NewestAnchor::Provisional(_)) => Self::ProvisionalAnchor,
             Message::NewestAnchor(NewestAnchor::FromNew(..)) => Self::AnchorFromNew,
+            Message::NewestAnchor(NewestAnchor::WantTestimony(_)) => Self::WantTestimony,
+            Message::NewestAnchor(NewestAnchor::Testimony(..)) => Self::Testimony,
+            Message::NewestAnchor(NewestAnchor::AllEmpty(_)) => Self::AllEmpty,
         }
     }
 

@@ -171,6 +171,12 @@ impl<'a> Traitor<'a> {
             Kind::NewestAnchor => NewestAnchor::Response(inquiry(world), self.anchor(world)).into(),
             Kind::ProvisionalAnchor => NewestAnchor::Provisional(self.anchor(world)?).into(),
             Kind::AnchorFromNew => NewestAnchor::FromNew(inquiry(world), self.anchor(world)).into(),
+            Kind::WantTestimony => NewestAnchor::WantTestimony(inquiry(world)).into(),
+            Kind::Testimony => {
+                let main = self.anchor(world).map(|it| it.main.into());
+                NewestAnchor::Testimony(inquiry(world), main).into()
+            }
+            Kind::AllEmpty => NewestAnchor::AllEmpty(inquiry(world)).into(),
             Kind::WantLogged => ToShard::WantLogged(Edition(self.choices.around(0))).into(),
             Kind::Logged => ToMain::Logged(Edition(self.choices.around(0))).into(),
             Kind::WantMainBlock => {

@@ -4,6 +4,7 @@ mod cold_starts;
 mod cuts;
 mod rosters;
 mod stayed_up;
+mod testimony;
 
 use kedge_ledger::{NodeId, testing::account};
 use kedge_service::{Counter, Outlook, Readiness, Refusal, Request};
@@ -149,9 +150,8 @@ fn a_committee_serves_again_once_its_true_disks_are_copied_over_the_old_folders(
     halt_and_bring_back(true, false).unwrap();
 }
 
-/// What is left of ST67. No write has followed the block's seal, so no disk shows that it committed.
+/// No write has followed the block's seal, so no disk shows that it committed.
 #[test]
-#[should_panic(expected = "it stays halted on its true disks")]
 fn true_disks_from_the_very_moment_of_an_anchor_serve_when_copied_over_the_old_folders() {
     halt_and_bring_back(true, true).unwrap();
 }

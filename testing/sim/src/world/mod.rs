@@ -110,7 +110,7 @@ pub(super) struct World {
     pub(super) overheard: Overheard,
     genesis: Arc<Genesis>,
     /// The committees that have had a leader. The operator bootstraps all others.
-    bootstrapped: BTreeSet<Committee>,
+    pub(crate) bootstrapped: BTreeSet<Committee>,
     pub(super) settings: Settings,
     pub(super) keepers: usize,
     pub(super) store: Option<store::Store>,
