@@ -8,7 +8,7 @@ use kedge_ledger::{
     Anchor, Edition, Generation, Height, MainHeight, NodeId, RosterEvidence, SEATS, ShardId,
 };
 use kedge_service::{Refusal, Reply, Request, RequestId, Status};
-use kedge_wire::Message;
+use kedge_wire::{Message, Traffic};
 
 use crate::{
     Identity, Now, OpenError, Settings, Storage, Vitals,
@@ -160,6 +160,10 @@ impl Role for MainRole {
             Message::Main(message) => self.member.handle_message(from, message),
             message => self.replica.handle_message(outlet, self.member.chain(), from, message),
         }
+    }
+
+    fn handle_arriving(&mut self, outlet: &Outlet, from: NodeId, traffic: Traffic) {
+        self.replica.handle_arriving(outlet, from, traffic);
     }
 
     fn handle_link_down(&mut self, outlet: &mut Outlet, node: NodeId) {

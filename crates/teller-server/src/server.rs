@@ -1,6 +1,11 @@
 //! Connections: accepting them, TLS, and stopping without dropping a call.
 
-use std::{net::SocketAddr, pin::pin, sync::{Arc, atomic::Ordering::Relaxed}, time::Duration};
+use std::{
+    net::SocketAddr,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use axum::Router;
 use hyper::{Request, body::Incoming, service::service_fn};

@@ -341,6 +341,10 @@ impl Archivist {
         self.handle_lack(now, from, 1..=through);
     }
 
+    pub(crate) fn handle_arriving(&mut self, now: Moment, from: Seat) {
+        self.refill.handle_arriving(now, from);
+    }
+
     /// Those records are not lost, and only the store can show that they need no fetching.
     fn handle_evicted(&mut self, now: Moment, from: Seat, through: u64) {
         self.evicted_by[from.index()] = through;

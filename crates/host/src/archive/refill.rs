@@ -34,6 +34,8 @@ pub(super) struct Refill {
     source: Seat,
     /// Who owes an answer. It is taken however late, but nobody can push in unasked.
     is_asked: [bool; SEATS],
+    /// Whether the source has said that it lacks what it was last asked for.
+    lacks: bool,
     ask_at: Moment,
     patience: Patience,
     turn: Duration,
@@ -57,6 +59,7 @@ impl Refill {
             seat,
             source: seat,
             is_asked: [false; SEATS],
+            lacks: false,
             ask_at: Moment::default(),
             patience: Patience::between(PATIENCE, MAX_PATIENCE),
             turn: FIRST_TURN,
@@ -96,16 +99,25 @@ impl Refill {
             records.extend(self.begun.take_if(|_| is_last).map(|it| it.parts));
         }
         self.source = from;
+        self.patience.end_arrival();
         if records.is_empty() {
             self.ask_at = now;
         }
         (!records.is_empty()).then_some((spot.height, records))
     }
 
+    /// More has come of a long message from a colleague.
+    pub(super) fn handle_arriving(&mut self, now: Moment, from: Seat) {
+        if from == self.source && self.is_asked[from.index()] {
+            self.patience.handle_arriving(now);
+        }
+    }
+
     /// A colleague lacks what it was asked for.
     pub(super) fn handle_lack(&mut self, now: Moment, from: Seat) {
         if from == self.source {
             self.ask_at = self.ask_at.min(now + RETRY);
+            self.lacks = true;
             self.give_up();
         }
     }
@@ -141,6 +153,10 @@ impl Refill {
             self.patience = Patience::between(PATIENCE, MAX_PATIENCE);
             return None;
         };
+        if self.patience.is_arriving(now) && !self.lacks {
+            return Some(self.ask(now, gap));
+        }
+        self.patience.end_arrival();
         if self.is_asked[self.source.index()] {
             self.patience.handle_timeout();
         }
@@ -164,7 +180,7 @@ impl Refill {
 
     fn ask(&mut self, now: Moment, gap: RangeInclusive<u64>) -> (Seat, CatchUp) {
         self.ask_at = now + self.patience.timeout();
-        self.is_asked[self.source.index()] = true;
+        (self.is_asked[self.source.index()], self.lacks) = (true, false);
         let Spot { height: first, part: skipped } = self.next(*gap.start());
         self.begun.iter_mut().for_each(|it| it.attempts += 1);
         (self.source, CatchUp::WantArchive { first, skipped, last: *gap.end() })

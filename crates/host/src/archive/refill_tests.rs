@@ -70,6 +70,17 @@ fn a_record_that_never_ends_is_given_up_and_the_next_colleague_gets_longer() {
 }
 
 #[test]
+fn nobody_else_is_asked_while_an_answer_arrives_unless_it_never_ends() {
+    let mut asker = Asker::new();
+    asker.asks(Duration::ZERO);
+    let ask = || {
+        asker.0.handle_arriving(asker.1, Seat::ALL[1]);
+        asker.asks(PATIENCE)
+    };
+    assert_eq!(std::iter::repeat_with(ask).take_while(|&it| it == (1, 0)).take(99).count(), 63);
+}
+
+#[test]
 fn a_slow_link_is_not_flooded_with_copies_of_one_answer() {
     refill_over_a_link(100, 3 * PATIENCE);
 }

@@ -69,13 +69,19 @@ impl Underway {
     }
 
     /// Whether `message` is to be written next. It is not if a copy was on the way at `queued_at`.
-    pub(super) fn admit(&mut self, message: &Message, length_bytes: u32, queued_at: Instant) -> bool {
+    pub(super) fn admit(
+        &mut self,
+        message: &Message,
+        length_bytes: u32,
+        queued_at: Instant,
+    ) -> bool {
         let end = self.taken_bytes + u64::from(length_bytes);
         if length_bytes >= LARGE_BYTES
             && let Some(subject) = Subject::of(message)
         {
             let is_copy = |it: &&Answer| it.subject == subject && it.length_bytes == length_bytes;
-            if self.answers.iter().rfind(is_copy).is_some_and(|it| self.was_underway(it, queued_at)) {
+            if self.answers.iter().rfind(is_copy).is_some_and(|it| self.was_underway(it, queued_at))
+            {
                 return false;
             }
             if self.answers.len() == MAX_ANSWERS {
@@ -98,6 +104,7 @@ impl Underway {
     fn was_underway(&self, answer: &Answer, at: Instant) -> bool {
         let unacknowledged = || Diagnostics::open()?.unacknowledged_bytes(self.ends);
         answer.written_at.is_none_or(|written_at| at < written_at)
-            || unacknowledged().is_some_and(|bytes| u64::from(bytes) > self.taken_bytes - answer.end)
+            || unacknowledged()
+                .is_some_and(|bytes| u64::from(bytes) > self.taken_bytes - answer.end)
     }
 }

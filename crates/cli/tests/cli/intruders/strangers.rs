@@ -85,7 +85,9 @@ fn strangers_that_use_every_connection_hold_little_memory() {
 fn strangers_that_leave_every_connection_idle_hold_little_memory() {
     kedge_node::allow_many_files();
     let dev = Dev::start(&["--shards", "1"]);
-    assert_grows_by_less(&dev, NODE, 100, || Vec::from_iter((0..4000).map(|_| Wire::to(&dev, NODE))));
+    assert_grows_by_less(&dev, NODE, 100, || {
+        Vec::from_iter((0..4000).map(|_| Wire::to(&dev, NODE)))
+    });
 }
 
 /// HTTP/2 lets a connection remember about a hundred short paths, and each would keep the buffer that it came in.

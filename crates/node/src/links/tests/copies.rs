@@ -35,3 +35,12 @@ fn an_answer_that_has_arrived_is_sent_again() {
         matches!(receiver.poll()?, Event::Message { .. }).then_some(())
     });
 }
+
+#[test]
+fn the_host_hears_of_a_long_message_before_it_is_whole() {
+    let mut network = Network::new();
+    let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("shard-0-1"));
+    sender.send("shard-0-1", records(1));
+    let first = eventually(|| receiver.poll().filter(|it| !matches!(it, Event::LinkDown(_))));
+    assert!(matches!(first, Event::Arriving { traffic: Traffic::Bulk, .. }), "{first:?}");
+}
