@@ -18,7 +18,7 @@ At first it never shrank. `two_buckets_that_fit_only_apart_arrive_though_each_ta
 
 ## What is left
 
-An independent test of the fix still flooded a move at 1 Mbit/s (TH9), and a refill at 5 Mbit/s (TH11). Copies are asked for until the first late answer comes, and nothing withdraws them. Backing off in silence would fail the test above. A sender that drops an answer while its last is still queued has not been tried. `a_very_slow_link_is_not_flooded_before_its_first_answer` is expected to fail.
+An independent test of the fix still flooded slower links. That is [TH9 and TH11](th9-a-slower-link-is-still-flooded.md).
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # ST67. A halted committee stays halted if its true disks are copied over its old folders
 
-**Narrowed.** It is still open for true disks that stopped between a block's seal and their next write.
+[What was left](#what-is-left) has since been fixed, as [K47](k47-true-disks-from-just-after-a-seal.md).
 
 ## How it showed
 

@@ -91,7 +91,7 @@ fn a_very_slow_link_is_not_flooded_before_its_first_answer() {
 }
 
 /// The link carries one answer at a time, and each has one record. As a node's links do, a colleague
-/// drops an answer while its own copy of that is on the way.
+/// drops an answer while its own copy of that is on the way, and the asker hears what is arriving.
 fn refill_over_a_link(records: u64, answer_time: Duration) {
     let (mut refill, mut now) = (Refill::new(Seat::ALL[0]), Moment::default());
     let (mut link, mut free_at) = (VecDeque::<(Moment, Seat, u64)>::new(), now);
@@ -99,6 +99,7 @@ fn refill_over_a_link(records: u64, answer_time: Duration) {
     while stored < records {
         now += Duration::from_millis(100);
         let mut request = None;
+        link.front().into_iter().for_each(|&(_, from, _)| refill.handle_arriving(now, from));
         if let Some(&(_, from, height)) = link.front().filter(|(at, ..)| *at <= now) {
             link.pop_front();
             let (answer, parts) = ((from, Spot { height, part: 0 }), vec![(Bytes::new(), true)]);

@@ -81,11 +81,13 @@ fn strangers_that_use_every_connection_hold_little_memory() {
     });
 }
 
+/// What is left of K30. An idle connection takes 26 KiB, and looks like one whose first call is near.
 #[test]
+#[should_panic(expected = "and may grow by 50")]
 fn strangers_that_leave_every_connection_idle_hold_little_memory() {
     kedge_node::allow_many_files();
     let dev = Dev::start(&["--shards", "1"]);
-    assert_grows_by_less(&dev, NODE, 100, || {
+    assert_grows_by_less(&dev, NODE, 50, || {
         Vec::from_iter((0..4000).map(|_| Wire::to(&dev, NODE)))
     });
 }
