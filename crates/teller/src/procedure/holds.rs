@@ -7,7 +7,8 @@ use kedge_ledger::{
     Reference, ScopedKey, ShardId, Step, Timestamp,
 };
 use kedge_service::{
-    Catalog, CatalogReply, Deed, Executed, Hold, HoldPage, HoldState, Recorded, Reply, Request,
+    Catalog, CatalogReply, Deed, Executed, Hold, HoldPage, HoldState, Recorded, Refusal, Reply,
+    Request,
 };
 
 use super::{
@@ -197,6 +198,10 @@ async fn decline(desk: &Desk, id: HoldId, release: KeyedRequest) -> Result<Trans
     let asked = (release.id, release.digest);
     let recorded = match release_of(desk, id).await {
         Ok((recorded, _)) => recorded,
+        // Only what is final is ever pruned.
+        Err(Failure::Refused(Refusal::NotKept | Refusal::Pruned(_))) => {
+            return desk.write(release).await;
+        }
         Err(why) => return desk.write_or_replay(asked, Err(why.into())).await,
     };
     if recorded.anchored.is_none() {

@@ -108,3 +108,20 @@ fn a_capture_that_is_to_be_declined_is_not_sent_if_the_end_of_its_hold_is_lost()
         assert_eq!(rig.sent.len(), sent);
     }
 }
+
+#[test]
+fn a_capture_is_sent_to_be_declined_if_the_end_of_its_hold_is_pruned() {
+    let read = |node, request: &Request| match request {
+        Request::Catalog(_) => {
+            Some(Ok(Reply::Catalog(CatalogReply::Holds(vec![Ok(HoldState::Ended)]))))
+        }
+        Request::Order(_) => Some(Err(Refusal::NotKept)),
+        _ => honest(node, request),
+    };
+    let hold = OrderId { payer: account(4098), nonce: Nonce(0) };
+    let (mut rig, id) = (Rig::new(), crate::HoldId { payer: account(2), hold });
+    let capture = crate::Capture::Payee { amount: None, reference: Reference::default() };
+    rig.call([Task::capture(id, capture, Key([1; 16]).into()).unwrap()], WaitFor::Acknowledged);
+    rig.run(500, read, |_, _| None);
+    assert_eq!(rig.sent.len(), 1);
+}
