@@ -29,7 +29,7 @@ TRAFFIC_BYTE, CONSENSUS = 2 + 32 + 8, 0
 #: A frame is its length, a version, and the index of one of these.
 KINDS = [
     "committee", "catch-up", "shard", "main", "verifier", "gossip", "reach", "newest anchor",
-    "probe", "relayed",
+    "probe", "relayed", "deposit",
 ]  # fmt: skip
 REPLICATION = [*KINDS[:2], "relayed"]
 #: In a frame for a shard, the next byte is the index of one of these.

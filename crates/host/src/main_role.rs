@@ -205,6 +205,7 @@ impl Role for MainRole {
         self.member.set_time(outlet.now.moment);
         while let Some(notice) = self.replica.poll(outlet) {
             self.handle_notice(outlet, notice);
+            self.replica.keep_anchors(self.member.chain());
         }
         while let Some((id, read)) =
             self.reads.next_due(outlet, self.member.chain().applied().index)
@@ -239,6 +240,7 @@ impl Role for MainRole {
             return true;
         }
         self.queries.advance(outlet, || None);
+        self.replica.keep_anchors(self.member.chain());
         let progress = self.progress(outlet.now.moment);
         self.replica.advance(outlet, self.member.chain(), progress)
     }

@@ -179,6 +179,9 @@ pub struct Gauge {
 }
 
 impl Gauges {
+    /// The bytes of shards' blocks that a main member has yet to pass on to the object store.
+    pub const DEPOSITS: &str = "main.deposit_bytes";
+
     /// Gives `name` its reading.
     pub fn set(&mut self, name: &str, used: u64, limit: u64) {
         self.0.insert(name.to_owned(), Gauge { used, limit });

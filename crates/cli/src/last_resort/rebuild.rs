@@ -1,13 +1,13 @@
 //! `kedge last-resort rebuild`. See docs/internals/rebuilding.md.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use kedge_client::Client;
 use kedge_ledger::{Anchor, Height, Level, MAJORITY, NodeId, SEATS, Seat, ShardId};
 use kedge_node::{Assignment, Config, Rebuilder, begin_rebuild, file, finish_rebuild};
-use kedge_service::{Reply, Request};
+use kedge_service::{Gauges, Reply, Request};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -186,10 +186,44 @@ impl Args {
         let anchors = self.anchors(ledger)?;
         let (first, newest) = (rebuilder.height(), rebuilder.learn(anchors));
         let bar = output::progress("blocks", newest.since(first));
-        while rebuilder.step()? {
-            bar.set_position(rebuilder.height().since(first));
+        let mut replay = || {
+            while rebuilder.step()? {
+                bar.set_position(rebuilder.height().since(first));
+            }
+            anyhow::Ok(())
+        };
+        replay().or_else(|_| {
+            let timeout = self.office.timeout;
+            let left = self.office.run(ledger, async |it| Ok(await_deposits(&it.client, timeout).await))?;
+            replay().map_err(|error| match left {
+                0 => error,
+                _ => error.context(
+                    "main members still keep blocks for the object store. Mend the store for them, and \
+                     run this again before you give anything up",
+                ),
+            })
+        })
+    }
+}
+
+/// Waits while main members pass on the blocks that they keep for the store. Gives how many bytes are
+/// left once there are none, or none have gone for `patience`.
+async fn await_deposits(client: &Client, patience: Duration) -> u64 {
+    let client = client.with_timeout(REQUEST_TIMEOUT);
+    let ask = async |seat| match client.node(NodeId::Main(seat)).ask(Request::Status).await {
+        Ok(Reply::Status(status)) => status.gauges.get(Gauges::DEPOSITS).map_or(0, |it| it.used),
+        _ => 0,
+    };
+    let (mut least, mut deadline) = (u64::MAX, Instant::now());
+    loop {
+        let left = join_all(Seat::ALL.map(&ask)).await.into_iter().fold(0, u64::saturating_add);
+        if left < least {
+            (least, deadline) = (left, Instant::now() + patience);
         }
-        Ok(())
+        if left == 0 || Instant::now() >= deadline {
+            return left;
+        }
+        sleep(POLL_INTERVAL).await;
     }
 }
 

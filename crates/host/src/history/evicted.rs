@@ -4,7 +4,6 @@
 //! unless it has been refused without it.
 
 use std::{
-    collections::VecDeque,
     ops::RangeInclusive,
     sync::{
         Arc,
@@ -22,7 +21,7 @@ use kedge_store::{
 };
 use parking_lot::Mutex;
 
-use super::{History, RunRow};
+use super::{History, RunRow, fetched::Fetched};
 use crate::{
     kind::{Kind, Record},
     stored::{Records, Shelf},
@@ -30,11 +29,6 @@ use crate::{
 
 /// The note with how far blocks are evicted, and which runs are.
 const FILE: &str = "evicted";
-/// A cut needs two packs of the main shard's.
-const KEPT_PACKS: usize = 2;
-
-/// The parts of each record of a pack.
-type Pack = Vec<(u64, Vec<Vec<u8>>)>;
 
 pub(super) struct Evicted {
     pub(super) shelf: Option<Shelf>,
@@ -42,8 +36,7 @@ pub(super) struct Evicted {
     /// The note begins with its ledger and committee.
     owner: Vec<u8>,
     through: AtomicU64,
-    /// The packs that were last read, and have passed their checks.
-    kept: Mutex<VecDeque<Pack>>,
+    kept: Mutex<Fetched>,
     /// The last record that a question needed and the store failed to give, until it gives it.
     trouble: Mutex<Option<(u64, ObjectError)>>,
 }
@@ -236,22 +229,27 @@ impl History {
         is_wanted.then(|| format!("the object store cannot give record {slot}: {error}; {advice}"))
     }
 
-    pub(super) fn stored_part(&self, Spot { height: slot, part }: Spot) -> Option<Part> {
+    /// Whether this reader would ask the store for a record. It does for a hole too, evicted or not.
+    pub(super) fn is_read_from_store(&self, slot: u64) -> bool {
+        self.reaches_store && !self.archive.contains(slot)
+    }
+
+    pub(super) fn stored_part(&self, spot: Spot) -> Option<Part> {
+        let slot = spot.height;
         let shelf = self.shelf().filter(|_| self.reaches_store && slot > self.pruned().0)?;
-        let find = |pack: &Pack| {
-            let (_, parts) = pack.iter().find(|(own, _)| *own == slot)?;
-            let bytes = parts.get(part as usize)?.clone();
-            Some(Part { bytes, is_last: part as usize + 1 == parts.len() })
-        };
-        if let found @ Some(_) = self.evicted.kept.lock().iter().find_map(find) {
+        if let found @ Some(_) = self.evicted.kept.lock().part(spot) {
             return found;
         }
-        let records = self.admit_stored(slot, shelf.read(&[slot]).remove(0)).ok()?;
-        let pack = Pack::from_iter(records.iter().map(|it| (it.slot(), it.parts())));
-        let (found, mut kept) = (find(&pack), self.evicted.kept.lock());
-        kept.push_front(pack);
-        kept.truncate(KEPT_PACKS);
-        found
+        let mut slots = self.evicted.kept.lock().ahead_of(slot);
+        slots.retain(|&it| {
+            self.shard.is_some() && it > self.pruned().0 && self.is_read_from_store(it)
+        });
+        slots.insert(0, slot);
+        let mut ahead = shelf.read(&slots);
+        let records = self.admit_stored(slot, ahead.remove(0)).ok()?;
+        let mut kept = self.evicted.kept.lock();
+        ahead.iter().flatten().rev().chain([&records]).for_each(|it| kept.add(it));
+        kept.part(spot)
     }
 
     /// Those of `slots` that the store should have: all but the pruned and the signed losses.

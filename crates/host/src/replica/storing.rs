@@ -2,7 +2,7 @@
 
 use kedge_ledger::NodeId;
 use kedge_shard::Chain;
-use kedge_wire::Message;
+use kedge_wire::{Deposit, Message};
 
 use super::Replica;
 use crate::{
@@ -31,6 +31,23 @@ impl Replica {
     pub(crate) fn set_horizons(&mut self, horizons: impl FnOnce(u64) -> Horizons) {
         if let Some(keeper) = &mut self.keeper {
             keeper.horizons = horizons(keeper.local_blocks());
+        }
+    }
+
+    /// Keeps the new anchors of any blocks that shards have deposited with this main member.
+    pub(crate) fn keep_anchors(&mut self, chain: &kedge_anchor::Chain) {
+        if let Some(keeper) = &mut self.keeper {
+            keeper.keep_anchors(chain);
+        }
+    }
+
+    pub(super) fn handle_deposit(&mut self, outlet: &mut Outlet, from: NodeId, deposit: Deposit) {
+        match (&mut self.keeper, deposit) {
+            (Some(keeper), deposit) => keeper.handle_deposit(outlet, from, deposit),
+            (None, Deposit::Keep(height, header, _)) => {
+                outlet.send(from, Deposit::Refused(height, header));
+            }
+            (None, _) => {}
         }
     }
 

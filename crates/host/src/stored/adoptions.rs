@@ -51,7 +51,7 @@ impl Shelf {
     }
 
     fn original(&self, (shard, height): Source) -> Result<AnchoredBlock> {
-        let theirs = Shelf::new(self.kind_of(shard), self.objects.clone());
+        let theirs = self.of(shard);
         theirs.blocks(theirs.anchors(&[height.0])).remove(0)
     }
 

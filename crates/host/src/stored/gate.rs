@@ -1,6 +1,7 @@
-//! Holding a candidate back until its block is stored, so that a block is seldom final and unstored.
+//! Holding a candidate back until its block is stored or deposited, so that what is final outlasts
+//! its committee.
 //!
-//! It waits only so long. Once that has been in vain, nothing waits until the store has caught up.
+//! It waits only so long. Once that has been in vain, nothing waits until all blocks are safe again.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -17,7 +18,7 @@ const MAX_HELD: usize = 1024;
 
 pub(crate) struct Gate {
     patience: Duration,
-    /// The sealed blocks up to here are stored, or were final before their turn came.
+    /// The sealed blocks up to here are stored or deposited, or were final before their turn came.
     stored: u64,
     has_given_up: bool,
     /// Each with its block, and when its wait ends.
@@ -27,6 +28,10 @@ pub(crate) struct Gate {
 impl Gate {
     pub(super) fn new(patience: Duration) -> Self {
         Self { patience, stored: 0, has_given_up: false, held: VecDeque::new() }
+    }
+
+    pub(super) fn set_patience(&mut self, patience: Duration) {
+        self.patience = patience;
     }
 
     pub(super) fn stored(&self) -> u64 {

@@ -3,6 +3,8 @@
 //! The leader stores each block as soon as it is sealed, and its anchor once it is final. Any other
 //! member steps in if that stops. Each member reads back, counts and evicts for itself.
 
+mod deposits;
+
 use std::{
     collections::BTreeMap,
     ops::{Range, RangeInclusive},
@@ -14,12 +16,15 @@ use kedge_committee::Moment;
 use kedge_ledger::{Block, Format, Hash, Level, PublicKey, Roster, SEATS, Seat, SecretKey};
 use kedge_service::{Counter, Status};
 use kedge_shard::{Chain, Parent};
-use kedge_store::{Checkpoints, Heights, objects::Result};
+use kedge_store::{Checkpoints, Heights, Spool, objects::Result};
 use kedge_wire::{CatchUp, StoreProgress};
 
+pub(super) use self::deposits::DepositOutcome;
 use super::{
     Gate, Shelf,
     chore::{Chore, PAUSE},
+    depositor::{self, Depositor},
+    depot::Depot,
     inspector::{Inspector, Verdict},
     offload::{Cursors, Offload, Offloaded},
     progress::Words,
@@ -70,6 +75,7 @@ pub(crate) enum StoreOutcome {
     Synced(Result<(Box<Synced>, bool)>),
     /// With the epoch in which it began.
     Offloaded(u64, Box<Offloaded>),
+    Deposit(DepositOutcome),
 }
 
 pub(crate) struct Keeper {
@@ -83,9 +89,14 @@ pub(crate) struct Keeper {
     key: SecretKey,
     keys: [Option<PublicKey>; SEATS],
     pub(crate) gate: Gate,
+    depositor: Depositor,
+    /// Only a main member has one.
+    depot: Option<Depot>,
     pub(crate) horizons: Horizons,
     /// The headers of the sealed blocks that this member has stored.
     bodies: BTreeMap<u64, Hash>,
+    /// The newest that it has stored.
+    last_body: u64,
     /// The last of those whose anchor has been sent with a later body.
     late_anchor: u64,
     /// The slots that this member or three others have read back, or that the store does not need.
@@ -125,7 +136,7 @@ pub(crate) struct Keeper {
 
 impl Keeper {
     pub(crate) fn new(
-        (history, checkpoints): (Arc<History>, Arc<Checkpoints>),
+        (history, checkpoints, spool): (Arc<History>, Arc<Checkpoints>, Option<Spool>),
         (seat, key): (Seat, SecretKey),
         roster: &Roster,
         settings: &Settings,
@@ -134,7 +145,9 @@ impl Keeper {
         Some(Self {
             keys: shelf.keys(roster),
             inherited: history.evicted(),
-            gate: Gate::new(Duration::from_millis(settings.objects.wait_ms.into())),
+            gate: Gate::new(settings.objects.wait()),
+            depositor: Depositor::new(settings.objects.wait()),
+            depot: spool.map(|it| Depot::new(shelf.clone(), it)),
             shelf,
             history,
             checkpoints,
@@ -145,6 +158,7 @@ impl Keeper {
             key,
             horizons: Horizons::default(),
             bodies: BTreeMap::new(),
+            last_body: 0,
             late_anchor: 0,
             stored: Heights::default(),
             base: 0,
@@ -172,6 +186,13 @@ impl Keeper {
 
     pub(crate) fn set_roster(&mut self, roster: &Roster) {
         (self.keys, self.level) = (self.shelf.keys(roster), roster.level());
+        if self.level >= Level::STRICT && !self.settings.wait().is_zero() {
+            self.gate.set_patience(self.settings.wait() + depositor::PATIENCE);
+        }
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Moment> {
+        self.gate.deadline().into_iter().chain(self.depositor.deadline()).min()
     }
 
     /// All five members have pruned the slots up to here, so the store may have deleted them.
@@ -192,6 +213,7 @@ impl Keeper {
 
     /// Stores the unanchored blocks, if this member leads, and lets their candidates go.
     pub(crate) fn advance_sealed(&mut self, outlet: &mut Outlet, chain: &Chain, is_leading: bool) {
+        self.advance_depositor(outlet, chain, is_leading);
         self.gate.advance(outlet, chain.sealed().0);
         if !is_leading || !self.sealing.is_due(outlet.now.moment) {
             return;
@@ -250,6 +272,7 @@ impl Keeper {
         if self.own_word.is_some() && self.offloading.is_due(now) {
             self.start_offload(outlet, sight);
         }
+        self.advance_depot(outlet, sight.spare_bytes);
     }
 
     /// Whether a checkpoint must be made now, since the one on the disk is too old for the base that is needed.
@@ -277,7 +300,8 @@ impl Keeper {
                 self.sealing.finish(outlet, result.clone().err(), Duration::ZERO);
                 for (height, hash) in result.into_iter().flatten() {
                     self.bodies.insert(height, hash);
-                    self.gate.handle_stored(height);
+                    self.last_body = height;
+                    self.gate.handle_stored(height.max(self.depositor.through()));
                 }
             }
             StoreOutcome::Uploaded(result) => self.handle_uploaded(outlet, result),
@@ -292,6 +316,7 @@ impl Keeper {
                 self.syncing.finish(outlet, Some(error), self.settings.sync());
                 self.words = Words::default();
             }
+            StoreOutcome::Deposit(it) => return self.handle_deposit_outcome(outlet, it),
             StoreOutcome::Offloaded(epoch, it) => return self.handle_offloaded(outlet, epoch, *it),
         }
         let dispensable = self.inspector().last_dispensable();
@@ -302,15 +327,12 @@ impl Keeper {
             self.bodies.pop_first();
         }
         if is_leading {
-            let (sealed, newest) = (self.gate.stored(), self.stored.last().unwrap_or(0));
-            self.told = (through, newest);
-            for seat in self.seat.others() {
-                outlet.tell(seat, CatchUp::Stored { sealed, through, newest });
-            }
+            self.tell_followers(outlet);
         }
     }
 
     pub(crate) fn report(&self, now: Moment, status: &mut Status) {
+        self.depot.iter().for_each(|it| it.gauge(&mut status.gauges));
         let is_old = |since: Moment| now.since(since) >= self.settings.sync() * 2;
         let shared = self.sharing.last_shared().unwrap_or(u64::MAX);
         let unstored = self.top.saturating_sub(self.through().min(shared));
@@ -333,6 +355,15 @@ impl Keeper {
             status.alarms.push(format!(
                 "fewer than three members use this member's object store, so it evicts nothing; {ADVICE}"
             ));
+        }
+    }
+
+    fn tell_followers(&mut self, outlet: &mut Outlet) {
+        let (sealed, through) = (self.gate.stored(), self.through());
+        let newest = self.stored.last().unwrap_or(0);
+        self.told = (through, newest);
+        for seat in self.seat.others() {
+            outlet.tell(seat, CatchUp::Stored { sealed, through, newest });
         }
     }
 

@@ -6,6 +6,8 @@
 mod adoptions;
 mod bases;
 mod chore;
+mod depositor;
+mod depot;
 mod gate;
 mod inspector;
 mod keeper;

@@ -7,7 +7,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use kedge_anchor::ArchivedRound;
-use kedge_ledger::{Anchor, Block, Format, Header};
+use kedge_ledger::{Anchor, Block, Format, Hash, Header, ShardId};
 use kedge_shard::AnchoredBlock;
 use kedge_store::objects::{ObjectError, Objects, Result, Want, pack, unpack};
 
@@ -34,6 +34,11 @@ impl Shelf {
     pub(crate) fn new(kind: Kind, objects: Arc<dyn Objects>) -> Self {
         let committee = kind.shard.map_or("main".into(), |shard| format!("shard-{shard}"));
         Self { root: format!("{}/{committee}", kind.genesis.id()), kind, objects }
+    }
+
+    /// Another shard's shelf in the same store.
+    pub(super) fn of(&self, shard: ShardId) -> Self {
+        Self::new(Kind { shard: Some(shard), ..self.kind.clone() }, self.objects.clone())
     }
 
     pub(crate) fn name(&self, rest: &str) -> String {
@@ -151,8 +156,12 @@ impl Shelf {
         format!("{}/{:012}", self.folder_of(slot), self.pack_of(slot).start())
     }
 
+    pub(super) fn body_name_at(&self, height: u64, header: Hash) -> String {
+        format!("{}-{header}", self.head_name(height))
+    }
+
     fn body_name(&self, header: &Header) -> String {
-        format!("{}-{}", self.head_name(header.height().0), header.hash())
+        self.body_name_at(header.height().0, header.hash())
     }
 }
 

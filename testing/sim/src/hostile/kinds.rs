@@ -3,7 +3,7 @@
 //! A new message stops [`Kind::of`] from compiling, and a new kind stops the traitor, who must make one.
 
 use kedge_wire::{
-    CatchUp, Gossip, Message, Moving, NewestAnchor, Probe, Reach, Relayed, ToMain, ToShard,
+    CatchUp, Deposit, Gossip, Message, Moving, NewestAnchor, Probe, Reach, Relayed, ToMain, ToShard,
 };
 use strum::{Display, VariantArray};
 
@@ -33,6 +33,8 @@ pub(crate) enum Kind {
     Staged,
     Order,
     Candidate,
+    Deposit,
+    DepositAnswer,
     WantAnchors,
     MainSignature,
     Edition,
@@ -82,6 +84,8 @@ impl Kind {
             Message::Relayed(Relayed::Packed(_)) => Self::Committee,
             Message::Relayed(Relayed::Append(_)) => Self::RelayedAppend,
             Message::Relayed(Relayed::Payloads(_)) => Self::RelayedPayloads,
+            Message::Deposit(Deposit::Keep(..)) => Self::Deposit,
+            Message::Deposit(Deposit::Kept(..) | Deposit::Refused(..)) => Self::DepositAnswer,
             Message::Verifier(_) => Self::Proof,
             Message::Shard(message) => Self::to_shard(message),
             Message::CatchUp(message) => Self::catching_up(message),

@@ -16,9 +16,9 @@ use kedge_ledger::{
 };
 use kedge_proof::Span;
 use kedge_wire::{
-    CatchUp, CommitteeId, Condition, Detour, Errand, Forecast, Gossip, Inquiry, MAX_ITEMS, Message,
-    Moving, NewestAnchor, News, Office, Pace, Probe, ProofTask, Pull, Pulse, Reach, Receipts,
-    Relayed, Report, ToMain, ToShard, ToVerifier, Unheard, Wish,
+    CatchUp, CommitteeId, Condition, Deposit, Detour, Errand, Forecast, Gossip, Inquiry, MAX_ITEMS,
+    Message, Moving, NewestAnchor, News, Office, Pace, Probe, ProofTask, Pull, Pulse, Reach,
+    Receipts, Relayed, Report, ToMain, ToShard, ToVerifier, Unheard, Wish,
 };
 use strum::VariantArray;
 
@@ -192,6 +192,14 @@ impl<'a> Traitor<'a> {
                 let mut evidence = world.roster_evidence.as_ref()?.of_edition()?;
                 evidence.amendment.edition = Edition(self.choices.around(evidence.edition().0));
                 NewestAnchor::Edition(evidence.into()).into()
+            }
+            Kind::Deposit | Kind::DepositAnswer => {
+                let height = Height(self.choices.around(0));
+                let header = self.anchor(world).map_or(Hash::EMPTY, |it| it.header.hash());
+                match kind {
+                    Kind::Deposit => Deposit::Keep(height, header, vec![7; 100].into()).into(),
+                    _ => Deposit::Kept(height, header).into(),
+                }
             }
             Kind::WantCheckpoint => CatchUp::WantCheckpoint(self.position().index).into(),
             Kind::WantChunk => {

@@ -334,3 +334,17 @@ fn repeated_candidates_do_not_cut_a_long_wait_for_the_store_short() -> Check {
     run.objects().set_weather(Weather::Fair);
     run.finish()
 }
+
+#[test]
+fn a_walk_through_evicted_blocks_is_answered_in_time_while_the_store_is_slow() -> Check {
+    let walks = [
+        Query::SnapshotAt(Height(1)),
+        Query::Feed { from: Place { height: Height(1), index: 0 }, limit: 100 },
+    ];
+    let mut run = Run::evicted(15)?;
+    run.set_round_trip(millis(1500));
+    for (node, walk) in committee(0).members().into_iter().zip(walks) {
+        assert_eq!(run.refusal_of(node, walk)?, None);
+    }
+    Ok(())
+}

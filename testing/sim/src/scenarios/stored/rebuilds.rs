@@ -7,7 +7,7 @@ use kedge_ledger::{
     Generation, Height, NodeId, Seat, ThisThread,
     testing::{account, shard},
 };
-use kedge_service::{Counter, Reply, Request};
+use kedge_service::{Counter, Gauges, Reply, Request};
 use kedge_store::{Disk, MemoryDisk, objects::Weather};
 use rayon::prelude::*;
 
@@ -201,6 +201,8 @@ fn a_rebuild_that_lacks_a_final_block_stops_and_says_which() -> Check {
     run.cut_power(&committee(0).members())?;
     assert!(matches!(run.replay()?, Err(RebuildError::Store(_))));
     run.objects().set_weather(Weather::Fair);
+    run.run_for(seconds(5))?;
+    run.unstore(unstored.0);
     let Err(RebuildError::Lacks { height, .. }) = run.replay()? else { panic!("it goes on") };
     assert_eq!(height, unstored);
     Ok(())
@@ -305,4 +307,55 @@ fn a_base_is_stored_past_a_signed_loss_and_past_blocks_that_were_pruned_unstored
         assert_eq!(run.replay()?.unwrap().height(), run.world.oracle.final_height(shard(0)));
     }
     Ok(())
+}
+
+/// There are more blocks than the main shard remembers anchors, and it loses two disks too.
+#[test]
+fn what_became_final_while_the_store_was_slow_or_down_outlasts_its_shard() -> Check {
+    for is_down in [false, true] {
+        let mut run = Run::rebuildable(plan(2))?;
+        run.pay(0, 1)?;
+        run.finalise_all()?;
+        if is_down {
+            run.objects().set_weather(Weather::Down);
+        } else {
+            run.set_round_trip(seconds(3));
+        }
+        run.write_lines(25)?;
+        run.await_all_final()?;
+        let [first, second, ..] = Committee::Main.members();
+        run.restart_all(Committee::Main)?;
+        run.run_for(seconds(3))?;
+        run.write_lines(1)?;
+        run.await_all_final()?;
+        run.cut_power(&committee(0).members())?;
+        run.cut_power(&[first, second])?;
+
+        run.objects().set_weather(Weather::Fair);
+        run.set_round_trip(millis(25));
+        [first, second].into_iter().try_for_each(|node| run.restart_empty(node))?;
+        run.run_for(seconds(40))?;
+        assert_eq!(run.rebuild()?, 0);
+        for node in Committee::Main.members() {
+            assert_eq!(run.files(node, "spool"), 0);
+        }
+        run.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn payments_become_final_in_an_outage_of_the_store_with_two_main_members_down() -> Check {
+    let mut run = Run::rebuildable(plan(2))?;
+    let [first, second, others @ ..] = Committee::Main.members();
+    run.cut_power(&[first, second])?;
+    run.objects().set_weather(Weather::Down);
+    run.write_lines(5)?;
+    run.await_all_final()?;
+    assert_eq!(run.count(Counter::DepositsFailed), 0);
+    for node in others {
+        assert!(run.world.status(node).unwrap().gauges.get(Gauges::DEPOSITS).unwrap().used > 0);
+    }
+    run.objects().set_weather(Weather::Fair);
+    run.finish()
 }

@@ -1,0 +1,83 @@
+//! Joins the keeper to the two ends of a deposit: a shard's leader, and a main member.
+
+use kedge_ledger::{Hash, Level, NodeId};
+use kedge_shard::Chain;
+use kedge_store::objects;
+use kedge_wire::Deposit;
+
+use super::{Keeper, StoreOutcome};
+use crate::{effect::Outlet, job::Outcome};
+
+/// The result of a job for a deposit.
+pub(crate) enum DepositOutcome {
+    /// The object for the block with this header.
+    Packed(Hash, Vec<u8>),
+    Spooled(kedge_store::Result<()>),
+    /// With whether it got further.
+    PassedOn(objects::Result<bool>),
+}
+
+impl Keeper {
+    pub(crate) fn handle_deposit(&mut self, outlet: &mut Outlet, from: NodeId, deposit: Deposit) {
+        match (from, deposit, &mut self.depot) {
+            (NodeId::Shard(..), Deposit::Keep(height, header, object), Some(depot)) => {
+                depot.handle_block(outlet, (from, height, header), object);
+            }
+            (NodeId::Main(seat), Deposit::Kept(_, header), None) => {
+                self.depositor.handle_answer(seat, header, true);
+            }
+            (NodeId::Main(seat), Deposit::Refused(_, header), None) => {
+                self.depositor.handle_answer(seat, header, false);
+            }
+            _ => {}
+        }
+    }
+
+    /// Keeps the anchors of deposited blocks. It must be called before `chain` can have forgotten any.
+    pub(crate) fn keep_anchors(&mut self, chain: &kedge_anchor::Chain) {
+        self.depot.iter_mut().for_each(|it| it.add_anchors(chain));
+    }
+
+    pub(super) fn advance_depositor(
+        &mut self,
+        outlet: &mut Outlet,
+        chain: &Chain,
+        is_leading: bool,
+    ) {
+        self.depositor.advance(outlet);
+        if !is_leading || self.level < Level::STRICT {
+            return self.depositor.follow();
+        }
+        self.depositor.lead(outlet, &self.shelf, chain, self.last_body);
+        if self.depositor.through() > self.gate.stored() {
+            self.gate.handle_stored(self.depositor.through());
+            self.tell_followers(outlet);
+        }
+    }
+
+    pub(super) fn advance_depot(&mut self, outlet: &mut Outlet, spare_bytes: u64) {
+        let is_shared = self.own_word.is_some() && self.sharing.last_shared().is_none();
+        let is_due = is_shared && self.depot.as_ref().is_some_and(|it| it.is_due(outlet));
+        let inspector = is_due.then(|| self.inspector());
+        if let Some(depot) = &mut self.depot {
+            depot.advance(outlet, spare_bytes, inspector);
+        }
+    }
+
+    pub(super) fn handle_deposit_outcome(&mut self, outlet: &mut Outlet, outcome: DepositOutcome) {
+        match (outcome, &mut self.depot) {
+            (DepositOutcome::Packed(header, it), _) => {
+                self.depositor.handle_packed(outlet, header, it)
+            }
+            (DepositOutcome::Spooled(it), Some(depot)) => depot.handle_spooled(outlet, it),
+            (DepositOutcome::PassedOn(it), Some(depot)) => depot.handle_passed_on(outlet, it),
+            (_, None) => unreachable!("only a depot hands out such a job"),
+        }
+    }
+}
+
+impl From<DepositOutcome> for Outcome {
+    fn from(outcome: DepositOutcome) -> Self {
+        StoreOutcome::Deposit(outcome).into()
+    }
+}
