@@ -206,6 +206,11 @@ impl Calls {
         self.open.get(&id.call)?.parent
     }
 
+    /// When the call of a task that has not ended runs out of time.
+    pub(crate) fn expiry_of(&self, id: ItemId) -> Time {
+        self.open[&id.call].expires
+    }
+
     pub(crate) fn is_busy(&self, payer: AccountId) -> bool {
         self.payer_backlogs.get(&payer).is_some_and(|backlog| backlog.legs > BUSY_PAYER_LEGS)
     }

@@ -4,10 +4,7 @@ mod lines;
 mod ranking;
 mod witnesses;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use kedge_ledger::{SEATS, Seat, ShardId};
 use kedge_service::{
@@ -48,7 +45,7 @@ pub(crate) struct Inquiries {
     resting: BTreeMap<Time, Vec<(Topic, Entry)>>,
     open: BTreeMap<InquiryId, Inquiry>,
     /// When each task that is being compared with its key's request goes on without that.
-    comparisons: VecDeque<(Time, ItemId)>,
+    comparisons: BTreeMap<Time, Vec<ItemId>>,
     count: u64,
     next_map: Time,
 }
@@ -188,16 +185,20 @@ impl Teller {
         }
     }
 
+    /// A comparison leaves most of the call's time for following the outcome.
     pub(crate) fn limit_comparison(&mut self, id: ItemId) {
-        self.inquiries.comparisons.push_back((self.now + COMPARISON_PATIENCE, id));
+        let time_left = self.calls.expiry_of(id).saturating_sub(self.now);
+        let end = self.now + COMPARISON_PATIENCE.min(time_left / 4);
+        self.inquiries.comparisons.entry(end).or_default().push(id);
     }
 
     /// Asks one more member wherever those that were asked are slow.
     pub(crate) fn review_inquiries(&mut self) {
         self.review_gaps();
         let now = self.now;
-        while let Some((_, id)) = self.inquiries.comparisons.pop_front_if(|it| it.0 <= now) {
-            self.accept_lookalike(id);
+        while let Some(due) = self.inquiries.comparisons.first_entry().filter(|it| *it.key() <= now)
+        {
+            due.remove().into_iter().for_each(|id| self.accept_lookalike(id));
         }
         let slow = self.inquiries.open.iter().filter(|(_, inquiry)| inquiry.hedge_at <= now);
         for id in Vec::from_iter(slow.map(|(&id, _)| id)) {

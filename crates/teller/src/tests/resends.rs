@@ -164,3 +164,34 @@ fn another_change_of_an_account_with_the_same_digest_is_no_replay() {
     let steps = |is_frozen| [Step::Freeze(account(2), is_frozen)];
     assert_eq!([true, false].map(|it| is_replayed(&task, digest, None, &steps(it))), [true, false]);
 }
+
+#[test]
+fn a_short_resend_is_followed_to_its_credit_though_its_block_never_comes() {
+    let (mut rig, task) = (Rig::new(), pay(2, 1, 1, 5));
+    let used = KeyStatus::Used(row_of(task.0.request().unwrap()));
+    rig.timeout = Duration::from_millis(300);
+    let call = rig.call([task], WaitFor::Settled);
+    let read = |node, question: &Request| match question {
+        Request::Query(_) => None,
+        _ => member(node, question, 5, used),
+    };
+    rig.run(400, read, execute);
+    assert_eq!(rig.outcome(call), Ok((Status::Credited, true)));
+}
+
+/// U30.
+#[test]
+#[should_panic(expected = "a false outcome is shown")]
+fn one_member_cannot_give_a_status_check_a_false_outcome() {
+    let request = pay(2, 1, 4, 5).0.request().unwrap().clone();
+    for liar in Seat::ALL {
+        let mut rig = Rig::new();
+        let call = rig.call([Task::read_key(request.id, false)], WaitFor::Acknowledged);
+        let read = |node: NodeId, question: &Request| match node.seat() == Some(liar) {
+            true => member(node, question, 5, KeyStatus::Used(row_of(&request))),
+            false => honest(node, question),
+        };
+        rig.run(1900, read, execute);
+        assert_eq!(rig.outcome(call), Err(Failure::NotFound), "a false outcome is shown");
+    }
+}
