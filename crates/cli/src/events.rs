@@ -2,12 +2,13 @@
 
 use std::{
     io::{self, Write},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use kedge_events::{Buckets, Filter, Start, Stream};
-use kedge_ledger::AccountId;
+use kedge_client::Client;
+use kedge_events::{Buckets, Error, Filter, Start, Stream};
+use kedge_ledger::{AccountId, Timestamp};
 
 use crate::{output, target::Target};
 
@@ -37,8 +38,17 @@ pub(crate) fn run(Args { from, follow, buckets, account, target }: Args) -> Resu
     let accounts = account.map(|accounts| accounts.into_iter().map(|it| it..=it).collect());
     target.run(async |connection| {
         let start = Start::parse(&from, connection.cluster.genesis.id())?;
-        let stream = Stream::of(connection.client);
-        let mut reader = stream.open(start, Filter { buckets, accounts }).await?;
+        let (stream, filter) =
+            (Stream::of(connection.client.clone()), Filter { buckets, accounts });
+        let (began, mut opened) = (Instant::now(), stream.open(start, filter.clone()).await);
+        while let Some(error) = opened.as_ref().err().filter(|it| follow && it.is_transient()) {
+            wait_out(error).await;
+            let again = async {
+                stream.open(as_of(began, start, &connection.client).await?, filter.clone()).await
+            };
+            opened = again.await;
+        }
+        let mut reader = opened?;
         let mut lines = Vec::new();
         loop {
             let read = if follow {
@@ -50,8 +60,7 @@ pub(crate) fn run(Args { from, follow, buckets, account, target }: Args) -> Resu
                 Ok(Some(events)) => events,
                 Ok(None) => break,
                 Err(error) if follow && error.is_transient() => {
-                    output::remark!("Waiting: {error}");
-                    tokio::time::sleep(RETRY_PAUSE).await;
+                    wait_out(&error).await;
                     continue;
                 }
                 Err(error) => return Err(error.into()),
@@ -72,4 +81,18 @@ pub(crate) fn run(Args { from, follow, buckets, account, target }: Args) -> Resu
         );
         Ok(())
     })
+}
+
+async fn wait_out(error: &Error) {
+    output::remark!("Waiting: {error}");
+    tokio::time::sleep(RETRY_PAUSE).await;
+}
+
+/// What `start` meant when the command `began`. A later `now` would skip events.
+async fn as_of(began: Instant, start: Start, client: &Client) -> Result<Start, Error> {
+    if start != Start::Now {
+        return Ok(start);
+    }
+    let now = client.time().await?;
+    Ok(Start::Time(Timestamp(now.0.saturating_sub(began.elapsed().as_micros() as u64))))
 }

@@ -39,6 +39,8 @@ async fn watch_holds(teller: &Handle, client: &Client, shard: ShardId) {
         let tasks = vec![Task::release_due_within(shard, now, patience)];
         teller.call(Call { tasks, wait_for: WaitFor::Acknowledged, timeout: TIMEOUT }).await;
     };
+    // From here on the teller knows the ledger's time, even while no node answers.
+    _ = client.time().await;
     loop {
         sleep(INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
         // A release can be slow, or need a shard that is down. Meanwhile quicker looks pass it by.

@@ -1,12 +1,12 @@
 //! One member that lies about its blocks cannot change an event.
 
-use std::sync::OnceLock;
+use std::{process::Stdio, sync::OnceLock};
 
 use kedge_ledger::{Amount, NodeId};
 use kedge_service::{Entry, Fact, Query, Refusal, Reply, Request, Sections};
 
 use crate::{
-    common::{Dev, refuse, succeed},
+    common::{Dev, Lines, Process, refuse, succeed},
     proxy::{Proxy, run},
 };
 
@@ -65,4 +65,19 @@ fn events_are_kept_for_as_long_as_two_members_keep_their_blocks() {
     });
     let read = run(&mut proxy.kedge("events --timeout 3"));
     assert!(read.code != 0 && !read.said.contains("is no longer kept"), "{read}");
+}
+
+#[test]
+fn a_follower_that_starts_while_the_main_shard_refuses_waits_and_misses_nothing() {
+    let dev = Dev::start(&[]);
+    let proxy = Proxy::start(&dev);
+    proxy.fail(|_, it| matches!(it, Request::Cut(_)).then_some(Refusal::NoMajority.into()));
+    let mut command = proxy.kedge("events --from now --follow --timeout 2");
+    let mut follower =
+        Process(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
+    let remarks = Lines::of(follower.0.stderr.take().unwrap());
+    remarks.expect("Waiting");
+    dev.ask("pay 1 2 5 --wait final");
+    proxy.fail(|_, _| None);
+    Lines::of(follower.0.stdout.take().unwrap()).expect("transfer.debited");
 }
