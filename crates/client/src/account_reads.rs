@@ -47,7 +47,7 @@ impl AccountReads {
         let queue = self.0.lock().entry(shard).or_default().clone();
         // The map holds the queue, and so does each read until it ends.
         let has_company = Arc::strong_count(&queue) > 2;
-        if has_company && !access.is_wary {
+        if has_company && !access.is_wary && !access.corroborates {
             let _pass = access.gate.as_ref().map(|gate| gate(Some(shard))).transpose()?;
             // Few reads put a question, so the others do not carry its large future.
             let ask = |ids: Vec<_>| {

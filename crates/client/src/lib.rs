@@ -25,6 +25,7 @@ mod anchored;
 mod catalog;
 mod client;
 mod cluster;
+mod corroboration;
 mod currencies;
 mod detour;
 mod hearsay;

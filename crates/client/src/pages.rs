@@ -12,6 +12,7 @@ use kedge_service::{
 use crate::{
     Client, Member,
     access::Errand,
+    corroboration::forwards,
     detour::{settled, with_detour},
     homes::SILENCE,
     network::Committee,
@@ -147,7 +148,14 @@ impl Client {
     ) -> Result<Page<Recorded, Cursor>, Error> {
         from.check(self.genesis(), List::Feed(shard))?;
         let attempt = |member: Member| async move { member.feed_at(level, from, limit).await };
-        let read = self.access.persist(self.committee(shard).await?, Errand::Search, attempt).await;
+        let committee = self.committee(shard).await?;
+        let read = if self.access.corroborates {
+            let agree =
+                |new: &_, earlier: &[&_]| earlier.iter().find_map(|it| forwards(from, [new, it]));
+            Box::pin(self.access.corroborate(committee, attempt, agree)).await
+        } else {
+            self.access.persist(committee, Errand::Search, attempt).await
+        };
         mark(read, |it| it.marked(self.genesis(), List::Feed(shard)))
     }
 

@@ -421,7 +421,6 @@ fn shown_with_one_liar(command: &str, lie: fn(&mut Reply) -> Option<&mut Amount>
 
 /// K23.
 #[test]
-#[should_panic(expected = "the false line is shown")]
 fn one_member_cannot_change_a_statement() {
     let shown = shown_with_one_liar("statement 1", |reply| match reply {
         Reply::Statement(page) => page.items.last_mut().map(|line| &mut line.balance),
@@ -430,9 +429,20 @@ fn one_member_cannot_change_a_statement() {
     assert!(!shown.contains("123456789"), "the false line is shown: {shown}");
 }
 
+#[test]
+fn one_member_cannot_change_a_feed() {
+    let shown = shown_with_one_liar("follow 0 --limit 1", |reply| match reply {
+        Reply::Feed(page) => match &mut page.items.first_mut()?.record {
+            kedge_ledger::Record::Paid(payment) => Some(&mut payment.amount),
+            _ => None,
+        },
+        _ => None,
+    });
+    assert!(!shown.contains("123456789"), "the false record is shown: {shown}");
+}
+
 /// U30.
 #[test]
-#[should_panic(expected = "the false balance is shown")]
 fn one_member_cannot_change_a_present_balance() {
     let shown = shown_with_one_liar("balance 1", |reply| match reply {
         Reply::Account(Some(account)) => Some(&mut account.balance),

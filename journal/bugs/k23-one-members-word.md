@@ -1,0 +1,35 @@
+# K23, U30. One member could falsify a statement, a feed or a balance
+
+## How it showed
+
+**Found by** a review of the known issues, and a reading of the code. **Part of it is open.** A member that lies to clients is outside the assumed faults.
+
+The commands printed whatever the first member said.
+
+## Cause
+
+No header commits to a page or to a present balance.
+
+## Fix
+
+`Client::corroborating` asks two members, and more while they differ. A page is cut to what both cover, and a line is final only if both say so. `kedge statement`, `follow`, `balance` and `pay --file` use it.
+
+Equality alone would not do. A busy account is never the same at two members, so pages may differ in lines that are not final, and of three balances the middle one is taken. And a lone answer stands after 3 s, since one member may be all that a client can reach, or the last that keeps a page.
+
+## Cost
+
+Those reads cost twice as much, and `kedge balance` no longer gathers accounts into one question. A liar can still hide lines that are not final, or refuse a read.
+
+Acknowledgements, credits, past balances, a teller's reads and a node's HTTP answers remain one member's word. A second word there would add a round trip to every payment, or halve what a slow object store can serve. That was not built.
+
+## Tests
+
+`one_member_cannot_change_a_statement`
+
+`one_member_cannot_change_a_feed`
+
+`one_member_cannot_change_a_present_balance`
+
+`a_page_may_lack_the_newest_lines_but_hides_no_final_one`
+
+`one_member_cannot_give_a_status_check_a_false_outcome` is expected to fail.
