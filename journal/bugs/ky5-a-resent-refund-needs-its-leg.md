@@ -29,3 +29,5 @@ One index row for each refund, and a new question, `last_in_series`. Blocks that
 `a_refunds_key_gives_its_outcome_while_its_leg_cannot_be_read`
 
 `a_limit_is_replayed_while_its_floats_shard_is_down`
+
+TH10 has `test_a_resent_refund_names_its_leg_though_the_legs_leader_is_paused`.

@@ -21,3 +21,4 @@ One more read for each repeated opening.
 ## Tests
 
 - `an_opening_that_another_custodian_has_made_is_waited_for_until_it_is_final`
+- `an_evicted_opening_is_known_to_be_final_while_the_store_is_down`

@@ -21,3 +21,5 @@ No account records its lender. So where both floats have lent in one bucket and 
 ## Tests
 
 `test_a_float_opens_only_in_its_own_currency` and `test_each_line_goes_back_to_the_float_that_lent_it`
+
+TH6 has `test_a_limit_is_taken_away_while_only_the_shard_of_its_borrower_and_float_runs`.

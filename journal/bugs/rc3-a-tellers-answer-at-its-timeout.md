@@ -21,3 +21,5 @@ An answer can be 250 ms late for each such read.
 ## Tests
 
 `a_cancellation_that_times_out_shows_what_its_key_has_refunded`
+
+RC4 has `test_a_teller_that_starts_without_the_main_shard_keeps_a_calls_timeout`.

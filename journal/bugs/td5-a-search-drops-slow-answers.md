@@ -20,4 +20,4 @@ A silent shard holds a later round up for longer.
 
 ## Tests
 
-Only the script that found it.
+`a_moved_payers_leg_is_found_at_a_former_home_that_takes_seconds_to_answer`

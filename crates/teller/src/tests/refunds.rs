@@ -164,3 +164,23 @@ fn a_refund_finds_its_leg_while_reads_of_history_hang() {
     rig.run(100, read, execute);
     assert!(matches!(rig.answers[&call][..], [Answer::Leg(_)]));
 }
+
+/// TD5. Each round of the search asks afresh, so one that is always a second long would never end.
+#[test]
+fn a_moved_payers_leg_is_found_at_a_former_home_that_takes_seconds_to_answer() {
+    let mut rig = Rig::new();
+    rig.timeout = Duration::from_secs(15);
+    rig.delay_ms = |_, it| if matches!(it, Request::Query(Query::Taken(_))) { 2500 } else { 0 };
+    let read = |node, request: &Request| match (node, request) {
+        (_, Request::Order(_)) => Some(Err(Refusal::Earlier)),
+        (NodeId::Shard(at, _), &Request::Query(Query::Taken(id))) if at == shard(0) => {
+            tell(Story::True, node, &Request::Order(id))
+        }
+        (_, Request::Query(Query::Taken(_))) => Some(Ok(Reply::Record(None))),
+        _ => tell(Story::True, node, request),
+    };
+    let leg = LegId { transfer: OrderId { payer: account(2), nonce: Nonce(0) }, position: None };
+    let call = rig.call([Task::find_leg_to_refund(leg)], WaitFor::Acknowledged);
+    rig.run(15_100, read, execute);
+    assert!(matches!(rig.answers[&call][..], [Answer::Leg(_)]), "{:?}", rig.answers[&call]);
+}

@@ -148,3 +148,21 @@ fn payments_go_on_and_no_old_answer_changes_while_s3_is_slow_down_or_corrupt() {
     fs::remove_file(s3.credentials()).unwrap();
     refuse(&mut dev.node("shard-0-0").command(), "credentials.toml");
 }
+
+/// TJ3. A teller asks this whenever a name is opened again.
+#[test]
+fn an_evicted_opening_is_known_to_be_final_while_the_store_is_down() {
+    let dev = evicting(&[]);
+    let owner = succeed(crate::common::kedge(["key", "new", "owner.key"]).current_dir(dev.path()));
+    dev.ask(&format!("open 2000000 --owner {}", owner.trim()));
+    pay(&dev, 10);
+    await_eviction(&dev);
+    fs::rename(dev.path().join("objects"), dev.path().join("away")).unwrap();
+    fs::write(dev.path().join("objects"), "").unwrap();
+    assert!(!dev.command_line("statement 2000000 --timeout 2").output().unwrap().status.success());
+
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = kedge_client::Client::connect(&dev.cluster()).unwrap().with_timeout(PATIENCE);
+        client.await_final_opening(kedge_ledger::testing::account(2_000_000)).await.unwrap();
+    });
+}
