@@ -31,9 +31,8 @@ GROUPS = {
         "roll": ".keyed.rolling {same_level} {kedge} --same-level --seconds 80",
     },
     "hours": {
-        "hour": ".wide.soak --proof-ms 200",
-        "no-store": ".wide.soak --proof-ms 20 --laps 1 --minutes 60.6 --rate 100"
-        " store_is_down_for_an_hour",
+        "hour": ".wide.soak",
+        "no-store": ".wide.soak --laps 1 --minutes 60.6 --rate 100 store_is_down_for_an_hour",
     },
     "answers": {
         "first": " --first",

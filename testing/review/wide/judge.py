@@ -19,7 +19,8 @@ def without_what_may_be_lost(entries: list[Json]) -> list[Json]:
     """A rebuild loses what its shard had acknowledged and not made final, and nothing else.
 
     Such answers become unknown. Final ones stand, as do those about the other shard's accounts,
-    refusals that call themselves passing, and every answer from the new machines' start on.
+    credits there, refusals that call themselves passing, and every answer from the new machines'
+    start on.
     """
     for rebuilt in [it for it in entries if it["call"] == "rebuilt"]:
         for entry in entries:
@@ -31,13 +32,18 @@ def without_what_may_be_lost(entries: list[Json]) -> list[Json]:
 def forgive(entry: Json, spared: list[int]) -> None:
     body, reply = entry.get("body") or {}, entry.get("reply") or {}
 
+    def lasting_credits(answer: Json) -> list[bool]:
+        """For each leg: whether the other shard has credited it, which it does only once final."""
+        legs = answer.get("transfer", answer).get("legs", [])
+        return [it.get("status") == "credited" and it["to"] in map(str, spared) for it in legs]
+
     def stands(payer: object, answer: Json) -> bool:
         is_refusal = answer.get("outcome") == "refused" and "retry_after_ms" in answer
-        is_final = answer.get("transfer", answer).get("is_final")
+        is_final = answer.get("transfer", answer).get("is_final") or any(lasting_credits(answer))
         return bool(is_refusal or is_final or str(payer) in map(str, spared))
 
     # The debit can be final while the credit that the answer shows is not.
-    entry["may_lose_credits"] = True
+    entry["may_lose_credits"] = not all(lasting_credits(reply) or [False])
     if entry["call"] == "batch" and entry["code"] == 200:
         for at, (item, it) in enumerate(zip(body["transfers"], reply["transfers"], strict=True)):
             if not stands(item["from"], it.get("error", it)):
@@ -89,7 +95,8 @@ def check_rebuilds(case: Case) -> None:
     last = max((it["ended"] for it in case.calls["rebuilt"]), default=0)
     for it in case.calls["transfer"]:
         reply = it["reply"] or {}
-        if it["ended"] < last and reply.get("is_final") and reply["status"] == "credited":
+        is_settled = reply.get("is_final") or "wait_for" not in it["body"]
+        if it["ended"] < last and is_settled and reply.get("status") == "credited":
             holds = all(leg["reference"] in paid for leg in reply["legs"])
             case.need("B6 B61", holds, "a rebuild lost a final payment", it, it["ended"])
 

@@ -131,10 +131,14 @@ class Rebuild:
         stage, payee = ["final", "credited"][turn % 2], SHOPS[turn // 2 % 2]
         if stage == "credited":
             payee = SHOPS[1]  # Within a shard, that would be no more than an acknowledgement.
+        # Whoever asks for no stage must be safe there too. A node's front door has no such default.
+        if is_default := turn in (3, 11):
+            payee = SHOPS[0]
         note = partial(self.record.write, "waited", began=time.monotonic(), reference=mark)
         if turn < 4:
             body = {"from": str(RICH[0]), **new_leg(RICH[0]), "to": str(payee), "reference": mark}
-            waits = {"wait_for": stage, "timeout_ms": 60_000}
+            waits: Json = {} if is_default else {"wait_for": stage}
+            waits["timeout_ms"] = 60_000
             entry = self.storm.tellers.pay(key := new_key(), body | waits)
             self.storm.callers.abandoned.append((key, body))
             note(client="teller", is_told_paid=entry["code"] == 200, got=entry["reply"])
@@ -149,7 +153,8 @@ class Rebuild:
             note(client="node", is_told_paid=is_paid, got=entry["reply"])
         else:
             key_file = self.ledger.folder.with_name("custodian.key")
-            flags = ["--reference", mark, "--wait", stage, "--timeout", 90, "--key", key_file]
+            flags = ["--reference", mark, "--timeout", 90, "--key", key_file]
+            flags += [] if is_default else ["--wait", stage]
             done = self.ledger.cli("pay", payer, payee, 1, *flags)
             note(client="command", is_told_paid=not done.returncode, got=done.stdout + done.stderr)
 

@@ -12,6 +12,7 @@ from .. import s3
 from ..ledger import WideLedger
 
 FAULT_S = 20
+BLOCKS_A_SECOND = 2
 EMPTIED = "shard-1-2"
 LAP = """leader_is_killed leader_is_paused leader_is_cut_off follower_is_killed teller_is_killed
     buckets_move store_fails region_dies leader_is_drained leader_is_slow two_regions_part
@@ -105,14 +106,17 @@ class Episodes:
             time.sleep(3600)
 
     def await_store(self) -> None:
-        """No pace is promised, but what the store lacks must keep falling, down to nothing."""
+        """Uploads must outrun new blocks, or a ledger under load would never catch up."""
 
         def lacking() -> int:
             nodes = [it for each in self.ledger.status().values() for it in counters(each).values()]
-            return sum(it["blocks_not_stored"] for it in nodes)
+            return max(int(it["blocks_not_stored"]) for it in nodes)
 
         while count := lacking():
-            until(lambda: lacking() < count, f"the store to take more of {count} blocks")
+            goal, began = max(0, count - 60 * BLOCKS_A_SECOND), time.monotonic()
+            until(lambda goal=goal: lacking() <= goal, f"the store to take more of {count} blocks")
+            got = count, goal, time.monotonic() - began
+            self.record.expect(got[2] < 60, "B61 B65", "uploads are slower than new blocks", got)
 
     def region_dies(self) -> None:
         with self.ledger.unplugged(self.ledger.region(self.ledger.leading_zone())):
