@@ -121,7 +121,16 @@ fn a_capture_is_sent_to_be_declined_if_the_end_of_its_hold_is_pruned() {
     let hold = OrderId { payer: account(4098), nonce: Nonce(0) };
     let (mut rig, id) = (Rig::new(), crate::HoldId { payer: account(2), hold });
     let capture = crate::Capture::Payee { amount: None, reference: Reference::default() };
-    rig.call([Task::capture(id, capture, Key([1; 16]).into()).unwrap()], WaitFor::Acknowledged);
-    rig.run(500, read, |_, _| None);
+    let task = Task::capture(id, capture, Key([1; 16]).into()).unwrap();
+    let (call, why) = (rig.call([task], WaitFor::Acknowledged), Decline::NoSuchHold);
+    let decline = |_, batch: &Requests| {
+        let (digest, outcome) = (batch.requests[0].digest, Outcome::Declined { step: 0, why });
+        let row = KeyUse { digest, outcome, place: Place::default(), first: None };
+        let fates = vec![Fate::Used { row, later: Vec::new(), effects: None }];
+        let ran = Some(Ran { time: Timestamp(0), replayed: false, fates });
+        Some(Ok(Reply::Batch(BatchAnswer { next_nonce: batch.lane.nonce.next(), ran })))
+    };
+    rig.run(500, read, decline);
+    assert_eq!(rig.outcome(call), Ok((Status::Declined { leg: 0, reason: why }, false)));
     assert_eq!(rig.sent.len(), 1);
 }
