@@ -61,6 +61,7 @@ mod prover;
 mod pulls;
 mod pulses;
 mod recent_keys;
+mod recertifying;
 mod sealing;
 mod settings;
 mod view;

@@ -7,11 +7,11 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Books, Channel, Evidence, Genesis, HandOver, Height, Input, Sequence, ShardId, Shipment,
-    Ticket, check_inputs,
+    Books, Certified, Channel, Evidence, Genesis, HandOver, Height, Input, Sequence, ShardId,
+    Shipment, Ticket, check_inputs,
 };
 
-/// Replicated state: it changes only as entries are applied.
+/// Replicated state: it changes only as entries are applied, but for which main members have signed.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Outbox(BTreeMap<ShardId, Queue>);
 
@@ -54,6 +54,19 @@ impl Outbox {
             let queue = self.0.entry(peer).or_default();
             while queue.bundles.pop_front_if(|bundle| bundle.claim.end() <= count).is_some() {}
             queue.settled = Some(Arc::new(evidence));
+        }
+    }
+
+    pub(crate) fn bundles(&self) -> impl Iterator<Item = &Arc<Shipment>> {
+        self.0.values().flat_map(|queue| &queue.bundles)
+    }
+
+    /// Gives each bundle the `better` certificate of its main block, if there is one.
+    pub(crate) fn recertify(&mut self, better: impl Fn(&Certified) -> Option<Certified>) {
+        for bundle in self.0.values_mut().flat_map(|queue| &mut queue.bundles) {
+            if let Some(main) = better(&bundle.main) {
+                Arc::make_mut(bundle).main = main;
+            }
         }
     }
 

@@ -10,6 +10,7 @@ use crate::{
     chain::Diverged,
     endorsements::{Endorsements, is_within_reach},
     leader::{Copies, Homes},
+    recertifying::Recertifying,
 };
 
 impl Member {
@@ -49,6 +50,7 @@ impl Member {
                 }
             }
             (NodeId::Main(seat), ToShard::Anchors(anchors)) => {
+                Recertifying::handle_anchors(&self.context, self.chain.outbox_mut(), &anchors);
                 if let Some(leader) = &mut self.leader {
                     leader.anchoring.handle_anchors(&self.context, &self.chain, seat, anchors);
                 }
