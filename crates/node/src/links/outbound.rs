@@ -12,7 +12,7 @@ use std::{
 
 use futures_util::future::select_all;
 use kedge_host::Event;
-use kedge_ledger::{Generation, NodeId};
+use kedge_ledger::{Generation, Level, NodeId};
 use kedge_wire::{Message, Rope, Traffic};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
@@ -30,7 +30,7 @@ use super::{
     Endpoint,
     connection::{
         HANDSHAKE_STALLS, Hello, Instance, STEP_BYTES, aside_if_large, frame_length, tune,
-        write_frame,
+        write_frame, write_switch,
     },
     error::LinkError,
     underway::Underway,
@@ -165,6 +165,7 @@ impl Queue {
         endpoint: &Endpoint,
         underway: &mut Underway,
     ) -> Result<(), LinkError> {
+        let mut shown = Level::BASE;
         while timeout(endpoint.settings.idle(), self.wait()).await == Ok(true) {
             let delay = self.delay;
             if let Some(first) = self.first.as_ref().filter(|_| !delay.is_zero()) {
@@ -181,6 +182,7 @@ impl Queue {
                 }
                 // The node was raised before its host made the message, so this is read after.
                 let level = endpoint.level.get();
+                write_switch(&mut frames, endpoint, level, &mut shown);
                 let encode = move || {
                     let tail = write_frame(&mut frames, message, length_bytes, level);
                     (frames, tail)

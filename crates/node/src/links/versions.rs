@@ -16,7 +16,7 @@ use super::{
     connection::{Hello, VERSION},
     error::LinkError,
 };
-use crate::level::RaiseError;
+use crate::level::{RaiseError, Switch};
 
 /// A peer that has not been heard for this long may have been stopped, and is no longer named.
 const ALARM_LIFE: Duration = Duration::from_secs(60);
@@ -79,14 +79,26 @@ impl Endpoint {
         heard
     }
 
-    /// Raises this node to the `level` of a message from `peer`, before the host may have that.
-    pub(super) async fn follow_level(&self, peer: NodeId, level: Level) -> Result<(), LinkError> {
-        if level <= self.level.get() {
+    /// Raises this node to the `level` of a frame from `peer`, before the host may have any message of
+    /// that level. From level 4, the first such frame must be a `switch`.
+    pub(super) async fn follow_level(
+        &self,
+        peer: NodeId,
+        level: Level,
+        switch: Option<Switch>,
+    ) -> Result<(), LinkError> {
+        if level <= self.level.get() && (switch.is_none() || self.level.switch().is_some()) {
             return Ok(());
         }
-        let own = self.level.clone();
-        let raised =
-            task::spawn_blocking(move || own.raise(level)).await.map_err(io::Error::from)?;
+        let (own, genesis) = (self.level.clone(), self.genesis.clone());
+        let raise = move || {
+            if !(Level::STRICT..=Level::highest()).contains(&level) {
+                return own.raise(level);
+            }
+            switch.map_or(Ok(()), |switch| own.follow(&genesis, switch))?;
+            if own.get() < level { Err(RaiseError::Unsigned(level)) } else { Ok(()) }
+        };
+        let raised = task::spawn_blocking(raise).await.map_err(io::Error::from)?;
         if let Err(error) = &raised {
             if matches!(error, RaiseError::TooHigh(_)) {
                 self.other_builds.0.lock().insert(peer, (Age::Newer, Instant::now()));
