@@ -12,7 +12,9 @@ A gap at the first block that the backup read was always taken for a key window 
 
 ## Fix
 
-The backup asks where the window begins now. A gap within it marks the list as partial.
+The backup asks where the window begins now. A gap within it marks the list as partial, so the restore warns, and the manual's stricter rule for resends applies.
+
+Those keys are still in the members' indexes, which no question lists. So a caller that ignores that rule can still pay twice.
 
 ## Tests
 

@@ -12,7 +12,7 @@ Finality waits for a block's body to be stored, and its anchor follows later. Th
 
 ## Fix
 
-It takes the newest anchors from the main shard, as a rebuild does, and adds them to the store.
+It takes the newest anchors from the main shard, as a rebuild does.
 
 If the main shard is lost in the same moment, nothing that is left shows that block to be final.
 

@@ -14,7 +14,7 @@ use kedge_service::{Counter, Status};
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Safeguards {
     has_store: bool,
-    key_window_hours: u64,
+    pub(crate) key_window_hours: u64,
     first_dealt: u64,
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use kedge_api::{Error, proto::question::Feed};
 use kedge_ledger::{Place, ShardId};
-use kedge_service::{MAX_PAGE, Page, Recorded};
+use kedge_service::{Page, Recorded};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -15,16 +15,17 @@ use crate::{
 };
 
 impl Client {
-    /// Some of a shard's records of every kind, from `from` on. One member can neither add a record
+    /// Up to `limit` of a shard's records of every kind, from `from` on. One member can neither add a record
     /// nor leave one out.
     pub async fn witnessed_feed(
         &self,
         shard: ShardId,
         from: Place,
+        limit: u32,
     ) -> Result<Page<Recorded>, Error> {
         let heard = &Mutex::new(BTreeMap::new());
         let attempt = |member: Member| async move {
-            let page = member.feed_at(Feed::WHOLE, self.cursor(shard, from), MAX_PAGE).await?;
+            let page = member.feed_at(Feed::WHOLE, self.cursor(shard, from), limit).await?;
             let page = page.map_next(|it| it.place);
             let is_first = {
                 let mut heard = heard.lock();

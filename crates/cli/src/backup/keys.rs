@@ -16,6 +16,7 @@ use kedge_teller_server::OldKey;
 use tokio::task::block_in_place;
 
 use super::{
+    feed::Feed,
     folder::{BUFFER_BYTES, Folder, MAGIC, Part},
     statuses,
 };
@@ -93,8 +94,9 @@ impl KeysWriter {
         (first, last): (Height, Height),
     ) -> Result<bool> {
         let (mut from, mut is_whole) = (Place { height: first, index: 0 }, true);
+        let mut feed = Feed::new(client, shard);
         while from.height <= last {
-            let next = match client.witnessed_feed(shard, from).await {
+            let next = match feed.read(from).await {
                 // The window may have moved on since it was asked for. A gap within it is lost history.
                 Err(Error::Refused(Refusal::Pruned(kept))) => {
                     is_whole &= kept.place.height <= window_start(&statuses(client).await, shard);

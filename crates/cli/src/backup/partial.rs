@@ -14,6 +14,7 @@ use kedge_ledger::{
 use super::{
     Copying, SHARDS_AT_ONCE,
     accounts_file::AccountsWriter,
+    feed::Feed,
     folder::Part,
     keys::{KeyList, KeysWriter},
     notes::{Notes, Partial},
@@ -31,6 +32,7 @@ struct Salvage<'a> {
 
 /// Writes every file of a partial backup. Nothing has audited them yet.
 pub(super) async fn write(copying: &Copying, search: &Search<'_>, with_keys: bool) -> Result<()> {
+    search.name_waiting_committees();
     let (folder, roster) = (&copying.folder, search.roster().await?);
     let (anchors, remains): (Vec<_>, Vec<_>) =
         search.shards(&roster, folder).await?.into_iter().unzip();
@@ -137,9 +139,9 @@ impl Salvage<'_> {
             };
             firsts.push(client.wary().delivery(ticket).await?.context("one is not found")?.place);
         }
-        let mut next = firsts.into_iter().min();
+        let (mut feed, mut next) = (Feed::new(client, own.shard), firsts.into_iter().min());
         while let Some(from) = next.filter(|it| it.height <= own.height) {
-            let page = client.witnessed_feed(own.shard, from).await?;
+            let page = feed.read(from).await?;
             let records =
                 page.items.iter().filter(|it| it.place.height <= own.height).map(|it| it.record);
             found.extend(

@@ -6,10 +6,10 @@ use anyhow::{Context, Result, bail};
 use futures_util::future::join_all;
 use kedge_client::{Client, Error};
 use kedge_ledger::{
-    Anchor, Genesis, Height, Listing, MAX_SHARDS, NodeId, Place, RosterEvidence, ShardId,
+    Anchor, Genesis, Height, Listing, MAX_SHARDS, NodeId, Place, Roster, RosterEvidence, ShardId,
 };
 use kedge_node::Assignment;
-use kedge_service::{Refusal, Reply, Request, Status};
+use kedge_service::{Outlook, Refusal, Reply, Request, Status};
 use tokio::{task::block_in_place, time::Instant};
 
 use super::{
@@ -18,7 +18,7 @@ use super::{
     older::Older,
     stored::StoredShard,
 };
-use crate::{last_resort::rebuild::newest_anchors, output};
+use crate::{last_resort::rebuild::newest_anchors, output, provision::Ledger};
 
 /// The whole ledger has been waited for already, so no committee gets longer to show that it runs.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -42,7 +42,25 @@ pub(super) struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    /// The newest roster that any node has, or the older backup.
+    /// Says which committees run, and tell nothing only because they wait for one that may be lost.
+    pub(super) fn name_waiting_committees(&self) {
+        let is_colleague = |one: &Status, other: &Status| match (one.node, other.node) {
+            (NodeId::Shard(one, _), NodeId::Shard(other, _)) => one == other,
+            pair => matches!(pair, (NodeId::Main(_), NodeId::Main(_))),
+        };
+        for members in self.statuses.chunk_by(is_colleague) {
+            if matches!(Outlook::of(members.iter()), Outlook::AwaitsOthers(_)) {
+                let node = members[0].node;
+                output::remark!(
+                    "WARNING: the committee of {node} waits for another, and can have final blocks \
+                     that this backup will lack. If that other is lost, run \
+                     `kedge last-resort serve {node}`, and back up again."
+                );
+            }
+        }
+    }
+
+    /// The newest roster that any node has, or the older backup, or the operator's folder.
     pub(super) async fn roster(&self) -> Result<Arc<RosterEvidence>> {
         let client = self.client.with_timeout(PATIENCE);
         let ask = async |it: &Status| match client.node(it.node).ask(Request::Roster).await {
@@ -51,7 +69,11 @@ impl<'a> Search<'a> {
         };
         let shown = join_all(self.statuses.iter().map(ask)).await.into_iter().flatten();
         let kept = self.older.and_then(|it| it.folder.read(Part::Roster).ok()).map(Arc::new);
-        let genuine = shown.chain(kept).filter(|it| it.check(client.genesis()).is_ok());
+        let filed = Ledger::open(self.ledger_folder).ok().and_then(|it| it.kept_roster());
+        let genuine = shown
+            .chain(kept)
+            .chain(filed.map(Arc::new))
+            .filter(|it| it.check(client.genesis()).is_ok());
         genuine.max_by_key(|it| it.roster.edition()).context("no node or older backup has a roster")
     }
 
@@ -64,10 +86,8 @@ impl<'a> Search<'a> {
     ) -> Result<Vec<(Anchor, Remains<'a>)>> {
         let cut = self.client.with_timeout(PATIENCE).cut(None).await.ok();
         let shards = ShardId::first(MAX_SHARDS).filter(|&it| roster.roster.committee(it).is_some());
-        let ask = async |shard: ShardId| {
-            let listed = cut.as_ref().and_then(|it| it.anchors.get(shard.index()));
-            (shard, self.at_members(shard, listed).await)
-        };
+        let listed = |shard: ShardId| cut.as_ref().and_then(|it| it.anchors.get(shard.index()));
+        let ask = async |shard| (shard, self.at_members(shard, listed(shard)).await);
         let patience = if cut.is_some() { PATIENCE } else { Duration::ZERO };
         let mut found = Vec::new();
         for (shard, heard) in join_all(shards.map(ask)).await {
@@ -77,8 +97,9 @@ impl<'a> Search<'a> {
                 Err(error) => {
                     output::remark!("Shard {shard} cannot be read from its members: {error}.");
                     let shown = newest_anchors(self.client, shard, Instant::now() + patience).await;
-                    let stored =
-                        block_in_place(|| self.in_store(shard, shown.unwrap_or_default(), draft));
+                    let stored = block_in_place(|| {
+                        self.in_store(shard, shown.unwrap_or_default(), &roster.roster, draft)
+                    });
                     stored.map(|it| {
                         (it.anchor.clone().unwrap_or_else(origin), Remains::Store(it.into()))
                     })
@@ -91,6 +112,13 @@ impl<'a> Search<'a> {
             else {
                 bail!("nothing has shard {shard}; name an earlier backup with --older");
             };
+            let [saved, last] =
+                [Some(&best.0), listed(shard)].map(|it| it.map_or(0, |it| it.header.height().0));
+            if saved < last {
+                output::remark!(
+                    "WARNING: shard {shard} is saved up to block {saved}, and was final up to {last}."
+                );
+            }
             found.push(best);
         }
         Ok(found)
@@ -121,7 +149,7 @@ impl<'a> Search<'a> {
         // The highest may be a lie.
         let &anchored = heights.iter().nth_back(1).context("too few of them answer")?;
         let end = Place { height: anchored.next(), index: 0 };
-        self.client.with_timeout(PATIENCE).witnessed_feed(shard, end).await?;
+        self.client.with_timeout(PATIENCE).witnessed_feed(shard, end, 1).await?;
         if listed.is_some() {
             return Ok(listed.cloned());
         }
@@ -134,8 +162,14 @@ impl<'a> Search<'a> {
         Ok(None)
     }
 
-    fn in_store(&self, shard: ShardId, shown: Vec<Anchor>, draft: &Folder) -> Option<StoredShard> {
-        StoredShard::copy((self.ledger_folder, self.assignments), (shard, shown), draft)
+    fn in_store(
+        &self,
+        shard: ShardId,
+        shown: Vec<Anchor>,
+        roster: &Roster,
+        draft: &Folder,
+    ) -> Option<StoredShard> {
+        StoredShard::copy(self, (shard, shown), roster, draft)
             .inspect_err(|error| {
                 output::remark!("Shard {shard} cannot be read from an object store: {error:#}.");
             })

@@ -10,6 +10,8 @@ use kedge_client::{Client, Error};
 use kedge_ledger::{Anchor, Bundle, Delivery, Evidence, OrderId, Place, Receipt, Record, Ticket};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::feed::Feed;
+
 /// How long a receipt that has not arrived is waited for.
 const PATIENCE: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -43,8 +45,9 @@ impl Search {
     async fn run(&mut self, client: &Client, anchor: &Anchor) -> Result<(), Error> {
         let mut from = Place { height: anchor.header.height().next(), index: 0 };
         let deadline = Instant::now() + PATIENCE;
+        let mut feed = Feed::new(client, anchor.header.shard());
         while !self.awaited.is_empty() {
-            let page = client.witnessed_feed(anchor.header.shard(), from).await?;
+            let page = feed.read(from).await?;
             for recorded in &page.items {
                 self.take(client, recorded.record).await?;
             }

@@ -1,21 +1,22 @@
 //! A shard as the object store has it, for a partial backup.
 
-use std::path::Path;
-
 use anyhow::{Result, ensure};
 use kedge_ledger::{
-    Anchor, Books, Bundle, Evidence, Height, Limits, NodeId, Record, Residents, Seat, Sequence,
-    ShardId,
+    Anchor, Books, Bundle, Evidence, Height, Limits, NodeId, Record, Residents, Roster, Seat,
+    Sequence, ShardId,
 };
-use kedge_node::{Assignment, Config, begin_rebuild, file};
+use kedge_node::{Config, begin_rebuild};
 use kedge_shard::{AnchoredBlock, Settings};
 use tokio::task::block_in_place;
 
 use super::{
     folder::{Folder, Part},
     keys::KeysWriter,
+    remains::Search,
 };
-use crate::{output, provision::Ledger};
+use crate::{
+    last_resort::rebuild::settings_file, output, provision::Ledger, safeguards::Safeguards,
+};
 
 /// So many blocks are fetched at once.
 const STEP_BLOCKS: u64 = 16;
@@ -34,17 +35,23 @@ impl StoredShard {
     /// Replays the shard as far as the store has it, and writes its accounts into `draft`. `shown`
     /// are its newest anchors, if the main shard runs.
     pub(super) fn copy(
-        (ledger_folder, assignments): (&Path, &[Assignment]),
+        &Search { ledger_folder, assignments, statuses, .. }: &Search<'_>,
         (shard, shown): (ShardId, Vec<Anchor>),
+        roster: &Roster,
         draft: &Folder,
     ) -> Result<Self> {
         ensure!(Ledger::is_complete(ledger_folder), "that takes the operator's cluster file");
         let ledger = Ledger::open(ledger_folder)?;
-        let node = ledger.node_folder(NodeId::Shard(shard, Seat::ALL[0]));
-        let config = Config::load(&node.join(file::SETTINGS), assignments)?;
-        let mut table = ledger.topology.settings;
-        assignments.iter().for_each(|it| it.apply(&mut table));
-        let block = kedge_node::Settings::from_table(table)?.host.block;
+        let node = NodeId::Shard(shard, Seat::ALL[0]);
+        let config = Config::load(&settings_file(&ledger, node)?, assignments)?;
+        // The lost members' own window is in no block, so the longest that is known stands for it.
+        let planned = kedge_node::Settings::from_table(ledger.topology.settings.clone())?;
+        let default = kedge_node::Settings::from_table(Default::default())?;
+        let known = [&config.settings, &planned, &default].map(Safeguards::of_settings);
+        let known = known.into_iter().chain(Safeguards::by_committee(statuses).into_values());
+        let mut block = config.settings.host.block.clone();
+        block.key_window_hours =
+            known.map(|it| it.key_window_hours).max().unwrap_or(0).try_into()?;
         let mut replay = begin_rebuild(&config, shard)?;
         replay.learn(shown);
         if let Some(obstacle) = replay.go_as_far_as_stored()? {
@@ -53,7 +60,17 @@ impl StoredShard {
                 replay.height()
             );
         }
+        let url = &config.settings.host.objects.url;
+        ensure!(
+            replay.height().0 > 0 || replay.has_any_word(roster)?,
+            "{url} has nothing of it; is that mounted?"
+        );
         draft.write(Part::Accounts(shard), replay.snapshot())?;
+        output::remark!(
+            "The store gives shard {shard} with the keys of {} hours. If its key window was longer, \
+             run this again with --set block.key_window_hours=HOURS.",
+            block.key_window_hours
+        );
 
         let books = replay.snapshot().books().clone();
         let blocks = replay.into_blocks();

@@ -236,6 +236,7 @@ async fn supervise(
     }
     crate::upgrade::raise_new(&cluster, &client, true).await?;
     ledger.inherit(&client, ROSTER_TIMEOUT).await?;
+    ledger.keep_roster(&*client.with_timeout(ROSTER_TIMEOUT).roster().await?)?;
     crate::retention::sign_first(&cluster, &client, &ledger.topology.settings).await?;
     let proofs = Sharing::choose(&ledger.topology)?.explanation;
     let mut teller = None;

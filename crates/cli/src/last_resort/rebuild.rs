@@ -111,10 +111,7 @@ fn ensure_possible(ledger: &mut Ledger, members: [NodeId; SEATS]) -> Result<Surv
     survey.update(ledger, false)?;
     for node in members {
         survey.ensure_stopped(ledger, node)?;
-        let settings = ledger.node_folder(node).join(file::SETTINGS);
-        if !settings.exists() {
-            write_folder(ledger, node)?;
-        }
+        let settings = settings_file(ledger, node)?;
         let written = Config::load(&settings, &[])?.settings;
         ensure!(
             !written.host.objects.url.is_empty(),
@@ -127,6 +124,15 @@ fn ensure_possible(ledger: &mut Ledger, members: [NodeId; SEATS]) -> Result<Surv
         enough.with_context(|| format!("mend {}, and run this again", settings.display()))?;
     }
     Ok(survey)
+}
+
+/// A seat's `node.toml`. If that is missing, its folder is written again.
+pub(crate) fn settings_file(ledger: &Ledger, node: NodeId) -> Result<PathBuf> {
+    let path = ledger.node_folder(node).join(file::SETTINGS);
+    if !path.exists() {
+        write_folder(ledger, node)?;
+    }
+    Ok(path)
 }
 
 /// Writes the folder for a seat's newest key. Its settings come last, and show that it is whole.

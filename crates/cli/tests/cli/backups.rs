@@ -277,6 +277,23 @@ fn a_backup_that_lacks_the_first_blocks_of_the_key_window_does_not_claim_every_k
 }
 
 #[test]
+fn a_backup_asks_for_no_long_page_before_a_short_one_has_come_quickly() {
+    let dev = Dev::with_teller(&["--shards", "1", "--custodial"]);
+    dev.ask("transfer pay 1 2 1 --config teller");
+    let proxy = Proxy::start(&dev);
+    proxy.fail(|_, request| {
+        let is_long = matches!(request, Request::Query(Query::Feed { limit: 100.., .. }));
+        is_long.then(|| Error::Unreachable("the link is too slow".into()))
+    });
+    succeed(&mut proxy.kedge("backup whole"));
+
+    dev.nodes().iter().filter(|it| it.name.starts_with("main")).for_each(|it| it.kill());
+    let said = proxy.kedge("backup last --timeout 10").output().unwrap().stderr;
+    let said = String::from_utf8_lossy(&said);
+    assert!(said.contains("PARTIAL") && !said.contains("from its members"), "{said}");
+}
+
+#[test]
 fn a_link_of_160_kbit_a_second_shows_progress_within_the_ten_seconds_that_members_wait() {
     let dev = Dev::start(&["--shards", "1", "--accounts", "4200"]);
     let proxy = Proxy::start(&dev);

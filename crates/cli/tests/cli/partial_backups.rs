@@ -10,6 +10,7 @@ use crate::{
     guides::RESTORING,
     object_store::rebuilding::await_stored,
     restores::{balance, restored_with, send, teller_of},
+    retention::block_of,
 };
 
 /// Kills the nodes whose names begin with any of `lost`, and makes a partial backup the one to restore.
@@ -155,13 +156,59 @@ fn a_final_block_is_saved_though_the_store_has_yet_to_get_its_anchor() {
     await_stored(&old, OrderId { payer: account(2), nonce: Nonce(0) });
     old.nodes().iter().filter(|it| it.name.starts_with("shard-0")).for_each(|it| it.kill());
     let blocks = format!("objects/{}/shard-0/blocks/000000000001", old.cluster().genesis.id());
-    for object in fs::read_dir(old.path().join(blocks)).unwrap().flatten() {
-        let is_anchor = object.file_name().to_string_lossy().parse::<u64>().is_ok();
-        if is_anchor {
-            fs::remove_file(object.path()).unwrap();
-        }
-    }
+    let anchors = || {
+        let objects = fs::read_dir(old.path().join(&blocks)).unwrap().flatten();
+        objects.filter(|it| it.file_name().to_string_lossy().parse::<u64>().is_ok())
+    };
+    anchors().for_each(|it| fs::remove_file(it.path()).unwrap());
     salvage(&old, &[]);
+    assert_eq!(anchors().count(), 0, "a backup may have no right to write to the store");
+    assert_eq!(balance(&restored_with(old.into_folder().path(), "--partial"), "4"), BALANCE + 7);
+}
+
+#[test]
+fn an_empty_mount_point_does_not_pass_for_the_store_of_a_shard_that_did_nothing() {
+    let old = Dev::start(&[]);
+    old.ask("pay 2 4 7 --wait final");
+    old.nodes().iter().filter(|it| it.name.starts_with("shard-0")).for_each(|it| it.kill());
+    let empty = old.path().join("empty");
+    fs::create_dir(&empty).unwrap();
+    let url = format!("objects.url={}", empty.display());
+    let mut backup = old.kedge(&["backup", "last", "--timeout", "5", "--set", &url]);
+    refuse(backup.current_dir(old.path()), "is that mounted?");
+    assert!(!old.path().join("last.partial").exists());
+}
+
+#[test]
+fn the_store_gives_a_shards_keys_though_the_operator_has_no_nodes_folders_and_a_stale_window() {
+    let old = Dev::with_teller(&["--custodial"]);
+    let keyed = json!({ "from": "2", "to": "4", "amount": "1" });
+    assert_eq!(send(&teller_of(&old), "once", &keyed)["status"], "credited");
+    old.ask("pay 6 8 1 --wait final");
+    await_stored(&old, OrderId { payer: account(6), nonce: Nonce(0) });
+    let path = old.path().join("operator/topology.toml");
+    let mut topology: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    let first = topology.to_string();
+    kedge_node::Assignment::new("settings.block.key_window_hours", 0).apply(&mut topology);
+    fs::write(&path, topology.to_string()).unwrap();
+    old.nodes().iter().filter(|it| it.name.starts_with("shard-0")).for_each(|it| it.kill());
+    fs::remove_dir_all(old.path().join("nodes/shard-0-0")).unwrap();
+    salvage(&old, &[]);
+    fs::write(&path, first).unwrap();
+
+    let dev = restored_with(old.into_folder().path(), "--partial");
+    assert_eq!(send(&teller_of(&dev), "once", &keyed)["reason"], "restored_ledger");
+}
+
+#[test]
+fn the_store_gives_a_last_backup_of_a_ledger_that_never_had_one() {
+    let old = Dev::start(&["--shards", "1"]);
+    old.ask("pay 2 4 7 --wait final");
+    let anchor = format!("objects/{}/shard-0/blocks/000000000001", old.cluster().genesis.id());
+    let height = block_of(&old, "2 0", "record");
+    let anchor = old.path().join(anchor).join(format!("{height:012}"));
+    eventually("the store has the block and its anchor", || anchor.exists().then_some(()));
+    salvage(&old, &["main", "shard", "verifier"]);
     assert_eq!(balance(&restored_with(old.into_folder().path(), "--partial"), "4"), BALANCE + 7);
 }
 

@@ -51,7 +51,7 @@ fn age_member_past(dev: &Dev, member: &str, payer: u64, height: u64) {
 }
 
 /// The block of the record that `payment` shows under `side`.
-fn block_of(dev: &Dev, payment: &str, side: &str) -> u64 {
+pub(crate) fn block_of(dev: &Dev, payment: &str, side: &str) -> u64 {
     let place = dev.ask(&format!("payment {payment}"))[side]["place"].clone();
     place.as_str().unwrap().split('.').next().unwrap().parse().unwrap()
 }
@@ -233,7 +233,8 @@ fn after_a_move_a_pruned_order_says_nothing_of_earlier_ones() {
     dev.ask("move 2 --to 1");
     proxy.fail(|_, request| {
         let is_late = matches!(request, Request::Query(Query::Taken(id)) if id.nonce.0 >= 90);
-        is_late.then(|| Refusal::Pruned(Cursor::default()).into())
+        let shows_late = is_late || matches!(request, Request::Query(Query::Feed { .. }));
+        shows_late.then(|| Refusal::Pruned(Cursor::default()).into())
     });
     assert_eq!(send_a_hundred(&dev, &proxy), Vec::from_iter(90..100));
 }

@@ -102,6 +102,11 @@ impl Rebuilder {
         self.replay.height()
     }
 
+    /// Whether any member has ever written to this store. None has to an empty mount point.
+    pub fn has_any_word(&self, roster: &Roster) -> Result<bool, RebuildError> {
+        Ok(self.shelf.words_by_any(&self.keys_ever(roster))?.0.iter().any(Option::is_some))
+    }
+
     /// Fails if the store lacks a block up to the base, which the replay does not need and the new
     /// members will. One that is pruned, or that the `roster` calls lost, is no gap.
     pub fn check_earlier_blocks(&self, roster: &Roster) -> Result<(), RebuildError> {
@@ -140,20 +145,24 @@ impl Rebuilder {
     pub fn step(&mut self) -> Result<bool, RebuildError> {
         let (first, newest) = (self.height().next().0, self.learn([]));
         let heights = Vec::from_iter((first..=newest.0).take(STEP_BLOCKS as usize));
-        let shown =
-            |height: u64| self.anchors.iter().find(|it| it.header.height().0 == height).cloned();
-        let (mut anchors, mut unstored) = (Vec::new(), Vec::new());
-        for (&height, stored) in heights.iter().zip(self.shelf.anchors(&heights)) {
-            let from_main = shown(height).filter(|_| stored.is_err());
-            unstored.extend(from_main.iter().map(|it| self.shelf.anchor(it)));
-            anchors.push(from_main.map_or(stored, Ok));
+        let (anchors, unstored) = anchors_of(&self.shelf, &self.anchors, &heights);
+        self.replay_blocks(&heights, anchors)?;
+        if !unstored.is_empty() {
+            self.shelf
+                .objects
+                .put_all(unstored.iter().map(|it| self.shelf.anchor(it)).collect())?;
         }
+        Ok(!heights.is_empty())
+    }
+
+    fn replay_blocks(
+        &mut self,
+        heights: &[u64],
+        anchors: Vec<Result<Anchor, ObjectError>>,
+    ) -> Result<(), RebuildError> {
         let blocks = heights.iter().zip(self.shelf.blocks(anchors));
         let blocks = blocks.map(|(&height, block)| needed(self.shard, Height(height), block));
         let blocks = blocks.collect::<Result<Vec<_>, _>>()?;
-        if !unstored.is_empty() {
-            self.shelf.objects.put_all(unstored)?;
-        }
 
         let (genesis, threads) = (self.shelf.kind.genesis.clone(), self.source.threads.clone());
         let check = |it: AnchoredBlock| (check_pieces(&genesis, it.block.pieces.clone()), it);
@@ -165,35 +174,24 @@ impl Rebuilder {
             let arriving = self.arriving(&pieces)?;
             self.replay.apply((&genesis, &*threads), anchored, pieces, &arriving)?;
         }
-        Ok(!heights.is_empty())
+        Ok(())
     }
 
     /// Replays the blocks that the store has with no gap. The newest may lack their anchors there, and
     /// need those that were [learnt](Self::learn). If a final block cannot be used, it gives the reason.
     pub fn go_as_far_as_stored(&mut self) -> Result<Option<RebuildError>, RebuildError> {
-        let shown = std::mem::take(&mut self.anchors);
         loop {
             let heights = Vec::from_iter((self.height().next().0..).take(STEP_BLOCKS as usize));
-            for (&height, stored) in heights.iter().zip(self.shelf.anchors(&heights)) {
-                // One at a time, so that no sound block is given up with a damaged one.
-                let from_main = shown.iter().find(|it| it.header.height().0 == height);
-                let lacks_anchor = stored.is_err();
-                self.anchors = match stored.or_else(|why| from_main.cloned().ok_or(why)) {
-                    Err(ObjectError::Missing(_)) => return Ok(None),
-                    Err(why @ ObjectError::Corrupt(_)) => {
-                        let (shard, height) = (self.shard, Height(height));
-                        return Ok(Some(RebuildError::Lacks { shard, height, why }));
-                    }
-                    anchor => vec![anchor?],
-                };
-                match self.step() {
+            let (anchors, _) = anchors_of(&self.shelf, &self.anchors, &heights);
+            // One at a time, so that no sound block is given up with a damaged one.
+            for (height, anchor) in heights.into_iter().zip(anchors) {
+                if matches!(anchor, Err(ObjectError::Missing(_))) {
+                    return Ok(None);
+                }
+                match self.replay_blocks(&[height], vec![anchor]) {
                     Err(obstacle @ RebuildError::Lacks { .. }) => return Ok(Some(obstacle)),
-                    // The anchor could not be added to the store.
-                    Err(obstacle @ RebuildError::Store(_)) if lacks_anchor => {
-                        return Ok(Some(obstacle));
-                    }
                     stepped => stepped?,
-                };
+                }
             }
         }
     }
@@ -205,8 +203,8 @@ impl Rebuilder {
 
     /// Drops that state, and gives a way to read final blocks by their heights.
     pub fn into_blocks(self) -> impl Fn(&[u64]) -> Vec<Result<AnchoredBlock, ObjectError>> + use<> {
-        let shelf = self.shelf;
-        move |heights| shelf.blocks(shelf.anchors(heights))
+        let (shelf, shown) = (self.shelf, self.anchors);
+        move |heights| shelf.blocks(anchors_of(&shelf, &shown, heights).0)
     }
 
     /// Writes each new member's empty disk. The `roster` has given the five their keys, and the
@@ -287,6 +285,21 @@ impl Rebuilder {
             given.chain(self.shelf.kind.genesis.registry.key(node)).collect()
         })
     }
+}
+
+/// The anchor of each of `heights`, and those that had to be taken from the ones `shown`.
+fn anchors_of(
+    shelf: &Shelf,
+    shown: &[Anchor],
+    heights: &[u64],
+) -> (Vec<Result<Anchor, ObjectError>>, Vec<Anchor>) {
+    let (mut anchors, mut unstored) = (Vec::new(), Vec::new());
+    for (&height, stored) in heights.iter().zip(shelf.anchors(heights)) {
+        let from_main = shown.iter().find(|it| it.header.height().0 == height && stored.is_err());
+        unstored.extend(from_main.cloned());
+        anchors.push(from_main.cloned().map_or(stored, Ok));
+    }
+    (anchors, unstored)
 }
 
 /// Tells a block that the store lacks from a store that cannot be asked.
