@@ -40,6 +40,7 @@ pub(crate) const STEPS: &[Step] = &[
     busy("harsh", |shell| simulate(shell, "--harsh --seeds 0..400")).after("build-lab"),
     busy("hostile", |shell| simulate(shell, "--hostile --seeds 0..1000")).after("build-lab"),
     busy("regions", |shell| simulate(shell, "--regions --seeds 0..200")).after("build-lab"),
+    busy("mixed", |shell| simulate(shell, "--mixed --seeds 0..300")).after("build-lab"),
     busy("strict", strict).after("build-lab"),
     live("reference", |shell| shell.run_with(WRITE_REFERENCE, ["--check"])).after("build"),
     live("open-bugs", open_bugs).after("build"),

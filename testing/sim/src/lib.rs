@@ -98,7 +98,7 @@ pub struct Options {
     pub mixed: bool,
     /// Take each ledger to the highest level, before its storms or during one. It goes with any other flag.
     // Off by default, because it changes what each seed plays, and ledgers below that level must be
-    // tested too. CI runs every sweep both ways. See journal/decisions/380-sweeps-at-level-4.md.
+    // tested too. CI runs sweeps both ways. See journal/decisions/380-sweeps-at-level-4.md.
     #[arg(long)]
     pub strict: bool,
     /// How many seeds to run at once [default: one for each core].

@@ -32,9 +32,8 @@ fn every_promise_holds_in_a_few_dozen_storms() {
     assert!(report.paths.contains_key("switched_off_exits"), "{report}");
 }
 
-/// K92. A walk through evicted blocks takes over 15 s while the store is slow.
+/// The storm that first showed K92. `stored/faults.rs` has its story.
 #[test]
-#[should_panic(expected = "liveness: no answer to")]
 fn a_read_of_evicted_history_is_answered_in_time_while_the_store_is_slow() {
     assert_eq!(play_mixed(168, Manner::default()).failure, None);
 }
