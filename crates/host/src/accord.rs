@@ -52,19 +52,17 @@ impl Accord {
     /// to within a round trip, and as far as that leaves it open, this member's own clock decides.
     pub(crate) fn time(&self, now: Now) -> Option<Timestamp> {
         let count = self.members_known()?;
-        let sorted = |read_at: fn(&Reply) -> Moment| {
-            let mut clocks = [now.wall; SEATS];
-            for (clock, reply) in clocks.iter_mut().zip(self.0.iter().flatten()) {
-                if let Some(readings) = reply.readings {
-                    *clock = later_by(readings.time, now.moment.since(read_at(reply)));
-                }
-            }
-            clocks[..count].sort_unstable();
-            clocks
-        };
+        let sorted = |read_at| self.sorted_clocks(now, count, read_at);
         let earliest = sorted(|reply| reply.came_at)[count.saturating_sub(1) / 2];
         let latest = sorted(|reply| reply.asked_at)[count / 2];
         Some(now.wall.max(earliest).min(latest))
+    }
+
+    /// The latest time that three members' clocks have all reached. Keys lapse by this, since the median
+    /// is wrong if only three members are known and two of them are fast.
+    pub(crate) fn time_reached(&self, now: Now) -> Option<Timestamp> {
+        let count = self.members_known()?;
+        Some(self.sorted_clocks(now, count, |reply| reply.came_at)[count.saturating_sub(MAJORITY)])
     }
 
     /// The key window, once a majority is known. A member that is not known may have the longest.
@@ -90,6 +88,23 @@ impl Accord {
     /// Whether the colleague in `seat` last said that it lacks history.
     pub(crate) fn lacks_history(&self, seat: Seat) -> bool {
         self.0[seat.index()].and_then(|it| it.readings).is_some_and(|it| it.lacks_history)
+    }
+
+    /// The clocks of the `count` known members come first, if each colleague's was read at that moment.
+    fn sorted_clocks(
+        &self,
+        now: Now,
+        count: usize,
+        read_at: fn(&Reply) -> Moment,
+    ) -> [Timestamp; SEATS] {
+        let mut clocks = [now.wall; SEATS];
+        for (clock, reply) in clocks.iter_mut().zip(self.0.iter().flatten()) {
+            if let Some(readings) = reply.readings {
+                *clock = later_by(readings.time, now.moment.since(read_at(reply)));
+            }
+        }
+        clocks[..count].sort_unstable();
+        clocks
     }
 
     /// How many members are known, with this one, if they are a majority.
@@ -139,6 +154,18 @@ mod tests {
             assert_eq!(time(1015, &[wrong, 1000]), Some(1015));
             assert_eq!(time(1015, &[wrong, wrong, 1000, 1000]), Some(1015));
         }
+    }
+
+    #[test]
+    fn two_fast_clocks_let_no_key_lapse_whichever_majority_is_heard() {
+        let reached = |own, others: &[u64]| {
+            let now = Now { moment: at(10), wall: Timestamp(own) };
+            heard(others.iter().map(|&it| (it, 0))).time_reached(now).map(|it| it.0)
+        };
+        assert_eq!(reached(9000, &[9000, 1000]), Some(1000));
+        assert_eq!(reached(1000, &[9000, 9000]), Some(1000));
+        assert_eq!(reached(9000, &[9000, 1000, 1000]), Some(1000));
+        assert_eq!(reached(0, &[0, 1000, 1000, 1000]), Some(1000));
     }
 
     #[test]

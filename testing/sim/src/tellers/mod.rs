@@ -2,6 +2,8 @@
 
 mod callers;
 mod check;
+#[cfg(test)]
+mod lapses_tests;
 mod market;
 mod tills;
 
