@@ -205,3 +205,17 @@ def test_a_refused_event_holds_up_only_its_own_account_also_after_a_restart(
             pay_more()
             eventually(lambda: cursor.read_text() > events[-1]["id"] and not ahead.exists())
         assert by_account(shop.accepted) == by_account(events)
+
+
+def test_a_cursor_that_is_moved_past_a_refused_event_gets_all_after_it(ledger, teller, tmp_path):
+    start, events = pay(teller, 6)
+    with receiver(lambda it: (500 if it == events[0] else 204, {})) as shop:
+        command = configure(tmp_path, ledger, shop={"url": shop.url, "from": start})
+        cursor, ahead = tmp_path / "state/shop.cursor", tmp_path / "state/shop.ahead"
+        with relay(command):
+            eventually(lambda: ahead.exists() and ahead.read_text() > events[-1]["id"])
+        cursor.write_text(events[0]["id"])
+        shop.accepted.clear()
+        with relay(command):
+            eventually(lambda: cursor.read_text() > events[-1]["id"])
+        assert sorted(shop.accepted, key=lambda it: it["id"]) == events[1:]

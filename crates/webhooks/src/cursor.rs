@@ -44,10 +44,11 @@ impl CursorFile {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             Err(error) => return Err(Error::of_file(&path, error)),
         };
-        // Without this file, events are only repeated.
+        // This file counts only with the cursor that it was written for. Without it, events are only repeated.
         let ahead = kedge_text::read_to_string(path.with_extension(AHEAD)).ok();
         let ahead = ahead.and_then(|text| Progress::parse(&text, ledger));
-        let reached = saved.map(|at| ahead.map_or(Progress::at(at), |it| it.moved_to(at)));
+        let reached =
+            saved.map(|at| ahead.filter(|it| it.cursor() == at).unwrap_or(Progress::at(at)));
         Ok(Self { path, ledger, reached: Arc::new(Mutex::new(reached)), saved: Arc::default() })
     }
 

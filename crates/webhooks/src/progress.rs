@@ -23,17 +23,6 @@ impl Progress {
         self.behind.values().copied().fold(self.head, Position::min)
     }
 
-    /// Goes by a `cursor` that an operator may have moved: back to repeat events, or on to skip some.
-    pub(crate) fn moved_to(mut self, cursor: Position) -> Self {
-        if cursor < self.cursor() {
-            return Self::at(cursor);
-        }
-        for position in self.behind.values_mut().chain([&mut self.head]) {
-            *position = cursor.max(*position);
-        }
-        self
-    }
-
     /// The head, and then a line for each account that is behind.
     pub(crate) fn text(&self, ledger: LedgerId) -> String {
         let line = |(account, at): (_, &Position)| format!("{account} {}\n", at.text(ledger));
