@@ -18,7 +18,7 @@ The file's age alone was not enough: a slow relay then skipped events if the fil
 
 ## Cost
 
-If no shard gives the time, the teller counts on from when one last did. Only a teller that has never reached a shard gives its own. A 503 there stopped it for good (TJ1).
+If no shard gives the time, the teller counts on from when one last did. A teller that has never reached a shard gives its own, marked as such, and takes off its clock's lead when that cursor comes back (TL9). Another teller, with another clock, cannot. A 503 there stopped it for good (TJ1).
 
 ## Tests
 
@@ -29,3 +29,5 @@ If no shard gives the time, the teller counts on from when one last did. Only a 
 `a_relay_whose_file_is_older_than_a_restore_starts_at_the_beginning`
 
 `an_event_source_starts_at_the_ledgers_time_while_no_node_answers`
+
+`an_event_source_misses_nothing_at_a_teller_that_has_never_had_the_time`

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import time
+from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -54,6 +55,18 @@ def test_an_event_source_starts_at_the_ledgers_time_while_no_node_answers(ledger
         _, start = messages(follow(wrong, "now", EVENT_SOURCE))
     assert abs(datetime.fromisoformat(start["id"]) - before) < timedelta(minutes=10)
     assert teller.pay(6, 8, 1).ok
+
+
+def test_an_event_source_misses_nothing_at_a_teller_that_has_never_had_the_time(
+    ledger, teller, environment, tmp_path
+):
+    with ExitStack() as stack:
+        with ledger.paused(*ledger.nodes):
+            starting = second_teller(ledger, teller.token, tmp_path / "log", environment)
+            wrong = stack.enter_context(starting)
+            _, start = messages(follow(wrong, "now", EVENT_SOURCE))
+        paid = wrong.pay(6, 8, 1).json()["id"]
+        assert paid in [it["data"].get("transfer") for it in read(wrong, start["id"])]
 
 
 # A receiver refuses a message whose time is five minutes off.

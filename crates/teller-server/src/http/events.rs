@@ -46,6 +46,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// How long a stream that cannot begin waits for the ledger's time.
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Begins a cursor that is a time by the clock of a teller which had never had the ledger's.
+const BY_OWN_CLOCK: &str = "teller_";
 const STREAM_HEADERS: [(&str, &str); 3] = [
     ("content-type", "text/event-stream"),
     ("cache-control", "no-store"),
@@ -140,20 +142,28 @@ impl Caller {
 
     /// Where to start, whose events to give, and how many. A browser that connects again sends the
     /// same URL, so its `Last-Event-ID` overrules `from`.
-    fn selection(&self) -> Result<(Start, Filter, Option<usize>), Problem> {
+    async fn selection(&self) -> Result<(Start, Filter, Option<usize>), Problem> {
         let Query(Parameters { from, buckets, limit }) =
             Query::try_from_uri(&self.head.uri).map_err(|it| Problem::malformed(it.body_text()))?;
         let last_id = self.head.headers.get("last-event-id").filter(|id| !id.is_empty());
         let last_id = last_id.map(|id| id.to_str().or(Err(Error::Unreadable))).transpose()?;
         let from = last_id.or(from.as_deref()).unwrap_or("beginning");
-        let start = Start::parse(from, self.app.client.genesis().id())?;
+        let start = match from.strip_prefix(BY_OWN_CLOCK).map(kedge_client::parse_time) {
+            Some(Ok(Timestamp(time_us))) => {
+                // A slow clock is not made up for, since an early start loses nothing.
+                let now = self.app.client.with_timeout(CLOCK_TIMEOUT).time().await?;
+                let lead_us = crate::expiry::now().0.saturating_sub(now.0);
+                Start::Time(Timestamp(time_us.saturating_sub(lead_us)))
+            }
+            _ => Start::parse(from, self.app.client.genesis().id())?,
+        };
         let buckets = buckets.map(|text| text.parse()).transpose().map_err(Problem::malformed)?;
         Ok((start, Filter { buckets, accounts: self.permit.accounts.clone() }, limit))
     }
 }
 
 pub(super) async fn page(caller: Caller) -> Result<Response, Problem> {
-    let ((start, filter, limit), events) = (caller.selection()?, &caller.app.events);
+    let ((start, filter, limit), events) = (caller.selection().await?, &caller.app.events);
     let limit = limit.unwrap_or(DEFAULT_EVENTS);
     if !(1..=MAX_EVENTS).contains(&limit) {
         return Err(Problem::malformed(format!("`limit` must be from 1 to {MAX_EVENTS}")));
@@ -207,12 +217,15 @@ pub(super) async fn follow(caller: Caller) -> Result<Response, Problem> {
     match open_stream(&caller).await {
         Err(problem) if problem.reason.is_transient() && caller.is_event_source() => {
             let mut body = format!(": {}\nretry: 1000\n\n", <&str>::from(problem.reason));
-            if caller.selection()?.0 == Start::Now {
+            if let Ok((Start::Now, ..)) = caller.selection().await {
                 let now = caller.app.client.with_timeout(CLOCK_TIMEOUT).time().await;
-                let now = now.unwrap_or_else(|_| caller.app.client.presumed_time());
+                let (prefix, now) = match now.ok().or_else(|| caller.app.client.presumed_time()) {
+                    Some(now) => ("", now),
+                    None => (BY_OWN_CLOCK, crate::expiry::now()),
+                };
                 let waited_us = caller.began.elapsed().as_micros() as u64;
                 let asked_at = Timestamp(now.0.saturating_sub(waited_us));
-                body += &starting_point(kedge_client::format_time(asked_at));
+                body += &starting_point(format!("{prefix}{}", kedge_client::format_time(asked_at)));
             }
             Ok((STREAM_HEADERS, body).into_response())
         }
@@ -221,7 +234,7 @@ pub(super) async fn follow(caller: Caller) -> Result<Response, Problem> {
 }
 
 async fn open_stream(caller: &Caller) -> Result<Response, Problem> {
-    let ((start, filter, None), events) = (caller.selection()?, &caller.app.events) else {
+    let ((start, filter, None), events) = (caller.selection().await?, &caller.app.events) else {
         return Err(Problem::malformed("a stream takes no `limit`"));
     };
     let (place, stream) = (events.places.take(caller.permit.id)?, events.stream.clone());
