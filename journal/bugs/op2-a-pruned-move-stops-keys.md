@@ -18,7 +18,9 @@ Noting the height of the migration was rejected, since ledgers that have already
 
 ## Cost
 
-If a window is lengthened past pruned blocks, a key that had lapsed under the shorter window is not traced to its earlier home.
+If a window is lengthened past pruned blocks, a key that had lapsed under the shorter window is not traced to its earlier home. Such a key could have paid again just before, too.
+
+Two fixes for that were weighed, and neither was built. Counting an adoption as a use of keys would stop a whole shard for a window if it had pruned with keys off. Asking every shard would make the buckets above need all shards for each payment. The member's own state is the same in both cases, so it cannot refuse in one alone.
 
 ## Tests
 

@@ -27,3 +27,5 @@ A new endpoint gets the events since its file was written. If the cursors are lo
 `an_event_source_from_now_gets_its_cursor_in_a_message_with_data`
 
 `an_event_source_is_told_to_come_back_while_the_main_shard_is_away`
+
+`a_relay_that_loses_its_cursor_and_has_its_file_rewritten_skips_nothing` is expected to fail.
