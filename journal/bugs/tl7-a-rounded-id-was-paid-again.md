@@ -12,7 +12,7 @@ Both were taken for ids in hexadecimal, and all ids had one form.
 
 ## Fix
 
-An id with at most 15 significant digits has a form of its own, so it is held back beside a longer one of the same value.
+An id with at most 15 significant digits has a form of its own, so it is held back beside a longer one of the same value. An independent test of that fix (TN2) showed that digits can be cut off as well as rounded, so both values count.
 
 ## Tests
 

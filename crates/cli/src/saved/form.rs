@@ -53,7 +53,8 @@ pub(crate) fn traces(text: &str) -> Vec<Trace> {
         let form =
             if text.trim_matches('0').len() <= KEPT_DIGITS as usize { "round id" } else { "id" };
         let kept = text.parse().map(|number| [(number_of(number), form), (Kept::Exponent, "id")]);
-        return kept.into_iter().flatten().map(|(it, form)| (it, form.into())).collect();
+        let cut = text.parse().into_iter().flat_map(rounded).map(|it| (number_of(it as f64), form));
+        return kept.into_iter().flatten().chain(cut).map(|(it, form)| (it, form.into())).collect();
     }
     let form = if text.trim().starts_with('=') { "formula" } else { "" };
     let mut traces = vec![(Kept::Anything, form.into())];

@@ -155,5 +155,6 @@ fn the_references_of_one_series_are_never_taken_for_each_other() {
 fn an_id_of_32_digits_may_be_one_with_its_rounding_and_not_with_its_neighbour() {
     let id = "20270131000417230042100100001257";
     assert!(may_be_one(id, "20270131000417200000000000000000"));
+    assert!(may_be_one("20270131000417280042100100001257", "20270131000417200000000000000000"));
     assert!(!may_be_one(id, "20270131000417230042100100001258"));
 }
