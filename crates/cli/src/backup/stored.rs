@@ -49,7 +49,7 @@ impl StoredShard {
         let default = kedge_node::Settings::from_table(Default::default())?;
         let known = [&config.settings, &planned, &default].map(Safeguards::of_settings);
         let known = known.into_iter().chain(Safeguards::by_committee(statuses).into_values());
-        let mut block = config.settings.host.block.clone();
+        let mut block = config.settings.host.block;
         block.key_window_hours =
             known.map(|it| it.key_window_hours).max().unwrap_or(0).try_into()?;
         let mut replay = begin_rebuild(&config, shard)?;
