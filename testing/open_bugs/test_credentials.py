@@ -11,3 +11,13 @@ def test_a_secret_key_of_another_tool_is_not_published_as_an_owner(site, trigger
     secret = ledger.new_key("other.key") if trigger else "02" * 32
     answer = ledger.teller.call("POST", "accounts", {"name": "alice", "owner": secret})
     promise(answer.code == 400, answer)
+
+
+@open_bug("U26")
+def test_a_token_that_one_node_has_seen_opens_no_other(site, trigger):
+    ledger = Dev(site, "--no-teller")
+    first, second = ledger.node("shard-0-0"), ledger.node("main-0")
+    first.get("accounts/1").ok()
+    second.token = first.token if trigger else "kedge_00"
+    answer = second.get("accounts/2")
+    promise(answer.code == 401, answer)

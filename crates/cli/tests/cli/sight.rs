@@ -249,3 +249,16 @@ fn an_account_with_a_new_owner_keeps_its_opening_its_statement_and_its_holds_thr
     let states = ledger.runtime.block_on(client.holds(&[hold])).unwrap();
     assert_eq!(states, [HoldState::Live(page.holds[0])]);
 }
+
+/// MO14. A key's row has its digest and its number of records, and a cancellation has none either.
+#[test]
+#[should_panic(expected = "it reads as a cancellation")]
+fn a_status_check_does_not_take_an_owners_empty_sweep_for_a_cancellation() {
+    let ledger = Ledger::on(Dev::with_teller(&["--shards", "1"]));
+    let Leg { payer, payee, currency, reference, .. } = leg(2, 1, 1);
+    for text in ["all", "nothing"] {
+        ledger.request(2, 2, text, Step::Sweep { payer, payee, currency, reference });
+    }
+    let status = ledger.get_from_teller("accounts/2/keys/nothing")["status"].take();
+    assert!(status != "cancelled", "it reads as a cancellation");
+}

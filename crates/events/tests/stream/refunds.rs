@@ -79,3 +79,25 @@ async fn a_claim_on_a_stopped_shard_holds_up_no_reader_that_is_not_given_it() {
 async fn a_claim_on_a_stopped_shard_holds_up_no_reader_at_all() {
     read_beside_a_stopped_leg(None).await.expect("the reader waits for the leg");
 }
+
+/// W33. Each claim is held against the whole leg, and not against what is left of it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "13 of 10 are shown as refunded")]
+async fn the_refunds_that_events_show_do_not_add_up_to_more_than_their_leg() {
+    let mut history = History::new(0);
+    let orders = history.ledger.orders([Order::Pay(transfer(0, 0, 1, 10))]);
+    history.block(shard(0), vec![orders]);
+    history.settle();
+    [6, 7].into_iter().for_each(|amount| claim(&mut history, 1, 0, amount));
+
+    let history = history.finish();
+    let (wording, mut shown) = (Wording::new(&history.ledger.genesis, []), 0);
+    for event in read_calmly(&history).await {
+        let mut text = Vec::new();
+        wording.write(&event, &mut text);
+        if String::from_utf8(text).unwrap().contains("refund_of") {
+            shown += event.change().unwrap().max(0);
+        }
+    }
+    assert!(shown <= 10, "{shown} of 10 are shown as refunded");
+}
