@@ -8,17 +8,19 @@ A saved public key in a file of mode 600 was taken as a secret, and anybody coul
 
 ## Cause
 
-Both are 64 hexadecimal digits, and a file was judged by its name and mode.
+Both are 64 hexadecimal digits. The command took any private file whose name did not end in `.pub`, and Python ignored the mode.
 
 ## Fix
 
-Digits that are a valid public key give no owner unless their file has `secret:` before them. That holds for `key show`, `teller init` and Python's `Key.public`. No new secret is such a key. An unmarked one still signs, so its accounts can be spent from.
+Digits that are a valid public key give no owner unless their file is a private `NAME.key`, or has `secret:` before them. That holds for `key show`, `teller init` and Python's `Key.public`. No new secret is such a key. An unmarked one still signs, so its accounts can be spent from.
 
 **K28 cannot be fixed** while the API takes an owner as bare digits, which it must. The same digits are one caller's secret and another's public key, and the two calls are the same byte for byte.
 
 ## Cost
 
-One in 16 keys of the first release or another tool needs the mark before those commands take it.
+One in 16 keys of the first release or another tool needs such a file or the mark.
+
+At first only the mark would do. An independent test found that this refused one in 16 of the files `operator/custodian.key` that 249b0461 writes (TN6), and that release cannot read a marked file. So Kedge writes no mark, and **a public key in a private `NAME.key`, away from its secret, is still taken.** It is the same file as such a secret, byte for byte.
 
 ## Tests
 

@@ -35,8 +35,9 @@ def test_a_saved_public_key_is_given_no_accounts_wherever_its_secret_is(tmp_path
             kedge.Opening(account=1, owner=kedge.Key.load(path).public)
     path.write_text(f"secret: {digits}\n")
     assert kedge.Key.load(path).public == kedge.Key(bytes.fromhex(digits)).public
-    kedge.Key.load(path).save(tmp_path / "copy")
-    assert kedge.Key.load(tmp_path / "copy").public == kedge.Key.load(path).public
+    kedge.Key.load(path).save(tmp_path / "copy.key")
+    assert kedge.Key.load(tmp_path / "copy.key").public == kedge.Key.load(path).public
+    assert (tmp_path / "copy.key").read_text().strip() == digits
 
     # A point of the curve, but not of the order that every public key has.
     path.write_text("03" + "00" * 31)

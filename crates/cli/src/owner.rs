@@ -71,10 +71,14 @@ pub(crate) fn read_secret(file: &Path) -> Result<[u8; 32]> {
             secret.display()
         );
     }
+    // Earlier releases have written such secrets, in files like this.
+    let is_kept_as_secret = file.extension().is_some_and(|it| it == "key")
+        && file.metadata().is_ok_and(|it| is_private(&it));
     ensure!(
-        kedge_text::read_to_string(file)?.trim_start().starts_with(SECRET_MARK),
+        is_kept_as_secret
+            || kedge_text::read_to_string(file)?.trim_start().starts_with(SECRET_MARK),
         "{} seems to hold a public key, and anybody could spend with a secret made of that. If it \
-         is a secret key from another tool or the first release, write `{SECRET_MARK}` before its digits",
+         is a secret key, keep it in a file NAME.key of mode 600, or write `{SECRET_MARK}` before its digits",
         file.display()
     );
     Ok(seed)

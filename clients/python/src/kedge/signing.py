@@ -36,8 +36,8 @@ class Key:
         """The owner to give accounts to. A file that may hold a public key gives none, but signs."""
         if self._doubtful_file:
             raise InvalidArgument(
-                f"{self._doubtful_file} seems to hold a public key. If it is a secret key from "
-                f"another tool or the first release, write `{SECRET_MARK}` before its digits"
+                f"{self._doubtful_file} seems to hold a public key. If it is a secret key, keep it "
+                f"in a file NAME.key of mode 600, or write `{SECRET_MARK}` before its digits"
             )
         return self._public
 
@@ -61,16 +61,14 @@ class Key:
             raise InvalidArgument(f"{path} is not a key; `kedge key new` makes one") from None
         if _is_curve_point(secret) and (own := _secret_of(secret, Path(path).parent)):
             raise InvalidArgument(f"{path} holds the public key of {own}; give that file")
-        if SECRET_MARK not in text and _is_public_key(secret):
+        if SECRET_MARK not in text and not _is_kept_as_secret(path) and _is_public_key(secret):
             key._doubtful_file = path
         return key
 
     def save(self, path: str | Path) -> None:
         """Writes a new file that only its owner can read. It never replaces one."""
         with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
-            secret = self._key.private_bytes_raw()
-            needs_mark = _is_public_key(secret) and not self._doubtful_file
-            print(SECRET_MARK * needs_mark + secret.hex(), file=file, flush=True)
+            print(self._key.private_bytes_raw().hex(), file=file, flush=True)
             os.fsync(file.fileno())
         if os.name == "posix":
             # Until its folder is synced, a power cut can take the file's name.
@@ -88,6 +86,11 @@ class Key:
             "signer": self._public.hex(),
             "signature": signature.hex(),
         }
+
+
+def _is_kept_as_secret(path: str | Path) -> bool:
+    file = Path(path)
+    return file.suffix == ".key" and (os.name != "posix" or file.stat().st_mode & 0o077 == 0)
 
 
 def _digits(text: str) -> bytes:

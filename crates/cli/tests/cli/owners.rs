@@ -71,10 +71,11 @@ fn a_saved_public_key_is_not_taken_for_a_secret() {
     let secret = fs::read_to_string(folder.path().join("new.key")).unwrap();
     assert_eq!(succeed(&mut show("mounted", &secret, PUBLIC)), public);
 
-    // Nothing but a mark tells such a secret from a public key whose own secret is elsewhere.
+    // Only its file tells such a secret from a public key whose own secret is elsewhere.
     let old = secret_that(PublicKey::is_valid);
-    refuse(&mut show("old.key", &hex::encode(old), SECRET), "write `secret:` before its digits");
-    let shown = succeed(&mut show("old.key", &format!("secret: {}\n", hex::encode(old)), SECRET));
+    succeed(&mut show("old.key", &hex::encode(old), SECRET));
+    refuse(&mut show("saved", &hex::encode(old), SECRET), "write `secret:` before its digits");
+    let shown = succeed(&mut show("saved", &format!("secret: {}\n", hex::encode(old)), SECRET));
     assert_eq!(shown.trim(), kedge_ledger::SecretKey::from_seed(old).public().to_string());
 }
 
