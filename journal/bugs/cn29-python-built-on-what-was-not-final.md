@@ -12,7 +12,7 @@ Both took an acknowledgement to last.
 
 ## Fix
 
-Before each further attempt, `submit` reads its newest order that is not final, and raises `Unknown` if that is lost. `cancel` reads until its winner is final.
+Before each further attempt, `submit` reads its newest order that is not final, and raises `Unknown` if that is lost. `cancel` reads until its winner is final. At first both read the payment, which needs the payee's shard, as an independent test of the fix found (TN4). They now read the record in its own shard's feed.
 
 A whole rebuild between that read and the attempt would still let one resend through. It has the order's own nonce.
 

@@ -33,14 +33,14 @@ def test_a_lost_credit_is_not_reported_again(later, failure):
 
 
 def losing(*reads):
-    """A client whose writes are acknowledged and not final, and whose reads get these answers."""
+    """A client whose writes are acknowledged and not final, and whose feed has these records."""
     reads, writes = list(reads), []
 
     def reply(request):
         if request.url.path in READS:
             return httpx.Response(200, json=READS[request.url.path])
-        if request.method == "GET":
-            return httpx.Response(200, json=reads.pop(0))
+        if request.url.path == "/v1/shards/0/feed":
+            return httpx.Response(200, json={"records": reads.pop(0), "next": "2.0", "more": False})
         writes.append(request)
         paid = answer("credited", 1)
         is_cancel = request.url.path.endswith("cancel")
@@ -49,8 +49,8 @@ def losing(*reads):
     return kedge.Client(CLUSTER, timeout=5, transport=httpx.MockTransport(reply)), writes
 
 
-UNUSED = {"state": "unused", "is_final": False}
-KEPT, FINAL = (answer("credited", 1, it).json()["payments"][0] for it in (False, True))
+KEPT = [answer("credited", 1).json()["payments"][0]["record"]]
+UNUSED, FINAL = [], [{**KEPT[0], "anchored_height": 1}]
 
 
 def test_a_wait_that_outlasts_a_loss_does_not_send_the_lost_order_again():

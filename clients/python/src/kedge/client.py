@@ -198,10 +198,10 @@ class Client:
 
         def ensure_none_is_lost() -> None:
             # A shard loses its newest records first.
-            seen = [it for it in enumerate(submission.payments) if it[0] not in unconfirmed]
-            for index, payment in _newest_by_shard(seen):
-                order = submission.orders[index]
-                self._confirm(order.payer, order.nonce, payment, deadline)
+            seen = [it for at, it in enumerate(submission.payments) if at not in unconfirmed]
+            newest = {it.record.shard: it.record for it in seen if it.record and _can_be_lost(it)}
+            for record in newest.values():
+                self._is_final(record, deadline)
 
         answers = self._nodes.answers(call, model.Payments, deadline, ensure_none_is_lost)
         try:
@@ -217,13 +217,14 @@ class Client:
             raise failure(error.reason, error.detail, submission) from None
         return known
 
-    def _confirm(self, payer: int, nonce: int, seen: Payment, deadline: float) -> Payment:
-        """Reads again what was seen to take a nonce, and raises if a rebuild has lost that."""
-        now = self.payment(payer, nonce, timeout=deadline - time.monotonic())
-        places = {it.record and _position(it.record) for it in (seen, now)}
-        if len(places) > 1 and now.state != "not_kept":
-            raise KedgeError(LOST, f"the ledger has lost what took nonce {nonce} of account {payer}")
-        return now
+    def _is_final(self, seen: model.Record, deadline: float) -> bool:
+        """Reads a record again at its own shard, and raises if a rebuild has lost it."""
+        query: dict[str, str | int] = {"from": seen.place, "limit": 1, "level": WHOLE_LEVEL}
+        call = Call(f"shards/{seen.shard}/feed", query=query)
+        found = self._read(call, model.FeedPage, deadline - time.monotonic()).records
+        if not found or _position(found[0]) != _position(seen):
+            raise KedgeError(LOST, f"shard {seen.shard} has lost its record {seen.place}")
+        return found[0].anchored_height is not None
 
     def cancel(
         self,
@@ -245,9 +246,10 @@ class Client:
         del body["orders"]
         try:
             won = self._write(Call(f"payments/{payer}/{nonce}/cancel", body), Payment, deadline)
-            while wait_for == "final" and _can_be_lost(won):
-                time.sleep(FOLLOW_PAUSE)
-                won = self._confirm(payer, nonce, won, deadline)
+            if wait_for == "final" and won.record and not won.is_final:
+                while not self._is_final(won.record, deadline):
+                    time.sleep(FOLLOW_PAUSE)
+                return won.model_copy(update={"is_final": True})
         except Refused as error:
             raise Unknown(error.reason, f"the nonce is not cancelled: {error.detail}") from None
         except KedgeError as error:
@@ -388,12 +390,6 @@ def _is_wait_over(payments: list[Payment], stage: Stage) -> bool:
 
 def _can_be_lost(payment: Payment) -> bool:
     return not payment.is_final and payment.state not in (*UNANSWERED, "not_kept")
-
-
-def _newest_by_shard(seen: list[tuple[int, Payment]]) -> list[tuple[int, Payment]]:
-    """Of the payments of one batch that can be lost, the last on each shard, with its position."""
-    newest = {it.record.shard: (at, it) for at, it in seen if it.record and _can_be_lost(it)}
-    return list(newest.values())
 
 
 def _position(record: model.Record) -> tuple[int, str, int]:
