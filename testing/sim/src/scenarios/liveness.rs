@@ -264,6 +264,29 @@ fn a_source_whose_receipts_are_all_credited_does_not_decline_for_ever_over_a_los
     run.finish()
 }
 
+#[test]
+fn a_channel_whose_leaders_miss_each_other_is_not_busy_while_it_is_empty() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.settings.limits.channel_receipts = 8;
+    let mut run = Run::started(plan)?;
+    let ends = |run: &mut Run, number| {
+        let (leader, followers) = run.leader_and_followers(committee(number))?;
+        Ok([leader].into_iter().chain(followers))
+    };
+    for (source, destination) in ends(&mut run, 0)?.zip(ends(&mut run, 1)?) {
+        run.world.network.separate(&[source], &[destination], Time::MAX);
+    }
+    run.run_for(seconds(15))?;
+    for _ in 0..20 {
+        let sent = (0..5).map(|_| run.pay(0, 1)).collect::<Check<Vec<_>>>()?;
+        assert!(sent.iter().all(|it| matches!(it.record, Record::Sent(..))), "{sent:?}");
+        sent.into_iter().try_for_each(|it| run.await_arrival(ticket(it)).map(drop))?;
+        run.run_for(millis(200))?;
+    }
+    run.world.network.heal();
+    run.finish()
+}
+
 /// Each main member misses one member of the shard, so no lead has anywhere better to go. Two
 /// followers are dead, so the shard's leader takes turns at proving.
 #[test]
