@@ -330,3 +330,18 @@ fn no_shard_is_added_without_the_store_or_the_key_window_that_the_others_have() 
         String::from_utf8(status).unwrap().contains("ALARM at shard 1: block.key").then_some(())
     });
 }
+
+/// The static binary is in that state wherever there is no `/dev`.
+#[test]
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+fn with_no_random_bytes_it_exits_with_a_message() {
+    let folder = tempfile::tempdir().unwrap();
+    let source = "#include <errno.h>\nlong getrandom() { errno = EIO; return -1; }\n";
+    fs::write(folder.path().join("failing.c"), source).unwrap();
+    let words = ["-shared", "-fPIC", "-o", "failing.so", "failing.c"];
+    assert!(Command::new("cc").args(words).current_dir(&folder).status().unwrap().success());
+
+    let mut status = kedge(["status"]);
+    let (is_done, said) = attempt(status.env("LD_PRELOAD", folder.path().join("failing.so")));
+    assert!(!is_done && said.starts_with("error: cannot get random bytes"), "{said}");
+}
