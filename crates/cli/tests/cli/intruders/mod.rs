@@ -5,6 +5,7 @@
 mod certificates;
 mod instructions;
 mod nodes;
+mod old_builds;
 mod requests;
 mod retired_keys;
 mod strangers;

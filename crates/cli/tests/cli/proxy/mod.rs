@@ -325,7 +325,9 @@ impl Node for Front {
         if let Some(parts) = self.script.false_downloads.lock().unwrap().pop() {
             return Ok(Response::new(parts));
         }
-        let parts = self.behind.clone().download(self.edited(&call)).await?;
+        let (mut onward, level) = (self.edited(&call), kedge_api::LEVEL_HEADER);
+        onward.metadata_mut().insert(level, call.metadata().get(level).unwrap().clone());
+        let parts = self.behind.clone().download(onward).await?;
         let Some(&time_per_byte) = self.script.time_per_byte.get() else {
             return Ok(parts.map(StreamExt::boxed));
         };

@@ -197,7 +197,9 @@ async fn submit(mut line: Line, message: proto::Asks, answered: Arc<AtomicU64>) 
 async fn read(mut line: Line, request: Request, answered: Arc<AtomicU64>) -> Result<()> {
     loop {
         if let Request::Query(Query::SnapshotAt(_)) = request {
-            let question = line.authorized(proto::Question::try_from(&request)?);
+            let mut question = line.authorized(proto::Question::try_from(&request)?);
+            let level = u32::from(kedge_ledger::Level::highest().0);
+            question.metadata_mut().insert(kedge_api::LEVEL_HEADER, level.into());
             if let Ok(mut parts) = line.node.download(question).await {
                 while let Ok(Some(_)) = parts.get_mut().message().await {}
             }
