@@ -1,6 +1,6 @@
 # LI91. A resend is searched to its end after its caller has timed out
 
-**Found by** the fix of [LI90](li90-resends-of-a-moved-batch-pile-up.md), and shown by an independent tester, on real processes. **It is open.** No answer is wrong, but D70 is broken. It is older than that fix.
+**Found by** the fix of [LI90](li90-resends-of-a-moved-batch-pile-up.md), and shown by an independent tester, on real processes. It has since been fixed, as [K64](k64-a-resend-whose-caller-has-gone.md). No answer is wrong, but D70 is broken. It is older than that fix.
 
 ## How it showed
 

@@ -63,7 +63,12 @@ pub struct Responder {
     turn: Option<Arc<OwnedSemaphorePermit>>,
     echo: Option<Arc<Echo>>,
     is_of_reader: bool,
+    /// Its id on a stream that many callers share, and those whose callers have gone.
+    on_stream: Option<(u64, Abandoned)>,
 }
+
+/// The ids of one stream's submissions that nobody waits for.
+pub(crate) type Abandoned = Arc<parking_lot::Mutex<std::collections::BTreeSet<u64>>>;
 
 /// An answer, with the tag that its asker chose.
 pub type Answered = (u64, Result<Reply, Failure>);
@@ -78,6 +83,7 @@ impl Responder {
             turn: None,
             echo: None,
             is_of_reader: false,
+            on_stream: None,
         }
     }
 
@@ -89,6 +95,12 @@ impl Responder {
     /// Whether the asker has hung up, or its deadline has passed, so that nobody would get an answer.
     pub fn is_abandoned(&self) -> bool {
         self.way_back.as_ref().is_none_or(mpsc::UnboundedSender::is_closed)
+            || self.on_stream.as_ref().is_some_and(|(id, gone)| gone.lock().contains(id))
+    }
+
+    pub(crate) fn on_stream(mut self, id: u64, abandoned: Abandoned) -> Self {
+        self.on_stream = Some((id, abandoned));
+        self
     }
 
     pub(crate) fn for_caller(mut self, caller: &Caller) -> Self {

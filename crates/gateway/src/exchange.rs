@@ -26,6 +26,7 @@ use tokio::{
 
 use crate::{
     Answered, Call, Gateway, Responder,
+    backend::Abandoned,
     inlet::Inlet,
     limits::{CROWDED, FULL},
     outlet::{Breakoff, Outlet},
@@ -52,6 +53,7 @@ pub(crate) struct Exchange<'a> {
     way_back: mpsc::UnboundedSender<Answered>,
     /// The requests that are with the checker or the backend, by tag.
     open: BTreeMap<u64, Open>,
+    abandoned: Abandoned,
     next_tag: u64,
     orders: usize,
     deliveries: usize,
@@ -144,6 +146,7 @@ impl<'a> Exchange<'a> {
             caller,
             way_back,
             open: BTreeMap::new(),
+            abandoned: Abandoned::default(),
             next_tag: 0,
             orders: 0,
             deliveries: 0,
@@ -156,10 +159,11 @@ impl<'a> Exchange<'a> {
 
     fn admit(&mut self, mut asks: proto::Asks) -> Result<(), Malformed> {
         let count = asks.submissions.len() + asks.encoded_submissions.len() + asks.deliveries.len();
-        if count > MAX_ASKS {
+        if count.max(asks.abandoned.len()) > MAX_ASKS {
             return Err(Malformed(format!("a message can ask at most {MAX_ASKS} things")));
         }
         self.await_height = self.await_height.max(Height(asks.await_height));
+        self.abandon(&asks.abandoned);
         self.turn_away_excess(&mut asks);
         let mut submissions = Vec::new();
         let plain = asks.submissions.into_iter();
@@ -185,6 +189,15 @@ impl<'a> Exchange<'a> {
             self.gateway.backend.ask(calls);
         }
         Ok(())
+    }
+
+    /// An id may have crossed its answer. Ids rise, so the lowest are forgotten when there are too many.
+    fn abandon(&self, ids: &[u64]) {
+        let mut abandoned = self.abandoned.lock();
+        abandoned.extend(ids);
+        while abandoned.len() > self.open.len() {
+            abandoned.pop_first();
+        }
     }
 
     /// Refuses the submissions that the token may not queue, without looking at their orders.
@@ -215,7 +228,9 @@ impl<'a> Exchange<'a> {
         let room = limits.take_orders(&self.caller.usage, orders)?;
         Ok((
             Input::Orders(signed),
-            self.responder(Open { id, orders, deliveries: 0, is_encoded }).holding(room),
+            self.responder(Open { id, orders, deliveries: 0, is_encoded })
+                .holding(room)
+                .on_stream(id, self.abandoned.clone()),
         ))
     }
 
@@ -241,6 +256,7 @@ impl<'a> Exchange<'a> {
 
     fn answer(&mut self, (tag, answer): Answered) {
         let open = self.open.remove(&tag).expect("a responder answers once");
+        self.abandoned.lock().remove(&open.id);
         self.orders -= open.orders;
         self.deliveries -= open.deliveries;
         self.debt += fault_cost(&mut self.excuses, &answer, open.orders);

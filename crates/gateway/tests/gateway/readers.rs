@@ -231,9 +231,8 @@ async fn a_search_is_asked_of_three_members_at_most_and_they_hear_when_its_calle
     rig.until(|world| world.hoard.iter().all(|(_, call)| call.responder.is_abandoned())).await;
 }
 
-/// LI91. On a busy machine a call can end before it is passed on, so there are several.
+/// On a busy machine a call can end before it is passed on, so there are several.
 #[tokio::test]
-#[should_panic(expected = "the leader would search on")]
 async fn a_leader_hears_when_the_caller_of_a_resend_has_timed_out() {
     let rig = Rig::new();
     let order = transfer(0, 0, 2, 1);
