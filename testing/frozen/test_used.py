@@ -5,17 +5,20 @@ from datetime import UTC, datetime
 
 import pytest
 
-from .questions import answer, differences, omit
+from .questions import answer, differences, omit, settle
 from .teller import call
 from .test_frozen import changes
+from .unswitched import unswitched
 from .used import terms
 
 
 @pytest.fixture(scope="class", params=["at its own level", "upgraded"])
 def used(request, thaw):
-    with thaw("249b0461/used").resumed(teller=True) as ledger:
-        if request.param == "upgraded":
-            ledger.kedge("upgrade")
+    ledger = thaw("249b0461/used")
+    is_upgraded = request.param == "upgraded"
+    with ledger.resumed(teller=True) if is_upgraded else unswitched(ledger):
+        settle(ledger)
+        assert f"at level {4 if is_upgraded else 3}" in ledger.kedge("status")
         yield ledger
 
 

@@ -32,7 +32,7 @@ fn every_promise_holds_in_a_few_dozen_storms() {
     assert!(report.paths.contains_key("switched_off_exits"), "{report}");
 }
 
-/// The storm that first showed K92. `stored/faults.rs` has its story.
+/// The storm that first showed K92. `stored.rs` has its story.
 #[test]
 fn a_read_of_evicted_history_is_answered_in_time_while_the_store_is_slow() {
     assert_eq!(play_mixed(168, Manner::default()).failure, None);
