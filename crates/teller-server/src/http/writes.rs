@@ -306,12 +306,16 @@ impl Caller {
         let leg = self.debit(id).await?;
         let Some(leg) = leg.filter(|leg| pays_back(payment, &leg.record)) else { return Ok(None) };
         if let Some(position @ 1..) = content.refunds_before() {
-            let listed = match self.run(Task::read_first_refunds(leg, position + 1)).await {
-                Ok(Answer::Refunds(listed)) => listed.all,
-                Err(problem) if problem.reason != Reason::NotKept => return Err(problem),
-                _ => return Ok(None),
-            };
-            if listed.get(position).and_then(|it| it.content.as_ref()?.refund_of()).is_none() {
+            // The list needs all history since the leg's credit. Where that is pruned or out of reach,
+            // a true refund must still read as one.
+            let list = self.run(Task::read_first_refunds(leg, position + 1));
+            if let Ok(Ok(Answer::Refunds(listed))) = timeout(self.time_left() / 2, list).await
+                && listed
+                    .all
+                    .get(position)
+                    .and_then(|it| it.content.as_ref()?.refund_of())
+                    .is_none()
+            {
                 return Ok(None);
             }
         }
