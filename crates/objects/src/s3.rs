@@ -78,6 +78,8 @@ pub(crate) fn open(
         .with_endpoint(origin)
         .with_region(region)
         .with_bucket_name(bucket)
+        // Objects are deleted one at a time anyway, and not every server has the call for many.
+        .with_disable_bulk_delete(true)
         .with_retry(retry);
     let build = |builder: AmazonS3Builder| match builder.build() {
         Ok(store) => Ok(Arc::new(PrefixStore::new(store, prefix.clone()))),

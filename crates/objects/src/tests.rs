@@ -201,3 +201,21 @@ fn a_failure_is_told_with_its_cause() {
         assert!(said.contains(cause), "{said}");
     }
 }
+
+#[test]
+fn a_server_without_bulk_deletes_has_its_objects_deleted() {
+    let listing = "<ListBucketResult><Contents><Key>prefix/old/1</Key><Size>1</Size>\
+                   <LastModified>2020-01-01T00:00:00.000Z</LastModified></Contents></ListBucketResult>";
+    let (deletes, deleted) = std::sync::mpsc::channel();
+    let endpoint = serve_by_head(move |head| match head.to_lowercase() {
+        head if head.starts_with("get ") => answer("200 OK", listing),
+        head if head.starts_with("delete /bucket/prefix/old/1 ") => {
+            deletes.send(()).unwrap();
+            answer("204 Gone", "")
+        }
+        _ => answer("405 No", ""),
+    });
+    let objects = s3(&endpoint, "keys").open(folder_with(CREDENTIALS).path()).unwrap().unwrap();
+    objects.remove("old").unwrap();
+    assert_eq!(deleted.try_iter().count(), 1);
+}
