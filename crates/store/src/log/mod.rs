@@ -29,7 +29,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use kedge_committee::{Ballot, Durable, LogIndex, Position, Write, WriteId};
+use kedge_committee::{Ballot, Durable, Entry, LogIndex, Position, Write, WriteId};
 
 use self::format::{Header, Tip};
 use self::overwritten::Tail;
@@ -60,6 +60,8 @@ pub struct Log {
     offset: u64,
     tip: Tip,
     tail: Tail,
+    /// Overwritten entries whose copy the disk could not take. Their segments still show them.
+    unsaved: Vec<Entry>,
     poisoned: bool,
 }
 
@@ -113,6 +115,7 @@ impl Log {
             offset,
             tip,
             tail,
+            unsaved: Vec::new(),
             poisoned: false,
         };
         let recovery = Recovery { damage, reset: entries.is_none() };
@@ -205,6 +208,7 @@ impl Log {
     pub fn discard_through(&mut self, index: LogIndex) -> Result<()> {
         self.check()?;
         self.tail.forget_through(index);
+        self.save_unsaved();
         let reaches_back = |segment: &Segment| segment.header.start.last.index <= index;
         let first_needed = self.segments.iter().rposition(reaches_back).unwrap_or(0);
 
@@ -263,9 +267,17 @@ impl Log {
     fn save_overwritten(&mut self, writes: &[Write]) {
         let entries = Vec::from_iter(writes.iter().flat_map(|write| self.tail.apply(write)));
         if !entries.is_empty() {
-            // No member needs the copy, so a disk that cannot take it must not stop the log.
-            let _ = overwritten::save(&*self.disk, &entries);
+            self.unsaved.extend(entries);
+            self.save_unsaved();
         }
+    }
+
+    /// No member needs the copy, so a disk that cannot take it must not stop the log.
+    fn save_unsaved(&mut self) {
+        if self.unsaved.is_empty() || overwritten::save(&*self.disk, &self.unsaved).is_ok() {
+            self.unsaved.clear();
+        }
+        overwritten::keep_one_file_of(&mut self.unsaved);
     }
 
     fn start_segment(&mut self) -> Result<Header> {

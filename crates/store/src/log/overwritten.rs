@@ -81,6 +81,16 @@ pub(super) fn save(disk: &dyn Disk, entries: &[Entry]) -> io::Result<()> {
     remove_oldest(disk, &numbers, bytes.len() as u64)
 }
 
+/// Drops those of `entries` that a file would not take.
+pub(super) fn keep_one_file_of(entries: &mut Vec<Entry>) {
+    let mut size_bytes = 0;
+    entries.retain(|entry| {
+        let fits = size_bytes < FULL_FILE_BYTES;
+        size_bytes += frame::OVERHEAD_BYTES + entry.payload.len();
+        fits
+    });
+}
+
 /// The saved entries, oldest file first. Damage ends a file.
 pub(super) fn read(disk: &dyn Disk) -> io::Result<Vec<Entry>> {
     let mut entries = Vec::new();

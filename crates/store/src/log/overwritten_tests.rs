@@ -1,5 +1,3 @@
-use kedge_committee::Entry;
-
 use super::tests::{entries, settings, write};
 use super::*;
 use crate::testing::{at, lose_power_at_every_operation};
@@ -73,4 +71,19 @@ fn after_a_loss_of_power_the_tail_is_in_the_log_or_saved() {
             assert_eq!(overwritten::read(disk).unwrap(), entries(1, 4..=5));
         }
     });
+}
+
+#[test]
+fn a_tail_that_a_full_disk_could_not_take_is_saved_before_its_segment_goes() {
+    let disk = MemoryDisk::new();
+    write_a_tail(disk.shared());
+    let mut log = open(disk.shared());
+    log.spares().prepare().unwrap();
+    disk.set_file_capacity(Some(disk.list().unwrap().len()));
+    log.append(&[write(entries(2, 4..=4))]).unwrap();
+    assert_eq!(overwritten::read(&disk).unwrap(), []);
+
+    disk.set_file_capacity(None);
+    log.discard_through(LogIndex(4)).unwrap();
+    assert_eq!(overwritten::read(&disk).unwrap(), entries(1, 4..=5));
 }
