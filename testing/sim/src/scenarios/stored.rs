@@ -344,7 +344,9 @@ fn a_walk_through_evicted_blocks_is_answered_in_time_while_the_store_is_slow() -
     let mut run = Run::evicted(15)?;
     run.set_round_trip(millis(1500));
     for (node, walk) in committee(0).members().into_iter().zip(walks) {
+        let began = run.world.now;
         assert_eq!(run.refusal_of(node, walk)?, None);
+        assert!(run.world.now - began < seconds(15), "it took {:?}", run.world.now - began);
     }
     Ok(())
 }

@@ -1,0 +1,8 @@
+# K92: a walk through stored blocks took over 15 s
+
+- **Found by:** `kedge-lab sim --mixed`, on seeds 54 and 168.
+- **How it showed:** With a store that took 1.5 s a call, a question about receipts in flight had no answer after 15 s.
+- **Cause:** Each block took two round trips of its own. And a block that was read from the store in place of a hole counted as a local one, so the whole walk was one step, which kept the lane.
+- **Fix:** A walk reads up to 32 blocks at once, and any block from the store ends a step. Reading ahead only among evicted blocks was tried first, and seed 168 still failed.
+- **Cost:** Up to 32 MiB of fetched blocks stay in memory. A walk through hundreds of blocks, or a store that is slower still, can take longer than 15 s all the same.
+- **Test:** `a_walk_through_evicted_blocks_is_answered_in_time_while_the_store_is_slow`
