@@ -77,18 +77,3 @@ def test_new_disks_after_a_signed_loss_do_not_stop_payments_by_key(site, trigger
         ledger.ask("wait", name)
     answer = teller.trying_for(10).post("transfers", payment)
     promise(answer.code == 200, answer)
-
-
-@open_bug("K40")
-def test_a_member_mends_its_file_of_first_accounts(site, trigger):
-    ledger, name = Deployed(site).init().boot(), "shard-0-2"
-    ledger.pay(0, *ledger.open(1), 1000)
-    ledger.kill(name)
-    if trigger:
-        file = ledger.machines / name / "accounts.bin"
-        damaged = bytearray(file.read_bytes())
-        damaged[len(damaged) // 2] ^= 1
-        file.write_bytes(damaged)
-    ledger.start(name)
-    waited = ledger.attempt("wait", name, seconds=15)
-    promise(waited.returncode == 0, site.log(f"ledger-{name}").splitlines()[-1])

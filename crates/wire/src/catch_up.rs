@@ -97,6 +97,9 @@ pub enum CatchUp {
     /// The sender's retention has passed the records up to this height, and the object store has
     /// refused the write that would say so. It is sent from level 4 on.
     Expired(u64),
+    /// The sender may lack the shard's starting accounts, and would like the next checkpoint not to
+    /// build on them. It is sent from level 4 on.
+    WantWhole,
 }
 
 /// What a member has done in the object store. It signs this, and leaves it there for its colleagues.

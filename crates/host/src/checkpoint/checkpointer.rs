@@ -11,7 +11,7 @@ use kedge_wire::CatchUp;
 use super::{
     lineage::LineageNote,
     outcome::{CheckpointOutcome, Written},
-    write::{has_room, write},
+    write::{has_room, read_back, write},
 };
 use crate::{DiskSettings, Lane, effect::Outlet, history::History, kind::Checkpoint};
 
@@ -25,6 +25,8 @@ const REMINDER: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(100);
 /// After this long a follower asks its leader too, which may be the only colleague that it reaches.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// Checkpoints that share layers are read back no faster than this, on average.
+const CHECKED_BYTES_PER_MS: u64 = 4000;
 
 /// When the next checkpoint is due.
 struct Due {
@@ -63,6 +65,8 @@ pub(super) struct Checkpointer {
     is_writing: bool,
     /// Whether the one that is being written shares no file with another.
     is_renewing: bool,
+    /// The first that is written from then on is read back whole. It is `None` during that.
+    check_at: Option<Moment>,
     /// The newest checkpoint on the disk.
     pub(super) parent: Parent,
     /// How far each colleague has said that its archive is synced, and when to ask them again.
@@ -98,6 +102,7 @@ impl Checkpointer {
             pending: None,
             is_writing: false,
             is_renewing: false,
+            check_at: Some(now),
             parent,
             synced_by: [0; SEATS],
             poll_at: Moment::default(),
@@ -181,6 +186,8 @@ impl Checkpointer {
         };
         (self.is_writing, self.is_renewing) = (true, checkpoint.parent().is_none());
         let (checkpoints, history) = (self.checkpoints.clone(), history.clone());
+        self.check_at.take_if(|at| outlet.now.moment >= *at);
+        let should_check = self.check_at.is_none() && !self.is_renewing;
         let store = move || -> Result<Written> {
             // A draft that cannot be finished would take the last byte from the log while it lasts.
             if is_short_of_disk && !has_room(&checkpoints, &checkpoint) {
@@ -188,8 +195,12 @@ impl Checkpointer {
             }
             history.sync()?;
             note.write()?;
+            let check = |written: (Parent, u64)| match should_check {
+                true => read_back(&checkpoints, written.0.position).map(|()| written),
+                false => Ok(written),
+            };
             let (newest, size_bytes) =
-                match write(checkpoints.draft(checkpoint.position()), checkpoint) {
+                match write(checkpoints.draft(checkpoint.position()), checkpoint).and_then(check) {
                     Err(error @ (StoreError::Missing { .. } | StoreError::Damaged { .. })) => {
                         tracing::error!(%error, "the next checkpoint will be written whole");
                         return Ok(Written::Orphaned);
@@ -210,7 +221,9 @@ impl Checkpointer {
     pub(super) fn finish(&mut self, written: &Written, now: Moment) {
         self.is_writing = false;
         match *written {
-            Written::Done { newest, .. } => {
+            Written::Done { newest, size_bytes, .. } => {
+                let pause = Duration::from_millis(size_bytes / CHECKED_BYTES_PER_MS);
+                self.check_at.get_or_insert(now + pause);
                 self.secured = self.secured.max(newest.height.0);
                 self.build_on(newest, self.is_renewing, now);
             }

@@ -122,7 +122,7 @@ pub(crate) struct Received {
 }
 
 impl Fetch {
-    pub(super) fn new(loader: Loader, checkpoints: Arc<Checkpoints>, layer_accounts: u64) -> Self {
+    pub(crate) fn new(loader: Loader, checkpoints: Arc<Checkpoints>, layer_accounts: u64) -> Self {
         Self {
             loader,
             checkpoints,

@@ -53,6 +53,8 @@ pub(crate) struct Checkpointing {
     checkpointer: Checkpointer,
     fetch: Fetch,
     spared: Spared,
+    /// Whether a colleague has asked for a whole checkpoint. None after that builds on the starting accounts.
+    was_asked_for_whole: bool,
 }
 
 impl Checkpointing {
@@ -70,6 +72,7 @@ impl Checkpointing {
             checkpointer: Checkpointer::new(files.clone(), settings, (seat, parent), now),
             fetch: Fetch::new(loader, files.clone(), settings.layer_accounts()),
             spared: Spared::new(&settings),
+            was_asked_for_whole: false,
             files,
             history,
         })
@@ -164,6 +167,11 @@ impl Checkpointing {
                 let chunk = Received { position, size_bytes, index, bytes, last };
                 let note = Some(self.lineage.note(&committee.offered_lineage()));
                 self.fetch.handle_chunk(outlet, note, from, chunk);
+            }
+            CatchUp::WantWhole => {
+                if !std::mem::replace(&mut self.was_asked_for_whole, true) {
+                    self.checkpointer.renew();
+                }
             }
             CatchUp::Synced(through) => self.checkpointer.synced_by[from.index()] = through,
             CatchUp::WantSecured => outlet.tell(from, CatchUp::Secured(self.checkpointer.secured)),

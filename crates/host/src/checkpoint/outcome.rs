@@ -27,3 +27,10 @@ pub(crate) enum Written {
     /// The checkpoint that it builds on has gone, or is damaged.
     Orphaned,
 }
+
+impl CheckpointOutcome {
+    /// Whether a colleague's checkpoint has failed its checks. The fault may be in our own starting accounts.
+    pub(crate) fn is_unusable(&self) -> bool {
+        matches!(self, Self::Installed(Ok(None)))
+    }
+}

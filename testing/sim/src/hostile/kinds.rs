@@ -145,7 +145,7 @@ impl Kind {
 
     fn catching_up(message: &CatchUp) -> Self {
         match message {
-            CatchUp::WantCheckpoint(_) => Self::WantCheckpoint,
+            CatchUp::WantCheckpoint(_) | CatchUp::WantWhole => Self::WantCheckpoint,
             CatchUp::WantChunk { .. } => Self::WantChunk,
             CatchUp::Chunk { .. } => Self::Chunk,
             CatchUp::WantArchive { .. } => Self::WantArchive,

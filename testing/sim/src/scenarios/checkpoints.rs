@@ -12,6 +12,7 @@ use crate::{
     agenda::{Time, millis, seconds},
     dice::Dice,
     harsh,
+    plan::Growth,
 };
 
 const ACCOUNTS: u64 = 120;
@@ -115,7 +116,7 @@ fn a_layer_that_is_deleted_or_rots_is_written_afresh_while_payments_go_on() -> C
     let disk = &run.world.machine(rotten).disk;
     disk.flip_bit_at(&layers(disk)[2], 8 * 22);
     run.pay_around(12)?;
-    assert!(run.world.newest_slot(robbed)?.is_some() && run.world.newest_slot(rotten)?.is_none());
+    assert!(run.world.newest_slot(robbed)?.is_some() && run.world.newest_slot(rotten)?.is_some());
     run.pay_around(30)?;
     run.finish_after_a_blackout()
 }
@@ -187,4 +188,40 @@ fn every_promise_holds_in_storms_over_layers() {
         assert_eq!(play_crowded(Plan::draw(seed)), None, "seed {seed}");
         assert_eq!(play_crowded(harsh::plan(seed)), None, "harsh seed {seed}");
     }
+}
+
+#[test]
+fn a_member_that_has_lost_its_starting_accounts_fetches_them_all_from_a_colleague() -> Check {
+    let young = || {
+        let mut run = Run::started(Plan::quiet(1))?;
+        run.pay(0, 1)?;
+        let (leader, followers) = run.leader_and_followers(committee(0))?;
+        Ok((run, leader, followers))
+    };
+    for ledger in [layered(|_| {}), young()] {
+        let (mut run, _, [node, ..]) = ledger?;
+        run.make(Growth::Level)?;
+        run.run_for(seconds(3))?;
+        run.cut_power(&[node])?;
+        run.world.machine(node).lacks_origin = true;
+        run.world.start(node)?;
+        run.run_for(seconds(20))?;
+        run.pay(0, 1)?;
+        run.finish_after_a_blackout()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn damage_to_a_layer_that_both_checkpoints_share_is_mended_before_a_start_needs_it() -> Check {
+    let (mut run, ..) = layered(|_| {})?;
+    for node in committee(0).members() {
+        let disk = &run.world.machine(node).disk;
+        let layers = layers(disk);
+        let shared = disk.open(&layers[layers.len() - 2]).unwrap();
+        shared.write_at(shared.size_bytes().unwrap() / 2, b"rot").unwrap();
+        shared.sync().unwrap();
+    }
+    run.pay_around(15)?;
+    run.finish_after_a_blackout()
 }

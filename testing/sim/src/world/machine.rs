@@ -65,6 +65,8 @@ pub(crate) struct Machine {
     pub(super) bootstrap_at: Time,
     /// Whether it has ever been ready. Until then its disk is empty.
     pub(super) has_joined: bool,
+    /// Whether its file of starting accounts is gone, from its next start.
+    pub(crate) lacks_origin: bool,
     pub(super) has_power: bool,
     pub(super) process: Option<Process>,
     pub(super) tap: Tap,
@@ -124,6 +126,7 @@ impl Machine {
             clock: Clock { origin, rate_percent: 100, wall_offset_us: EPOCH_US },
             soundness: Soundness::Sound,
             diverged_at: None,
+            lacks_origin: false,
             is_disk_failing: false,
             has_failing_reads: false,
             has_flipped_log: false,

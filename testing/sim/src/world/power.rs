@@ -179,6 +179,7 @@ impl World {
             Halt::Replaced(successor) => {
                 require!(successor.key_edition() > machine.key_edition, "roster", "{node}: {halt}");
             }
+            Halt::Diverged { .. } if machine.lacks_origin => {}
             Halt::Diverged { .. } => {
                 require!(machine.soundness == Soundness::Misled, "P3", "{node} stops: {halt}");
                 machine.soundness = Soundness::Recovering;
@@ -217,7 +218,9 @@ impl World {
             NodeId::Verifier(_) => Host::open_verifier(identity, &settings, disk, now),
             NodeId::Shard(shard, _) => {
                 let state = self.fixture.origin(shard);
-                let origin = Arc::new(move || Ok(state.sealed().table()));
+                let is_there = !self.machines[&node].lacks_origin;
+                let table = move || is_there.then(|| state.sealed().table());
+                let origin = Arc::new(move || table().ok_or(std::io::ErrorKind::NotFound.into()));
                 let source = StateSource { origin, threads: Arc::new(ThisThread) };
                 Host::open_shard(identity, settings, storage, source, boot, now)
             }
