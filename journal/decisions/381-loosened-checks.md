@@ -16,6 +16,8 @@ Checks had been changed after they failed, or together with the code that they j
 | The allocator's test | It no longer called the function that `main` calls, and would have passed with a look every hour. | It calls it, and allows 8 s of the thread's own sleep. |
 | `a_credit_that_is_heard_of_first…` | Finality was announced in the same instant, so nothing made the credit come first. | The arrival gets a head start, and must be reported as nothing. The old rule, that an arrival proves finality, was the bug K20. |
 | `one_payers_splits_leave_room_for_another` | The modest payer had been given 2,100 ms in place of 100. | It has 100 again, and passes. |
+| The frozen ledger "at its own level" | `kedge dev` raised the level, so it ran at level 4. | Its nodes are started one by one, and the level is asserted. |
+| U60, the mixed seeds | They were out of CI. | 300 are in it. They at once showed that the first fix of TK5 gave stale reads. |
 | U56, the outside check of rebuilds | It excused a credit on the other shard, and no call with the default wait paid within the lost shard. | Both are judged. It still reads no statement during the loss. |
 | U57, the two hours | Proofs of 200 and 20 ms, in memory. | The default of 1 s, on a disk. **They have not been run so.** |
 | U62, uploads after an outage | Any progress in 300 s would do. | They must outrun new blocks in each minute. **It has not been run with a long backlog.** |
@@ -47,6 +49,16 @@ U54, U55 and U59 had been restored with their bugs' fixes.
 | U61 | The rehearsal has no teller, since 9ce1192c cannot audit a ledger with one. That is U44. |
 | U64, U66, U68, U69, U71, U72 | The further cases have not been written. |
 | U67 | CI has no earlier build to roll from. |
+
+## Tests that later fixes changed
+
+These were read up to 855b08ec. Most only turn an expected failure into a plain test, or follow a fix with the same assertion. Three lost some cover.
+
+| Test | What was lost |
+|---|---|
+| Python's `test_resends_that_are_each_too_short…` (K42) | It was deleted, and still fails on a debug build. A Rust test replaces it, so nothing tries the Python client in that case. |
+| `a_layer_that_is_deleted_or_rots…` | The layer is now mended sooner, so the test no longer shows the renewal by `scrub_seconds`. |
+| `a_very_slow_link_is_not_flooded_before_its_first_answer` | Its own model of a link now drops the copies. The fix is defended only by `a_slow_link_carries_an_answer_once_however_often_it_is_asked_for`. |
 
 ## Tests that depend on their dice
 
