@@ -12,7 +12,7 @@ A credit is reported before its own block is final, because its source sends a l
 
 ## Fix
 
-A member says that a receipt has not arrived until its payee's opening is final. This is at the shard, so it holds for every client, also for old ones. At first the leader held the whole bundle back, which [stopped channels](tk5-updates-of-one-account-stopped-a-channel.md).
+No member tells a receipt's end until its payee's opening is final. This is at the shard, so it holds for every client, also for old ones. At first the leader held the whole bundle back, which [stopped channels](tk5-updates-of-one-account-stopped-a-channel.md).
 
 Having each client wait for the credit's own block would have added a proof's time to every payment between shards.
 

@@ -14,11 +14,13 @@ An open account was sent `{"closed": false}` ten times a second, and was paid fr
 
 No bundle waits for an opening. The credit is made, and only the answer about its own ticket waits, for the block of the opening that came before it. Later updates cannot move that block. An update of an account that is open is no reopening.
 
+At first every read said that such a receipt had not arrived. The simulator called that stale in one seed of 70, since a statement shows the credit. So only waits lag. A read of the receipt is refused as not yet, and a read of many says that it has arrived, without its end.
+
 Counting only true reopenings would not have been enough, since closing and reopening in turn does the same.
 
 ## Cost
 
-A balance or a statement that includes unfinal blocks can show a credit while its payment still reads as in flight.
+A balance or a statement that includes unfinal blocks can show a credit while a read of its payment still waits.
 
 ## Tests
 

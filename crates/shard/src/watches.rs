@@ -56,7 +56,7 @@ impl Watches {
         }
         let watch = Watch { id, until: context.now + WATCH_TIMEOUT, height, tickets, firsts };
         if watch.has_news(chain) {
-            return context.reply(id, chain.progress(&watch.tickets));
+            return context.reply(id, chain.progress_with(&watch.tickets, Arrival::Pending));
         }
         if self.weight as u64 >= context.settings.limits.awaited_deliveries.max(1) {
             let full = Refusal::Overloaded { cause: Overload::Queue, retry_after: WATCH_TIMEOUT };
@@ -76,7 +76,7 @@ impl Watches {
             let is_over = watch.until <= context.now || watch.has_news(chain);
             if is_over {
                 self.weight -= watch.weight();
-                context.reply(watch.id, chain.progress(&watch.tickets));
+                context.reply(watch.id, chain.progress_with(&watch.tickets, Arrival::Pending));
             }
             !is_over
         });
@@ -99,7 +99,13 @@ impl Chain {
 
     /// How far the shard is final, and what became of each of these receipts.
     pub fn progress(&self, tickets: &[Ticket]) -> Reply {
+        self.progress_with(tickets, Arrival::Archived)
+    }
+
+    /// A watch may lag. A read must own that an `unsure` receipt has arrived, and keeps only its end back.
+    fn progress_with(&self, tickets: &[Ticket], unsure: Arrival) -> Reply {
         let arrival = |&ticket: &Ticket| match self.delivery(ticket) {
+            Lookup::NotYet if self.is_unsure(ticket) => unsure,
             Lookup::NotYet => Arrival::Pending,
             Lookup::Found(found) => Arrival::of(&found.record).unwrap_or(Arrival::Archived),
             Lookup::Archived if self.credited.contains(ticket) => Arrival::Credited,

@@ -124,11 +124,16 @@ impl Chain {
     /// What became of a receipt for this shard. A credit is told only once no loss could turn it back.
     pub(crate) fn delivery(&self, ticket: Ticket) -> Lookup {
         if ticket.sequence >= self.books().channel(ticket.source).received.count
-            || self.unsure_credits.contains_key(&(ticket.source, ticket.sequence))
+            || self.is_unsure(ticket)
         {
             return Lookup::NotYet;
         }
         self.find(|block| block.arrival(ticket))
+    }
+
+    /// Whether a receipt has arrived, and its credit rests on an opening that is not final.
+    pub(crate) fn is_unsure(&self, ticket: Ticket) -> bool {
+        self.unsure_credits.contains_key(&(ticket.source, ticket.sequence))
     }
 
     /// What came of this very batch, if it took its lane's nonce in a block that is in memory.

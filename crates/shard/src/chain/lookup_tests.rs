@@ -4,6 +4,7 @@ use kedge_ledger::{
     Input, Opening, Openings, Sequence,
     testing::{account, shard, transfer},
 };
+use kedge_service::{Arrival, BulkReply, Reply};
 
 use super::*;
 use crate::chain::rig::*;
@@ -19,6 +20,12 @@ fn credit(home: &mut Rig, payees: [u64; 2]) {
 
 fn told(home: &Rig) -> [bool; 2] {
     let ticket = |it| Ticket { source: shard(1), destination: shard(0), sequence: Sequence(it) };
+    let Reply::Bulk(BulkReply::Progress { arrivals, .. }) =
+        home.chain.progress(&[0, 1].map(ticket))
+    else {
+        panic!("that is no progress")
+    };
+    assert!(!arrivals.contains(&Arrival::Pending), "a read denies an arrival");
     [0, 1].map(|it| !matches!(home.chain.delivery(ticket(it)), Lookup::NotYet))
 }
 

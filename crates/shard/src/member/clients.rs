@@ -54,11 +54,13 @@ impl Member {
 
     /// Answers with what became of a receipt. The caller sees to it that the read is linearizable.
     pub fn read_delivery(&mut self, id: RequestId, ticket: Ticket) {
-        if ticket.destination == self.context.shard {
-            self.answer(id, self.chain.delivery(ticket), Recall::Delivery(ticket));
-        } else {
+        if ticket.destination != self.context.shard {
             let home = Home { shard: ticket.destination, epoch: Epoch(0) };
             self.context.fail(id, Refusal::Elsewhere(home));
+        } else if self.chain.is_unsure(ticket) {
+            self.context.fail(id, Refusal::NotYet);
+        } else {
+            self.answer(id, self.chain.delivery(ticket), Recall::Delivery(ticket));
         }
     }
 

@@ -143,6 +143,12 @@ impl Judge<'_> {
             (Refusal::NotKept, Request::Delivery(it) | Request::AwaitDelivery(it)) => {
                 self.shard.arrivals.contains_key(it)
             }
+            // Only the end of a receipt that has arrived is kept back, and only until that is final.
+            (Refusal::NotYet, Request::Delivery(it)) => {
+                let block =
+                    self.shard.arrivals.get(it).map(|at| self.shard.feed[at - 1].place.height);
+                block > Some(self.question.final_height)
+            }
             (Refusal::NotYet, Request::Query(query)) => match *query {
                 Query::AccountsAt { height, .. }
                 | Query::SnapshotAt(height)
