@@ -128,7 +128,7 @@ impl Dealer {
             // An account keeps its currency, because readers take that for its past balances too.
             let cursor = cursors.ended.get(&leg.currency).copied().unwrap_or(range.start);
             // A restored ledger has ended holds further on, in what will be a later range.
-            let used = range.start..cursors.empty.max(cursor);
+            let used = range.start..cursors.empty.max(cursor).min(range.end);
             // The search goes round, so it meets a dealt slot only once it has dealt all the others.
             let ended = chain.index().ended_hold(bucket, leg.currency, cursor, used);
             let ended = ended.and_then(|slot| bucket.account(slot).ok());
@@ -137,7 +137,8 @@ impl Dealer {
                 return Some(account);
             }
         }
-        bucket.account(cursors.empty).ok()
+        // The next range may have lost numbers.
+        bucket.account(cursors.empty).ok().filter(|_| range.contains(&cursors.empty))
     }
 }
 

@@ -45,3 +45,37 @@ fn an_owner_of_a_hundred_thousand_accounts_leaves_a_hold_for_another_payer() {
     }
     assert!(all > limit / 8 * 7 && gets_a_hold(0, all, limit), "{all} are taken");
 }
+
+/// Opens accounts after so many `renewals` in a bucket with room for eight, and gives their numbers.
+fn open_in_a_small_bucket(rig: &mut Rig, renewals: u32, count: usize) -> Vec<AccountId> {
+    let bucket = account(PAYER).bucket();
+    rig.context.settings.accounts.first_dealt = bucket.account(BucketId::SLOTS - 8).unwrap().get();
+    let open = |nth| {
+        let opening = rig.opening(&format!("{renewals} {nth}"), None);
+        let mut dealer = Dealer { renewals, ..Dealer::default() };
+        let id =
+            dealer.choose(&rig.context.settings.accounts, &rig.chain, bucket, &opening.steps[0])?;
+        let batch = rig.batch(0, rig.chain.seen(), &[opening]).batch().unwrap().clone();
+        rig.execute([Input::Requests(Batch { slots: vec![(0, id.slot())], ..batch })]);
+        rig.finish_block();
+        Some(id)
+    };
+    (0..count).map_while(open).collect()
+}
+
+#[test]
+fn a_full_range_does_not_run_on_into_one_with_lost_numbers() {
+    let lost = open_in_a_small_bucket(&mut Rig::with_officers(0), 1, 1)[0];
+    let dealt = open_in_a_small_bucket(&mut Rig::with_officers(0), 2, 3);
+    assert!(dealt.len() == 2 && !dealt.contains(&lost), "{dealt:?}");
+}
+
+/// U21. A new range is the upper half of an old one, which may have been more than half used.
+#[test]
+#[should_panic(expected = "a lost number is dealt again")]
+fn a_lost_number_in_the_upper_half_of_its_range_is_not_dealt_again() {
+    let lost = open_in_a_small_bucket(&mut Rig::with_officers(0), 0, 5)[4];
+    let mut rebuilt = Rig::with_officers(0);
+    open_in_a_small_bucket(&mut rebuilt, 0, 4);
+    assert_ne!(open_in_a_small_bucket(&mut rebuilt, 1, 1), [lost], "a lost number is dealt again");
+}
