@@ -64,6 +64,14 @@ impl Content {
         legs_of(&self.steps)
     }
 
+    /// The payee of each leg, or of the hold that it asks for.
+    pub fn payees(&self) -> impl Iterator<Item = AccountId> {
+        self.steps.iter().filter_map(|step| match step {
+            Step::Hold { leg, .. } => Some(leg.payee),
+            _ => step.payee(),
+        })
+    }
+
     /// The currency of its first amount, if it has any.
     pub fn currency(&self) -> Option<Currency> {
         let of_step = |step: &Step| match *step {

@@ -18,7 +18,7 @@ use super::{
     respond,
     transfers::LegRequest,
     views::TRANSFER_BYTES,
-    writes::{transfer_in, write_request},
+    writes::{Names, transfer_in, write_request},
 };
 use crate::{Action, directory::Currencies};
 
@@ -109,34 +109,39 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
         (caller.currency(request.currency).await?, caller.names([from, to]).await);
     let id = ScopedKey { scope: names.subject(&caller, from)?, key: keyed.key };
     let now = caller.in_time(caller.app.client.time()).await?;
-    let task = names.payee(to).and_then(|payee| {
-        let reference = request.reference.unwrap_or_default().0;
+    let make = |names: &Names| {
+        let (payee, reference) = (names.payee(to)?, request.reference.unwrap_or_default().0);
         let leg = Leg { payer: id.scope, payee, currency, amount, reference };
-        Ok(Task::hold(leg, (now, Duration::from_secs(lifetime_s)), keyed)?)
-    });
-    caller.show_written(transfer_in(caller.write(id, task).await?)).await
+        Ok(Task::hold(leg, (now, Duration::from_secs(lifetime_s)), keyed.clone())?)
+    };
+    caller.show_written(transfer_in(caller.write_to(id, (&names, &[to]), make).await?)).await
 }
 
 pub(super) async fn capture(mut caller: Caller) -> Result<Response, Problem> {
     let (CaptureRequest { amount, reference, legs, .. }, keyed) =
         CaptureRequest::read(&mut caller).await?;
     let hold = caller.hold_in_path().await?;
-    let capture = match (amount, reference, legs) {
+    let id = ScopedKey { scope: hold.payer, key: keyed.key };
+    let task = |capture| Ok(Task::capture(hold, capture, keyed.clone())?);
+    let answer = match (amount, reference, legs) {
         (amount, reference, None) => {
             let (amount, reference) = (amount.map(|it| it.0), reference.unwrap_or_default().0);
-            Ok(Capture::Payee { amount, reference })
+            caller.write(id, task(Capture::Payee { amount, reference })).await?
         }
         (None, None, Some(legs)) => {
             caller.may(Action::Pay)?;
             caller.flaw = caller.flaw.or(legs.iter().find_map(|leg| leg.flaw));
-            let names = caller.names(legs.iter().map(|leg| leg.to.0)).await;
-            legs.iter().map(|leg| leg.payout(&names)).collect::<Result<_, _>>().map(Capture::Split)
+            let payees = Vec::from_iter(legs.iter().map(|leg| leg.to.0));
+            let names = caller.names(payees.clone()).await;
+            let make = |names: &Names| {
+                let payouts = legs.iter().map(|leg| leg.payout(names));
+                task(Capture::Split(payouts.collect::<Result<_, _>>()?))
+            };
+            caller.write_to(id, (&names, &payees), make).await?
         }
         _ => return Err(Problem::malformed("give `amount` and any `reference`, or else `legs`")),
     };
-    let id = ScopedKey { scope: hold.payer, key: keyed.key };
-    let task = capture.and_then(|capture| Ok(Task::capture(hold, capture, keyed)?));
-    caller.show_outcome(caller.write(id, task).await?).await
+    caller.show_outcome(answer).await
 }
 
 pub(super) async fn release(mut caller: Caller) -> Result<Response, Problem> {

@@ -8,6 +8,7 @@ mod fields;
 mod flaws;
 mod holds;
 mod ids;
+mod lost_names;
 mod places;
 mod problem;
 mod reads;

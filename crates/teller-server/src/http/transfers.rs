@@ -1,6 +1,9 @@
 //! The calls that pay: a transfer, a batch of them, a sweep and an exchange. Also a key's cancellation.
 
-use std::{borrow::Cow, sync::atomic::Ordering};
+use std::{
+    borrow::Cow,
+    sync::{Arc, atomic::Ordering},
+};
 
 use axum::{http::StatusCode, response::Response};
 use futures_util::{
@@ -17,6 +20,7 @@ use super::{
     bounded::{Head, Metadata},
     fields::{self, Code, Text, Timeout},
     flaws::Flaw,
+    lost_names::is_reuse,
     parse, respond,
     views::{TRANSFER_BYTES, TransferView},
     writes::{Names, currency_in, result_word, write_request},
@@ -132,10 +136,16 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     let names = caller.names(request.accounts()).await;
     let id = ScopedKey { scope: names.subject(&caller, request.from.0)?, key };
     let task = request.task(id, |to| names.payee(to), &currencies);
-    drop(request);
+    let kept = (!names.is_empty()).then_some(request).map(TransferRequest::keep);
     // These hold on to the connection's buffer, and the wait can be long.
     drop((body, std::mem::take(&mut caller.head.headers), std::mem::take(&mut caller.head.uri)));
-    caller.show_outcome(caller.write(id, task).await?).await
+    let mut result = caller.write(id, task).await;
+    if let Some(request) = kept.filter(|_| is_reuse(&result))
+        && caller.has_lost_blocks().await
+    {
+        result = Box::pin(request.reconsider(&caller, id, (&names, &currencies))).await;
+    }
+    caller.show_outcome(result?).await
 }
 
 pub(super) async fn sweep(mut caller: Caller) -> Result<Response, Problem> {
@@ -144,9 +154,10 @@ pub(super) async fn sweep(mut caller: Caller) -> Result<Response, Problem> {
     let (currency, names) = (caller.currency(currency).await?, caller.names([from, to]).await);
     let id = ScopedKey { scope: names.subject(&caller, from)?, key: keyed.key };
     let reference = reference.unwrap_or_default().0;
-    let task =
-        names.payee(to).and_then(|to| Ok(Task::sweep((id.scope, to), currency, reference, keyed)?));
-    caller.show_outcome(caller.write(id, task).await?).await
+    let make = |names: &Names| {
+        Ok(Task::sweep((id.scope, names.payee(to)?), currency, reference, keyed.clone())?)
+    };
+    caller.show_outcome(caller.write_to(id, (&names, &[to]), make).await?).await
 }
 
 pub(super) async fn exchange(mut caller: Caller) -> Result<Response, Problem> {
@@ -155,15 +166,18 @@ pub(super) async fn exchange(mut caller: Caller) -> Result<Response, Problem> {
     let currencies = caller.currencies_with([sell.currency, buy.currency].into_iter()).await?;
     let names = caller.names([sell.from, sell.to, buy.from, buy.to].map(|it| it.0)).await;
     let id = ScopedKey { scope: names.subject(&caller, sell.from.0)?, key: keyed.key };
-    let leg = |Side { from, to, amount, currency, reference, flaw }| {
+    let leg = |Side { from, to, amount, currency, reference, flaw }, names: &Names| {
         let (payer, currency) =
             (names.subject(&caller, from.0)?, currency_in(&currencies, currency)?);
         Ok::<Leg, Problem>(
-            LegRequest { to, amount, reference, flaw }.payout(&names)?.paid_by(payer, currency),
+            LegRequest { to, amount, reference, flaw }.payout(names)?.paid_by(payer, currency),
         )
     };
-    let task = leg(buy).and_then(|buy| Ok(Task::exchange(leg(sell)?, buy, keyed)?));
-    caller.show_outcome(caller.write(id, task).await?).await
+    let make = |names: &Names| {
+        let buy = leg(buy, names)?;
+        Ok(Task::exchange(leg(sell, names)?, buy, keyed.clone())?)
+    };
+    caller.show_outcome(caller.write_to(id, (&names, &[sell.to.0, buy.to.0]), make).await?).await
 }
 
 pub(super) async fn cancel(mut caller: Caller) -> Result<Response, Problem> {
@@ -195,7 +209,7 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
     }
     let names = caller.names(transfers.iter().flat_map(TransferRequest::accounts)).await;
     let (mut keys, mut tasks) = (Vec::with_capacity(count), Vec::with_capacity(count));
-    let (mut setbacks, mut flawed) = (Vec::new(), Vec::new());
+    let (mut setbacks, mut flawed, mut kept) = (Vec::new(), Vec::new(), Vec::new());
     for (index, mut request) in transfers.into_iter().enumerate() {
         let (text, key) = request.take_batch_key().map_err(|problem| problem.at(index))?;
         keys.push(text);
@@ -212,6 +226,9 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
                 return Err(it.at(index));
             }
             (Err(problem), id) => setbacks.push((index, id, problem)),
+        }
+        if let Some(id) = known.filter(|_| !names.is_empty()) {
+            kept.push((index, id, request.keep()));
         }
     }
 
@@ -239,14 +256,41 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
         answer => Ok(answer),
     };
     let mut setbacks = setbacks.into_iter().peekable();
-    let transfers = Vec::from_iter(keys.into_iter().enumerate().map(|(index, key)| {
-        let result = setbacks.next_if(|it| it.0 == index).map_or_else(&mut next, |it| it.1);
-        BatchResult(key, result, &currencies)
-    }));
+    let result = |index| setbacks.next_if(|it| it.0 == index).map_or_else(&mut next, |it| it.1);
+    let mut results = Vec::from_iter((0..count).map(result));
+    let currencies = reconsider_all(&caller, kept, (&names, currencies), &mut results).await?;
+    let transfers = keys.into_iter().zip(results);
+    let transfers = Vec::from_iter(transfers.map(|(key, it)| BatchResult(key, it, &currencies)));
+    Ok(show_batch(&caller, transfers))
+}
+
+fn show_batch(caller: &Caller, transfers: Vec<BatchResult>) -> Response {
     for alike in transfers.chunk_by(|one, next| result_word(&one.1) == result_word(&next.1)) {
         caller.app.metrics.note_writes(result_word(&alike[0].1), alike.len());
     }
-    Ok(respond(StatusCode::OK, &BatchResponse { transfers }, count * TRANSFER_BYTES))
+    let length_bytes = transfers.len() * TRANSFER_BYTES;
+    respond(StatusCode::OK, &BatchResponse { transfers }, length_bytes)
+}
+
+/// Looks again at each of the `kept` transfers that seems to reuse its key. Gives what shows the results.
+async fn reconsider_all(
+    caller: &Caller,
+    mut kept: Vec<(usize, ScopedKey, Box<TransferRequest<'static>>)>,
+    (names, known): (&Names, Arc<Currencies>),
+    results: &mut [Result<Answer, Problem>],
+) -> Result<Arc<Currencies>, Problem> {
+    kept.retain(|it| is_reuse(&results[it.0]));
+    if kept.is_empty() || !caller.has_lost_blocks().await {
+        return Ok(known);
+    }
+    let mut pending = Vec::new();
+    for (_, id, request) in &kept {
+        pending.push(request.reconsider(caller, *id, (names, &known)));
+    }
+    for ((index, ..), result) in kept.iter().zip(join_all(pending).await) {
+        results[*index] = result;
+    }
+    caller.known_with(|_| true).await
 }
 
 impl LegRequest {
@@ -281,6 +325,37 @@ impl<'a> TransferRequest<'a> {
     fn accounts(&self) -> impl Iterator<Item = Naming> {
         let payees = self.to.into_iter().chain(self.legs.iter().flatten().map(|leg| leg.to));
         [self.from].into_iter().chain(payees).map(|it| it.0)
+    }
+
+    /// The same without its key, which borrows from the body.
+    fn keep(self) -> Box<TransferRequest<'static>> {
+        let Self { from, to, amount, currency, reference, legs, metadata, deadline, .. } = self;
+        let (key, wait_for, timeout_ms, flaw) = Default::default();
+        Box::new(TransferRequest {
+            key,
+            from,
+            to,
+            amount,
+            currency,
+            reference,
+            legs,
+            metadata,
+            deadline,
+            wait_for,
+            timeout_ms,
+            flaw,
+        })
+    }
+
+    async fn reconsider(
+        &self,
+        caller: &Caller,
+        id: ScopedKey,
+        (names, known): (&Names, &Currencies),
+    ) -> Result<Answer, Problem> {
+        let payees = Vec::from_iter(self.accounts().skip(1));
+        let make = |names: &Names| self.task(id, |to| names.payee(to), known);
+        caller.reconsider_reuse(id, (names, &payees), make).await
     }
 
     /// Checks a transfer that has names with stand-ins for its accounts, so that a name which is not

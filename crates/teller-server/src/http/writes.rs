@@ -56,10 +56,18 @@ macro_rules! write_request {
 pub(super) use write_request;
 
 /// What came of looking up the names in a call.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Names(FxHashMap<AccountName, Result<AccountId, Failure>>);
 
 impl Names {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn set(&mut self, name: AccountName, number: AccountId) {
+        self.0.insert(name, Ok(number));
+    }
+
     fn number(&self, account: Naming) -> Result<AccountId, Failure> {
         match account {
             Naming::Number(id) => Ok(id),
@@ -263,7 +271,7 @@ impl Caller {
         if transfer.status == Status::Cancelled {
             return Ok(Answer::Transfer(transfer));
         }
-        // A name is its account's for good. If it is unknown even now, it was when the key was used.
+        // If a name is unknown even now, it was when the key was used, unless its opening is lost.
         if let Some(name) = problem.unknown_name().map(Naming::Name)
             && self.names([name]).await.number(name) == Err(Failure::NoSuchName)
         {

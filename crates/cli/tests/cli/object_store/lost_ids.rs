@@ -3,7 +3,7 @@
 use std::{fs, thread};
 
 use kedge_client::Client;
-use kedge_ledger::testing::account;
+use kedge_ledger::{AccountName, testing::account};
 use kedge_service::{Reply, Request};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
@@ -190,4 +190,47 @@ fn await_nonce(dev: &Dev, member: &Node, nonce: u64) {
             runtime.block_on(async { client.node(node).ask(Request::Account(account(4))).await });
         matches!(reply, Ok(Reply::Account(Some(it))) if it.nonce.0 == nonce).then_some(())
     });
+}
+
+#[test]
+fn a_resend_to_a_name_whose_opening_was_lost_gets_its_first_outcome() {
+    let dev = Dev::with_teller(&["--shards", "2", "--custodial"]);
+    let teller = Teller::start(&dev.path().join("teller"));
+    let is_on_shard_0 =
+        |it: &String| AccountName::of(it.as_bytes()).bucket().get().is_multiple_of(2);
+    let name = (0..).map(|it| format!("shop{it}")).find(is_on_shard_0).unwrap();
+    let to = format!("@{name}");
+    let terms = json!({ "from": "1", "to": to, "amount": "5", "wait_for": "final" });
+    let line = json!({ "key": "line", "from": "1", "to": to, "amount": "5" });
+    let calls = [
+        ("transfers", terms.clone()),
+        ("holds", terms),
+        ("sweeps", json!({ "from": "3", "to": to, "wait_for": "final" })),
+        ("transfers/batch", json!({ "transfers": [line], "wait_for": "final" })),
+    ];
+    let ids = |teller: &Teller| {
+        calls.each_ref().map(|(path, body)| {
+            let answer = call(teller, &format!("POST /v1/{path}"), path, &body.to_string());
+            let id = answer.get("id").or(answer.pointer("/transfers/0/id"));
+            id.unwrap_or_else(|| panic!("{path}: {answer}")).clone()
+        })
+    };
+    let dev = stall(dev);
+    let open = || {
+        eventually("the opening", || {
+            run(&mut dev.kedge(&["account", "open", &name, "--timeout", "2"]));
+            let is_open = run(&mut dev.command_line(&format!("balance {to}"))).code == 0;
+            is_open.then(|| dev.ask(&format!("account show {to}"))["id"].clone())
+        })
+    };
+    let lost = open();
+    let first = ids(&teller);
+
+    let _new = lose_shard(&dev);
+    let teller = Teller::start(&dev.path().join("teller"));
+    assert_eq!(ids(&teller), first);
+    assert_ne!(open(), lost);
+    assert_eq!(ids(&teller), first);
+    let other = json!({ "from": "1", "to": to, "amount": "6" }).to_string();
+    assert_eq!(call(&teller, "POST /v1/transfers", "transfers", &other)["reason"], "key_reused");
 }
