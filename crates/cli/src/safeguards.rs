@@ -27,7 +27,8 @@ impl Safeguards {
         }
     }
 
-    /// The most that any shard has. The main shard's settings stand in if no shard answers.
+    /// The most that any shard has. If no shard answers, the main shard's settings stand in, but for
+    /// the key window, which nobody keeps up to date there.
     pub(crate) fn of_ledger<'a>(statuses: impl IntoIterator<Item = &'a Status>) -> Self {
         let mut committees = Self::by_committee(statuses);
         let main = committees.remove(&None);
@@ -36,7 +37,7 @@ impl Safeguards {
             key_window_hours: one.key_window_hours.max(other.key_window_hours),
             first_dealt: one.first_dealt.max(other.first_dealt),
         });
-        most.or(main).unwrap_or_default()
+        most.or(main.map(|it| Self { key_window_hours: 0, ..it })).unwrap_or_default()
     }
 
     /// The median of each committee's members, so that one member's mistake or lie decides nothing.

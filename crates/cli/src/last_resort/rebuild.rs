@@ -66,6 +66,7 @@ fn rebuild(
     }
     // Nothing has been changed yet, so a store that lacks a block leaves the old disks of use.
     let mut rebuilder = begin_rebuild(&args.config(ledger, members[0])?, args.shard)?;
+    ensure_key_window(ledger, members, &rebuilder).context("nothing was changed")?;
     rebuilder.check_earlier_blocks(&survey.roster).context("nothing was changed")?;
     args.catch_up(ledger, &mut rebuilder).context("nothing was changed")?;
 
@@ -133,6 +134,22 @@ pub(crate) fn settings_file(ledger: &Ledger, node: NodeId) -> Result<PathBuf> {
         write_folder(ledger, node)?;
     }
     Ok(path)
+}
+
+/// A shorter window than the lost members had would pay their old keys again.
+fn ensure_key_window(ledger: &Ledger, members: [NodeId; SEATS], old: &Rebuilder) -> Result<()> {
+    let needed = old.key_window_hours()?.unwrap_or(0);
+    for node in members {
+        let settings = ledger.node_folder(node).join(file::SETTINGS);
+        let written = Config::load(&settings, &[])?.settings.host.block.key_window_hours;
+        ensure!(
+            written >= needed,
+            "block.key_window_hours is {written}, and the lost members had {needed}; mend {}, and run \
+             this again",
+            settings.display()
+        );
+    }
+    Ok(())
 }
 
 /// Writes the folder for a seat's newest key. Its settings come last, and show that it is whole.

@@ -80,6 +80,7 @@ pub(crate) enum StoreOutcome {
 
 pub(crate) struct Keeper {
     shelf: Shelf,
+    key_window_hours: u32,
     history: Arc<History>,
     checkpoints: Arc<Checkpoints>,
     settings: ObjectSettings,
@@ -144,6 +145,7 @@ impl Keeper {
         let shelf = history.shelf()?.clone();
         Some(Self {
             keys: shelf.keys(roster),
+            key_window_hours: settings.block.key_window_hours,
             inherited: history.evicted(),
             gate: Gate::new(settings.objects.wait()),
             depositor: Depositor::new(settings.objects.wait()),
@@ -476,6 +478,7 @@ impl Keeper {
             seat: self.seat,
             key: self.key.clone(),
             last: self.own_word,
+            key_window_hours: self.key_window_hours,
             progress: StoreProgress { stored, checked, deleted, base, ..StoreProgress::default() },
             expired,
         };

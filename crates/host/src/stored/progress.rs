@@ -111,12 +111,12 @@ impl Shelf {
         key.signed(self.kind.genesis.id(), &body, signature).then_some(body)
     }
 
-    /// Gives the word of `seat`, unless that is what it `was`. The list of runs goes first.
+    /// Gives the word of `seat`, unless that is what it `was` under these settings. The list of runs goes first.
     pub(super) fn give_word(
         &self,
         (seat, key): (Seat, &SecretKey),
-        was: Option<StoreProgress>,
-        (word, runs): (StoreProgress, &[RunRow]),
+        (was, has_restarted): (Option<StoreProgress>, bool),
+        (word, runs, key_window_hours): (StoreProgress, &[RunRow], u32),
     ) -> Result<StoreProgress> {
         let rows = borsh::to_vec(runs).expect("writing to memory cannot fail");
         // A member with an empty disk still stands by the list that it wrote before.
@@ -126,8 +126,8 @@ impl Shelf {
             let name = self.name(&format!("members/{seat}-runs"));
             self.objects.put(name.clone(), pack(&name, [rows]))?;
         }
-        if was != Some(word) {
-            self.put_word(seat, key, word)?;
+        if was != Some(word) || has_restarted {
+            self.put_word((seat, key), word, Some(key_window_hours))?;
         }
         Ok(word)
     }
@@ -139,18 +139,37 @@ impl Shelf {
         old: &[Vec<PublicKey>; SEATS],
         new: [&SecretKey; SEATS],
     ) -> Result<()> {
-        let words = *self.words_by_any(old)?.0;
+        let (words, hours) = (*self.words_by_any(old)?.0, self.key_window_hours()?);
         for ((seat, word), key) in Seat::ALL.into_iter().zip(words).zip(new) {
-            word.map(|word| self.put_word(seat, key, word)).transpose()?;
+            word.map(|word| self.put_word((seat, key), word, hours)).transpose()?;
         }
         Ok(())
     }
 
-    fn put_word(&self, seat: Seat, key: &SecretKey, word: StoreProgress) -> Result<()> {
+    /// The member's key window follows the word as a second part, which earlier releases pass over.
+    fn put_word(
+        &self,
+        (seat, key): (Seat, &SecretKey),
+        word: StoreProgress,
+        key_window_hours: Option<u32>,
+    ) -> Result<()> {
         let (name, signed) =
             (self.name(&format!("members/{seat}")), Signed::new(self.kind.genesis.id(), word, key));
-        self.objects
-            .put(name.clone(), pack(&name, [borsh::to_vec(&signed).expect("it is in memory")]))
+        let mut parts = vec![borsh::to_vec(&signed).expect("it is in memory")];
+        parts.extend(key_window_hours.map(|it| it.to_le_bytes().to_vec()));
+        self.objects.put(name.clone(), pack(&name, parts))
+    }
+
+    /// The median of the key windows that the members last had, if any has said.
+    pub(super) fn key_window_hours(&self) -> Result<Option<u32>> {
+        let names = Seat::ALL.map(|seat| self.name(&format!("members/{seat}")));
+        let mut windows = Vec::new();
+        for parts in self.fetch(names.into()) {
+            let part = absent_if_lost(parts)?.and_then(|parts| parts.into_iter().nth(1));
+            windows.extend(part.and_then(|it| it.try_into().ok()).map(u32::from_le_bytes));
+        }
+        windows.sort_unstable();
+        Ok(windows.get(windows.len() / 2).copied())
     }
 
     /// The runs that three members list. No root covers a run's rows, so fewer would not do.

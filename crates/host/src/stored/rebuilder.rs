@@ -97,6 +97,11 @@ impl Rebuilder {
         self.replay.map()
     }
 
+    /// The `block.key_window_hours` that the lost members had, unless an earlier release ran them.
+    pub fn key_window_hours(&self) -> Result<Option<u32>, RebuildError> {
+        Ok(self.shelf.key_window_hours()?)
+    }
+
     /// The last block that has been replayed.
     pub fn height(&self) -> Height {
         self.replay.height()

@@ -20,6 +20,7 @@ pub(super) struct Exchange {
     pub(super) keys: [Option<PublicKey>; SEATS],
     pub(super) seat: Seat,
     pub(super) key: SecretKey,
+    pub(super) key_window_hours: u32,
     /// What this member last left in the store.
     pub(super) last: Option<StoreProgress>,
     /// How far it has got since.
@@ -54,7 +55,8 @@ impl Exchange {
             own.deleted = was.deleted.max(progress.deleted).max(by_others);
         }
         let runs = self.history.stored_runs();
-        Ok(match self.shelf.give_word((self.seat, &self.key), found, (own, &runs)) {
+        let word = (own, &runs[..], self.key_window_hours);
+        Ok(match self.shelf.give_word((self.seat, &self.key), (found, self.last.is_none()), word) {
             Ok(own) => Synced { words, own, refusal: None },
             Err(error) => Synced { words, own, refusal: Some(error) },
         })

@@ -286,3 +286,36 @@ fn a_member_without_its_mark_learns_from_the_store_that_it_has_run() {
         (super::status(&dev).matches("takes no bootstrap").count() == 5).then_some(())
     });
 }
+
+#[test]
+fn an_only_shard_is_rebuilt_with_its_own_key_window_and_no_shorter_one() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let members = named(&dev, "shard-0");
+    let set_window = |hours: u32| {
+        for member in &members {
+            let file = dev.path().join("nodes").join(&member.name).join("node.toml");
+            let mut settings: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
+            let block = settings.entry("block").or_insert(toml::Table::new().into());
+            block.as_table_mut().unwrap().insert("key_window_hours".into(), hours.into());
+            fs::write(file, settings.to_string()).unwrap();
+        }
+    };
+    set_window(24);
+    members.iter().for_each(Node::kill);
+    let folder = dev.path().join(format!("objects/{}/shard-0/members", dev.cluster().genesis.id()));
+    let words = || [0, 1, 2, 3, 4].map(|seat| fs::read(folder.join(seat.to_string())).ok());
+    let old = words();
+    let restarted = Vec::from_iter(members.iter().map(Node::restart));
+    eventually("every member has been to the store", || {
+        words().iter().zip(&old).all(|(now, old)| now != old).then_some(())
+    });
+    dev.ask("pay 8 6 1");
+    await_stored(&dev, kedge_ledger::testing::transfer(8, 0, 6, 1).id());
+    drop(restarted);
+    take_away(&dev);
+
+    set_window(23);
+    refuse(&mut rebuild(&dev), "the lost members had 24");
+    set_window(24);
+    succeed(rebuild(&dev).args(["--timeout", "100"]));
+}
