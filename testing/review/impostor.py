@@ -31,6 +31,8 @@ KINDS = [
     "committee", "catch-up", "shard", "main", "verifier", "gossip", "reach", "newest anchor",
     "probe", "relayed", "deposit",
 ]  # fmt: skip
+#: In place of that index, this marks the operator's switch of level, with which a link begins.
+SWITCH = 0xFF
 REPLICATION = [*KINDS[:2], "relayed"]
 #: In a frame for a shard, the next byte is the index of one of these.
 SHARD_KINDS = [
@@ -69,7 +71,7 @@ def kind_of(frame):
     def name(names, index):
         return names[index] if index < len(names) else "other"
 
-    kind = name(KINDS, frame[5])
+    kind = "switch" if frame[5] == SWITCH else name(KINDS, frame[5])
     return name(SHARD_KINDS, frame[6]) if kind == "shard" else kind
 
 
