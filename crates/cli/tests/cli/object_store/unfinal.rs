@@ -4,7 +4,7 @@ use std::{fs, thread};
 
 use kedge_client::{Client, Fate};
 use kedge_ledger::{
-    Epoch, Move, Order, Orders, Signed,
+    Epoch, Move, NodeId, Order, Orders, Signed,
     testing::{account, leg, shard, transfer},
 };
 use tokio::runtime::Runtime;
@@ -149,4 +149,32 @@ fn a_rebuilt_shard_moves_no_payee_before_its_lost_credit_has_come_again() {
     assert!(hand_over(client.clone()).is_err());
     let _source = Vec::from_iter(named(&dev, "shard-1").iter().map(Node::restart));
     hand_over(client.with_timeout(PATIENCE)).unwrap();
+}
+
+/// K21. This is how a client of 9ce1192c judges finality.
+#[test]
+#[should_panic(expected = "a lost payment passes for final")]
+fn a_program_that_ignores_rebuilds_takes_no_lost_payment_for_final() {
+    let (dev, runtime) = (stalled(), Runtime::new().unwrap());
+    let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
+    let client = client.with_timeout(PATIENCE);
+    let find = || runtime.block_on(client.order(transfer(2, 0, 6, 5).id())).unwrap();
+    dev.ask("pay 2 6 5 --wait acknowledged");
+    let acknowledged = find().unwrap();
+
+    let _new = lose_shard(&dev);
+    (0..2).for_each(|_| _ = dev.ask("pay 4 6 1"));
+    let statuses = runtime.block_on(client.status()).into_values().flatten();
+    let mut members =
+        statuses.filter(|it| matches!(it.node, NodeId::Shard(of, _) if of == shard(0)));
+    let seems_final = members.any(|it| it.anchored >= acknowledged.place.height);
+    assert!(!seems_final || find().is_some(), "a lost payment passes for final");
+}
+
+#[test]
+#[should_panic(expected = "an opening that can be lost is reported")]
+fn an_opening_by_number_succeeds_only_once_it_is_final() {
+    let dev = stalled();
+    let opened = run(&mut dev.kedge(&["open", "5000", "--timeout", "100"]));
+    assert_ne!(opened.code, 0, "an opening that can be lost is reported");
 }
