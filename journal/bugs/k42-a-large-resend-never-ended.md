@@ -17,3 +17,5 @@ The first order is looked up, and the feed is read from its record on, which sho
 ## Tests
 
 `a_large_batch_that_is_sent_again_after_a_move_is_not_looked_up_order_by_order` answers only the first order's lookup. It replaces an expected failure that went by a timeout of 0.1 s.
+
+A review ran that old test again, and it still failed on a debug build. Resends still make no progress between them, so an attempt must be long enough for two pages. On a busy machine, with one try each, a release build settled 4,096 orders with attempts of 0.1 s, and a debug build with 0.2 s. Before the fix, attempts of 0.8 s settled only 2,280. The client's own attempts have 2 s.
