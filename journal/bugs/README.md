@@ -1,7 +1,7 @@
 # Every bug that was known at 38db579, or has been found since
 
 A row is one file of this journal, and ids that share a row share a cause. The gaps in the numbering are ids that were merged or not used. TO4 was a fault in the first fix of RE3, which was taken out.
-Those that are not fixed come first. Each of them is in the [known issues](../../docs/reference/known-issues.md), and each but SE19 has a test that is expected to fail.
+Those that are not fixed come first. Each of them is in the [known issues](../../README.md#known-issues), and each but SE19 has a test that is expected to fail.
 
 | End state | Means | Rows |
 |---|---|--:|

@@ -2,7 +2,7 @@
 
 ## Since 38db579
 
-Only bugs were mended. [The list of bugs](../bugs/README.md) links each one's file, with what its fix cost. Those that are open are in the README's [known issues](../../docs/reference/known-issues.md).
+Only bugs were mended. [The list of bugs](../bugs/README.md) links each one's file, with what its fix cost. Those that are open are in the README's [known issues](../../README.md#known-issues).
 **If you run an older ledger, read [Upgrading](#upgrading) first.**
 
 Under a calm load the fixes cost about 8% more CPU for each payment, and a killed leader's pause is about 15 ms longer. Most of that CPU is probably the allocator's new settings (PR1). These are three alternating runs on one quiet

@@ -19,7 +19,7 @@ That prints a line for each promise, and adds it to `promises-COMMIT.txt` in [re
 [297](../decisions/297-every-promise-on-one-commit.md) has the latest verdicts. **[The last run of this list](results/promises-102eb1fb.txt)** is of a release build of 102eb1fb. Each of the 67 stories was told once, with the limits on time as they are written. The halves ran side by side, on eight cores each, at a load average of up to 173 on 32.
 **It checked 108 of the 119 promises, some only in part, and saw none broken.** It did not check D39, D52, D61, D66, D68, D69, D72, D82, D83, D84 or D94, and says nothing of later commits.
 
-**"Held" in these scripted stories does not overrule the [known issues](../../docs/reference/known-issues.md) that break the same promises.** The tables below name an open bug beside 38 promises, and 33 of those "held" here.
+**"Held" in these scripted stories does not overrule the [known issues](../../README.md#known-issues) that break the same promises.** The tables below name an open bug beside 38 promises, and 33 of those "held" here.
 Among them are B5, B6 and B19: an acknowledged payment can still be lost. The stories do not make the faults that show those bugs, or not at the size that does.
 
 **[An independent tester's verdict on 849d732b](results/promises-849d732b-independent.md) has 27 broken,** 68 held, 21 held in part and 3 not checked. That tester also aimed at known bugs, and at promises that no story checks.
@@ -42,7 +42,7 @@ Earlier runs of the stories found these. [The results](results/README.md) have t
 - **How it is checked** describes both halves. What follows "review:" is checked by `python -m testing.review` instead. What neither checks
   rests on the project's own tests.
 - **What broke it** lists the bugs that were known at 38db579, and many that were found since. Each has a file `bug-ID-….md` in [the journal](..), which says whether it is fixed, and
-  the open ones are in the README's [known issues](../../docs/reference/known-issues.md). **Still broken by** names the open ones, whenever they were found. A run shows only a few of them, so its success says nothing of the rest: each has a test of its own.
+  the open ones are in the README's [known issues](../../README.md#known-issues). **Still broken by** names the open ones, whenever they were found. A run shows only a few of them, so its success says nothing of the rest: each has a test of its own.
 
 ## What Kedge was built to do
 
