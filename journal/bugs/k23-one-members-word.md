@@ -16,9 +16,11 @@ No header commits to a page or to a present balance.
 
 Equality alone would not do. A busy account is never the same at two members, so pages may differ in lines that are not final, and of three balances the middle one is taken. And a lone answer stands after 3 s, since one member may be all that a client can reach, or the last that keeps a page.
 
+An independent test found two flaws in the first version. It joined the middle balance to the middle nonce, which the account never had together (TQ1). And it gave no balance if only two members answered, and differed (TQ2). One member's answer is now taken whole, and the first of two stands after 3 s.
+
 ## Cost
 
-Those reads cost twice as much, and `kedge balance` no longer gathers accounts into one question. A liar can still hide lines that are not final, or refuse a read.
+Those reads cost twice as much, and `kedge balance` no longer gathers accounts into one question. A liar can still hide lines that are not final, falsify an account within the range of its true balances, or refuse a read.
 
 Acknowledgements, credits, past balances, a teller's reads and a node's HTTP answers remain one member's word. A second word there would add a round trip to every payment, or halve what a slow object store can serve. That was not built.
 
@@ -33,3 +35,7 @@ Acknowledgements, credits, past balances, a teller's reads and a node's HTTP ans
 `a_page_may_lack_the_newest_lines_but_hides_no_final_one`
 
 `one_member_cannot_give_a_status_check_a_false_outcome` is expected to fail.
+
+`a_busy_account_is_shown_as_one_member_had_it`
+
+`a_balance_is_shown_if_the_only_two_members_in_reach_differ`

@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::OnceLock,
     time::Duration,
 };
 
@@ -48,7 +49,25 @@ impl Access {
     ) -> Result<Option<Reply>, Error> {
         let ask = |member: Member| async move { member.ask(request.clone()).await };
         match *request {
-            Request::Account(_) => self.corroborate(committee, ask, common_account).await.map(Some),
+            Request::Account(_) => {
+                // Two honest members differ on a busy account, and no third may be in reach.
+                let disputed = OnceLock::new();
+                let agree = |new: &Reply, earlier: &[&Reply]| {
+                    earlier.first().inspect(|&&first| _ = disputed.set(first.clone()));
+                    common_account(new, earlier)
+                };
+                let stalemate = async {
+                    while disputed.get().is_none() {
+                        sleep(GLANCE).await;
+                    }
+                    sleep(PATIENCE.min(self.timeout / 4)).await;
+                };
+                tokio::select! {
+                    biased;
+                    agreed = self.corroborate(committee, ask, agree) => agreed.map(Some),
+                    () = stalemate => Ok(disputed.get().cloned()),
+                }
+            }
             Request::Query(Query::Statement { from, selection, .. }) => {
                 let common = if selection.newest_first { backwards } else { forwards };
                 let agree = |new: &Reply, earlier: &[&Reply]| {
@@ -117,7 +136,7 @@ impl Access {
 }
 
 /// A busy account is never the same at two members. The middle one of three balances is at worst
-/// between two true ones.
+/// between two true ones. That member's answer is taken whole.
 fn common_account(new: &Reply, earlier: &[&Reply]) -> Option<Reply> {
     let account = |reply: &Reply| if let Reply::Account(it) = reply { Some(*it) } else { None };
     let (new, mut all) =
@@ -126,10 +145,8 @@ fn common_account(new: &Reply, earlier: &[&Reply]) -> Option<Reply> {
         return Some(Reply::Account(new));
     }
     all.push(new);
-    all.sort_by_key(|it| it.map(|it| it.nonce));
-    let nonce = all.get(all.len() / 2).filter(|_| all.len() > 2)?.as_ref()?.nonce;
-    all.sort_by_key(|it| it.map(|it| it.balance));
-    Some(Reply::Account(all[all.len() / 2].map(|it| kedge_ledger::Account { nonce, ..it })))
+    all.sort_by_key(|it| it.map(|it| (it.balance, it.nonce)));
+    (all.len() > 2).then(|| Reply::Account(all[all.len() / 2]))
 }
 
 /// An item of a page.
@@ -206,7 +223,9 @@ fn same<T: Listed>(one: &[T], other: &[T]) -> Option<Vec<T>> {
 
 #[cfg(test)]
 mod tests {
-    use kedge_ledger::{Amount, Height, MainHeight, Record, Timestamp, testing};
+    use kedge_ledger::{
+        Account, Amount, Height, MainHeight, Nonce, PublicKey, Record, Timestamp, testing,
+    };
 
     use super::*;
 
@@ -224,6 +243,20 @@ mod tests {
             balance: Amount(height),
         };
         Page { items: heights.iter().map(line).collect(), next: place(next).into(), more }
+    }
+
+    /// TQ1.
+    #[test]
+    fn a_busy_account_is_shown_as_one_member_had_it() {
+        let [first, second, third] = [(90, 0), (80, 1), (170, 2)].map(|(balance, nonce)| {
+            let account = Account::new(PublicKey([0; 32]), Amount(balance));
+            Reply::Account(Some(Account { nonce: Nonce(nonce), ..account }))
+        });
+        assert!(common_account(&second, &[&first]).is_none());
+        let Some(Reply::Account(Some(shown))) = common_account(&third, &[&first, &second]) else {
+            panic!("three answers give no account")
+        };
+        assert_eq!((shown.balance, shown.nonce), (Amount(90), Nonce(0)));
     }
 
     #[test]

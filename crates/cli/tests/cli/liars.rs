@@ -450,3 +450,20 @@ fn one_member_cannot_change_a_present_balance() {
     });
     assert!(!shown.contains("123456789"), "the false balance is shown: {shown}");
 }
+
+/// TQ2.
+#[test]
+fn a_balance_is_shown_if_the_only_two_members_in_reach_differ() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (proxy, credits) = (Proxy::start(&dev), AtomicUsize::new(0));
+    proxy.fail(|node, request| {
+        let is_away = matches!(request, Request::Account(_)) && node.seat()?.index() > 1;
+        is_away.then(|| Error::Unreachable("it is cut off".into()))
+    });
+    proxy.edit_replies(move |_, reply| {
+        if let Reply::Account(Some(account)) = reply {
+            account.balance.0 += credits.fetch_add(1, Relaxed) as u64;
+        }
+    });
+    succeed(&mut proxy.kedge("balance 1 --timeout 30"));
+}
