@@ -72,6 +72,18 @@ fn a_node_that_nobody_has_admitted_is_not_listened_to(mode: Mode) -> Check {
 }
 
 #[test]
+fn main_members_show_how_full_the_roster_is() -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    run.grow(Growth::Relocation)?;
+    let leader = run.leader(Committee::Main)?;
+    let status = run.world.status(leader).expect("it is up");
+    let read = |name| status.gauges.get(name).map(|it| (it.used, it.limit));
+    assert_eq!(read("roster.amendments"), Some((status.edition.0, 8192)));
+    assert_eq!(read("roster.revocations"), Some((0, 131_072)));
+    run.finish()
+}
+
+#[test]
 fn a_stranger_is_heard_on_the_roster_alone_until_that_has_its_name() -> Check {
     let mut run = Run::started(Plan::quiet(1))?;
     let (leader, [verifier, ..]) = run.leader_and_followers(Committee::Main)?;

@@ -1,0 +1,9 @@
+# U41. The roster could fill with no warning
+
+**Narrowed.** The limits stay.
+
+**Found by** a reading of the limits. A ledger takes 8,192 amendments and 131,072 revocations, and nothing showed how many it had had.
+
+Main members now have the gauges `roster.amendments` and `roster.revocations`, so `KedgeLimitNear` fires at four fifths. To lift the limits, the roster would have to forget amendments, which evidence refers to. That was not tried.
+
+The test is `main_members_show_how_full_the_roster_is`.
