@@ -1,10 +1,16 @@
 """Shards that lose all five disks, and are rebuilt from the object store."""
 
+import os
+import shutil
+import signal
 import tomllib
 
+from .caller import terms
 from .deployed import Deployed
 from .ledger import members
+from .released import Released
 from .verdict import open_bug, promise
+from .waiting import eventually, within
 
 
 def cut_off_from(site, addresses):
@@ -44,3 +50,113 @@ def test_the_old_members_of_a_rebuilt_shard_give_no_stale_balance(site, trigger)
     ledger.pay(payer, payee, 1000, "--key", "owner.key")
     answer = old_member.get(f"accounts/{payer}")
     promise(answer.get("balance") != "1000", answer)
+
+
+def promise_a_whole_rebuild(ledger, payee, balance):
+    rebuilt = ledger.run(*ledger.rebuilding(0))
+    assert rebuilt.returncode == 0 or "the object store cannot give it" in rebuilt.stderr, rebuilt
+    promise(rebuilt.returncode == 0, rebuilt.stderr)
+    ledger.start_rebuilt(0)
+    found = ledger.node().balance(payee)
+    promise(found == balance, f"the payee has {found} of {balance}")
+
+
+@open_bug("TP1")
+def test_a_payment_that_became_final_while_the_store_was_unmounted_is_rebuilt(site, trigger):
+    ledger = Deployed(site).init()
+    names = members("main") + members(0)
+    mounts, bare = site.root / "mounts", site.root / "bare"
+    mounts.mkdir()
+
+    def mount(name, volume):
+        (mounts / "new").symlink_to(volume)
+        (mounts / "new").rename(mounts / name)
+
+    def all_have_noticed():
+        status = ledger.status()
+        return all("fewer than three" in str(status.get(it)) for it in members(0))
+
+    for name in names:
+        (bare / name).mkdir(parents=True)
+        mount(name, ledger.store)
+        file = ledger.folder / "nodes" / name / "node.toml"
+        file.write_text(file.read_text().replace(str(ledger.store), str(mounts / name)))
+    (payee,) = ledger.boot().open(1)
+    ledger.pay(0, payee, 1)
+    ledger.await_store()
+    for name in members(0):
+        mount(name, bare / name if trigger else "/dev/null")
+    if trigger:
+        eventually("the members know that they share no store", all_have_noticed)
+    ledger.pay(0, payee, 1)
+    ledger.lose(*members(0))
+    shutil.rmtree(bare)
+    for name in members(0):
+        mount(name, ledger.store)
+    promise_a_whole_rebuild(ledger, payee, 2)
+
+
+@open_bug("TP2")
+def test_a_payment_that_became_final_with_no_wait_for_a_failed_store_is_rebuilt(site, trigger):
+    ledger = Deployed(site, settings=["objects.wait_ms=0"] if trigger else []).init().boot()
+    (payee,) = ledger.open(1)
+    ledger.pay(0, payee, 1)
+    away, balances = site.root / "away", []
+
+    def has_deposits():
+        return any(ledger.machines.glob("main-*/data/spool-*"))
+
+    def dies_early_in_an_outage():
+        """If the proof was so slow that its block was deposited after all, it is tried again."""
+        if balances:
+            ledger.start(*members(0))
+            ledger.ask("wait")
+        ledger.await_store()
+        eventually("earlier deposits are stored", lambda: not has_deposits())
+        ledger.store.rename(away)
+        ledger.store.touch()
+        ledger.pay(0, payee, 1)
+        balances.append(ledger.node().balance(payee))
+        ledger.kill(*members(0))
+        is_deposited = within(3, has_deposits)
+        ledger.store.unlink()
+        away.rename(ledger.store)
+        return is_deposited != trigger
+
+    eventually("a payment is final before the store is missed", dies_early_in_an_outage)
+    promise_a_whole_rebuild(ledger, payee, balances[-1])
+
+
+@open_bug("TK2")
+def test_a_credited_payment_does_not_come_back_after_a_rebuild_at_level_3(site, trigger):
+    ledger = Released(site)
+    teller = ledger.serve("ledger/teller", "teller")
+    opened = (teller.open(f"customer-{it}") for it in range(100))
+    payer, payee = (next(it for it in opened if ledger.shard_of(it) == at) for at in (0, 1))
+    issuer = teller.get("currencies").ok()["currencies"][0]["issuer"]
+    teller.post("transfers", terms(issuer, payer, 400, wait_for="settled")).ok()
+    teller.post("transfers", terms(issuer, payee, 1, wait_for="settled")).ok()
+
+    def signal_the_source(how):
+        for name in members(0) if trigger else []:
+            os.kill(ledger.pids[name], how)
+
+    # The block of the credit is never proved.
+    ledger.ask("proof-cost", 600_000, "--shard", 1)
+    paid = teller.post("transfers", terms(payer, payee, 400), "invoice").ok()
+    assert (paid["status"], paid["is_final"]) == ("credited", True)
+    ledger.kill(*members(1))
+    for name in members(1):
+        shutil.rmtree(ledger.data(name))
+    ledger.ask("last-resort", "rebuild", "--accept-data-loss", "--dir", "ledger", "--shard", 1)
+    for name in members(1):
+        (ledger.folder / "nodes" / name / "data").rename(ledger.data(name))
+    signal_the_source(signal.SIGSTOP)
+    ledger.start(*members(1))
+    ledger.ask("wait", *members(1))
+    if not trigger:
+        eventually("the credit has come again", lambda: teller.balance(payee) == 401)
+    teller.update(payee, closed=True, wait_for="acknowledged").ok()
+    signal_the_source(signal.SIGCONT)
+    again = teller.post("transfers", terms(payer, payee, 400), "invoice").ok()
+    promise(again["status"] == "credited", again)

@@ -3,7 +3,7 @@
 from .caller import terms
 from .deployed import Deployed
 from .ledger import members
-from .test_history import SMALL_FILES
+from .test_history import SMALL_FILES, lose_a_file_of_blocks
 from .verdict import open_bug, promise
 from .waiting import eventually
 
@@ -42,6 +42,10 @@ def test_an_account_that_was_frozen_after_the_backup_cannot_spend(site, trigger)
 def restore_without_shard_1(site, old):
     """Loses the shard, and restores a partial backup. Gives the ledger and the command's end."""
     old.lose(*members(1))
+    return restore_what_is_left(site, old)
+
+
+def restore_what_is_left(site, old):
     partial = site.root / "backups/last.partial"
 
     def is_made():
@@ -90,3 +94,55 @@ def test_a_backup_is_made_while_the_store_is_down(site, trigger):
         ledger.store.rename(site.root / "away")
     made = ledger.attempt("backup", "backup", seconds=10)
     promise(made.returncode == 0, made.stderr)
+
+
+@open_bug("TO2")
+def test_a_last_backup_has_a_final_payment_though_the_main_shard_has_restarted(site, trigger):
+    old = Deployed(site).init().boot()
+    (payee,) = old.open(1)
+    old.pay(0, payee, 1)
+    old.ask("backup", "backups/first")
+    old.await_store()
+    anchors = "*/shard-0/blocks/*/" + "[0-9]" * 12
+    earlier = set(old.store.glob(anchors))
+    old.pay(0, payee, 7)
+    eventually("the store has the anchor", lambda: set(old.store.glob(anchors)) - earlier)
+    old.await_store()
+    old.lose(*members(0))
+    # A block is stored before it is final, and its anchor afterwards. The shard died in between.
+    for anchor in set(old.store.glob(anchors)) - earlier:
+        anchor.unlink()
+    if trigger:
+        old.kill(*members("main"))
+        old.start(*members("main"))
+        eventually("the main members answer", lambda: set(members("main")) <= set(old.status()))
+    new, restored = restore_what_is_left(site, old)
+    assert restored.returncode == 0, restored
+    paid = new.boot().node().balance(payee)
+    promise(paid == 8, f"the payee has {paid} of 8")
+
+
+@open_bug("TM1")
+def test_a_key_that_outlasted_a_signed_loss_does_not_pay_again_after_a_restore(site, trigger):
+    old = Deployed(site, settings=SMALL_FILES, has_store=False).init().boot()
+    teller = old.custodian()
+    payment = terms(teller.open("payer"), teller.open("payee"), 1)
+    old.pay(0, payment["from"], 1000)
+    keys = [f"order-{it}" for it in range(60)]
+    for key in keys:
+        teller.post("transfers", payment, key).ok()
+    old.ask("wait")
+    if trigger:
+        lose_a_file_of_blocks(old)
+    for key in keys:
+        teller.trying_for(0).post("transfers", payment, key)
+    assert teller.balance(payment["to"]) == len(keys)
+    old.ask("backup", "backup")
+    old.kill_all()
+
+    new = Deployed(site, "new", has_store=False).restore("backup", old).boot()
+    new.appoint()
+    new.local("teller", "accept-restore", "--config", "teller")
+    teller = new.serve()
+    again = [key for key in keys if teller.post("transfers", payment, key).code == 200]
+    promise(teller.balance(payment["to"]) == len(keys), f"{again} paid again")
