@@ -70,3 +70,22 @@ A simulated test gives the same result on every run of one commit, so these cann
 | U76, `verifiers_that_are_too_few…` | 1 of 100, with 138 verdicts for 45 blocks against a limit of 135 |
 | U76, `the_last_resort_brings_back…` | 0 of 360 |
 | U76, `a_bucket_that_does_not_fit_half…` | 1 of 60, with 325 KiB left against 512. The code ensures 114. |
+
+## A further reading
+
+A reader who wrote none of these compared each with what it replaced, up to 625e2a7e. They were read, and not run.
+
+| Check | As strict? | Why |
+|---|---|---|
+| The simulator's oracles | Stricter | A request has one level's rules, unless its lane ran on both sides of the switch in one microsecond. Leads and `NotYet` each gained a condition, and no other answer is newly allowed. |
+| Its market | Stricter | A capture's amounts are a subset of the old range, and more tills are judged. |
+| The model | Stricter, but for new rules | It still demands exact records. It now allows what level 4 does: a dismissed custodian's binding legs, an officer's cancelling of its own keys, and a loan with a reopening. Those follow the product, so they cannot show that the rules are wise. |
+| The allocator's test | Stricter | It has the same limit, and calls what `main` calls. If the thread never starts, it hangs. |
+| The two tests in `allowance.rs` | Stricter on size, looser on time | A lone member could raise the limit without end, and now cannot. It now gains time after its one rise, but only up to the chosen size. |
+| U65's judge | New, and sound | It demands no second use within the window, exact balances, and over 50 lapses. It has one call at a time, one seed and no liar, and sets no time by which a key must lapse. U65's lying member is still missing. |
+| K70's expected failure | Narrower, and sound | The old one also waited for an unread block. The new one has a declined claim and a replayed feed, so it tries no true refund on real processes. Any error passes for the bug, but its twin shows that the set-up works. |
+| `a_rebuild_that_lacks_a_final_block…` | Yes | Its assertions are the same. It deletes the block that main members now supply, and the old case has a test that wants a whole rebuild. |
+| `a_capture_that_is_to_be_declined…` | In part | With no rebuild, the end now never becomes final, which is stricter. With one, lookups now report it, as true members do. But every lookup does, so a rebuild between the read of the end and the signing is not tried, and that is what the new guard is for. |
+| R5's two tests, now in `lookup_tests.rs` | No | They hold back the answer in place of the bundle, which is the promise. But of a read of many they demand only that it is not `Pending`, so an early `Credited` would pass. They should demand `Archived`. By reading, the product does give that. |
+| The script of TK2 that closes from a thread | Yes | It has the same fault and verdict, and a failed set-up no longer passes. The closing gets 8 s to overtake the credit, so a very slow machine could hide the bug. It accepts that a closing waits for a stopped shard, which is the fix's cost. |
+| `a_teller_calls_off_its_freeze_of_a_stranger…`, as TK1's later fix left it | Yes | One exact answer replaces another, and the old `Cancelled` was the bug. The freeze must still be called off, and the key free. It is sent once, and the 403 over HTTP is not checked. |
