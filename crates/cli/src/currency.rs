@@ -15,6 +15,7 @@ use crate::{
     audit,
     output::{self, grouped, table},
     owner,
+    provision::Ledger,
     target::{Connection, LONG_TIMEOUT, Target, operator_key},
     teller::init::DEFAULT_FIRST_LANE,
 };
@@ -167,6 +168,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
             None => reserve_issuer(&connection, &wanted).await?,
         }
         define(cluster, client, made.unwrap_or(wanted), *timeout).await?;
+        Ledger::keep_roster_beside(&definition.target.cluster, &*client.roster().await?);
         list(client, definition.target.json).await
     })
 }

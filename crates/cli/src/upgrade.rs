@@ -9,6 +9,7 @@ use serde_json::json;
 
 use crate::{
     output,
+    provision::Ledger,
     target::{Target, operator_key},
     tokens::inform_nodes,
     wait::{Statuses, admitted_statuses},
@@ -38,6 +39,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         if before < level {
             evidence = switch(cluster, client, &evidence.roster).await?;
         }
+        Ledger::keep_roster_beside(&args.target.cluster, &evidence);
         let edition = evidence.roster.edition();
         let unaware =
             inform_nodes(client, &evidence, edition, &args.without, connection.timeout).await;

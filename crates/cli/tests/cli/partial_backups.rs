@@ -204,12 +204,15 @@ fn the_store_gives_a_shards_keys_though_the_operator_has_no_nodes_folders_and_a_
 fn the_store_gives_a_last_backup_of_a_ledger_that_never_had_one() {
     let old = Dev::start(&["--shards", "1"]);
     old.ask("pay 2 4 7 --wait final");
+    let named = old.ask("currency name CHF --decimals 2");
     let anchor = format!("objects/{}/shard-0/blocks/000000000001", old.cluster().genesis.id());
     let height = block_of(&old, "2 0", "record");
     let anchor = old.path().join(anchor).join(format!("{height:012}"));
     eventually("the store has the block and its anchor", || anchor.exists().then_some(()));
     salvage(&old, &["main", "shard", "verifier"]);
-    assert_eq!(balance(&restored_with(old.into_folder().path(), "--partial"), "4"), BALANCE + 7);
+    let dev = restored_with(old.into_folder().path(), "--partial");
+    assert_eq!(balance(&dev, "4"), BALANCE + 7);
+    assert_eq!(dev.ask("currency")["currencies"][0], named["currencies"][0]);
 }
 
 /// The dealer's payment into its till is kept, with its key, and the exchange itself is lost.
