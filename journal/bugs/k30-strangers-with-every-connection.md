@@ -12,7 +12,9 @@ Each connection could hold one call, its reply and full buffers, and a node allo
 
 ## Fix
 
-At most 256 connections may be in use without having shown a good token. In use means a call, or over 8 KiB sent. The oldest gives way, so a new probe is always answered. The same test then took 42 MiB.
+At most 256 connections may be in use without having shown a good token. In use means a call, or over 24 KiB sent. The oldest gives way, so a new probe is always answered. The same test then took 42 MiB.
+
+At first that was 8 KiB, which is less than the TLS record that holds a token. An independent test had 344 of 600 callers with good tokens closed (TQ4).
 
 ## What is left
 
