@@ -232,6 +232,12 @@ pub enum Failure {
     /// The teller lacks the key of the payer's owner.
     #[error("this teller does not hold the key of account {0}")]
     NotOwner(AccountId),
+    /// A cancellation could call off only this custodian's own change of another's account.
+    #[error(
+        "only the owner of account {0} can cancel its keys, and it can still pay with this one. \
+         This custodian's freeze, closing or change of owner with the key is called off"
+    )]
+    KeyLeftFree(AccountId),
     /// A lane does not exist, or is not the custodian's.
     #[error("lane {0} is not an account of the custodian's; run `kedge teller init` again")]
     BadLane(AccountId),

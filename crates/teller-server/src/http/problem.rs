@@ -180,7 +180,10 @@ impl From<Failure> for Problem {
             Failure::NotFound | Failure::NoSuchHold | Failure::NoSuchLeg => Reason::NotFound,
             Failure::NoSuchAccount(_) | Failure::NoSuchName => Reason::NoSuchAccount,
             Failure::NoSuchPayee(_) => Reason::NoSuchPayee,
-            Failure::NotOwner(_) | Failure::NotAllowed(_) | Failure::NoOfficer => Reason::NotOwner,
+            Failure::NotOwner(_)
+            | Failure::KeyLeftFree(_)
+            | Failure::NotAllowed(_)
+            | Failure::NoOfficer => Reason::NotOwner,
             Failure::WhichLeg => Reason::Malformed,
             Failure::NameTaken => Reason::NameTaken,
             Failure::ExceedsHold(_) => Reason::ExceedsHold,

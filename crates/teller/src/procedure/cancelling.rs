@@ -7,11 +7,11 @@
 use kedge_ledger::ScopedKey;
 
 use super::desk::{Desk, Halt};
-use crate::{Answer, Failure, Task};
+use crate::{Answer, Failure, Status, Task};
 
 impl Task {
     /// Like [`cancel`](Self::cancel). But if the teller lacks the key of the scope's owner, that owner
-    /// can still use the key.
+    /// can still use the key, so this fails with [`Failure::KeyLeftFree`].
     pub fn cancel_as_owner(id: ScopedKey) -> Self {
         Self::procedure(id, cancel)
     }
@@ -24,7 +24,12 @@ async fn cancel(desk: Desk, id: ScopedKey) -> Result<Answer, Halt> {
     let outcome = match desk.transfer(first).await {
         Err(Halt::Failed(Failure::NotFound | Failure::NotOwner(_))) => {
             let twin = desk.twin_of(id).ok_or(Failure::NotOwner(id.scope))?;
-            desk.transfer(Task::cancel(twin).0).await
+            match desk.transfer(Task::cancel(twin).0).await? {
+                unused if unused.status == Status::Cancelled => {
+                    Err(Failure::KeyLeftFree(id.scope).into())
+                }
+                change => Ok(change),
+            }
         }
         outcome => outcome,
     };

@@ -270,7 +270,13 @@ fn a_teller_calls_off_its_freeze_of_a_stranger_and_leaves_the_strangers_key_free
             let change = Change { is_frozen: Some(true), ..Change::default() };
             let [cancelled, done] = [1, 2].map(|key| ScopedKey { scope, key: Key([key; 16]) });
             let freeze = |id: ScopedKey| Task::update(scope, change, id.key.into()).unwrap();
-            assert_eq!(run.status_of(Task::cancel_as_owner(cancelled))?, Status::Cancelled);
+            let cancel = Task::cancel_as_owner(cancelled);
+            if is_free {
+                let refused = Answer::Failed(Failure::KeyLeftFree(scope));
+                assert_eq!(run.chore(cancel, MAX_TIMEOUT)?, refused);
+            } else {
+                assert_eq!(run.status_of(cancel)?, Status::Cancelled);
+            }
             assert_eq!(run.status_of(freeze(cancelled))?, Status::Cancelled);
             let found = run.chore(Task::read_key(cancelled, false), MAX_TIMEOUT)?;
             assert_eq!(found == Answer::Failed(Failure::NotFound), is_free);

@@ -1,0 +1,23 @@
+# TK1, TL1. A key that was answered as cancelled then paid
+
+## How it showed
+
+**Found by** two independent tests, of the core and of clients.
+
+A teller answered 200 `cancelled` for a key of an account with another owner. That owner then paid with the key, and so did the same teller after a change of owner.
+
+## Cause
+
+Since [R8](r8-officers-use-up-keys.md), a teller can cancel only its custodian's twin of such a key. It gave the twin's outcome as the key's own.
+
+## Fix
+
+It still cancels the twin, and answers 403 `not_owner`. The detail says what is called off, and that the owner can still pay.
+
+## Cost
+
+That refusal has an effect, since it calls a change off. 249b0461 cancelled the key itself.
+
+## Tests
+
+`a_teller_calls_off_its_freeze_of_a_stranger_and_leaves_the_strangers_key_free`, which had asserted the false answer.
