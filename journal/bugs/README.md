@@ -430,7 +430,7 @@ Those that are not fixed come first. Each of them is in the [known issues](../..
 Each file says how far its bug is fixed. The open ones are in [the README](../../README.md#known-issues).
 
 - [C2. One payer's metadata could stop the readers of events](c2-deep-metadata-stops-readers.md)
-- [C3: a failed delete had a checkpoint stored without end (narrowed)](c3-a-failed-delete-repeated-a-base.md)
+- [C3: a failed delete had a checkpoint stored without end](c3-a-failed-delete-repeated-a-base.md)
 - [C4, C10, C14, C15 and C17i: the store's client misread its library](c4-real-buckets-and-directories.md)
 - [C7: the systemd unit ignored a rebuilt member's data](c7-the-unit-ignored-rebuilt-data.md)
 - [C9. Two certificates of tellers clashed](c9-two-certificates-of-tellers-clashed.md)
@@ -460,6 +460,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [CN25. `kedge import` exited 0 before its accounts were final](cn25-an-import-ended-before-finality.md)
 - [CN27. A refund dropped its key](cn27-a-refund-dropped-its-key.md)
 - [CN28. A bill was paid twice when one caller waited through a rebuild](cn28-a-bill-paid-twice.md)
+- [CN29. Python resent a lost order by itself, and cancelled before finality](cn29-python-built-on-what-was-not-final.md)
 - [CR1, CR2. A move or a refill over a slow link never ended](cr1-a-move-over-a-slow-link.md)
 - [CR3. A leader that could not write its archive kept the lead](cr3-a-leader-that-cannot-archive.md)
 - [CR4: a restart on a short disk left the member without its index](cr4-a-restart-on-a-short-disk.md)
@@ -480,16 +481,40 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [K13, CN13, U23, U59. A split number was paid](k13-a-split-number-was-paid.md)
 - [K16 and K66. A closing made an exchange pay one side, or stranded a till's money](k16-an-exchange-pays-one-side.md)
 - [K17. A lost transfer's id named the next payment, once its payer had moved](k17-a-lost-id-after-a-move.md)
+- [K18. `kedge pay --wait acknowledged` exits 0 for a trial payee that is closed](k18-a-closed-trial-payee.md)
 - [K19, R4 and RC1. A funded call was declined for good because its till was short](k19-a-short-till-uses-the-key.md)
 - [K20. A lost payment was called credited when its twin arrived](k20-a-twins-arrival.md)
+- [K21. A program that ignores `rebuilds` takes a lost payment for final](k21-a-program-that-ignores-rebuilds.md)
 - [K22. A rebuilt shard's old members served commands that had the old file](k22-old-members-served-commands.md)
+- [K23, U30. One member could falsify a statement, a feed or a balance](k23-one-members-word.md)
+- [K27 and K28. A public key was taken for a secret one, or the reverse](k27-a-public-key-as-a-secret.md)
 - [K29. A teller's revoked token worked until a restart](k29-a-revoked-token-works-on.md)
+- [K30. Callers with no token could hold 600 MiB of a node](k30-strangers-with-every-connection.md)
+- [K31. The oldest retired certificates were believed again](k31-retired-certificates-crowded-out.md)
+- [K32. Retired main keys could fool a new machine](k32-an-empty-node-believed-retired-keys.md)
+- [K37. A lone member could fill an auditor's memory](k37-a-lone-member-fills-memory.md)
+- [K39. A teller that had fallen behind paid nothing](k39-a-teller-that-has-fallen-behind.md)
+- [K40: a member stayed out for a damaged `accounts.bin`](k40-no-start-without-the-first-accounts.md)
 - [K41. A mended endpoint stayed disabled](k41-a-mended-endpoint-stays-disabled.md)
+- [K42. A large batch that was resent after a move could stay unknown](k42-a-large-resend-never-ended.md)
 - [K43. A backup, audit or export of a large shard timed out](k43-a-long-download-timed-out.md)
 - [K44: a main member that kept more waited for evicted records](k44-a-main-member-waited-for-evicted-records.md)
 - [K45 and RV16: a lost block stopped payments by key for a week](k45-lost-keys-stopped-payments.md)
+- [K47. True disks from just after a seal left a committee halted](k47-true-disks-from-just-after-a-seal.md)
+- [K48. A retired main key stopped a channel for good](k48-a-retired-key-stops-a-channel.md)
+- [K49: a liar could seat a generation that no replacement would pass](k49-a-seat-that-could-not-be-fenced.md)
+- [K50. Two liars spoiled a refilling member's cuts](k50-two-liars-spoil-cuts.md)
+- [K63. Status checks timed out, and were not refused](k63-checks-time-out-in-line.md)
+- [K64. A resend was searched to its end after its caller had gone](k64-a-resend-whose-caller-has-gone.md)
+- [K70. One refund held up every reader of events](k70-a-refund-holds-up-every-reader.md)
+- [K73. A read of a key said nothing while its payee's shard was down](k73-a-keys-debit-is-not-shown.md)
+- [K74. A past balance needed the account's present shard](k74-a-past-balance-needs-the-present-shard.md)
+- [K92: a walk through stored blocks took over 15 s](k92-a-walk-through-a-slow-store.md)
 - [K104: a member acknowledged into a removed log file](k104-a-removed-log-still-acknowledged.md)
+- [K105. One node could pose as another to the samples](k105-any-node-passed-for-another.md)
 - [K107. An idle client could not find a ledger whose nodes had nearly all moved](k107-an-idle-client-after-many-moves.md)
+- [K108. An empty channel was busy while two leaders missed each other](k108-busy-while-leaders-miss-each-other.md)
+- [K109. False pulls that kept coming lifted a channel's limit](k109-false-pulls-lift-a-limit.md)
 - [KY1. One slow clock had keys paid twice after a longer block interval](ky1-one-early-time-ends-the-key-window.md)
 - [KY2. After a move, a split with a closed payee was partly paid](ky2-a-split-is-partly-paid.md)
 - [KY3. An old use of a key hid the new one after its bucket moved back](ky3-an-old-use-hides-the-new.md)
@@ -520,6 +545,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [OP4. `kedge dev` left a used ledger at its old level](op4-dev-keeps-an-old-level.md)
 - [OP5. The manual's roll restarted nothing, and exited 0](op5-a-roll-that-restarts-nothing.md)
 - [OP6. A script of preparations that was run again prepared everything twice](op6-a-script-of-preparations-run-again.md)
+- [OP7: a rebuilt shard waited for blocks that 9ce1192c had pruned](op7-a-rebuilt-shard-waited-for-pruned-blocks.md)
 - [OP8, U8. An added shard silently lacked the object store or the key window](op8-an-added-shard-lacks-settings.md)
 - [OP10, LD5 and OP9. `kedge teller dismiss` left officers, or dismissed the wrong custodian](op10-dismiss-goes-by-the-wrong-key.md)
 - [R1. After `last-resort start`, a name paid another customer](r1-the-last-resort-gave-ids-away.md)
@@ -562,25 +588,64 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [TE6. Python never got a page that took over 11 s](te6-a-slow-page-never-arrived.md)
 - [TF1: with a retention, one dead member stopped payout files](tf1-a-dead-member-stopped-pruned-reads.md)
 - [TF2: uploads fell ever further behind a slow store](tf2-uploads-fell-behind-a-slow-store.md)
+- [TG5. A backup failed over a link of 500 kbit/s](tg5-no-backup-over-a-slow-link.md)
 - [TH1, TH2, TH3. A start at `now` went by one machine's clock](th1-a-start-by-the-wrong-clock.md)
+- [TH7, U44, OP3. Commands of earlier builds blamed the node](th7-old-commands-blame-the-node.md)
+- [TH8. Calls that 249b0461 had paid were refused when they were resent](th8-keys-of-the-release-are-refused.md)
+- [TH9, TH11. A move or a refill still flooded a slower link](th9-a-slower-link-is-still-flooded.md)
 - [TI1. A teller of 249b0461 paid a listed key again after a restore](ti1-an-old-teller-after-a-restore.md)
+- [TI2. A partial backup passed its audit, and could not be restored](ti2-a-partial-backup-could-not-be-restored.md)
 - [TI3. The manual left a lost shard's keyed payments unpaid](ti3-resends-after-a-partial-backup.md)
-- [TS1, K92. Three mixed seeds leave a question unanswered](ts1-a-lookup-with-no-answer.md)
+- [TI5. No whole backup is made while the store is down, if keys have been evicted](ti5-no-whole-backup-without-the-store.md)
+- [TJ4. Refunds of one leg went at one a second](tj4-refunds-waited-for-finality.md)
+- [TK1, TL1. A key that was answered as cancelled then paid](tk1-a-cancelled-key-paid.md)
+- [TK2. A payment that was answered as final and credited came back, because a closing overtook it](tk2-a-closing-overtook-a-lost-credit.md)
+- [TK5. Repeated updates of one account stopped every credit of a channel](tk5-updates-of-one-account-stopped-a-channel.md)
+- [TK6. A capture of a hold whose end was pruned got `not_kept`](tk6-a-pruned-hold-was-not-declined.md)
+- [TL2. TypeScript never got a page that took over 11 s](tl2-typescript-never-got-a-slow-page.md)
+- [TL4. A hold whose capture came back counted as paid](tl4-a-returned-capture-counted-as-paid.md)
+- [TL5 and TK3. The binding bit of an exchange's leg misled three readers](tl5-the-binding-bit-misled-readers.md)
+- [TL6. A dismissed custodian's exchange paid one side](tl6-a-dismissed-custodians-exchange.md)
+- [TL7. A reference of 32 digits was paid again once rounded](tl7-a-rounded-id-was-paid-again.md)
+- [TL8, TL10. A follower did not wait at its start, and `?` fitted no schema](tl8-a-follower-does-not-wait-at-its-start.md)
+- [TL11. At a hung store, a resend with a short timeout always got 504](tl11-a-short-resend-at-a-hung-store.md)
+- [TM1. A backup claimed keys that a signed loss had taken](tm1-a-backup-claimed-keys-that-it-lacked.md)
+- [TM2. A partial backup lost a final block that the store had](tm2-a-partial-backup-lost-a-stored-block.md)
+- [TM3. After a rebuild, an unchanged resend to a name got `key_reused`](tm3-a-resend-to-a-lost-name.md)
+- [TM4, TM5, TM6. A partial backup trusted what the operator's folder said of the store](tm4-a-partial-backup-trusted-the-operators-folder.md)
+- [TM7. The only shard's rebuild refused that shard's own key window](tm7-a-rebuild-refused-its-own-key-window.md)
+- [TO1, TO2, TO3. A last backup needed more than the store](to1-a-last-backup-needed-more-than-the-store.md)
+- [TO4, TO5. A slow link passed for a lost shard, and still failed whole backups](to4-a-slow-link-passed-for-a-lost-shard.md)
+- [TP3, TP4. The operator's copy of the roster was stale or missing](tp3-the-operators-roster-went-stale.md)
+- [TS1. A lookup of keys waited over 15 s for its turn](ts1-a-lookup-with-no-answer.md)
+- [U1: a slow store and five lost disks lost final payments](u1-a-slow-store-lost-final-payments.md)
 - [U2. `kedge pay` exited 0 for a payment that a rebuild then lost](u2-commands-ended-before-finality.md)
 - [U4: a member with old damage was called healthy (narrowed)](u4-old-damage-was-called-healthy.md)
 - [U5: a member acknowledged into a covered folder](u5-a-swapped-folder-lost-a-payment.md)
+- [U6: a full disk kept no copy of overwritten orders (narrowed)](u6-a-full-disk-kept-no-overwritten-orders.md)
+- [U7: a layer that both checkpoints share was damaged unseen (narrowed)](u7-a-shared-layer-was-damaged-unseen.md)
 - [U8. Two members with a shorter key window had keys paid twice](u8-two-short-windows-pay-twice.md)
 - [U9, U14, U37, U54. History was called gone while its keepers were silent](u9-silence-taken-for-pruning.md)
 - [U10. A restore forgot every idempotency key](u10-a-restore-forgot-keys.md)
 - [U11. A leader with a slow clock changed a closed period](u11-a-slow-leader-changes-a-closed-period.md)
 - [U12. A teller with a slow clock made holds that had already expired](u12-a-slow-teller-ends-holds.md)
+- [U15, U35, U36. A wrong balance, and runs that did not end](u15-tries-on-a-starved-machine.md)
 - [U17, TE1. Two signers are told of one payment](u17-two-signers-were-told-of-one-payment.md)
+- [U18, U20. A 200 need not mean paid, and a bare cursor names no account](u18-u20-released-answers.md)
+- [U19. An export showed a debtor as having money](u19-an-export-hides-debts.md)
 - [U21. A shard that had not heard of a rebuild dealt a lost account's number](u21-a-lost-number-dealt-after-a-move.md)
 - [U24 and K12. A restore undid freezes, new owners and payments that the store still had](u24-a-restore-undid-freezes.md)
+- [U25. One custodian read, froze and closed another's accounts](u25-custodians-freeze-each-other.md)
 - [U27. Another request with the same digest got a replay](u27-two-requests-with-one-digest.md)
 - [U28. Callers with no token could fill a teller's connections](u28-strangers-fill-a-teller.md)
 - [U29 and TA4. One payer took all of a shard's holds, and holds at once passed the limit](u29-one-payer-takes-all-holds.md)
 - [U32. An interrupted `kedge currency add` left the issuer's key an officer](u32-a-reserved-issuer-is-an-officer.md)
+- [U33. A stolen node could raise the level](u33-a-stolen-node-raises-the-level.md)
+- [U34, U38. One shard that could not answer stopped all the others](u34-one-dead-machine-stops-every-shard.md)
+- [U41. The roster could fill with no warning](u41-the-roster-fills-in-silence.md)
+- [U42. The program panicked where it could get no random bytes](u42-a-panic-without-dev.md)
 - [U43, TB3, C5, C6. Readers from `now` skipped events, or stopped](u43-now-moves-on.md)
 - [U50. A backup saved nothing while any shard was down](u50-no-backup-during-an-outage.md)
 - [U52. A rebalance stopped at a bucket that is too large to move](u52-a-rebalance-stops-at-a-large-bucket.md)
+- [U65. No storm outlasted the key window, and two fast clocks shortened it](u65-two-fast-clocks-shorten-the-window.md)
+- [W33. Refunds that a payee signed added up to more than their leg](w33-refunds-beyond-their-leg.md)
