@@ -14,9 +14,9 @@ A store with no block passed for that of an unused shard. The window came from t
 
 ## Fix
 
-A store with no block and no member's word is refused. Every shard is compared with the main shard's newest anchor, and a shortfall is named. A missing folder is written again, as for a rebuild. The window is the longest that any file, running committee or the default has.
+A store with no block and no member's word is refused. Every shard is compared with the main shard's newest anchor, and a shortfall is named. A missing folder is written again, as for a rebuild. The window is the longest that the store, any file, running committee or the default has.
 
-A longer window that only the lost machines knew is in no block. The command names the hours that it took.
+A longer window of an earlier release's machines is in none of those. The command names the hours that it took.
 
 ## Tests
 

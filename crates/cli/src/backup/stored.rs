@@ -44,7 +44,7 @@ impl StoredShard {
         let ledger = Ledger::open(ledger_folder)?;
         let node = NodeId::Shard(shard, Seat::ALL[0]);
         let config = Config::load(&settings_file(&ledger, node)?, assignments)?;
-        // The lost members' own window is in no block, so the longest that is known stands for it.
+        // An earlier release left no window in the store, so the longest that is known stands for it.
         let planned = kedge_node::Settings::from_table(ledger.topology.settings.clone())?;
         let default = kedge_node::Settings::from_table(Default::default())?;
         let known = [&config.settings, &planned, &default].map(Safeguards::of_settings);
@@ -53,6 +53,8 @@ impl StoredShard {
         block.key_window_hours =
             known.map(|it| it.key_window_hours).max().unwrap_or(0).try_into()?;
         let mut replay = begin_rebuild(&config, shard)?;
+        block.key_window_hours =
+            block.key_window_hours.max(replay.key_window_hours()?.unwrap_or(0));
         replay.learn(shown);
         if let Some(obstacle) = replay.go_as_far_as_stored()? {
             output::remark!(
