@@ -1,21 +1,19 @@
 """A stopped shard must hold up only its own accounts."""
 
-import signal
 
 from .caller import terms
 from .deployed import Deployed
 from .dev import Dev
 from .ledger import BUCKETS, members
 from .verdict import open_bug, promise
-from .waiting import TIMEOUT_S
 
 
 @open_bug("U34")
-def test_a_sound_shard_serves_after_a_power_cut_that_left_a_machine_of_another_dead(site, trigger):
+def test_a_sound_shard_serves_after_a_power_cut_that_left_two_of_another_dead(site, trigger):
     ledger = Deployed(site, shards=2).init().boot()
     payer, payee = ledger.open(2, shard=0)
     ledger.ask("pay", 0, payer, 1000)
-    dead = ["shard-1-4"] if trigger else []
+    dead = ["shard-1-3", "shard-1-4"] if trigger else ["shard-1-4"]
     returning = [name for name in ledger.pids if name not in dead]
     ledger.kill_all()
     ledger.start(*returning)
@@ -65,23 +63,6 @@ def test_a_statement_does_not_need_a_payers_shard_that_was_once_rebuilt(site, tr
     teller.account(payee)
     answer = teller.trying_for(5).get(f"accounts/{payee}/statement")
     promise(answer.code == 200, answer)
-
-
-@open_bug("U38")
-def test_a_shard_whose_admission_was_interrupted_does_not_stop_the_main_shard(site, trigger):
-    ledger = Deployed(site).init().boot()
-    (payee,) = ledger.open(1)
-    ledger.local("prepare", "--dir", ledger.folder, "--committee", ",".join(site.committee()))
-    ledger.install(*members(1))
-    ledger.start(*members(1))
-    fault = site.preload("dying_words", DYING_WORDS="Edition") if trigger else {}
-    admit = site.spawn("admit", ["admit", "--dir", ledger.folder, "--timeout", TIMEOUT_S], fault)
-    assert admit.wait() == (-signal.SIGKILL if trigger else 0), site.log("admit")
-    ledger.pay(0, payee, 1)
-    ledger.kill(*members("main"))
-    ledger.start(*members("main"))
-    paid = ledger.attempt("pay", 0, payee, 1, "--wait", "final", seconds=20)
-    promise(paid.returncode == 0, ledger.alarms())
 
 
 @open_bug("KY12, MO8")

@@ -25,8 +25,9 @@ fn told(home: &Rig) -> [bool; 2] {
     else {
         panic!("that is no progress")
     };
-    assert!(!arrivals.contains(&Arrival::Pending), "a read denies an arrival");
-    [0, 1].map(|it| !matches!(home.chain.delivery(ticket(it)), Lookup::NotYet))
+    let told = [0, 1].map(|it| !matches!(home.chain.delivery(ticket(it)), Lookup::NotYet));
+    assert_eq!(arrivals, told.map(|it| if it { Arrival::Credited } else { Arrival::Archived }));
+    told
 }
 
 fn set_closed(home: &mut Rig, key: &str, is_closed: bool) {
