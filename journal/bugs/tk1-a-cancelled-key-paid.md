@@ -21,3 +21,5 @@ That refusal has an effect, since it calls a change off. 249b0461 cancelled the 
 ## Tests
 
 `a_teller_calls_off_its_freeze_of_a_stranger_and_leaves_the_strangers_key_free`, which had asserted the false answer.
+
+The outside check of the market had counted that false `cancelled` as the key's outcome. It now lets a key end with none only if both its payment and its cancellation got `not_owner`, and no debit or event has it.

@@ -93,8 +93,14 @@ class Deal:
         got = holds or (entry, self.verdict, [it.record for it in self.debits], self.events)
         self.case.need(ids, holds, what, got, entry["ended"])
 
+    @property
+    def is_left_to_a_new_owner(self) -> bool:
+        """A teller can neither use nor cancel a key of an account that it has given away."""
+        refused = {it["call"] for it in self.refusals("not_owner")}
+        return refused >= {"deal", "cancel deal"} and not self.debits and not self.events
+
     def check(self) -> None:
-        self.need("B34", self.told, "no outcome")
+        self.need("B34", self.told or self.is_left_to_a_new_owner, "no outcome")
         for it in self.attempts:
             if verdict(it):
                 self.need("B26 D111", verdict(it) == self.verdict, "a key has two outcomes", it)
