@@ -12,11 +12,13 @@ A client read the roster only when a node was silent.
 
 ## Fix
 
-Every command first asks the main shard for its edition, and reads the roster if its file is older. A Rust program can do so with `Client::catch_up`. A client that cannot reach the main shard, or that calls an old member's HTTP door, is still served by it.
+Every command first asks the main shard for its edition, and reads the roster if its file is older. Every Rust client does so too before its first call to a shard, and then every 5 s while it is in use.
+
+A client that cannot reach the main shard, or that calls an old member's HTTP door, is still served by it. Neither can tell a rebuild from an outage of the main shard, through which shards must serve.
 
 ## Cost
 
-One round trip for each command, or a second if the main shard is silent.
+One round trip for each command, or a second if the main shard is silent. Each Rust client also asks the five main members for their status at that interval, and a call after 10 s of idleness waits for them.
 
 ## Tests
 

@@ -32,6 +32,7 @@ mod hearsay;
 mod homes;
 mod horizon;
 mod keys;
+mod lookout;
 mod member;
 mod nearest;
 mod network;

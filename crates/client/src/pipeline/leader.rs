@@ -152,6 +152,7 @@ impl Leader {
     }
 
     pub(super) fn send(&mut self, asks: proto::Asks) {
+        self.access.look_out();
         if let Some(session) = &mut self.session {
             session.await_height = session.await_height.max(Height(asks.await_height));
             // If the stream has broken, its answers are about to say so.
@@ -296,9 +297,11 @@ impl Leader {
     fn probes(&self, seat: Seat) -> BoxStream<'static, (Seat, Result<Status, Error>)> {
         let member = self.access.within(PROBE_TIMEOUT).member(self.committee.member(seat));
         let start = Instant::now();
+        let access = self.access.clone();
         let probe = move |round: u64| {
-            let member = member.clone();
+            let (member, access) = (member.clone(), access.clone());
             async move {
+                access.await_lookout().await;
                 if round > 0 {
                     sleep(if start.elapsed() < ELECTION { BRISK } else { LEISURELY }).await;
                 }

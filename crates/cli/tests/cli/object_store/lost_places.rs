@@ -62,10 +62,13 @@ fn a_statement_goes_on_when_the_epoch_of_a_lost_move_is_used_again() {
 #[test]
 fn a_client_with_the_old_file_learns_of_a_rebuild_before_it_asks_the_shard() {
     let (dev, runtime) = (stall(Dev::start(&["--shards", "2"])), Runtime::new().unwrap());
-    let (client, listed) = (connect(&dev, &runtime), dev.cluster().edition);
+    let client = connect(&dev, &runtime);
+    // Only the other shard is asked, so no silence makes the client look for a roster.
+    let read_elsewhere = || runtime.block_on(client.account(account(1))).unwrap();
+    read_elsewhere();
     let _new = lose_shard(&dev);
     eventually("the old members are refused", || {
-        runtime.block_on(client.catch_up(listed));
+        read_elsewhere();
         (client.known_roster().retirements().len() == 5).then_some(())
     });
 }
