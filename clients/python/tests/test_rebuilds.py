@@ -32,7 +32,7 @@ def test_a_lost_credit_is_not_reported_again(later, failure):
         client.submit(signed, "credited")
 
 
-def losing(*reads):
+def losing(*reads, is_restored=False):
     """A client whose writes are acknowledged and not final, and whose feed has these records."""
     reads, writes = list(reads), []
 
@@ -40,6 +40,8 @@ def losing(*reads):
         if request.url.path in READS:
             return httpx.Response(200, json=READS[request.url.path])
         if request.url.path == "/v1/shards/0/feed":
+            if is_restored and request.url.params["from"] != "1.0@" + "00" * 8:
+                return problem(400, "refused", "other_ledger")
             return httpx.Response(200, json={"records": reads.pop(0), "next": "2.0", "more": False})
         writes.append(request)
         paid = answer("credited", 1)
@@ -58,6 +60,10 @@ def test_a_wait_that_outlasts_a_loss_does_not_send_the_lost_order_again():
     with pytest.raises(kedge.Unknown, match="has lost"):
         client.submit(client.sign(KEY, TRANSFER))
     assert len(writes) == 2
+
+
+def test_a_restored_ledger_is_asked_about_finality_with_a_cursor_that_it_takes():
+    assert losing(KEPT, FINAL, is_restored=True)[0].cancel(KEY, 1, 0).is_final
 
 
 def test_a_cancellation_names_no_winner_that_can_still_be_lost():

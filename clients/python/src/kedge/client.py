@@ -219,7 +219,9 @@ class Client:
 
     def _is_final(self, seen: model.Record, deadline: float) -> bool:
         """Reads a record again at its own shard, and raises if a rebuild has lost it."""
-        query: dict[str, str | int] = {"from": seen.place, "limit": 1, "level": WHOLE_LEVEL}
+        # A restored ledger takes no bare place. The start of a ledger's id marks any of its cursors.
+        cursor = f"{seen.place}@{self._identify(deadline)[:8].hex()}"
+        query: dict[str, str | int] = {"from": cursor, "limit": 1, "level": WHOLE_LEVEL}
         call = Call(f"shards/{seen.shard}/feed", query=query)
         found = self._read(call, model.FeedPage, deadline - time.monotonic()).records
         if not found or _position(found[0]) != _position(seen):
@@ -362,9 +364,12 @@ class Client:
                 time.sleep(FOLLOW_PAUSE)
 
     def _sign(self, key: Key, name: Name, items: Items, deadline: float) -> dict[str, Any]:
+        return key.sign(self._identify(deadline), name, items)
+
+    def _identify(self, deadline: float) -> bytes:
         if self._ledger_id is None:
             self._ledger_id = self.ledger(timeout=deadline - time.monotonic()).ledger_id
-        return key.sign(self._ledger_id, name, items)
+        return self._ledger_id
 
     def _read(self, call: Call, kind: type[M], timeout: float | None) -> M:
         try:
