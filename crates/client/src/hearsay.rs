@@ -10,7 +10,7 @@ use std::{
 
 use kedge_api::Error;
 use kedge_ledger::{BucketMap, Height, NodeId, Place, Record, ShardId};
-use kedge_service::{Refusal, Reply};
+use kedge_service::{Executed, Refusal, Reply};
 use parking_lot::Mutex;
 
 /// What members have said to one question.
@@ -28,6 +28,7 @@ enum Word {
     Record(Option<(ShardId, Place, Record)>),
     Departure(Option<(Height, ShardId)>),
     NoBalance,
+    Requests(Vec<Option<Executed>>),
     Map(BucketMap),
     Refusal(Discriminant<Refusal>),
     Error(Discriminant<Error>),
@@ -43,6 +44,10 @@ impl Hearsay {
     pub(crate) fn weigh(&self, member: NodeId, reply: &Reply) -> Result<(), Error> {
         let word = match reply {
             Reply::Record(it) => Word::Record(it.map(|it| (it.shard, it.place, it.record))),
+            Reply::Requests(found) => {
+                let settled = |it: &Executed| Executed { anchored: None, ..it.clone() };
+                Word::Requests(found.iter().map(|it| it.as_ref().map(settled)).collect())
+            }
             Reply::Departure(it) => Word::Departure(*it),
             Reply::BalanceInclusion(None) => Word::NoBalance,
             _ => return Ok(()),

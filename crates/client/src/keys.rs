@@ -1,8 +1,11 @@
 //! Finding a request by its idempotency key.
 
 use kedge_api::Error;
-use kedge_ledger::{AccountId, Place, ScopedKey, ShardId};
-use kedge_service::{Executed, KeyLookup, KeySeries, KeyStatus, Query, Refusal, Reply, Request};
+use kedge_ledger::{AccountId, Height, Home, Key, Place, ScopedKey, ShardId};
+use kedge_service::{
+    DeepLookup, Executed, FirstUses, KeyLookup, KeySeries, KeyStatus, Query, Refusal, Reply,
+    Request,
+};
 use tokio::time::sleep;
 
 use crate::{Client, homes::ARRIVAL_POLL, network::Committee};
@@ -58,6 +61,45 @@ impl Client {
             )
         };
         self.access.canvass(ask).await
+    }
+
+    /// The request that first used each of some keys on `shard`.
+    pub async fn first_uses(
+        &self,
+        shard: ShardId,
+        asked: FirstUses,
+    ) -> Result<Vec<Option<Executed>>, Error> {
+        let count = asked.keys.len();
+        let accept = |reply| match reply {
+            Reply::Requests(found) if found.len() == count => Some(found),
+            _ => None,
+        };
+        let request = Request::Query(Query::FirstUses(asked));
+        self.access.read(Committee::Shard(shard), request, accept).await
+    }
+
+    /// Where `account` lived before `home`, unless it was there already in the block `since`.
+    pub async fn home_before(
+        &self,
+        account: AccountId,
+        home: Home,
+        since: (ShardId, Height),
+    ) -> Result<Option<Home>, Error> {
+        // Only an unused key shows that. The stay may have ended or not, so it is asked about both ways.
+        let key = ScopedKey { scope: account, key: Key(rand::random()) };
+        let lookup = KeyLookup { keys: vec![(key, Some(home.epoch)), (key, None)], fresh: false };
+        let of_stay = |status: &KeyStatus| match *status {
+            KeyStatus::Unused { epoch, earlier } if epoch == home.epoch => {
+                earlier.is_none_or(|it| it.epoch < epoch).then_some(earlier)
+            }
+            _ => None,
+        };
+        let accept = |reply| match reply {
+            Reply::Keys(report) => report.keys.iter().find_map(of_stay),
+            _ => None,
+        };
+        let request = Request::DeepKeys(DeepLookup { lookup, since: Some(since) });
+        self.access.read(Committee::Shard(home.shard), request, accept).await
     }
 
     async fn request_at(&self, shard: ShardId, place: Place) -> Result<Executed, Error> {

@@ -7,7 +7,7 @@ use kedge_ledger::{Hash, MainHeight, OrderId, Place, Rebuilds, ShardId, Timestam
 use kedge_service::{Recorded, Section};
 use parking_lot::Mutex;
 
-use crate::{Error, Horizon, Source, Stream, Wording};
+use crate::{Error, Horizon, Past, Source, Stream, Wording};
 
 /// About five seconds of a ledger that makes 300,000 keyed payments a second.
 const CACHE_BYTES: usize = 512 << 20;
@@ -57,5 +57,9 @@ impl Source for Ledger {
 
     async fn order(&self, id: OrderId) -> Result<Option<Recorded>, Error> {
         Ok(self.client.wary().order(id).await?)
+    }
+
+    fn past(&self) -> &impl Past {
+        &self.client
     }
 }

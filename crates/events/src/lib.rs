@@ -37,6 +37,7 @@ mod metadata;
 mod reader;
 mod refunds;
 mod stream;
+mod tally;
 mod turns;
 
 pub use cursor::{Position, Start};
@@ -49,3 +50,4 @@ pub use metadata::decode_metadata;
 pub use reader::Reader;
 pub use refunds::claimed_leg;
 pub use stream::{Source, Stream};
+pub use tally::{Claim, Past, Tally};

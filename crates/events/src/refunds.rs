@@ -1,4 +1,5 @@
-//! Any signer can give its payment a refund's second key, so each is held against the leg that it names.
+//! Any signer can give its payment a refund's second key, so each is held against the leg that it names,
+//! and against that leg's [earlier refunds](crate::tally).
 //!
 //! That leg may be on a shard that is down. Only the readers that are given the payment wait for it.
 
@@ -9,13 +10,13 @@ use futures_util::{
     future::{BoxFuture, Shared},
     stream,
 };
-use kedge_ledger::{Height, Leg, OrderId, ShardId};
+use kedge_ledger::{Height, Leg, OrderId, ShardId, Transfer};
 use kedge_service::{Entry, Fact, Recorded, Refusal, Section};
-use kedge_teller::{pays_back, refunded_leg};
+use kedge_teller::{pays_back, refund_position, refunded_leg};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::{Error, Source, event::Blocks, json::leg_of};
+use crate::{Error, Source, Tally, event::Blocks, json::leg_of, tally};
 
 /// The most legs that are looked up at once for one section.
 const LOOKUPS_AT_ONCE: usize = 16;
@@ -37,16 +38,27 @@ pub(crate) struct Checked {
 struct Claim {
     leg: OrderId,
     payment: Leg,
+    /// The payment and the position that it claims, unless it was declined.
+    made: Option<(Transfer, u16)>,
     /// Once it is settled, the block of the leg, or `None` if the claim is false.
     verdict: OnceLock<Option<(ShardId, Height)>>,
 }
 
 impl Checked {
     /// Settles as many claims as can be soon.
-    pub(crate) async fn new(source: &impl Source, shard: ShardId, section: Section) -> Self {
+    pub(crate) async fn new(
+        source: (&impl Source, &Tally),
+        shard: ShardId,
+        section: Section,
+    ) -> Self {
         let claim = |entry: &Entry| {
             let (leg, payment) = claim_in(entry)?;
-            Some((entry.index, Claim { leg, payment, verdict: OnceLock::new() }))
+            let position = refund_position(entry.cause.as_ref()?.second_key?);
+            let made = match entry.fact {
+                Fact::Paid(it) | Fact::Sent(it) => Some((it, position)),
+                _ => None,
+            };
+            Some((entry.index, Claim { leg, payment, made, verdict: OnceLock::new() }))
         };
         let claims = section.entries.iter().filter_map(claim).collect();
         let checked = Self { shard, section, claims, lookups: Mutex::default() };
@@ -74,8 +86,13 @@ impl Checked {
     }
 
     /// Finds out whether the entry at `index` is the refund that it claims to be.
-    pub(crate) async fn settle(&self, source: &impl Source, index: u32) -> Result<(), Error> {
-        let (Claim { leg, payment, verdict }, anchored) = (&self.claims[&index], self.anchored);
+    pub(crate) async fn settle(
+        &self,
+        (source, tally): (&impl Source, &Tally),
+        index: u32,
+    ) -> Result<(), Error> {
+        let (Claim { leg, payment, made, verdict }, anchored) =
+            (&self.claims[&index], self.anchored);
         let leg = claimed_leg(source.order(*leg).await)?;
         let mut leg = leg.filter(|leg| pays_back(payment, &leg.record));
         // A leg that is made later must not change an event that has been read. Members hear of
@@ -84,6 +101,10 @@ impl Checked {
             && !source.horizon(Some(anchored)).await?.covers(it.shard, it.place)
         {
             leg = None;
+        }
+        if let Some((debit, (payment, position))) = leg.zip(*made) {
+            let claim = tally::Claim { leg: debit, payment, shard: self.shard, position };
+            leg = tally.counts(source.past(), &claim).await?.then_some(debit);
         }
         verdict.get_or_init(|| leg.map(|it| it.block()));
         Ok(())

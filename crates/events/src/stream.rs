@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{
-    Error, Filter, Horizon, Position, Reader, Start,
+    Error, Filter, Horizon, Past, Position, Reader, Start, Tally,
     cache::{Cache, Origin},
     event::Blocks,
     merge::Merge,
@@ -43,11 +43,15 @@ pub trait Source: Send + Sync + 'static {
 
     /// The record that took a nonce, if one has.
     fn order(&self, id: OrderId) -> impl Future<Output = Answer<Option<Recorded>>> + Send;
+
+    /// Where a leg's earlier refunds are read.
+    fn past(&self) -> &impl Past;
 }
 
 /// A ledger's events, for any number of readers. Its work runs on the runtime of those that call it.
 pub struct Stream<S> {
     source: S,
+    tally: Tally,
     started: Instant,
     pub(crate) cache: Mutex<Cache>,
     fetches: Mutex<BTreeMap<(ShardId, Place), Fetch>>,
@@ -59,9 +63,9 @@ pub struct Stream<S> {
 impl<S: Source> Stream<S> {
     /// A stream that keeps up to `cache_bytes` of the blocks that it has read.
     pub fn new(source: S, cache_bytes: usize) -> Arc<Self> {
-        let (fetches, turns, newest) = Default::default();
+        let (tally, fetches, turns, newest) = Default::default();
         let cache = Mutex::new(Cache::new(cache_bytes));
-        Arc::new(Self { source, started: Instant::now(), cache, fetches, turns, newest })
+        Arc::new(Self { source, tally, started: Instant::now(), cache, fetches, turns, newest })
     }
 
     /// What it reads.
@@ -168,7 +172,7 @@ impl<S: Source> Stream<S> {
     async fn read(&self, shard: ShardId, start: Place) -> Answer<Arc<Checked>> {
         let mut first = None;
         for section in self.source.sections(shard, start).await? {
-            let section = Arc::new(Checked::new(&self.source, shard, section).await);
+            let section = Arc::new(Checked::new((&self.source, &self.tally), shard, section).await);
             let is_delayed = section.open_claims(0).next().is_some();
             first.get_or_insert_with(|| section.clone());
             self.cache.lock().add(shard, section, self.started.elapsed());
@@ -217,7 +221,7 @@ impl<S: Source> Stream<S> {
         let begin = || {
             let (stream, section, shard) = (self.clone(), section.clone(), section.shard);
             let task = tokio::spawn(async move {
-                let result = section.settle(&stream.source, index).await;
+                let result = section.settle((&stream.source, &stream.tally), index).await;
                 section.lookups.lock().remove(&index);
                 result
             });

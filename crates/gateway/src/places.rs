@@ -68,7 +68,9 @@ impl Places {
             // It looks through the blocks in memory, and then up in the index.
             Request::Query(Query::Taken(_)) => (&self.disk, 4),
             // It reads one block.
-            Request::Query(Query::Requests { .. } | Query::LastInSeries(_)) => (&self.disk, 8),
+            Request::Query(
+                Query::Requests { .. } | Query::LastInSeries(_) | Query::FirstUses(_),
+            ) => (&self.disk, 8),
             Request::Query(_) => (&self.searches, 1),
             _ => (&self.memory, 0),
         }

@@ -42,6 +42,24 @@ pub struct DeepLookup {
     pub since: Option<(ShardId, Height)>,
 }
 
+/// Asks for the oldest use of some keys on one shard. A signer can use its own key again, and a
+/// [`KeyLookup`] then shows only the newest use.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FirstUses {
+    /// The account that the keys belong to.
+    pub scope: AccountId,
+    /// The keys.
+    #[borsh(deserialize_with = "at_most::<{ FirstUses::MAX_KEYS }, _>")]
+    pub keys: Vec<Key>,
+    /// The first block to search. Pruned blocks are left out.
+    pub since: Height,
+}
+
+impl FirstUses {
+    /// The most keys in one question. Each may cost a block from the disk.
+    pub const MAX_KEYS: usize = 16;
+}
+
 /// What some second keys share that differ only in their last two bytes, as those of one leg's refunds do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct KeySeries(pub [u8; 14]);
@@ -242,5 +260,5 @@ fn count_earlier_holds(executed: &mut [Option<Executed>], records: &[Record]) {
     }
 }
 
-formats!(DeepLookup = "deep-lookup");
+formats!(DeepLookup = "deep-lookup", FirstUses = "first-uses");
 formats!(KeyLookup = "key-lookup", KeyReport = "key-report", BatchAnswer = "batch-answer");

@@ -33,8 +33,8 @@ pub use deed::{Deed, refund_claim};
 pub use events::{Alteration, Cause, Entry, Fact, Held, MAX_SECTIONS, Section, Sections};
 pub use failure::{Failure, Overload, Refusal};
 pub use keys::{
-    BatchAnswer, DeepLookup, Effects, Executed, Fate, KeyLookup, KeyReport, KeySeries, KeyStatus,
-    MAX_KEYS, MAX_PLACES, Ran,
+    BatchAnswer, DeepLookup, Effects, Executed, Fate, FirstUses, KeyLookup, KeyReport, KeySeries,
+    KeyStatus, MAX_KEYS, MAX_PLACES, Ran,
 };
 pub use outlook::Outlook;
 pub use reply::{Answer, Finality, Line, Opened, Page, Recorded, Reply};

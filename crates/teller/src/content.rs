@@ -1,9 +1,13 @@
 //! What a request asked for, with what only its records can tell.
 
-use kedge_ledger::{AccountId, Currency, Key, KeyedRequest, Leg, OrderId, Record, Step, Steps};
+use kedge_ledger::{AccountId, Currency, KeyedRequest, Leg, OrderId, Record, Step, Steps};
 use kedge_service::{Deed, Effects, Hold};
 
-use crate::{Kind, kind::claimed_leg, task::legs_of};
+use crate::{
+    Kind,
+    kind::{claimed_leg, refund_position},
+    task::legs_of,
+};
 
 /// What a transfer's caller asked for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,8 +40,7 @@ impl Content {
         let Some(kind) = Kind::of(&request) else {
             return (Self::plain(request.steps, request.metadata), effects.records);
         };
-        let position = |Key([.., high, low])| u16::from_be_bytes([high, low]);
-        let refund_of = claimed_leg(&request).zip(request.second_key.map(position));
+        let refund_of = claimed_leg(&request).zip(request.second_key.map(refund_position));
         let KeyedRequest { mut steps, metadata, .. } = request;
         // A request that was declined has no records, and did nothing.
         let deed = Deed::of(&steps, &effects.records).unwrap_or_default();
@@ -92,10 +95,13 @@ impl Content {
         Some(self.detail.as_ref()?.refund_of?.0)
     }
 
-    /// How many of that leg's refunds it claims to follow, if it was paid.
-    pub fn refunds_before(&self) -> Option<usize> {
+    /// Its payment and the position among that leg's refunds that it claims, if it was paid.
+    pub fn paid_refund(&self) -> Option<(kedge_ledger::Transfer, u16)> {
         let (_, position) = self.detail.as_ref()?.refund_of?;
-        (!self.records().is_empty()).then_some(position.into())
+        let [Record::Paid(payment) | Record::Sent(payment, _)] = self.records() else {
+            return None;
+        };
+        Some((*payment, position))
     }
 
     /// The hold that it made, or that it ended or tried to.

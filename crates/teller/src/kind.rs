@@ -88,10 +88,15 @@ pub(crate) fn own_key(purpose: &str, content: &impl BorshSerialize) -> Key {
 
 /// The second key of the refund of `leg` that is at `position` among its refunds. It is no hash, so no
 /// caller's key is the same, and it says what was refunded.
-pub(crate) fn refund_key(leg: OrderId, position: u16) -> Key {
+pub fn refund_key(leg: OrderId, position: u16) -> Key {
     let (payer, nonce) = (u128::from(leg.payer.get()), u128::from(leg.nonce.0));
     let bits = u128::from(REFUND_TAG) << 120 | payer << 80 | nonce << 16 | u128::from(position);
     Key(bits.to_be_bytes())
+}
+
+/// The position among its leg's refunds that a payment with this second key claims.
+pub fn refund_position(Key([.., high, low]): Key) -> u16 {
+    u16::from_be_bytes([high, low])
 }
 
 /// The leg that a payment with this second key claims to refund. Any signer can set a second key, so

@@ -46,12 +46,12 @@ pub use answer::{Answer, Failure, LegStatus, Status, Transfer, TransferId};
 pub use calls::{Answers, CallId};
 pub use content::Content;
 pub use kedge_service::Till;
-pub use kind::{Kind, pays_back, refunded_leg};
+pub use kind::{Kind, pays_back, refund_key, refund_position, refunded_leg};
 pub use lanes::{Custodian, Keyring};
 pub use marked::{FullId, Marked, OtherLedger};
 pub use procedure::{
     Capture, Change, CreditLine, Ending, FoundLeg, HoldId, HoldReport, Keyed, Leftovers, LegId,
-    NewAccount, Refund, Refunds, account_name,
+    MAX_REFUNDS, NewAccount, Refund, Refunds, account_name,
 };
 pub use task::{Call, InvalidPayment, Payment, Payout, Task, WaitFor};
 pub use teller::{Event, Output, Question, QuestionId, Response, Setup, Teller, Unsigned};

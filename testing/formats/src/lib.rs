@@ -92,6 +92,7 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::of::<kedge_service::KeyReport>(),
     Decoder::of::<kedge_service::BatchAnswer>(),
     Decoder::of::<kedge_service::DeepLookup>(),
+    Decoder::of::<kedge_service::FirstUses>(),
     Decoder::of::<kedge_service::Catalog>(),
     Decoder::of::<kedge_service::CatalogReply>(),
     Decoder::of::<kedge_api::MaybeRequests>(),

@@ -197,6 +197,28 @@ fn refunds_that_the_payee_signs_do_not_add_up_to_more_than_their_leg() {
 }
 
 #[test]
+fn a_payee_that_uses_a_position_twice_has_one_refund_in_reads_and_in_events() {
+    let ledger = Ledger::on(Dev::with_teller(&[]));
+    ledger.dev.ask("pay 1 2 100 --wait credited");
+    for (nth, (position, amount)) in (0..).zip([(0, 60), (0, 70), (1, 50), (2, 40)]) {
+        let second_key = Some(Key((0xf1u128 << 120 | 1 << 80 | position).to_be_bytes()));
+        let id = key(2, &format!("back-{nth}"));
+        let back = KeyedRequest::new(id, Digest::default(), [Step::Pay(leg(2, 1, amount))]);
+        ledger.send(2, &KeyedRequest { second_key, ..back });
+    }
+    ledger.dev.ask("move 2 --to 1");
+    let is_refund = |nth| {
+        let id = kedge_teller::TransferId::Key(key(2, &format!("back-{nth}")));
+        ledger.get_from_teller(&format!("transfers/{id}"))["refund_of"] == "1-0"
+    };
+    assert_eq!([0, 1, 2, 3].map(is_refund), [true, false, false, true]);
+    let page = ledger.get_from_teller("events?from=beginning&buckets=2-2");
+    let events = page["events"].as_array().unwrap().iter().map(|it| &it["data"]);
+    let refunds = events.filter(|it| it["refund_of"] == "1-0").map(|it| it["amount"].clone());
+    assert_eq!(Vec::from_iter(refunds), ["60", "40"], "{page}");
+}
+
+#[test]
 fn one_payment_is_not_the_refund_of_two_legs() {
     let ledger = Ledger::on(Dev::with_teller(&["--shards", "1"]));
     let [first, second] = [0, 1u128].map(|nonce| {

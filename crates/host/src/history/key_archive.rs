@@ -35,6 +35,19 @@ impl History {
         lapsed
     }
 
+    /// Where each of `keys` was first used, in those of `blocks` that are kept.
+    pub(super) fn first_uses(
+        &self,
+        keys: &[ScopedKey],
+        blocks: RangeInclusive<Height>,
+    ) -> Result<Vec<Option<Place>>, Refusal> {
+        let find = |blocks| {
+            let found = self.index().first_uses(keys, blocks, self.reaches_store);
+            found.map_err(|it| self.refusal_of(it))
+        };
+        Ok(self.read_kept(&blocks, find)?.0.unwrap_or_else(|| vec![None; keys.len()]))
+    }
+
     /// Where the newest request up to block `archived` is whose second key is of `series`, among those
     /// whose keys are on the disk.
     pub(super) fn last_in_series(

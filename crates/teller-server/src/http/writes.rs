@@ -1,9 +1,10 @@
 //! What every write shares: its key, its wait, the accounts that it names, and its answer.
 
-use std::{slice, sync::Arc, time::Duration};
+use std::{pin::pin, slice, sync::Arc, time::Duration};
 
 use axum::{http::StatusCode, response::Response};
-use kedge_ledger::{AccountId, AccountName, Currency, Key, ScopedKey};
+use kedge_events::{Claim, Tally};
+use kedge_ledger::{AccountId, AccountName, Currency, Key, ScopedKey, ShardId};
 use kedge_service::{Naming, Recorded};
 use kedge_teller::{
     Answer, Call, Content, Failure, Kind, Status, Task, Transfer, WaitFor, pays_back,
@@ -298,7 +299,10 @@ impl Caller {
         if let (Some(content), None) = (&mut transfer.content, transfer.refunded_block)
             && (content.refund_of().is_some() || content.kind() == Some(Kind::Refund))
         {
-            match self.in_time(Box::pin(self.leg_refunded_by(content))).await? {
+            match self
+                .in_time(Box::pin(self.leg_refunded_by(content, transfer.block.shard)))
+                .await?
+            {
                 Some(leg) => transfer.refunded_block = Some(leg.block()),
                 None => content.deny_refund(),
             }
@@ -307,28 +311,38 @@ impl Caller {
     }
 
     /// A payer that signs for itself can call any payment a refund.
-    async fn leg_refunded_by(&self, content: &Content) -> Result<Option<Recorded>, Problem> {
+    async fn leg_refunded_by(
+        &self,
+        content: &Content,
+        shard: ShardId,
+    ) -> Result<Option<Recorded>, Problem> {
         let Some((id, payment)) = content.refund_of().zip(content.legs().next()) else {
             return Ok(None);
         };
         let leg = self.debit(id).await?;
         let Some(leg) = leg.filter(|leg| pays_back(payment, &leg.record)) else { return Ok(None) };
-        if let Some(position @ 1..) = content.refunds_before() {
-            // The list needs all history since the leg's credit. Where that is pruned or out of reach,
-            // a true refund must still read as one.
-            let list = self.run(Task::read_first_refunds(leg, position + 1));
-            if let Ok(Ok(Answer::Refunds(listed))) = timeout(self.time_left() / 2, list).await
-                && listed
-                    .all
-                    .get(position)
-                    .and_then(|it| it.content.as_ref()?.refund_of())
-                    .is_none()
-            {
-                return Ok(None);
-            }
+        if let Some((payment, position)) = content.paid_refund()
+            && !self.counts_as_refund(&Claim { leg, payment, shard, position }).await?
+        {
+            return Ok(None);
         }
         self.known_as_of(&leg).await?;
         Ok(Some(leg))
+    }
+
+    /// A former home of the payee may be down. A list that is whole without it then decides.
+    async fn counts_as_refund(&self, claim: &Claim) -> Result<bool, Problem> {
+        let client = self.app.client.with_timeout(self.time_left().max(GRACE));
+        let tallies = [Tally::default(), Tally::default()];
+        let mut verdict = pin!(tallies[0].counts(&client, claim));
+        let early = timeout(self.time_left() / 2, &mut verdict).await;
+        if let Ok(Ok(counts)) = early {
+            return Ok(counts);
+        }
+        if tallies[1].counts_at_home(&client, claim).await? {
+            return Ok(true);
+        }
+        Ok(if let Ok(failed) = early { failed? } else { verdict.await? })
     }
 
     /// Shows the outcome of a write.

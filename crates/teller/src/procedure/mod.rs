@@ -29,7 +29,7 @@ pub use self::{
     accounts::{Change, CreditLine, NewAccount, account_name},
     holds::{Capture, Ending, HoldId, HoldReport},
     leftovers::Leftovers,
-    refunds::{FoundLeg, LegId, Refund, Refunds},
+    refunds::{FoundLeg, LegId, MAX_REFUNDS, Refund, Refunds},
 };
 use crate::{
     Answer, Answers, CallId, Failure, InvalidPayment, Task, Teller, Time, WaitFor,

@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// The most refunds of one leg, counting those that were declined.
-const MAX_REFUNDS: usize = 1000;
+pub const MAX_REFUNDS: usize = 1000;
 
 /// Names one leg of a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -116,27 +116,14 @@ impl Task {
 
     /// Lists a leg's refunds, which gives [`Answer::Refunds`].
     pub fn read_refunds(leg: FoundLeg) -> Self {
-        Self::procedure(leg, |desk, leg| async move { list(&desk, &leg, MAX_REFUNDS).await })
-            .reading()
-    }
-
-    /// Lists the first `count` refunds of the leg with this `debit`, to tell whether the last counts.
-    pub fn read_first_refunds(debit: Recorded, count: usize) -> Self {
-        Self::procedure(debit, move |desk, debit| async move {
-            let Some(Order::Pay(payment)) = debit.record.order() else {
-                return Err(Failure::NoSuchLeg.into());
-            };
-            let leg = FoundLeg { payment, debit, is_refundable: true, counterpart: None };
-            list(&desk, &leg, count.min(MAX_REFUNDS)).await
-        })
-        .reading()
+        Self::procedure(leg, |desk, leg| async move { list(&desk, &leg).await }).reading()
     }
 }
 
-async fn list(desk: &Desk, leg: &FoundLeg, most: usize) -> Result<Answer, Halt> {
+async fn list(desk: &Desk, leg: &FoundLeg) -> Result<Answer, Halt> {
     let mut refunds = Refunds::of(leg);
     match leg.credit(desk).await {
-        Ok(since) => refunds.read_on(desk, leg, since, most).await?,
+        Ok(since) => refunds.read_on(desk, leg, since).await?,
         Err(Failure::NotRefundable | Failure::NotCredited) => refunds.refundable = Amount::ZERO,
         Err(failure) => return Err(failure.into()),
     }
@@ -274,16 +261,15 @@ impl Refunds {
         Self { all: Vec::new(), refunded: Amount::ZERO, refundable, currency }
     }
 
-    /// Reads to the end of the list, or until it has the `most`, in all history `since` the leg's credit.
+    /// Reads to the end of the list, in all history `since` the leg's credit.
     async fn read_on(
         &mut self,
         desk: &Desk,
         leg: &FoundLeg,
         since: (ShardId, Height),
-        most: usize,
     ) -> Result<(), Halt> {
-        while self.all.len() < most {
-            let positions = self.all.len()..(4 * self.all.len() + 4).min(most);
+        while self.all.len() < MAX_REFUNDS {
+            let positions = self.all.len()..(4 * self.all.len() + 4).min(MAX_REFUNDS);
             let read = |position| Work::ReadOldKey { id: leg.key_of_refund(position), since };
             for result in desk.transfers(positions.map(read).collect()).await {
                 match result {
@@ -306,13 +292,13 @@ impl Refunds {
     ) -> Result<(), Halt> {
         let read = async {
             let known = self.all.len();
-            self.read_on(&desk.until(WaitFor::Acknowledged), leg, since, MAX_REFUNDS).await?;
+            self.read_on(&desk.until(WaitFor::Acknowledged), leg, since).await?;
             let unfinal = Vec::from_iter(self.unfinal_blocks());
             let has_new_committee = (was_overtaken && self.all.len() == known)
                 || unfinal.iter().any(|&block| !are_of_one_committee(block, unfinal[0]));
             if has_new_committee {
                 *self = Self::of(leg);
-                self.read_on(&desk.until(WaitFor::Final), leg, since, MAX_REFUNDS).await?;
+                self.read_on(&desk.until(WaitFor::Final), leg, since).await?;
             }
             Ok(())
         };

@@ -481,7 +481,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::Query(Query::InFlightAt { .. }) => "in_flight_at",
         Request::Query(Query::Map(_)) => "map",
         Request::Query(Query::Departure(..)) => "departure",
-        Request::Query(Query::Taken(_) | Query::LastInSeries(_)) => "taken",
+        Request::Query(Query::Taken(_) | Query::LastInSeries(_) | Query::FirstUses(_)) => "taken",
         Request::Query(Query::Included { .. }) => "included",
         Request::Query(Query::Salted { .. }) => "salted",
         Request::Query(Query::RecordEvidence(_)) => "record_evidence",

@@ -116,6 +116,23 @@ impl Index {
         Ok(found)
     }
 
+    /// Where each of `keys` was first used in those blocks, if all of the blocks are indexed.
+    pub(in crate::history) fn first_uses(
+        &self,
+        keys: &[ScopedKey],
+        blocks: RangeInclusive<Height>,
+        reaches_store: bool,
+    ) -> Result<Vec<Option<Place>>, Miss> {
+        let (groups, checks): (Vec<_>, Vec<_>) = fingerprints(keys.iter().copied()).unzip();
+        let mut found = vec![None; keys.len()];
+        self.visit_keys(&groups, (blocks, reaches_store), |nth, place, row: KeyRow| {
+            if row.check == checks[nth] && found[nth].is_none_or(|first| place < first) {
+                found[nth] = Some(place);
+            }
+        })?;
+        Ok(found)
+    }
+
     /// The adoptions in those blocks, if all of the blocks are indexed.
     pub(in crate::history) fn adoptions(
         &self,

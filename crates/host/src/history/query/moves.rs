@@ -107,7 +107,7 @@ impl Past<'_> {
     }
 
     /// The same as far as it is known, and the blocks that are not indexed and may have done more.
-    fn known_shifts(&self, bucket: Option<BucketId>, height: Height) -> Result<Shifts> {
+    pub(super) fn known_shifts(&self, bucket: Option<BucketId>, height: Height) -> Result<Shifts> {
         let view = self.view;
         let lines = match bucket {
             Some(bucket) => bucket.index()..bucket.index() + 1,

@@ -76,6 +76,9 @@ impl Reading {
                 Some(Reply::Record(history.steadily(|| past.first_since(time))?))
             }
             Query::Taken(id) => Some(Reply::Record(history.steadily(|| past.taken(id))?)),
+            Query::FirstUses(ref it) => {
+                Some(Reply::Requests(history.steadily(|| past.first_uses(it))?))
+            }
             Query::LastInSeries(it) => {
                 Some(Reply::Record(history.steadily(|| past.last_in_series(it))?))
             }

@@ -1,0 +1,332 @@
+//! Whether a refund fits into what was left of its leg. Events and a teller's reads both go by this.
+//!
+//! A teller gives each refund the next position in its leg's list, as a second key, and checks the sum.
+//! A payee that signs for itself need do neither. So a payment counts as a refund only if:
+//!
+//! - it is the first use of its position since the leg was credited;
+//! - the first uses of all lower positions came before it, in their order;
+//! - it is no more than the leg, less those of them that count and had not come back by then.
+//!
+//! All of that lies before the payment, so its verdict never changes while that history is kept.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use kedge_client::Client;
+use kedge_ledger::{
+    AccountId, Epoch, Height, Home, MainHeight, OrderId, Place, Record, ShardId, Ticket, Transfer,
+};
+use kedge_service::{Arrival, Executed, FirstUses, Recorded, Refusal, refund_claim};
+use kedge_teller::{MAX_REFUNDS, pays_back, refund_key};
+use parking_lot::Mutex;
+
+use crate::Error;
+
+/// The most legs whose long lists are remembered. Each takes up to 200 kB.
+const MAX_REMEMBERED: usize = 64;
+/// The most arrivals that are remembered.
+const MAX_ARRIVALS: usize = 4 * MAX_REFUNDS;
+
+type Answer<T> = Result<T, Error>;
+
+/// What a tally reads of a ledger's history. Each call ends in bounded time.
+pub trait Past: Sync {
+    /// What became of a receipt, if it has arrived.
+    fn delivery(&self, ticket: Ticket) -> impl Future<Output = Answer<Option<Recorded>>> + Send;
+
+    /// The request that first used each of some keys on `shard`.
+    fn first_uses(
+        &self,
+        shard: ShardId,
+        asked: FirstUses,
+    ) -> impl Future<Output = Answer<Vec<Option<Executed>>>> + Send;
+
+    /// Where `account` lived before `home`, unless it was there already in the block `since`.
+    fn home_before(
+        &self,
+        account: AccountId,
+        home: Home,
+        since: (ShardId, Height),
+    ) -> impl Future<Output = Answer<Option<Home>>> + Send;
+}
+
+impl Past for Client {
+    async fn delivery(&self, ticket: Ticket) -> Answer<Option<Recorded>> {
+        Ok(Self::delivery(&self.wary(), ticket).await?)
+    }
+
+    async fn first_uses(&self, shard: ShardId, asked: FirstUses) -> Answer<Vec<Option<Executed>>> {
+        use kedge_client::Error::{Malformed, Refused};
+        match Self::first_uses(&self.wary(), shard, asked).await {
+            // The members are of an earlier release.
+            Err(Malformed(_) | Refused(Refusal::Unsupported)) => Err(Error::NotKept),
+            found => Ok(found?),
+        }
+    }
+
+    async fn home_before(
+        &self,
+        account: AccountId,
+        home: Home,
+        since: (ShardId, Height),
+    ) -> Answer<Option<Home>> {
+        Ok(Self::home_before(self, account, home, since).await?)
+    }
+}
+
+/// A payment that was made, and that [pays back](pays_back) the leg which its second key names.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    /// The leg's debit.
+    pub leg: Recorded,
+    /// The payment.
+    pub payment: Transfer,
+    /// The shard that made the payment.
+    pub shard: ShardId,
+    /// The position that it claims among the leg's refunds.
+    pub position: u16,
+}
+
+/// Judges claims, and remembers the beginnings of long lists.
+#[derive(Default)]
+pub struct Tally {
+    lists: Mutex<BTreeMap<OrderId, Vec<Use>>>,
+    /// Where refunds have come to rest for good.
+    arrivals: Mutex<BTreeMap<OrderId, Recorded>>,
+}
+
+/// The first use of a position.
+#[derive(Clone, Copy)]
+struct Use {
+    epoch: Epoch,
+    shard: ShardId,
+    place: Place,
+    anchored: Option<MainHeight>,
+    /// Its debit, if it paid the leg back.
+    debit: Option<Record>,
+}
+
+/// Where a leg's payee has lived between the credit and a claim.
+struct Homes {
+    /// Each has the first block to search.
+    stays: Vec<(ShardId, Height)>,
+    /// Whether all their history is kept. If not, a position that is not found may have been used.
+    is_whole: bool,
+}
+
+impl Tally {
+    /// Whether `claim` counts as a refund. What is pruned is not held against it.
+    pub async fn counts(&self, past: &impl Past, claim: &Claim) -> Answer<bool> {
+        match claim.homes(past).await? {
+            Some(homes) => self.counts_in(past, claim, &homes).await,
+            None => Ok(false),
+        }
+    }
+
+    /// Whether its own shard has the whole list up to `claim`, and it counts by that. Only a position
+    /// that was used before a move, and again after it, could change that.
+    pub async fn counts_at_home(&self, past: &impl Past, claim: &Claim) -> Answer<bool> {
+        let homes = Homes { stays: vec![(claim.shard, Height(0))], is_whole: true };
+        self.counts_in(past, claim, &homes).await
+    }
+
+    async fn counts_in(&self, past: &impl Past, claim: &Claim, homes: &Homes) -> Answer<bool> {
+        let (leg, count) = (claim.leg_id(), usize::from(claim.position) + 1);
+        if count > MAX_REFUNDS {
+            return Ok(false);
+        }
+        let known = self.lists.lock().get(&leg).filter(|_| homes.is_whole).cloned();
+        let mut uses = known.unwrap_or_default();
+        uses.truncate(count);
+        for positions in Vec::from_iter(uses.len() as u16..count as u16).chunks(FirstUses::MAX_KEYS)
+        {
+            for found in claim.first_uses(past, &homes.stays, positions).await? {
+                match found {
+                    Found::Use(first) => uses.push(first),
+                    Found::Unused if homes.is_whole => return Ok(false),
+                    Found::Unused | Found::Unknown => {}
+                }
+            }
+        }
+        if uses.len() == count && count > FirstUses::MAX_KEYS {
+            self.remember(leg, &uses);
+        }
+        match uses.last() {
+            Some(last) if last.is(claim) => {}
+            // Its own record is pruned by now, or another request had used its position.
+            last => return Ok(last.is_none()),
+        }
+        Ok(uses.is_sorted_by_key(|it| (it.epoch, it.place))
+            && self.last_fits(past, claim, &uses).await?)
+    }
+
+    /// Whether the last of `uses` was no more than was left then. Nobody is asked what became of a
+    /// refund unless the sum depends on it.
+    async fn last_fits(&self, past: &impl Past, claim: &Claim, uses: &[Use]) -> Answer<bool> {
+        let (mut left, mut fits) = (payment_of(claim.leg.record).amount.0, false);
+        let (mut counted, mut arrivals) = (Vec::new(), BTreeMap::new());
+        for next in uses {
+            let Some(debit) = next.debit else { continue };
+            let (amount, mut unasked) = (payment_of(debit).amount.0, counted.len());
+            while amount > left && unasked > 0 {
+                unasked -= 1;
+                let arrival = match arrivals.entry(payment_of(counted[unasked]).id()) {
+                    Entry::Occupied(known) => known.into_mut(),
+                    Entry::Vacant(room) => room.insert(self.arrival(past, counted[unasked]).await),
+                };
+                let has_come_back = match arrival.clone() {
+                    Err(Error::NotKept) => true,
+                    arrival => arrival?.is_some_and(|it| is_return(&it) && next.follows(&it)),
+                };
+                if has_come_back {
+                    left += payment_of(counted.remove(unasked)).amount.0;
+                }
+            }
+            fits = amount <= left;
+            if fits {
+                left -= amount;
+                counted.push(debit);
+            }
+        }
+        Ok(fits)
+    }
+
+    async fn arrival(&self, past: &impl Past, debit: Record) -> Answer<Option<Recorded>> {
+        let id = payment_of(debit).id();
+        if let Some(&known) = self.arrivals.lock().get(&id) {
+            return Ok(Some(known));
+        }
+        let found = arrival_of(past, debit).await?;
+        let mut arrivals = self.arrivals.lock();
+        if arrivals.len() >= MAX_ARRIVALS {
+            arrivals.clear();
+        }
+        arrivals.extend(found.filter(|it| it.anchored.is_some()).map(|it| (id, it)));
+        Ok(found)
+    }
+
+    fn remember(&self, leg: OrderId, uses: &[Use]) {
+        let mut lists = self.lists.lock();
+        if lists.len() >= MAX_REMEMBERED && !lists.contains_key(&leg) {
+            lists.clear();
+        }
+        let known = lists.entry(leg).or_default();
+        let further = uses.iter().skip(known.len());
+        known.extend(further.take_while(|it| it.anchored.is_some()));
+    }
+}
+
+/// What a search has shown of a position.
+#[derive(Clone, Copy)]
+enum Found {
+    Use(Use),
+    Unused,
+    Unknown,
+}
+
+impl Claim {
+    fn leg_id(&self) -> OrderId {
+        payment_of(self.leg.record).id()
+    }
+
+    /// There are none if the leg has not been credited.
+    async fn homes(&self, past: &impl Past) -> Answer<Option<Homes>> {
+        let mut stays = vec![(self.shard, Height(0))];
+        let credit = match arrival_of(past, self.leg.record).await {
+            Ok(_) if self.leg.record.departure().is_none() => self.leg.block(),
+            Ok(Some(arrival)) if !is_return(&arrival) => arrival.block(),
+            Ok(_) => return Ok(None),
+            Err(Error::NotKept) => return Ok(Some(Homes { stays, is_whole: false })),
+            Err(error) => return Err(error),
+        };
+        let stay_at = |shard| if shard == credit.0 { credit } else { (shard, Height(0)) };
+        stays[0] = stay_at(self.shard);
+        let mut home = match self.first_uses(past, &stays, &[self.position]).await?[0] {
+            Found::Use(own) => Home { shard: self.shard, epoch: own.epoch },
+            Found::Unused => return Ok(None),
+            Found::Unknown => return Ok(Some(Homes { stays, is_whole: false })),
+        };
+        while home.epoch > Epoch(0) {
+            home = match past.home_before(self.payment.payer, home, credit).await {
+                Ok(Some(earlier)) => earlier,
+                Ok(None) => break,
+                Err(Error::NotKept) => return Ok(Some(Homes { stays, is_whole: false })),
+                Err(error) => return Err(error),
+            };
+            if !stays.contains(&stay_at(home.shard)) {
+                stays.push(stay_at(home.shard));
+            }
+        }
+        Ok(Some(Homes { stays, is_whole: true }))
+    }
+
+    async fn first_uses(
+        &self,
+        past: &impl Past,
+        stays: &[(ShardId, Height)],
+        positions: &[u16],
+    ) -> Answer<Vec<Found>> {
+        let keys = Vec::from_iter(positions.iter().map(|&it| refund_key(self.leg_id(), it)));
+        let mut all = vec![Found::Unused; keys.len()];
+        for &(shard, since) in stays {
+            let asked = FirstUses { scope: self.payment.payer, keys: keys.clone(), since };
+            let requests = match past.first_uses(shard, asked).await {
+                Err(Error::NotKept) => return Ok(vec![Found::Unknown; keys.len()]),
+                requests => requests?,
+            };
+            for ((found, &key), executed) in all.iter_mut().zip(&keys).zip(requests) {
+                let Some(Executed { request, place, records, anchored, .. }) = executed else {
+                    continue;
+                };
+                // A request whose first key is this one claims nothing.
+                let pays = refund_claim(&request)
+                    .is_some_and(|(second, it)| second == key && pays_back(&it, &self.leg.record));
+                let is_debit =
+                    |it: &Record| pays && matches!(it, Record::Paid(_) | Record::Sent(..));
+                let (epoch, debit) = (request.epoch, records.first().copied().filter(is_debit));
+                if !matches!(found, Found::Use(other) if other.epoch < epoch) {
+                    *found = Found::Use(Use { epoch, shard, place, anchored, debit });
+                }
+            }
+        }
+        Ok(all)
+    }
+}
+
+impl Use {
+    fn is(&self, claim: &Claim) -> bool {
+        self.debit.is_some_and(|it| payment_of(it).id() == claim.payment.id())
+    }
+
+    /// Whether it came after `record`, which is of the same account. A move takes an anchor.
+    fn follows(&self, record: &Recorded) -> bool {
+        if self.shard == record.shard {
+            return record.place < self.place;
+        }
+        record.anchored.is_some_and(|before| self.anchored.is_none_or(|after| before < after))
+    }
+}
+
+/// The record with which the money of `debit` came to rest, if it left its shard and has done so.
+async fn arrival_of(past: &impl Past, debit: Record) -> Answer<Option<Recorded>> {
+    let Record::Sent(payment, mut ticket) = debit else { return Ok(None) };
+    loop {
+        // A rebuilt shard uses the tickets of its lost payments again.
+        let arrival = past.delivery(ticket).await?;
+        let arrival = arrival.filter(|it| it.record.received() == Some(&payment));
+        match arrival.and_then(|it| it.record.departure()) {
+            Some((onward, _)) => ticket = onward,
+            None => return Ok(arrival),
+        }
+    }
+}
+
+fn payment_of(debit: Record) -> Transfer {
+    let (Record::Paid(payment) | Record::Sent(payment, _)) = debit else {
+        unreachable!("only a payment is refunded, or counted as a refund")
+    };
+    payment
+}
+
+fn is_return(arrival: &Recorded) -> bool {
+    Arrival::of(&arrival.record) == Some(Arrival::Returned)
+}
