@@ -18,7 +18,7 @@ The file's age alone was not enough: a slow relay then skipped events if the fil
 
 ## Cost
 
-If no shard gives the time, the teller counts on from when one last did. A teller that has never reached a shard gives its own, marked as such, and takes off its clock's lead when that cursor comes back (TL9). Another teller, with another clock, cannot. A 503 there stopped it for good (TJ1).
+If no shard gives the time, the teller counts on from when one last did. A teller that has never reached a shard gives its own, marked as such, and takes off its clock's lead when that cursor comes back (TL9). That skipped events if the clock was corrected meanwhile, as a reading of the code showed. So the cursor also has how long the process had run, and that process goes by this alone. Another process cannot: it gets the same cursor from a teller with a true clock now, and from one that was an hour fast an hour ago. A 503 there stopped it for good (TJ1).
 
 ## Tests
 
@@ -31,3 +31,5 @@ If no shard gives the time, the teller counts on from when one last did. A telle
 `an_event_source_starts_at_the_ledgers_time_while_no_node_answers`
 
 `an_event_source_misses_nothing_at_a_teller_that_has_never_had_the_time`
+
+`an_event_source_misses_nothing_when_its_tellers_clock_is_corrected`

@@ -69,6 +69,20 @@ def test_an_event_source_misses_nothing_at_a_teller_that_has_never_had_the_time(
         assert paid in [it["data"].get("transfer") for it in read(wrong, start["id"])]
 
 
+def test_an_event_source_misses_nothing_when_its_tellers_clock_is_corrected(
+    ledger, teller, environment, tmp_path
+):
+    environment["CLOCK_CORRECTED"] = str(tmp_path / "corrected")
+    with ExitStack() as stack:
+        with ledger.paused(*ledger.nodes):
+            starting = second_teller(ledger, teller.token, tmp_path / "log", environment)
+            wrong = stack.enter_context(starting)
+            _, start = messages(follow(wrong, "now", EVENT_SOURCE))
+        (tmp_path / "corrected").touch()
+        paid = wrong.pay(6, 8, 1).json()["id"]
+        assert paid in [it["data"].get("transfer") for it in read(wrong, start["id"])]
+
+
 # A receiver refuses a message whose time is five minutes off.
 @pytest.mark.parametrize("environment", [-60, 60], indirect=True)
 @pytest.mark.parametrize("is_dated_alike", [True, False])

@@ -108,6 +108,17 @@ def test_a_splits_debits_happen_all_or_none(teller):
     assert teller.call("GET", f"/v1/transfers/{statement['lines'][1]['transfer']}").json() == paid
 
 
+def test_a_statement_takes_no_cursor_that_could_be_another_accounts(teller):
+    def read(account, **query):
+        return teller.call("GET", f"/v1/accounts/{account}/statement", params=query)
+
+    assert teller.pay(9, 900, 5).ok
+    cursor = read(9).json()["next"]
+    assert read(9, **{"from": cursor}).ok and read(11, **{"from": "0.0"}).ok
+    for foreign in (cursor, cursor.split("@")[0]):
+        assert read(11, **{"from": foreign}).status_code == 400
+
+
 def test_the_default_wait_follows_money_that_comes_back(teller):
     assert summary(teller.pay(9, 900, 5)) == (200, "returned")
     assert teller.gain(9) == 0

@@ -207,6 +207,33 @@ def test_a_refused_event_holds_up_only_its_own_account_also_after_a_restart(
         assert by_account(shop.accepted) == by_account(events)
 
 
+def test_refused_events_of_more_accounts_than_lanes_hold_up_no_other(ledger, teller, tmp_path):
+    start, events = pay(teller, 6)
+    wanted = [it for it in events if it["data"]["account"] not in ("1", "2", "3")]
+    with receiver(lambda it: (204 if it in wanted else 500, {})) as shop:
+        settings = {"url": shop.url, "from": start, "concurrency": 2}
+        with relay(configure(tmp_path, ledger, shop=settings)):
+            eventually(lambda: len(shop.accepted) == len(wanted))
+            shop.answer = lambda _: (204, {})
+            eventually(lambda: (tmp_path / "state/shop.cursor").read_text() > events[-1]["id"])
+        by_account = sorted(shop.accepted, key=lambda it: it["data"]["account"])
+        assert by_account == sorted(events, key=lambda it: it["data"]["account"])
+
+
+def test_a_cursor_that_is_written_again_with_its_own_id_gets_all_after_it(ledger, teller, tmp_path):
+    start, events = pay(teller, 6)
+    with receiver(lambda it: (500 if it == events[0] else 204, {})) as shop:
+        command = configure(tmp_path, ledger, shop={"url": shop.url, "from": start})
+        cursor, ahead = tmp_path / "state/shop.cursor", tmp_path / "state/shop.ahead"
+        with relay(command):
+            eventually(lambda: ahead.exists() and ahead.read_text() > events[-1]["id"])
+        cursor.write_text(cursor.read_text())
+        shop.answer, shop.accepted = lambda _: (204, {}), []
+        with relay(command):
+            eventually(lambda: cursor.read_text() > events[-1]["id"])
+        assert sorted(shop.accepted, key=lambda it: it["id"]) == events
+
+
 def test_a_cursor_that_is_moved_past_a_refused_event_gets_all_after_it(ledger, teller, tmp_path):
     start, events = pay(teller, 6)
     with receiver(lambda it: (500 if it == events[0] else 204, {})) as shop:

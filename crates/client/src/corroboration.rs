@@ -96,6 +96,7 @@ impl Access {
             let heard = heard.lock();
             heard.values().next().filter(|_| heard.len() == 1).cloned()
         };
+        let is_last = &|| unable.lock().len() >= SEATS - 1;
         let (ask, agree) = (&ask, &agree);
         let left = &self.countdown();
         let attempt = |member: Member| async move {
@@ -115,9 +116,10 @@ impl Access {
                 Ok(answer) => answer,
                 Err(error) => {
                     unable.lock().insert(id);
-                    return lone().filter(|_| unable.lock().len() >= SEATS - 1).ok_or(error);
+                    return lone().filter(|_| is_last()).ok_or(error);
                 }
             };
+            unable.lock().remove(&id);
             {
                 let mut heard = heard.lock();
                 heard.remove(&id);
@@ -126,7 +128,7 @@ impl Access {
                 }
                 heard.insert(id, answer);
             }
-            if lone().is_some() {
+            if lone().is_some() && !is_last() {
                 sleep(PATIENCE.min(left().timeout / 4)).await;
             }
             lone().ok_or_else(|| unconfirmed(id))

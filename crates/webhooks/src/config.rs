@@ -14,6 +14,7 @@ use kedge_ledger::{AccountId, LedgerId};
 use reqwest::{Certificate, Url, redirect::Policy};
 use serde::Deserialize;
 use strum::VariantNames;
+use tokio::sync::Semaphore;
 
 use crate::{Error, delivery::Receiver, secret::Secret};
 
@@ -172,7 +173,8 @@ impl EndpointTable {
             builder = builder.tls_certs_only([]);
         }
         let client = builder.build().map_err(|error| crate::delivery::explain(&error))?;
-        Ok(Receiver { client, url, secrets, turns: tokio::sync::Semaphore::new(concurrency) })
+        let [turns, turns_behind] = [concurrency, concurrency.div_ceil(2)].map(Semaphore::new);
+        Ok(Receiver { client, url, secrets, turns, turns_behind })
     }
 }
 

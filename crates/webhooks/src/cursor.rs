@@ -4,7 +4,7 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use kedge_events::Position;
@@ -44,9 +44,11 @@ impl CursorFile {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             Err(error) => return Err(Error::of_file(&path, error)),
         };
-        // This file counts only with the cursor that it was written for. Without it, events are only repeated.
+        // This file counts only until the cursor is written again, even with the same id. Without it,
+        // events are only repeated.
         let ahead = kedge_text::read_to_string(path.with_extension(AHEAD)).ok();
-        let ahead = ahead.and_then(|text| Progress::parse(&text, ledger));
+        let ahead =
+            ahead.and_then(|text| Progress::parse(text.strip_suffix(&stamp(&path).ok()?)?, ledger));
         let reached =
             saved.map(|at| ahead.filter(|it| it.cursor() == at).unwrap_or(Progress::at(at)));
         Ok(Self { path, ledger, reached: Arc::new(Mutex::new(reached)), saved: Arc::default() })
@@ -78,7 +80,12 @@ impl CursorFile {
             kedge_files::write_file(&path, line, kedge_files::PUBLIC)?;
             let ahead = path.with_extension(AHEAD);
             if !progress.behind.is_empty() {
-                kedge_files::write_file(&ahead, progress.text(ledger), kedge_files::PUBLIC)?;
+                let stamp = stamp(&path).map_err(|error| Error::of_file(&path, error))?;
+                kedge_files::write_file(
+                    &ahead,
+                    progress.text(ledger) + &stamp,
+                    kedge_files::PUBLIC,
+                )?;
             } else if ahead.exists() {
                 fs::remove_file(&ahead).map_err(|error| Error::of_file(&ahead, error))?;
             }
@@ -98,4 +105,10 @@ impl CursorFile {
             }
         }
     }
+}
+
+/// A line that tells one writing of a file from the next.
+fn stamp(path: &Path) -> io::Result<String> {
+    let written = path.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+    Ok(format!("cursor written {}\n", written.as_nanos()))
 }

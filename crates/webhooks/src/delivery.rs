@@ -32,12 +32,16 @@ pub(crate) struct Receiver {
     pub(crate) secrets: Vec<Secret>,
     /// One for each attempt that may be under way.
     pub(crate) turns: Semaphore,
+    /// The part of those that the accounts which are behind may take.
+    pub(crate) turns_behind: Semaphore,
 }
 
 /// An event as it is sent. Every attempt has the same id and body.
 pub(crate) struct Message {
     pub(crate) id: String,
     pub(crate) body: Bytes,
+    /// Whether its account has been set aside.
+    pub(crate) is_behind: bool,
 }
 
 enum Failure {
@@ -59,7 +63,8 @@ impl Receiver {
         insist(&message.id, || self.attempt(message), patience, vitals, set_aside).await
     }
 
-    async fn attempt(&self, Message { id, body }: &Message) -> Result<(), Failure> {
+    async fn attempt(&self, Message { id, body, is_behind }: &Message) -> Result<(), Failure> {
+        let _share = if *is_behind { Some(self.turns_behind.acquire().await) } else { None };
         let _turn = self.turns.acquire().await;
         let now_s = jiff::Timestamp::now().as_second();
         let sign = |secret: &Secret| secret.sign(id, now_s, body);

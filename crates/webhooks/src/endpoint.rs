@@ -18,7 +18,10 @@ use kedge_client::Client;
 use kedge_events::{Error, Event, Filter, Ledger, Position, Reader, Start, Stream};
 use kedge_ledger::{AccountId, Timestamp};
 use parking_lot::Mutex;
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time::sleep,
+};
 use tracing::Instrument;
 
 use crate::{
@@ -32,6 +35,9 @@ use crate::{
 /// The most events that are read before they are delivered. A restart repeats no more than these,
 /// and those since the cursor was saved.
 const BATCH_EVENTS: usize = 1024;
+/// The most accounts that are behind. Each keeps one event in memory, and is tried every few minutes.
+/// An endpoint that refuses more is taken to be down, and the next refused event holds it up.
+const MAX_BEHIND: usize = 1024;
 /// The rest after the ledger has failed a read.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -49,6 +55,8 @@ struct Run {
     read: Mutex<Position>,
     /// Takes each account that is set aside, and where its events are to go on.
     laggards: mpsc::UnboundedSender<(AccountId, Position)>,
+    /// One for each account that is behind and may have a reader.
+    readers: Semaphore,
     /// When the oldest event happened that waits in the batch, and that of each account that is behind.
     oldest: Mutex<BTreeMap<Option<AccountId>, Timestamp>>,
 }
@@ -81,7 +89,12 @@ impl Endpoint {
         });
         self.cursor.save().await.map_err(|error| explain(&error))?;
         tracing::info!("goes on after {}", self.stream.wording().cursor(reader.position()));
-        let run = &Run { read: Mutex::new(reader.position()), laggards, oldest: Mutex::default() };
+        let run = &Run {
+            read: Mutex::new(reader.position()),
+            laggards,
+            readers: Semaphore::new(self.settings.concurrency),
+            oldest: Mutex::default(),
+        };
         let catch_up = |(account, after)| self.catch_up(account, after, run);
         let laggards = poll_fn(|context| set_aside.poll_recv(context)).map(Ok);
         let both =
@@ -185,7 +198,7 @@ impl Endpoint {
                 if !aside.contains(&account) {
                     let set_aside =
                         || self.set_aside(account, before, run) && aside.insert(account);
-                    self.send(&events[index], set_aside).await?;
+                    self.send(&self.message(&events[index], false), set_aside).await?;
                 }
                 self.note_done(events, index, &mut batch.lock(), run);
             }
@@ -194,19 +207,22 @@ impl Endpoint {
         try_join_all(lanes.into_iter().map(run_lane)).await.map(drop)
     }
 
-    async fn send(&self, event: &Event, set_aside: impl FnMut() -> bool) -> Result<(), String> {
+    fn message(&self, event: &Event, is_behind: bool) -> Message {
         let (wording, mut body) = (self.stream.wording(), Vec::new());
         wording.write(event, &mut body);
-        let message = Message { id: wording.cursor(event.position), body: body.into() };
+        Message { id: wording.cursor(event.position), body: body.into(), is_behind }
+    }
+
+    async fn send(&self, message: &Message, set_aside: impl FnMut() -> bool) -> Result<(), String> {
         let Settings { receiver, patience, .. } = &self.settings;
-        receiver.deliver(&message, *patience, &self.vitals, set_aside).await
+        receiver.deliver(message, *patience, &self.vitals, set_aside).await
     }
 
     /// Leaves the events of `account` from `after` on to [`catch_up`](Self::catch_up), if there is room.
     /// With a concurrency of one there is none, so all events stay in order.
     fn set_aside(&self, account: AccountId, after: Position, run: &Run) -> bool {
         self.cursor.change(|Progress { behind, .. }| {
-            let has_room = behind.len() + 1 < self.settings.concurrency;
+            let has_room = self.settings.concurrency > 1 && behind.len() < MAX_BEHIND;
             if has_room {
                 behind.insert(account, after);
                 _ = run.laggards.send((account, after));
@@ -216,27 +232,58 @@ impl Endpoint {
     }
 
     /// Delivers the events of an account that was set aside, until it is level with the others.
-    async fn catch_up(&self, account: AccountId, after: Position, run: &Run) -> Result<(), String> {
+    async fn catch_up(
+        &self,
+        account: AccountId,
+        mut after: Position,
+        run: &Run,
+    ) -> Result<(), String> {
+        while let Some((position, refused)) =
+            Box::pin(self.gain_ground(account, after, run)).await?
+        {
+            self.send(&refused, || false).await?;
+            self.cursor.change(|it| it.behind.insert(account, position));
+            after = position;
+        }
+        self.note_oldest(run, Some(account), None);
+        self.cursor.change(|it| it.behind.remove(&account));
+        Ok(())
+    }
+
+    /// The same up to an event that is refused. It gives that, so that no reader is kept while it waits.
+    async fn gain_ground(
+        &self,
+        account: AccountId,
+        after: Position,
+        run: &Run,
+    ) -> Result<Option<(Position, Message)>, String> {
+        let _turn = run.readers.acquire().await;
         let filter = Filter { accounts: Some(vec![account..=account]), buckets: None };
         let open = || self.stream.open(Start::After(after), filter.clone());
         let mut reader = self.persist(open).await?;
-        'reading: while reader.position() < *run.read.lock() {
+        while reader.position() < *run.read.lock() {
             let events = match self.gather(&mut reader).await {
                 Ok(events) => events,
                 Err(error) => self.wait_out(error).await.map(|()| Vec::new())?,
             };
             for event in &events {
                 if event.position > *run.read.lock() {
-                    break 'reading;
+                    return Ok(None);
                 }
                 self.note_oldest(run, Some(account), Some(event));
-                self.send(event, || false).await?;
+                let (message, mut is_refused) = (self.message(event, true), false);
+                let give_way = || {
+                    is_refused = true;
+                    true
+                };
+                self.send(&message, give_way).await?;
+                if is_refused {
+                    return Ok(Some((event.position, message)));
+                }
                 self.cursor.change(|it| it.behind.insert(account, event.position));
             }
         }
-        self.note_oldest(run, Some(account), None);
-        self.cursor.change(|it| it.behind.remove(&account));
-        Ok(())
+        Ok(None)
     }
 
     fn note_done(&self, events: &[Event], index: usize, batch: &mut Batch, run: &Run) {

@@ -65,3 +65,21 @@ async fn a_refused_write_waits_for_its_attempt_at_a_slow_member_and_not_at_a_sil
         assert_eq!(hedged_write(20 * HEDGE, ending).await, Err(Error::Unknown));
     }
 }
+
+/// TQ3. The clock is a simulated one.
+#[tokio::test(start_paused = true)]
+async fn the_last_keeper_of_a_page_waits_for_no_witness() {
+    let (access, committee) = (access(), Committee::Shard(shard(0)));
+    for keeper in Seat::ALL {
+        let ask = |member: Member| async move {
+            if member.id() != committee.member(keeper) {
+                return Err(Refusal::NotKept.into());
+            }
+            sleep(REST).await;
+            Ok(())
+        };
+        let start = Instant::now();
+        assert_eq!(access.corroborate(committee, ask, |_, _| None).await, Ok(()));
+        assert!(start.elapsed() < HEDGE, "{:?}", start.elapsed());
+    }
+}

@@ -14,7 +14,6 @@ use axum::{
 use futures_util::{StreamExt, stream};
 use kedge_client::{Client, Cluster};
 use kedge_events::{Error, Event, Filter, Ledger, Reader, Start, Stream, Wording};
-use kedge_ledger::Timestamp;
 use serde::Deserialize;
 use tokio::{
     runtime::{self, Runtime},
@@ -25,6 +24,7 @@ use tokio::{
 
 use super::{
     Caller, JSON, Problem, Reason,
+    own_clock::{OwnClock, earlier_by},
     places::{Place, Places},
 };
 use crate::ConfigError;
@@ -46,8 +46,6 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// How long a stream that cannot begin waits for the ledger's time.
 const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
-/// Begins a cursor that is a time by the clock of a teller which had never had the ledger's.
-const BY_OWN_CLOCK: &str = "teller_";
 const STREAM_HEADERS: [(&str, &str); 3] = [
     ("content-type", "text/event-stream"),
     ("cache-control", "no-store"),
@@ -60,6 +58,7 @@ pub(crate) struct Events {
     runtime: Option<Runtime>,
     stream: Arc<Stream<Ledger>>,
     places: Places,
+    own_clock: OwnClock,
     is_stopping: watch::Sender<bool>,
 }
 
@@ -97,6 +96,7 @@ impl Events {
             runtime: Some(runtime),
             stream: Stream::of(client),
             places: Places::default(),
+            own_clock: OwnClock::start(),
             is_stopping: watch::Sender::new(false),
         })
     }
@@ -148,14 +148,12 @@ impl Caller {
         let last_id = self.head.headers.get("last-event-id").filter(|id| !id.is_empty());
         let last_id = last_id.map(|id| id.to_str().or(Err(Error::Unreadable))).transpose()?;
         let from = last_id.or(from.as_deref()).unwrap_or("beginning");
-        let start = match from.strip_prefix(BY_OWN_CLOCK).map(kedge_client::parse_time) {
-            Some(Ok(Timestamp(time_us))) => {
-                // A slow clock is not made up for, since an early start loses nothing.
+        let start = match self.app.events.own_clock.read(from) {
+            Some(reading) => {
                 let now = self.app.client.with_timeout(CLOCK_TIMEOUT).time().await?;
-                let lead_us = crate::expiry::now().0.saturating_sub(now.0);
-                Start::Time(Timestamp(time_us.saturating_sub(lead_us)))
+                Start::Time(reading.by_ledger(now))
             }
-            _ => Start::parse(from, self.app.client.genesis().id())?,
+            None => Start::parse(from, self.app.client.genesis().id())?,
         };
         let buckets = buckets.map(|text| text.parse()).transpose().map_err(Problem::malformed)?;
         Ok((start, Filter { buckets, accounts: self.permit.accounts.clone() }, limit))
@@ -219,13 +217,12 @@ pub(super) async fn follow(caller: Caller) -> Result<Response, Problem> {
             let mut body = format!(": {}\nretry: 1000\n\n", <&str>::from(problem.reason));
             if let Ok((Start::Now, ..)) = caller.selection().await {
                 let now = caller.app.client.with_timeout(CLOCK_TIMEOUT).time().await;
-                let (prefix, now) = match now.ok().or_else(|| caller.app.client.presumed_time()) {
-                    Some(now) => ("", now),
-                    None => (BY_OWN_CLOCK, crate::expiry::now()),
-                };
-                let waited_us = caller.began.elapsed().as_micros() as u64;
-                let asked_at = Timestamp(now.0.saturating_sub(waited_us));
-                body += &starting_point(format!("{prefix}{}", kedge_client::format_time(asked_at)));
+                let waited = caller.began.elapsed();
+                body +=
+                    &starting_point(match now.ok().or_else(|| caller.app.client.presumed_time()) {
+                        Some(now) => kedge_client::format_time(earlier_by(now, waited)),
+                        None => caller.app.events.own_clock.cursor(waited),
+                    });
             }
             Ok((STREAM_HEADERS, body).into_response())
         }

@@ -9,6 +9,7 @@ mod flaws;
 mod holds;
 mod ids;
 mod lost_names;
+mod own_clock;
 mod places;
 mod problem;
 mod reads;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::{http::StatusCode, response::Response};
 use kedge_ledger::{AccountId, Amount, Currency, Delivery, Receipt, Record, Transfer};
-use kedge_service::{Cursor, Line, Page, Selection};
+use kedge_service::{Cursor, Line, List, Page, Selection};
 use kedge_teller::{Answer, Call, FullId, Marked, Task, Till};
 use serde::{Deserialize, Serialize};
 
@@ -76,8 +76,7 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     };
     let newest_first = order == Some(LineOrder::Desc);
     let selection = Selection { newest_first, since: time(since)?, before: time(before)? };
-    let from = from.map_or(Ok(selection.start()), |text| text.parse());
-    let from = from.map_err(|_| Problem::malformed("`from` must be an earlier page's `next`"))?;
+    let from = from.map_or(Ok(selection.start()), |text| own_cursor(&caller, account, &text))?;
     let limit = page_limit(limit)?;
     let client = &caller.app.client;
     // An account keeps its currency, so the two are read at once.
@@ -111,6 +110,16 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     let currency = known.code(currency);
     let view = StatementView { currency, brought_forward, begins_at_restore, lines, next, more };
     Ok(respond(StatusCode::OK, &view, bytes))
+}
+
+/// Nodes also take cursors that name no account. No teller ever gave one, and it could be another's.
+fn own_cursor(caller: &Caller, account: AccountId, text: &str) -> Result<Cursor, Problem> {
+    let (genesis, list) = (caller.app.client.genesis(), List::Statement(account));
+    let refusal = || Problem::malformed("`from` must be an earlier page's `next`, whole");
+    let from: Cursor = text.parse().map_err(|_| refusal())?;
+    from.check(genesis, list).map_err(kedge_client::Error::from)?;
+    let is_own = from.is_beginning() || from == from.marked(genesis, list);
+    is_own.then_some(from).ok_or_else(refusal)
 }
 
 /// One of a shard's pages, as a teller shows it.
