@@ -4,5 +4,5 @@
 - **How it showed:** Each write to the store took 2 s. Payments were answered as final, their shard lost its disks, and the rebuild said that only a restore was left.
 - **Cause:** Finality waited a second for the store, and then not at all. Such a block was only on its own committee's disks. After 32 more, the main shard had forgotten its anchor too.
 - **Fix:** From level 4, the leader [deposits](../decisions/321-deposits.md) each such block with three main members before its candidate goes. They add the anchor and pass both on to the store. A rebuild waits for that.
-- **Cost:** A new message, and main members' disks and links during an outage. If fewer than three main members have room, or answer in 3 s, the block is final with fewer copies or none, since payments must outlast the store. Below level 4 nothing changes.
+- **Cost:** A new message, and main members' disks and links during an outage. If three main members have no room, the block can be final with no copy, since payments must outlast the store. [Three holes](tp5-a-clock-opened-the-gate.md) were closed later. Below level 4 nothing changes.
 - **Test:** `what_became_final_while_the_store_was_slow_or_down_outlasts_its_shard`, `payments_become_final_in_an_outage_of_the_store_with_two_main_members_down`

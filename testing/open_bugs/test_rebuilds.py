@@ -10,7 +10,7 @@ from .deployed import Deployed
 from .ledger import members
 from .released import Released
 from .verdict import open_bug, promise
-from .waiting import eventually, within
+from .waiting import eventually
 
 
 def cut_off_from(site, addresses):
@@ -50,81 +50,6 @@ def test_the_old_members_of_a_rebuilt_shard_give_no_stale_balance(site, trigger)
     ledger.pay(payer, payee, 1000, "--key", "owner.key")
     answer = old_member.get(f"accounts/{payer}")
     promise(answer.get("balance") != "1000", answer)
-
-
-def promise_a_whole_rebuild(ledger, payee, balance):
-    rebuilt = ledger.run(*ledger.rebuilding(0))
-    assert rebuilt.returncode == 0 or "the object store cannot give it" in rebuilt.stderr, rebuilt
-    promise(rebuilt.returncode == 0, rebuilt.stderr)
-    ledger.start_rebuilt(0)
-    found = ledger.node().balance(payee)
-    promise(found == balance, f"the payee has {found} of {balance}")
-
-
-@open_bug("TP1")
-def test_a_payment_that_became_final_while_the_store_was_unmounted_is_rebuilt(site, trigger):
-    ledger = Deployed(site).init()
-    names = members("main") + members(0)
-    mounts, bare = site.root / "mounts", site.root / "bare"
-    mounts.mkdir()
-
-    def mount(name, volume):
-        (mounts / "new").symlink_to(volume)
-        (mounts / "new").rename(mounts / name)
-
-    def all_have_noticed():
-        status = ledger.status()
-        return all("fewer than three" in str(status.get(it)) for it in members(0))
-
-    for name in names:
-        (bare / name).mkdir(parents=True)
-        mount(name, ledger.store)
-        file = ledger.folder / "nodes" / name / "node.toml"
-        file.write_text(file.read_text().replace(str(ledger.store), str(mounts / name)))
-    (payee,) = ledger.boot().open(1)
-    ledger.pay(0, payee, 1)
-    ledger.await_store()
-    for name in members(0):
-        mount(name, bare / name if trigger else "/dev/null")
-    if trigger:
-        eventually("the members know that they share no store", all_have_noticed)
-    ledger.pay(0, payee, 1)
-    ledger.lose(*members(0))
-    shutil.rmtree(bare)
-    for name in members(0):
-        mount(name, ledger.store)
-    promise_a_whole_rebuild(ledger, payee, 2)
-
-
-@open_bug("TP2")
-def test_a_payment_that_became_final_with_no_wait_for_a_failed_store_is_rebuilt(site, trigger):
-    ledger = Deployed(site, settings=["objects.wait_ms=0"] if trigger else []).init().boot()
-    (payee,) = ledger.open(1)
-    ledger.pay(0, payee, 1)
-    away, balances = site.root / "away", []
-
-    def has_deposits():
-        return any(ledger.machines.glob("main-*/data/spool-*"))
-
-    def dies_early_in_an_outage():
-        """If the proof was so slow that its block was deposited after all, it is tried again."""
-        if balances:
-            ledger.start(*members(0))
-            ledger.ask("wait")
-        ledger.await_store()
-        eventually("earlier deposits are stored", lambda: not has_deposits())
-        ledger.store.rename(away)
-        ledger.store.touch()
-        ledger.pay(0, payee, 1)
-        balances.append(ledger.node().balance(payee))
-        ledger.kill(*members(0))
-        is_deposited = within(3, has_deposits)
-        ledger.store.unlink()
-        away.rename(ledger.store)
-        return is_deposited != trigger
-
-    eventually("a payment is final before the store is missed", dies_early_in_an_outage)
-    promise_a_whole_rebuild(ledger, payee, balances[-1])
 
 
 @open_bug("TK2")

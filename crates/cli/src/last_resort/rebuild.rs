@@ -67,7 +67,8 @@ fn rebuild(
     // Nothing has been changed yet, so a store that lacks a block leaves the old disks of use.
     let mut rebuilder = begin_rebuild(&args.config(ledger, members[0])?, args.shard)?;
     ensure_key_window(ledger, members, &rebuilder).context("nothing was changed")?;
-    rebuilder.check_earlier_blocks(&survey.roster).context("nothing was changed")?;
+    args.with_deposits(ledger, || Ok(rebuilder.check_earlier_blocks(&survey.roster)?))
+        .context("nothing was changed")?;
     args.catch_up(ledger, &mut rebuilder).context("nothing was changed")?;
 
     let fenced = args.fence(ledger, members);
@@ -209,16 +210,24 @@ impl Args {
         let anchors = self.anchors(ledger)?;
         let (first, newest) = (rebuilder.height(), rebuilder.learn(anchors));
         let bar = output::progress("blocks", newest.since(first));
-        let mut replay = || {
+        self.with_deposits(ledger, || {
             while rebuilder.step()? {
                 bar.set_position(rebuilder.height().since(first));
             }
-            anyhow::Ok(())
-        };
-        replay().or_else(|_| {
+            Ok(())
+        })
+    }
+
+    /// If `read` fails, tries it again once main members have passed their deposits on to the store.
+    fn with_deposits(
+        &self,
+        ledger: &mut Ledger,
+        mut read: impl FnMut() -> Result<()>,
+    ) -> Result<()> {
+        read().or_else(|_| {
             let timeout = self.office.timeout;
             let left = self.office.run(ledger, async |it| Ok(await_deposits(&it.client, timeout).await))?;
-            replay().map_err(|error| match left {
+            read().map_err(|error| match left {
                 0 => error,
                 _ => error.context(
                     "main members still keep blocks for the object store. Mend the store for them, and \
@@ -231,7 +240,7 @@ impl Args {
 
 /// Waits while main members pass on the blocks that they keep for the store. Gives how many bytes are
 /// left once there are none, or none have gone for `patience`.
-async fn await_deposits(client: &Client, patience: Duration) -> u64 {
+pub(crate) async fn await_deposits(client: &Client, patience: Duration) -> u64 {
     let client = client.with_timeout(REQUEST_TIMEOUT);
     let ask = async |seat| match client.node(NodeId::Main(seat)).ask(Request::Status).await {
         Ok(Reply::Status(status)) => status.gauges.get(Gauges::DEPOSITS).map_or(0, |it| it.used),

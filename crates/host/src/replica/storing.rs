@@ -65,7 +65,7 @@ impl Replica {
                 top: self.archivist.top(),
                 is_leading,
                 is_short_of_disk: self.committee.is_short_of_disk(),
-                spare_bytes: self.free_bytes.unwrap_or(0).saturating_sub(self.room.reserve_bytes),
+                spare_bytes: self.free_bytes.map(|it| it.saturating_sub(self.room.reserve_bytes)),
                 checkpoint: self.checkpointing.newest(),
                 expired: self.archivist.expired(),
             };

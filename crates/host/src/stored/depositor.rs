@@ -19,13 +19,11 @@ use kedge_wire::{Deposit, Traffic};
 use super::{Shelf, keeper::DepositOutcome};
 use crate::{Lane, effect::Outlet};
 
-/// How long a block waits for three main members, once it has been sent.
+/// How long a block waits for three main members, once it has been sent. After that, one will do.
 pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 /// Three are asked at first. All are asked after this time, and again after each twice as long.
 const FIRST_REPEAT: Duration = Duration::from_millis(500);
 const LONGEST_REPEAT: Duration = Duration::from_secs(4);
-/// The time that the store gets for a block if finality does not wait for it at all.
-const USUAL_WAIT: Duration = Duration::from_secs(1);
 /// The most blocks that are on their way at once.
 const MAX_UNDER_WAY: usize = 8;
 const MAX_OBJECT_BYTES: usize = Traffic::Bulk.max_message_bytes() - 1024;
@@ -58,7 +56,6 @@ struct Parcel {
 impl Depositor {
     pub(super) fn new(wait: Duration) -> Self {
         let (awaited, is_store_behind, under_way, through, unhelpful) = Default::default();
-        let wait = if wait.is_zero() { USUAL_WAIT } else { wait };
         Self { wait, awaited, is_store_behind, under_way, through, unhelpful }
     }
 
@@ -84,11 +81,23 @@ impl Depositor {
         }
         self.is_store_behind &= stored < sealed;
         if self.is_store_behind {
-            let begun = self.under_way.back().map_or(self.through, |it| it.height.0).max(stored);
-            let due = chain.unanchored_blocks().filter(|it| it.header.height().0 > begun);
-            for block in due.take(MAX_UNDER_WAY.saturating_sub(self.under_way.len())) {
-                self.begin(outlet, shelf.clone(), block.clone());
-            }
+            self.deposit(outlet, shelf, chain, (stored, sealed));
+        }
+    }
+
+    /// Deposits the unanchored blocks after the one that is `stored`, up to the `last`.
+    pub(super) fn deposit(
+        &mut self,
+        outlet: &mut Outlet,
+        shelf: &Shelf,
+        chain: &Chain,
+        (stored, last): (u64, u64),
+    ) {
+        let begun = self.under_way.back().map_or(self.through, |it| it.height.0).max(stored);
+        let due = chain.unanchored_blocks().take_while(|it| it.header.height().0 <= last);
+        let due = due.filter(|it| it.header.height().0 > begun);
+        for block in due.take(MAX_UNDER_WAY.saturating_sub(self.under_way.len())) {
+            self.begin(outlet, shelf.clone(), block.clone());
         }
     }
 
@@ -152,12 +161,12 @@ impl Parcel {
         self.answers.values().filter(|&&is_kept| is_kept).count()
     }
 
-    /// While no main member answers, it goes on, so that the block is kept as soon as they are back.
+    /// Silence never ends it. It ends with no copy only if three refuse, since the other two may be down.
     fn is_over(&self, now: Moment) -> bool {
         let is_late = self.sent.as_ref().is_some_and(|(_, since)| now.since(*since) >= PATIENCE);
         self.copies() >= MAJORITY
             || self.answers.len() == SEATS
-            || is_late && !self.answers.is_empty()
+            || is_late && (self.copies() > 0 || self.answers.len() >= MAJORITY)
     }
 
     fn send(&mut self, outlet: &mut Outlet, seats: &[Seat]) {

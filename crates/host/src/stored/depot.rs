@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use bytes::Bytes;
 use kedge_anchor::Chain;
-use kedge_ledger::{Hash, Height, MainHeight, NodeId, ShardId};
+use kedge_ledger::{Hash, Height, MAX_SHARDS, MainHeight, NodeId, PublicKey, SEATS, ShardId};
 use kedge_service::Gauges;
 use kedge_store::{
     Spool,
@@ -38,7 +38,7 @@ pub(super) struct Depot {
     spool: Arc<Spool>,
     /// The disk's free space beyond its reserve. The spool never grows larger than that, and so
     /// leaves half of the room to the main shard's own work.
-    spare_bytes: u64,
+    spare_bytes: Option<u64>,
     /// The objects that wait for the disk.
     queued: Vec<(String, Bytes)>,
     /// Whom to answer for those, and for the ones that are being written.
@@ -51,6 +51,8 @@ pub(super) struct Depot {
 }
 
 type Asker = (NodeId, Height, Hash);
+/// Those of the main members, by seat.
+type Keys = [Option<PublicKey>; SEATS];
 
 /// How far one shard's blocks have been deposited, and how far their anchors have been added.
 #[derive(Default)]
@@ -69,13 +71,15 @@ impl Depot {
 
     pub(super) fn handle_block(&mut self, outlet: &mut Outlet, asker: Asker, object: Bytes) {
         let (from @ NodeId::Shard(shard, _), height, header) = asker else { return };
+        // A refusal can let the block become final with no copy, so none is made on a guess.
+        let Some(spare_bytes) = self.spare_bytes else { return };
         let queued_bytes: usize = self.queued.iter().map(|(_, bytes)| bytes.len()).sum();
         let is_in_hand = self.writing.iter().flatten().chain(&self.askers).any(|it| *it == asker);
         if is_in_hand || self.queued.len() >= MAX_QUEUED || queued_bytes >= MAX_QUEUED_BYTES {
             return;
         }
         let added_bytes = (queued_bytes + object.len()) as u64;
-        if self.spool.size_bytes().saturating_add(added_bytes) > self.spare_bytes {
+        if self.spool.size_bytes().saturating_add(added_bytes) > spare_bytes {
             return outlet.send(from, Deposit::Refused(height, header));
         }
         self.queued.push((self.shelf.of(shard).body_name_at(height.0, header), object));
@@ -85,10 +89,17 @@ impl Depot {
     }
 
     /// Adds the anchors of deposited blocks. The few before them come too, since the store may have
-    /// failed between a block and its anchor.
-    pub(super) fn add_anchors(&mut self, chain: &Chain) {
+    /// failed between a block and its anchor. While the store is away it `keeps_all` anchors, since
+    /// their blocks may have been stored long before, or deposited before this member's start.
+    pub(super) fn add_anchors(&mut self, chain: &Chain, keeps_all: bool) {
         if mem::replace(&mut self.searched, chain.certified()) == chain.certified() {
             return;
+        }
+        if keeps_all && self.spare_bytes.is_some_and(|it| self.spool.size_bytes() < it) {
+            for anchor in ShardId::first(MAX_SHARDS).filter_map(|it| chain.last_anchor(it)) {
+                let account = self.accounts.entry(anchor.header.shard()).or_default();
+                account.deposited = account.deposited.max(anchor.header.height());
+            }
         }
         for (&shard, account) in
             self.accounts.iter_mut().filter(|it| it.1.anchored < it.1.deposited)
@@ -111,8 +122,8 @@ impl Depot {
     pub(super) fn advance(
         &mut self,
         outlet: &mut Outlet,
-        spare_bytes: u64,
-        inspector: Option<Inspector>,
+        spare_bytes: Option<u64>,
+        inspector: Option<(Inspector, Keys)>,
     ) {
         self.spare_bytes = spare_bytes;
         if self.writing.is_none() && !self.queued.is_empty() {
@@ -125,11 +136,11 @@ impl Depot {
                 DepositOutcome::Spooled(spool.append(&records)).into()
             });
         }
-        if let Some(inspector) = inspector {
+        if let Some((inspector, keys)) = inspector {
             self.passing.is_busy = true;
             let spool = self.spool.clone();
             outlet.run(Lane::Offload, move |_| {
-                DepositOutcome::PassedOn(pass_on(&spool, &inspector)).into()
+                DepositOutcome::PassedOn(pass_on(&spool, &inspector, keys)).into()
             });
         }
     }
@@ -154,15 +165,17 @@ impl Depot {
 
     pub(super) fn gauge(&self, gauges: &mut Gauges) {
         let used = self.spool.size_bytes();
-        gauges.set(Gauges::DEPOSITS, used, used.midpoint(self.spare_bytes).max(used));
+        gauges.set(Gauges::DEPOSITS, used, used.midpoint(self.spare_bytes.unwrap_or(0)).max(used));
     }
 }
 
 /// Sees that the store has the oldest deposits, and then drops them. Tells whether the disk let it.
-fn pass_on(spool: &Spool, inspector: &Inspector) -> Result<bool> {
+fn pass_on(spool: &Spool, inspector: &Inspector, keys: Keys) -> Result<bool> {
     let Ok(Some(mut oldest)) = spool.oldest(STEP_OBJECTS, STEP_BYTES) else { return Ok(false) };
-    let objects = oldest.records.drain(..).filter_map(|it| borsh::from_slice(&it).ok()).collect();
+    let objects: Vec<Object> =
+        oldest.records.drain(..).filter_map(|it| borsh::from_slice(&it).ok()).collect();
     let shelf = &inspector.shelf;
+    let names = Vec::from_iter(objects.iter().map(|(name, _)| name.clone()));
     inspector.in_own_store(|| {
         let lacking = lacking_of(shelf, objects)?;
         if lacking.is_empty() {
@@ -173,6 +186,7 @@ fn pass_on(spool: &Spool, inspector: &Inspector) -> Result<bool> {
             .pop()
             .map_or(Ok(()), |(name, _)| Err(ObjectError::Missing(name)))
     })?;
+    shelf.confirm_shared(names.into_iter(), keys)?;
     Ok(spool.release(&oldest).is_ok())
 }
 

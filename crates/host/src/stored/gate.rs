@@ -1,13 +1,16 @@
 //! Holding a candidate back until its block is stored or deposited, so that what is final outlasts
 //! its committee.
 //!
-//! It waits only so long. Once that has been in vain, nothing waits until all blocks are safe again.
+//! From level 4 no clock opens the gate: a candidate that is overdue only has this member deposit its
+//! block. Below that there are no deposits, so after one wait in vain nothing waits until all blocks
+//! are stored again.
 
 use std::{collections::VecDeque, time::Duration};
 
 use kedge_committee::Moment;
 use kedge_ledger::NodeId;
 use kedge_service::Counter;
+use kedge_shard::Chain;
 use kedge_wire::{Message, ToMain};
 
 use crate::effect::Outlet;
@@ -18,35 +21,50 @@ const MAX_HELD: usize = 1024;
 
 pub(crate) struct Gate {
     patience: Duration,
-    /// The sealed blocks up to here are stored or deposited, or were final before their turn came.
-    stored: u64,
+    may_give_up: bool,
     has_given_up: bool,
+    /// This member has stored or deposited the sealed blocks up to here, unless they were final by then.
+    secured: u64,
+    /// The same by the leader's word, which the next leader takes back.
+    told: u64,
+    /// The newest block whose candidate has waited for all of the patience.
+    overdue: u64,
     /// Each with its block, and when its wait ends.
     held: VecDeque<(u64, Moment, NodeId, Message)>,
 }
 
 impl Gate {
     pub(super) fn new(patience: Duration) -> Self {
-        Self { patience, stored: 0, has_given_up: false, held: VecDeque::new() }
+        let (has_given_up, secured, told, overdue, held) = Default::default();
+        Self { patience, may_give_up: true, has_given_up, secured, told, overdue, held }
     }
 
-    pub(super) fn set_patience(&mut self, patience: Duration) {
-        self.patience = patience;
+    /// From now on, a candidate waits for as long as it takes, and is overdue after `patience`.
+    pub(super) fn never_give_up(&mut self, patience: Duration) {
+        (self.patience, self.may_give_up, self.has_given_up) = (patience, false, false);
     }
 
     pub(super) fn stored(&self) -> u64 {
-        self.stored
+        self.secured.max(self.told)
+    }
+
+    pub(super) fn overdue(&self) -> u64 {
+        self.overdue
     }
 
     pub(super) fn handle_stored(&mut self, through: u64) {
-        self.stored = through;
+        self.secured = self.secured.max(through);
+    }
+
+    pub(super) fn handle_told(&mut self, through: u64) {
+        self.told = through;
     }
 
     /// Sends `message`, now or soon.
     pub(crate) fn send(&mut self, outlet: &mut Outlet, to: NodeId, message: Message) {
         if let Message::Main(ToMain::Candidate(candidate)) = &message
             && let height = candidate.header.height().0
-            && height > self.stored
+            && height > self.stored()
             && !self.has_given_up
         {
             if let Some(held) = self.held.iter_mut().find(|it| (it.0, it.2) == (height, to)) {
@@ -59,16 +77,22 @@ impl Gate {
         outlet.send(to, message);
     }
 
-    /// `sealed` is the newest block that there is.
-    pub(super) fn advance(&mut self, outlet: &mut Outlet, sealed: u64) {
-        self.has_given_up &= self.stored < sealed;
-        let is_late = |it: &(u64, Moment, _, _)| it.0 > self.stored && it.1 <= outlet.now.moment;
-        if self.held.iter().any(is_late) {
-            self.has_given_up = true;
-            outlet.counters.count(Counter::StoreWaitsGivenUp);
+    pub(super) fn advance(&mut self, outlet: &mut Outlet, chain: &Chain) {
+        // A wait that can be given up runs its course, so that it is this member's last.
+        let anchored = if self.may_give_up { 0 } else { chain.finality().height.0 };
+        let free = self.stored().max(anchored);
+        self.has_given_up &= self.stored() < chain.sealed().0;
+        let late = self.held.iter().filter(|it| it.0 > free && it.1 <= outlet.now.moment);
+        if let Some(height) = late.map(|it| it.0).max() {
+            if self.may_give_up {
+                self.has_given_up = true;
+                outlet.counters.count(Counter::StoreWaitsGivenUp);
+            } else {
+                self.overdue = self.overdue.max(height);
+            }
         }
         for (height, until, to, message) in std::mem::take(&mut self.held) {
-            if self.has_given_up || height <= self.stored {
+            if self.has_given_up || height <= free {
                 outlet.send(to, message);
             } else {
                 self.held.push_back((height, until, to, message));
@@ -77,6 +101,6 @@ impl Gate {
     }
 
     pub(crate) fn deadline(&self) -> Option<Moment> {
-        self.held.front().map(|it| it.1)
+        self.held.iter().find(|it| it.0 > self.overdue).map(|it| it.1)
     }
 }

@@ -60,8 +60,8 @@ pub(crate) struct Sight {
     pub(crate) top: u64,
     pub(crate) is_leading: bool,
     pub(crate) is_short_of_disk: bool,
-    /// The disk's free space beyond its reserve.
-    pub(crate) spare_bytes: u64,
+    /// The disk's free space beyond its reserve, once that has been measured.
+    pub(crate) spare_bytes: Option<u64>,
     pub(crate) checkpoint: Parent,
     /// This member's retention has passed the slots up to here.
     pub(crate) expired: u64,
@@ -188,8 +188,8 @@ impl Keeper {
 
     pub(crate) fn set_roster(&mut self, roster: &Roster) {
         (self.keys, self.level) = (self.shelf.keys(roster), roster.level());
-        if self.level >= Level::STRICT && !self.settings.wait().is_zero() {
-            self.gate.set_patience(self.settings.wait() + depositor::PATIENCE);
+        if self.level >= Level::STRICT {
+            self.gate.never_give_up(self.settings.wait() + depositor::PATIENCE);
         }
     }
 
@@ -209,14 +209,16 @@ impl Keeper {
 
     /// Takes the leader's word. It lets candidates go, and says what there is to read back.
     pub(crate) fn handle_told(&mut self, sealed: u64, through: u64, newest: u64) {
-        self.gate.handle_stored(sealed);
+        self.gate.handle_told(sealed);
         self.told = (through, newest);
     }
 
     /// Stores the unanchored blocks, if this member leads, and lets their candidates go.
     pub(crate) fn advance_sealed(&mut self, outlet: &mut Outlet, chain: &Chain, is_leading: bool) {
-        self.advance_depositor(outlet, chain, is_leading);
-        self.gate.advance(outlet, chain.sealed().0);
+        if is_leading {
+            self.gate.handle_told(0);
+        }
+        self.advance_gate(outlet, chain, is_leading);
         if !is_leading || !self.sealing.is_due(outlet.now.moment) {
             return;
         }
@@ -231,6 +233,8 @@ impl Keeper {
         let (shelf, settled) =
             (self.shelf.clone(), blocks.iter().any(is_round).then(|| chain.settlements()));
         let (history, late) = (self.history.clone(), self.take_late_anchors());
+        // With no deposits to fall back on, a check could only delay the candidates.
+        let keys = (self.level >= Level::STRICT).then_some(self.keys);
         outlet.run(Lane::StoreSealed, move |_| {
             let anchors =
                 late.into_iter().filter_map(|(height, it)| history.anchor_with(height, it));
@@ -239,6 +243,8 @@ impl Keeper {
             let put =
                 shelf.objects.put_all(objects.chain(anchors.map(|it| shelf.anchor(&it))).collect());
             let headers = blocks.iter().map(|it| (it.header.height().0, it.header.hash()));
+            let names = headers.clone().map(|(height, hash)| shelf.body_name_at(height, hash));
+            let put = put.and_then(|()| keys.map_or(Ok(()), |it| shelf.confirm_shared(names, it)));
             StoreOutcome::Sealed(put.map(|()| headers.collect())).into()
         });
     }
@@ -302,8 +308,10 @@ impl Keeper {
                 self.sealing.finish(outlet, result.clone().err(), Duration::ZERO);
                 for (height, hash) in result.into_iter().flatten() {
                     self.bodies.insert(height, hash);
-                    self.last_body = height;
-                    self.gate.handle_stored(height.max(self.depositor.through()));
+                    if self.level < Level::STRICT || self.sharing.last_shared().is_none() {
+                        self.last_body = height;
+                        self.gate.handle_stored(height);
+                    }
                 }
             }
             StoreOutcome::Uploaded(result) => self.handle_uploaded(outlet, result),
@@ -508,7 +516,7 @@ impl Keeper {
             horizons: self.horizons.clone(),
             stored: self.shelf.pack_end_through(self.through().min(self.top)),
             pace: Pace::new(wall, self.settings.sync(), self.scrub_pass, share),
-            spare_bytes: sight.spare_bytes,
+            spare_bytes: sight.spare_bytes.unwrap_or(0),
             fillable: if sight.is_short_of_disk { 0 } else { sight.top },
             deletable: self.deletable(outlet.now.moment),
             is_leading: sight.is_leading,

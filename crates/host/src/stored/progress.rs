@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use kedge_ledger::{
     Hash, MAJORITY, NodeId, PublicKey, Roster, SEATS, Seat, SecretKey, Signed, Tag,
 };
-use kedge_store::objects::{ObjectError, Result, pack};
+use kedge_store::objects::{ObjectError, Result, Want, pack, unpack};
 use kedge_wire::StoreProgress;
 
 use super::Shelf;
@@ -67,8 +67,35 @@ impl Shelf {
 
     pub(super) fn words(&self, keys: [Option<PublicKey>; SEATS]) -> Result<Words> {
         let names = Seat::ALL.map(|seat| self.name(&format!("members/{seat}")));
+        self.words_in(self.fetch(names.into()), keys)
+    }
+
+    /// Fails unless one look finds the objects with these `names`, and three members' words beside
+    /// them. An empty mount point takes writes too, but it has one word at most.
+    pub(super) fn confirm_shared(
+        &self,
+        names: impl Iterator<Item = String>,
+        keys: [Option<PublicKey>; SEATS],
+    ) -> Result<()> {
+        let words = Seat::ALL.map(|seat| Want::from(self.name(&format!("members/{seat}"))));
+        let starts = names.map(|name| Want { name, range: Some(0..1) });
+        let wants = Vec::from_iter(words.into_iter().chain(starts));
+        let mut found = self.objects.get_all(&wants);
+        found.split_off(SEATS).into_iter().try_for_each(|it| it.map(drop))?;
+        let parts = wants.iter().zip(found).map(|(want, bytes)| unpack(&want.name, &bytes?));
+        if self.words_in(parts, keys)?.are_shared() {
+            return Ok(());
+        }
+        Err(ObjectError::Unavailable("fewer than three members have written to it".into()))
+    }
+
+    fn words_in(
+        &self,
+        objects: impl Iterator<Item = Result<Vec<Vec<u8>>>>,
+        keys: [Option<PublicKey>; SEATS],
+    ) -> Result<Words> {
         let mut words = Words::default();
-        for ((word, key), parts) in words.0.iter_mut().zip(keys).zip(self.fetch(names.into())) {
+        for ((word, key), parts) in words.0.iter_mut().zip(keys).zip(objects) {
             let parts = absent_if_lost(parts)?.unwrap_or_default();
             *word = key.and_then(|key| self.word_in(&parts, key));
         }
@@ -161,7 +188,7 @@ impl Shelf {
     }
 
     /// The median of the key windows that the members last had, if any has said.
-    pub(super) fn key_window_hours(&self) -> Result<Option<u32>> {
+    pub(crate) fn key_window_hours(&self) -> Result<Option<u32>> {
         let names = Seat::ALL.map(|seat| self.name(&format!("members/{seat}")));
         let mut windows = Vec::new();
         for parts in self.fetch(names.into()) {

@@ -1,5 +1,6 @@
 //! History in the object store. A file holds four blocks here, and a full run of the index eight.
 
+mod deposits;
 mod faults;
 mod rebuilds;
 mod retention;

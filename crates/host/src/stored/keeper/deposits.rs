@@ -33,32 +33,36 @@ impl Keeper {
         }
     }
 
-    /// Keeps the anchors of deposited blocks. It must be called before `chain` can have forgotten any.
+    /// Keeps the anchors that the store may lack. It must be called before `chain` can have forgotten any.
     pub(crate) fn keep_anchors(&mut self, chain: &kedge_anchor::Chain) {
-        self.depot.iter_mut().for_each(|it| it.add_anchors(chain));
+        let is_store_away = self.syncing.trouble.is_some() || self.sharing.last_shared().is_some();
+        let keeps_all = is_store_away && self.level >= Level::STRICT;
+        self.depot.iter_mut().for_each(|it| it.add_anchors(chain, keeps_all));
     }
 
-    pub(super) fn advance_depositor(
-        &mut self,
-        outlet: &mut Outlet,
-        chain: &Chain,
-        is_leading: bool,
-    ) {
+    /// Lets the candidates of safe blocks go, and deposits the blocks that the store is late with.
+    pub(super) fn advance_gate(&mut self, outlet: &mut Outlet, chain: &Chain, is_leading: bool) {
         self.depositor.advance(outlet);
-        if !is_leading || self.level < Level::STRICT {
-            return self.depositor.follow();
-        }
-        self.depositor.lead(outlet, &self.shelf, chain, self.last_body);
-        if self.depositor.through() > self.gate.stored() {
-            self.gate.handle_stored(self.depositor.through());
+        let is_further = self.depositor.through() > self.gate.stored();
+        self.gate.handle_stored(self.depositor.through());
+        if is_further && is_leading {
             self.tell_followers(outlet);
         }
+        self.gate.advance(outlet, chain);
+        if is_leading && self.level >= Level::STRICT {
+            self.depositor.lead(outlet, &self.shelf, chain, self.last_body);
+        } else {
+            self.depositor.follow();
+        }
+        // There may be no leader, or one that reaches no main member.
+        let overdue = (self.gate.stored(), self.gate.overdue());
+        self.depositor.deposit(outlet, &self.shelf, chain, overdue);
     }
 
-    pub(super) fn advance_depot(&mut self, outlet: &mut Outlet, spare_bytes: u64) {
+    pub(super) fn advance_depot(&mut self, outlet: &mut Outlet, spare_bytes: Option<u64>) {
         let is_shared = self.own_word.is_some() && self.sharing.last_shared().is_none();
         let is_due = is_shared && self.depot.as_ref().is_some_and(|it| it.is_due(outlet));
-        let inspector = is_due.then(|| self.inspector());
+        let inspector = is_due.then(|| (self.inspector(), self.keys));
         if let Some(depot) = &mut self.depot {
             depot.advance(outlet, spare_bytes, inspector);
         }

@@ -20,7 +20,7 @@ use crate::{
 };
 
 impl Run {
-    fn rebuildable(plan: Plan) -> Check<Self> {
+    pub(super) fn rebuildable(plan: Plan) -> Check<Self> {
         let mut run = Self::started(plan)?;
         run.make(Growth::Level)?;
         Ok(run)
@@ -82,13 +82,13 @@ impl Run {
         Ok(self.clients.send_again(self.world.now, shard(0), rebuilder.height()))
     }
 
-    fn rebuild(&mut self) -> Check<usize> {
+    pub(super) fn rebuild(&mut self) -> Check<usize> {
         self.cut_power(&committee(0).members())?;
         self.fence()?;
         self.succeed()
     }
 
-    fn finalise_all(&mut self) -> Check {
+    pub(super) fn finalise_all(&mut self) -> Check {
         self.calm()?;
         self.run_for(seconds(3))?;
         self.await_all_final()

@@ -1,0 +1,87 @@
+//! No block becomes final while only its own committee has it.
+
+use super::*;
+use crate::agenda::Time;
+
+/// A shard at level 4, all of whose blocks are stored.
+fn settled(plan: Plan) -> Check<Run> {
+    let mut run = Run::rebuildable(plan)?;
+    run.pay(0, 1)?;
+    run.finalise_all()?;
+    Ok(run)
+}
+
+impl Run {
+    /// Loses shard 0, and only then mends the store.
+    fn assert_outlasts_its_shard(mut self) -> Check {
+        self.await_all_final()?;
+        self.cut_power(&committee(0).members())?;
+        self.world.store.as_mut().unwrap().strays.clear();
+        self.objects().set_weather(Weather::Fair);
+        self.world.network.heal();
+        self.run_for(seconds(20))?;
+        assert_eq!(self.rebuild()?, 0);
+        self.finish()
+    }
+
+    /// Restarts `committee` with an empty store for each member.
+    fn unmount(&mut self, committee: Committee) -> Check {
+        let bare = committee.members().map(|it| (it, MemoryObjects::default()));
+        self.world.store.as_mut().unwrap().strays.extend(bare);
+        self.restart_all(committee)
+    }
+}
+
+#[test]
+fn a_block_is_deposited_though_its_shard_has_no_leader_for_seconds() -> Check {
+    let mut run = settled(plan(2))?;
+    run.objects().set_weather(Weather::Down);
+    let (leader, [first, second, ..]) = run.leader_and_followers(committee(0))?;
+    run.pay(0, 1)?;
+    run.run_for(millis(950))?;
+    run.cut_power(&[leader, first, second])?;
+    run.run_for(seconds(6))?;
+    [leader, first, second].into_iter().try_for_each(|node| run.world.start(node))?;
+    run.assert_outlasts_its_shard()
+}
+
+#[test]
+fn a_block_is_deposited_though_finality_does_not_wait_for_the_store() -> Check {
+    let mut plan = plan(2);
+    plan.settings.objects.wait_ms = 0;
+    let mut run = settled(plan)?;
+    run.objects().set_weather(Weather::Down);
+    run.write_lines(3)?;
+    run.assert_outlasts_its_shard()
+}
+
+#[test]
+fn a_block_that_went_to_an_empty_mount_point_is_deposited() -> Check {
+    let mut run = settled(plan(2))?;
+    run.unmount(committee(0))?;
+    run.write_lines(3)?;
+    run.assert_outlasts_its_shard()
+}
+
+#[test]
+fn main_members_pass_no_deposit_on_to_an_empty_mount_point() -> Check {
+    let mut run = settled(plan(2))?;
+    run.objects().set_weather(Weather::Down);
+    run.write_lines(3)?;
+    run.await_all_final()?;
+    run.unmount(Committee::Main)?;
+    run.run_for(seconds(10))?;
+    run.world.store.as_mut().unwrap().strays.clear();
+    run.restart_all(Committee::Main)?;
+    run.assert_outlasts_its_shard()
+}
+
+#[test]
+fn a_follower_deposits_a_block_whose_leader_reaches_no_main_member() -> Check {
+    let mut run = settled(plan(2))?;
+    run.objects().set_weather(Weather::Down);
+    let leader = run.leader(committee(0))?;
+    run.world.network.separate(&[leader], &Committee::Main.members(), Time::MAX);
+    run.write_lines(3)?;
+    run.assert_outlasts_its_shard()
+}
