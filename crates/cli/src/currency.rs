@@ -1,11 +1,16 @@
 //! `kedge currency`, and how other commands name a currency.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::join_all;
 use kedge_client::{Client, Cluster};
 use kedge_ledger::{
-    AccountId, Amendment, Clause, Currency, Issue, Opening, PublicKey, Roster, Signed,
+    AccountId, Amendment, Clause, Currency, Issue, Opening, PublicKey, Roster, RosterEvidence,
+    Signed,
 };
 use kedge_service::Opened;
 use kedge_text::Cell;
@@ -144,7 +149,10 @@ impl Currencies {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let Some(action) = &args.action else {
-        return args.target.run(async |it| list(&it.client, args.target.json).await);
+        return args.target.run(async |it| {
+            let roster = it.client.roster().await?;
+            list(&it.client, &roster.roster, Unread::Fails, args.target.json).await
+        });
     };
     let (Action::Add { definition, .. } | Action::Name(definition)) = action;
     definition.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
@@ -167,9 +175,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
             Some(made) => ensure_same(&made, &wanted)?,
             None => reserve_issuer(&connection, &wanted).await?,
         }
-        define(cluster, client, made.unwrap_or(wanted), *timeout).await?;
-        Ledger::keep_roster_beside(&definition.target.cluster, &*client.roster().await?);
-        list(client, definition.target.json).await
+        let issue = made.unwrap_or(wanted);
+        let evidence = amend(cluster, client, issue).await?;
+        Ledger::keep_roster_beside(&definition.target.cluster, &evidence);
+        await_supply(client, issue, *timeout).await?;
+        list(client, &evidence.roster, Unread::IsLeftOut, definition.target.json).await
     })
 }
 
@@ -187,15 +197,26 @@ pub(crate) async fn define(
     issue: Issue,
     timeout: Duration,
 ) -> Result<()> {
-    let (began, roster) = (Instant::now(), client.roster().await?.roster.clone());
-    let (code, account) = (issue.code().unwrap_or_default(), issue.issuer.account);
-    if !roster.currencies().any(|made| *made == issue) {
-        let amendment =
-            Amendment { edition: roster.edition().next(), clause: Clause::Currency(issue) };
-        let signed = Signed::new(cluster.genesis.id(), amendment, operator_key(cluster)?);
-        let made = client.amend(&signed).await;
-        made.with_context(|| format!("{code} may not be defined yet; run this again"))?;
+    amend(cluster, client, issue).await?;
+    await_supply(client, issue, timeout).await
+}
+
+/// Gives a roster that has `issue`.
+async fn amend(cluster: &Cluster, client: &Client, issue: Issue) -> Result<Arc<RosterEvidence>> {
+    let evidence = client.roster().await?;
+    if evidence.roster.currencies().any(|made| *made == issue) {
+        return Ok(evidence);
     }
+    let (edition, code) = (evidence.roster.edition().next(), issue.code().unwrap_or_default());
+    let amendment = Amendment { edition, clause: Clause::Currency(issue) };
+    let signed = Signed::new(cluster.genesis.id(), amendment, operator_key(cluster)?);
+    let made = client.amend(&signed).await;
+    made.with_context(|| format!("{code} may not be defined yet; run this again"))
+}
+
+async fn await_supply(client: &Client, issue: Issue, timeout: Duration) -> Result<()> {
+    let (code, account) = (issue.code().unwrap_or_default(), issue.issuer.account);
+    let began = Instant::now();
     loop {
         match client.account(account).await.map(|it| it.filter(|it| !issue.is_reserved_as(it))) {
             Ok(Some(issuer)) if issuer.terms.currency == issue.currency => return Ok(()),
@@ -266,10 +287,18 @@ async fn reserve_issuer(connection: &Connection, issue: &Issue) -> Result<()> {
     Ok(())
 }
 
-async fn list(client: &Client, json: bool) -> Result<()> {
-    let currencies = Currencies::read(client).await?;
+/// What comes of an issuer that cannot be read. A command that has defined a currency must not fail.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Unread {
+    Fails,
+    IsLeftOut,
+}
+
+async fn list(client: &Client, roster: &Roster, unread: Unread, json: bool) -> Result<()> {
+    let currencies = Currencies::of(roster);
+    let issuers = join_all(currencies.all().map(|it| client.account(currencies.issuer(it)))).await;
     let (mut values, mut rows) = (Vec::new(), Vec::new());
-    for currency in currencies.all() {
+    for (currency, left) in currencies.all().zip(issuers) {
         let (code, issuer) = (currencies.code(currency), currencies.issuer(currency));
         let Currency(number) = currency;
         let decimals = currencies.issue(currency).map_or(0, |issue| issue.decimals);
@@ -277,16 +306,23 @@ async fn list(client: &Client, json: bool) -> Result<()> {
             if currency == Currency::FIRST { client.genesis().supply } else { Currency::SUPPLY };
         let is_reserved =
             |it: &_| currencies.issue(currency).is_some_and(|issue| issue.is_reserved_as(it));
-        let left = client.account(issuer).await?;
-        let left = left.filter(|it| it.terms.currency == currency && !is_reserved(it));
-        let issued = supply.saturating_sub(left.map_or(supply, |it| it.balance));
-        values.push(json!({ "number": number, "code": code, "decimals": decimals, "issuer": issuer, "issued": issued.to_string() }));
+        let issued = match left {
+            Err(error) if unread == Unread::IsLeftOut => {
+                output::remark!("warning: the issuer of {code} cannot be read: {error}");
+                None
+            }
+            left => {
+                let left = left?.filter(|it| it.terms.currency == currency && !is_reserved(it));
+                Some(supply.saturating_sub(left.map_or(supply, |it| it.balance)))
+            }
+        };
+        values.push(json!({ "number": number, "code": code, "decimals": decimals, "issuer": issuer, "issued": issued.map(|it| it.to_string()) }));
         rows.push([
             number.to_string(),
             code.to_owned(),
             decimals.to_string(),
             issuer.to_string(),
-            grouped(issued),
+            issued.map_or_else(|| "?".to_owned(), grouped),
         ]);
     }
     let for_people = || table([">number", "code", ">decimals", ">issuer", ">issued"], rows);

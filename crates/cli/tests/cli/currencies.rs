@@ -1,14 +1,19 @@
 //! Currencies and officers, from the operator's side.
 
-use std::fs;
+use std::{
+    fs,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+};
 
 use kedge_client::Client;
 use kedge_ledger::{AccountId, Amendment, Clause, Currency, Issue, Opening, Rights, Signed};
+use kedge_service::{Refusal, Request};
 use rustix::process::Signal;
 use serde_json::json;
 
 use crate::{
     common::{Dev, PATIENCE, kedge, refuse, succeed},
+    proxy::{Proxy, run},
     treasury::restored,
 };
 
@@ -135,4 +140,16 @@ fn a_dismissal_passes_a_stopped_shard_by_and_goes_on_whoever_owns_the_dismissed_
     dev.ask(&format!("teller dismiss {}", FIRST + 1));
     refuse(&mut dismiss(0), "dismissed already");
     assert_eq!([1, 8191, 8192].map(is_officer), [false, false, true]);
+}
+
+#[test]
+fn a_currency_that_has_been_added_is_no_failure_although_no_roster_can_be_read_afterwards() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (proxy, is_amended) = (Proxy::start(&dev), AtomicBool::new(false));
+    proxy.fail(move |_, request| {
+        let is_late = is_amended.fetch_or(matches!(request, Request::Amend(_)), SeqCst);
+        (is_late && matches!(request, Request::Roster)).then(|| Refusal::NoMajority.into())
+    });
+    let added = run(&mut proxy.kedge("currency add JPY --decimals 0 --timeout 30"));
+    assert!(added.code == 0 && added.said.contains("JPY"), "{added}");
 }
