@@ -1,16 +1,18 @@
 //! Making, ending and reading holds.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use axum::{http::StatusCode, response::Response};
+use futures_util::future::{Either, select};
 use kedge_events::decode_metadata;
-use kedge_ledger::{AccountId, Amount, Currency, Leg, Reference, ScopedKey};
-use kedge_service::{Hold, Mark, Naming};
+use kedge_ledger::{AccountId, Amount, Currency, Leg, MAX_STEPS, Reference, ScopedKey};
+use kedge_service::{Arrival, Hold, Mark, Naming, Selection};
 use kedge_teller::{
     Answer, Capture, Ending, FullId, HoldId, HoldReport, Marked, Status, Task, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tokio::time::timeout;
 
 use super::{
     Caller, Problem,
@@ -24,6 +26,9 @@ use crate::{Action, directory::Currencies};
 
 const DEFAULT_LIFETIME_S: u64 = 7 * 24 * 3600;
 const MAX_LIFETIME_S: u64 = 366 * 24 * 3600;
+/// How long a read waits for a capture's payees before it also searches the payer's statement.
+const PAYEE_PATIENCE: Duration = Duration::from_secs(1);
+const PAGE_LINES: u32 = 1024;
 
 write_request! {
     struct HoldRequest {
@@ -154,8 +159,16 @@ pub(super) async fn release(mut caller: Caller) -> Result<Response, Problem> {
 
 pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     let (id, mark) = (caller.hold_in_path().await?, caller.app.mark());
-    let Answer::Hold(report) = caller.run(Task::read_hold(id)).await? else {
-        unreachable!("a hold was asked for")
+    let report = {
+        let mut followed = pin!(caller.report(Task::read_hold(id)));
+        match timeout(PAYEE_PATIENCE.min(caller.time_left() / 4), &mut followed).await {
+            Ok(report) => report?,
+            Err(_) => match select(followed, Box::pin(caller.report_at_home(id))).await {
+                Either::Left((report, _)) => report?,
+                Either::Right((Ok(report), _)) => report,
+                Either::Right((Err(_), followed)) => followed.await?,
+            },
+        }
     };
     let (HoldReport::Live(Hold { currency, .. }) | HoldReport::Ended { currency, .. }) = *report;
     let known = caller.currencies_for([currency].into_iter()).await?;
@@ -203,6 +216,38 @@ impl Caller {
         let Text(id) = self.path::<Text<Marked<HoldId>>>().await?;
         self.subject(id.0.payer.into()).await?;
         Ok(id.on(self.app.mark())?)
+    }
+
+    async fn report(&self, read: Task) -> Result<Box<HoldReport>, Problem> {
+        let Answer::Hold(report) = self.run(read).await? else {
+            unreachable!("a hold was asked for")
+        };
+        Ok(report)
+    }
+
+    /// Reads a hold without its payees' shards. A leg that has come back is in the payer's statement.
+    async fn report_at_home(&self, id: HoldId) -> Result<Box<HoldReport>, Problem> {
+        let as_sent = self.report(Task::read_hold_at_home(id, Vec::new())).await?;
+        let HoldReport::Ended { recorded, ending: Ending::Captured { transfer, .. }, .. } =
+            *as_sent
+        else {
+            return Ok(as_sent);
+        };
+        let nonces = transfer.nonce..transfer.nonce.plus(MAX_STEPS as u64);
+        let selection = Selection { since: Some(recorded.time), ..Selection::default() };
+        let (mut from, mut come_back) = (selection.start(), Vec::new());
+        loop {
+            let page =
+                self.app.client.selected_statement(id.payer, selection, from, PAGE_LINES).await?;
+            let records = page.items.iter().map(|line| &line.recorded.record);
+            let returns = records.filter(|it| Arrival::of(it) == Some(Arrival::Returned));
+            let legs = returns.filter_map(|it| Some(it.received()?.id()));
+            come_back.extend(legs.filter(|leg| nonces.contains(&leg.nonce)));
+            if !page.more {
+                return self.report(Task::read_hold_at_home(id, come_back)).await;
+            }
+            from = page.next;
+        }
     }
 
     /// Shows the hold that a write made or released.

@@ -146,7 +146,12 @@ impl Task {
 
     /// Reads a hold, or how it ended. It gives [`Answer::Hold`].
     pub fn read_hold(id: HoldId) -> Self {
-        Self::procedure(id, read).reading()
+        Self::procedure((id, None), read).reading()
+    }
+
+    /// The same from the payer's shard alone, given which of the payer's payments have `come_back`.
+    pub fn read_hold_at_home(id: HoldId, come_back: Vec<OrderId>) -> Self {
+        Self::procedure((id, Some(come_back)), read).reading()
     }
 
     /// Lists up to `limit` of an account's live holds, `after` the one that this account keeps. It
@@ -252,14 +257,14 @@ impl Capture {
     }
 }
 
-async fn read(desk: Desk, id: HoldId) -> Result<Answer, Halt> {
+async fn read(desk: Desk, (id, come_back): (HoldId, Option<Vec<OrderId>>)) -> Result<Answer, Halt> {
     let report = match desk.hold(id.hold).await? {
         HoldState::Live(hold) if hold.payer == id.payer => HoldReport::Live(hold),
         HoldState::Live(_) | HoldState::Unknown => return Err(Failure::NoSuchHold.into()),
         HoldState::Ended => {
             let (recorded, release) = release_of(&desk, id).await?;
             let executed = desk.request_of(&recorded).await?.ok_or(Failure::Unavailable(None))?;
-            let ending = match captured(&desk, &recorded, &executed).await? {
+            let ending = match captured(&desk, &recorded, &executed, come_back).await? {
                 Some(captured) => captured,
                 None if executed.request.id.key == expiry_key(id.hold) => Ending::Expired,
                 None => Ending::Released,
@@ -277,11 +282,12 @@ async fn captured(
     desk: &Desk,
     release: &Recorded,
     executed: &Executed,
+    come_back: Option<Vec<OrderId>>,
 ) -> Result<Option<Ending>, Failure> {
     let deed = Deed::of(&executed.request.steps, &executed.records).unwrap_or_default();
     let Some((first, record)) = deed.capture().and(deed.legs().next()) else { return Ok(None) };
     let mut statuses = Vec::new();
-    if deed.legs().any(|(_, record)| record.departure().is_some()) {
+    if come_back.is_none() && deed.legs().any(|(_, record)| record.departure().is_some()) {
         let read = Work::ReadRecord(Recorded { record, ..*release }.into());
         statuses = match desk.until(WaitFor::Acknowledged).transfer(read).await {
             Ok(capture) => capture.legs.to_vec(),
@@ -291,7 +297,9 @@ async fn captured(
     }
     let mut amount = Amount::ZERO;
     for (position, (leg, _)) in deed.legs().enumerate() {
-        if leg.payee != leg.payer && statuses.get(position) != Some(&LegStatus::Returned) {
+        let is_back = statuses.get(position) == Some(&LegStatus::Returned)
+            || come_back.as_ref().is_some_and(|all| all.contains(&leg.id()));
+        if leg.payee != leg.payer && !is_back {
             amount = Amount(amount.0.saturating_add(leg.amount.0));
         }
     }
