@@ -110,6 +110,34 @@ fn a_capture_that_is_to_be_declined_is_not_sent_if_the_end_of_its_hold_is_lost()
 }
 
 #[test]
+fn a_capture_that_is_to_be_declined_is_not_sent_to_a_committee_rebuilt_since_the_end_was_read() {
+    let release = testing::transfer(4098, 0, 2, 5);
+    let (record, place) = (Record::Paid(release), Place { height: Height(3), index: 0 });
+    let recorded = Recorded { record, shard: shard(0), place, time: Timestamp(0), anchored: None };
+    for (later, sent) in [(0, 1), (6, 0)] {
+        let mut rebuilds = 0;
+        let read = |node, request: &Request| match request {
+            Request::Catalog(_) => {
+                Some(Ok(Reply::Catalog(CatalogReply::Holds(vec![Ok(HoldState::Ended)]))))
+            }
+            Request::Keys(_) => rebuilt(rebuilds, honest(node, request)),
+            Request::Order(_) => Some(Ok(Reply::Record(Some(recorded)))),
+            Request::Query(Query::Requests { .. }) => {
+                rebuilds = later;
+                Some(Ok(Reply::Requests(vec![None])))
+            }
+            Request::Bulk(Bulk::Watch { .. }) => progress(rebuilds, Vec::new()),
+            _ => honest(node, request),
+        };
+        let (mut rig, id) = (Rig::new(), crate::HoldId { payer: account(2), hold: release.id() });
+        let capture = crate::Capture::Payee { amount: None, reference: Reference::default() };
+        rig.call([Task::capture(id, capture, Key([1; 16]).into()).unwrap()], WaitFor::Acknowledged);
+        rig.run(100, read, |_, _| None);
+        assert_eq!(rig.sent.len(), sent);
+    }
+}
+
+#[test]
 fn a_capture_is_sent_to_be_declined_if_the_end_of_its_hold_is_pruned() {
     let read = |node, request: &Request| match request {
         Request::Catalog(_) => {
