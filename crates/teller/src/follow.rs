@@ -17,12 +17,22 @@ use crate::{
     TransferId, WaitFor,
     calls::{End, Item, ItemId},
     inquiry::{Entry, Topic},
+    likeness::Lookalike,
     task::{Work, legs_of},
     teller::Purpose,
 };
 
 /// The outcome of a request with no steps.
-const CANCELLED: Outcome = Outcome::Done { records: 0 };
+pub(crate) const CANCELLED: Outcome = Outcome::Done { records: 0 };
+
+/// Whether `row` looks like that of one plain payment, or of none. It tells all only of those.
+pub(crate) fn is_told_by(row: KeyUse) -> bool {
+    Kind::marked_in(row.digest).is_none()
+        && match row.outcome {
+            Outcome::Done { records } => records == u8::from(row.first.is_some()),
+            Outcome::Declined { .. } => true,
+        }
+}
 
 /// What is known of a request that has been executed.
 #[derive(Debug)]
@@ -75,20 +85,10 @@ pub(crate) struct Unfinal {
 
 impl Teller {
     /// A lookup has found the key used.
-    pub(crate) fn handle_used_key(
-        &mut self,
-        id: ItemId,
-        Seen { shard, rebuilds, .. }: Seen,
-        row: KeyUse,
-        is_final: bool,
-    ) {
+    pub(crate) fn handle_used_key(&mut self, id: ItemId, found: Lookalike) {
+        let Lookalike { is_odd, seen: Seen { shard, rebuilds, .. }, row, is_final } = found;
         let Some(item) = self.calls.get(id) else { return };
-        // The row tells all only of one plain payment, or of none.
-        let is_told_by_row = Kind::marked_in(row.digest).is_none()
-            && match row.outcome {
-                Outcome::Done { records } => records == u8::from(row.first.is_some()),
-                Outcome::Declined { .. } => true,
-            };
+        let is_told_by_row = is_told_by(row) && !is_odd;
         let lacks_content = match &item.work {
             _ if row.outcome == CANCELLED && is_told_by_row => false,
             Work::Write(request) if request.steps.is_empty() => true,

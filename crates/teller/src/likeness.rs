@@ -13,6 +13,7 @@ use kedge_service::Executed;
 use crate::{
     Capture, Change, Failure, Keyed, Kind, Teller,
     calls::ItemId,
+    follow::{CANCELLED, is_told_by},
     inquiry::Topic,
     refunded_leg,
     task::{Work, legs_of},
@@ -25,9 +26,11 @@ const MAX_DELAY_S: u64 = 60;
 #[derive(Clone)]
 pub(crate) struct Likeness(Arc<dyn Fn(&Executed) -> bool + Send + Sync>);
 
-/// A key's use that has a write's digest, while its request is being read.
+/// A key's use that has a write's digest or looks plain, while its request is being read.
 #[derive(Debug)]
 pub(crate) struct Lookalike {
+    /// Whether its block has shown that it is neither a plain payment nor a cancellation.
+    pub(crate) is_odd: bool,
     pub(crate) seen: Seen,
     pub(crate) row: KeyUse,
     pub(crate) is_final: bool,
@@ -134,8 +137,11 @@ impl Teller {
         let is_plain_replay = item.work.request().is_some_and(|it| {
             it.digest == found.row.digest && !it.steps.is_empty() && Kind::of(it).is_none()
         });
+        // Only tellers mark their digests, so the row of an owner's own request can mislead.
+        let goes_by_row = matches!(item.work, Work::ReadKey { with_content, .. } if !with_content || found.row.outcome == CANCELLED);
         // A call that finds its own attempt must not be slowed just when a leader has been lost.
-        let is_doubtful = is_plain_replay && item.in_doubt == 0;
+        let is_doubtful =
+            (is_plain_replay && item.in_doubt == 0) || (goes_by_row && is_told_by(found.row));
         item.lookalike = Some(Box::new(found));
         if is_doubtful && self.calls.parent_of(id).is_none() {
             self.limit_comparison(id);
@@ -147,7 +153,7 @@ impl Teller {
     /// Takes the digest's word. A resend needs no block, since that may be in a store that is down.
     pub(crate) fn accept_lookalike(&mut self, id: ItemId) {
         if let Some(found) = self.calls.get(id).and_then(|item| item.lookalike.take()) {
-            self.handle_used_key(id, found.seen, found.row, found.is_final);
+            self.handle_used_key(id, *found);
         }
     }
 
@@ -161,6 +167,9 @@ impl Teller {
     ) -> bool {
         if !self.calls.get(id).is_some_and(|item| item.awaits(topic)) {
             return false;
+        }
+        if let Some(found) = self.calls.get(id).and_then(|item| item.lookalike.as_mut()) {
+            found.is_odd = executed.is_some_and(|it| Kind::of(&it.request).is_some());
         }
         if executed.is_none_or(|it| self.can_have_signed(id, it)) {
             return true;

@@ -272,15 +272,21 @@ fn an_account_with_a_new_owner_keeps_its_opening_its_statement_and_its_holds_thr
     assert_eq!(states, [HoldState::Live(page.holds[0])]);
 }
 
-/// MO14. A key's row has its digest and its number of records, and a cancellation has none either.
+/// A key's row has only its digest and its number of records, which these share with a plain payment
+/// or a cancellation.
 #[test]
-#[should_panic(expected = "it reads as a cancellation")]
-fn a_status_check_does_not_take_an_owners_empty_sweep_for_a_cancellation() {
+fn a_status_check_does_not_take_an_owners_odd_request_for_a_payment_or_a_cancellation() {
     let ledger = Ledger::on(Dev::with_teller(&["--shards", "1"]));
+    let hold = Step::Hold { leg: leg(2, 1, 40), expires: Timestamp(u64::MAX) };
+    let hold = ledger.request(2, 2, "hold", hold).unwrap();
+    ledger.request(2, 2, "release", Step::Release(hold));
     let Leg { payer, payee, currency, reference, .. } = leg(2, 1, 1);
     for text in ["all", "nothing"] {
         ledger.request(2, 2, text, Step::Sweep { payer, payee, currency, reference });
     }
-    let status = ledger.get_from_teller("accounts/2/keys/nothing")["status"].take();
-    assert!(status != "cancelled", "it reads as a cancellation");
+    let by_id = format!("transfers/{}", kedge_teller::TransferId::Key(key(2, "nothing")));
+    for path in ["accounts/2/keys/release", "accounts/2/keys/nothing", &by_id] {
+        // A starved teller may give the block up.
+        eventually(path, || (ledger.get_from_teller(path)["status"] == "done").then_some(()));
+    }
 }

@@ -22,6 +22,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(100);
 /// Questions of one topic that are not full go this far apart on average, over all shards. Payees are
 /// everywhere, so each teller has few tasks for each shard, and would make a call for nearly every one.
 const TOPIC_GAP: Duration = Duration::from_millis(1);
+/// Every status check reads its block, so a busy line gathers them for so long.
+const LIKENESS_GAP: Duration = Duration::from_millis(20);
 /// A shard shares in that for so long after its last question, which is also the longest that one waits.
 const SHARING: Duration = Duration::from_millis(100);
 
@@ -181,6 +183,9 @@ impl Teller {
     /// The same after a setback, and so after a rest.
     pub(crate) fn retry(&mut self, topic: Topic, entry: Entry) {
         let Some(item) = self.calls.get(entry.item) else { return };
+        if topic == Topic::Likeness && matches!(item.work, Work::ReadKey { .. }) {
+            return self.accept_lookalike(entry.item);
+        }
         let backoff = Duration::from_millis(1 << item.retries.min(10)).min(MAX_BACKOFF);
         item.retries = item.retries.saturating_add(1);
         self.inquiries.resting.entry(self.now + backoff).or_default().push((topic, entry));
@@ -227,6 +232,9 @@ impl Teller {
         let mut due = line.window.opens_at(window, length >= most).filter(|_| length > 0)?;
         if let Some(&gap) = self.inquiries.gaps.get(&topic).filter(|_| length < most) {
             due = due.max(line.window.last_sent() + gap.min(SHARING));
+        }
+        if topic == Topic::Likeness && length < most {
+            due = due.max(line.window.last_sent() + LIKENESS_GAP);
         }
         if topic == Topic::Deliveries {
             let leader = &self.shards.entry(shard).or_default().leader;
