@@ -14,6 +14,8 @@ Since [R8](r8-officers-use-up-keys.md), a teller can cancel only its custodian's
 
 It still cancels the twin, and answers 403 `not_owner`. The detail says what is called off, and that the owner can still pay.
 
+An independent test (TU2) found the twin's `cancelled` still inside a 504, if the call's time ended before finality. That is now a bare 504 `unknown`. Its test is `a_cancellation_that_times_out_does_not_show_a_strangers_key_as_cancelled`.
+
 ## Cost
 
 That refusal has an effect, since it calls a change off. 249b0461 cancelled the key itself.

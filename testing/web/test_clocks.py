@@ -66,7 +66,8 @@ def test_an_event_source_misses_nothing_at_a_teller_that_has_never_had_the_time(
             wrong = stack.enter_context(starting)
             _, start = messages(follow(wrong, "now", EVENT_SOURCE))
         paid = wrong.pay(6, 8, 1).json()["id"]
-        assert paid in [it["data"].get("transfer") for it in read(wrong, start["id"])]
+        for reader in (wrong, teller):
+            assert paid in [it["data"].get("transfer") for it in read(reader, start["id"])]
 
 
 def test_an_event_source_misses_nothing_when_its_tellers_clock_is_corrected(

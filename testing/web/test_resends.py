@@ -187,3 +187,15 @@ def test_a_keys_debit_is_shown_while_its_payees_shard_is_down(ledger, teller):
     with ledger.paused(*SHARD_1):
         read = teller.key(38, "debited")
     assert (read.status_code, read.json().get("transfer", {}).get("id")) == (503, paid)
+
+
+def test_a_cancellation_that_times_out_does_not_show_a_strangers_key_as_cancelled(ledger, teller):
+    given = Account(ledger, open_name(teller, "given-away"))
+    owner = {"owner": given.key.public_key().public_bytes_raw().hex(), "timeout_ms": 60_000}
+    account = f"/v1/accounts/{given.number}"
+    assert teller.call("PATCH", account, {"Idempotency-Key": "give"}, json=owner).ok
+    path = f"{account}/keys/free/cancel"
+    with ledger.paused(*MAIN):
+        late = teller.call("POST", path, json={"timeout_ms": 3000})
+    assert (late.status_code >= 500, late.json().get("transfer")) == (True, None), late.text
+    assert summary(teller.call("POST", path, json={"timeout_ms": 60_000})) == (403, "not_owner")

@@ -12,7 +12,7 @@ use crate::{Client, format_time, network::Committee};
 
 impl Client {
     /// Refuses a `time` that is, or may be, from before this ledger was restored.
-    pub(crate) async fn ensure_since_restore(&self, time: Timestamp) -> Result<(), Error> {
+    pub async fn ensure_since_restore(&self, time: Timestamp) -> Result<(), Error> {
         if !self.genesis().is_restored() {
             return Ok(());
         }

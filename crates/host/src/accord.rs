@@ -69,7 +69,7 @@ impl Accord {
     pub(crate) fn key_window(&self, own_hours: u32) -> Option<KeyWindow> {
         let count = self.members_known()?;
         let mut hours = [own_hours; SEATS];
-        for (theirs, reply) in hours.iter_mut().zip(self.0.iter().flatten()) {
+        for (theirs, reply) in hours.iter_mut().zip(self.replies()) {
             *theirs = reply.readings.map_or(own_hours, |it| it.key_window_hours);
         }
         let hours = &mut hours[..count];
@@ -98,7 +98,7 @@ impl Accord {
         read_at: fn(&Reply) -> Moment,
     ) -> [Timestamp; SEATS] {
         let mut clocks = [now.wall; SEATS];
-        for (clock, reply) in clocks.iter_mut().zip(self.0.iter().flatten()) {
+        for (clock, reply) in clocks.iter_mut().zip(self.replies()) {
             if let Some(readings) = reply.readings {
                 *clock = later_by(readings.time, now.moment.since(read_at(reply)));
             }
@@ -107,9 +107,17 @@ impl Accord {
         clocks
     }
 
+    /// The replies that count. Once a majority has readings, one without them is from before the level
+    /// rose, and would be a second vote for this member's own.
+    fn replies(&self) -> impl Iterator<Item = &Reply> {
+        let all = || self.0.iter().flatten();
+        let are_enough = all().filter(|it| it.readings.is_some()).count() >= MAJORITY - 1;
+        all().filter(move |it| it.readings.is_some() || !are_enough)
+    }
+
     /// How many members are known, with this one, if they are a majority.
     fn members_known(&self) -> Option<usize> {
-        Some(self.0.iter().flatten().count().saturating_add(1)).filter(|&it| it >= MAJORITY)
+        Some(self.replies().count().saturating_add(1)).filter(|&it| it >= MAJORITY)
     }
 }
 
@@ -154,6 +162,19 @@ mod tests {
             assert_eq!(time(1015, &[wrong, 1000]), Some(1015));
             assert_eq!(time(1015, &[wrong, wrong, 1000, 1000]), Some(1015));
         }
+    }
+
+    /// TT3.
+    #[test]
+    fn colleagues_that_stopped_before_the_level_rose_lend_no_votes() {
+        let mut accord = heard([(1000, 168); 2]);
+        for &seat in &Seat::ALL[2..4] {
+            accord.hear(at(10), seat, at(0), None);
+        }
+        let now = |wall| Now { moment: at(10), wall: Timestamp(wall) };
+        assert_eq!(accord.time(now(0)), Some(Timestamp(1000)));
+        assert_eq!(accord.time_reached(now(9000)), Some(Timestamp(1000)));
+        assert_eq!(accord.key_window(1).map(|it| it.required_hours), Some(168));
     }
 
     #[test]

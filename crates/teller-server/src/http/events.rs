@@ -151,7 +151,11 @@ impl Caller {
         let start = match self.app.events.own_clock.read(from) {
             Some(reading) => {
                 let now = self.app.client.with_timeout(CLOCK_TIMEOUT).time().await?;
-                Start::Time(reading.by_ledger(now))
+                let time = reading.by_ledger(now);
+                match self.app.client.ensure_since_restore(time).await {
+                    Err(kedge_client::Error::Malformed(_)) => Start::Beginning,
+                    checked => checked.map(|()| Start::Time(time))?,
+                }
             }
             None => Start::parse(from, self.app.client.genesis().id())?,
         };

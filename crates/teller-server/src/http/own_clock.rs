@@ -9,6 +9,9 @@ use kedge_client::{format_time, parse_time};
 use kedge_ledger::Timestamp;
 
 const PREFIX: &str = "teller_";
+/// How far before another process's cursor a stream starts. Events are skipped only if that process's
+/// clock was faster by more, and the cursor is also older.
+const LEEWAY: Duration = Duration::from_hours(1);
 
 pub(super) struct OwnClock {
     /// Tells this process from others.
@@ -51,9 +54,8 @@ impl Reading {
         if let Some(instant) = self.instant {
             return earlier_by(now, instant.elapsed());
         }
-        // A slow clock is not made up for, since an early start loses nothing.
-        let lead_us = crate::expiry::now().0.saturating_sub(now.0);
-        earlier_by(self.wall, Duration::from_micros(lead_us))
+        // An early start loses nothing.
+        earlier_by(self.wall.min(now), LEEWAY)
     }
 }
 

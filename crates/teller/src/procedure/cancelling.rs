@@ -24,11 +24,15 @@ async fn cancel(desk: Desk, id: ScopedKey) -> Result<Answer, Halt> {
     let outcome = match desk.transfer(first).await {
         Err(Halt::Failed(Failure::NotFound | Failure::NotOwner(_))) => {
             let twin = desk.twin_of(id).ok_or(Failure::NotOwner(id.scope))?;
-            match desk.transfer(Task::cancel(twin).0).await? {
-                unused if unused.status == Status::Cancelled => {
+            match desk.transfer(Task::cancel(twin).0).await {
+                Ok(unused) if unused.status == Status::Cancelled => {
                     Err(Failure::KeyLeftFree(id.scope).into())
                 }
-                change => Ok(change),
+                // The twin's cancellation is not the key's outcome, also while it is not final.
+                Err(Halt::Unfinished(it)) if it.status == Status::Cancelled => {
+                    Err(Failure::Unknown.into())
+                }
+                change => change,
             }
         }
         outcome => outcome,
