@@ -3,6 +3,6 @@
 - **Found by:** an independent reading of the journal.
 - **How it showed:** Only in a test of the log. A tail was overwritten while the disk had no room for a file, and no copy was ever made.
 - **Cause:** The copy was tried once.
-- **Fix:** It is tried again before segments are discarded. Until then, `kedge last-resort compare` finds the entries in the segments.
-- **Cost:** Up to 8 MiB of memory meanwhile. The copy is still lost if the member restarts first, if a start drops its log, or after 32 later ones, and `compare` does not say so. The last resort itself still loses what its operator accepts.
-- **Test:** `a_tail_that_a_full_disk_could_not_take_is_saved_before_its_segment_goes`
+- **Fix:** It is tried again before segments are discarded. Until then, `kedge last-resort compare` finds the entries in the segments. A log that a start drops is copied too, and `compare` says when copies have been removed, damaged or cut short.
+- **Cost:** Up to 8 MiB of memory meanwhile. The copy is still lost if the member restarts while the disk has no room for a file, and then has none for a note of that either. The last resort itself still loses what its operator accepts, as in K8.
+- **Test:** `a_tail_that_a_full_disk_could_not_take_is_saved_before_its_segment_goes`, `the_tail_of_a_log_that_a_start_drops_is_saved`, `only_the_newest_tails_are_kept`

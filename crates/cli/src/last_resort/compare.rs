@@ -50,6 +50,8 @@ struct Choice {
     orders_at_risk: Vec<String>,
     /// Orders that a leader overwrote in this log. A liar can do that to one that was acknowledged.
     orders_overwritten: Vec<String>,
+    /// Whether copies of such orders have been removed, damaged or cut short.
+    lacks_overwritten: bool,
 }
 
 pub(super) fn run(Args { folders, json }: &Args) -> Result<()> {
@@ -108,6 +110,7 @@ impl Choice {
             entries_at_risk: at_risk.len(),
             orders_at_risk: list_orders(kept.node, at_risk),
             orders_overwritten: list_orders(kept.node, &kept.log.overwritten),
+            lacks_overwritten: kept.log.lacks_overwritten,
         }
     }
 
@@ -132,7 +135,11 @@ impl Choice {
             text +=
                 &format!("\nWhichever is kept, check these, which a leader overwrote at {keep}:");
         }
-        text + &listed(&self.orders_overwritten)
+        text += &listed(&self.orders_overwritten);
+        if self.lacks_overwritten {
+            text += &format!("\nMore may have been overwritten at {keep} than it has copies of.");
+        }
+        text
     }
 }
 

@@ -89,6 +89,11 @@ impl Log {
         let replay = Replay::run(&*disk, &names, base)?;
         let mark = replay.has_lost_its_start.then_some(Ballot { vote: None, ..replay.tip.ballot });
         let committed = replay.entries.as_ref().map(|_| replay.committed).unwrap_or_default();
+        let mut unsaved = Vec::new();
+        if replay.entries.is_none() {
+            unsaved = Self::written_entries(&*disk)?;
+            unsaved.retain(|entry| entry.position.index > replay.committed.index);
+        }
         let Replay { mut segments, newest_bytes: mut bytes, mut tip, entries, damage, .. } = replay;
         for name in names.iter().filter(|name| segments.iter().all(|kept| kept.name != **name)) {
             disk.remove(name).about(name)?;
@@ -115,11 +120,12 @@ impl Log {
             offset,
             tip,
             tail,
-            unsaved: Vec::new(),
+            unsaved,
             poisoned: false,
         };
         let recovery = Recovery { damage, reset: entries.is_none() };
         if recovery.reset {
+            log.save_unsaved();
             let (id, entries) = (WriteId::default(), Vec::new());
             log.append(&[Write { id, reset: Some(base), entries, ballot: mark, committed }])?;
         }

@@ -91,18 +91,27 @@ pub(super) fn keep_one_file_of(entries: &mut Vec<Entry>) {
     });
 }
 
-/// The saved entries, oldest file first. Damage ends a file.
-pub(super) fn read(disk: &dyn Disk) -> io::Result<Vec<Entry>> {
-    let mut entries = Vec::new();
-    for number in numbers(disk)? {
+/// What the files hold.
+pub(super) struct Saved {
+    /// Oldest file first. Damage ends a file.
+    pub(super) entries: Vec<Entry>,
+    /// Whether a file has been removed, is damaged, or was too full for a further entry.
+    pub(super) has_gaps: bool,
+}
+
+pub(super) fn read(disk: &dyn Disk) -> io::Result<Saved> {
+    let (mut entries, mut has_gaps) = (Vec::new(), false);
+    for (number, expected) in numbers(disk)?.into_iter().zip(1..) {
         let bytes = disk.open(&name(number))?.read_up_to(0, MAX_TOTAL_BYTES)?;
         let mut rest = &bytes[..];
         while let Some(frame) = Frame::read(rest, SEED) {
             entries.extend(borsh::from_slice::<Entry>(frame.payload));
             rest = &rest[frame.size_bytes()..];
         }
+        has_gaps |=
+            number != expected || !rest.is_empty() || !(1..FULL_FILE_BYTES).contains(&bytes.len());
     }
-    Ok(entries)
+    Ok(Saved { entries, has_gaps })
 }
 
 fn remove_oldest(disk: &dyn Disk, older: &[u64], newest_bytes: u64) -> io::Result<()> {

@@ -16,7 +16,7 @@ fn saved_after(next: Write) -> Vec<Entry> {
     let disk = MemoryDisk::new();
     write_a_tail(disk.shared());
     open(disk.shared()).append(&[next]).unwrap();
-    overwritten::read(&disk).unwrap()
+    overwritten::read(&disk).unwrap().entries
 }
 
 #[test]
@@ -54,7 +54,8 @@ fn only_the_newest_tails_are_kept() {
     (1..=100).for_each(|term| log.append(&[write(entries(term, 1..=1))]).unwrap());
     let terms = 100 - overwritten::MAX_FILES as u64..100;
     let newest = Vec::from_iter(terms.flat_map(|term| entries(term, 1..=1)));
-    assert_eq!(overwritten::read(&disk).unwrap(), newest);
+    assert_eq!(overwritten::read(&disk).unwrap().entries, newest);
+    assert!(overwritten::read(&disk).unwrap().has_gaps);
 }
 
 #[test]
@@ -68,7 +69,7 @@ fn after_a_loss_of_power_the_tail_is_in_the_log_or_saved() {
     lose_power_at_every_operation(&disk, overwrite, |disk, _| {
         let kept = Log::open(disk.shared(), &settings(), Position::default()).unwrap().1.entries;
         if kept != entries(1, 1..=5) {
-            assert_eq!(overwritten::read(disk).unwrap(), entries(1, 4..=5));
+            assert_eq!(overwritten::read(disk).unwrap().entries, entries(1, 4..=5));
         }
     });
 }
@@ -81,9 +82,18 @@ fn a_tail_that_a_full_disk_could_not_take_is_saved_before_its_segment_goes() {
     log.spares().prepare().unwrap();
     disk.set_file_capacity(Some(disk.list().unwrap().len()));
     log.append(&[write(entries(2, 4..=4))]).unwrap();
-    assert_eq!(overwritten::read(&disk).unwrap(), []);
+    assert_eq!(overwritten::read(&disk).unwrap().entries, []);
 
     disk.set_file_capacity(None);
     log.discard_through(LogIndex(4)).unwrap();
-    assert_eq!(overwritten::read(&disk).unwrap(), entries(1, 4..=5));
+    assert_eq!(overwritten::read(&disk).unwrap().entries, entries(1, 4..=5));
+}
+
+#[test]
+fn the_tail_of_a_log_that_a_start_drops_is_saved() {
+    let disk = MemoryDisk::new();
+    write_a_tail(disk.shared());
+    assert!(Log::open(disk.shared(), &settings(), at(2, 9)).unwrap().2.reset);
+    let saved = overwritten::read(&disk).unwrap();
+    assert_eq!((saved.entries, saved.has_gaps), (entries(1, 4..=5), false));
 }

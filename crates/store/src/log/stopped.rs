@@ -21,6 +21,8 @@ pub struct StoppedLog {
     pub entries: Vec<Entry>,
     /// Entries that later ones have replaced, as far as its segments or saved copies show them.
     pub overwritten: Vec<Entry>,
+    /// Whether it is seen that there may have been more of those.
+    pub lacks_overwritten: bool,
     /// Whether the log does not lead on from that checkpoint, so that a start would drop all of it.
     pub is_adrift: bool,
     /// The places where the log could not be trusted.
@@ -50,10 +52,19 @@ impl StoppedLog {
         let is_adrift = replay.entries.is_none();
         entries.extend(replay.entries.unwrap_or_default());
         let mut overwritten = overwritten_among(replay.written.unwrap_or_default());
-        overwritten.extend(overwritten::read(&disk).about("the overwritten entries")?);
+        let saved = overwritten::read(&disk).about("the overwritten entries")?;
+        overwritten.extend(saved.entries);
         overwritten.sort_by_key(|entry| (entry.position, entry.payload.clone()));
         overwritten.dedup();
-        Ok(Self { owner, checkpoint, entries, overwritten, is_adrift, damage: replay.damage })
+        Ok(Self {
+            owner,
+            checkpoint,
+            entries,
+            overwritten,
+            lacks_overwritten: saved.has_gaps,
+            is_adrift,
+            damage: replay.damage,
+        })
     }
 }
 

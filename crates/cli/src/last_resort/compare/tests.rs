@@ -11,7 +11,15 @@ fn member(first: u64, checkpoint: u64, letters: &str) -> Member {
     });
     let (checkpoint, entries) = (at(checkpoint), entries.collect());
     let (owner, overwritten, damage) = Default::default();
-    let log = StoppedLog { owner, checkpoint, entries, overwritten, is_adrift: false, damage };
+    let log = StoppedLog {
+        owner,
+        checkpoint,
+        entries,
+        overwritten,
+        lacks_overwritten: false,
+        is_adrift: false,
+        damage,
+    };
     Member { node: "shard-0-0".parse().unwrap(), ledger: String::new(), log }
 }
 
