@@ -50,6 +50,8 @@ pub enum Output {
         /// The seat.
         seat: Seat,
     },
+    /// Two colleagues have heard this boot say what it has since forgotten. Drop it, and start anew.
+    WentBack,
 }
 
 #[derive(Default)]

@@ -434,3 +434,17 @@ fn two_excused_seats_elect_nobody_who_has_won_a_pre_vote() {
     assert!([2, 3, 4].iter().all(|&at| cluster.status(at).term > term));
     assert_eq!(cluster.record.leaders.len(), 1);
 }
+
+/// So does a build that is too old for the ledger's level.
+#[test]
+fn a_machine_that_speaks_and_hears_nobody_holds_up_no_roll_call() {
+    let hears = |letter: &Letter| letter.to != 4;
+    for mut cluster in [two_excused(), Cluster::led_by_0(0)] {
+        cluster.restart(4);
+        cluster.wait(ALL, ms(Timing::default().excuse_silent_ms + 1000), hears);
+        assert_eq!(duties(&cluster, 0)[4], Excused);
+        (0..4).for_each(|at| cluster.restart(at));
+        cluster.wait(ALL, ms(5000), hears);
+        assert!(cluster.leader().is_some());
+    }
+}

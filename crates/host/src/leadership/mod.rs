@@ -210,6 +210,11 @@ impl Leadership {
         self.surveys.doubt(node);
     }
 
+    /// An answer is arriving from `node`. Pongs wait behind it, and another leader would only ask again.
+    pub(crate) fn hear(&mut self, node: NodeId) {
+        self.surveys.hear(node);
+    }
+
     /// The operator wants any other member to lead.
     pub(crate) fn resign(&mut self, now: Moment) {
         self.request = Some((Wish::Resigning, now));

@@ -72,6 +72,13 @@ impl Surveys {
         self.for_leader.extend(committee_of(node));
     }
 
+    /// Takes the committee of `node` as heard.
+    pub(super) fn hear(&mut self, node: NodeId) {
+        if let Some(survey) = committee_of(node).and_then(|id| self.open.get_mut(&id)) {
+            *survey = Survey { rounds_owed: survey.rounds_owed, ..Survey::default() };
+        }
+    }
+
     /// Surveys the committees that a colleague misses.
     pub(super) fn join(&mut self, committees: Vec<CommitteeId>) {
         self.open(committees.iter().copied());

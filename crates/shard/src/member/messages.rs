@@ -93,10 +93,12 @@ impl Member {
     }
 
     /// More has come of a long message from `node`.
-    pub fn handle_arriving(&mut self, node: NodeId) {
-        if let (Some(leader), NodeId::Shard(shard, seat)) = (&mut self.leader, node) {
-            leader.arrivals.handle_arriving(self.context.now, (shard, seat));
-        }
+    /// Tells whether an answer of that node's is awaited.
+    pub fn handle_arriving(&mut self, node: NodeId) -> bool {
+        let (Some(leader), NodeId::Shard(shard, seat)) = (&mut self.leader, node) else {
+            return false;
+        };
+        leader.arrivals.handle_arriving(self.context.now, (shard, seat))
     }
 
     pub(super) fn handle_colleague(&mut self, seat: Seat, message: ToShard) {

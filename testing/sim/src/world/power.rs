@@ -12,7 +12,7 @@ use super::{Committee, Due, Machine, Notice, Soundness, World, machine::Process}
 use crate::{
     agenda::Time,
     coverage::Path,
-    oracle::{Check, require},
+    oracle::{Check, broken, require},
 };
 
 /// How a process ends.
@@ -179,6 +179,7 @@ impl World {
             Halt::Replaced(successor) => {
                 require!(successor.key_edition() > machine.key_edition, "roster", "{node}: {halt}");
             }
+            Halt::WentBack => broken!("liveness", "{node} stops: {halt}"),
             Halt::Diverged { .. } if machine.lacks_origin => {}
             Halt::Diverged { .. } => {
                 require!(machine.soundness == Soundness::Misled, "P3", "{node} stops: {halt}");

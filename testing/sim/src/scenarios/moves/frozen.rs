@@ -198,6 +198,26 @@ fn a_bucket_that_is_stuck_on_its_way_raises_an_alarm_until_it_arrives() -> Check
     run.finish()
 }
 
+/// Over a slow link, every answer that is thrown away is sent again behind the others.
+#[test]
+fn a_parcel_that_comes_after_the_next_member_was_asked_is_used() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    run.pay(0, 2)?;
+    run.calm()?;
+    for from in committee(0).members() {
+        let links = committee(1).members().map(|to| ((from, to), millis(1000)));
+        run.world.network.distances.extend(links);
+    }
+    run.begin_move(1);
+    run.run_for(seconds(60))?;
+    let statuses = committee(1).members().map(|it| run.world.status(it).expect("it runs"));
+    let in_vain = statuses.map(|it| it.counters.get(Counter::FetchesInVain));
+    // Two waits of 400 ms end before the first answer comes.
+    assert!(in_vain.iter().all(|&it| it <= 2), "{in_vain:?}");
+    run.world.network.distances.clear();
+    run.finish()
+}
+
 /// The member says it once, and is honest from then on.
 #[test]
 fn a_false_word_that_a_copy_has_arrived_freezes_no_bucket() -> Check {

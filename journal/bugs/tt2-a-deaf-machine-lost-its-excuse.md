@@ -1,0 +1,19 @@
+# TT2. A machine that heard nobody took its excuse back
+
+## How it showed
+
+**Found by** an independent test of the core.
+
+A member was left out of `kedge upgrade`, and came back with the old build. After a power cut, the main shard's roll call waited for it, and every payment was refused.
+
+## Cause
+
+A leader readmitted any seat that spoke, and excused only a silent one. An old build can speak, but cannot read the answers.
+
+## Fix
+
+Only a message that is addressed to this boot shows that a seat is present. One that hears nobody is excused like a silent one.
+
+## Tests
+
+`a_machine_that_speaks_and_hears_nobody_holds_up_no_roll_call`
