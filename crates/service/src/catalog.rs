@@ -40,6 +40,8 @@ pub enum Catalog {
         /// The last till on the page before.
         after: Option<AccountId>,
     },
+    /// Like [`Accounts`](Self::Accounts), but an account is shown only once its opening is final.
+    FinalAccounts(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<Naming>),
 }
 
 /// The answer to a [`Catalog`] question. A [`Home`] says that the bucket lives on another shard.

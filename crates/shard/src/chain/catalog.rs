@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use kedge_ledger::{
-    AccountId, AccountName, Accounts, Amount, Appointment, Checked, Home, Input, OrderId, Piece,
-    Record, Screened, Step,
+    AccountId, AccountName, Accounts, Amount, Appointment, BucketId, Checked, Home, Input, OrderId,
+    Piece, Record, Residents, Screened, Step,
 };
 use kedge_service::{
     Catalog, CatalogReply, Hold, HoldPage, HoldState, Holder, MAX_BULK, Naming, Refusal,
@@ -19,6 +19,11 @@ impl Chain {
         Ok(match *question {
             Catalog::Accounts(ref all) => {
                 CatalogReply::Accounts(all.iter().map(|&it| self.holder(it)).collect())
+            }
+            Catalog::FinalAccounts(ref all) => {
+                let is_final = |it: &Holder| !self.has_unfinal_opening(it.id);
+                let holder = |&it| Ok(self.holder(it)?.filter(is_final));
+                CatalogReply::Accounts(all.iter().map(holder).collect())
             }
             Catalog::Holds(ref all) => {
                 CatalogReply::Holds(all.iter().map(|&id| self.hold(id)).collect())
@@ -42,6 +47,16 @@ impl Chain {
     /// The account of this shard that has `name`.
     pub(crate) fn named(&self, name: AccountName) -> Option<AccountId> {
         self.index.named(name, &self.executor)
+    }
+
+    /// Whether a loss of blocks could undo the opening or reopening of `account`.
+    pub(crate) fn has_unfinal_opening(&self, account: AccountId) -> bool {
+        self.unfinal_openings.contains_key(&account)
+    }
+
+    /// The accounts of `bucket`, but for those that the open block has opened.
+    pub(crate) fn residents(&self, bucket: BucketId) -> Residents {
+        self.executor.residents(bucket)
     }
 
     pub(crate) fn index(&self) -> &AccountIndex {

@@ -6,13 +6,16 @@
 //! A rebuild loses accounts and holds whose numbers callers have, and nobody knows which. So every
 //! shard then goes on in a fresh range, since any of them can come to have the rebuilt one's buckets.
 
+mod ranges;
+
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map},
     ops::Range,
 };
 
-use kedge_ledger::{AccountId, BUCKETS, BucketId, Currency, KeyedRequest, Requests, Step};
+use kedge_ledger::{AccountId, BucketId, Currency, KeyedRequest, Requests, Step};
 
+use self::ranges::Ranges;
 use crate::{AccountSettings, Chain, context::Context};
 
 /// One in so many of a shard's holds is kept for the payers that have fewer than [`FEW_HOLDS`].
@@ -33,8 +36,11 @@ pub(super) struct Dealer {
     cursors: BTreeMap<BucketId, Cursors>,
 }
 
-/// Where the next searches begin.
+/// Where a bucket's slots are dealt, and where the next searches begin.
 struct Cursors {
+    range: Range<u32>,
+    /// No slot from here on is dealt until more openings are final.
+    reach: u32,
     empty: u32,
     ended: BTreeMap<Currency, u32>,
 }
@@ -115,15 +121,21 @@ impl Dealer {
         if !chain.books().holds(bucket) {
             return None;
         }
-        let first = settings.first_dealt.saturating_sub(bucket.get()).div_ceil(BUCKETS as u64);
-        let range = range_after(self.renewals, first.min(BucketId::SLOTS.into()) as u32);
-        let start = Cursors { empty: range.start, ended: BTreeMap::new() };
-        let cursors = self.cursors.entry(bucket).or_insert(start);
+        let ranges = Ranges::new(settings, chain, bucket);
+        let cursors = match self.cursors.entry(bucket) {
+            btree_map::Entry::Occupied(known) => known.into_mut(),
+            btree_map::Entry::Vacant(place) => {
+                let range @ Range { start, .. } = ranges.after(self.renewals)?;
+                let reach = start.saturating_add(ranges.lead());
+                place.insert(Cursors { range, reach, empty: start, ended: BTreeMap::new() })
+            }
+        };
+        let range = cursors.range.clone();
         let is_taken = |slot| {
             let account = bucket.account(slot);
             account.is_ok_and(|it| self.dealt.contains(&it) || chain.account(it) != Ok(None))
         };
-        cursors.empty = end_of_run(cursors.empty, is_taken);
+        cursors.empty = end_of_run(cursors.empty, ranges.lead(), is_taken);
         if let Step::Hold { leg, .. } = step {
             // An account keeps its currency, because readers take that for its past balances too.
             let cursor = cursors.ended.get(&leg.currency).copied().unwrap_or(range.start);
@@ -137,8 +149,11 @@ impl Dealer {
                 return Some(account);
             }
         }
+        if cursors.empty >= cursors.reach {
+            cursors.reach = ranges.extend_by_final(cursors.reach);
+        }
         // The next range may have lost numbers.
-        bucket.account(cursors.empty).ok().filter(|_| range.contains(&cursors.empty))
+        bucket.account(cursors.empty).ok().filter(|_| cursors.empty < cursors.reach.min(range.end))
     }
 }
 
@@ -156,22 +171,13 @@ fn knows_what_the_log_does(context: &Context, chain: &Chain) -> bool {
         && chain.last_anchor().is_none_or(|it| context.knows_roster_of(&it.main.block))
 }
 
-/// The slots that are dealt after so many `renewals`. Each range is the upper half of an earlier one:
-/// they begin at 0, 1/2, 1/4, 3/4, 1/8 and so on of the way from `first` to the last slot.
-fn range_after(renewals: u32, first: u32) -> Range<u32> {
-    let room = BucketId::SLOTS.saturating_sub(first);
-    let offset = u64::from(room).saturating_mul(renewals.reverse_bits().into()) >> u32::BITS;
-    let start = first.saturating_add(offset as u32);
-    let halvings = u32::BITS.saturating_sub(renewals.leading_zeros());
-    start..start.saturating_add(room >> halvings)
-}
-
-/// A free slot from `start` on, which is `start` or follows a taken one. It looks at a number of slots
-/// that is logarithmic in the distance, so it may pass a small gap.
-fn end_of_run(start: u32, is_taken: impl Fn(u32) -> bool) -> u32 {
+/// A free slot from `start` on, which is `start` or follows a taken one. It takes ever longer strides,
+/// so it may pass a gap that is shorter than the longest.
+fn end_of_run(start: u32, longest_stride: u32, is_taken: impl Fn(u32) -> bool) -> u32 {
     let (mut taken, mut free, mut stride) = (start, start, 1u32);
     while is_taken(free) {
-        (taken, free, stride) = (free, free.saturating_add(stride), stride.saturating_mul(2));
+        (taken, free) = (free, free.saturating_add(stride));
+        stride = stride.saturating_mul(2).min(longest_stride);
     }
     while free.abs_diff(taken) > 1 {
         let middle = taken.midpoint(free);

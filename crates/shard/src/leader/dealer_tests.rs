@@ -70,12 +70,50 @@ fn a_full_range_does_not_run_on_into_one_with_lost_numbers() {
     assert!(dealt.len() == 2 && !dealt.contains(&lost), "{dealt:?}");
 }
 
-/// U21. A new range is the upper half of an old one, which may have been more than half used.
 #[test]
-#[should_panic(expected = "a lost number is dealt again")]
 fn a_lost_number_in_the_upper_half_of_its_range_is_not_dealt_again() {
     let lost = open_in_a_small_bucket(&mut Rig::with_officers(0), 0, 5)[4];
     let mut rebuilt = Rig::with_officers(0);
     open_in_a_small_bucket(&mut rebuilt, 0, 4);
-    assert_ne!(open_in_a_small_bucket(&mut rebuilt, 1, 1), [lost], "a lost number is dealt again");
+    let dealt = open_in_a_small_bucket(&mut rebuilt, 1, 4);
+    assert!(dealt.len() == 3 && !dealt.contains(&lost), "{dealt:?}");
+}
+
+#[test]
+fn no_two_losses_in_a_row_give_a_number_out_twice() {
+    for (first, second) in (0..8).flat_map(|first| (0..3).map(move |second| (first, second))) {
+        // Each range deals one number more than it keeps.
+        let (kept, mut all) = ([first, second, 0, 0], Vec::new());
+        for (last, count) in (0..).zip(kept) {
+            let mut rig = Rig::with_officers(0);
+            for (renewals, count) in (0..last).zip(kept) {
+                open_in_a_small_bucket(&mut rig, renewals, count);
+            }
+            all.extend(open_in_a_small_bucket(&mut rig, last, count + 1));
+        }
+        assert_eq!(BTreeSet::from_iter(&all).len(), all.len(), "{first} and {second}: {all:?}");
+    }
+}
+
+#[test]
+fn slots_are_dealt_only_so_far_ahead_of_finality() {
+    let mut rig = Rig::with_officers(0);
+    let bucket = open_in_a_small_bucket(&mut rig, 0, 3)[0].bucket();
+    let opening = rig.opening("unfinal", None);
+    let step = opening.steps[0];
+    let deal = |rig: &Rig, renewals| {
+        let mut dealer = Dealer { renewals, ..Dealer::default() };
+        dealer
+            .choose(&rig.context.settings.accounts, &rig.chain, bucket, &step)
+            .map(AccountId::slot)
+    };
+    let slot = deal(&rig, 0).unwrap();
+    let batch = rig.batch(0, rig.chain.seen(), &[opening]).batch().unwrap().clone();
+    rig.execute([Input::Requests(Batch { slots: vec![(0, slot)], ..batch })]);
+    assert_eq!(deal(&rig, 0), None);
+    rig.apply(Entry::Seal);
+    assert_eq!([deal(&rig, 0), deal(&rig, 1)], [None; 2]);
+    let job = rig.take_seal_job();
+    rig.hash_and_anchor(*job);
+    assert_eq!([deal(&rig, 0), deal(&rig, 1)], [Some(slot + 1), Some(slot + 2)]);
 }
