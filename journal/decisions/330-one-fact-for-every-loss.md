@@ -29,17 +29,10 @@ The suspension is in the log, so it outlasts the command and a change of leader.
 ## What is left
 
 - Below level 4, `start` notes nothing, and a rebuild's ending does not follow a bucket.
-- Three old disks lose blocks with no amendment, with or without `last-resort serve`. See [below](#why-serve-notes-nothing).
+- Three old disks lose blocks with no amendment, if they lack no final block and so need no command.
 - If a bucket was on its way to the shard, and its source is down during the command, the amendment misses it. The command warns of that.
-- A teller that has not read the roster yet takes one member's word for the edition. For those 5 s it can also pay a remembered name's lost number, and the payment is declined or returned.
+- A teller that has not read the roster yet takes one member's word for the edition.
 
-## Why `serve` notes nothing
+## After `serve`
 
-`serve` drops no entry. Old disks have dropped them, and `serve` only skips the question to the main shard. That question finds a missing final block and nothing else.
-
-- If no final block is missing, the committee would have served from the same disks without the command. No machine that takes part knows of a loss.
-- If one is missing, the committee halts once it hears the main shard. The ids that it gave meanwhile may be those of final payments, which no later amendment can change.
-
-A suspension would end only with an amendment, which takes the main shard. `serve` on a shard is for when that is out of reach, such as for a backup after it is lost, so the shard would never serve.
-
-Serving only reads would close the second case. It would take away the payments that the command is documented to bring back, and was not built.
+At first `serve` noted nothing, since an amendment takes the main shard, and a suspended shard could not have been backed up. The wrong guess was that a suspension must stop reads. Only new blocks use ids again, so [`serve` now suspends too](../bugs/r1b-serve-gave-ids-away.md), and reads go on.

@@ -7,7 +7,7 @@ use crate::{
     MAX_SHARDS, Roster, Seen, Sequence, ShardId, at_most, formats,
 };
 
-/// The operator's word that a shard may have lost blocks. Its committee serves nobody until it has
+/// The operator's word that a shard may have lost blocks. Its committee only answers reads until it has
 /// logged a [`Truncation`] from after this edition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Suspension {

@@ -21,7 +21,7 @@ use crate::{
 /// How long another shard has to show its map. It may be lost too, and must not hold this one up.
 const MAP_PATIENCE: Duration = Duration::from_secs(10);
 
-/// The word that `member` must have before its committee is started, if the ledger's level has one.
+/// The word that `member` must have before its committee goes on, if the ledger's level has one.
 pub(super) fn suspension_for(
     connection: &Connection,
     member: NodeId,
@@ -47,6 +47,26 @@ pub(super) fn has_resumed(status: &Status, word: &Suspension) -> bool {
     status.counters.get(Counter::RebuiltInEdition) > word.edition.0
 }
 
+/// Whether a shard has logged its suspension, and cannot end it before it hears from the main shard.
+pub(super) fn only_reads(running: &[Status]) -> bool {
+    let answers = |it: &&Status| it.awaited_committees.is_empty() && !has_heard_main(it);
+    agreed_stand(running.iter().filter(answers)).is_some()
+}
+
+fn has_heard_main(status: &Status) -> bool {
+    status.counters.get(Counter::CommitteesUnheard) == 0
+}
+
+/// The edition that three suspended `members` wait for, and their last block.
+fn agreed_stand<'a>(members: impl Iterator<Item = &'a Status>) -> Option<(Edition, Height)> {
+    let stand = |it: &Status| {
+        let kept = it.counters.get(Counter::SuspendedBeforeBlock).checked_sub(1)?;
+        Some((Edition(it.counters.get(Counter::SuspendedUntilEdition)), Height(kept)))
+    };
+    let stands = Vec::from_iter(members.filter_map(stand));
+    stands.iter().copied().find(|one| stands.iter().filter(|&it| it == one).count() >= MAJORITY)
+}
+
 /// Makes the amendment that a suspended shard waits for, once three of its members agree on its last block.
 pub(super) async fn note_if_due(
     connection: &Connection,
@@ -55,13 +75,9 @@ pub(super) async fn note_if_due(
     deadline: Instant,
 ) -> Result<()> {
     let Connection { cluster, client, .. } = connection;
-    let stand = |it: &Status| {
-        let kept = it.counters.get(Counter::SuspendedBeforeBlock).checked_sub(1)?;
-        Some((Edition(it.counters.get(Counter::SuspendedUntilEdition)), Height(kept)))
-    };
-    let stands = Vec::from_iter(running.iter().filter_map(stand));
-    let agreed = stands.iter().find(|one| stands.iter().filter(|it| it == one).count() >= MAJORITY);
-    let Some(&(awaited, kept)) = agreed else { return Ok(()) };
+    // A log that lacks a final block must halt. An amendment would give that block's transfers new ids.
+    let checked = running.iter().filter(|it| has_heard_main(it));
+    let Some((awaited, kept)) = agreed_stand(checked) else { return Ok(()) };
     let roster = client.roster().await?.roster.clone();
     if Rebuilds::of(&roster).last_of(shard) >= Some(awaited) {
         return Ok(());

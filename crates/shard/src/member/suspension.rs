@@ -1,4 +1,4 @@
-//! From the last resort to the first answer after it.
+//! From the last resort to the first payment after it.
 //!
 //! A committee that may have lost entries must not give their heights, nonces and slots to others
 //! unnoticed. So it logs the operator's suspension, shows which block was its last, and waits until the
@@ -33,7 +33,7 @@ impl Member {
         Ok(())
     }
 
-    /// Whether it must serve nobody.
+    /// Whether it must only answer reads.
     pub fn is_suspended(&self) -> bool {
         self.suspension().is_some()
     }
@@ -46,8 +46,8 @@ impl Member {
             status.counters.add(Counter::SuspendedBeforeBlock, self.chain.closed().next().0);
         }
         status.alarms.push(format!(
-            "its committee may have lost payments, and serves nobody until the roster says so. Once \
-             the main shard works, run `kedge last-resort start {}` again",
+            "its committee may have lost payments, and takes no more until the roster says so. Once \
+             it reaches a main shard that works, run `kedge last-resort start {}`",
             status.node
         ));
     }
