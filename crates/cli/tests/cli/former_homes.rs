@@ -469,3 +469,30 @@ fn a_large_batch_that_is_sent_again_after_a_move_is_not_looked_up_order_by_order
         assert_eq!(fates.iter().filter(is_replayed).count(), 2000);
     });
 }
+
+#[test]
+fn resends_that_each_get_part_of_the_answers_settle_a_large_batch_between_them() {
+    let dev = Dev::start(&[]);
+    let (cluster, proxy) = (dev.cluster(), Proxy::start(&dev));
+    let key = cluster.trial.as_ref().unwrap().key(account(3));
+    let orders = (0..90).map(|nonce| Order::Pay(transfer(3, nonce, 5, 1)));
+    let orders = Signed::new(cluster.genesis.id(), Orders(orders.collect()), &key);
+    proxy.runtime.block_on(async {
+        newcomer(&dev).submit(orders.clone(), Stage::Final).await;
+        dev.ask("move 3 --to 0");
+        let client = proxy.client().with_timeout(PATIENCE);
+        for attempt in 0..3 {
+            // It gets no page, and hears only of its own third of the orders.
+            proxy.fail(move |_, request| {
+                let is_cut = match request {
+                    Request::Query(Query::Taken(id)) => id.nonce.0 / 30 != attempt,
+                    _ => matches!(request, Request::Query(Query::Feed { .. })),
+                };
+                is_cut.then_some(Error::OtherLedger)
+            });
+            let fates = client.submit(orders.clone(), Stage::Acknowledged).await;
+            let is_replayed = |it: &&Fate| matches!(it, Fate::Acknowledged(it) if it.replayed);
+            assert_eq!(fates.iter().filter(is_replayed).count() as u64, 30 * (attempt + 1));
+        }
+    });
+}

@@ -17,19 +17,23 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::{
     Member,
     access::{Access, Errand},
-    network::Committee,
+    network::{Committee, Network},
     turns::AT_ONCE,
 };
 
 /// One search for the orders of some lookups. It runs only while one of them waits for it.
 #[derive(Clone)]
-pub(super) struct Batch(Shared<BoxFuture<'static, Arc<FxHashMap<OrderId, Found>>>>);
+pub(super) struct Batch {
+    search: Shared<BoxFuture<'static, Arc<FxHashMap<OrderId, Found>>>>,
+    /// It has what earlier attempts found. Orders that can all be asked about at once do without.
+    network: Option<Arc<Network>>,
+}
 
 /// What took an order's nonce.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Found {
     pub(super) recorded: Recorded,
-    /// See [`Executed::has_bare_payment`].
+    /// Whether it may be a [bare payment](Executed::has_bare_payment) by key.
     pub(super) is_bare: bool,
 }
 
@@ -37,17 +41,28 @@ impl Batch {
     /// `ids` are in the order in which they were sent.
     pub(super) fn of(ids: impl Iterator<Item = OrderId>, access: &Access) -> Self {
         let (ids, access) = (Vec::from_iter(ids), access.clone());
+        let network = (ids.len() > AT_ONCE).then(|| access.network.clone());
         let search = async move {
             let mut found = FxHashMap::default();
             // Each order is also looked up by itself, and meets the error again if that concerns it.
             _ = search(&ids, &access, &mut found).await;
             Arc::new(found)
         };
-        Self(search.boxed().shared())
+        Self { search: search.boxed().shared(), network }
     }
 
     pub(super) async fn find(&self, id: OrderId) -> Option<Found> {
-        self.0.clone().await.get(&id).copied()
+        if let Some(earlier) = self.network.as_ref()?.lookup_progress.lock().get(id) {
+            return Some(earlier);
+        }
+        self.search.clone().await.get(&id).copied()
+    }
+
+    /// Keeps what a lookup has found for the next attempt.
+    pub(super) fn keep(&self, id: OrderId, found: Found) {
+        if let Some(network) = &self.network {
+            network.lookup_progress.lock().keep(id, found);
+        }
     }
 }
 
@@ -58,6 +73,7 @@ async fn search(
     found: &mut FxHashMap<OrderId, Found>,
 ) -> Result<(), Error> {
     let mut missing = FxHashSet::from_iter(ids.iter().copied());
+    missing.retain(|&id| access.network.lookup_progress.lock().get(id).is_none());
     for id in ids {
         let before = missing.len();
         if before <= AT_ONCE || !missing.contains(id) {

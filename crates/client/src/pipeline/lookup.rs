@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use tokio::{sync::OnceCell, time::sleep};
 
 use super::{
-    batch::Batch,
+    batch::{Batch, Found},
     route::{Message, TICK},
     watches::Watch,
 };
@@ -125,13 +125,14 @@ impl Lookup {
             alone = in_line.order(order) => (alone?, true),
         };
         let Some(recorded) = recorded else { return Ok(None) };
+        batch.keep(order, Found { recorded, is_bare: may_be_bare });
         let answer = Answer::to_repeat(&self.order, recorded);
         let access = access.taking(&turns.salts);
-        if matches!((answer, self.salt), (Answer::Replayed(_), None))
-            && may_be_bare
-            && is_bare_payment_by_key(&access, &recorded).await?
-        {
-            return Ok(Some(Message::LookedUp(self.id, Answer::Conflict(recorded))));
+        if matches!((answer, self.salt), (Answer::Replayed(_), None)) && may_be_bare {
+            if is_bare_payment_by_key(&access, &recorded).await? {
+                return Ok(Some(Message::LookedUp(self.id, Answer::Conflict(recorded))));
+            }
+            batch.keep(order, Found { recorded, is_bare: false });
         }
         let (Answer::Replayed(_), Some(_)) = (answer, self.salt) else {
             return Ok(Some(Message::LookedUp(self.id, answer)));
