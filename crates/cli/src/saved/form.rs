@@ -84,6 +84,38 @@ pub(crate) fn traces(text: &str) -> Vec<Trace> {
     traces
 }
 
+/// What is kept of a text that a plain save changes: a number with needless zeros or signs, or one that
+/// a wrong code page garbles.
+pub(crate) fn before_saving(text: &str) -> Option<Kept> {
+    if !text.is_ascii() {
+        return Some(pattern(text.bytes().map(u32::from).collect()));
+    }
+    let (number, is_shortest) = decimal(text)?;
+    (!is_shortest).then(|| number_of(number))
+}
+
+/// The same of the text that such a save can have made.
+pub(crate) fn after_saving(text: &str) -> Option<Kept> {
+    if !text.is_ascii() {
+        // Each such character has become two or more. Whole words of another script can look like that.
+        let has_anchor = text.contains(|it: char| it.is_ascii_alphabetic());
+        return has_anchor.then(|| pattern(text.chars().map(u32::from).collect()));
+    }
+    let (number, is_shortest) = decimal(text)?;
+    is_shortest.then(|| number_of(number))
+}
+
+/// A decimal that a spreadsheet keeps whole, and whether it would write it just so.
+fn decimal(text: &str) -> Option<(f64, bool)> {
+    let text = text.replace(',', ".");
+    let digits = text.trim_start_matches(['+', '0']).bytes().filter(u8::is_ascii_digit).count();
+    if text.contains(char::is_alphabetic) || digits > KEPT_DIGITS as usize {
+        return None;
+    }
+    let number: f64 = text.parse().ok()?;
+    Some((number, number.to_string() == text))
+}
+
 /// Whether a customer's name can be what a spreadsheet made of another, or be turned into another,
 /// in ways that are too many to look up.
 pub(crate) fn may_be_respelled_name(name: &str) -> bool {

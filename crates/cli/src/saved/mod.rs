@@ -14,7 +14,7 @@ use kedge_text::{BadRow, Row, Table};
 
 pub(crate) use self::{
     amount::{Amounts, parse_amount},
-    form::{may_be_respelled_name, traces},
+    form::{after_saving, before_saving, may_be_respelled_name, traces},
     value::{KEPT_DIGITS, are_other_dates, rounded, values},
 };
 use crate::flaws::{CUT_SHORT, Flaws};

@@ -286,6 +286,29 @@ fn a_respelled_reference_is_held_back_in_any_form_and_after_an_edit_of_one_term(
 }
 
 #[test]
+fn a_reference_that_lost_its_zeros_or_was_garbled_is_held_back_whatever_its_terms() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let file =
+        |lines: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{lines}\n").replace(',', ";"));
+    succeed(&mut file("1;11;1;000417\n1;12;2;2026.10\n1;13;3;März/e17\n1;14;4;2027.1"));
+    for (saved, nonce) in [("1;21;7;417", 0), ("1;22;8;2026.1", 1), ("1;23;9;MÃ¤rz/e17", 2)] {
+        refuse(&mut file(saved), &format!("line 2: 1/{nonce} has paid"));
+    }
+    succeed(&mut file("1;15;5;2027.10\n1;16;6;März/e18"));
+}
+
+/// What is left of K14. A Polish spreadsheet makes `sty-11` of `4711-01`, but that may be a new reference too.
+#[test]
+#[should_panic(expected = "an edited line is paid again")]
+fn a_reference_that_became_a_date_is_held_back_after_an_edit_of_its_amount() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let file = |line: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{line}\n"));
+    succeed(&mut file("1,11,1,\"4711-01\""));
+    let again = file("1,11,2,sty-11").output().unwrap();
+    assert!(!again.status.success(), "an edited line is paid again");
+}
+
+#[test]
 fn only_a_hold_that_is_released_leaves_its_reference_unpaid() {
     let dev = Dev::with_teller(&["--shards", "1"]);
     for ending in ["release", "capture"] {

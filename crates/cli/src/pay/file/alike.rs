@@ -38,6 +38,25 @@ pub(super) fn clues(reference: &str, (payee, amount): Terms) -> Vec<Clue> {
     values.chain(traces).collect()
 }
 
+/// Which of two payments a reference is of.
+#[derive(Clone, Copy)]
+pub(super) enum Side {
+    /// The one in the ledger.
+    Paid,
+    /// The one in the file, which may have been saved since.
+    Line,
+}
+
+/// What saving a file makes of a reference is held back whatever its terms, as the reference itself is.
+/// It goes one way only, since `2027.10` may well follow `2027.1`.
+pub(super) fn clues_of_saving(reference: &str, side: Side) -> impl Iterator<Item = Clue> {
+    let (traces, form) = match side {
+        Side::Paid => (saved::before_saving(reference), "paid"),
+        Side::Line => (saved::after_saving(reference), "line"),
+    };
+    traces.into_iter().map(move |kept| Clue::new(("saving", kept), form))
+}
+
 /// Items by their clues. A series has many items and few forms.
 pub(super) struct Alike<T>(HashMap<u64, Vec<(u64, Vec<T>)>>);
 

@@ -7,7 +7,7 @@ use kedge_ledger::{Reference, Transfer};
 use kedge_service::Recorded;
 use uuid::Uuid;
 
-use super::alike::{Alike, Clue, Terms, clues};
+use super::alike::{Alike, Clue, Side, Terms, clues, clues_of_saving};
 use crate::{
     pay::read::{Payout, Request},
     saved::are_other_dates,
@@ -97,7 +97,9 @@ impl<'a> Paid<'a> {
         let in_hexadecimal = transfer.reference.to_string();
         let texts = as_text(&transfer.reference).into_iter().chain([&in_hexadecimal[..]]);
         let clues = texts.flat_map(|it| clues(it, (transfer.payee, transfer.amount)));
-        for clue in clues.chain(as_text(&transfer.reference).map(spacing)) {
+        let text = as_text(&transfer.reference);
+        let of_saving = text.into_iter().flat_map(|it| clues_of_saving(it, Side::Paid));
+        for clue in clues.chain(text.map(spacing)).chain(of_saving) {
             self.alike.items(clue).map(&change);
         }
     }
@@ -106,6 +108,7 @@ impl<'a> Paid<'a> {
 fn clues_of(payout: &Payout) -> Vec<Clue> {
     let mut clues = clues(&payout.name, terms(payout));
     clues.extend(payout.is_padded.then(|| spacing(&payout.name)));
+    clues.extend(clues_of_saving(&payout.name, Side::Line));
     clues
 }
 
