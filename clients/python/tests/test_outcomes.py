@@ -41,13 +41,15 @@ DOUBTS = {
 }
 
 
-def scripted(*script):
+def scripted(*script, feed=()):
     """A client whose submissions get these answers in turn, and the list of what it sent."""
     script, sent = list(script), []
 
     def answer(request):
         if request.url.path in READS:
             return httpx.Response(200, json=READS[request.url.path])
+        if request.url.path.endswith("/feed"):
+            return httpx.Response(200, json={"records": feed, "next": "2.0", "more": False})
         sent.append((request.url.host, json.loads(request.content)["orders"]))
         step = script.pop(0)
         if isinstance(step, Exception):
@@ -145,6 +147,22 @@ def test_a_wallet_takes_the_next_nonce_after_a_conflict_but_not_after_a_cancella
     assert sent[0][1] == sent[1][1]
     with pytest.raises(kedge.Conflict):
         wallet.pay(2, 3)
+
+
+@pytest.mark.parametrize(
+    ("kinds", "is_batch"),
+    [("cancelled paid requested", True), ("cancelled cancelled paid requested", False)],
+)
+def test_a_wallet_takes_the_next_nonce_after_a_batch_has_taken_its_own(kinds, is_batch):
+    taken = lost_to("cancelled")
+    record = taken.json()["payments"][0]["record"]
+    feed = [{**record, "kind": kind, "records": 1} for kind in kinds.split()]
+    wallet = kedge.Wallet(scripted(taken, states("credited"), feed=feed)[0], 1, KEY)
+    if is_batch:
+        assert wallet.pay(2, 3).state == "credited"
+    else:
+        with pytest.raises(kedge.Conflict):
+            wallet.pay(2, 3)
 
 
 def test_by_default_a_credit_is_not_reported_until_it_is_final():

@@ -96,3 +96,25 @@ def test_a_bill_gets_its_nonce_only_once_the_orders_below_it_are_final():
         client.transfer_for(bill)
     record["anchored_height"] = 1
     assert client.transfer_for(bill).nonce == 1
+
+
+def opening(results, exists):
+    """A client whose openings get these `results` in turn, and which finds the account final or not."""
+
+    def reply(request):
+        if request.url.path == "/v1/accounts":
+            return httpx.Response(200, json={"results": [results.pop(0)], "height": 1})
+        standings = [{"exists": exists, "balance": "0", "nonce": 0}]
+        balances = {"anchored_height": 1, "standings": standings}
+        return httpx.Response(200, json=READS.get(request.url.path, balances))
+
+    return kedge.Client(CLUSTER, timeout=2, transport=httpx.MockTransport(reply))
+
+
+def test_an_account_is_called_open_only_once_it_is_its_owners_for_good():
+    asked = kedge.Opening(account=7, owner=KEY.public)
+    assert opening(["open"], False).open_accounts(KEY, asked, wait_for="acknowledged") == [True]
+    with pytest.raises(kedge.Unknown, match="not final"):
+        opening(["open"], False).open_accounts(KEY, asked)
+    assert opening(["open", "open"], True).open_accounts(KEY, asked) == [True]
+    assert opening(["open", "taken"], True).open_accounts(KEY, asked) == [False]

@@ -20,6 +20,12 @@ impl Client {
         self.ask_homes(accounts, Naming::bucket, Catalog::Accounts, unpack).await
     }
 
+    /// The same, without those whose openings a loss of blocks could still undo.
+    pub async fn final_holders(&self, accounts: &[Naming]) -> Result<Vec<Option<Holder>>, Error> {
+        let unpack = |reply| if let CatalogReply::Accounts(it) = reply { Some(it) } else { None };
+        self.ask_homes(accounts, Naming::bucket, Catalog::FinalAccounts, unpack).await
+    }
+
     /// What has become of some holds, on any shards.
     pub async fn holds(&self, ids: &[OrderId]) -> Result<Vec<HoldState>, Error> {
         let unpack = |reply| if let CatalogReply::Holds(it) = reply { Some(it) } else { None };

@@ -104,6 +104,7 @@ class Commands(Stories):
 
         def open_for(owner):
             words = ["open", account, "--owner", public(key_of(owner)), "--json", "--timeout", 2]
+            words += ["--wait", "acknowledged"]
             while not (text := self.ledger.cli(*words).stdout) and not self.is_over.is_set():
                 time.sleep(0.2)
             if text:

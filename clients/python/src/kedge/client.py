@@ -44,6 +44,8 @@ UNANSWERED = ("unknown", "refused")
 LOST = "lost"
 # A reader of a lower level is not shown every order, such as one that a freeze declined.
 WHOLE_LEVEL = 2
+#: The most records that one request leaves before its own.
+LONGEST_REQUEST = 255
 
 P = TypeVar("P", bound=model.Page)
 
@@ -219,14 +221,27 @@ class Client:
 
     def _is_final(self, seen: model.Record, deadline: float) -> bool:
         """Reads a record again at its own shard, and raises if a rebuild has lost it."""
-        # A restored ledger takes no bare place. The start of a ledger's id marks any of its cursors.
-        cursor = f"{seen.place}@{self._identify(deadline)[:8].hex()}"
-        query: dict[str, str | int] = {"from": cursor, "limit": 1, "level": WHOLE_LEVEL}
-        call = Call(f"shards/{seen.shard}/feed", query=query)
-        found = self._read(call, model.FeedPage, deadline - time.monotonic()).records
+        found = self._feed_from(seen, 1, deadline)
         if not found or _position(found[0]) != _position(seen):
             raise KedgeError(LOST, f"shard {seen.shard} has lost its record {seen.place}")
         return found[0].anchored_height is not None
+
+    def _may_be_cancellation(self, record: model.Record, deadline: float) -> bool:
+        """A batch of requests leaves the same record, and its first request's come right after."""
+        if record.kind != "cancelled":
+            return False
+        try:
+            after = self._feed_from(record, LONGEST_REQUEST + 2, deadline)[1:]
+        except KedgeError:
+            return True
+        return not any((it.kind, it.records) == ("requested", at) for at, it in enumerate(after))
+
+    def _feed_from(self, first: model.Record, limit: int, deadline: float) -> list[model.Record]:
+        # A restored ledger takes no bare place. The start of a ledger's id marks any of its cursors.
+        cursor = f"{first.place}@{self._identify(deadline)[:8].hex()}"
+        query: dict[str, str | int] = {"from": cursor, "limit": limit, "level": WHOLE_LEVEL}
+        call = Call(f"shards/{first.shard}/feed", query=query)
+        return self._read(call, model.FeedPage, deadline - time.monotonic()).records
 
     def cancel(
         self,
@@ -259,12 +274,39 @@ class Client:
         return won
 
     def open_accounts(
-        self, operator: Key, *openings: Opening, timeout: float | None = None
+        self,
+        operator: Key,
+        *openings: Opening,
+        wait_for: Literal["acknowledged", "final"] = "final",
+        timeout: float | None = None,
     ) -> list[bool]:
-        """Opens accounts of one shard. False means that the number has another owner."""
+        """Opens accounts of one shard. False means that the number has another owner.
+
+        Until an opening is final, a rebuild can free its number. Calling again is harmless.
+        """
         deadline = self._deadline(timeout)
         call = Call("accounts", self._sign(operator, "openings", openings, deadline))
-        return [it == "open" for it in self._write(call, model.OpeningResults, deadline).results]
+        results = self._write(call, model.OpeningResults, deadline).results
+        final: set[int] = set()
+        try:
+            while wait_for == "final":
+                opened = {it.account for it, end in zip(openings, results, strict=True) if end == "open"}
+                if opened <= final:
+                    break
+                self._await_final_accounts(sorted(opened), deadline)
+                final |= opened
+                # Each number has its owner for good now, who may be another if this opening was lost.
+                results = self._write(call, model.OpeningResults, deadline).results
+        except KedgeError as error:
+            raise Unknown(error.reason, f"the openings are not final: {error.detail}") from None
+        return [it == "open" for it in results]
+
+    def _await_final_accounts(self, accounts: list[int], deadline: float) -> None:
+        while (left := deadline - time.monotonic()) > 0:
+            if all(it.exists for it in self.balances(*accounts, timeout=left).standings):
+                return
+            time.sleep(FOLLOW_PAUSE)
+        raise KedgeError("unknown", "they were acknowledged; call again")
 
     def ledger(self, *, timeout: float | None = None) -> model.Ledger:
         return self._read(Call("ledger"), model.Ledger, timeout)

@@ -39,7 +39,7 @@ pub(super) fn lose_shard(dev: &Dev) -> Vec<Process> {
 fn an_account_that_can_still_be_lost_is_paid_at_once_only_from_its_own_shard() {
     let dev = stalled();
     let owner = succeed(kedge(["key", "new", "owner.key"]).current_dir(dev.path()));
-    dev.ask(&format!("open 2000000 --owner {}", owner.trim()));
+    dev.ask(&format!("open 2000000 --wait acknowledged --owner {}", owner.trim()));
     assert_eq!(dev.ask("pay 2 2000000 5 --wait acknowledged")["outcome"], "credited");
 
     let across = run(&mut dev.kedge(&["pay", "1", "2000000", "7", "--timeout", "8"]));
@@ -172,9 +172,13 @@ fn a_program_that_ignores_rebuilds_takes_no_lost_payment_for_final() {
 }
 
 #[test]
-#[should_panic(expected = "an opening that can be lost is reported")]
 fn an_opening_by_number_succeeds_only_once_it_is_final() {
     let dev = stalled();
-    let opened = run(&mut dev.kedge(&["open", "5000", "--timeout", "100"]));
-    assert_ne!(opened.code, 0, "an opening that can be lost is reported");
+    dev.ask("open 5000 --wait acknowledged");
+    refuse(&mut dev.kedge(&["open", "5000", "--timeout", "5"]), "not confirmed");
+    dev.ask("open 5001");
+
+    let _new = lose_shard(&dev);
+    dev.ask("open 5000");
+    dev.ask("balance 5000 5001 --anchored");
 }
