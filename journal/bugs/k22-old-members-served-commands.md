@@ -14,7 +14,14 @@ A client read the roster only when a node was silent.
 
 Every command first asks the main shard for its edition, and reads the roster if its file is older. Every Rust client does so too before its first call to a shard, and then every 5 s while it is in use.
 
-A client that cannot reach the main shard, or that calls an old member's HTTP door, is still served by it. Neither can tell a rebuild from an outage of the main shard, through which shards must serve.
+## What no fix can reach
+
+A client that cannot reach the main shard, or that calls an old member's HTTP door, is still served by it. Take five members and a caller that hear from nobody else.
+
+1. The main shard and the other shards are down. The members must answer, since a shard serves through an outage of the others.
+2. The others are only out of reach, and the operator has rebuilt the shard there. The members must not answer.
+
+They get the same messages in both. A lease from the main shard would end the second, but also the first.
 
 ## Cost
 
@@ -23,3 +30,4 @@ One round trip for each command, or a second if the main shard is silent. Each R
 ## Tests
 
 - `a_client_with_the_old_file_learns_of_a_rebuild_before_it_asks_the_shard`
+- `test_the_old_members_of_a_rebuilt_shard_give_no_stale_balance` is expected to fail.

@@ -1,21 +1,24 @@
 //! What a teller remembers so that a call need not ask: the roster, and which account has a name.
 
+mod arrears;
+mod names;
+
 use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
 
+use futures_util::future::join;
 use kedge_client::{Client, Error};
 use kedge_ledger::{
-    AccountId, AccountName, BucketId, Currency, Edition, Issue, MAX_SHARDS, MainHeight, Rebuilds,
-    Seen, ShardId,
+    AccountName, BucketId, Currency, Edition, Issue, MAX_SHARDS, MainHeight, Rebuilds, Seen,
+    ShardId,
 };
 use kedge_service::Recorded;
 use parking_lot::RwLock;
-use quick_cache::sync::Cache;
 
-/// The most names that are remembered. Each takes about 60 bytes.
-const MAX_NAMES: usize = 1 << 22;
+use self::{arrears::Arrears, names::FinalNames};
+
 /// How often the roster is read, and how long that may take.
 const ROSTER_INTERVAL: Duration = Duration::from_secs(5);
 /// The code that stands for the first currency until it has one of its own.
@@ -30,9 +33,9 @@ pub(crate) struct Directory {
     homes: RwLock<Vec<ShardId>>,
     /// When each shard was last asked for its edition, because a bucket had come to it.
     asked_at: Vec<tokio::sync::Mutex<Instant>>,
-    /// A name is its account's for good, unless its shard loses the opening. Such a loss
-    /// changes the roster, so they are all forgotten whenever that changes.
-    pub(crate) names: Cache<AccountName, AccountId>,
+    /// Only one member has called each opening final, so all are forgotten when blocks are lost.
+    pub(crate) names: FinalNames,
+    arrears: tokio::sync::Mutex<Arrears>,
 }
 
 /// The currencies of one edition of the roster, and the rebuilds that ids go by.
@@ -46,10 +49,10 @@ pub(crate) struct Currencies {
 impl Directory {
     pub(crate) fn new(client: &Client) -> Self {
         let client = client.with_timeout(ROSTER_INTERVAL);
-        let (currencies, read_at) = Default::default();
+        let (currencies, read_at, arrears) = Default::default();
         let homes = RwLock::new(client.genesis().map().lines().map(|(_, it)| it.shard).collect());
         let asked_at = (0..MAX_SHARDS).map(|_| Instant::now().into()).collect();
-        Self { client, currencies, read_at, homes, asked_at, names: Cache::new(MAX_NAMES) }
+        Self { client, currencies, read_at, homes, asked_at, names: FinalNames::new(), arrears }
     }
 
     /// The currencies, read again unless they are `enough`.
@@ -97,6 +100,10 @@ impl Directory {
     }
 
     pub(crate) async fn keep_fresh(&self) -> ! {
+        join(self.keep_reading_roster(), self.names.keep_confirming(&self.client)).await.0
+    }
+
+    async fn keep_reading_roster(&self) -> ! {
         loop {
             // A call that needs a later roster reads it, and reports the failure.
             _ = self.refresh().await;
@@ -115,8 +122,10 @@ impl Directory {
         if edition > known.edition {
             let (issues, rebuilds) =
                 (roster.currencies().copied().collect(), Rebuilds::of(&roster));
+            if rebuilds != known.rebuilds {
+                self.names.clear();
+            }
             *known = Arc::new(Currencies { edition, issues, rebuilds });
-            self.names.clear();
         }
         *self.read_at.write() = newest?.main.block.height;
         Ok(known.clone())

@@ -127,12 +127,15 @@ pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
     let result = caller.run(Task::open(NewAccount { name, currency, owner, metadata })?).await;
     caller.app.metrics.note_writes(result_word(&result), 1);
     let Answer::Changed { holder, replayed } = result? else { unreachable!("it opens an account") };
+    let awaits_finality = matches!(caller.wait_for, WaitFor::Final | WaitFor::Settled);
     // Somebody else may have opened it, under a key that this teller cannot follow.
-    if replayed && matches!(caller.wait_for, WaitFor::Final | WaitFor::Settled) {
+    if replayed && awaits_finality {
         let client = caller.app.client.with_timeout(caller.time_left());
         Box::pin(client.await_final_opening(holder.id)).await.or(Err(Failure::Unknown))?;
     }
-    caller.app.directory.names.insert(name, holder.id);
+    if awaits_finality {
+        caller.app.directory.names.insert_final(name, holder.id);
+    }
     caller.show_account(&holder, Some(replayed)).await
 }
 
@@ -157,6 +160,9 @@ pub(super) async fn update(mut caller: Caller) -> Result<Response, Problem> {
         Err(problem) if problem.reason.is_transient() => (None, Some(problem)),
         found => (found?, None),
     };
+    if is_closed == Some(true) {
+        Box::pin(caller.await_closing(id)).await?;
+    }
     let limit = limit.map(|Text(amount)| CreditLine { amount, lender });
     let change = Change { is_frozen, is_closed, owner: owner.map(|it| it.0), limit };
     let result = caller.write(id, Ok(Task::update(id.scope, change, keyed)?)).await;
@@ -190,6 +196,18 @@ pub(super) async fn currencies(caller: Caller) -> Result<Response, Problem> {
 }
 
 impl Caller {
+    /// Waits until a closing with this key can turn back no payment that was reported as credited.
+    async fn await_closing(&self, id: ScopedKey) -> Result<(), Problem> {
+        let credits = self.app.directory.await_lost_credits(id.scope);
+        if let Ok(Ok(())) = timeout(self.time_left() * 3 / 4, credits).await {
+            return Ok(());
+        }
+        // A resend closes nothing.
+        let why = "a closing waits for the credits that a rebuild may have lost";
+        let used = self.run(Task::read_key(id, false)).await;
+        used.map(drop).map_err(|_| Problem::new(Reason::Unavailable, why))
+    }
+
     pub(super) async fn holder(&self, id: AccountId) -> Result<Holder, Problem> {
         let Answer::Account(holder) = self.run(Task::read_account(id)).await? else {
             unreachable!("an account was asked for")

@@ -5,8 +5,8 @@
 
 use std::{slice, time::Duration};
 
-use kedge_ledger::ScopedKey;
-use kedge_service::Naming;
+use kedge_ledger::{AccountId, Rebuilds, ScopedKey};
+use kedge_service::{Cursor, Naming};
 use kedge_teller::{Answer, Call, Failure, Task, WaitFor};
 use tokio::time::timeout;
 
@@ -74,6 +74,11 @@ impl Caller {
             if number.bucket() != name.bucket() || names.payee(payee).is_ok_and(|it| it == number) {
                 continue;
             }
+            if let Ok(present) = names.payee(payee)
+                && self.has_survived(present).await
+            {
+                return Ok(None);
+            }
             let (tasks, timeout) = (vec![Task::read_account(number)], self.time_left());
             let call = Call { tasks, wait_for: WaitFor::Acknowledged, timeout };
             match self.app.teller.call(call).await.next().expect("it has one task") {
@@ -85,6 +90,15 @@ impl Caller {
             }
         }
         Ok(former)
+    }
+
+    /// Whether `account` is seen to be older than its shard's losses. Its name then never had another number.
+    async fn has_survived(&self, account: AccountId) -> bool {
+        let client = self.app.client.with_timeout(self.time_left() / 2);
+        let Ok(page) = client.statement(account, Cursor::default(), 1).await else { return false };
+        let Some(first) = page.items.first().map(|it| it.recorded) else { return false };
+        let losses = Rebuilds::of(&client.known_roster());
+        losses.last_of(first.shard).is_some() && losses.behind(first.block(), account).is_none()
     }
 }
 

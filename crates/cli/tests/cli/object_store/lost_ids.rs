@@ -1,10 +1,11 @@
 //! The ids of transfers, when a rebuild gives the nonces of lost ones to others.
 
-use std::{fs, thread};
+use std::{fs, process::Command, thread};
 
 use kedge_client::Client;
 use kedge_ledger::{AccountName, testing::account};
 use kedge_service::{Reply, Request};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
@@ -233,4 +234,118 @@ fn a_resend_to_a_name_whose_opening_was_lost_gets_its_first_outcome() {
     assert_eq!(ids(&teller), first);
     let other = json!({ "from": "1", "to": to, "amount": "6" }).to_string();
     assert_eq!(call(&teller, "POST /v1/transfers", "transfers", &other)["reason"], "key_reused");
+}
+
+#[test]
+fn a_teller_remembers_no_name_whose_opening_can_be_lost() {
+    let dev = Dev::with_teller(&["--shards", "2", "--custodial"]);
+    let teller = Teller::start(&dev.path().join("teller"));
+    let is_on_shard_0 =
+        |it: &String| AccountName::of(it.as_bytes()).bucket().get().is_multiple_of(2);
+    let mut names = (0..).map(|it| format!("shop{it}")).filter(is_on_shard_0);
+    let [kept, unfinal] = [(); 2].map(|()| names.next().unwrap());
+    let open = |name: &str, wait_for| {
+        let body = json!({ "name": name, "wait_for": wait_for });
+        call(&teller, "POST /v1/accounts", "", &body.to_string());
+        assert!(call(&teller, &format!("GET /v1/accounts/@{name}"), "", "")["id"].is_string());
+    };
+    open(&kept, "final");
+    let dev = stall(dev);
+    open(&unfinal, "acknowledged");
+    let runtime = Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
+    let both = [&kept, &unfinal].map(|it| AccountName::of(it.as_bytes()).into());
+    let shown = eventually("a read", || runtime.block_on(client.final_holders(&both)).ok());
+    assert!(matches!(shown[..], [Some(_), None]));
+
+    named(&dev, "shard-0").iter().for_each(Node::kill);
+    let pay = |name: &str| {
+        let to = format!("@{name}");
+        let body = json!({ "from": "1", "to": to, "amount": "5", "wait_for": "acknowledged" });
+        eventually("an answer", || teller.call("POST /v1/transfers", name, &body.to_string()))
+    };
+    eventually("a payment", || pay(&kept).contains("in_flight").then_some(()));
+    assert!(!pay(&unfinal).contains("in_flight"));
+}
+
+#[test]
+fn a_shard_that_is_told_to_serve_from_old_disks_gives_no_lost_id_to_another() {
+    let patient = "limits.unanchored_ms=600000";
+    let dev = Dev::with_teller(&["--shards", "1", "--custodial", "--set", patient]);
+    let teller = Teller::start(&dev.path().join("teller"));
+    assert_eq!(pay(&teller, "kept", "settled"), "4-0");
+    let (main, members) = (named(&dev, "main"), named(&dev, "shard-0"));
+    let snapshot = |member: &Node| member.data_dir.with_extension("old");
+    main.iter().for_each(Node::kill);
+    members.iter().for_each(|it| it.signal(Signal::STOP));
+    for member in &members {
+        succeed(Command::new("cp").arg("-a").arg(&member.data_dir).arg(snapshot(member)));
+    }
+    members.iter().for_each(|it| it.signal(Signal::CONT));
+    assert_eq!(pay(&teller, "lost", "acknowledged"), "4-1");
+
+    members.iter().for_each(Node::kill);
+    for member in &members {
+        fs::remove_dir_all(&member.data_dir).unwrap();
+        fs::rename(snapshot(member), &member.data_dir).unwrap();
+    }
+    let _old = Vec::from_iter(members.iter().map(Node::restart));
+    let insist = |word| {
+        let line = format!("last-resort {word} shard-0-0 --accept-data-loss");
+        eventually(word, || (run(&mut dev.command_line(&line)).code == 0).then_some(()));
+    };
+    insist("serve");
+    assert_eq!(dev.ask("balance 4")["accounts"][0]["nonce"], 1);
+    let backup = run(dev.kedge(&["backup", "saved", "--timeout", "3"]).current_dir(dev.path()));
+    assert!(dev.path().join("saved.partial").exists(), "{backup}");
+    assert!(!backup.to_string().contains("cannot be read from its members"), "{backup}");
+
+    let _main = Vec::from_iter(main.iter().map(Node::restart));
+    let early = ["pay", "4", "6", "7", "--wait", "acknowledged", "--timeout", "3"];
+    assert_ne!(run(&mut dev.kedge(&early)).code, 0);
+    insist("start");
+    assert!(pay(&teller, "next", "settled").starts_with("4-1-e"));
+    assert_eq!(pay(&teller, "kept", "settled"), "4-0");
+    refuse(&mut dev.command_line("transfer refund 4-1"), "no such transfer");
+}
+
+/// A payment to a name whose opening is then lost, and its key again with another name of that bucket.
+fn reuse_a_key_with_a_neighbours_name(is_neighbour_older: bool) {
+    let dev = Dev::with_teller(&["--shards", "2", "--custodial"]);
+    let teller = Teller::start(&dev.path().join("teller"));
+    let is_in_bucket = |it: &String| AccountName::of(it.as_bytes()).bucket() == account(4).bucket();
+    let mut names = (0..).map(|it| format!("shop{it}")).filter(is_in_bucket);
+    let [lost, neighbour] = [(); 2].map(|()| names.next().unwrap());
+    let open = |name: &str, wait_for| {
+        let body = json!({ "name": name, "wait_for": wait_for });
+        assert!(call(&teller, "POST /v1/accounts", "", &body.to_string())["id"].is_string());
+    };
+    let pay = |name: &str| {
+        let to = format!("@{name}");
+        let body = json!({ "from": "1", "to": to, "amount": "5", "wait_for": "final" });
+        call(&teller, "POST /v1/transfers", "rent", &body.to_string())
+    };
+    if is_neighbour_older {
+        open(&neighbour, "final");
+    }
+    let dev = stall(dev);
+    open(&lost, "acknowledged");
+    assert_eq!(pay(&lost)["id"], "1-0");
+
+    let _new = lose_shard(&dev);
+    open(&neighbour, "final");
+    eventually("the resend's outcome", || (pay(&lost)["id"] == "1-0").then_some(()));
+    assert_eq!(pay(&neighbour)["reason"], "key_reused", "another request passes for a resend");
+}
+
+#[test]
+fn a_name_that_has_survived_a_loss_does_not_pass_for_a_lost_one() {
+    reuse_a_key_with_a_neighbours_name(true);
+}
+
+/// What is left of TM3. Nothing records which name a lost number had.
+#[test]
+#[should_panic(expected = "another request passes for a resend")]
+fn a_name_that_is_opened_after_a_loss_does_not_pass_for_a_lost_one() {
+    reuse_a_key_with_a_neighbours_name(false);
 }
