@@ -45,6 +45,7 @@ pub(crate) const STEPS: &[Step] = &[
     live("reference", |shell| shell.run_with(WRITE_REFERENCE, ["--check"])).after("build"),
     live("open-bugs", open_bugs).after("build"),
     live("frozen", |shell| pytest(shell, "testing/frozen")).after("build"),
+    live("losses", |shell| pytest(shell, "testing/losses")).after("build"),
     live("web", |shell| pytest(shell, "testing/web")).after("build"),
     live("python", python).after("build"),
     live("typescript", |shell| shell.run("clients/typescript/test/run.sh")).after("build"),

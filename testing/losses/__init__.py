@@ -1,0 +1,1 @@
+"""What callers are told when a shard loses blocks, on real processes."""

@@ -1,0 +1,169 @@
+"""Every kind of caller waits through every kind of loss, while buckets move."""
+
+import os
+import shutil
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import kedge
+from kedge.teller import Teller
+from testing.open_bugs.caller import terms
+from testing.open_bugs.deployed import Deployed
+from testing.open_bugs.ledger import members
+from testing.open_bugs.lost_credit import stall
+from testing.open_bugs.waiting import eventually
+
+AMOUNT, FUNDS = 7, 100
+#: A caller that is told nothing gives up after this long, which is no false answer.
+PATIENCE_S = 60
+PATIENT = ["committee.excuse_closed_ms", "committee.excuse_silent_ms", "limits.unanchored_ms"]
+SHARD = members(0)
+
+
+class Callers:
+    """Each method pays with its default wait, and tells whether it was told that it has paid."""
+
+    def __init__(self, ledger):
+        self.ledger, self.teller = ledger, ledger.custodian()
+        self.key = kedge.Key.load(ledger.site.root / "teller.key")
+
+    def by_nonce(self):
+        return [self.command, self.file, self.wallet]
+
+    def by_key(self):
+        return [self.http, self.keyed_command, self.python_teller]
+
+    def command(self, payer, payee):
+        return self._succeeds("pay", payer, payee, AMOUNT, "--key", "teller.key")
+
+    def file(self, payer, payee):
+        path = self.ledger.site.root / f"{payer}.csv"
+        path.write_text(f"payer,payee,amount,reference\n{payer},{payee},{AMOUNT},wage\n")
+        return self._succeeds("pay", "--file", path, "--key", "teller.key")
+
+    def wallet(self, payer, payee):
+        with kedge.Client(self.ledger.folder / "cluster.toml", timeout=PATIENCE_S) as client:
+            return returns(lambda: kedge.Wallet(client, payer, self.key).pay(payee, AMOUNT))
+
+    def http(self, payer, payee):
+        body = terms(payer, payee, AMOUNT, timeout_ms=1000 * PATIENCE_S)
+        return self.teller.post("transfers", body).get("status") == "credited"
+
+    def keyed_command(self, payer, payee):
+        return self._succeeds("transfer", "pay", payer, payee, AMOUNT, "--config", "teller")
+
+    def python_teller(self, payer, payee):
+        with Teller(f"http://{self.teller.address}", self.teller.token, timeout=PATIENCE_S) as it:
+            return returns(lambda: it.pay(payer=payer, payee=payee, amount=AMOUNT, key="wage"))
+
+    def _succeeds(self, *arguments):
+        return self.ledger.attempt(*arguments, seconds=PATIENCE_S).returncode == 0
+
+
+def returns(call):
+    try:
+        call()
+    except kedge.KedgeError:
+        return False
+    return True
+
+
+def last_resort(ledger, *arguments):
+    ledger.ask("last-resort", *arguments, "--accept-data-loss")
+
+
+def rebuild(ledger):
+    """Like the others below, it loses what is acknowledged while it yields."""
+    ledger.await_store()
+    yield
+    ledger.lose(*SHARD)
+    ledger.local(*ledger.rebuilding(0))
+    ledger.start_rebuilt(0)
+
+
+def start(ledger):
+    ledger.kill(*SHARD[:2])
+    yield
+    ledger.lose(*SHARD[2:])
+    ledger.start(*SHARD)
+    last_resort(ledger, "start", SHARD[0])
+
+
+def stand_in(ledger):
+    ledger.kill(*SHARD[:2])
+    yield
+    ledger.lose(*SHARD[2:])
+    ledger.start(*SHARD[:2])
+    eventually("two members answer", lambda: set(SHARD[:2]) <= set(ledger.status()))
+    seat = ["--dir", ledger.folder, "--node", SHARD[2]]
+    last_resort(ledger, "stand-in", *seat, "--old-machine-is-off")
+    ledger.install(SHARD[2])
+    ledger.start(SHARD[2])
+    last_resort(ledger, "start", SHARD[0])
+
+
+def serve(ledger):
+    snapshots = ledger.site.root / "snapshots"
+    for name in SHARD:
+        os.kill(ledger.pids[name], signal.SIGSTOP)
+    for name in SHARD:
+        shutil.copytree(ledger.data(name), snapshots / name)
+    for name in SHARD:
+        os.kill(ledger.pids[name], signal.SIGCONT)
+    yield
+    ledger.kill(*members("main"))
+    ledger.lose(*SHARD)
+    for name in SHARD:
+        (snapshots / name).rename(ledger.data(name))
+    ledger.start(*SHARD)
+    last_resort(ledger, "serve", SHARD[0])
+    ledger.start(*members("main"))
+    ledger.ask("wait", *members("main"))
+    last_resort(ledger, "start", SHARD[0])
+
+
+@pytest.mark.parametrize("loss", [rebuild, start, stand_in, serve])
+def test_no_caller_is_told_of_a_lost_payment_or_pays_twice(site, loss):
+    ledger = Deployed(site, shards=2, settings=[f"{it}=3600000" for it in PATIENT]).init().boot()
+    callers, node = Callers(ledger), ledger.node()
+    # Even accounts are on shard 0. Each caller pays once within it, and once to the other shard.
+    calls = [it for it in callers.by_nonce() + callers.by_key() for _ in range(2)]
+    payments = [(call, 1000 + 2 * at, 1100 + at) for at, call in enumerate(calls)]
+    payers, payees = [it[1] for it in payments], [it[2] for it in payments]
+    owner = ledger.local("key", "show", "teller.key")
+    ledger.ask("open", *payers, *payees, 1200, 1201, "--owner", owner)
+
+    with ThreadPoolExecutor(3 * len(payments)) as threads:
+        for payer in payers:
+            ledger.ask("pay", 0, payer, FUNDS, "--wait", "acknowledged")
+        ledger.pay(0, 1200, 1)
+        stall(ledger, 0)
+        steps = loss(ledger)
+        next(steps)
+        waits = [threads.submit(*it) for it in payments]
+        eventually("all are debited", lambda: {*map(node.balance, payers)} == {FUNDS - AMOUNT})
+        moved = payers[::3]
+        list(threads.map(lambda it: ledger.attempt("move", it, "--to", 1, seconds=3), moved))
+        next(steps, None)
+
+        # Other payments take the lost nonces, heights and tickets, on both shards.
+        def pay_another(payer):
+            callers.teller.post("transfers", terms(payer, 1200 + payer // 2 % 2, 1)).ok()
+
+        moves = threads.map(lambda it: ledger.ask("move", it, "--to", 1), moved)
+        list(threads.map(pay_another, payers))
+        list(moves)
+        told = [it.result() for it in waits]
+
+    def has_settled():
+        return sum(map(node.balance, payers + payees)) == (FUNDS - 1) * len(payers)
+
+    eventually("nothing is in flight", has_settled)
+    for (call, _, payee), is_told_paid in zip(payments, told, strict=True):
+        # A caller with a key sends it again. One with a nonce must leave that to its user.
+        allowed = [AMOUNT] if is_told_paid else [0, AMOUNT] if call in callers.by_key() else [0]
+        assert node.balance(payee) in allowed, (call.__name__, payee, told)
+        assert call in callers.by_key() or not is_told_paid, (call.__name__, payee)
+    ledger.ask("audit")

@@ -1,0 +1,62 @@
+"""A credit that its shard reports and then loses, on a ledger at level 3."""
+
+import os
+import signal
+from collections.abc import Callable
+
+from .caller import Json, terms
+from .ledger import Ledger, members
+from .waiting import eventually
+
+
+def stall(ledger: Ledger, shard: int) -> None:
+    """Until its members restart, no block of the shard becomes final that any of them now lacks."""
+
+    def sealed() -> list[int]:
+        status = ledger.status()
+        return [int(status.get(it, {}).get("sealed", 0)) for it in members(shard)]
+
+    ledger.ask("proof-cost", 600_000, "--shard", shard)
+    last = max(sealed())
+    eventually("every member has the last block", lambda: min(sealed()) >= last)
+
+
+class LostCredit:
+    """The payer is on shard 0, and the payee on shard 1."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        teller = ledger.serve("ledger/teller", "teller")
+        self.ledger, self.teller = ledger, teller
+        opened = (teller.open(f"customer-{it}") for it in range(100))
+        accounts = [next(it for it in opened if ledger.shard_of(it) == at) for at in (0, 1)]
+        self.payer, self.payee = accounts
+        issuer = teller.get("currencies").ok()["currencies"][0]["issuer"]
+        for account in accounts:
+            teller.post("transfers", terms(issuer, account, 400, wait_for="settled")).ok()
+        stall(ledger, 1)
+
+    def report(self) -> None:
+        paid = self._send()
+        assert (paid["status"], paid["is_final"]) == ("credited", True)
+
+    def close_payee(self, bring_back: Callable[[], object], is_source_paused: bool) -> Json:
+        """Closes the payee as soon as that can be done, and gives the payment as it then ends."""
+        paused = members(0) if is_source_paused else []
+        self._signal(paused, signal.SIGSTOP)
+        bring_back()
+        self.ledger.ask("wait", *members(1))
+        close = ["account", "close", self.payee, "--config", "ledger/teller"]
+        if is_source_paused:
+            assert self.teller.balance(self.payee) == 400
+            self.ledger.attempt(*close, seconds=20)
+        self._signal(paused, signal.SIGCONT)
+        eventually("the payment has ended", lambda: self._send()["status"] != "in_flight")
+        self.ledger.ask(*close)
+        return self._send()
+
+    def _send(self) -> Json:
+        return self.teller.post("transfers", terms(self.payer, self.payee, 400), "invoice").ok()
+
+    def _signal(self, names: list[str], how: signal.Signals) -> None:
+        for name in names:
+            os.kill(self.ledger.pids[name], how)
