@@ -18,6 +18,8 @@ A backup needed one cut from the main shard, and every shard's accounts at that 
 
 It is still a restore, to a new ledger with no history. A shard that loses five disks with no store loses its own payments since the last backup, and their payees give them back. If a bucket has left that shard since then, no partial backup can be made.
 
+No restore can keep those payments. Let an account of that shard pay 100 to one neighbour in one history, and to another in a second. Neither sends a receipt. Once the five disks are gone, all that is left differs only in the hashes of a header at the main shard, and a hash does not give its block back. A different payee is owed in each. Only a copy of the blocks outside the committee can tell, and that is the object store. `test_a_final_payment_outlasts_its_shard_in_a_ledger_with_no_store` is expected to fail.
+
 ## Tests
 
 - `the_loss_of_the_main_shard_undoes_no_final_payment_and_no_freeze`

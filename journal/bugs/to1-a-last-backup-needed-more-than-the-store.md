@@ -16,8 +16,8 @@ The backup put missing anchors into the store, and read them back. A waiting mai
 
 The backup writes nothing to the store. `kedge bootstrap` keeps the roster in the operator's folder.
 
-**TO2 is only narrowed.** The command names a committee that waits, and the manual has it serve first, as for a rebuild. A question that a waiting main member answers would end it, and was not built.
+For TO2, a main member answers `anchors_so_far` and `roster_so_far` even while it waits. Both answers are signed, so old disks can make them stale and never false. A rebuild must have the newest anchor, and does not use them.
 
 ## Tests
 
-`a_final_block_is_saved_though_the_store_has_yet_to_get_its_anchor`, and for TO3 `the_store_gives_a_last_backup_of_a_ledger_that_never_had_one`
+`a_final_block_is_saved_though_the_store_has_yet_to_get_its_anchor`, for TO2 `a_main_shard_that_waits_for_the_lost_shard_still_gives_its_last_anchors_and_its_roster`, and for TO3 `the_store_gives_a_last_backup_of_a_ledger_that_never_had_one`

@@ -1,5 +1,6 @@
 """What callers did through a released teller still holds at the current one."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
@@ -110,3 +111,25 @@ def test_an_old_backup_keeps_currencies_names_limits_and_controls(thaw):
     with ledger.restored() as restored:
         for it in kept:
             assert list(differences(it["answer"], answer(restored, it["question"]), "")) == []
+
+
+def test_the_old_store_gives_the_keys_that_an_old_backup_lacks(thaw):
+    ledger = thaw("249b0461/used")
+    shutil.rmtree(ledger.folder / "ledger/data")
+    with ledger.restored() as restored:
+        restored.kedge("teller init desk --key ../ledger/operator/custodian.key --rows 1")
+        restored.kedge("teller accept-restore --config desk")
+        before = restored.balance(14)
+        pay = "transfer pay 13 14 19 --config desk --idempotency-key"
+        restored.kedge(f"{pay} before-the-rebuild", exit_code=1)
+        restored.kedge(f"{pay} after-the-restore")
+        assert restored.balance(14) == before + 19
+
+
+@pytest.mark.parametrize("lost", ["data", "objects"])
+def test_the_old_store_or_disks_give_the_roster_that_an_old_backup_has_lost(thaw, lost):
+    ledger = thaw("249b0461/used")
+    (ledger.folder / "backup/roster.bin").unlink()
+    shutil.rmtree(ledger.folder / "ledger" / lost)
+    with ledger.restored() as restored:
+        assert call(restored, "GET accounts/@alice-eur")["currency"] == "EUR"

@@ -1,11 +1,23 @@
 """Backups, and the ledgers that are restored from them."""
 
+import json
+import shutil
+
 from .caller import terms
 from .deployed import Deployed
 from .ledger import members
-from .test_history import SMALL_FILES, lose_a_file_of_blocks
 from .verdict import open_bug, promise
 from .waiting import eventually
+
+
+def restore_from_nothing_but_a_backup(site, old, trigger):
+    """No store, disk or newer backup is left to tell what came after `before`."""
+    old.ask("backup", "after")
+    old.kill_all()
+    shutil.rmtree(old.store)
+    if trigger:
+        shutil.rmtree(site.root / "after")
+    return Deployed(site, "new").restore("before" if trigger else "after", old).boot()
 
 
 @open_bug("U24")
@@ -15,10 +27,7 @@ def test_a_key_that_was_replaced_after_the_backup_cannot_spend(site, trigger):
     old.pay(0, account, 1000)
     old.ask("backup", "before")
     old.ask("account", "rekey", account, "--owner", old.new_key("new.key"), "--key", "owner.key")
-    old.ask("backup", "after")
-    old.kill_all()
-
-    new = Deployed(site, "new").restore("before" if trigger else "after", old).boot()
+    new = restore_from_nothing_but_a_backup(site, old, trigger)
     spent = new.attempt("pay", account, thief, 900, "--key", "owner.key")
     promise(new.node().balance(thief) == 0, spent)
 
@@ -31,10 +40,7 @@ def test_an_account_that_was_frozen_after_the_backup_cannot_spend(site, trigger)
     teller = old.custodian()
     old.ask("backup", "before")
     teller.update(account, frozen=True).ok()
-    old.ask("backup", "after")
-    old.kill_all()
-
-    new = Deployed(site, "new").restore("before" if trigger else "after", old).boot()
+    new = restore_from_nothing_but_a_backup(site, old, trigger)
     spent = new.attempt("pay", account, thief, 900, "--key", "owner.key")
     promise(new.node().balance(thief) == 0, spent)
 
@@ -42,10 +48,6 @@ def test_an_account_that_was_frozen_after_the_backup_cannot_spend(site, trigger)
 def restore_without_shard_1(site, old):
     """Loses the shard, and restores a partial backup. Gives the ledger and the command's end."""
     old.lose(*members(1))
-    return restore_what_is_left(site, old)
-
-
-def restore_what_is_left(site, old):
     partial = site.root / "backups/last.partial"
 
     def is_made():
@@ -75,74 +77,46 @@ def test_a_final_payment_outlasts_its_shard_in_a_ledger_with_no_store(site, trig
     promise(paid == 100, f"the payee has {paid}")
 
 
-@open_bug("TI5")
-def test_a_backup_is_made_while_the_store_is_down(site, trigger):
-    evicting = [*SMALL_FILES, "objects.local_blocks=4", "objects.sync_ms=300"]
-    ledger = Deployed(site, settings=evicting).init().boot()
-    teller = ledger.custodian()
-    payment = terms(teller.open("payer"), teller.open("payee"), 1)
-    ledger.pay(0, payment["from"], 100_000)
-
-    def all_have_evicted():
-        teller.post("transfers", payment).ok()
-        status = ledger.status()
-        counters = [status.get(it, {}).get("counters", {}) for it in members(0)]
-        return all(it.get("blocks_evicted", 0) > 20 for it in counters)
-
-    eventually("blocks of the key window are evicted", all_have_evicted)
-    if trigger:
-        ledger.store.rename(site.root / "away")
-    made = ledger.attempt("backup", "backup", seconds=10)
-    promise(made.returncode == 0, made.stderr)
+def as_of_an_earlier_release(backup):
+    """Such a backup has the same files, but for its notes and keys."""
+    cut = backup / "cut.bin"
+    cut.write_bytes(cut.read_bytes().replace(b"kedge/backup/2", b"kedge/backup/1", 1))
 
 
-@open_bug("TO2")
-def test_a_last_backup_has_a_final_payment_though_the_main_shard_has_restarted(site, trigger):
-    old = Deployed(site).init().boot()
-    (payee,) = old.open(1)
-    old.pay(0, payee, 1)
-    old.ask("backup", "backups/first")
-    old.await_store()
-    anchors = "*/shard-0/blocks/*/" + "[0-9]" * 12
-    earlier = set(old.store.glob(anchors))
-    old.pay(0, payee, 7)
-    eventually("the store has the anchor", lambda: set(old.store.glob(anchors)) - earlier)
-    old.await_store()
-    old.lose(*members(0))
-    # A block is stored before it is final, and its anchor afterwards. The shard died in between.
-    for anchor in set(old.store.glob(anchors)) - earlier:
-        anchor.unlink()
-    if trigger:
-        old.kill(*members("main"))
-        old.start(*members("main"))
-        eventually("the main members answer", lambda: set(members("main")) <= set(old.status()))
-    new, restored = restore_what_is_left(site, old)
-    assert restored.returncode == 0, restored
-    paid = new.boot().node().balance(payee)
-    promise(paid == 8, f"the payee has {paid} of 8")
-
-
-@open_bug("TM1")
-def test_a_key_that_outlasted_a_signed_loss_does_not_pay_again_after_a_restore(site, trigger):
-    old = Deployed(site, settings=SMALL_FILES, has_store=False).init().boot()
-    teller = old.custodian()
-    payment = terms(teller.open("payer"), teller.open("payee"), 1)
-    old.pay(0, payment["from"], 1000)
-    keys = [f"order-{it}" for it in range(60)]
-    for key in keys:
-        teller.post("transfers", payment, key).ok()
-    old.ask("wait")
-    if trigger:
-        lose_a_file_of_blocks(old)
-    for key in keys:
-        teller.trying_for(0).post("transfers", payment, key)
-    assert teller.balance(payment["to"]) == len(keys)
+@open_bug("RV10")
+def test_an_old_backup_that_has_lost_its_roster_does_not_pass_for_whole(site, trigger):
+    old = Deployed(site, has_store=False).init().boot()
+    old.ask("currency", "name", "USD", "--decimals", 2)
     old.ask("backup", "backup")
     old.kill_all()
-
+    as_of_an_earlier_release(site.root / "backup")
+    (old.folder / "operator/roster.bin").unlink()
+    if trigger:
+        (site.root / "backup/roster.bin").unlink()
     new = Deployed(site, "new", has_store=False).restore("backup", old).boot()
-    new.appoint()
-    new.local("teller", "accept-restore", "--config", "teller")
-    teller = new.serve()
-    again = [key for key in keys if teller.post("transfers", payment, key).code == 200]
-    promise(teller.balance(payment["to"]) == len(keys), f"{again} paid again")
+    currencies = new.ask("currency")
+    promise("USD" in str(currencies), currencies)
+
+
+@open_bug("RV11")
+def test_a_payment_in_flight_that_came_back_unseen_is_not_credited(site, trigger):
+    old = Deployed(site, shards=2, has_store=False).init().boot()
+    (payee,) = old.open(1, shard=1)
+    teller = old.custodian()
+    payer = next(it for it in map(teller.open, "abcdefgh") if old.shard_of(it) == 0)
+    old.pay(0, payer, 400)
+    old.kill(*members(1))
+    teller.post("transfers", terms(payer, payee, 400, wait_for="final"), "invoice").ok()
+    height = json.loads(old.ask("balance", payer, "--anchored", "--json"))["height"]
+    old.kill(*members(0))
+    old.start(*members(1))
+    teller.update(payee, closed=True).ok()
+    old.start(*members(0))
+    ending = teller.post("transfers", terms(payer, payee, 400), "invoice").ok()
+    assert ending["status"] == "returned"
+    old.ask("backup", "backup", "--at", height)
+    old.kill_all()
+    if trigger:
+        as_of_an_earlier_release(site.root / "backup")
+    new = Deployed(site, "new", has_store=False).restore("backup", old).boot()
+    promise(new.node().balance(payee) == 0, "the payee has what came back")

@@ -1,10 +1,10 @@
-//! A shard's feed, for a reader that acts on what is not in it. Two members must give the same.
+//! A shard's feed and keys, for a reader that acts on what is not in them. Two members must give the same.
 
 use std::collections::BTreeMap;
 
 use kedge_api::{Error, proto::question::Feed};
 use kedge_ledger::{Place, ShardId};
-use kedge_service::{Page, Recorded};
+use kedge_service::{KeyListing, KeyPage, Page, Query, Recorded, Reply, Request};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -23,14 +23,41 @@ impl Client {
         from: Place,
         limit: u32,
     ) -> Result<Page<Recorded>, Error> {
-        let heard = &Mutex::new(BTreeMap::new());
-        let attempt = |member: Member| async move {
+        let ask = |member: Member| async move {
             let page = member.feed_at(Feed::WHOLE, self.cursor(shard, from), limit).await?;
-            let page = page.map_next(|it| it.place);
+            Ok(page.map_next(|it| it.place))
+        };
+        self.agreed_page(shard, ask, |one, other| common_part(from, one, other)).await
+    }
+
+    /// A page of the keys that some of a shard's blocks have used, on the same terms.
+    pub async fn witnessed_keys(
+        &self,
+        shard: ShardId,
+        listing: KeyListing,
+    ) -> Result<KeyPage, Error> {
+        let ask = |member: Member| async move {
+            match member.ask(Request::Query(Query::ListKeys(listing))).await? {
+                Reply::KeyPage(page) => Ok(page),
+                _ => Err(unconfirmed(member.id())),
+            }
+        };
+        self.agreed_page(shard, ask, |one, other| one.common_part(other, listing.from)).await
+    }
+
+    async fn agreed_page<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        shard: ShardId,
+        ask: impl Fn(Member) -> F,
+        common_part: impl Fn(&T, &T) -> Option<T>,
+    ) -> Result<T, Error> {
+        let (heard, ask, common_part) = (&Mutex::new(BTreeMap::new()), &ask, &common_part);
+        let attempt = |member: Member| async move {
+            let page = ask(member.clone()).await?;
             let is_first = {
                 let mut heard = heard.lock();
                 heard.remove(&member.id());
-                if let Some(agreed) = heard.values().find_map(|it| common_part(from, &page, it)) {
+                if let Some(agreed) = heard.values().find_map(|it| common_part(&page, it)) {
                     return Ok(agreed);
                 }
                 heard.insert(member.id(), page);

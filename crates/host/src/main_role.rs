@@ -137,6 +137,11 @@ impl MainRole {
         }
     }
 
+    fn answer_roster(&self, outlet: &mut Outlet, id: RequestId) {
+        let reply = self.roster_from(Edition(0)).map(|it| Reply::Roster(it.into()));
+        outlet.answer(id, reply.ok_or(Refusal::NotYet));
+    }
+
     fn perform(&mut self, outlet: &mut Outlet, action: Action) {
         match action {
             Action::Send(to, message) => outlet.send(to, message),
@@ -171,8 +176,16 @@ impl Role for MainRole {
     }
 
     fn handle_request(&mut self, outlet: &mut Outlet, id: RequestId, request: Request) {
-        if !self.replica.admits(&request) {
-            return outlet.refuse(id, self.replica.refusal());
+        // Both bear the committee's signatures, so even old disks can give nothing false.
+        match request {
+            Request::AnchorsSoFar(shard) => {
+                return outlet.reply(id, Reply::Cut(self.member.chain().last_anchors(shard)));
+            }
+            Request::RosterSoFar => return self.answer_roster(outlet, id),
+            _ if !self.replica.admits(&request) => {
+                return outlet.refuse(id, self.replica.refusal());
+            }
+            _ => {}
         }
         let committee = self.replica.committee_mut();
         match request {
@@ -221,10 +234,7 @@ impl Role for MainRole {
                         Ok::<_, Refusal>(Reply::Cut(self.member.chain().last_anchors(shard))),
                     );
                 }
-                Read::Roster => {
-                    let reply = self.roster_from(Edition(0)).map(|it| Reply::Roster(it.into()));
-                    outlet.answer(id, reply.ok_or(Refusal::NotYet));
-                }
+                Read::Roster => self.answer_roster(outlet, id),
             }
         }
         self.member.set_may_lead(self.replica.is_serving());

@@ -116,6 +116,13 @@ pub fn spread(number: u64) -> u64 {
     mixed ^ mixed >> 31
 }
 
+/// The number that [`spread`] gives this hash.
+pub fn unspread(hash: u64) -> u64 {
+    let mixed = (hash ^ hash >> 31 ^ hash >> 62).wrapping_mul(0x3196_42b2_d24d_8ec3);
+    let mixed = (mixed ^ mixed >> 27 ^ mixed >> 54).wrapping_mul(0x96de_1b17_3f11_9089);
+    (mixed ^ mixed >> 30 ^ mixed >> 60).wrapping_sub(0x9e37_79b9_7f4a_7c15)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -9,7 +9,7 @@
 mod index;
 mod room;
 
-pub use index::{HashIndex, spread};
+pub use index::{HashIndex, spread, unspread};
 pub use room::Room;
 
 /// So many items keep the memory busy, and what they need still fits in the first cache.

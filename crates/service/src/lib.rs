@@ -17,6 +17,7 @@ mod cursor;
 mod deed;
 mod events;
 mod failure;
+mod key_rows;
 mod keys;
 mod outlook;
 mod reply;
@@ -32,6 +33,7 @@ pub use cursor::{Cursor, ForeignCursor, List, Mark};
 pub use deed::{Deed, refund_claim};
 pub use events::{Alteration, Cause, Entry, Fact, Held, MAX_SECTIONS, Section, Sections};
 pub use failure::{Failure, Overload, Refusal};
+pub use key_rows::{Fingerprint, KeyListing, KeyPage, ListedKey, MAX_LISTED_BLOCKS};
 pub use keys::{
     BatchAnswer, DeepLookup, Effects, Executed, Fate, FirstUses, KeyLookup, KeyReport, KeySeries,
     KeyStatus, MAX_KEYS, MAX_PLACES, Ran,

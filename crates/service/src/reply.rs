@@ -27,6 +27,8 @@ pub enum Reply {
     Batch(BatchAnswer),
     /// What this member knows of some keys.
     Keys(KeyReport),
+    /// Part of a list of keys.
+    KeyPage(crate::KeyPage),
     /// The answer about names or holds.
     Catalog(crate::CatalogReply),
     /// One for each place, in order, with `None` if the record there is no request's.

@@ -113,6 +113,8 @@ pub struct Config {
 }
 
 impl ConfigFile {
+    /// How `accepted_restore` ends, once the operator has given up the old keys that are not listed.
+    pub const UNLISTED_TOO: &str = " that are listed";
     /// Its name in a teller's folder.
     pub const NAME: &str = "teller.toml";
 
@@ -143,7 +145,9 @@ impl Config {
     pub fn acceptance(&self) -> Result<Acceptance, FileError> {
         let path = OldKeys::path_for(&self.folder.join(&self.file.cluster))?;
         let old_keys = OldKeys::open(&self.cluster.genesis, &path)?;
-        Ok(Acceptance { takes_keys: self.accepts_restore(), old_keys })
+        let (takes_keys, word) = (self.accepts_restore(), self.file.accepted_restore.as_ref());
+        let takes_unlisted = word.is_some_and(|it| it.ends_with(ConfigFile::UNLISTED_TOO));
+        Ok(Acceptance { takes_keys, old_keys, takes_unlisted })
     }
 
     /// Reads the signing keys.

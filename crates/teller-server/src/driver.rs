@@ -39,6 +39,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Handle {
     inbox: mpsc::UnboundedSender<Message>,
     pub(crate) vitals: Arc<Vitals>,
+    /// See [`Acceptance::required_prefix`].
+    pub(crate) key_prefix: Option<Arc<str>>,
 }
 
 #[derive(Debug, Default)]
@@ -78,7 +80,9 @@ impl Handle {
         keyring: Keyring,
         acceptance: impl Into<Acceptance>,
     ) -> Self {
-        let Acceptance { takes_keys: accepts_restore, old_keys } = acceptance.into();
+        let acceptance = acceptance.into();
+        let key_prefix = acceptance.required_prefix(client.genesis()).map(Arc::from);
+        let Acceptance { takes_keys: accepts_restore, old_keys, .. } = acceptance;
         let (genesis, map) = (client.genesis().clone(), client.refresh_map().await);
         let setup = Setup { genesis, map, keyring, accepts_restore, seed: rand::random() };
         let mut teller = Teller::new(setup);
@@ -98,7 +102,7 @@ impl Handle {
             next_warning: start,
         };
         tokio::spawn(driver.run(messages));
-        Self { inbox, vitals }
+        Self { inbox, vitals, key_prefix }
     }
 
     /// Makes a call. Dropping the future does not take the call back.

@@ -13,10 +13,11 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::{ClusterFile, FileError};
 use kedge_ledger::{Genesis, ScopedKey};
+use kedge_service::Fingerprint;
 use kedge_teller::Failure;
 
 const KEY_BYTES: usize = size_of::<OldKey>();
-/// A lookup reads one page.
+/// A lookup reads one page for each of a key's two forms.
 const PAGE_BYTES: u64 = 4096;
 
 /// 15 bytes of a key's hash, and then whether its request was carried out.
@@ -24,10 +25,22 @@ const PAGE_BYTES: u64 = 4096;
 pub struct OldKey(pub [u8; 16]);
 
 impl OldKey {
+    /// The entry that stands for keys which were used, and which nothing had kept. It sorts first.
+    pub const UNLISTED: Self = Self([0; KEY_BYTES]);
+
     /// The entry for `id`. A request that was declined or cancelled was not done.
     pub fn new(id: ScopedKey, was_done: bool) -> Self {
+        Self::of(id.scope.get(), &id.key.0, was_done)
+    }
+
+    /// The entry for a key that is known only from a member's index.
+    pub fn from_index(Fingerprint { group, check }: Fingerprint, was_done: bool) -> Self {
+        Self::of(group, &check.to_le_bytes(), was_done)
+    }
+
+    fn of(number: u64, rest: &[u8], was_done: bool) -> Self {
         let mut hasher = blake3::Hasher::new();
-        hasher.update(&id.scope.get().to_le_bytes()).update(&id.key.0);
+        hasher.update(&number.to_le_bytes()).update(rest);
         let mut bytes = [was_done.into(); KEY_BYTES];
         hasher.finalize_xof().fill(&mut bytes[..KEY_BYTES - 1]);
         Self(bytes)
@@ -55,12 +68,22 @@ pub struct Acceptance {
     pub takes_keys: bool,
     /// Those that it refuses even so.
     pub old_keys: Option<OldKeys>,
+    /// Whether it takes any other key even if that list is not whole.
+    pub takes_unlisted: bool,
+}
+
+impl Acceptance {
+    /// What a caller's key must begin with, if any other may be an old one that is not listed.
+    pub fn required_prefix(&self, genesis: &Genesis) -> Option<String> {
+        let lacks_keys = self.old_keys.as_ref().is_some_and(|it| !it.are_all());
+        (lacks_keys && !self.takes_unlisted).then(|| OldKeys::new_prefix(genesis))
+    }
 }
 
 /// For a program that sends only keys which it has made on this ledger.
 impl From<bool> for Acceptance {
     fn from(takes_keys: bool) -> Self {
-        Self { takes_keys, old_keys: None }
+        Self { takes_keys, old_keys: None, takes_unlisted: false }
     }
 }
 
@@ -80,6 +103,16 @@ impl OldKeys {
         opened.transpose().map_err(|source| FileError { path: path.into(), source })
     }
 
+    /// Whether every key that the old ledger would have replayed is listed.
+    pub fn are_all(&self) -> bool {
+        self.firsts.first() != Some(&OldKey::UNLISTED)
+    }
+
+    /// The start of the ledger's id. Nobody knew it before the restore, so no old key begins with it.
+    pub fn new_prefix(genesis: &Genesis) -> String {
+        genesis.id().0.0[..4].iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
     /// Every entry, a page at a time.
     pub fn pages(&self) -> impl Iterator<Item = io::Result<Vec<OldKey>>> {
         (0..self.length_bytes.div_ceil(PAGE_BYTES)).map(|number| self.page(number))
@@ -87,7 +120,13 @@ impl OldKeys {
 
     /// Why a teller must not take `id`, if it must not.
     pub(crate) fn refusal(&self, id: ScopedKey) -> Option<Failure> {
-        let sought = OldKey::new(id, true);
+        let indexed = Fingerprint::of_each([id].into_iter()).map(|it| OldKey::from_index(it, true));
+        let found = indexed.chain([OldKey::new(id, true)]).filter_map(|it| self.refusal_of(it));
+        // Of two uses of one key, one that was carried out counts.
+        found.min_by_key(|it| *it == Failure::SpentBeforeRestore)
+    }
+
+    fn refusal_of(&self, sought: OldKey) -> Option<Failure> {
         let number = self.firsts.partition_point(|first| *first <= sought).checked_sub(1)?;
         let Ok(page) = self.page(number as u64).inspect_err(|error| {
             tracing::error!(%error, "cannot read {}", Self::NAME);

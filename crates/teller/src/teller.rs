@@ -238,7 +238,7 @@ impl Teller {
     ) {
         let (now, topic) = (self.now, Topic::first_of(&work));
         let shard = work.shard(&self.homes);
-        let refusal = work.key().and_then(|key| self.refusal_of(key));
+        let refusal = self.refusal_of(&work);
         let is_read = !is_urgent && !work.is_write();
         let is_shed = is_read && topic.is_some() && self.shard(shard).congestion.is_overloaded(now);
         let (id, room) = self.calls.add(call, work, wait_for, shard, is_read);
@@ -359,8 +359,20 @@ impl Teller {
         }
     }
 
-    fn refusal_of(&self, key: ScopedKey) -> Option<Failure> {
-        if self.refuses_keys { Some(Failure::Restored) } else { self.old_keys.as_ref()?(key) }
+    fn refusal_of(&self, work: &Work) -> Option<Failure> {
+        let key = work.key()?;
+        match work {
+            _ if self.refuses_keys => Some(Failure::Restored),
+            // A list from an index has the keys of openings and of a leg's refunds too. An account's
+            // name keeps it from being opened twice, and no old leg can be refunded.
+            Work::Write(request)
+                if matches!(request.steps[..], [kedge_ledger::Step::Open { .. }]) =>
+            {
+                None
+            }
+            Work::ReadOldKey { .. } => None,
+            _ => self.old_keys.as_ref()?(key),
+        }
     }
 
     fn expire_calls(&mut self) {

@@ -92,6 +92,8 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::of::<kedge_service::KeyReport>(),
     Decoder::of::<kedge_service::BatchAnswer>(),
     Decoder::of::<kedge_service::DeepLookup>(),
+    Decoder::of::<kedge_service::KeyListing>(),
+    Decoder::of::<kedge_service::KeyPage>(),
     Decoder::of::<kedge_service::FirstUses>(),
     Decoder::of::<kedge_service::Catalog>(),
     Decoder::of::<kedge_service::CatalogReply>(),

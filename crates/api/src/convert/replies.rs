@@ -40,6 +40,7 @@ impl TryFrom<Reply> for proto::Reply {
             Reply::Openings { results, height } => Kind::Openings((results, height).into()),
             Reply::Batch(answer) => Kind::Batch(answer.encode().into()),
             Reply::Keys(report) => Kind::Keys(report.encode().into()),
+            Reply::KeyPage(page) => Kind::KeyPage(page.encode().into()),
             Reply::Catalog(reply) => Kind::Catalog(reply.encode().into()),
             Reply::Requests(all) => Kind::Requests(MaybeRequests(all).encode().into()),
             Reply::Account(it) => Kind::Account(MaybeAccount { account: it.map(Into::into) }),
@@ -86,6 +87,7 @@ impl TryFrom<proto::Reply> for Reply {
             }
             Kind::Batch(bytes) => Self::Batch(BatchAnswer::decode(&bytes)?),
             Kind::Keys(bytes) => Self::Keys(KeyReport::decode(&bytes)?),
+            Kind::KeyPage(bytes) => Self::KeyPage(kedge_service::KeyPage::decode(&bytes)?),
             Kind::Catalog(bytes) => Self::Catalog(CatalogReply::decode(&bytes)?),
             Kind::Requests(bytes) => Self::Requests(MaybeRequests::decode(&bytes)?.0),
             Kind::Account(maybe) => Self::Account(optional(maybe.account)?),

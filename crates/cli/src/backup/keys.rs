@@ -11,7 +11,8 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::{Client, Error};
 use kedge_ledger::{Height, NodeId, Outcome, Place, Record, ShardId};
-use kedge_service::{Counter, Readiness, Refusal, Status};
+use kedge_service::{Counter, MAX_LISTED_BLOCKS, Readiness, Refusal, Status};
+use kedge_shard::{AnchoredBlock, BlockSettings, Settings};
 use kedge_teller_server::OldKey;
 use tokio::task::block_in_place;
 
@@ -20,6 +21,9 @@ use super::{
     folder::{BUFFER_BYTES, Folder, MAGIC, Part},
     statuses,
 };
+
+/// After so many missing blocks, all earlier ones are taken to be gone.
+const LONGEST_GAP_BLOCKS: u32 = 16;
 
 /// What is known of one shard's file.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -87,19 +91,64 @@ impl KeysWriter {
         (height, key).serialize(&mut self.file)
     }
 
+    /// Takes the window that ends at `last`, by both its count of blocks and its hours, from `blocks`
+    /// that come newest first. Gives the window's first block, unless one is lacking.
+    pub(super) fn take_window(
+        &mut self,
+        blocks: impl Iterator<Item = Result<Option<AnchoredBlock>>>,
+        last: Height,
+        block: BlockSettings,
+    ) -> Result<Option<Height>> {
+        let count = Settings { block, ..Settings::default() }.key_window_blocks();
+        let hours = jiff::SignedDuration::from_hours(block.key_window_hours.into());
+        let start = jiff::Timestamp::now().saturating_sub(hours)?.as_microsecond();
+        let (mut is_whole, mut lacking_in_a_row) = (true, 0);
+        for anchored in blocks {
+            let Some(AnchoredBlock { block, .. }) = anchored? else {
+                (is_whole, lacking_in_a_row) = (false, lacking_in_a_row + 1);
+                if lacking_in_a_row > LONGEST_GAP_BLOCKS {
+                    break;
+                }
+                continue;
+            };
+            lacking_in_a_row = 0;
+            let height = block.header.height();
+            if last.since(height) >= count
+                && block.stamps.last().is_some_and(|it| i128::from(it.time.0) < start.into())
+            {
+                return Ok(is_whole.then_some(height.next()));
+            }
+            block.records.iter().try_for_each(|record| self.take(height, record))?;
+        }
+        Ok(is_whole.then_some(Height(1)))
+    }
+
     /// Takes the blocks `first` to `last` from a shard's members, and tells whether it got them all.
     pub(super) async fn download(
         &mut self,
         (client, shard): (&Client, ShardId),
-        (first, last): (Height, Height),
+        (mut first, last): (Height, Height),
+        evicted: Height,
     ) -> Result<bool> {
+        // The store may be down. Members of an earlier release list no index, and are read as usual.
+        while first <= evicted.min(last) {
+            if self.take_indexed((client, shard), (first, evicted.min(last))).await? {
+                first = evicted.next();
+            }
+            match window_start(&statuses(client).await, shard) {
+                moved_on if moved_on > first => first = moved_on,
+                _ => break,
+            }
+        }
         let (mut from, mut is_whole) = (Place { height: first, index: 0 }, true);
         let mut feed = Feed::new(client, shard);
         while from.height <= last {
             let next = match feed.read(from).await {
                 // The window may have moved on since it was asked for. A gap within it is lost history.
                 Err(Error::Refused(Refusal::Pruned(kept))) => {
-                    is_whole &= kept.place.height <= window_start(&statuses(client).await, shard);
+                    let start = from.height.max(window_start(&statuses(client).await, shard));
+                    let end = last.min(Height(kept.place.height.0.saturating_sub(1)));
+                    is_whole &= self.take_indexed((client, shard), (start, end)).await?;
                     kept.place
                 }
                 page => {
@@ -119,6 +168,29 @@ impl KeysWriter {
         Ok(is_whole)
     }
 
+    /// Takes the keys of those blocks from the members' indexes, and tells whether it got them all.
+    async fn take_indexed(
+        &mut self,
+        (client, shard): (&Client, ShardId),
+        (mut first, last): (Height, Height),
+    ) -> io::Result<bool> {
+        let mut feed = Feed::new(client, shard);
+        while first <= last {
+            // By default, an index's files end at those multiples too.
+            let end = last.min(Height(first.0.next_multiple_of(MAX_LISTED_BLOCKS)));
+            let mut next = Some(0);
+            while let Some(from) = next {
+                let Ok(page) = feed.read_keys((first, end), from).await else { return Ok(false) };
+                for key in page.keys {
+                    self.push(key.height, OldKey::from_index(key.fingerprint, key.was_done))?;
+                }
+                next = page.next;
+            }
+            first = end.next();
+        }
+        Ok(true)
+    }
+
     pub(super) fn finish(self, whole_from: Option<Height>) -> Result<KeyList> {
         block_in_place(|| self.file.into_inner()?.sync_all())
             .with_context(|| format!("cannot write {}", self.path.display()))?;
@@ -134,4 +206,13 @@ pub(super) fn window_start(statuses: &[Status], shard: ShardId) -> Height {
     };
     let starts = statuses.iter().filter(serves).map(|it| it.counters.get(Counter::FirstKeyBlock));
     Height(starts.clone().min().filter(|_| starts.count() > 1).unwrap_or(0).max(1))
+}
+
+/// The last block of `shard` that two members have left to the object store.
+pub(super) fn last_evicted(statuses: &[Status], shard: ShardId) -> Height {
+    let members =
+        statuses.iter().filter(|it| matches!(it.node, NodeId::Shard(of, _) if of == shard));
+    let mut heights = Vec::from_iter(members.map(|it| it.counters.get(Counter::BlocksEvicted)));
+    heights.sort_unstable();
+    Height(heights.into_iter().nth_back(1).unwrap_or(0))
 }

@@ -58,8 +58,8 @@ impl Notes {
         self.partial.iter().flat_map(|it| &it.unsent).map(|(_, receipt)| receipt)
     }
 
-    pub(super) fn has_every_key(&self) -> bool {
-        !self.keys.is_empty() && self.keys.iter().all(|it| it.whole_from.is_some())
+    pub(super) fn has_every_key_of(&self, shard: ShardId) -> bool {
+        self.keys.get(shard.index()).is_some_and(|it| it.whole_from.is_some())
     }
 
     fn checksum(&self, anchors: &[Anchor]) -> Result<[u8; 32]> {

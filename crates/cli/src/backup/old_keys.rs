@@ -11,7 +11,7 @@ use kedge_files::{PUBLIC, draft_in, sync};
 use kedge_ledger::{Genesis, ShardId};
 use kedge_teller_server::{OldKey, OldKeys};
 
-use super::{folder::Folder, notes::Notes};
+use super::{folder::Folder, keys::KeyList};
 
 /// The sorted keys, in a temporary file.
 pub(super) struct Sorted {
@@ -22,17 +22,24 @@ pub(super) struct Sorted {
 }
 
 impl Sorted {
-    /// `inherited` are the keys that the old ledger had from a restore of its own. A 256th of all
-    /// keys is in memory at once.
-    pub(super) fn of(backup: &Folder, notes: &Notes, inherited: Option<OldKeys>) -> Result<Self> {
+    /// `inherited` are the keys that the old ledger had from a restore of its own. Unless they are all
+    /// the keys that were used, the file says so. A 256th of all keys is in memory at once.
+    pub(super) fn of<'a>(
+        lists: impl Iterator<Item = (&'a Folder, ShardId, KeyList)>,
+        inherited: Option<OldKeys>,
+        are_all: bool,
+    ) -> Result<Self> {
         let piles = (0..=u8::MAX).map(|_| tempfile::tempfile().map(BufWriter::new));
         let mut piles = piles.collect::<io::Result<Vec<_>>>()?;
         let mut deal = |key: OldKey| piles[usize::from(key.0[0])].write_all(&key.0);
-        for (shard, list) in ShardId::first(notes.keys.len()).zip(&notes.keys) {
-            list.read((backup, shard), |_, key| deal(key))?;
+        for (folder, shard, list) in lists {
+            list.read((folder, shard), |_, key| deal(key))?;
         }
         for page in inherited.iter().flat_map(OldKeys::pages) {
-            page?.into_iter().try_for_each(&mut deal)?;
+            page?.into_iter().filter(|it| *it != OldKey::UNLISTED).try_for_each(&mut deal)?;
+        }
+        if !are_all {
+            deal(OldKey::UNLISTED)?;
         }
 
         let (mut file, mut hasher, mut count) = (tempfile::tempfile()?, blake3::Hasher::new(), 0);
@@ -54,22 +61,27 @@ impl Sorted {
     }
 
     pub(super) fn save_in(&self, folder: &Path) -> Result<()> {
-        if self.mark.is_some() { save(&self.file, folder) } else { Ok(()) }
+        if self.mark.is_some() { save(&self.file, folder, OldKeys::NAME) } else { Ok(()) }
     }
 }
 
 /// Gives a teller's `folder` the old keys of the ledger of `cluster_file`, if that has any.
 pub(crate) fn hand_out(genesis: &Genesis, cluster_file: &Path, folder: &Path) -> Result<()> {
     let path = OldKeys::path_for(cluster_file)?;
-    if OldKeys::open(genesis, &path)?.is_some() { save(&File::open(path)?, folder) } else { Ok(()) }
+    if OldKeys::open(genesis, &path)?.is_some() {
+        save(&File::open(path)?, folder, OldKeys::NAME)
+    } else {
+        Ok(())
+    }
 }
 
-fn save(mut keys: &File, folder: &Path) -> Result<()> {
-    let path = folder.join(OldKeys::NAME);
+/// Copies a file that may be large, durably and whole.
+pub(super) fn save(mut source: &File, folder: &Path, name: &str) -> Result<()> {
+    let path = folder.join(name);
     let mut write = || {
         let mut draft = draft_in(folder, PUBLIC)?;
-        keys.rewind()?;
-        io::copy(&mut keys, &mut draft)?;
+        source.rewind()?;
+        io::copy(&mut source, &mut draft)?;
         draft.as_file().sync_all()?;
         draft.persist(&path)?;
         sync(folder)

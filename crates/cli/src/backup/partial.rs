@@ -32,7 +32,7 @@ struct Salvage<'a> {
 
 /// Writes every file of a partial backup. Nothing has audited them yet.
 pub(super) async fn write(copying: &Copying, search: &Search<'_>, with_keys: bool) -> Result<()> {
-    search.name_waiting_committees();
+    search.name_waiting_committees().await;
     let (folder, roster) = (&copying.folder, search.roster().await?);
     let (anchors, remains): (Vec<_>, Vec<_>) =
         search.shards(&roster, folder).await?.into_iter().unzip();

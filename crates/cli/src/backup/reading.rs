@@ -9,15 +9,18 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kedge_client::Cut;
 use kedge_ledger::{
-    Account, AccountId, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Evidence,
-    Genesis, Issue, Receipt, Residents, RosterEvidence, Scan, Scanned, Sequence, ShardId,
+    Account, AccountId, Anchor, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle,
+    Evidence, Genesis, Issue, MainBlock, Receipt, Residents, Roster, RosterEvidence, Scan, Scanned,
+    Sequence, ShardId,
 };
 use kedge_load::{Audit, Source, audit_uneven, check_final};
+use tokio::task::block_in_place;
 
 use super::{
     accounts_file::{Locator, Stored},
     folder::{Folder, Part},
     notes::{Notes, Partial},
+    survivors::Survivors,
 };
 use crate::{audit, output, watched::Watched};
 
@@ -29,6 +32,9 @@ pub(super) struct Contents {
     pub(super) receipts: Vec<Receipt>,
     pub(super) currencies: Vec<Issue>,
     pub(super) notes: Notes,
+    pub(super) anchors: Vec<Anchor>,
+    /// Whether it can be of the first release, which had no tellers and so no keys.
+    pub(super) predates_keys: bool,
     stored: BTreeMap<BucketId, Stored>,
     moving: BTreeMap<BucketId, Residents>,
     /// The first empty slot of each bucket that has accounts.
@@ -45,15 +51,20 @@ impl Contents {
         first_missing.map_or(u64::MAX, |account| account.get().saturating_sub(1))
     }
 
+    /// A bucket's accounts, as the backup has them.
+    pub(super) fn bucket(&self, folder: &Folder, bucket: BucketId) -> Result<Residents> {
+        match self.stored.get(&bucket) {
+            Some(stored) => stored.read(folder),
+            None => Ok(self.moving.get(&bucket).cloned().unwrap_or_default()),
+        }
+    }
+
     /// Gives the accounts of any bucket, with all that has been done to [`accounts`](Self::accounts).
-    pub(super) fn into_buckets(self, folder: Folder) -> impl Fn(BucketId) -> Result<Residents> {
+    pub(super) fn into_buckets(mut self, folder: Folder) -> impl Fn(BucketId) -> Result<Residents> {
         let by_place = |(id, it): (AccountId, _)| ((id.bucket(), id.slot()), it);
-        let changed = BTreeMap::from_iter(self.accounts.into_iter().map(by_place));
+        let changed = BTreeMap::from_iter(mem::take(&mut self.accounts).into_iter().map(by_place));
         move |bucket| {
-            let mut accounts = match self.stored.get(&bucket) {
-                Some(stored) => stored.read(&folder)?,
-                None => self.moving.get(&bucket).cloned().unwrap_or_default(),
-            };
+            let mut accounts = self.bucket(&folder, bucket)?;
             for (&(_, slot), &account) in changed.range((bucket, 0)..=(bucket, u32::MAX)) {
                 accounts.set(slot, Some(account));
             }
@@ -62,11 +73,12 @@ impl Contents {
     }
 }
 
-/// Keeps the accounts of `lenders` too.
+/// Keeps the accounts of `lenders` too. `survivors` may have a roster that an old backup lacks.
 pub(super) async fn check(
     genesis: &Arc<Genesis>,
     folder: Folder,
     lenders: &[AccountId],
+    survivors: Option<&Survivors<'_>>,
 ) -> Result<(Audit, Contents)> {
     let anchors: Vec<_> = folder.read(Part::Cut)?;
     let notes = Notes::read(&folder, &anchors)?;
@@ -90,7 +102,12 @@ pub(super) async fn check(
         .map(Receipt::transfer)
         .flat_map(|it| [it.payer, it.payee]);
     let has_roster = !folder.is_of_first_format()? || folder.path(Part::Roster).try_exists()?;
-    let currencies = if has_roster { read_currencies(genesis, &folder)? } else { Vec::new() };
+    let roster = if has_roster {
+        Some(read_roster(genesis, &folder)?)
+    } else {
+        block_in_place(|| find_roster(genesis, &cut.anchors[0].main.block, survivors))
+    };
+    let currencies = Vec::from_iter(roster.iter().flat_map(|it| it.currencies()).copied());
     let issuers = currencies.iter().map(|it| it.issuer.account).chain([AccountId::TREASURY]);
     let wanted = parties
         .chain(issuers)
@@ -106,23 +123,43 @@ pub(super) async fn check(
     };
     ensure!(found.ok, "the backup is damaged; use another:\n{}", audit::summary(&found));
     let kept = reading.keeper.contents(mem::take);
-    ensure!(has_roster || !kept.has_terms, "the backup is damaged: it lacks {}", Part::Roster);
-    if !has_roster {
+    ensure!(
+        roster.is_some() || !kept.has_terms,
+        "the backup is damaged: it lacks {}",
+        Part::Roster
+    );
+    if roster.is_none() {
         output::remark!(
             "The backup has no {}, so its money gets no code or decimals. Unless the first release \
              made it, that file has been lost.",
             Part::Roster
         );
     }
-    Ok((found, Contents { receipts, notes, currencies: reading.currencies, ..kept }))
+    let (anchors, currencies) = (cut.anchors, reading.currencies);
+    let predates_keys = !has_roster && !kept.has_terms;
+    Ok((found, Contents { receipts, notes, currencies, anchors, predates_keys, ..kept }))
 }
 
-fn read_currencies(genesis: &Genesis, folder: &Folder) -> Result<Vec<Issue>> {
+/// A main block commits to its roster, and so shows whether that was ever amended.
+fn find_roster(
+    genesis: &Genesis,
+    main: &MainBlock,
+    survivors: Option<&Survivors>,
+) -> Option<Arc<Roster>> {
+    let origin = Roster::origin(genesis);
+    if origin.tree().root() == main.registry {
+        Some(origin.into())
+    } else {
+        survivors?.roster(main)
+    }
+}
+
+fn read_roster(genesis: &Genesis, folder: &Folder) -> Result<Arc<Roster>> {
     let evidence: RosterEvidence = folder.read(Part::Roster)?;
     evidence
         .check(genesis)
         .context("the backup is damaged: that genesis did not make its roster")?;
-    Ok(evidence.roster.currencies().copied().collect())
+    Ok(evidence.roster)
 }
 
 #[derive(Clone)]

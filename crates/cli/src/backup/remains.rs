@@ -14,7 +14,7 @@ use tokio::{task::block_in_place, time::Instant};
 
 use super::{
     folder::{Folder, Part},
-    keys::{KeysWriter, window_start},
+    keys::{KeysWriter, last_evicted, window_start},
     older::Older,
     stored::StoredShard,
 };
@@ -43,14 +43,16 @@ pub(super) struct Search<'a> {
 
 impl<'a> Search<'a> {
     /// Says which committees run, and tell nothing only because they wait for one that may be lost.
-    pub(super) fn name_waiting_committees(&self) {
+    pub(super) async fn name_waiting_committees(&self) {
         let is_colleague = |one: &Status, other: &Status| match (one.node, other.node) {
             (NodeId::Shard(one, _), NodeId::Shard(other, _)) => one == other,
             pair => matches!(pair, (NodeId::Main(_), NodeId::Main(_))),
         };
         for members in self.statuses.chunk_by(is_colleague) {
-            if matches!(Outlook::of(members.iter()), Outlook::AwaitsOthers(_)) {
-                let node = members[0].node;
+            let node = members[0].node;
+            if matches!(Outlook::of(members.iter()), Outlook::AwaitsOthers(_))
+                && !(matches!(node, NodeId::Main(_)) && self.main_tells().await)
+            {
                 output::remark!(
                     "WARNING: the committee of {node} waits for another, and can have final blocks \
                      that this backup will lack. If that other is lost, run \
@@ -60,14 +62,40 @@ impl<'a> Search<'a> {
         }
     }
 
+    /// A main member of an earlier release tells nothing while it waits.
+    async fn main_tells(&self) -> bool {
+        !self.ask_main(Request::RosterSoFar).await.is_empty()
+    }
+
+    /// The reply of each main member that runs and gives one.
+    async fn ask_main(&self, request: Request) -> Vec<Reply> {
+        let client = self.client.with_timeout(PATIENCE);
+        let members = self.statuses.iter().filter(|it| matches!(it.node, NodeId::Main(_)));
+        let ask = async |it: &Status| client.node(it.node).ask(request.clone()).await;
+        join_all(members.map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// A shard's newest anchors. A main shard that does not serve gives them as far as it has got.
+    async fn anchors(&self, shard: ShardId, patience: Duration) -> Vec<Anchor> {
+        let newest = newest_anchors(self.client, shard, Instant::now() + patience).await;
+        let mut shown = newest.unwrap_or_default();
+        for reply in self.ask_main(Request::AnchorsSoFar(shard)).await {
+            if let Reply::Cut(anchors) = reply {
+                shown.extend(anchors);
+            }
+        }
+        shown.retain(|it| it.header.shard() == shard && it.check(self.client.genesis()).is_ok());
+        shown
+    }
+
     /// The newest roster that any node has, or the older backup, or the operator's folder.
     pub(super) async fn roster(&self) -> Result<Arc<RosterEvidence>> {
         let client = self.client.with_timeout(PATIENCE);
-        let ask = async |it: &Status| match client.node(it.node).ask(Request::Roster).await {
-            Ok(Reply::Roster(evidence)) => Some(evidence),
-            _ => None,
-        };
-        let shown = join_all(self.statuses.iter().map(ask)).await.into_iter().flatten();
+        let ask = async |it: &Status| client.node(it.node).ask(Request::Roster).await;
+        let replies = join_all(self.statuses.iter().map(ask)).await.into_iter().flatten();
+        let replies = replies.chain(self.ask_main(Request::RosterSoFar).await);
+        let shown =
+            replies.filter_map(|it| if let Reply::Roster(it) = it { Some(it) } else { None });
         let kept = self.older.and_then(|it| it.folder.read(Part::Roster).ok()).map(Arc::new);
         let filed = Ledger::open(self.ledger_folder).ok().and_then(|it| it.kept_roster());
         let genuine = shown
@@ -92,14 +120,15 @@ impl<'a> Search<'a> {
         let mut found = Vec::new();
         for (shard, heard) in join_all(shards.map(ask)).await {
             let origin = || origin_anchor(self.client.genesis(), shard, roster);
+            let mut last = listed(shard).map_or(0, |it| it.header.height().0);
             let newest = match heard {
                 Ok(anchor) => Some((anchor.unwrap_or_else(origin), Remains::Members)),
                 Err(error) => {
                     output::remark!("Shard {shard} cannot be read from its members: {error}.");
-                    let shown = newest_anchors(self.client, shard, Instant::now() + patience).await;
-                    let stored = block_in_place(|| {
-                        self.in_store(shard, shown.unwrap_or_default(), &roster.roster, draft)
-                    });
+                    let shown = self.anchors(shard, patience).await;
+                    last = shown.iter().map(|it| it.header.height().0).fold(last, u64::max);
+                    let stored =
+                        block_in_place(|| self.in_store(shard, shown, &roster.roster, draft));
                     stored.map(|it| {
                         (it.anchor.clone().unwrap_or_else(origin), Remains::Store(it.into()))
                     })
@@ -112,8 +141,7 @@ impl<'a> Search<'a> {
             else {
                 bail!("nothing has shard {shard}; name an earlier backup with --older");
             };
-            let [saved, last] =
-                [Some(&best.0), listed(shard)].map(|it| it.map_or(0, |it| it.header.height().0));
+            let saved = best.0.header.height().0;
             if saved < last {
                 output::remark!(
                     "WARNING: shard {shard} is saved up to block {saved}, and was final up to {last}."
@@ -134,7 +162,8 @@ impl<'a> Search<'a> {
         let (shard, last) = (anchor.header.shard(), anchor.header.height());
         let first = window_start(self.statuses, shard).min(last.next());
         let rest = self.older.map_or(Ok(first), |it| it.lend_keys(shard, (first, last), writer))?;
-        Ok(writer.download((self.client, shard), (rest, last)).await?.then_some(first))
+        let evicted = last_evicted(self.statuses, shard);
+        Ok(writer.download((self.client, shard), (rest, last), evicted).await?.then_some(first))
     }
 
     /// The anchor that the main shard has `listed`, or else the last that the shard has logged for a

@@ -49,7 +49,7 @@ impl Search {
         while !self.awaited.is_empty() {
             let page = feed.read(from).await?;
             for recorded in &page.items {
-                self.take(client, recorded.record).await?;
+                self.take(client, recorded.record, deadline).await?;
             }
             if !page.more {
                 if Instant::now() > deadline {
@@ -62,13 +62,21 @@ impl Search {
         Ok(())
     }
 
-    async fn take(&mut self, client: &Client, mut record: Record) -> Result<(), Error> {
+    async fn take(
+        &mut self,
+        client: &Client,
+        mut record: Record,
+        deadline: Instant,
+    ) -> Result<(), Error> {
         let Some(ticket) = record.arrival().filter(|it| self.awaited.contains_key(it)) else {
             return Ok(());
         };
         while let Record::Received(_, _, Delivery::Forwarded(onward)) = record {
-            let Some(arrival) = client.wary().delivery(onward).await? else { return Ok(()) };
-            record = arrival.record;
+            match client.wary().delivery(onward).await? {
+                Some(arrival) => record = arrival.record,
+                None if Instant::now() > deadline => return Ok(()),
+                None => sleep(POLL_INTERVAL).await,
+            }
         }
         let is_back = !matches!(record, Record::Received(_, _, Delivery::Credited));
         self.came_back.extend(self.awaited.remove(&ticket).filter(|_| is_back));

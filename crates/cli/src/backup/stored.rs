@@ -6,7 +6,7 @@ use kedge_ledger::{
     Sequence, ShardId,
 };
 use kedge_node::{Config, begin_rebuild};
-use kedge_shard::{AnchoredBlock, Settings};
+use kedge_shard::{AnchoredBlock, BlockSettings};
 use tokio::task::block_in_place;
 
 use super::{
@@ -27,7 +27,7 @@ pub(super) struct StoredShard {
     /// That of its last block, unless it has none.
     pub(super) anchor: Option<Anchor>,
     pub(super) books: Books,
-    settings: Settings,
+    settings: BlockSettings,
     fetch: Box<Fetch>,
 }
 
@@ -79,8 +79,7 @@ impl StoredShard {
         let fetch = move |heights: &[u64]| {
             block_in_place(|| blocks(heights)).into_iter().map(|it| Ok(it?)).collect()
         };
-        let settings = Settings { block, ..Settings::default() };
-        let stored = Self { anchor: None, books, settings, fetch: Box::new(fetch) };
+        let stored = Self { anchor: None, books, settings: block, fetch: Box::new(fetch) };
         let last = stored.newest_first().next().transpose()?;
         Ok(Self { anchor: last.map(|it| Anchor::clone(&it.anchor)), ..stored })
     }
@@ -126,29 +125,13 @@ impl StoredShard {
         Ok(found)
     }
 
-    /// Writes the keys of the window, by both its count of blocks and its hours. Gives the window's
-    /// first block, unless the store lacks one of its blocks.
+    /// Writes the keys of the window. Gives its first block, unless the store lacks one of its blocks.
     pub(super) fn copy_keys(&self, writer: &mut KeysWriter) -> Result<Option<Height>> {
-        let hours = jiff::SignedDuration::from_hours(self.settings.block.key_window_hours.into());
-        let start = jiff::Timestamp::now().saturating_sub(hours)?.as_microsecond();
-        let (mut is_whole, mut lacking_in_a_row) = (true, 0);
-        for anchored in self.newest_first() {
-            let Ok(AnchoredBlock { block, .. }) = anchored else {
-                (is_whole, lacking_in_a_row) = (false, lacking_in_a_row + 1);
-                if lacking_in_a_row > STEP_BLOCKS {
-                    break;
-                }
-                continue;
-            };
-            let height = block.header.height();
-            if self.books.height.since(height) >= self.settings.key_window_blocks()
-                && block.stamps.last().is_some_and(|it| i128::from(it.time.0) < start.into())
-            {
-                return Ok(is_whole.then_some(height.next()));
-            }
-            block.records.iter().try_for_each(|record| writer.take(height, record))?;
-        }
-        Ok(is_whole.then_some(Height(1)))
+        writer.take_window(
+            self.newest_first().map(|it| Ok(it.ok())),
+            self.books.height,
+            self.settings,
+        )
     }
 
     fn newest_first(&self) -> impl Iterator<Item = Result<AnchoredBlock>> {

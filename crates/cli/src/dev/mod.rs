@@ -44,7 +44,7 @@ const DEFAULT_TRIAL: TrialAccounts =
     TrialAccounts { accounts: 10_000, balance: Amount(1_000_000), custodial: false };
 /// Marks a folder as that of `kedge dev`, and keeps a second one out of it.
 const PID_FILE: &str = "dev.pid";
-const DATA: &str = "data";
+pub(crate) const DATA: &str = "data";
 /// The object store that all the nodes share.
 const OBJECTS: &str = "objects";
 const NODES_JSON: &str = "nodes.json";

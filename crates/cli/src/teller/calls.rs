@@ -339,8 +339,9 @@ impl Actor {
                 let mark = hex::encode(salt::mark(genesis));
                 output::remark!("for a key that was chosen since the restore, add --ledger {mark}");
             }
-            let old_keys = config.map(Config::acceptance).transpose()?.and_then(|it| it.old_keys);
-            let acceptance = Acceptance { takes_keys, old_keys };
+            let filed = config.map_or(Ok(false.into()), Config::acceptance)?;
+            let takes_unlisted = is_own == Some(true) || filed.takes_unlisted;
+            let acceptance = Acceptance { takes_keys, takes_unlisted, ..filed };
             let counter = Counter::start((&cluster, &client), keyring, acceptance).await?;
             if let Some(key) = &key
                 && naming.is_some_and(|it| it.idempotency_key.is_none())

@@ -41,7 +41,18 @@ enum Action {
     /// Make a token for a caller
     Token(token::Args),
     /// Let tellers take keys on a restored ledger, apart from those that its backup lists as used
-    AcceptRestore(Location),
+    AcceptRestore(AcceptArgs),
+}
+
+#[derive(clap::Args)]
+struct AcceptArgs {
+    #[command(flatten)]
+    location: Location,
+    /// If the restore did not know every old key: take any key that it has not listed, and so pay a resend of those again
+    // Off by default, because of that risk. It is harmless once the old ledger's key window has passed,
+    // or no caller will resend. See journal/decisions/313-keys-that-nothing-lists.md.
+    #[arg(long)]
+    forget_unlisted_keys: bool,
 }
 
 #[derive(clap::Args)]
@@ -73,7 +84,7 @@ pub(crate) fn run(Args { action, run }: Args) -> Result<()> {
         Some(Action::Init(args)) => init::run(args),
         Some(Action::Dismiss(args)) => dismiss::run(args),
         Some(Action::Token(args)) => token::run(args),
-        Some(Action::AcceptRestore(location)) => accept_restore(&location.file()?),
+        Some(Action::AcceptRestore(args)) => accept_restore(&args),
         None => {
             tether::follow_parent()?;
             run.logging.around(|| serve(&run))
@@ -128,7 +139,8 @@ fn serve(args: &RunArgs) -> Result<()> {
     served
 }
 
-fn accept_restore(file: &Path) -> Result<()> {
+fn accept_restore(args: &AcceptArgs) -> Result<()> {
+    let file = &args.location.file()?;
     let genesis = Config::load(file)?.cluster.genesis;
     ensure!(
         genesis.is_restored(),
@@ -136,9 +148,17 @@ fn accept_restore(file: &Path) -> Result<()> {
     );
     let mut document: toml_edit::DocumentMut = kedge_text::read_to_string(file)?.parse()?;
     // A build that knows no list of old keys takes only the bare id, and so goes on refusing all keys.
-    let acceptance = format!("{}, but for its old keys", genesis.id());
+    let ending = if args.forget_unlisted_keys { ConfigFile::UNLISTED_TOO } else { "" };
+    let acceptance = format!("{}, but for its old keys{ending}", genesis.id());
     document["accepted_restore"] = toml_edit::value(acceptance);
     write_file(file, document.to_string(), PUBLIC)?;
+    if let Some(prefix) = Config::load(file)?.acceptance()?.required_prefix(&genesis) {
+        return output::print_line(format!(
+            "Tellers that start from {} now take keys that begin with {prefix}. Not every old key is \
+             known, so they refuse all others: see docs/operating/tellers.md#after-a-restore.",
+            file.display()
+        ));
+    }
     output::print_line(format!(
         "Tellers that start from {} now take keys. They refuse those that the backup lists as used, \
          and carry out any other old request that is sent again.",

@@ -267,11 +267,13 @@ fn a_backup_that_lacks_the_first_blocks_of_the_key_window_does_not_claim_every_k
     let cut = proxy.runtime.block_on(async { proxy.client().cut(None).await.unwrap() });
     let kept = Place { height: cut.anchors[0].header.height().next(), index: 0 };
     proxy.fail(move |_, request| {
-        let is_lost = matches!(request, Request::Query(Query::Feed { from, .. }) if *from < kept);
+        let is_lost = matches!(request, Request::Query(Query::Feed { from, .. }) if *from < kept)
+            || matches!(request, Request::Query(Query::ListKeys(_)));
         is_lost.then(|| Refusal::Pruned(kept.into()).into())
     });
     succeed(&mut proxy.kedge("backup backup"));
-    let restored = restore(dev.path(), TempDir::new().unwrap().path()).output().unwrap();
+    let restored =
+        restore(dev.path(), TempDir::new().unwrap().path()).arg("--backup-only").output().unwrap();
     let said = String::from_utf8_lossy(&restored.stderr);
     assert!(said.contains("not every idempotency key is known"), "{said}");
 }

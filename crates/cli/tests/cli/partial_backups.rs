@@ -6,7 +6,7 @@ use kedge_ledger::{Nonce, OrderId, testing::account};
 use serde_json::json;
 
 use crate::{
-    common::{BALANCE, Dev, eventually, kedge, money, refuse, succeed},
+    common::{BALANCE, Dev, eventually, glance, kedge, money, refuse, succeed},
     guides::RESTORING,
     object_store::rebuilding::await_stored,
     restores::{balance, restored_with, send, teller_of},
@@ -23,6 +23,17 @@ fn salvage(dev: &Dev, lost: &[&str]) {
     );
     assert!(!dev.path().join("last").exists());
     fs::rename(dev.path().join("last.partial"), dev.path().join("backup")).unwrap();
+}
+
+pub(crate) fn await_store(dev: &Dev) {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    eventually("the store has every block", || {
+        let status =
+            async { kedge_client::Client::connect(&dev.cluster()).unwrap().status().await };
+        let lacking =
+            |it: kedge_service::Status| it.counters.get(kedge_service::Counter::BlocksNotStored);
+        runtime.block_on(status).into_values().all(|it| it.map(lacking) == Ok(0)).then_some(())
+    });
 }
 
 fn refuse_to_restore(dev: &Dev, flags: &str, reason: &str) {
@@ -131,14 +142,7 @@ fn the_object_store_keeps_what_was_done_since_the_last_backup_when_every_node_is
     let keyed = json!({ "from": "9", "to": "11", "amount": "1" });
     send(&teller_of(&old), "once", &keyed);
     let before = succeed(&mut old.command_line("export --all"));
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    eventually("the store has every block", || {
-        let status =
-            async { kedge_client::Client::connect(&old.cluster()).unwrap().status().await };
-        let lacking =
-            |it: kedge_service::Status| it.counters.get(kedge_service::Counter::BlocksNotStored);
-        runtime.block_on(status).into_values().all(|it| it.map(lacking) == Ok(0)).then_some(())
-    });
+    await_store(&old);
     salvage(&old, &["main", "shard", "verifier"]);
 
     let dev = restored_with(old.into_folder().path(), "--partial");
@@ -149,9 +153,7 @@ fn the_object_store_keeps_what_was_done_since_the_last_backup_when_every_node_is
 }
 
 /// Finality waits for a block's body to be stored, and its anchor follows later.
-#[test]
-fn a_final_block_is_saved_though_the_store_has_yet_to_get_its_anchor() {
-    let old = Dev::start(&[]);
+fn salvage_without_stored_anchors<T>(old: Dev, meanwhile: impl Fn(&Dev) -> T) -> Dev {
     old.ask("pay 2 4 7 --wait final");
     await_stored(&old, OrderId { payer: account(2), nonce: Nonce(0) });
     old.nodes().iter().filter(|it| it.name.starts_with("shard-0")).for_each(|it| it.kill());
@@ -161,9 +163,35 @@ fn a_final_block_is_saved_though_the_store_has_yet_to_get_its_anchor() {
         objects.filter(|it| it.file_name().to_string_lossy().parse::<u64>().is_ok())
     };
     anchors().for_each(|it| fs::remove_file(it.path()).unwrap());
+    let running = meanwhile(&old);
     salvage(&old, &[]);
+    drop(running);
     assert_eq!(anchors().count(), 0, "a backup may have no right to write to the store");
-    assert_eq!(balance(&restored_with(old.into_folder().path(), "--partial"), "4"), BALANCE + 7);
+    restored_with(old.into_folder().path(), "--partial")
+}
+
+#[test]
+fn a_final_block_is_saved_though_the_store_has_yet_to_get_its_anchor() {
+    let dev = salvage_without_stored_anchors(Dev::start(&[]), |_| ());
+    assert_eq!(balance(&dev, "4"), BALANCE + 7);
+}
+
+#[test]
+fn a_main_shard_that_waits_for_the_lost_shard_still_gives_its_last_anchors_and_its_roster() {
+    let old = Dev::start(&["--shards", "1"]);
+    old.ask("backup nightly");
+    let named = old.ask("currency name CHF --decimals 2");
+    let dev = salvage_without_stored_anchors(old, |old| {
+        fs::remove_file(old.path().join("operator/roster.bin")).unwrap();
+        old.nodes().iter().filter(|it| it.is_alive()).for_each(|it| it.kill());
+        let restarted = [0, 1, 2, 3, 4].map(|seat| old.node(&format!("main-{seat}")).restart());
+        eventually("it waits", || {
+            glance(&mut old.command_line("status")).contains("disks are not old").then_some(())
+        });
+        restarted
+    });
+    assert_eq!(balance(&dev, "4"), BALANCE + 7);
+    assert_eq!(dev.ask("currency")["currencies"][0], named["currencies"][0]);
 }
 
 #[test]

@@ -458,7 +458,7 @@ fn the_runbook_makes_a_payment_of_unknown_end_that_was_paid_and_that_no_books_sh
 }
 
 /// What is left of RE34. Had the funds come first, the other payment would have been made, and the
-/// backup and the books would be the same.
+/// backup and the books would be the same. No store or disk is left to tell.
 #[test]
 #[should_panic(expected = "its payee stays unpaid")]
 fn the_runbook_makes_the_one_of_two_payments_of_unknown_end_that_was_paid() {
@@ -469,7 +469,9 @@ fn the_runbook_makes_the_one_of_two_payments_of_unknown_end_that_was_paid() {
     let (funds, unknown) = ("pay 4 1 100", ["pay 1 2 100", "pay 1 3 100"]);
     let codes = [unknown[0], funds, unknown[1]].map(|line| run(&old, line).status.code());
     assert_eq!(codes, [3, 0, 0].map(Some));
-    let new = restored(old.into_folder().path());
+    let old = old.into_folder();
+    ["data", "objects"].iter().for_each(|it| fs::remove_dir_all(old.path().join(it)).unwrap());
+    let new = restored(old.path());
 
     new.ask(funds);
     unknown.iter().for_each(|line| drop(run(&new, line)));

@@ -161,8 +161,8 @@ fn no_key_that_a_backup_holds_is_carried_out_again_even_after_two_restores() {
 }
 
 /// Backs up at a height where `body` has left shard 1, and where shard 0 has yet to run `line` and
-/// then take the money in. Gives how the transfer ended, and the restored ledger.
-fn restored_in_flight(body: &Value, line: &str) -> (Value, Dev) {
+/// then take the money in. Gives how the transfer ended, and the ledger.
+fn backed_up_in_flight(body: &Value, line: &str) -> (Value, Dev) {
     let old = Dev::with_teller(&["--custodial"]);
     let teller = teller_of(&old);
     let members = |shard| [0, 1, 2, 3, 4].map(|seat| old.node(&format!("shard-{shard}-{seat}")));
@@ -178,16 +178,29 @@ fn restored_in_flight(body: &Value, line: &str) -> (Value, Dev) {
     payers.iter().for_each(|member| member.signal(Signal::CONT));
     let ending = send(&teller, "invoice", body);
     old.ask(&format!("backup backup --at {height}"));
+    crate::partial_backups::await_store(&old);
     drop(restarted);
-    (ending["status"].clone(), restored_with(old.into_folder().path(), ""))
+    (ending["status"].clone(), old)
 }
 
 #[test]
 fn a_payment_in_flight_that_came_back_is_not_credited_by_the_restore() {
     let body = json!({ "from": "1", "to": "2", "amount": "400" });
-    let (ending, dev) = restored_in_flight(&body, "account close 2 --config teller");
+    let (ending, old) = backed_up_in_flight(&body, "account close 2 --config teller");
     assert_eq!(ending, "returned");
-    assert_eq!(["1", "2"].map(|it| balance(&dev, it)), [BALANCE; 2]);
+    let old = old.into_folder();
+    let books = |flags| {
+        let dev = restored_with(old.path(), flags);
+        ["1", "2"].map(|it| balance(&dev, it))
+    };
+    assert_eq!(books("--backup-only"), [BALANCE; 2]);
+
+    // An earlier release's backup has no notes, so only the old blocks can tell.
+    let path = old.path().join("backup/cut.bin");
+    let cut = fs::read(&path).unwrap();
+    fs::write(path, [b"kedge/backup/1", cut.strip_prefix(b"kedge/backup/2").unwrap()].concat())
+        .unwrap();
+    assert_eq!(books(""), [BALANCE; 2]);
 }
 
 #[test]

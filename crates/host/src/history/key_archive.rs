@@ -3,7 +3,7 @@
 use std::ops::{ControlFlow, RangeInclusive};
 
 use kedge_ledger::{Height, KeyUse, Place, ScopedKey, Timestamp};
-use kedge_service::{KeySeries, Refusal};
+use kedge_service::{KeyListing, KeyPage, KeySeries, MAX_LISTED_BLOCKS, Refusal};
 use kedge_shard::{Adoption, KeyArchive};
 
 use super::History;
@@ -46,6 +46,15 @@ impl History {
             found.map_err(|it| self.refusal_of(it))
         };
         Ok(self.read_kept(&blocks, find)?.0.unwrap_or_else(|| vec![None; keys.len()]))
+    }
+
+    /// It needs no block, so it also gives the keys of blocks that are evicted or lost.
+    pub(super) fn list_keys(&self, listing: KeyListing) -> Result<KeyPage, Refusal> {
+        if listing.last.0.checked_sub(listing.first.0).is_none_or(|it| it >= MAX_LISTED_BLOCKS) {
+            return Err(Refusal::TooLarge);
+        }
+        self.has_kept(listing.first)?;
+        self.index().list_keys(listing, self.reaches_store).map_err(|it| self.refusal_of(it))
     }
 
     /// Where the newest request up to block `archived` is whose second key is of `series`, among those

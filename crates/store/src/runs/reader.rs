@@ -6,14 +6,17 @@ use std::io;
 use std::ops::{ControlFlow, Range, RangeInclusive};
 use std::sync::Arc;
 
-use kedge_locality::{ahead, prefetch};
+use kedge_locality::{ahead, prefetch, unspread};
 
-use super::catalog::{Catalog, Entry};
+use super::catalog::{Catalog, Entry, size_bytes};
 use super::filter::{Line, hash_of, line_of};
 use super::run::Walk;
 use super::stored::{BRIEF_TRIPS, Trips};
 use super::{Direction, Row, RowId, StoredRun, Table};
 use crate::StoreError;
+
+/// A [list](Reader::list) looks at so many rows of even the smallest run.
+const LEAST_SHARE_ROWS: u64 = 8;
 
 /// Why rows that might exist were not found. Another member may have them.
 #[derive(Debug, thiserror::Error)]
@@ -208,6 +211,45 @@ impl<'a> Reader<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Visits every row at `heights` of some groups, each with its group. Groups have positions that
+    /// are the same in all tables. It takes those from position `from` on, until it has looked at
+    /// about `limit` rows, and gives the first that is left. It fails at once if there is any gap.
+    pub fn list(
+        &self,
+        heights: RangeInclusive<u64>,
+        (from, limit): (u64, u64),
+        mut visit: impl FnMut(u64, Row),
+    ) -> Result<Option<u64>, ReadError> {
+        let heights = half_open(heights);
+        if let Some(gap) = self.first_gap(&heights) {
+            return Err(ReadError::Gap(gap));
+        }
+        let entries = self.catalog.overlapping(&heights);
+        let (total_bytes, mut found, mut end) = (size_bytes(entries), Vec::new(), None);
+        for entry in entries {
+            // With shares by size, each run stops at about the same position.
+            let mut left = (limit * entry.run.size_bytes / total_bytes).max(LEAST_SHARE_ROWS);
+            let swept = entry.run.sweep(from, &mut |hash, rows| {
+                if end.is_some_and(|end| hash >= end) {
+                    return ControlFlow::Break(());
+                }
+                if left == 0 && hash > from {
+                    end = Some(hash);
+                    return ControlFlow::Break(());
+                }
+                left = left.saturating_sub(rows.len() as u64);
+                let wanted = rows.iter().filter(|row| heights.contains(&row.id.height));
+                found.extend(wanted.map(|row| (hash, row.id, row.value.to_vec())));
+                ControlFlow::Continue(())
+            });
+            swept.map_err(|error| self.failure(entry, error))?;
+        }
+        for (hash, id, value) in found.iter().filter(|it| end.is_none_or(|end| it.0 < end)) {
+            visit(unspread(*hash), Row { id: *id, value });
+        }
+        Ok(end)
     }
 
     /// The last height of the newest run that has an event before `time`. No later run has one, in

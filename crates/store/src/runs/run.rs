@@ -137,6 +137,9 @@ pub(super) struct Walk<'a> {
     pub(super) visit: &'a mut dyn FnMut(Row) -> ControlFlow<()>,
 }
 
+/// Takes a group's hash, and some consecutive rows of that group.
+type Sweeper<'a> = dyn FnMut(u64, &[Row]) -> ControlFlow<()> + 'a;
+
 impl Run {
     pub(super) fn open(label: Label, source: Source, size_bytes: u64) -> io::Result<Self> {
         let Trailer { page_bytes, pages, census } = Trailer::read(&source, size_bytes, &label)?;
@@ -181,6 +184,48 @@ impl Run {
             root => root,
         };
         self.walk_page(&source, root, &mut walk)
+    }
+
+    /// Visits the segments whose hashes are at least `from`, in order.
+    pub(super) fn sweep(&self, from: u64, visit: &mut Sweeper) -> io::Result<()> {
+        self.sweep_page(&self.source.opened()?, (self.tree_pages.end - 1, None), from, visit)
+            .map(drop)
+    }
+
+    fn sweep_page(
+        &self,
+        source: &Source,
+        (number, expected_level): (u64, Option<u8>),
+        from: u64,
+        visit: &mut Sweeper,
+    ) -> io::Result<ControlFlow<()>> {
+        let mut buffer = Vec::new();
+        let page = read_page(source, self.paging, number, &mut buffer)?;
+        let (&level, mut rest) = page.split_first().ok_or_else(damage)?;
+        if expected_level.is_some_and(|it| it != level) {
+            return Err(damage());
+        }
+        let mut children = Vec::new();
+        while !rest.is_empty() {
+            let Segment { hash, rows } = Segment::take(&mut rest)?;
+            let rows = Row::take_all(rows)?;
+            if level == 0 && hash >= from && visit(hash, &rows).is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+            for row in rows.into_iter().filter(|_| level > 0) {
+                // Of the children that start too early, the last may reach far enough.
+                if hash < from {
+                    children.clear();
+                }
+                children.push(split_child(row)?.0);
+            }
+        }
+        for child in children {
+            if self.sweep_page(source, (child, Some(level - 1)), from, visit)?.is_break() {
+                return Ok(ControlFlow::Break(()));
+            }
+        }
+        Ok(ControlFlow::Continue(()))
     }
 
     fn walk_page(

@@ -327,3 +327,21 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn the_pages_of_a_list_have_each_row_of_their_heights_once() {
+    let table = open(&MemoryDisk::new(), SMALL);
+    fill(&table, 1..=45, 30).unwrap();
+    let mut expected = Vec::from_iter((3..=44).flat_map(|height| block(height, 30)));
+    expected.sort();
+    for limit in [1, 200, 10_000] {
+        let (mut rows, mut next) = (Vec::new(), Some(0));
+        while let Some(from) = next {
+            let keep = |group, row: Row| rows.push((group, own(row)));
+            next = Reader::new(&table).list(3..=44, (from, limit), keep).unwrap();
+        }
+        rows.sort();
+        assert!(rows == expected, "pages of {limit} differ");
+    }
+    assert!(matches!(Reader::new(&table).list(3..=46, (0, 9), |_, _| ()), Err(ReadError::Gap(46))));
+}

@@ -9,6 +9,7 @@ use kedge_teller::{FullId, HoldId, Marked, OtherLedger, WaitFor, account_name};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::{DEFAULT_TIMEOUT, MAX_TIMEOUT, Problem, Reason};
+use crate::Handle;
 
 /// The longest idempotency key.
 const MAX_KEY_BYTES: usize = 255;
@@ -239,9 +240,21 @@ pub(super) fn rfc_3339(time: Timestamp) -> String {
     time.unwrap_or(jiff::Timestamp::MAX).to_string()
 }
 
+/// Refuses a caller's key that may have been used before a restore, unknown to that restore.
+fn check_newness(key: &str, teller: &Handle) -> Result<(), Problem> {
+    let Some(prefix) = teller.key_prefix.as_deref().filter(|it| !key.starts_with(it)) else {
+        return Ok(());
+    };
+    let detail = format!(
+        "it is not known whether this key was used before the ledger was restored; a request that \
+         is known to be missing needs a key that begins with {prefix}"
+    );
+    Err(Problem::new(super::problem::Reason::RestoredLedger, detail))
+}
+
 /// A key must be the same in a header, a path and a body. A header loses the spaces at its ends, and
 /// can hold no control character, so no key may have those.
-pub(super) fn key(text: &str) -> Result<Key, Problem> {
+pub(super) fn key(text: &str, teller: &Handle) -> Result<Key, Problem> {
     if !(1..=MAX_KEY_BYTES).contains(&text.len()) {
         return Err(Problem::malformed(format!("a key must have 1 to {MAX_KEY_BYTES} bytes")));
     }
@@ -255,6 +268,7 @@ pub(super) fn key(text: &str) -> Result<Key, Problem> {
     if text.starts_with('"') || matches!(text, "." | "..") {
         return Err(Problem::malformed("send a key without quotes; it cannot be `.` or `..`"));
     }
+    check_newness(text, teller)?;
     Ok(Key::of(text.as_bytes()))
 }
 

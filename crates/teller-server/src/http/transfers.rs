@@ -211,7 +211,7 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
     let (mut keys, mut tasks) = (Vec::with_capacity(count), Vec::with_capacity(count));
     let (mut setbacks, mut flawed, mut kept) = (Vec::new(), Vec::new(), Vec::new());
     for (index, mut request) in transfers.into_iter().enumerate() {
-        let (text, key) = request.take_batch_key().map_err(|problem| problem.at(index))?;
+        let (text, key) = request.take_batch_key(&caller).map_err(|problem| problem.at(index))?;
         keys.push(text);
         let id = names.subject(&caller, request.from.0).map(|scope| ScopedKey { scope, key });
         let known = id.as_ref().ok().copied();
@@ -308,13 +308,13 @@ impl LegRequest {
 }
 
 impl<'a> TransferRequest<'a> {
-    fn take_batch_key(&mut self) -> Result<(Cow<'a, str>, Key), Problem> {
+    fn take_batch_key(&mut self, caller: &Caller) -> Result<(Cow<'a, str>, Key), Problem> {
         if self.wait_for.is_some() || self.timeout_ms.is_some() {
             return Err(Problem::malformed("`wait_for` and `timeout_ms` go beside `transfers`"));
         }
         let KeyText(text) =
             self.key.take().ok_or_else(|| Problem::malformed("`key` is missing"))?;
-        fields::key(&text).map(|key| (text, key))
+        fields::key(&text, &caller.app.teller).map(|key| (text, key))
     }
 
     fn flaw(&self) -> Option<Flaw> {

@@ -148,8 +148,8 @@ impl Caller {
 
     /// The account and the key in the path.
     pub(super) async fn scoped_key(&mut self) -> Result<ScopedKey, Problem> {
-        let (Text(scope), key) = self.path::<(Text<Naming>, String)>().await?;
-        let key = fields::key(&key)?;
+        let (Text(scope), text) = self.path::<(Text<Naming>, String)>().await?;
+        let key = fields::key(&text, &self.app.teller)?;
         Ok(ScopedKey { scope: self.subject(scope).await?, key })
     }
 
@@ -160,7 +160,7 @@ impl Caller {
             return Err(Problem::malformed(detail));
         };
         let text = str::from_utf8(value.as_bytes());
-        fields::key(text.map_err(|_| Problem::malformed("a key must be UTF-8"))?)
+        fields::key(text.map_err(|_| Problem::malformed("a key must be UTF-8"))?, &self.app.teller)
     }
 
     /// The currencies, with those that have these `codes` if the ledger has them.

@@ -2,17 +2,17 @@
 //! one for each second key under its series. The last finds a resent refund's key once its
 //! leg cannot be read.
 //!
-//! A row names its key by 127 bits of a hash. Signers choose keys, so that hash is a cryptographic one.
+//! A row names its key by its [`Fingerprint`].
 
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Debit, Digest, Hash, Height, KeyUse, Leaves, Nonce, Outcome, Piece, Place, Record, ScopedKey,
-    Sequence, ShardId, Tag,
+    Debit, Digest, Height, KeyUse, Nonce, Outcome, Piece, Place, Record, ScopedKey, Sequence,
+    ShardId, Tag,
 };
-use kedge_locality::{WINDOW, prefetch};
-use kedge_service::KeySeries;
+use kedge_locality::{WINDOW, prefetch, spread};
+use kedge_service::{Fingerprint, KeyListing, KeyPage, KeySeries, ListedKey, MAX_PAGE};
 use kedge_shard::{Adoption, AnchoredBlock};
 use kedge_store::runs::Batch;
 
@@ -51,13 +51,7 @@ impl KeyRow {
 fn fingerprints(
     keys: impl ExactSizeIterator<Item = ScopedKey>,
 ) -> impl Iterator<Item = (u64, u64)> {
-    let mut hashes = Leaves::new(const { Tag::new("kedge/key-row") }, keys.len());
-    keys.for_each(|key| assert!(hashes.push_short(|room| key.serialize(room)), "a key is short"));
-    hashes.finish().into_iter().map(|leaf| {
-        let hash = Hash::from(leaf);
-        let (words, _) = hash.0.as_chunks();
-        (u64::from_le_bytes(words[0]) & !ADOPTIONS, u64::from_le_bytes(words[1]))
-    })
+    Fingerprint::of_each(keys).map(|it| (it.group, it.check))
 }
 
 /// It has the top bit, as no key's group has, and the lowest, as that of the adoptions has not.
@@ -131,6 +125,35 @@ impl Index {
             }
         })?;
         Ok(found)
+    }
+
+    /// A page of the keys that some blocks have used, if all of the blocks are indexed.
+    pub(in crate::history) fn list_keys(
+        &self,
+        KeyListing { first, last, from, limit }: KeyListing,
+        reaches_store: bool,
+    ) -> Result<KeyPage, Miss> {
+        let (mut keys, mut is_legible) = (Vec::new(), true);
+        let (reader, limit) = (self.reader(true, reaches_store, |_| true), limit.min(MAX_PAGE));
+        let next = reader.list(first.0..=last.0, (from, limit.into()), |group, row| {
+            if group & ADOPTIONS != 0 {
+                return;
+            }
+            match read(row) {
+                Some((Place { height, .. }, KeyRow { check, outcome, .. })) => {
+                    keys.push(ListedKey {
+                        position: spread(group),
+                        fingerprint: Fingerprint { group, check },
+                        height,
+                        was_done: matches!(outcome, Outcome::Done { records: 1.. }),
+                    })
+                }
+                None => is_legible = false,
+            }
+        });
+        let next = next.map_err(|error| self.miss(error))?;
+        keys.sort();
+        is_legible.then_some(KeyPage { keys, next }).ok_or(Miss::Unreadable)
     }
 
     /// The adoptions in those blocks, if all of the blocks are indexed.

@@ -75,6 +75,10 @@ impl Reading {
             Query::FirstSince(time) => {
                 Some(Reply::Record(history.steadily(|| past.first_since(time))?))
             }
+            Query::ListKeys(listing) if listing.last > view.archived => {
+                return Err(Refusal::NotYet);
+            }
+            Query::ListKeys(listing) => Some(Reply::KeyPage(history.list_keys(listing)?)),
             Query::Taken(id) => Some(Reply::Record(history.steadily(|| past.taken(id))?)),
             Query::FirstUses(ref it) => {
                 Some(Reply::Requests(history.steadily(|| past.first_uses(it))?))

@@ -1,0 +1,145 @@
+//! What a restore learns from the old ledger's surviving blocks, and its backup could not tell.
+//! See journal/decisions/312-a-restore-reads-what-survives.md.
+
+use std::{
+    collections::BTreeSet,
+    fs::File,
+    io::{BufWriter, Write},
+};
+
+use anyhow::{Context, Result};
+use kedge_ledger::{
+    Anchor, Delivery, Height, MAX_SHARDS, OrderId, Receipt, Record, ShardId, Transfer,
+};
+use kedge_service::{Entry, Fact, Section};
+use kedge_shard::AnchoredBlock;
+
+use super::{
+    folder::Folder,
+    keys::{KeyList, KeysWriter},
+    notes::Notes,
+    restrictions::Restrictions,
+    survivors::{Blocks, Survivors},
+};
+use crate::output;
+
+/// Lists the payments after the backup that were made by nonce, and how they ended.
+pub(super) const LOST: &str = "lost.csv";
+
+#[derive(Default)]
+pub(super) struct Hindsight {
+    /// The backup's payments in flight that went back to their payers.
+    pub(super) came_back: Vec<OrderId>,
+    pub(super) restrictions: Restrictions,
+    /// More keys of the shards whose lists in the backup are not whole.
+    pub(super) keys: Vec<(ShardId, KeyList)>,
+    in_flight: BTreeSet<OrderId>,
+    /// It counts those that were added after the backup, and were given a bucket.
+    shards: usize,
+}
+
+impl Hindsight {
+    /// Reads every block after a backup's `anchors`. The keys' files and [`LOST`] go into `scratch`.
+    pub(super) fn gain(
+        survivors: &Survivors,
+        (anchors, notes, receipts): (&[Anchor], &Notes, &[Receipt]),
+        scratch: &Folder,
+    ) -> Result<Self> {
+        let in_flight = receipts.iter().map(|it| it.transfer().id()).collect();
+        let mut hindsight = Self { in_flight, shards: anchors.len(), ..Self::default() };
+        let (mut unread, mut lost) =
+            (Vec::new(), BufWriter::new(File::create(scratch.0.join(LOST))?));
+        writeln!(lost, "payer,nonce,payee,amount,reference,outcome")?;
+        for shard in ShardId::first(MAX_SHARDS) {
+            if shard.index() >= hindsight.shards {
+                break;
+            }
+            let last = anchors.get(shard.index()).map(|it| it.header.height()).unwrap_or_default();
+            let blocks = survivors.blocks(shard)?;
+            let context = || format!("cannot read the blocks of shard {shard}");
+            if !hindsight.read_after(&blocks, last, &mut lost).with_context(context)? {
+                unread.push(shard.to_string());
+            }
+            if !notes.has_every_key_of(shard) {
+                let mut writer = KeysWriter::create(scratch, shard)?;
+                let whole_from = writer.take_window(blocks.down_from(last), last, blocks.settings);
+                hindsight.keys.push((shard, writer.finish(whole_from.with_context(context)?)?));
+            }
+        }
+        lost.flush()?;
+        if !unread.is_empty() {
+            output::remark!(
+                "No object store here shows all that came after the backup on shard {}. \
+                 Repeat the later freezes, closings, dismissals and changes of owner by hand.",
+                unread.join(", ")
+            );
+        }
+        Ok(hindsight)
+    }
+
+    /// Tells whether the blocks go on from `last` with no gap.
+    fn read_after(
+        &mut self,
+        blocks: &Blocks,
+        mut last: Height,
+        lost: &mut impl Write,
+    ) -> Result<bool> {
+        let mut is_whole = blocks.are_stored;
+        for anchored in blocks.after(last) {
+            let anchored = anchored?;
+            is_whole &= anchored.block.header.height() == last.next();
+            last = anchored.block.header.height();
+            self.take(&anchored, lost)?;
+        }
+        Ok(is_whole)
+    }
+
+    fn take(
+        &mut self,
+        AnchoredBlock { anchor, block }: &AnchoredBlock,
+        lost: &mut impl Write,
+    ) -> Result<()> {
+        for record in &block.records {
+            match *record {
+                Record::Received(Receipt::Return(transfer), ..)
+                | Record::Received(
+                    Receipt::Credit(transfer),
+                    _,
+                    Delivery::Returned(_) | Delivery::Refunded,
+                ) => {
+                    self.came_back.extend(self.in_flight.take(&transfer.id()));
+                }
+                Record::HandedOver(_, ticket) => {
+                    self.shards = self.shards.max(ticket.destination.index() + 1);
+                }
+                _ => {}
+            }
+        }
+        let (height, anchored, mut next) = (block.header.height(), anchor.main_height(), Some(0));
+        while let Some(first) = next {
+            let section = Section::of(block, anchored, first);
+            let section = section.with_context(|| format!("block {height} is damaged"))?;
+            for entry in &section.entries {
+                if let Fact::Changed(id, alteration) = entry.fact {
+                    self.restrictions.take(id, anchored, alteration);
+                } else if let Some((transfer, outcome)) = payment_by_nonce(entry) {
+                    let Transfer { payer, nonce, payee, amount, reference, .. } = transfer;
+                    writeln!(lost, "{payer},{nonce},{payee},{amount},{reference},{outcome}")?;
+                }
+            }
+            next = (section.next.height == height).then_some(section.next.index);
+        }
+        Ok(())
+    }
+}
+
+/// A payment by key is left out, since its caller makes it again. A return does not show which it was.
+fn payment_by_nonce(entry: &Entry) -> Option<(Transfer, &'static str)> {
+    match entry.fact {
+        _ if entry.cause.is_some() => None,
+        Fact::Paid(transfer) | Fact::Sent(transfer) => Some((transfer, "paid")),
+        Fact::Returned(transfer) => Some((transfer, "returned")),
+        Fact::Declined(transfer, _) => Some((transfer, "declined")),
+        _ => None,
+    }
+}

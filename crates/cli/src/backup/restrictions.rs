@@ -1,0 +1,123 @@
+//! A restore gives back no right that the old ledger is known to have taken away since the backup.
+//!
+//! Nor does it grant one that was given since, because the restore may be meant to undo a theft. So an
+//! account that has had a new owner is frozen, and neither key can spend until an officer has chosen.
+
+use std::{collections::BTreeMap, fmt::Write};
+
+use anyhow::Result;
+use kedge_ledger::{
+    Account, AccountId, BUCKETS, BucketId, MainHeight, PublicKey, Residents, Rights, Role,
+};
+use kedge_service::Alteration;
+
+/// What was done to accounts after a backup, by bucket and slot. A bucket is adopted only once its
+/// hand-over is anchored, so the anchored heights order an account's changes across shards.
+#[derive(Default)]
+pub(super) struct Restrictions(BTreeMap<BucketId, BTreeMap<u32, Vec<(MainHeight, Alteration)>>>);
+
+impl Restrictions {
+    /// Takes each shard's changes in order.
+    pub(super) fn take(&mut self, id: AccountId, anchored: MainHeight, alteration: Alteration) {
+        let of_bucket = self.0.entry(id.bucket()).or_default();
+        of_bucket.entry(id.slot()).or_default().push((anchored, alteration));
+    }
+
+    /// Restricts the accounts of `backup` by those changes, and by how a `newer` backup has them. It
+    /// puts them among the `changed` ones, and lists them as CSV if there are any.
+    pub(super) fn impose(
+        mut self,
+        backup: impl Fn(BucketId) -> Result<Residents>,
+        newer: Option<impl Fn(BucketId) -> Result<Residents>>,
+        changed: &mut BTreeMap<AccountId, Account>,
+    ) -> Result<Option<String>> {
+        let mut lines = String::new();
+        for bucket in BucketId::first(BUCKETS) {
+            let mut alterations = self.0.remove(&bucket).unwrap_or_default();
+            if alterations.is_empty() && newer.is_none() {
+                continue;
+            }
+            let newer = newer.as_ref().map(|read| read(bucket)).transpose()?.unwrap_or_default();
+            for (id, old) in backup(bucket)?.of(bucket).filter(|(_, it)| !it.terms.role.is_hold()) {
+                let altered = alterations.remove(&id.slot()).map(|all| altered(old, all));
+                let mut listed = Vec::new();
+                for later in altered.into_iter().chain(newer.get(id.slot())) {
+                    let mut account = changed.get(&id).copied().unwrap_or(old);
+                    for change in restrict(&mut account, old.owner, &later) {
+                        if !listed.contains(&change) {
+                            writeln!(lines, "{id},{change},{}", later.owner)?;
+                        }
+                        listed.push(change);
+                        changed.insert(id, account);
+                    }
+                }
+            }
+        }
+        Ok((!lines.is_empty()).then(|| format!("account,change,last_owner\n{lines}")))
+    }
+}
+
+fn altered(mut account: Account, mut alterations: Vec<(MainHeight, Alteration)>) -> Account {
+    alterations.sort_by_key(|(anchored, _)| *anchored);
+    for (_, alteration) in alterations {
+        match alteration {
+            Alteration::Frozen(is_frozen) => account.terms.is_frozen = is_frozen,
+            Alteration::Closed(is_closed) => account.terms.is_closed = is_closed,
+            Alteration::Owner(owner) => account.owner = owner,
+            Alteration::Dismissed => account.terms.role = Role::Plain,
+            // The money that a credit line moves goes with the lost payments.
+            Alteration::Limit(_) => {}
+        }
+    }
+    account
+}
+
+/// Takes from `account` each right that it no longer had `later`, and names the changes that did so.
+fn restrict(account: &mut Account, old_owner: PublicKey, later: &Account) -> Vec<&'static str> {
+    // The restore may have given an issuer a key of its own.
+    let has_old_key = account.owner == old_owner && later.owner != old_owner;
+    let (terms, mut changes) = (&mut account.terms, Vec::new());
+    let is_officer = |role: Role| role.rights() != Rights::default();
+    if has_old_key {
+        changes.push("rekeyed");
+    }
+    // Whoever chooses its owner must know not to thaw it.
+    if later.terms.is_frozen && (has_old_key || !terms.is_frozen) {
+        changes.push("frozen");
+    }
+    terms.is_frozen |= has_old_key || later.terms.is_frozen;
+    if later.terms.is_closed && !terms.is_closed {
+        terms.is_closed = true;
+        changes.push("closed");
+    }
+    if is_officer(terms.role) && (has_old_key || !is_officer(later.terms.role)) {
+        terms.role = Role::Plain;
+        changes.push("dismissed");
+    }
+    changes
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::Amount;
+
+    use super::*;
+
+    #[test]
+    fn the_last_change_counts_whichever_shard_is_read_first() {
+        let account = Account::new(PublicKey([1; 32]), Amount(5));
+        let frozen = |at, is_frozen| (MainHeight(at), Alteration::Frozen(is_frozen));
+        let changes = vec![frozen(9, false), frozen(9, true), frozen(4, false)];
+        assert!(altered(account, changes).terms.is_frozen);
+    }
+
+    #[test]
+    fn a_later_thaw_or_new_owner_gives_nobody_a_right() {
+        let later = Account::new(PublicKey([2; 32]), Amount(5));
+        let mut account = Account::new(PublicKey([1; 32]), Amount(5));
+        (account.terms.is_frozen, account.terms.is_closed) = (true, true);
+        let before = account;
+        assert_eq!(restrict(&mut account, before.owner, &later), ["rekeyed"]);
+        assert_eq!(account, before);
+    }
+}

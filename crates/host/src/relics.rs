@@ -1,0 +1,137 @@
+//! What is left of a committee's past in the object store and on its members' disks.
+//!
+//! It runs at the operator's, and not in a node. Whatever it gives bears the main shard's signatures.
+
+use std::{iter, ops::RangeInclusive, sync::Arc};
+
+use kedge_anchor::ArchivedRound;
+use kedge_ledger::{Format, Genesis, MainBlock, Roster, RosterEvidence, ShardId};
+use kedge_shard::AnchoredBlock;
+use kedge_store::{
+    Archive, Disk, Settings, Spot,
+    objects::{ObjectError, Objects},
+    read_note,
+};
+
+use crate::{
+    kind::{Kind, Record, slot_of},
+    registrar,
+    stored::Shelf,
+};
+
+/// The places that may have one committee's final records.
+pub struct Relics {
+    kind: Kind,
+    shelf: Option<Shelf>,
+    archives: Vec<Archive>,
+    rosters: Vec<RosterEvidence>,
+}
+
+impl Relics {
+    /// Those of `shard`, or with `None`, of the main shard.
+    pub fn new(
+        genesis: Arc<Genesis>,
+        shard: Option<ShardId>,
+        objects: Option<Arc<dyn Objects>>,
+    ) -> Self {
+        let kind = Kind { genesis, shard };
+        let shelf = objects.map(|objects| Shelf::new(kind.clone(), objects));
+        Self { kind, shelf, archives: Vec::new(), rosters: Vec::new() }
+    }
+
+    /// Adds a member's disk. Opening an archive can mend it, so `disk` should be an overlay.
+    pub fn add_disk(
+        &mut self,
+        disk: Arc<dyn Disk>,
+        settings: &Settings,
+    ) -> kedge_store::Result<()> {
+        let noted = read_note(&*disk, registrar::FILE).ok().flatten();
+        let roster = noted.and_then(|bytes| RosterEvidence::decode(&bytes).ok());
+        self.rosters.extend(roster.filter(|it| it.check(&self.kind.genesis).is_ok()));
+        self.archives.push(Archive::open(disk, settings)?);
+        Ok(())
+    }
+
+    /// The roster that each disk has.
+    pub fn rosters(&self) -> &[RosterEvidence] {
+        &self.rosters
+    }
+
+    /// The heights that the disks reach over.
+    pub fn archived_heights(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        self.archives.iter().filter_map(|it| Some(it.first_from(1)?..=it.last()?))
+    }
+
+    /// From the first height of the store's first folder to that of its last. A store that fails is
+    /// not asked again.
+    pub fn stored_heights(&mut self) -> Result<Option<RangeInclusive<u64>>, ObjectError> {
+        let Some(shelf) = self.shelf.take() else { return Ok(None) };
+        let folders = shelf.objects.folders(&shelf.name("blocks"))?;
+        self.shelf = Some(shelf);
+        let firsts = || folders.iter().filter_map(|name| name.parse::<u64>().ok());
+        Ok(firsts().min().zip(firsts().max()).map(|(first, last)| first..=last))
+    }
+
+    /// A shard's final block at each of `heights`, if any place has it.
+    pub fn blocks(&self, heights: &[u64]) -> Result<Vec<Option<AnchoredBlock>>, ObjectError> {
+        let mut found = Vec::from_iter(heights.iter().map(|&height| self.archived(height)));
+        let lacking = heights.iter().zip(&mut found).filter(|(_, block)| block.is_none());
+        let (sought, places): (Vec<u64>, Vec<_>) = lacking.map(|(at, place)| (*at, place)).unzip();
+        for (place, pack) in iter::zip(places, self.shelf.iter().flat_map(|it| it.read(&sought))) {
+            match pack.map(|mut records| records.pop()) {
+                Ok(Some(Record::Shard(block))) => *place = Some(block),
+                Err(error @ ObjectError::Unavailable(_)) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(found)
+    }
+
+    /// The roster up to the block `main`, as far as the store has its amendments. It finds each by a
+    /// binary search, since a main block commits to its roster.
+    pub fn stored_roster(&self, main: &MainBlock) -> Roster {
+        let (mut roster, mut slot) = (Roster::origin(&self.kind.genesis), 0);
+        while let Some(next) = self.next_edition(&roster, slot..=slot_of(main.height)) {
+            (roster, slot) = next;
+        }
+        roster
+    }
+
+    /// The edition after `roster`, and which of the `slots` made it. The first of them did not.
+    fn next_edition(&self, roster: &Roster, slots: RangeInclusive<u64>) -> Option<(Roster, u64)> {
+        let (shelf, root) = (self.shelf.as_ref()?, roster.tree().root());
+        let (mut unamended, mut amended) = slots.into_inner();
+        while amended.abs_diff(unamended) > 1 {
+            let middle = unamended.midpoint(amended);
+            // The store lacks the newest records.
+            if stored_round(shelf, middle).is_some_and(|it| it.main.block.registry == root) {
+                unamended = middle;
+            } else {
+                amended = middle;
+            }
+        }
+        let signed = stored_round(shelf, amended)?.amendment?;
+        Some((roster.amended(&self.kind.genesis, &signed).ok()?, amended))
+    }
+
+    fn archived(&self, height: u64) -> Option<AnchoredBlock> {
+        let read = |archive: &Archive| {
+            let mut next = Spot::start_of(height);
+            AnchoredBlock::from_parts(iter::from_fn(|| {
+                let part = archive.get(Some(next).filter(|it| it.height == height)?).ok()??;
+                next = next.next(part.is_last);
+                Some(part.bytes)
+            }))
+        };
+        let is_genuine =
+            |it: &AnchoredBlock| self.kind.is_anchor_of(height, &it.anchor) && it.matches_anchor();
+        self.archives.iter().filter_map(read).find(is_genuine)
+    }
+}
+
+fn stored_round(shelf: &Shelf, slot: u64) -> Option<ArchivedRound> {
+    match shelf.read(&[slot]).pop()?.ok()?.into_iter().find(|it| it.slot() == slot)? {
+        Record::Main(round) => Some(ArchivedRound::clone(&round)),
+        Record::Shard(_) => None,
+    }
+}
