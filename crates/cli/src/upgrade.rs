@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use kedge_client::{Client, Cluster};
 use kedge_ledger::{Amendment, Clause, Level, MainHeight, NodeId, Roster, RosterEvidence, Signed};
+use kedge_service::Status;
 use serde_json::json;
 
 use crate::{
@@ -83,21 +84,30 @@ async fn switch(
     made.context("the switch may have begun, so put no earlier build back; run this again")
 }
 
+/// Fails unless the node's build has `level`, and gives the highest that it has.
+pub(crate) fn ensure_has(level: Level, Status { node, build, .. }: &Status) -> Result<Level> {
+    let Some(build) = build else {
+        bail!(
+            "{node} runs the first release, which cannot switch levels; stop every node, and start \
+             the new build on the same folders"
+        )
+    };
+    ensure!(
+        build.highest_level >= level,
+        "{node} runs {}, which has no level {level}; put the new build on it",
+        build.version
+    );
+    Ok(build.highest_level)
+}
+
 /// Fails unless every node has `level`, and some node has no later one.
 fn ensure_all_have(level: Level, statuses: &Statuses, without: &[NodeId]) -> Result<()> {
     let mut highest = Vec::new();
     for (node, status) in statuses {
-        match status.as_ref().map(|it| &it.build) {
-            Ok(Some(build)) if build.highest_level >= level => highest.push(build.highest_level),
-            Ok(Some(build)) => bail!(
-                "{node} runs {}, which has no level {level}; put the new build on it first, with \
-                 `kedge roll`",
-                build.version
-            ),
-            Ok(None) => bail!(
-                "{node} runs the first release, which cannot switch levels; stop every node, and \
-                 start the new build on the same folders"
-            ),
+        match status {
+            Ok(status) => {
+                highest.push(ensure_has(level, status).context("finish `kedge roll` first")?)
+            }
             Err(_) if without.contains(node) => {}
             Err(error) => bail!(
                 "{node} does not answer ({error}), so its build is unknown; start it, or go on \
