@@ -16,6 +16,8 @@ It still cancels the twin, and answers 403 `not_owner`. The detail says what is 
 
 An independent test (TU2) found the twin's `cancelled` still inside a 504, if the call's time ended before finality. That is now a bare 504 `unknown`. Its test is `a_cancellation_that_times_out_does_not_show_a_strangers_key_as_cancelled`.
 
+Another (TT4) found that the change which was called off got 409 `key_cancelled`. One function now words the twin's outcome for both calls. And at level 3 the cancellation of a stranger's used key was a plain read, which neither waited nor said `replayed` (TT5).
+
 ## Cost
 
 That refusal has an effect, since it calls a change off. 249b0461 cancelled the key itself.

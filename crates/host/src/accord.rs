@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kedge_committee::Moment;
-use kedge_ledger::{MAJORITY, SEATS, Seat, Timestamp};
+use kedge_ledger::{Level, MAJORITY, SEATS, Seat, Timestamp};
 use kedge_wire::Readings;
 
 use crate::Now;
@@ -33,14 +33,18 @@ pub(crate) struct KeyWindow {
 }
 
 impl Accord {
-    /// Takes the reply to a probe that was sent at `asked_at`.
+    /// Takes the reply to a probe that was sent at `asked_at`, while this member is at `level`.
     pub(crate) fn hear(
         &mut self,
         now: Moment,
-        seat: Seat,
+        (seat, level): (Seat, Level),
         asked_at: Moment,
         readings: Option<Readings>,
     ) {
+        // A colleague with an empty disk gives no readings until it has the roster.
+        if readings.is_none() && level >= Level::STRICT {
+            return;
+        }
         let last = &mut self.0[seat.index()];
         // A reply from the future was meant for an earlier process.
         if asked_at <= now && last.is_none_or(|it| it.asked_at <= asked_at) {
@@ -143,7 +147,7 @@ mod tests {
                 retention_blocks: 0,
                 lacks_history: false,
             };
-            accord.hear(at(10), seat, at(0), Some(readings));
+            accord.hear(at(10), (seat, Level::STRICT), at(0), Some(readings));
         }
         accord
     }
@@ -164,12 +168,22 @@ mod tests {
         }
     }
 
+    /// TT6.
+    #[test]
+    fn colleagues_with_empty_disks_lend_no_votes() {
+        let mut accord = heard([(1000, 168)]);
+        for &seat in &Seat::ALL[1..3] {
+            accord.hear(at(10), (seat, Level::STRICT), at(0), None);
+        }
+        assert_eq!(accord.time(Now { moment: at(10), wall: Timestamp(0) }), None);
+    }
+
     /// TT3.
     #[test]
     fn colleagues_that_stopped_before_the_level_rose_lend_no_votes() {
         let mut accord = heard([(1000, 168); 2]);
         for &seat in &Seat::ALL[2..4] {
-            accord.hear(at(10), seat, at(0), None);
+            accord.hear(at(10), (seat, Level::BASE), at(0), None);
         }
         let now = |wall| Now { moment: at(10), wall: Timestamp(wall) };
         assert_eq!(accord.time(now(0)), Some(Timestamp(1000)));

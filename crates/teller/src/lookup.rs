@@ -1,7 +1,7 @@
 //! Whether a key is used. This is the half of exactly-once that the teller answers for.
 //!
-//! A request is signed only once two members have given the same answer, at the payer's present home
-//! and at every earlier one within the window. It is signed with the lower of the two heights that
+//! A request is signed only once three members have given the same answer, at the payer's present home
+//! and at every earlier one within the window. It is signed with the lowest of the heights that
 //! the present home searched, and the members screen it against everything after that.
 //! A request with a second key has that looked up next, in the same way.
 
@@ -12,7 +12,7 @@ use rand::RngExt;
 use crate::{
     Event, Failure, Teller, Time,
     calls::ItemId,
-    inquiry::{Entry, Topic},
+    inquiry::{Entry, Topic, repeated},
     likeness::Lookalike,
     task::Work,
 };
@@ -20,11 +20,11 @@ use crate::{
 /// The part of an [`Entry`] that is about its request's second key.
 pub(crate) const SECOND_KEY: u8 = 1;
 /// A member that is this many blocks behind another is no longer asked first.
-const MAX_LAG_BLOCKS: u64 = 2;
+pub(crate) const MAX_LAG_BLOCKS: u64 = 2;
 /// Members differ for a moment whenever one is ahead. After so many tries, one of the two is changed.
 const USUAL_DISAGREEMENTS: u8 = 3;
 
-/// Two members' word that a key is unused at its bucket's home.
+/// Members' word that a key is unused at its bucket's home.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clearance {
     pub(crate) seen: Seen,
@@ -43,26 +43,30 @@ impl Teller {
         self.enqueue(Topic::KeyRead, id.into());
     }
 
-    /// Takes two members' reports on the keys of `entries`. A linearizable read gives one, twice.
+    /// Takes members' reports on the keys of `entries`, from the one that has searched least on.
     pub(crate) fn handle_reports(
         &mut self,
         topic: Topic,
         entries: Vec<Entry>,
-        mut reports: [(Seat, &KeyReport); 2],
+        reports: Vec<(Seat, &KeyReport)>,
     ) {
-        reports.sort_by_key(|(_, report)| (report.seen.rebuilds, report.seen.height));
-        let [(seat, lower), (other_seat, higher)] = reports;
-        let seen = lower.seen;
-        let are_comparable = seen.rebuilds == higher.seen.rebuilds;
-        if !are_comparable || higher.seen.height.since(seen.height) > MAX_LAG_BLOCKS {
+        let ((seat, lowest), (_, highest)) = (reports[0], reports[reports.len() - 1]);
+        let seen = lowest.seen;
+        let are_comparable = seen.rebuilds == highest.seen.rebuilds;
+        if !are_comparable || highest.seen.height.since(seen.height) > MAX_LAG_BLOCKS {
             self.shard(seen.shard).ranking.demote(seat);
         }
-        let final_height = lower.finality.height.max(higher.finality.height);
-        let mut is_stuck = false;
-        for ((entry, status), other) in entries.into_iter().zip(&lower.keys).zip(&higher.keys) {
+        // A block is final if two say so.
+        let mut heights = Vec::from_iter(reports.iter().map(|(_, it)| it.finality.height));
+        heights.sort_unstable();
+        let final_height = heights[heights.len().saturating_sub(2)];
+        let (mut is_stuck, mut statuses) = (false, Vec::new());
+        for (index, entry) in entries.into_iter().enumerate() {
             let Some(item) = self.calls.get(entry.item) else { continue };
-            if are_comparable && status == other && *status != KeyStatus::NotYet {
-                self.handle_status(topic, entry, *status, (seen, seat), final_height);
+            statuses.clear();
+            statuses.extend(reports.iter().map(|(_, report)| report.keys[index]));
+            if let Some(status) = common_status(&statuses).filter(|_| are_comparable) {
+                self.handle_status(topic, entry, status, (seen, seat), final_height);
             } else {
                 is_stuck |= item.retries >= USUAL_DISAGREEMENTS;
                 self.counters.count(Event::Disagreements);
@@ -70,7 +74,7 @@ impl Teller {
             }
         }
         if is_stuck {
-            let suspect = if self.random.random() { seat } else { other_seat };
+            let (suspect, _) = reports[self.random.random_range(..reports.len())];
             self.shard(seen.shard).ranking.demote(suspect);
         }
     }
@@ -129,6 +133,14 @@ impl Teller {
             KeyStatus::NotYet => self.retry(topic, entry),
         }
     }
+}
+
+/// Two members show that a key is used. Anything else takes the word of all that have answered.
+fn common_status(statuses: &[KeyStatus]) -> Option<KeyStatus> {
+    if statuses.iter().all(|it| *it == statuses[0]) {
+        return Some(statuses[0]).filter(|it| *it != KeyStatus::NotYet);
+    }
+    repeated(statuses).filter(|it| matches!(it, KeyStatus::Used(_)))
 }
 
 impl Clearance {

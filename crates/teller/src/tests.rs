@@ -1,5 +1,6 @@
 //! The loop against scripted members. The simulator runs it against real ones.
 
+mod liars;
 mod reach;
 mod rebuilds;
 mod refunds;
@@ -207,7 +208,6 @@ fn one_member_that_denies_a_used_key_cannot_have_it_signed() {
 
 /// K25.
 #[test]
-#[should_panic(expected = "a used key was signed again")]
 fn two_members_that_deny_a_used_key_cannot_have_it_signed() {
     let task = pay(2, 1, 4, 5);
     let used = KeyStatus::Used(row_of(task.0.request().unwrap()));

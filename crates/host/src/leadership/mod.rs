@@ -459,7 +459,7 @@ impl Leadership {
     ) {
         let sent_at = Moment(Duration::from_micros(sent_at_us));
         self.meter.note_reply(now, seat, sent_at);
-        self.accord.hear(now, seat, sent_at, readings);
+        self.accord.hear(now, (seat, self.level), sent_at, readings);
     }
 
     fn send_probes(&mut self, outlet: &mut Outlet) {

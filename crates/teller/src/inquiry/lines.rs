@@ -104,7 +104,7 @@ impl Topic {
         })
     }
 
-    /// How many members must answer. With two, one that lies can neither have a key paid twice, nor
+    /// The fewest members that must answer. With two, one that lies can neither have a key paid twice, nor
     /// choose who is paid.
     pub(super) fn members(self) -> usize {
         use Topic::{Holds, Lookup, Names, OldKeys, OldRetrace, Retrace};

@@ -1,6 +1,7 @@
 //! Gathering many tasks' questions into one, and putting it to members until enough have answered.
 
 mod lines;
+mod quorum;
 mod ranking;
 mod witnesses;
 
@@ -15,6 +16,7 @@ use rand::{RngExt, seq::IteratorRandom};
 use self::lines::{Line, LineId};
 pub(crate) use self::{
     lines::{Entry, Topic},
+    quorum::repeated,
     ranking::Ranking,
 };
 use crate::{
@@ -66,6 +68,8 @@ struct Inquiry {
     failures: usize,
     began: Time,
     hedge_at: Time,
+    /// When it had the fewest replies that can do.
+    could_end_at: Option<Time>,
 }
 
 impl Teller {
@@ -95,9 +99,11 @@ impl Teller {
             failures: 0,
             began: now,
             hedge_at: now,
+            could_end_at: None,
         };
+        let wanted = inquiry.wanted();
         self.inquiries.open.insert(id, inquiry);
-        (0..topic.members() + usize::from(needs_witness)).for_each(|_| self.ask_next(id));
+        (0..wanted).for_each(|_| self.ask_next(id));
         if let Some(seat) = self.shard(shard).ranking.of(topic).next_to_sample(now) {
             self.ask_member(id, seat);
         }
@@ -146,9 +152,8 @@ impl Teller {
                     return self.handle_testimony(id, seat, reply);
                 }
                 inquiry.replies.push((seat, reply));
-                if inquiry.replies.len() == inquiry.topic.members() {
-                    let Inquiry { topic, entries, replies, .. } = self.close_inquiry(id);
-                    self.handle_replies(shard, (topic, false), entries, replies);
+                if !self.settle(id) {
+                    self.ask_for_more(id);
                 }
                 return;
             }
@@ -178,10 +183,14 @@ impl Teller {
                     false => self.calls.fail(entry.item, Failure::Refused(Refusal::NotKept)),
                 }
             }
-        } else if inquiry.failures >= SEATS {
+        } else if inquiry.failures >= SEATS && !inquiry.has_fewest() {
             self.give_up(id);
-        } else {
+        } else if inquiry.needs_witness
+            || inquiry.replies.len() + inquiry.awaited() < topic.members()
+        {
             self.ask_next(id);
+        } else if !self.settle(id) {
+            self.ask_for_more(id);
         }
     }
 
@@ -202,6 +211,9 @@ impl Teller {
         }
         let slow = self.inquiries.open.iter().filter(|(_, inquiry)| inquiry.hedge_at <= now);
         for id in Vec::from_iter(slow.map(|(&id, _)| id)) {
+            if self.settle(id) {
+                continue;
+            }
             let inquiry = &self.inquiries.open[&id];
             let (shard, age) = (inquiry.shard, now - inquiry.began);
             let has_replied = |seat| inquiry.replies.iter().any(|&(by, _)| by == seat);
@@ -216,7 +228,11 @@ impl Teller {
                 }
             }
             let is_overdue = inquiry.topic == Topic::Arrivals && age >= ARRIVAL_PATIENCE.0;
-            if age >= QUESTION_TIMEOUT || is_overdue {
+            if inquiry.has_fewest() {
+                if inquiry.attempts.contains(&0) {
+                    self.ask_next(id);
+                }
+            } else if age >= QUESTION_TIMEOUT || is_overdue {
                 self.give_up(id);
             } else if inquiry.is_engaged.contains(&false) {
                 self.ask_next(id);
@@ -297,12 +313,6 @@ impl Teller {
         match (replies.remove(0), replies.pop()) {
             ((_, reply), _) if topic == Topic::Single => {
                 self.calls.end(entries[0].item, End::Reply(Box::new(reply)));
-            }
-            ((seat, Reply::Keys(report)), Some((other_seat, Reply::Keys(other)))) => {
-                self.handle_reports(topic, entries, [(seat, &report), (other_seat, &other)]);
-            }
-            ((seat, Reply::Keys(report)), None) => {
-                self.handle_reports(topic, entries, [(seat, &report); 2]);
             }
             ((_, Reply::Bulk(BulkReply::Accounts(found))), _) => {
                 entries.into_iter().zip(found).for_each(|(it, payee)| self.handle_payee(it, payee));

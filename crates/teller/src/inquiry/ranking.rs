@@ -27,6 +27,8 @@ pub(crate) struct Ranking {
 pub(super) struct Times {
     /// Each member's smoothed time to reply. It is zero for one that has yet to be tried.
     costs: [Duration; SEATS],
+    /// Those that were waited for in vain, and have not replied since.
+    is_silent: [bool; SEATS],
     next_sample: Time,
     samples: usize,
 }
@@ -53,8 +55,17 @@ impl Times {
     }
 
     pub(super) fn note_reply(&mut self, seat: Seat, took: Duration) {
+        self.is_silent[seat.index()] = false;
         let cost = &mut self.costs[seat.index()];
         *cost = if cost.is_zero() || *cost >= DEMOTION { took } else { (*cost * 3 + took) / 4 };
+    }
+
+    pub(super) fn note_silence(&mut self, seat: Seat) {
+        self.is_silent[seat.index()] = true;
+    }
+
+    pub(super) fn is_silent(&self, seat: Seat) -> bool {
+        self.is_silent[seat.index()]
     }
 
     /// The member has owed a reply for this long.

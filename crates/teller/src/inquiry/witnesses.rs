@@ -43,7 +43,7 @@ impl Teller {
 }
 
 /// Anchors are left out, since one member hears of them before another.
-fn agree(one: &Reply, other: &Reply) -> bool {
+pub(super) fn agree(one: &Reply, other: &Reply) -> bool {
     let record = |it: &Option<Recorded>| it.map(|it| Recorded { anchored: None, ..it });
     let request = |it: &Option<Executed>| it.clone().map(|it| Executed { anchored: None, ..it });
     match (one, other) {
@@ -51,6 +51,7 @@ fn agree(one: &Reply, other: &Reply) -> bool {
         (Reply::Requests(one), Reply::Requests(other)) => {
             one.iter().map(request).eq(other.iter().map(request))
         }
+        (Reply::Catalog(one), Reply::Catalog(other)) => one == other,
         _ => false,
     }
 }

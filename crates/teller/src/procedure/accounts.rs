@@ -151,7 +151,8 @@ async fn update(
     let outcome = match (outcome, twin) {
         // The twin is used: it was cancelled, or another attempt has just used both keys.
         (Err(Halt::Failed(Failure::Overtaken)), Some(twin)) => {
-            desk.replay(twin, digest).await?.ok_or(Failure::Unavailable(None))?
+            let found = desk.replay(twin, digest).await.transpose();
+            super::cancelling::outcome_by_twin(id, found.ok_or(Failure::Unavailable(None))?)?
         }
         (outcome, _) => outcome?,
     };

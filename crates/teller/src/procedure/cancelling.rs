@@ -7,7 +7,7 @@
 use kedge_ledger::ScopedKey;
 
 use super::desk::{Desk, Halt};
-use crate::{Answer, Failure, Status, Task};
+use crate::{Answer, Failure, Status, Task, Transfer, task::Work};
 
 impl Task {
     /// Like [`cancel`](Self::cancel). But if the teller lacks the key of the scope's owner, that owner
@@ -20,24 +20,29 @@ impl Task {
 async fn cancel(desk: Desk, id: ScopedKey) -> Result<Answer, Halt> {
     // Below level 4, a shard lets any officer use up any account's keys.
     let may_try = desk.is_strict || desk.signs_for(&desk.account(id.scope).await?).await;
-    let Task(first) = if may_try { Task::cancel(id) } else { Task::read_key(id, true) };
+    let recall = Work::ReadKey { id, with_content: true, is_for_write: true };
+    let first = if may_try { Task::cancel(id).0 } else { recall };
     let outcome = match desk.transfer(first).await {
         Err(Halt::Failed(Failure::NotFound | Failure::NotOwner(_))) => {
             let twin = desk.twin_of(id).ok_or(Failure::NotOwner(id.scope))?;
-            match desk.transfer(Task::cancel(twin).0).await {
-                Ok(unused) if unused.status == Status::Cancelled => {
-                    Err(Failure::KeyLeftFree(id.scope).into())
-                }
-                // The twin's cancellation is not the key's outcome, also while it is not final.
-                Err(Halt::Unfinished(it)) if it.status == Status::Cancelled => {
-                    Err(Failure::Unknown.into())
-                }
-                change => change,
-            }
+            outcome_by_twin(id, desk.transfer(Task::cancel(twin).0).await)
         }
         outcome => outcome,
     };
     outcome.map(Answer::Transfer)
+}
+
+/// What the caller of key `id` is told of its twin's outcome. A change has used both keys, but the
+/// twin's cancellation is never the key's own, even while it is not final.
+pub(super) fn outcome_by_twin(
+    id: ScopedKey,
+    twins: Result<Transfer, Halt>,
+) -> Result<Transfer, Halt> {
+    match twins {
+        Ok(it) if it.status == Status::Cancelled => Err(Failure::KeyLeftFree(id.scope).into()),
+        Err(Halt::Unfinished(it)) if it.status == Status::Cancelled => Err(Failure::Unknown.into()),
+        change => change,
+    }
 }
 
 impl Desk {

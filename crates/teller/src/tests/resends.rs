@@ -178,20 +178,3 @@ fn a_short_resend_is_followed_to_its_credit_though_its_block_never_comes() {
     rig.run(400, read, execute);
     assert_eq!(rig.outcome(call), Ok((Status::Credited, true)));
 }
-
-/// U30.
-#[test]
-#[should_panic(expected = "a false outcome is shown")]
-fn one_member_cannot_give_a_status_check_a_false_outcome() {
-    let request = pay(2, 1, 4, 5).0.request().unwrap().clone();
-    for liar in Seat::ALL {
-        let mut rig = Rig::new();
-        let call = rig.call([Task::read_key(request.id, false)], WaitFor::Acknowledged);
-        let read = |node: NodeId, question: &Request| match node.seat() == Some(liar) {
-            true => member(node, question, 5, KeyStatus::Used(row_of(&request))),
-            false => honest(node, question),
-        };
-        rig.run(1900, read, execute);
-        assert_eq!(rig.outcome(call), Err(Failure::NotFound), "a false outcome is shown");
-    }
-}

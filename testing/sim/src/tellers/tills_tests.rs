@@ -274,15 +274,18 @@ fn a_teller_calls_off_its_freeze_of_a_stranger_and_leaves_the_strangers_key_free
             if is_free {
                 let refused = Answer::Failed(Failure::KeyLeftFree(scope));
                 assert_eq!(run.chore(cancel, MAX_TIMEOUT)?, refused);
+                assert_eq!(run.chore(freeze(cancelled), MAX_TIMEOUT)?, refused);
             } else {
                 assert_eq!(run.status_of(cancel)?, Status::Cancelled);
+                assert_eq!(run.status_of(freeze(cancelled))?, Status::Cancelled);
             }
-            assert_eq!(run.status_of(freeze(cancelled))?, Status::Cancelled);
             let found = run.chore(Task::read_key(cancelled, false), MAX_TIMEOUT)?;
             assert_eq!(found == Answer::Failed(Failure::NotFound), is_free);
 
             assert_eq!(run.status_of(freeze(done))?, Status::Done);
-            assert_eq!(run.status_of(Task::cancel_as_owner(done))?, Status::Done);
+            let late = run.chore(Task::cancel_as_owner(done), MAX_TIMEOUT)?;
+            let Answer::Transfer(late) = late else { panic!("{late:?}") };
+            assert_eq!((late.status, late.replayed), (Status::Done, true));
         }
     }
     Ok(())
