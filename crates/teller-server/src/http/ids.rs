@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_events::claimed_leg;
 use kedge_ledger::{
-    AccountId, BucketId, Edition, Height, OrderId, Rebuilds, Receipt, Record, ShardId,
+    AccountId, BucketId, Delivery, Edition, Height, OrderId, Rebuilds, Receipt, Record, ShardId,
 };
 use kedge_service::{Line, Recorded};
 use kedge_teller::{Failure, FullId, TransferId};
@@ -59,7 +59,7 @@ impl Caller {
         let records = Vec::from_iter(lines.iter().map(|line| line.recorded));
         let Some(newest) = records.iter().max_by_key(|it| it.place) else { return Ok(Vec::new()) };
         let rebuilds = &self.known_as_of(newest).await?.rebuilds;
-        // A credit to an account that has moved may have been forwarded.
+        // A credit to an account that has moved may have been forwarded, and so may any that came back.
         let is_direct = !rebuilds.is_empty() && !self.app.client.has_moved(account).await?;
         let senders =
             if is_direct { self.senders(&records, rebuilds).await? } else { BTreeMap::new() };
@@ -71,7 +71,7 @@ impl Caller {
     async fn senders(&self, lines: &[Recorded], rebuilds: &Rebuilds) -> Result<Senders, Problem> {
         let mut ends = BTreeMap::new();
         for line in lines {
-            if let Record::Received(Receipt::Credit(it), ticket, _) = line.record
+            if let Record::Received(Receipt::Credit(it), ticket, Delivery::Credited) = line.record
                 && common_mark(rebuilds, ticket.source, ANY_BLOCK, it.payer).is_none()
             {
                 let credit = (ticket.sequence, it.id());
@@ -104,7 +104,7 @@ impl Caller {
                 (it.id(), rebuilds.behind(line.block(), it.payer))
             }
             Record::Received(receipt, ..) if rebuilds.is_empty() => (receipt.transfer().id(), None),
-            Record::Received(Receipt::Credit(it), ticket, _)
+            Record::Received(Receipt::Credit(it), ticket, Delivery::Credited)
                 if let Some(&blocks) = senders.get(&ticket.source)
                     && let Some(mark) = common_mark(rebuilds, ticket.source, blocks, it.payer) =>
             {
