@@ -4,7 +4,7 @@ import json
 import random
 import subprocess
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 
 import requests
@@ -15,7 +15,8 @@ ACTIONS = "read,pay,cancel,open,freeze,rekey,hold,refund,lend,events"
 
 
 @contextmanager
-def unswitched(ledger: Ledger) -> Iterator[None]:
+def unswitched(ledger: Ledger) -> Iterator[Callable[[str], None]]:
+    """Gives a function that restarts a node or the teller with the ledger's present program."""
     home = ledger.folder / "ledger"
     # Another ledger may have its ports, so it gets a loopback address of its own.
     host = ".".join(map(str, [127, *random.sample(range(1, 255), 3)]))
@@ -23,11 +24,22 @@ def unswitched(ledger: Ledger) -> Iterator[None]:
         file.write_text(file.read_text().replace("127.0.0.1:", f"{host}:"))
     url = "http://" + tomllib.loads((home / "teller/teller.toml").read_text())["listen"]
 
+    running: dict[str, tuple[subprocess.Popen[bytes], str]] = {}
+
     def start(name: str, line: str) -> None:
-        log = stack.enter_context((home / f"{name}.log").open("w"))
+        log = stack.enter_context((home / f"{name}.log").open("a"))
         process = subprocess.Popen([ledger.binary, *line.split()], cwd=home, stdout=log, stderr=log)
         stack.enter_context(process)
         stack.callback(process.kill)
+        running[name] = process, line
+
+    def restart(name: str) -> None:
+        process, line = running[name]
+        process.terminate()
+        process.wait(TIMEOUT_S)
+        start(name, line)
+        ledger.kedge(f"wait --timeout {TIMEOUT_S}")
+        eventually("the teller listens", listens)
 
     def listens() -> bool:
         with suppress(requests.ConnectionError):
@@ -42,4 +54,4 @@ def unswitched(ledger: Ledger) -> Iterator[None]:
         eventually("the teller listens", listens)
         token = ledger.kedge(f"teller token {ACTIONS} --config ledger/teller").strip()
         (home / "teller.json").write_text(json.dumps({"url": url, "token": token}))
-        yield
+        yield restart

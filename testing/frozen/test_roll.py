@@ -1,0 +1,97 @@
+"""A used ledger of 249b0461 rolls to this build under load, and then to level 4.
+
+`$KEDGE_249B0461` names the released program. Without it, this build runs the old folders at their
+own level from the start.
+"""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+from threading import Event
+
+import requests
+
+from .ledger import eventually
+from .questions import settle
+from .teller import call, pages
+from .unswitched import unswitched
+from .used import terms
+
+CALLERS = 4
+NAMES = ["alice-eur", "dealer-eur", "dealer", "alice", "shop"]
+
+
+class Market:
+    """Each round exchanges money there and back, and pays and refunds, so no balance changes."""
+
+    def __init__(self, ledger):
+        self.ledger, self.is_over, self.sent = ledger, Event(), []
+
+    def write(self, line, body, key):
+        def attempt():
+            with suppress(requests.RequestException):
+                return call(self.ledger, line, body, key)
+
+        answer = eventually(f"{key} is answered", attempt)
+        assert answer["status"] == "credited", (key, answer)
+        self.sent.append(((line, body, key), answer["id"]))
+        return answer["id"]
+
+    def trade(self, caller):
+        number = 0
+        while not self.is_over.is_set():
+            number += 1
+            key = f"roll-{caller}-{number}"
+            sell, buy = terms("@alice-eur", "@dealer-eur", 2, "EUR"), terms("@dealer", "@alice", 3)
+            self.write("POST exchanges", {"sell": sell, "buy": buy}, f"{key}-there")
+            sell, buy = terms("@alice", "@dealer", 3), terms("@dealer-eur", "@alice-eur", 2, "EUR")
+            self.write("POST exchanges", {"sell": sell, "buy": buy}, f"{key}-back")
+            sale = self.write("POST transfers", terms("@alice", "@shop", 2), key)
+            for part in "ab":
+                self.write(f"POST transfers/{sale}/refunds", {"amount": "1"}, f"{key}-{part}")
+
+
+def test_a_used_ledger_rolls_and_goes_to_level_4_while_exchanges_and_refunds_go_on(thaw):
+    ledger = thaw("249b0461/used")
+    new, market = ledger.binary, Market(ledger)
+    ledger.binary = Path(os.environ.get("KEDGE_249B0461", new))
+
+    def balances():
+        settle(ledger)
+        return [call(ledger, f"GET accounts/@{name}")["balance"] for name in NAMES]
+
+    def go_on():
+        goal = len(market.sent) + 2 * CALLERS
+
+        def has_gone_on():
+            assert not any(it.done() and it.result() for it in callers)
+            return len(market.sent) >= goal
+
+        eventually("more calls are answered", has_gone_on)
+
+    with unswitched(ledger) as restart, ThreadPoolExecutor(CALLERS) as pool:
+        before, start = balances(), call(ledger, "GET events?from=now")["next"]
+        callers = [pool.submit(market.trade, it) for it in range(CALLERS)]
+        try:
+            go_on()
+            ledger.binary = new
+            for name in [*sorted(os.listdir(ledger.folder / "ledger/data")), "teller"]:
+                restart(name)
+                go_on()
+            switch = ledger.ask("upgrade")
+            assert (switch["level_before"], switch["level"]) == (3, 4)
+            for _ in range(5):
+                go_on()
+        finally:
+            market.is_over.set()
+        assert not any(it.result() for it in callers)
+
+        eventually("every balance is as it was", lambda: balances() == before)
+        again = pool.map(lambda it: call(ledger, *it[0]), market.sent)
+        assert [(it["id"], it["replayed"]) for it in again] == [(it, True) for _, it in market.sent]
+        events = [it["data"] for it in pages(ledger, "events", "events", start)]
+        refunds = {id_ for (line, _, _), id_ in market.sent if line.endswith("refunds")}
+        assert {it["transfer"] for it in events if "refund_of" in it} == refunds
+        assert balances() == before
+        assert ledger.ask("audit")["ok"]
