@@ -25,3 +25,14 @@ At first only the mark would do. An independent test found that this refused one
 ## Tests
 
 `a_saved_public_key_is_not_taken_for_a_secret` and `test_a_saved_public_key_is_given_no_accounts_wherever_its_secret_is`. `test_a_secret_key_of_another_tool_is_not_published_as_an_owner` is expected to fail.
+
+## What cannot be told
+
+Let D be 64 digits that are a valid public key.
+
+| | One history | The other |
+|---|---|---|
+| K27 | 249b0461 drew D as a secret, and wrote `custodian.key` with mode 600. It must be taken. | Somebody saved the public key D under that name and mode. It should be refused. |
+| K28 | A caller opens an account for its public key D. It must be opened. | Another tool drew D as a secret, and its user sends that. It should be refused. |
+
+The file, or the call, is the same in both. Asking for a signature by the new owner would tell K28's apart, but released clients send none. `test_a_public_key_in_a_private_key_file_is_not_taken_for_a_secret` is expected to fail too.

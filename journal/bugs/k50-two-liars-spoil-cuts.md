@@ -21,3 +21,5 @@ Up to eight more rounds of 128 cuts, and only if offers differ. Liars still win 
 ## Tests
 
 `two_liars_beside_one_honest_colleague_spoil_no_cut` and `two_liars_beside_two_honest_colleagues_whose_answers_are_short_spoil_no_cut`
+
+`two_liars_spoil_no_cut_for_longer_than_both_honest_colleagues_are_mute` is expected to fail.

@@ -23,3 +23,9 @@ No account records its lender. So where both floats have lent in one bucket and 
 `test_a_float_opens_only_in_its_own_currency` and `test_each_line_goes_back_to_the_float_that_lent_it`
 
 TH6 has `test_a_limit_is_taken_away_while_only_the_shard_of_its_borrower_and_float_runs`.
+
+## What cannot be told
+
+An account has 1,000 on credit, and both floats have a till in its bucket. In one history the older float lent it. In another the newer did, and in a third an import. Once those blocks are pruned, the account and the tills are the same in all three, and ordinary payments can make the floats' balances the same too. 249b0461 stored no lender, so no fix can reach its lines.
+
+For an import's line, the released manual says both that the issuer pays the limit and that a lower limit goes back to the float. The import thus tops the float up, and sending the money elsewhere would change documented behaviour. Recording the lender of new lines was not built. `test_a_float_is_not_repaid_what_an_import_has_lent` is expected to fail.

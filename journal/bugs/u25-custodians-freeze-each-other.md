@@ -23,3 +23,9 @@ Where there are several custodians, only a recovery officer can freeze an issuer
 ## Tests
 
 `a_custodian_controls_neither_the_accounts_of_another_nor_their_common_issuer`. `test_a_custodians_default_token_cannot_read_the_account_of_another` is expected to fail.
+
+## What cannot be told
+
+- **Reading.** The released manual says that a token without `--accounts` covers all accounts, and that a node's token reads every one. An auditor's read with such a token and a prying custodian's are the same call.
+- **An owner that signs for itself.** The operator opens an account for an owner's key. In one history the owner is custodian A's customer, and A must be able to freeze it when the key is stolen. In the other it is B's. The ledger is the same, since no opening names a custodian.
+- **Below level 4,** members of an earlier release would not skip the request.

@@ -21,3 +21,7 @@ One payer can have half of the limit. Busy payers have seven eighths between the
 ## Tests
 
 `one_payer_gets_half_of_a_shards_holds_however_many_it_asks_for_at_once`, and `an_owner_of_a_hundred_thousand_accounts_leaves_a_hold_for_another_payer`
+
+## What cannot be told
+
+140,000 accounts, each with its own key, ask for four holds each. In one history they are as many honest payers, and each must be served while there is room. In the other one person has all the keys. The requests are the same, and the limit is what keeps a member within its memory. `an_owner_of_any_number_of_accounts_leaves_a_hold_for_another_payer` is expected to fail.

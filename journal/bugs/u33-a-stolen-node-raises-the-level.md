@@ -21,3 +21,7 @@ One more small frame on each connection. A stolen node can still raise a ledger 
 ## Tests
 
 `a_peer_raises_a_node_only_by_showing_the_operators_switch`
+
+## What cannot be told
+
+A node at level 2 gets a log entry in a frame of level 3, with no switch before it. In one history the operator has switched, and the sender runs 249b0461, which shows nothing. The node must raise its folder before it stores the entry. In the other the sender is stolen. The frame is the same. Waiting for the roster instead would hold up the switch itself, which is an entry in such a frame. `a_peer_cannot_raise_a_node_to_level_3` is expected to fail.

@@ -1,6 +1,7 @@
 """Keys, tokens and certificates."""
 
 from .dev import Dev
+from .ledger import Ledger
 from .verdict import open_bug, promise
 
 
@@ -21,3 +22,13 @@ def test_a_token_that_one_node_has_seen_opens_no_other(site, trigger):
     second.token = first.token if trigger else "kedge_00"
     answer = second.get("accounts/2")
     promise(answer.code == 401, answer)
+
+
+@open_bug("K27")
+def test_a_public_key_in_a_private_key_file_is_not_taken_for_a_secret(site, trigger):
+    public = Ledger(site, "ledger").local("key", "new", "alice.key")
+    (site.root / "alice.key").unlink()
+    saved = site.root / ("saved.key" if trigger else "saved.pub")
+    saved.touch(mode=0o600)
+    saved.write_text(public)
+    promise(site.spawn("show", ["key", "show", saved]).wait() != 0, "it is taken for a secret")

@@ -46,6 +46,17 @@ fn an_owner_of_a_hundred_thousand_accounts_leaves_a_hold_for_another_payer() {
     assert!(all > limit / 8 * 7 && gets_a_hold(0, all, limit), "{all} are taken");
 }
 
+/// U29. The same requests could be those of as many honest payers.
+#[test]
+#[should_panic(expected = "no hold is left")]
+fn an_owner_of_any_number_of_accounts_leaves_a_hold_for_another_payer() {
+    let (limit, mut all) = (AccountSettings::default().live_holds, 0);
+    for _ in 0..140_000 {
+        all += (0..limit).take_while(|&own| gets_a_hold(own, all + own, limit)).count() as u64;
+    }
+    assert!(gets_a_hold(0, all, limit), "no hold is left");
+}
+
 /// Opens accounts after so many `renewals` in a bucket with room for eight, and gives their numbers.
 fn open_in_a_small_bucket(rig: &mut Rig, renewals: u32, count: usize) -> Vec<AccountId> {
     let bucket = account(PAYER).bucket();

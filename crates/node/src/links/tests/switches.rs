@@ -63,3 +63,15 @@ fn nodes_that_have_all_lost_the_switch_take_it_from_a_roster_and_raise_a_new_one
     new.expect_message("shard-0-0", &control(1));
     assert_eq!(new.links.endpoint.level.get(), Level::STRICT);
 }
+
+/// U33. A release that has really been switched shows no more than this.
+#[test]
+#[should_panic(expected = "it is raised")]
+fn a_peer_cannot_raise_a_node_to_level_3() {
+    let mut network = Network::new();
+    let victim = network.start("shard-0-0");
+    let (thief, _) = network.endpoint("main-0", &network.authority);
+    let bare = [&[VERSION_AT_4 - 1], &control(1).encode()[1..]].concat();
+    victim.expect_to_hang_up(&thief, &greeting(&thief, &[frame(&bare), frame(&[])].concat()));
+    assert_eq!(victim.links.endpoint.level.get(), Level::BASE, "it is raised");
+}

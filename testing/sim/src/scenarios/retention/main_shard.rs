@@ -361,6 +361,14 @@ fn a_refill_that_cannot_be_checked_ends_though_two_colleagues_are_mute_and_one_i
     Ok(())
 }
 
+/// K50. A record that was kept unchecked is not asked for again.
+#[test]
+#[should_panic(expected = "it lacks a cut")]
+fn two_liars_spoil_no_cut_for_longer_than_both_honest_colleagues_are_mute() {
+    let (mut run, victim, [.., third, fourth]) = Run::with_liars(&[0, 1]).unwrap();
+    run.assert_gets_its_cuts_back(victim, 10, &[(third, 15_000), (fourth, 15_000)]).unwrap();
+}
+
 /// The liars send the whole hole, and so make more recent cuts than one true record does.
 #[test]
 fn two_liars_beside_two_honest_colleagues_whose_answers_are_short_spoil_no_cut() {
