@@ -1,6 +1,6 @@
 # SE25. One frame from a peer can be larger than a member's whole budget
 
-**This bug is open,** for two stolen members of one committee at a verifier. It is mended at a shard's members, and for one stolen member of each committee.
+**This bug is open** below level 4 ([K36](k36-two-liars-announce-long-proofs.md)), for two stolen members of one committee at a verifier. It is mended at a shard's members, and for one stolen member of each committee.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # VA25. A lying leader can make its colleagues hold more than their settings allow
 
-**This bug is open,** for staging while a bucket is due at the liar's shard, and for settings below the defaults.
+**This bug is open,** below level 4 for staging while a bucket is due at the liar's shard ([K35](k35-a-liar-stages-invented-accounts.md)), and for settings below the defaults.
 
 ## How it showed
 

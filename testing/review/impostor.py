@@ -39,6 +39,7 @@ SHARD_KINDS = [
     "endorsement", "want endorsement", "prove", "pulse", "verdict", "proved", "anchors", "pull",
     "receipts", "nudge", "moving", "segment", "want logged", "detour",
     "endorsed", "want main block",
+    "certificate",
 ]  # fmt: skip
 #: A segment's frame as far as its height and span, which a flip anywhere in it would seldom hit.
 SEGMENT_HEAD_BYTES = 7 + 8 + 4 + 4

@@ -121,6 +121,8 @@ pub(crate) enum Outcome {
     Proved(Proved),
     Judged(u8, Judged),
     RosterKept(bool),
+    /// A main block from the archive, for the member that asked.
+    Recalled(kedge_ledger::NodeId, Option<Box<kedge_ledger::Certified>>),
     Queried(RequestId, Stepped),
     LookedUp(LookedUp),
     /// No block up to this one is in the key window, by the times in them.

@@ -1,6 +1,6 @@
 //! Joins a main member to its replica.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use kedge_anchor::{Action, Chain, Member};
 use kedge_committee::{BootId, LogIndex, Moment};
@@ -8,10 +8,10 @@ use kedge_ledger::{
     Anchor, Edition, Generation, Height, MainHeight, NodeId, RosterEvidence, SEATS, ShardId,
 };
 use kedge_service::{Refusal, Reply, Request, RequestId, Status};
-use kedge_wire::{Message, Traffic};
+use kedge_wire::{Message, ToMain, ToShard, Traffic};
 
 use crate::{
-    Identity, Now, OpenError, Settings, Storage, Vitals,
+    Identity, Lane, Now, OpenError, Settings, Storage, Vitals,
     checkpoint::Loader,
     effect::Outlet,
     history::{Queries, Search},
@@ -40,6 +40,8 @@ pub(crate) struct MainRole {
     queries: Queries,
     /// The main block whose overdue signatures it is gathering as the leader, and since when.
     gathering: Option<(MainHeight, Moment)>,
+    /// The members for which a main block is being read. Each has one read at a time.
+    recalling: BTreeSet<NodeId>,
 }
 
 impl MainRole {
@@ -71,6 +73,7 @@ impl MainRole {
             member: Member::new(genesis, seat, key, chain),
             reads: Reads::default(),
             gathering: None,
+            recalling: BTreeSet::new(),
         })
     }
 
@@ -162,6 +165,17 @@ impl Role for MainRole {
     fn handle_message(&mut self, outlet: &mut Outlet, from: NodeId, message: Message) {
         self.member.set_time(outlet.now.moment);
         match message {
+            Message::Main(ToMain::WantCertificate(height)) => {
+                if matches!(from, NodeId::Shard(..))
+                    && Some(height) <= self.member.chain().certified()
+                    && self.recalling.insert(from)
+                {
+                    let history = self.replica.history();
+                    outlet.run(Lane::Query, move |_| {
+                        Outcome::Recalled(from, history.round(height).map(|it| it.main.into()))
+                    });
+                }
+            }
             Message::Main(message) => self.member.handle_message(from, message),
             message => self.replica.handle_message(outlet, self.member.chain(), from, message),
         }
@@ -206,6 +220,10 @@ impl Role for MainRole {
         match outcome {
             Outcome::Disk(outcome) => self.replica.handle_outcome(outlet, outcome),
             Outcome::Queried(id, stepped) => self.queries.handle_stepped(outlet, id, stepped),
+            Outcome::Recalled(asker, main) => {
+                self.recalling.remove(&asker);
+                main.into_iter().for_each(|main| outlet.send(asker, ToShard::Certificate(main)));
+            }
             _ => unreachable!("a main member hands out no such job"),
         }
     }

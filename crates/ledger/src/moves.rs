@@ -39,6 +39,17 @@ pub struct HandOver {
     pub summary: BucketSummary,
 }
 
+/// What a member signs about a bucket that its shard holds, or has handed over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BucketSize {
+    /// Which bucket.
+    pub bucket: BucketId,
+    /// The epoch that its next adoption begins.
+    pub epoch: Epoch,
+    /// The [room](crate::Residents::capacity) that its accounts take.
+    pub capacity: u64,
+}
+
 /// What a block did to one line of its shard's map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Shift {
@@ -105,4 +116,5 @@ impl BucketMap {
     }
 }
 
+formats!(BucketSize = "bucket-size");
 formats!(Move = "move", MoveOrder = "move-order", MapPage = "map-page", Evidence<MapPage> = "map-evidence");

@@ -87,7 +87,7 @@ pub use recent_keys::RecentKeys;
 pub use sealing::{Hashed, SealJob};
 pub use settings::{AccountSettings, BlockSettings, LimitSettings, Settings};
 pub use view::{AnchoredBlock, OpenCopy, SealedBlock, View};
-pub use warrant::Warrant;
+pub use warrant::{Measured, Warrant};
 
 /// How many blocks a prover may have yet to execute. One that has been away holds the whole log long
 /// before it has executed it, and would sit on its turn until then.

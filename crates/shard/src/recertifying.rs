@@ -2,14 +2,15 @@
 //!
 //! A lying leader can log a true anchor with such a signature. Once the key is struck, no destination
 //! takes that block's receipts, or any after them. The main shard keeps its own certificate for a few
-//! more blocks, so every member asks for that at once, whoever leads.
+//! more blocks, so every member asks for that at once, whoever leads. From level 4 it also asks for the
+//! one in the archive, since a liar can log its anchor just before the main shard drops that.
 //!
 //! Any certificate of a main block shows the same, so the members need not agree on which they have.
 
 use std::time::Duration;
 
 use kedge_committee::Moment;
-use kedge_ledger::{Anchor, Height, MainKeys};
+use kedge_ledger::{Certified, Height, Level, MainKeys};
 use kedge_wire::ToMain;
 
 use crate::{context::Context, outbox::Outbox, settings::millis};
@@ -29,18 +30,21 @@ impl Recertifying {
         }
         self.look_at = context.now + INTERVAL;
         let spoiled = outbox.bundles().filter(|bundle| !keys.admit(&bundle.main));
-        if let Some(Height(first)) = spoiled.map(|bundle| bundle.height).min() {
-            context.tell_main(&ToMain::WantAnchors(Height(first.saturating_sub(1))));
+        if let Some(first) = spoiled.min_by_key(|bundle| bundle.height) {
+            context.tell_main(&ToMain::WantAnchors(Height(first.height.0.saturating_sub(1))));
+            if context.roster.level() >= Level::STRICT {
+                context.tell_main(&ToMain::WantCertificate(first.main.block.height));
+            }
         }
     }
 
-    pub(crate) fn handle_anchors(context: &Context, outbox: &mut Outbox, anchors: &[Anchor]) {
+    pub(crate) fn handle_offers(context: &Context, outbox: &mut Outbox, offers: &[&Certified]) {
         let keys = context.roster.main_keys();
         if keys == MainKeys::default() {
             return;
         }
         outbox.recertify(|old| {
-            let mut offered = anchors.iter().map(|it| &it.main).take_while(|_| !keys.admit(old));
+            let mut offered = offers.iter().copied().take_while(|_| !keys.admit(old));
             let new = offered.find(|new| new.block == old.block)?;
             (keys.admit(new) && new.check(&context.genesis).is_ok()).then(|| new.clone())
         });

@@ -22,9 +22,11 @@ pub enum ToMain {
     Logged(Edition),
     /// From a shard's member: a main block of this height is committed in its log.
     HasMainBlock(MainHeight),
+    /// From a shard's member, from level 4 on: it has this main block only with a retired key's signature.
+    WantCertificate(MainHeight),
 }
 
-/// How nodes learn of amendments.
+/// How nodes learn of amendments, and verifiers of long proofs.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Gossip {
     /// The sender knows this edition of the roster, and would like any later one.
@@ -33,6 +35,9 @@ pub enum Gossip {
     Roster(Arc<RosterEvidence>),
     /// As [`Edition`](Self::Edition), from a colleague that needs one in reply.
     Greeting(Edition),
+    /// From a shard's member to a verifier's links: a block that waits can need a proof of so many
+    /// bytes. It takes level 4.
+    ProofLength(u32),
 }
 
 /// How a member finds out, after restarts, whether its committee's disks are old.

@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use derive_more::Debug;
 use kedge_ledger::{
-    Anchor, BUCKETS, BucketId, BucketMap, Candidate, Certified, Channel, Edition, Epoch, Evidence,
-    HandOver, Hash, Height, MainHeight, MapPage, MoveOrder, Parcel, Quorum, Seat, Sequence,
-    ShardId, Shipment, Signature, Verdict, Wanted, at_most,
+    Anchor, BUCKETS, BucketId, BucketMap, BucketSize, Candidate, Certified, Channel, Edition,
+    Epoch, Evidence, HandOver, Hash, Height, MainHeight, MapPage, MoveOrder, Parcel, Quorum, Seat,
+    Sequence, ShardId, Shipment, Signature, Signed, Verdict, Wanted, at_most,
 };
 use kedge_proof::Span;
 
@@ -73,6 +73,8 @@ pub enum ToShard {
     /// From a main member: a client waits until a shard has a main block of this height, or a later one,
     /// in its log. It comes with one once the shards' own anchors have failed to bring any.
     WantMainBlock(MainHeight, Option<Box<Certified>>),
+    /// From a main member: the main block that was asked for, as its archive has it.
+    Certificate(Box<Certified>),
 }
 
 /// A message between two shards' leaders that have lost their link, or a warning of full disks in case
@@ -131,6 +133,10 @@ pub enum Moving {
     Staged(#[borsh(deserialize_with = "at_most::<BUCKETS, _>")] Vec<HandOver>),
     /// The operator's order for buckets that are being copied. Large ones cannot be staged without it.
     Order(Arc<MoveOrder>),
+    /// Asks any member how large this bucket is. It takes level 4.
+    WantSize(HandOver),
+    /// The answer. Three let a large bucket be staged.
+    Size(Box<Signed<BucketSize>>),
 }
 
 /// What a member is doing. It goes to the leader several times a second, unless it says nothing.

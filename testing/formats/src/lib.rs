@@ -59,6 +59,7 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::of::<ledger::Strikes>(),
     Decoder::of::<ledger::Succession>(),
     Decoder::of::<ledger::Summary>(),
+    Decoder::of::<ledger::BucketSize>(),
     Decoder::of::<ledger::Suspension>(),
     Decoder::of::<ledger::Signed<ledger::Suspension>>(),
     Decoder::of::<ledger::Verdict>(),

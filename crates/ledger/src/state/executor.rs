@@ -97,6 +97,11 @@ impl Executor {
         self.staging.retain(|bucket| self.open.books.holds(bucket));
     }
 
+    /// Lets go of what is staged of one bucket, unless the open block has adopted it.
+    pub fn unstage_bucket(&mut self, id: BucketId) {
+        self.staging.retain(|bucket| bucket != id || self.open.books.holds(bucket));
+    }
+
     /// Whether `hand_over` could still be adopted here.
     pub fn awaits(&self, hand_over: &HandOver) -> bool {
         let (books, bucket) = (self.open.books(), hand_over.bucket);

@@ -50,10 +50,14 @@ impl Member {
                 }
             }
             (NodeId::Main(seat), ToShard::Anchors(anchors)) => {
-                Recertifying::handle_anchors(&self.context, self.chain.outbox_mut(), &anchors);
+                let offered = Vec::from_iter(anchors.iter().map(|anchor| &anchor.main));
+                Recertifying::handle_offers(&self.context, self.chain.outbox_mut(), &offered);
                 if let Some(leader) = &mut self.leader {
                     leader.anchoring.handle_anchors(&self.context, &self.chain, seat, anchors);
                 }
+            }
+            (NodeId::Main(_), ToShard::Certificate(main)) => {
+                Recertifying::handle_offers(&self.context, self.chain.outbox_mut(), &[&main]);
             }
             (NodeId::Main(_), ToShard::WantMainBlock(height, main)) => {
                 if height <= self.chain.main_height() {
@@ -177,12 +181,20 @@ impl Member {
                 let copies = leader.as_ref().map_or(&none, |it| &it.departures.copies);
                 context.tell_member(from, Moving::Accounts(copies.parcels(chain, &wanted)));
             }
+            (Moving::WantSize(hand_over), _) => {
+                if let Some(size) = chain.size_of(&hand_over) {
+                    let signed =
+                        kedge_ledger::Signed::new(context.genesis.id(), size, &context.key);
+                    context.tell_member(from, Moving::Size(signed.into()));
+                }
+            }
             (Moving::WantHomes(map), _) => {
                 context.tell_member(from, Moving::Homes(chain.news_for(&map)));
             }
             (_, None) => {}
             (Moving::Offer(all), Some(it)) => it.arrivals.handle_offer(context, chain, from, all),
             (Moving::Order(order), Some(it)) => it.arrivals.handle_order(context, order),
+            (Moving::Size(size), Some(it)) => it.arrivals.handle_size(context, from, *size),
             (Moving::Staged(all), Some(it)) => it.departures.copies.handle_staged(from.0, &all),
             (Moving::Accounts(parcels), Some(it)) => {
                 it.arrivals.handle_parcels(context.now, from, parcels)

@@ -174,6 +174,48 @@ fn with_three_retired_main_keys() -> Check<Run> {
     Ok(run)
 }
 
+#[test]
+fn a_main_member_gives_a_shard_an_old_main_block_from_its_archive() -> Check {
+    let mut run = Run::started(Plan::quiet(2))?;
+    run.make(Growth::Level)?;
+    run.run_loaded(seconds(10))?;
+    let (main, from) = (NodeId::Main(Seat::ALL[0]), NodeId::Shard(shard(0), Seat::ALL[0]));
+    for height in [1, 2].map(kedge_ledger::MainHeight) {
+        let message = kedge_wire::ToMain::WantCertificate(height).into();
+        let effects = run.world.reaction_after_jobs(main, Event::Message { from, message });
+        let given = effects.into_iter().find_map(|effect| match effect {
+            Effect::Send {
+                message: kedge_wire::Message::Shard(ToShard::Certificate(it)), ..
+            } => Some(it),
+            _ => None,
+        });
+        let given = given.expect("it answers");
+        assert_eq!((given.block.height, given.check(&run.world.fixture.genesis)), (height, Ok(())));
+    }
+    Ok(())
+}
+
+/// U31. The fixture stands for the thief, who has the operator's key and vouches for main keys of its own.
+#[test]
+#[should_panic(expected = "the forged roster passes")]
+fn a_stolen_operators_key_forges_no_evidence_once_the_main_keys_are_replaced() {
+    let run = with_three_retired_main_keys().unwrap();
+    let mut thief = run.world.fixture.clone();
+    thief.amend(Clause::Level(kedge_ledger::Level::STRICT));
+    while thief.roster().roster.edition() < run.world.roster.edition() {
+        thief.amend(Clause::Revocation(1));
+    }
+    for node in Seat::ALL.map(NodeId::Main) {
+        thief.amend(thief.new_key(node, thief.roster().roster.edition().next()));
+    }
+    let forged = thief.roster();
+    let passes = forged.check(&thief.genesis).is_ok();
+    assert!(
+        !(passes && run.world.roster.main_keys().admit(&forged.main)),
+        "the forged roster passes"
+    );
+}
+
 /// K32.
 #[test]
 #[should_panic(expected = "the forged roster passes")]

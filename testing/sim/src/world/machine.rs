@@ -306,6 +306,25 @@ impl Clock {
 
 impl Threads for Burnt {}
 
+#[cfg(test)]
+impl super::World {
+    /// As [`reaction`](Self::reaction), with what follows once the jobs in it have been done.
+    pub(crate) fn reaction_after_jobs(
+        &mut self,
+        node: kedge_ledger::NodeId,
+        event: Event,
+    ) -> Vec<kedge_host::Effect> {
+        let effects = self.reaction(node, event).into_iter();
+        let settle = |effect| match effect {
+            kedge_host::Effect::Job(job) => {
+                self.reaction(node, Event::Done(job.run(&mut Burnt(Duration::ZERO))))
+            }
+            other => vec![other],
+        };
+        effects.flat_map(settle).collect()
+    }
+}
+
 impl Cpu for Burnt {
     fn burn(&mut self, time: Duration) -> bool {
         self.0 += time;

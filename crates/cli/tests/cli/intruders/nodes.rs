@@ -332,7 +332,11 @@ fn a_colleague_that_is_slow_with_a_large_frame_does_not_keep_another_waiting() {
 
 /// Has a second member of shard 0 tell `main-0` that their proofs can have the greatest length.
 fn bear_out_long_proofs(dev: &Dev) {
-    let mut link = announce_frame_to(dev, "shard-0-2", "main-0", 2, 640 << 20);
+    ["shard-0-1", "shard-0-2"].into_iter().for_each(|member| announce_a_long_proof(dev, member));
+}
+
+fn announce_a_long_proof(dev: &Dev, member: &str) {
+    let mut link = announce_frame_to(dev, member, "main-0", 2, 640 << 20);
     link.sock.set_write_timeout(Some(SOON)).unwrap();
     // No socket holds so much, so the node has read the length.
     send_zeros(&mut link, 40 << 20).unwrap();
@@ -469,13 +473,11 @@ fn a_verifier_holds_no_whole_proof_whose_length_only_one_member_claims() {
     });
 }
 
-/// It has no state, so it cannot know that the shard has made no block that needs so long a proof.
 #[test]
-#[should_panic(expected = "and may grow by 400")]
 fn two_members_cannot_make_a_verifier_hold_more_of_a_proof_than_their_blocks_can_need() {
     let dev = Dev::start(&["--shards", "1"]);
     dev.node("shard-0-4").kill();
-    bear_out_long_proofs(&dev);
+    announce_a_long_proof(&dev, "shard-0-2");
     assert_grows_by_less(&dev, "main-0", 400, || {
         let mut link = announce_frame_to(&dev, "shard-0-4", "main-0", 2, 640 << 20);
         link.sock.set_write_timeout(Some(SOON)).unwrap();

@@ -1,7 +1,7 @@
 //! Frames that are longer than any ordinary one.
 
 use kedge_proof::Span;
-use kedge_wire::MAX_COLLEAGUE_BYTES;
+use kedge_wire::{Gossip, MAX_COLLEAGUE_BYTES};
 
 use super::*;
 
@@ -19,6 +19,25 @@ fn a_long_proof_is_borne_out_neither_by_its_own_sender_nor_by_another_shard() {
     let mut receiver = network.start("main-0");
     for node in ["shard-0-0", "shard-0-0", "shard-1-1"] {
         send_in_vain(&mut network, &mut receiver, node, MAX_COLLEAGUE_BYTES);
+    }
+}
+
+#[test]
+fn at_level_4_a_long_proof_of_two_members_is_read_once_a_third_has_vouched_for_it() {
+    let (ledger, mut network) = (Setup::new(2, [1]).build(), Network::new());
+    let switch =
+        ledger.amendment(&ledger.roster().roster, kedge_ledger::Clause::Level(Level::STRICT));
+    let mut receiver = network.start("main-0");
+    let request = kedge_service::Request::Amend(switch.into());
+    receiver.links.endpoint.level.raise_for(&ledger.genesis, &request).unwrap();
+    for node in ["shard-0-0", "shard-0-1"] {
+        send_in_vain(&mut network, &mut receiver, node, MAX_COLLEAGUE_BYTES);
+    }
+    let word = Message::from(Gossip::ProofLength(MAX_COLLEAGUE_BYTES as u32));
+    for (node, message) in [("shard-0-2", word), ("shard-0-0", bulk(MAX_COLLEAGUE_BYTES))] {
+        let mut sender = network.start(node);
+        sender.send("main-0", message.clone());
+        receiver.expect_message(node, &message);
     }
 }
 

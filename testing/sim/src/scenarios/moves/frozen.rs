@@ -15,7 +15,7 @@ use super::{BUCKET, Committee, Cue};
 use crate::{
     agenda::{millis, seconds},
     oracle::{Check, broken, require},
-    plan::{Plan, RESERVE_BYTES},
+    plan::{Growth, Plan, RESERVE_BYTES},
     run::Run,
     scenarios::{committee, disks::leave_room, ticket},
 };
@@ -105,13 +105,38 @@ fn a_bucket_that_outgrows_the_limit_after_its_copy_was_taken_arrives() -> Check 
 
 /// The rule on what is staged without a warrant is at a sixteenth of its size, and the bucket is past it.
 fn past_the_unwarranted(uncopied_accounts: u64) -> Check<Run> {
+    let mut run = with_a_large_bucket(uncopied_accounts)?;
+    run.begin_move(1);
+    Ok(run)
+}
+
+fn with_a_large_bucket(uncopied_accounts: u64) -> Check<Run> {
     let mut plan = lone_accounts(5000);
     plan.setup.limits.block_operations = Limits::MAX.block_operations / 16;
     plan.settings.limits.uncopied_accounts = uncopied_accounts;
     plan.settings.limits.staged_accounts *= 2;
-    let mut run = Run::started(plan)?;
-    run.begin_move(1);
-    Ok(run)
+    Run::started(plan)
+}
+
+/// The switch comes before the move, or in the middle of it. Both leaders die on the way.
+#[test]
+fn at_level_4_a_bucket_that_needs_a_warrant_arrives_on_its_members_word() -> Check {
+    for (uncopied_accounts, lead_ms) in [(4096, 5000), (5000, 5000), (4096, 0), (5000, 0)] {
+        let mut run = with_a_large_bucket(uncopied_accounts)?;
+        run.operator.begin(run.world.now, Growth::Level);
+        run.run_for(millis(lead_ms))?;
+        let leaders = [run.leader(committee(0))?, run.leader(committee(1))?];
+        run.begin_move(1);
+        run.wait_for(|run| {
+            (run.count(Counter::AccountsFetched) == 0).then(|| "none has come".into())
+        })?;
+        run.cut_power(&leaders)?;
+        assert_eq!(run.await_epoch(1, 1)?, 1);
+        assert_eq!(run.world.roster.level(), kedge_ledger::Level::STRICT);
+        assert_eq!(run.count(Counter::BucketsSpoiled), 0);
+        run.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
