@@ -4,8 +4,10 @@
 
 use std::{iter, ops::RangeInclusive, sync::Arc};
 
-use kedge_anchor::ArchivedRound;
-use kedge_ledger::{Format, Genesis, MainBlock, Roster, RosterEvidence, ShardId};
+use kedge_anchor::{ArchivedRound, cut_from_archive};
+use kedge_ledger::{
+    Anchor, Format, Genesis, Height, Listing, MainHeight, Roster, RosterEvidence, ShardId,
+};
 use kedge_shard::AnchoredBlock;
 use kedge_store::{
     Archive, Disk, Settings, Spot,
@@ -87,18 +89,23 @@ impl Relics {
         Ok(found)
     }
 
-    /// The roster up to the block `main`, as far as the store has its amendments. It finds each by a
-    /// binary search, since a main block commits to its roster.
-    pub fn stored_roster(&self, main: &MainBlock) -> Roster {
-        let (mut roster, mut slot) = (Roster::origin(&self.kind.genesis), 0);
-        while let Some(next) = self.next_edition(&roster, slot..=slot_of(main.height)) {
-            (roster, slot) = next;
-        }
-        roster
+    /// The `block.key_window_hours` that the members had, unless an earlier release ran them.
+    pub fn key_window_hours(&self) -> Option<u32> {
+        self.shelf.as_ref()?.key_window_hours().ok()?
     }
 
-    /// The edition after `roster`, and which of the `slots` made it. The first of them did not.
-    fn next_edition(&self, roster: &Roster, slots: RangeInclusive<u64>) -> Option<(Roster, u64)> {
+    /// The newest amended roster up to the main block at `height`, of those that the store shows. It
+    /// finds each amendment by a binary search, since a main block commits to its roster.
+    pub fn stored_roster(&self, height: MainHeight) -> Option<RosterEvidence> {
+        let first = self.next_edition(&Roster::origin(&self.kind.genesis), 0..=slot_of(height));
+        let next = |it: &RosterEvidence| {
+            self.next_edition(&it.roster, slot_of(it.main.block.height)..=slot_of(height))
+        };
+        iter::successors(first, next).last()
+    }
+
+    /// The edition after `roster`, if one of the `slots` made it. The first of them did not.
+    fn next_edition(&self, roster: &Roster, slots: RangeInclusive<u64>) -> Option<RosterEvidence> {
         let (shelf, root) = (self.shelf.as_ref()?, roster.tree().root());
         let (mut unamended, mut amended) = slots.into_inner();
         while amended.abs_diff(unamended) > 1 {
@@ -110,8 +117,30 @@ impl Relics {
                 amended = middle;
             }
         }
-        let signed = stored_round(shelf, amended)?.amendment?;
-        Some((roster.amended(&self.kind.genesis, &signed).ok()?, amended))
+        let ArchivedRound { main, amendment, .. } = stored_round(shelf, amended)?;
+        let roster = Arc::new(roster.amended(&self.kind.genesis, &amendment?).ok()?);
+        Some(RosterEvidence { roster, main })
+    }
+
+    /// The anchors of a shard's blocks from `first` up to that of `later`, made anew from the main
+    /// shard's stored records. It lacks the earlier ones if the store lacks a record.
+    pub fn anchors_before(&self, later: &Anchor, first: Height) -> Vec<Anchor> {
+        let read = |height| stored_round(self.shelf.as_ref()?, slot_of(height));
+        let (shard, mut found) = (later.header.shard(), Vec::<Anchor>::new());
+        let step = |&height: &MainHeight| {
+            let (round, cut) = (read(height)?, cut_from_archive(height, read)?);
+            let listing = Listing::new(&round.anchored, cut.iter().map(|it| it.header));
+            found.extend(
+                listing.anchors(&round.main).into_iter().filter(|it| it.header.shard() == shard),
+            );
+            if found.iter().any(|it| it.header.height() <= first) {
+                return None;
+            }
+            let before = read(MainHeight(height.0.checked_sub(1)?))?;
+            before.anchored_at.get(shard.index()).copied().filter(|it| *it < height)
+        };
+        iter::successors(Some(later.main_height()), step).for_each(drop);
+        found
     }
 
     fn archived(&self, height: u64) -> Option<AnchoredBlock> {

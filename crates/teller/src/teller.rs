@@ -371,6 +371,10 @@ impl Teller {
                 None
             }
             Work::ReadOldKey { .. } => None,
+            // A change may have been called off by its second key alone.
+            Work::Write(request) if kedge_service::refund_claim(request).is_none() => {
+                request.keys().find_map(self.old_keys.as_ref()?)
+            }
             _ => self.old_keys.as_ref()?(key),
         }
     }

@@ -103,7 +103,7 @@ pub(super) async fn check(
         .flat_map(|it| [it.payer, it.payee]);
     let has_roster = !folder.is_of_first_format()? || folder.path(Part::Roster).try_exists()?;
     let roster = if has_roster {
-        Some(read_roster(genesis, &folder)?)
+        Some(read_roster(genesis, &folder, &notes)?)
     } else {
         block_in_place(|| find_roster(genesis, &cut.anchors[0].main.block, survivors))
     };
@@ -154,8 +154,11 @@ fn find_roster(
     }
 }
 
-fn read_roster(genesis: &Genesis, folder: &Folder) -> Result<Arc<Roster>> {
+fn read_roster(genesis: &Genesis, folder: &Folder, notes: &Notes) -> Result<Arc<Roster>> {
     let evidence: RosterEvidence = folder.read(Part::Roster)?;
+    if notes.partial.is_some() && *evidence.roster == Roster::origin(genesis) {
+        return Ok(evidence.roster);
+    }
     evidence
         .check(genesis)
         .context("the backup is damaged: that genesis did not make its roster")?;

@@ -17,8 +17,13 @@ use super::{
     keys::{KeysWriter, last_evicted, window_start},
     older::Older,
     stored::StoredShard,
+    survivors::Survivors,
 };
-use crate::{last_resort::rebuild::newest_anchors, output, provision::Ledger};
+use crate::{
+    last_resort::rebuild::{await_deposits, newest_anchors},
+    output,
+    provision::Ledger,
+};
 
 /// The whole ledger has been waited for already, so no committee gets longer to show that it runs.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -88,7 +93,7 @@ impl<'a> Search<'a> {
         shown
     }
 
-    /// The newest roster that any node has, or the older backup, or the operator's folder.
+    /// The newest roster that any node has, or else the store, or the older backup, or the operator's folder.
     pub(super) async fn roster(&self) -> Result<Arc<RosterEvidence>> {
         let client = self.client.with_timeout(PATIENCE);
         let ask = async |it: &Status| client.node(it.node).ask(Request::Roster).await;
@@ -98,11 +103,23 @@ impl<'a> Search<'a> {
             replies.filter_map(|it| if let Reply::Roster(it) = it { Some(it) } else { None });
         let kept = self.older.and_then(|it| it.folder.read(Part::Roster).ok()).map(Arc::new);
         let filed = Ledger::open(self.ledger_folder).ok().and_then(|it| it.kept_roster());
-        let genuine = shown
-            .chain(kept)
-            .chain(filed.map(Arc::new))
-            .filter(|it| it.check(client.genesis()).is_ok());
-        genuine.max_by_key(|it| it.roster.edition()).context("no node or older backup has a roster")
+        let survivors =
+            Survivors::of_folder(client.genesis(), self.ledger_folder, self.assignments);
+        let is_genuine = |it: &Arc<RosterEvidence>| it.check(client.genesis()).is_ok();
+        let mut found = Vec::from_iter(shown.filter(is_genuine));
+        if found.is_empty() {
+            found.extend(block_in_place(|| survivors.rosters()).into_iter().map(Arc::new));
+        }
+        let genuine = found.into_iter().chain(kept).chain(filed.map(Arc::new)).filter(is_genuine);
+        if let Some(newest) = genuine.max_by_key(|it| it.roster.edition()) {
+            return Ok(newest);
+        }
+        let first = block_in_place(|| survivors.first_roster());
+        let first = first.context("no node, store or older backup has a roster")?;
+        output::remark!(
+            "No roster is left but that of the genesis, so the money has no code or decimals."
+        );
+        Ok(first.into())
     }
 
     /// Each shard's newest final block, and where that is. It writes the accounts of a shard that
@@ -125,6 +142,12 @@ impl<'a> Search<'a> {
                 Ok(anchor) => Some((anchor.unwrap_or_else(origin), Remains::Members)),
                 Err(error) => {
                     output::remark!("Shard {shard} cannot be read from its members: {error}.");
+                    if await_deposits(self.client, PATIENCE).await > 0 {
+                        output::remark!(
+                            "WARNING: main members still keep blocks for the object store. Mend the \
+                             store for them, and back up again."
+                        );
+                    }
                     let shown = self.anchors(shard, patience).await;
                     last = shown.iter().map(|it| it.header.height().0).fold(last, u64::max);
                     let stored =

@@ -5,7 +5,7 @@ use kedge_ledger::{
     Anchor, Books, Bundle, Evidence, Height, Limits, NodeId, Record, Residents, Roster, Seat,
     Sequence, ShardId,
 };
-use kedge_node::{Config, begin_rebuild};
+use kedge_node::{Config, Rebuilder, begin_rebuild};
 use kedge_shard::{AnchoredBlock, BlockSettings};
 use tokio::task::block_in_place;
 
@@ -13,6 +13,7 @@ use super::{
     folder::{Folder, Part},
     keys::KeysWriter,
     remains::Search,
+    survivors::Survivors,
 };
 use crate::{
     last_resort::rebuild::settings_file, output, provision::Ledger, safeguards::Safeguards,
@@ -35,7 +36,7 @@ impl StoredShard {
     /// Replays the shard as far as the store has it, and writes its accounts into `draft`. `shown`
     /// are its newest anchors, if the main shard runs.
     pub(super) fn copy(
-        &Search { ledger_folder, assignments, statuses, .. }: &Search<'_>,
+        &Search { client, ledger_folder, assignments, statuses, .. }: &Search<'_>,
         (shard, shown): (ShardId, Vec<Anchor>),
         roster: &Roster,
         draft: &Folder,
@@ -56,12 +57,8 @@ impl StoredShard {
         block.key_window_hours =
             block.key_window_hours.max(replay.key_window_hours()?.unwrap_or(0));
         replay.learn(shown);
-        if let Some(obstacle) = replay.go_as_far_as_stored()? {
-            output::remark!(
-                "The store gives shard {shard} only up to block {}: {obstacle}.",
-                replay.height()
-            );
-        }
+        let survivors = Survivors::of_folder(client.genesis(), ledger_folder, assignments);
+        replay_all(&mut replay, shard, &survivors)?;
         let url = &config.settings.host.objects.url;
         ensure!(
             replay.height().0 > 0 || replay.has_any_word(roster)?,
@@ -140,4 +137,27 @@ impl StoredShard {
             (self.fetch)(&Vec::from_iter((1..=last).rev().take(STEP_BLOCKS as usize)))
         })
     }
+}
+
+/// Replays as far as it can, and says so if a later block is known to be final.
+fn replay_all(replay: &mut Rebuilder, shard: ShardId, survivors: &Survivors) -> Result<()> {
+    let mut stopped_at = None;
+    let obstacle = loop {
+        if let Some(obstacle) = replay.go_as_far_as_stored()? {
+            break obstacle.to_string();
+        }
+        if stopped_at.replace(replay.height()) == Some(replay.height()) {
+            break "the next is final, and its anchor is missing".into();
+        }
+        let anchors = survivors.anchors_after(shard, replay.height())?;
+        if anchors.is_empty() {
+            return Ok(());
+        }
+        replay.learn(anchors);
+    };
+    let height = replay.height();
+    output::remark!(
+        "WARNING: the store gives shard {shard} only up to block {height}: {obstacle}."
+    );
+    Ok(())
 }

@@ -1,11 +1,12 @@
 //! What has survived of the old ledger beside its backup: its object store, the data folders that are
-//! on this machine, and the operator's folder. A restore only reads them, and asks no node.
+//! on this machine, and the operator's folder. They are only read, and no node is asked.
 
 use std::{iter, ops::RangeInclusive, path::Path, sync::Arc};
 
 use anyhow::Result;
 use kedge_ledger::{
-    Currency, Genesis, Height, MainBlock, NodeId, Roster, RosterEvidence, Seat, ShardId,
+    Anchor, Currency, Genesis, Height, MainBlock, MainHeight, NodeId, Roster, RosterEvidence, Seat,
+    ShardId,
 };
 use kedge_node::{Assignment, Config, Relics, Settings, add_data_folder, file, open_relics};
 use kedge_shard::{AnchoredBlock, BlockSettings};
@@ -45,10 +46,19 @@ impl<'a> Survivors<'a> {
         assignments: &'a [Assignment],
     ) -> Result<Self> {
         let (genesis_file, backup) = (genesis_file.canonicalize()?, std::path::absolute(backup)?);
-        let ledger = genesis_file.ancestors().nth(2).and_then(|folder| Ledger::open(folder).ok());
-        let ledger = ledger.filter(|it| it.genesis.id() == genesis.id());
+        let folder = genesis_file.ancestors().nth(2).unwrap_or(&genesis_file);
         let newest = backup.parent().and_then(|parent| Older::newest_in(genesis, parent));
-        Ok(Self { genesis: genesis.clone(), ledger, assignments, newest })
+        Ok(Self { newest, ..Self::of_folder(genesis, folder, assignments) })
+    }
+
+    /// Those that the ledger's `folder` leads to, if it is that.
+    pub(super) fn of_folder(
+        genesis: &Arc<Genesis>,
+        folder: &Path,
+        assignments: &'a [Assignment],
+    ) -> Self {
+        let ledger = Ledger::open(folder).ok().filter(|it| it.genesis.id() == genesis.id());
+        Self { genesis: genesis.clone(), ledger, assignments, newest: None }
     }
 
     /// A roster that has the currencies up to the block `main`.
@@ -62,20 +72,55 @@ impl<'a> Survivors<'a> {
         };
         let mut found = relics.rosters().iter().cloned().chain(filed).chain(backed_up);
         found.find(is_recent).map(|it| it.roster).or_else(|| {
-            let stored = relics.stored_roster(main);
+            let stored = relics.stored_roster(main.height)?;
             // The audit notices if any later currency is missing.
-            let names_the_first = stored.currencies().any(|it| it.currency == Currency::FIRST);
-            (names_the_first || stored.tree().root() == main.registry).then(|| Arc::new(stored))
+            let names_the_first =
+                stored.roster.currencies().any(|it| it.currency == Currency::FIRST);
+            (names_the_first || is_recent(&stored)).then_some(stored.roster)
         })
     }
 
+    /// The rosters that the main shard's data folders and the store have.
+    pub(super) fn rosters(&self) -> Vec<RosterEvidence> {
+        let Ok((mut relics, _)) = self.relics(None) else { return Vec::new() };
+        let folders = relics.stored_heights().ok().flatten();
+        let last = folders.map(|it| MainHeight(it.end().saturating_add(FOLDER_BLOCKS)));
+        relics
+            .rosters()
+            .iter()
+            .cloned()
+            .chain(last.and_then(|it| relics.stored_roster(it)))
+            .collect()
+    }
+
+    /// The roster of the genesis. It needs no evidence, so any main block stands in for that.
+    pub(super) fn first_roster(&self) -> Option<RosterEvidence> {
+        let first_block = |shard| self.blocks(shard).ok()?.after(Height(0)).next()?.ok();
+        let anchored = ShardId::first(self.genesis.origins.len()).find_map(first_block)?;
+        let roster = Arc::new(Roster::origin(&self.genesis));
+        Some(RosterEvidence { roster, main: anchored.anchor.main.clone() })
+    }
+
+    /// The anchor of the first block of `shard` that has survived after `height`, and as many of those
+    /// in between as can be made anew.
+    pub(super) fn anchors_after(&self, shard: ShardId, height: Height) -> Result<Vec<Anchor>> {
+        let Some(later) = self.blocks(shard)?.after(height).next().transpose()? else {
+            return Ok(Vec::new());
+        };
+        let mut anchors = self.relics(None)?.0.anchors_before(&later.anchor, height.next());
+        anchors.push(Anchor::clone(&later.anchor));
+        Ok(anchors)
+    }
+
     pub(super) fn blocks(&self, shard: ShardId) -> Result<Blocks> {
-        let (mut relics, settings) = self.relics(Some(shard))?;
+        let (mut relics, mut settings) = self.relics(Some(shard))?;
         let stored = relics.stored_heights().unwrap_or_else(|error| {
             output::remark!("The old ledger's object store cannot be read: {error}.");
             None
         });
         let stored = stored.map(|it| *it.start()..=it.end().saturating_add(FOLDER_BLOCKS));
+        settings.key_window_hours =
+            settings.key_window_hours.max(relics.key_window_hours().unwrap_or(0));
         let are_stored = stored.is_some();
         let spans = relics.archived_heights().chain(stored);
         let heights =

@@ -10,6 +10,7 @@ mod credentials;
 mod currencies;
 mod dev;
 mod dismissals;
+mod drill;
 mod edges;
 mod false_events;
 mod false_seating;

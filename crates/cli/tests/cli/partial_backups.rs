@@ -243,6 +243,56 @@ fn the_store_gives_a_last_backup_of_a_ledger_that_never_had_one() {
     assert_eq!(dev.ask("currency")["currencies"][0], named["currencies"][0]);
 }
 
+/// An earlier release left no roster in the operator's folder.
+#[test]
+fn the_store_gives_a_last_backup_though_the_operator_has_no_roster() {
+    for has_main_blocks in [false, true] {
+        let old = Dev::start(&["--shards=1", "--set=block.interval_ms=10"]);
+        old.ask("currency name CHF --decimals 2");
+        old.ask("pay 2 4 7 --wait final");
+        let pack =
+            format!("objects/{}/main/blocks/000000000001/000000000001", old.cluster().genesis.id());
+        eventually("the store has the first main blocks", || {
+            (0..8).for_each(|_| drop(old.ask("pay 6 8 1 --wait final")));
+            (!has_main_blocks || old.path().join(&pack).exists()).then_some(())
+        });
+        await_store(&old);
+        fs::remove_file(old.path().join("operator/roster.bin")).unwrap();
+        old.nodes().iter().for_each(|it| it.kill());
+        fs::remove_dir_all(old.path().join("data")).unwrap();
+        salvage(&old, &[]);
+        let dev = restored_with(old.into_folder().path(), "--partial");
+        assert_eq!(balance(&dev, "4"), BALANCE + 7);
+        assert!(!has_main_blocks || dev.ask("currency")["currencies"][0]["code"] == "CHF");
+    }
+}
+
+#[test]
+fn an_anchor_that_the_store_has_lost_is_made_anew_or_else_the_backup_says_where_it_stops() {
+    let old = Dev::start(&["--shards=1", "--set=block.interval_ms=10"]);
+    let root = old.path().join(format!("objects/{}", old.cluster().genesis.id()));
+    let mut paid = 0;
+    while !root.join("main/blocks/000000000001/000000000001").exists() {
+        old.ask("pay 2 4 1 --wait final");
+        paid += 1;
+        assert!(paid < 1000, "the store gets no main block");
+    }
+    await_store(&old);
+    old.nodes().iter().for_each(|it| it.kill());
+    fs::remove_dir_all(old.path().join("data")).unwrap();
+    fs::remove_file(root.join("shard-0/blocks/000000000001/000000000005")).unwrap();
+
+    fs::rename(root.join("main"), root.join("away")).unwrap();
+    refuse(
+        old.kedge(&["backup", "short/last", "--timeout", "1"]).current_dir(old.path()),
+        "only up to block 4",
+    );
+    fs::rename(root.join("away"), root.join("main")).unwrap();
+    salvage(&old, &[]);
+    let dev = restored_with(old.into_folder().path(), "--partial");
+    assert_eq!(balance(&dev, "4"), BALANCE + paid);
+}
+
 /// The dealer's payment into its till is kept, with its key, and the exchange itself is lost.
 #[test]
 fn an_exchange_that_a_backup_cut_in_half_can_be_sent_again() {

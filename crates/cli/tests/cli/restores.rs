@@ -1,6 +1,6 @@
 //! A restored ledger tells nothing false of the time before it, and serves whatever is new.
 
-use std::{fs, path::Path};
+use std::{fs, io::Write, net::TcpStream, path::Path};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -158,6 +158,48 @@ fn no_key_that_a_backup_holds_is_carried_out_again_even_after_two_restores() {
     fs::remove_file(dev.path().join("operator/old-keys.bin")).unwrap();
     let resend = "transfer pay 1 2 1 --idempotency-key early --config teller";
     refuse(&mut dev.command_line(resend), "old-keys.bin");
+}
+
+#[test]
+fn a_freeze_of_anothers_account_that_was_called_off_is_not_carried_out_after_a_restore() {
+    let old = Dev::with_teller(&["--shards", "1", "--custodial"]);
+    let owner = succeed(kedge(["key", "new", "new.key"]).current_dir(old.path()));
+    old.ask(&format!("account rekey 4 --owner {} --config teller", owner.trim()));
+    let (teller, freeze) =
+        (teller_of(&old), "account freeze 4 --config teller --idempotency-key case");
+    eventually("it is called off", || {
+        teller
+            .call("POST /v1/accounts/4/keys/case/cancel", "none", "{}")
+            .filter(|it| it.contains("not_owner"))
+    });
+    refuse(&mut old.command_line(freeze), "cancel");
+    old.ask("backup backup");
+
+    let dev = restored_with(old.into_folder().path(), "");
+    let _accepted = teller_of(&dev);
+    refuse(&mut dev.command_line(freeze), "had no effect");
+    assert_eq!(dev.ask("account show 4 --config teller")["frozen"], false);
+}
+
+#[test]
+fn the_console_calls_no_key_unused_that_may_be_from_before_the_restore() {
+    let old = Dev::with_teller(&["--shards", "1", "--custodial"]);
+    old.ask("transfer pay 1 2 5 --config teller --idempotency-key order");
+    old.ask("backup backup");
+    let dev = restored_with(old.into_folder().path(), "");
+    let cluster: toml::Table = fs::read_to_string(dev.cluster_file()).unwrap().parse().unwrap();
+    let [address, token] =
+        [&cluster["nodes"]["main-0"], &cluster["token"]].map(|it| it.as_str().unwrap());
+    let answer = eventually("the node answers", || {
+        let mut socket = TcpStream::connect(address).ok()?;
+        write!(
+            socket,
+            "GET /console/accounts/1/keys/order HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n"
+        )
+        .ok()?;
+        std::io::read_to_string(socket).ok().filter(|it| !it.starts_with("HTTP/1.0 5"))
+    });
+    assert!(answer.contains("only a teller can say"), "{answer}");
 }
 
 /// Backs up at a height where `body` has left shard 1, and where shard 0 has yet to run `line` and

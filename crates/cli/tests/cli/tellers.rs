@@ -32,7 +32,8 @@ impl Teller {
         let mut process = Process(command.arg(folder).stderr(Stdio::piped()).spawn().unwrap());
         let line = Lines::of(process.0.stderr.take().unwrap()).expect("serves callers at ");
         let token = succeed(
-            kedge(["teller", "token", "read,pay,refund,hold,open,metrics", "--config"]).arg(folder),
+            kedge(["teller", "token", "read,pay,refund,hold,open,cancel,metrics", "--config"])
+                .arg(folder),
         );
         Self { process, url: line.rsplit(' ').next().unwrap().into(), token: token.trim().into() }
     }

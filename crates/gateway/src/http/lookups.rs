@@ -113,7 +113,14 @@ async fn key(
     caller.limits.pay_for_shared_read(&caller.usage).await;
     let client = caller.client_for(&lease);
     let key = ScopedKey { scope: number_of(&client, &name).await?, key: Key::of(key.as_bytes()) };
-    let Some((shard, ran)) = client.request(key).await? else { return Ok(Json(None)) };
+    let Some((shard, ran)) = client.request(key).await? else {
+        if client.genesis().is_restored() {
+            let why = "nothing is known to have used this key since the ledger was restored from a \
+                       backup; only a teller can say whether it was used before";
+            return Err(Error::from(Malformed(why.into())).into());
+        }
+        return Ok(Json(None));
+    };
     let first = ran.place.index.saturating_sub(ran.records.len() as u32);
     let records = (first..).zip(&ran.records).map(|(index, &record)| {
         let place = kedge_ledger::Place { index, ..ran.place };

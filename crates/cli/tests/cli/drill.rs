@@ -1,0 +1,208 @@
+//! A ledger with every kind of account and request is backed up under load over a slow link, and
+//! comes back with the same books by the steps of docs/operating/restoring.md alone.
+
+use std::{
+    fs,
+    sync::atomic::{AtomicBool, AtomicU64, Ordering},
+    thread,
+};
+
+use serde_json::{Value, json};
+
+use crate::{
+    common::{Dev, eventually, kedge, succeed},
+    guides::RESTORING,
+    partial_backups::await_store,
+    proxy::Proxy,
+    restores::{restored_with, teller_of},
+    tellers::Teller,
+};
+
+const NAMES: [&str; 5] = ["alice", "bob", "shop", "dealer", "float:USD"];
+const EURO_NAMES: [&str; 2] = ["alice-eur", "dealer-eur"];
+
+/// A route, a key and a body.
+type Request = (String, String, Value);
+
+/// A caller, who keeps what it has sent.
+struct Caller<'a> {
+    teller: &'a Teller,
+    sent: Vec<Request>,
+}
+
+impl Caller<'_> {
+    fn post(&mut self, path: &str, key: &str, body: Value) -> Value {
+        self.sent.push((format!("POST /v1/{path}"), key.into(), body));
+        ending(self.teller, self.sent.last().unwrap())
+    }
+
+    /// Gives the id of what it made.
+    fn expect(&mut self, status: &str, path: &str, key: &str, body: Value) -> String {
+        let answer = self.post(path, key, body);
+        assert_eq!(answer["status"], status, "{key}: {answer}");
+        answer["id"].as_str().unwrap().into()
+    }
+
+    /// Makes one request of each kind. Gives the ids of a sale, and of a hold that stays live.
+    fn trade(&mut self, day: &str) -> [String; 2] {
+        let mut post = |status, path: &str, key: &str, body| {
+            self.expect(status, path, &format!("{day}-{key}"), body)
+        };
+        let sale = post("credited", "transfers", "sale", terms("@alice", "@shop", 2500));
+        post(
+            "credited",
+            &format!("transfers/{sale}/refunds"),
+            "refund",
+            json!({ "amount": "400" }),
+        );
+        let legs = ["@shop", "11", "12"].map(|to| json!({ "to": to, "amount": "50" }));
+        post("credited", "transfers", "split", json!({ "from": "@alice", "legs": legs }));
+        post("credited", "transfers", "overdraft", terms("@bob", "@shop", 3000));
+        post("declined", "transfers", "declined", terms("@bob", "@shop", 1_000_000));
+        post("returned", "transfers", "returned", terms("12", "5001", 7));
+        let [captured, released, live] =
+            ["a", "b", "c"].map(|key| post("held", "holds", key, terms("@alice", "@shop", 1000)));
+        post(
+            "credited",
+            &format!("holds/{captured}/capture"),
+            "capture",
+            json!({ "amount": "800" }),
+        );
+        let mut sell = terms("@alice-eur", "@dealer-eur", 1000);
+        let mut buy = terms("@dealer", "@alice", 1085);
+        (sell["currency"], buy["currency"]) = ("EUR".into(), "USD".into());
+        post("credited", "exchanges", "exchange", json!({ "sell": sell, "buy": buy }));
+        post("credited", "transfers", "deposit", terms("14", &format!("@{day}"), 70));
+        post("credited", "sweeps", "sweep", json!({ "from": format!("@{day}"), "to": "13" }));
+        self.post(&format!("holds/{released}/release"), &format!("{day}-release"), json!({}));
+        [sale, live]
+    }
+}
+
+fn terms(from: &str, to: &str, amount: u64) -> Value {
+    json!({ "from": from, "to": to, "amount": amount.to_string() })
+}
+
+fn ending(teller: &Teller, (route, key, body): &Request) -> Value {
+    eventually("a request has ended", || {
+        let answer: Value =
+            serde_json::from_str(&teller.call(route, key, &body.to_string())?).ok()?;
+        (answer["retry_after_ms"].is_null() && answer["status"] != "in_flight").then_some(answer)
+    })
+}
+
+fn account(dev: &Dev, line: &str) -> Value {
+    dev.ask(&format!("account {line} --config teller"))
+}
+
+/// Each account's money and terms, without the numbers and nonces that a restore may change.
+fn books(dev: &Dev) -> Vec<Value> {
+    let names = NAMES.iter().chain(&EURO_NAMES).chain(&["monday", "tuesday"]);
+    let accounts = names.map(|it| format!("@{it}")).chain((0..=20).map(|it| it.to_string()));
+    let fields = ["balance", "held", "limit", "available", "frozen", "closed", "owner", "currency"];
+    let line = |name: String| {
+        let shown = account(dev, &format!("show {name}"));
+        json!([name, fields.map(|it| shown.get(it).unwrap())])
+    };
+    accounts.map(line).collect()
+}
+
+/// Gives the requests of the callers that kept both shards busy meanwhile. An owner pays by nonce too.
+fn back_up_under_load(dev: &Dev, teller: &Teller) -> Vec<Request> {
+    let (proxy, is_over, paid) = (Proxy::start(dev), AtomicBool::new(false), AtomicU64::new(0));
+    proxy.slow_downloads(100_000);
+    let rounds = || (1..).take_while(|_| !is_over.load(Ordering::Relaxed));
+    let keep_paying = |payer: u64| {
+        let mut caller = Caller { teller, sent: Vec::new() };
+        for round in rounds() {
+            let body = terms(&payer.to_string(), &(payer + 1).to_string(), payer);
+            caller.expect("credited", "transfers", &format!("load-{round}"), body);
+            paid.fetch_add(1, Ordering::Relaxed);
+        }
+        caller.sent
+    };
+    thread::scope(|scope| {
+        let callers = [1, 2, 3, 4, 5, 6].map(|payer| scope.spawn(move || keep_paying(payer)));
+        let mut by_nonce = dev.command_line("pay 8 9 3");
+        scope.spawn(move || rounds().for_each(|_: u64| drop(succeed(&mut by_nonce))));
+        eventually("the load runs", || (paid.load(Ordering::Relaxed) > 0).then_some(()));
+        let made = proxy.kedge("backup backup").output().unwrap();
+        is_over.store(true, Ordering::Relaxed);
+        assert!(made.status.success(), "{made:?}");
+        callers.into_iter().flat_map(|it| it.join().unwrap()).collect()
+    })
+}
+
+#[test]
+fn a_busy_ledger_with_every_kind_of_request_comes_back_with_the_same_books() {
+    let old = Dev::with_teller(&["--custodial"]);
+    let named = NAMES.map(|it| (it, "0", "USD")).into_iter();
+    for (name, issuer, code) in named.chain(EURO_NAMES.map(|it| (it, "131071", "EUR"))) {
+        let id = account(&old, &format!("open {name} --currency {code}"))["id"].clone();
+        let amount = if name == "bob" { 10 } else { 100_000 };
+        old.ask(&format!("pay {issuer} {} {amount} --currency {code}", id.as_str().unwrap()));
+    }
+    let owner = succeed(kedge(["key", "new", "new.key"]).current_dir(old.path()));
+    let rekey = |id| format!("rekey {id} --owner {}", owner.trim());
+    for line in ["open monday", "limit @bob 9000", "freeze 15", "close 16", &rekey(17)] {
+        account(&old, line);
+    }
+    let teller = teller_of(&old);
+    let mut caller = Caller { teller: &teller, sent: Vec::new() };
+    let [sale, hold] = caller.trade("monday");
+    let (monday, load) = (caller.sent.clone(), back_up_under_load(&old, &teller));
+
+    for line in ["open tuesday", "freeze 18", "close 19", &rekey(20)] {
+        account(&old, line);
+    }
+    caller.trade("tuesday");
+    caller.expect(
+        "credited",
+        &format!("transfers/{sale}/refunds"),
+        "late",
+        json!({ "amount": "9" }),
+    );
+    caller.expect("credited", &format!("holds/{hold}/capture"), "late", json!({}));
+    old.ask("pay 8 10 5 --wait final");
+    let before = books(&old);
+    await_store(&old);
+    let old = old.into_folder();
+    fs::remove_dir_all(old.path().join("data")).unwrap();
+
+    let dev = restored_with(old.path(), "");
+    follow_the_operators_steps(&dev);
+    let teller = teller_of(&dev);
+    for request in &monday {
+        assert_eq!(ending(&teller, request)["reason"], "restored_ledger", "{request:?}");
+    }
+    let is_lost = Vec::from_iter(load.iter().map(|it| ending(&teller, it)["status"] == "credited"));
+    assert!(is_lost.contains(&true) && is_lost.contains(&false), "the backup was not under load");
+    let mut caller = Caller { teller: &teller, sent: Vec::new() };
+    let holds =
+        ending(&teller, &("GET /v1/accounts/@alice/holds".into(), "none".into(), json!({})));
+    let hold = holds["holds"][0]["id"].as_str().unwrap();
+    caller.trade("tuesday");
+    caller.expect("credited", "transfers", "late", terms("@shop", "@alice", 9));
+    caller.expect("credited", &format!("holds/{hold}/capture"), "late", json!({}));
+
+    assert_eq!(books(&dev), before);
+    assert_eq!(dev.ask("audit")["ok"], true);
+}
+
+fn follow_the_operators_steps(dev: &Dev) {
+    let list = |name: &str| fs::read_to_string(dev.path().join(name)).unwrap();
+    if RESTORING.has_rule("reopen-accounts") {
+        account(dev, "open tuesday");
+    }
+    for line in list("restricted.csv").lines().filter(|_| RESTORING.has_rule("choose-the-owner")) {
+        if let [id, "rekeyed", owner] = Vec::from_iter(line.split(','))[..] {
+            account(dev, &format!("unfreeze {id}"));
+            account(dev, &format!("rekey {id} --owner {owner}"));
+        }
+    }
+    for line in list("lost.csv").lines().filter(|_| RESTORING.has_rule("start-from-lost-csv")) {
+        if let [payer, _, payee, amount, _, "paid"] = Vec::from_iter(line.split(','))[..] {
+            dev.ask(&format!("pay {payer} {payee} {amount}"));
+        }
+    }
+}
