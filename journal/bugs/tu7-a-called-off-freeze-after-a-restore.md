@@ -16,4 +16,4 @@ It looks for both keys. A refund's second key is still passed over, since no old
 
 ## Test
 
-`a_freeze_of_anothers_account_that_was_called_off_is_not_carried_out_after_a_restore`
+`a_freeze_that_was_called_off_is_not_carried_out_after_a_restore`

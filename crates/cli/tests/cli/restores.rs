@@ -161,7 +161,7 @@ fn no_key_that_a_backup_holds_is_carried_out_again_even_after_two_restores() {
 }
 
 #[test]
-fn a_freeze_of_anothers_account_that_was_called_off_is_not_carried_out_after_a_restore() {
+fn a_freeze_that_was_called_off_is_not_carried_out_after_a_restore() {
     let old = Dev::with_teller(&["--shards", "1", "--custodial"]);
     let owner = succeed(kedge(["key", "new", "new.key"]).current_dir(old.path()));
     old.ask(&format!("account rekey 4 --owner {} --config teller", owner.trim()));
