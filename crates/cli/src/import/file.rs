@@ -10,12 +10,13 @@ use kedge_load::{Spool, SpooledRun};
 use kedge_text::{Row, Table};
 use rayon::prelude::*;
 
+use super::tills::TillId;
 use crate::{
     currency::{Currencies, names_currency},
     flaws::Flaws,
     naming::parse_name,
     output, owner,
-    saved::{Amounts, KEPT_DIGITS, Rows, may_be_respelled_name},
+    saved::{Amounts, KEPT_DIGITS, Origins, Rows, is_frail},
 };
 
 /// How many lines are sorted in memory at once.
@@ -32,8 +33,10 @@ pub(super) struct Customer {
     pub(super) name: AccountName,
     /// If the name is a number, its value and its count of digits.
     pub(super) digits: Option<(u128, u8)>,
-    /// Whether a spreadsheet can change the name in other ways than it does a whole number.
-    pub(super) may_be_respelled: bool,
+    /// What a spreadsheet can have made the name of.
+    pub(super) origins: Origins,
+    /// Whether the name [`is_frail`].
+    pub(super) is_frail: bool,
     pub(super) currency: Currency,
     /// Below zero, it is a debt.
     pub(super) balance: i64,
@@ -64,6 +67,11 @@ struct Layout<'a> {
 impl Customer {
     pub(super) fn rank(&self) -> Rank {
         (self.name.bucket(), self.name, self.line)
+    }
+
+    /// The till that funds it.
+    pub(super) fn till(&self) -> TillId {
+        TillId { currency: self.currency, bucket: self.name.bucket(), is_frail: self.is_frail }
     }
 
     pub(super) fn debt(&self) -> Amount {
@@ -177,7 +185,8 @@ impl<'a> Layout<'a> {
             line: row.line,
             name: parse_unspoilt_name(name)?,
             digits: name.parse().ok().map(|value| (value, name.len() as u8)),
-            may_be_respelled: may_be_respelled_name(name),
+            origins: Origins::of(name),
+            is_frail: is_frail(name),
             currency: currency.context("it has no currency")?,
             balance,
             limit: Amount(limit.ok().context("its limit is below zero")?),

@@ -1,31 +1,31 @@
 //! New names that may be those of customers who have their balances already.
 //!
-//! The ledger keeps only a name's hash. A whole number has few other spellings, so each is looked up.
-//! Any other name that a spreadsheet can change is held back while an earlier import has given the same
-//! balance to an account that the file leaves out, as a payout is beside a payment with its terms.
+//! The ledger keeps only a name's hash. So a name that a spreadsheet can have written is held back while
+//! an earlier import has given the same balance to an account that the file leaves out, and that is among
+//! the name's [`Origins`]. That needs no knowledge of what becomes what. The usual spellings of a whole
+//! number are looked up instead, since files of plain numbers often have balances in common.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::{Client, Error};
-use kedge_ledger::{AccountId, AccountName, Amount, BUCKETS, BucketId, Currency, Record};
+use kedge_ledger::{AccountId, AccountName, Amount, Currency, Record};
 use kedge_load::SpooledRun;
-use kedge_service::{Cursor, MAX_PAGE, Naming, Refusal};
+use kedge_service::{Cursor, Holder, MAX_PAGE, Naming, Refusal};
 
 use super::{
     file::Customer,
     survey::{CHUNKS_AT_ONCE, Owners, Pending, STATEMENTS_AT_ONCE, opening_balance},
-    work::find_tills,
+    tills::{TillId, find_tills, tills_of},
 };
 use crate::{
     currency::Currencies,
     flaws::Flaws,
-    saved::{KEPT_DIGITS, rounded},
+    saved::{KEPT_DIGITS, MAX_WIDTH, Origins, rounded},
 };
 
-/// The most digits that a number is padded to with leading zeros, without groups and with them.
-const MAX_WIDTH: usize = 20;
+/// The most digits that a number with groups is padded to with leading zeros.
 const MAX_GROUPED_WIDTH: usize = 15;
 /// The most zeros after a decimal point.
 const MAX_DECIMALS: usize = 4;
@@ -45,25 +45,29 @@ pub(super) struct Lookalikes<'a> {
     pub(super) takes_round: bool,
 }
 
+/// Some of the accounts that earlier imports have funded.
+type Doubt = (Currency, Origins);
+
 /// What earlier imports gave to accounts that the file leaves out.
 #[derive(Default)]
 struct Unlisted {
-    accounts: HashMap<(Currency, Amount), AccountId>,
+    accounts: HashMap<Amount, AccountId>,
     /// Whether pruning or a restore hides some of it.
     is_partial: bool,
 }
 
 impl Lookalikes<'_> {
     pub(super) async fn check(&self, pending: &[SpooledRun], flaws: &mut Flaws) -> Result<()> {
-        let mut doubtful = BTreeSet::new();
+        let (mut doubtful, mut is_any_open) = (BTreeSet::new(), false);
         let look_up = async |run| {
             let new = new_customers(run)?;
             anyhow::Ok((self.open_spellings(&new).await?, new))
         };
         let mut chunks = stream::iter(pending).map(look_up).buffered(CHUNKS_AT_ONCE);
         while let Some((found, new)) = chunks.try_next().await? {
+            is_any_open |= found.count() > 0;
             flaws.extend(found);
-            doubtful.extend(new.iter().filter(|it| self.is_doubtful(it)).map(|it| it.currency));
+            doubtful.extend(new.iter().filter_map(|it| self.doubt(it)));
             for customer in new.iter().filter(|it| round_unit(it).is_some() && !self.takes_round) {
                 let flaw = "a spreadsheet may have rounded this name, since it has only zeros after \
                             its 15th digit. Export the names again as text. If they are right, add \
@@ -71,14 +75,19 @@ impl Lookalikes<'_> {
                 flaws.add(customer.line, flaw);
             }
         }
+        // Doubts about ordinary names would crowd out the lines whose other spelling can be shown.
+        doubtful.retain(|&(_, origins)| origins == Origins::Any || !is_any_open);
         if doubtful.is_empty() {
             return Ok(());
         }
         let unlisted = self.unlisted(&doubtful).await?;
         for run in pending {
-            for customer in new_customers(run)?.iter().filter(|it| self.is_doubtful(it)) {
+            for customer in new_customers(run)? {
+                let Some(unlisted) = self.doubt(&customer).and_then(|it| unlisted.get(&it)) else {
+                    continue;
+                };
                 let given = Some(customer.savings()).filter(|&it| it > Amount::ZERO);
-                let given = (customer.currency, given.unwrap_or(customer.lent()));
+                let given = given.unwrap_or(customer.lent());
                 let cause = match unlisted.accounts.get(&given) {
                     Some(id) => format!("account {id} began with the same, and is not in the file"),
                     None if unlisted.is_partial => "earlier imports are no longer kept".into(),
@@ -91,10 +100,11 @@ impl Lookalikes<'_> {
         Ok(())
     }
 
-    /// Whether it would get money under a name whose other spellings cannot be looked up.
-    fn is_doubtful(&self, customer: &Customer) -> bool {
+    /// Where else its money may have gone, under a spelling that cannot be looked up.
+    fn doubt(&self, customer: &Customer) -> Option<Doubt> {
         let is_vague = self.takes_round && round_unit(customer) > Some(MAX_SEARCHED_UNIT);
-        customer.need() > 0 && (customer.may_be_respelled || is_vague)
+        let origins = if is_vague { Origins::Any } else { customer.origins };
+        (customer.need() > 0 && origins != Origins::None).then_some((customer.currency, origins))
     }
 
     /// Names each of `new` whose number is open in another spelling.
@@ -136,14 +146,25 @@ impl Lookalikes<'_> {
     }
 
     /// Every opening balance and credit line has come out of a till.
-    async fn unlisted(&self, currencies: &BTreeSet<Currency>) -> Result<Unlisted> {
-        let all = currencies.iter().flat_map(|&it| BucketId::first(BUCKETS).map(move |b| (it, b)));
-        let tills = find_tills(self.client, self.owners, all).await?;
-        let reading = stream::iter(tills.values()).map(|till| self.given_by(till.id));
-        let (mut reading, mut all) = (reading.buffered(STATEMENTS_AT_ONCE), Unlisted::default());
-        while let Some(Unlisted { accounts, is_partial }) = reading.try_next().await? {
-            all.accounts.extend(accounts);
-            all.is_partial |= is_partial;
+    async fn unlisted(&self, doubts: &BTreeSet<Doubt>) -> Result<BTreeMap<Doubt, Unlisted>> {
+        let doubts_of = |till: TillId| {
+            let origins = till.is_frail.then_some(Origins::Frail).into_iter().chain([Origins::Any]);
+            origins.map(move |it| (till.currency, it)).filter(|it| doubts.contains(it))
+        };
+        let currencies = BTreeSet::from_iter(doubts.iter().map(|&(currency, _)| currency));
+        let ids = currencies.iter().copied().flat_map(tills_of);
+        let ids = ids.filter(|&it| doubts_of(it).next().is_some());
+        let tills = find_tills(self.client, self.owners, ids).await?;
+        let read =
+            async |(id, till): (TillId, Holder)| anyhow::Ok((id, self.given_by(till.id).await?));
+        let mut reading = stream::iter(tills).map(read).buffered(STATEMENTS_AT_ONCE);
+        let mut all = BTreeMap::<_, Unlisted>::new();
+        while let Some((id, given)) = reading.try_next().await? {
+            for doubt in doubts_of(id) {
+                let unlisted = all.entry(doubt).or_default();
+                unlisted.accounts.extend(&given.accounts);
+                unlisted.is_partial |= given.is_partial;
+            }
         }
         Ok(all)
     }
@@ -164,7 +185,7 @@ impl Lookalikes<'_> {
                     && ![till, self.currencies.issuer(it.currency)].contains(&it.payee)
                     && self.listed.binary_search(&it.payee).is_err()
                 {
-                    given.accounts.insert((it.currency, it.amount), it.payee);
+                    given.accounts.insert(it.amount, it.payee);
                 }
             }
             if !page.more {

@@ -13,6 +13,7 @@
 mod file;
 mod lookalikes;
 mod survey;
+mod tills;
 mod work;
 
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
@@ -24,7 +25,8 @@ use serde_json::json;
 use self::{
     lookalikes::Lookalikes,
     survey::{Owners, Sums, Survey},
-    work::{Issuer, Overtaken, Work, find_tills, tills_of},
+    tills::{find_tills, tills_of},
+    work::{Issuer, Overtaken, Work},
 };
 use crate::{
     currency::Currencies,
@@ -170,7 +172,7 @@ impl Args {
         let mut owed = BTreeMap::<_, u128>::new();
         for (id, need) in &survey.needs {
             let at_hand = tills.get(id).map_or(0, |till| till.account.balance.into());
-            *owed.entry(id.0).or_default() += need.saturating_sub(at_hand);
+            *owed.entry(id.currency).or_default() += need.saturating_sub(at_hand);
         }
         let mut issuers = BTreeMap::new();
         for (currency, owed) in owed.into_iter().filter(|&(_, owed)| owed > 0) {

@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::{Client, Error};
-use kedge_ledger::{AccountId, Amount, BucketId, Currency, Nonce, PublicKey, Record, Role, Terms};
+use kedge_ledger::{AccountId, Amount, Currency, Nonce, PublicKey, Record, Role, Terms};
 use kedge_load::{Spool, SpooledRun};
 use kedge_service::{Cursor, Holder, Naming, Refusal};
 
 use super::{
     OPENING_BALANCE,
     file::{Customer, Rank, Sorted, new_spool, no_room},
+    tills::TillId,
 };
 use crate::{flaws::Flaws, output};
 
@@ -49,7 +50,7 @@ pub(super) struct Survey {
     /// In order of bucket, a chunk in each.
     pub(super) pending: Vec<SpooledRun>,
     /// What each till must hold.
-    pub(super) needs: BTreeMap<(Currency, BucketId), u128>,
+    pub(super) needs: BTreeMap<TillId, u128>,
     pub(super) sums: BTreeMap<Currency, Sums>,
     /// The lines whose accounts are open, and not as they say.
     pub(super) differences: Flaws,
@@ -124,8 +125,7 @@ impl Survey {
         }
         self.count(&customer).pending += 1;
         if customer.need() > 0 || holder.is_some() {
-            *self.needs.entry((customer.currency, customer.name.bucket())).or_default() +=
-                customer.need();
+            *self.needs.entry(customer.till()).or_default() += customer.need();
         }
         Some((customer, holder.map(|it| it.id)))
     }

@@ -10,8 +10,8 @@ use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::Client;
 use kedge_ledger::{
-    AccountId, AccountName, Amount, BUCKETS, BucketId, Currency, Decline, Key, Leg, MAX_STEPS,
-    PublicKey, Reference, SecretKey, Step,
+    AccountId, AccountName, Amount, BUCKETS, Currency, Decline, Key, Leg, MAX_STEPS, PublicKey,
+    Reference, SecretKey, Step,
 };
 use kedge_service::{Holder, Naming};
 use kedge_teller::{Answer, Call, Custodian, Failure, Keyring, Status, Task, WaitFor};
@@ -21,6 +21,7 @@ use super::{
     OPENING_BALANCE,
     file::Customer,
     survey::{CHUNKS_AT_ONCE, Owners, Pending, Survey, balance},
+    tills::{TillId, find_tills, till_name, tills_of},
 };
 use crate::{
     flaws::Flaws,
@@ -32,7 +33,6 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// How often a log is told of progress. A terminal has a bar.
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
-type TillId = (Currency, BucketId);
 /// A request's scope, steps and key.
 type Request = (AccountId, Vec<Step>, Key);
 
@@ -94,7 +94,8 @@ impl<'a> Work<'a> {
         loop {
             let found = find_tills(client, owners, survey.needs.keys().copied()).await?;
             let absent = survey.needs.keys().filter(|id| !found.contains_key(id));
-            let open = |&id: &TillId| work.opening(till_name(owners, id), id.0, owners.stager);
+            let open =
+                |&id: &TillId| work.opening(till_name(owners, id), id.currency, owners.stager);
             let openings: Vec<_> = absent.map(open).collect::<Result<_>>()?;
             let fills = fills(issuers, survey, &found)?;
             work.tills = found.into_iter().map(|(id, till)| (id, till.id)).collect();
@@ -141,7 +142,7 @@ impl<'a> Work<'a> {
             if tills.is_empty() {
                 return Ok(());
             }
-            let sweep = |(&(currency, _), till): (&TillId, &Holder)| {
+            let sweep = |(&TillId { currency, .. }, till): (&TillId, &Holder)| {
                 let (payee, reference) = (issuers[&currency], Reference::default());
                 (
                     till.id,
@@ -220,7 +221,7 @@ impl<'a> Work<'a> {
     /// An owner can give its account back while another run's funding is on its way. So all runs take
     /// the same keys in turn, and go on to the next only if the account still waits once one is used.
     fn funding(&self, customer: &Customer, account: AccountId, keys_used: u64) -> Result<Request> {
-        let till = self.tills.get(&(customer.currency, customer.name.bucket()));
+        let till = self.tills.get(&customer.till());
         let till = *till.ok_or(Overtaken)?;
         let key = Key::of([account.get(), keys_used].map(u64::to_le_bytes).as_flattened());
         Ok((till, funding_steps(customer, account, till, self.owners.of(customer)), key))
@@ -317,7 +318,7 @@ fn fills(
     found: &BTreeMap<TillId, Holder>,
 ) -> Result<Vec<Request>> {
     let mut requests = Vec::new();
-    for (id @ &(currency, _), till) in found {
+    for (id @ &TillId { currency, .. }, till) in found {
         let amount =
             Amount(survey.needs[id].saturating_sub(till.account.balance.into()).try_into()?);
         if amount > Amount::ZERO {
@@ -331,28 +332,6 @@ fn fills(
         }
     }
     Ok(requests)
-}
-
-/// Every till that `currency` can have.
-pub(super) fn tills_of(currency: Currency) -> impl Iterator<Item = TillId> + Clone {
-    BucketId::first(BUCKETS).map(move |bucket| (currency, bucket))
-}
-
-/// Those of these tills that are open.
-pub(super) async fn find_tills(
-    client: &Client,
-    owners: Owners,
-    ids: impl Iterator<Item = TillId> + Clone,
-) -> Result<BTreeMap<TillId, Holder>> {
-    let names = Vec::from_iter(ids.clone().map(|id| Naming::Name(till_name(owners, id))));
-    let found = ids.zip(client.holders(&names).await?);
-    Ok(found.filter_map(|(id, till)| Some((id, till?))).collect())
-}
-
-/// No caller's name has a zero byte.
-fn till_name(owners: Owners, (currency, bucket): TillId) -> AccountName {
-    let text = [b"\0import".as_slice(), &owners.stager.0, &currency.0.to_le_bytes()].concat();
-    AccountName::of(&text).in_bucket(bucket)
 }
 
 /// Ends a loop of attempts once it has got nowhere for a while.

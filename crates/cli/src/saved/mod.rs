@@ -5,6 +5,8 @@
 
 mod amount;
 mod form;
+mod months;
+mod name;
 mod value;
 
 use std::io::Read;
@@ -14,7 +16,8 @@ use kedge_text::{BadRow, Row, Table};
 
 pub(crate) use self::{
     amount::{Amounts, parse_amount},
-    form::{after_saving, before_saving, may_be_respelled_name, traces},
+    form::{after_saving, before_saving, traces},
+    name::{MAX_WIDTH, Origins, is_frail},
     value::{KEPT_DIGITS, are_other_dates, rounded, values},
 };
 use crate::flaws::{CUT_SHORT, Flaws};

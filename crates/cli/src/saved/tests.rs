@@ -2,7 +2,7 @@ use std::{collections::HashMap, fmt::Debug, hash::Hash};
 
 use jiff::civil::date;
 
-use super::*;
+use super::{form::may_be_respelled_name, *};
 
 fn meet<K: PartialEq>(read: fn(&str) -> Vec<(K, String)>, one: &str, other: &str) -> bool {
     read(one).iter().any(|a| read(other).iter().any(|b| a.0 == b.0 && a.1 != b.1))
@@ -37,7 +37,9 @@ fn a_reference_is_known_in_another_spelling() {
         ("2027-01-31", &["1/31/2027", "31/01/2027", "31.01.27", "31-Jan-27", "1/31/27 0:00"]),
         ("01/02/2027", &["1/2/2027", "2027-01-02", "2027-02-01", "1/2/27"]),
         ("2027-03", &["Mar-27", "3/1/2027", "Mrz 27", "mars-27", "March 2027"]),
-        ("3-4", &["4-Mar", "03. Apr"]),
+        ("3-4", &["4-Mar", "03. Apr", "03.kwi", "3.huhti"]),
+        ("4711-01", &["Jan-11", "sty-11", "янв.11", "Oca.11"]),
+        ("1985-03-14", &["14-Mar-85", "14-maalis-85"]),
         ("SEPT2", &["2-Sep"]),
         ("9:30", &["09:30:00", "09:30:00 AM"]),
         ("café", &["cafe"]),
@@ -127,6 +129,22 @@ fn only_a_name_that_can_be_a_date_or_a_decimal_may_be_respelled() {
     }
     for name in "alice cust-0042 c17 417 123-456-789 ann@example.com float:EUR".split(' ') {
         assert!(!may_be_respelled_name(name), "{name}");
+    }
+}
+
+#[test]
+fn whatever_a_value_is_written_as_is_compared_with_the_names_that_are_values() {
+    for name in "004711.00 0000000000000000004712 2027-01-31 5-2 5-luty lut5 true 1e3".split(' ') {
+        assert!(is_frail(name), "{name}");
+    }
+    for name in "4711 46418 05.lut lut-27 5.II xyz-27 PRAWDA".split(' ') {
+        assert_ne!(Origins::of(name), Origins::None, "{name}");
+    }
+    for name in "0 000417 cust-27 c17 012345678901234567890123".split(' ') {
+        assert!(!is_frail(name), "{name}");
+    }
+    for name in "alice cust-0042 c17 ann@example.com 0000000000000000004713".split(' ') {
+        assert_eq!(Origins::of(name), Origins::None, "{name}");
     }
 }
 

@@ -6,6 +6,8 @@
 use jiff::civil::{Date, date};
 use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
+use super::months::WordedDate;
+
 /// The significant digits that a spreadsheet keeps of a number.
 pub(crate) const KEPT_DIGITS: u32 = 15;
 /// The day from which a spreadsheet counts its dates.
@@ -35,6 +37,8 @@ pub(crate) enum Value {
     Number(u64),
     Date(Date),
     MonthAndDay(i8, i8),
+    /// A month, and its day or year or both, sorted and with no century.
+    ShortDate(i8, Vec<i16>),
 }
 
 /// The ways to read `text`, each with the form in which it is written. Two texts mean the same if
@@ -58,7 +62,37 @@ pub(crate) fn values(text: &str) -> Vec<(Value, String)> {
         found.push((Value::Number(number.to_bits()), text.into()));
     }
     found.extend(dates(plain).into_iter().map(|it| (it, layout(plain))));
+    found.extend(shortened(plain).into_iter().map(|it| (it, "digits".into())));
+    found.extend(short_dates(text).into_iter().map(|it| (it, "worded".into())));
     found
+}
+
+/// What is left of a date in digits once it is shown as `sty-11` or `14-maalis-85`.
+fn shortened(plain: &str) -> Vec<Value> {
+    let has_day = words(plain).len() > 2;
+    let dates = dates(plain).into_iter().filter(|_| !plain.contains(char::is_alphabetic));
+    Vec::from_iter(dates.filter_map(|value| match value {
+        Value::Date(it) => {
+            let day = has_day.then_some(it.day().into());
+            Some(short_date(it.month(), day.into_iter().chain([it.year() % 100])))
+        }
+        Value::MonthAndDay(month, day) => Some(short_date(month, [day.into()])),
+        _ => None,
+    }))
+}
+
+/// The ways to read a text that is shown so.
+fn short_dates(text: &str) -> Vec<Value> {
+    let is_short = |it: &WordedDate| it.is_separated && it.numbers.iter().all(|it| it.len() <= 2);
+    let Some(date) = WordedDate::read(text).filter(is_short) else { return Vec::new() };
+    let numbers = || date.numbers.iter().flat_map(|it| it.parse());
+    date.months().iter().map(|&month| short_date(month, numbers())).collect()
+}
+
+fn short_date(month: i8, numbers: impl IntoIterator<Item = i16>) -> Value {
+    let mut numbers = Vec::from_iter(numbers);
+    numbers.sort_unstable();
+    Value::ShortDate(month, numbers)
 }
 
 /// Whether both texts are dates and no numbers, and no reading makes them the same month, or the same day if both

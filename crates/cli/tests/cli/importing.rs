@@ -161,6 +161,43 @@ fn a_respelled_name_is_not_funded_again_among_any_number_of_new_ones() {
 }
 
 #[test]
+fn a_name_that_is_a_value_is_not_funded_again_as_an_ordinary_one() {
+    let import = |dev: &Dev, names: &str, balance: u64| {
+        let lines = names.split(' ').map(|name| format!("{name},EUR,{balance}\n"));
+        write(dev, "names.csv", format!("name,currency,balance\n{}", String::from_iter(lines)));
+        dev.command_line("import names.csv")
+    };
+    let dev = Dev::with_teller(&[]);
+    let changes = [
+        ("004711.00", "4711"),
+        ("0000000000000000004712", "4712"),
+        ("2027-01-31", "46418"),
+        ("5-2", "05.lut"),
+        ("2027-02", "lut-27"),
+        ("2027-03", "III.27"),
+        ("true", "PRAWDA"),
+    ];
+    for ((first, saved), balance) in changes.into_iter().zip(1..) {
+        succeed(&mut import(&dev, first, balance));
+        refuse(&mut import(&dev, saved, balance), "line 2: a spreadsheet may have changed");
+    }
+    assert_eq!(issued_euros(&dev), "28");
+    // These leave out no such name with their balance, or are what no value is written as.
+    for (names, balance) in [("1 c-1", 9), ("2 c-2", 9), ("004711.00 3", 1), ("alice", 1)] {
+        succeed(&mut import(&dev, names, balance));
+    }
+
+    dev.ask("backup backup");
+    let old = dev.into_folder();
+    let mut dev = restored(&old, "--genesis operator/genesis.bin");
+    dev.stop(Signal::TERM);
+    dev.resume_with_teller();
+    refuse(&mut import(&dev, "4711", 1), "earlier imports are no longer kept");
+    write(&dev, "dollars.csv", "name,currency,balance\n4711,USD,1\n");
+    dev.ask("import dollars.csv");
+}
+
+#[test]
 fn every_edited_balance_is_found_however_many_there_are() {
     const LINES: usize = 1030;
     let dev = Dev::with_teller(&["--shards", "1"]);

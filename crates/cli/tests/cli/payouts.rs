@@ -297,14 +297,25 @@ fn a_reference_that_lost_its_zeros_or_was_garbled_is_held_back_whatever_its_term
     succeed(&mut file("1;15;5;2027.10\n1;16;6;März/e18"));
 }
 
-/// What is left of K14. A Polish spreadsheet makes `sty-11` of `4711-01`, but that may be a new reference too.
 #[test]
-#[should_panic(expected = "an edited line is paid again")]
 fn a_reference_that_became_a_date_is_held_back_after_an_edit_of_its_amount() {
     let dev = Dev::start(&["--shards", "1"]);
     let file = |line: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{line}\n"));
     succeed(&mut file("1,11,1,\"4711-01\""));
-    let again = file("1,11,2,sty-11").output().unwrap();
+    for edited in ["1,11,2,sty-11", "1,11,2,Jan-11", "1,12,1,sty-11"] {
+        refuse(&mut file(edited), "line 2: 1/0 has paid");
+    }
+    succeed(&mut file("1,11,2,bonus-11"));
+}
+
+/// What is left of K14. The same line is a new payment if another payee's invoice has that number.
+#[test]
+#[should_panic(expected = "an edited line is paid again")]
+fn a_reference_that_became_a_date_is_held_back_after_an_edit_of_both_its_terms() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let file = |line: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{line}\n"));
+    succeed(&mut file("1,11,1,\"2027-01\""));
+    let again = file("1,12,2,Jan-27").output().unwrap();
     assert!(!again.status.success(), "an edited line is paid again");
 }
 

@@ -1,0 +1,43 @@
+//! The accounts through which an issuer's money reaches each bucket.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use kedge_client::Client;
+use kedge_ledger::{AccountName, BUCKETS, BucketId, Currency};
+use kedge_service::{Holder, Naming};
+
+use super::survey::Owners;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct TillId {
+    pub(super) currency: Currency,
+    pub(super) bucket: BucketId,
+    /// Names that [are frail](crate::saved::is_frail) have tills of their own. The ledger keeps only
+    /// a name's hash, so nothing else could tell a later import which accounts have such names.
+    pub(super) is_frail: bool,
+}
+
+/// Every till that `currency` can have.
+pub(super) fn tills_of(currency: Currency) -> impl Iterator<Item = TillId> + Clone {
+    let both = move |bucket| [false, true].map(|is_frail| TillId { currency, bucket, is_frail });
+    BucketId::first(BUCKETS).flat_map(both)
+}
+
+/// Those of these tills that are open.
+pub(super) async fn find_tills(
+    client: &Client,
+    owners: Owners,
+    ids: impl Iterator<Item = TillId> + Clone,
+) -> Result<BTreeMap<TillId, Holder>> {
+    let names = Vec::from_iter(ids.clone().map(|id| Naming::Name(till_name(owners, id))));
+    let found = ids.zip(client.holders(&names).await?);
+    Ok(found.filter_map(|(id, till)| Some((id, till?))).collect())
+}
+
+/// No caller's name has a zero byte.
+pub(super) fn till_name(owners: Owners, id: TillId) -> AccountName {
+    let kind: &[u8] = if id.is_frail { b"\0frail import" } else { b"\0import" };
+    let text = [kind, &owners.stager.0, &id.currency.0.to_le_bytes()].concat();
+    AccountName::of(&text).in_bucket(id.bucket)
+}

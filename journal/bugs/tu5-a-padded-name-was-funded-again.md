@@ -1,0 +1,19 @@
+# TU5. A name that became an ordinary one was funded again
+
+## How it showed
+
+**Found by** an independent test of clients and files. LibreOffice saved `004711.00` as `4711`, and both accounts got 12,050 with exit 0. So did a number that was padded to over 20 digits, a date that became its serial number, and `5-2` as `05.lut`.
+
+## Cause
+
+Only the new name was judged. A whole number was looked up in a list of spellings, and a word counted as a month only in seven languages.
+
+## Fix
+
+An import funds names that a spreadsheet can take for values from tills of their own. Any new name that a value can be written as is compared with what those tills gave. See [decision 361](../decisions/361-tills-for-frail-names.md), which has the cost.
+
+An account that 249b0461 funded has no such mark, and only a hash of its name. It is still found only by the listed spellings, or when the new name looks like a spreadsheet's work.
+
+## Tests
+
+`a_name_that_is_a_value_is_not_funded_again_as_an_ordinary_one` and `whatever_a_value_is_written_as_is_compared_with_the_names_that_are_values`.
