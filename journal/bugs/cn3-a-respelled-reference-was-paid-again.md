@@ -10,8 +10,16 @@ The check listed the forms that spreadsheets were known to write.
 
 ## Fix
 
-With the same payee and amount, a line is held back unless something shows that its reference is new. K14 is only narrowed: a known respelling is found after an edit of the payee or the amount, but not of both.
+With the same payee and amount, a line is held back unless something shows that its reference is new. After an edit of the payee or the amount, a reference is found by its value. That covers a short date with no century, in any language of the Unicode CLDR, such as `sty-11` for `4711-01`. Lost zeros and garbled text are found after an edit of both.
+
+## What is left of K14
+
+A line is paid if its reference became a date and both its terms were edited, or if one was edited and the respelling is unknown.
+
+A build that compared values whatever the terms held back `Jan-27` after `2027-01`. It also refused right files in two tests, such as `2027.10` after another payee's `2027.1`. It was not committed.
+
+Take `1,11,1,2027-01` as paid, and a file with `1,12,2,Jan-27`. That is the old line with every cell changed, or another payee's January. The ledger and the file are the same in both, and the second is an ordinary file that must need no flag. So no rule gets both right.
 
 ## Tests
 
-`a_respelled_reference_is_held_back_in_any_form_and_after_an_edit_of_one_term`.
+`a_respelled_reference_is_held_back_in_any_form_and_after_an_edit_of_one_term` and `a_reference_that_became_a_date_is_held_back_after_an_edit_of_its_amount`. The same with `both_its_terms` is expected to fail.

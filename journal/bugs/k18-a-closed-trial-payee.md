@@ -6,16 +6,20 @@
 
 **Found by** a review of the exit codes. The payee was a closed trial account on a stopped shard. The command exited 0, and the money came back later.
 
-## Why it stays
+## What failed
 
-The manual promises exit 0 for an open trial payee whose shard is stopped, or whose credit waits for a proof. Fault trials rely on that. Until the credit arrives, the command sees the same whether that payee stays open or not. So one of two released behaviours would have to go:
+A build in which `payee::is_known` is always false waits for a trial payee's credit, as for any other. The expected failure below then passed. But `a_silent_shard_fails_only_the_lines_whose_payees_may_not_exist_and_stops_no_stream` failed: `kedge pay 1 2 5 --wait final`, to an open payee on a stopped shard, failed at its timeout. The released manual promises exit 0 there, and fault trials rely on it. It was not committed.
 
-| Option | What it breaks |
-|---|---|
-| Wait for the credit, as for any other payee | Every script that pays between trial accounts while a shard or the main shard is down |
-| Refuse to close trial accounts | Every script that tries closing on `kedge dev` |
+## Why no design can work
 
-Only trial money is at stake, and only with a `--wait` that asks for less than the credit. So users would lose more than they gain. Neither option was built. [Decision 285](../decisions/285-what-a-file-or-a-silence-shows.md) has the narrowing that was.
+Account 2 pays the trial account 3 with `--wait acknowledged`, while all of 3's shard is stopped.
+
+1. Account 3 is open. The manual promises exit 0.
+2. Its shard acknowledged a closing of account 3, and stopped before it told any other shard. The money will come back, so exit 0 is wrong.
+
+Only the stopped members' disks differ, so every running node gives the same answers in both. The ledger could make the second history go away, but only by refusing to close trial accounts, by crediting a closed account, or by undoing an acknowledged closing. Each breaks another released behaviour, and none was built.
+
+Only trial money is at stake, and only with a `--wait` that asks for less than the credit. [Decision 285](../decisions/285-what-a-file-or-a-silence-shows.md) narrowed it.
 
 ## Test
 

@@ -46,6 +46,20 @@ def test_a_resend_is_a_replay_and_another_salted_batch_is_a_conflict(bank):
     assert bank.balances(payer) == [9]
 
 
+def test_only_a_salt_tells_a_second_signer_from_a_first_that_has_restarted(bank):
+    client, payer = bank.client, bank.open(0, funds=10)
+    first, rival = (kedge.Transfer(payer=payer, nonce=0, payee=2, amount=1) for _ in range(2))
+    saved = kedge.Transfer.model_validate_json(first.model_dump_json())
+    assert not client.submit(client.sign(bank.key, first))[0].replayed
+    again, other = (client.sign(bank.key, it) for it in (saved, rival))
+    assert saved == rival and again._call.body == other._call.body
+    [answer] = client.submit(again)
+    assert client.submit(other) == [answer] and answer.replayed
+    with pytest.raises(kedge.Lookalike):
+        client.submit(client.sign_salted(bank.key, rival))
+    assert bank.balances(payer) == [9]
+
+
 def test_a_salted_resend_does_not_call_unpaid_what_was_paid_without_the_salt(bank):
     client, payer = bank.client, bank.open(0, funds=10)
     transfer = kedge.Transfer(payer=payer, nonce=0, payee=1, amount=1)
