@@ -1,8 +1,10 @@
 """What a ledger with a retention says over HTTP, and what the client makes of it."""
 
+import json
+
 import pytest
 from conftest import Bank
-from ledger import Ledger, eventually
+from ledger import PATIENCE, Ledger, eventually
 
 import kedge
 
@@ -50,3 +52,10 @@ def test_what_is_pruned_is_never_taken_for_unpaid_or_for_the_whole(tmp_path):
                 except kedge.Pruned as pruned:
                     cursor = pruned.cursor
             assert cursor != "0.0" and [line.balance for line in page.lines] == [90]
+
+        listing = json.loads((ledger.folder / "teller.json").read_text())
+        with kedge.Teller(listing["url"], listing["token"], timeout=PATIENCE) as teller:
+            with pytest.raises(kedge.Pruned, match="not_kept") as refusal:
+                teller.statement(payer)
+            kept = teller.statement(payer, refusal.value.cursor)
+            assert [line.balance for line in kept.lines] == [90]

@@ -133,6 +133,8 @@ export class Problem {
     /** Absent if sending the request again will not help. */
     readonly retryAfterMs?: number,
     readonly transfer?: Transfer,
+    /** Where what is left of a pruned statement begins. */
+    readonly keptFrom?: string,
   ) {}
 }
 
@@ -164,7 +166,8 @@ export function readProblem(json: unknown): Problem {
   const it = fields(json);
   const retryAfterMs = optional(Number, it.retry_after_ms);
   const transfer = optional(readTransfer, it.transfer);
-  return new Problem(text(it.reason), text(it.detail), text(it.outcome), retryAfterMs, transfer);
+  const keptFrom = optional(text, it.from);
+  return new Problem(text(it.reason), text(it.detail), text(it.outcome), retryAfterMs, transfer, keptFrom);
 }
 
 export function readAccount(json: unknown): Account {

@@ -73,7 +73,10 @@ export class TooLate extends KedgeError {
 }
 
 /** A question got no answer. That says nothing of any payment. */
-export class ReadFailed extends KedgeError {}
+export class ReadFailed extends KedgeError {
+  /** If the start of a statement is pruned, where the rest begins. */
+  cursor?: string;
+}
 
 /** Some payments of a batch did not succeed. Sending them again with the same keys is safe. */
 export class BatchFailed extends KedgeError {

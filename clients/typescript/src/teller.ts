@@ -267,7 +267,7 @@ export class Teller {
         return answer;
       }
       if (answer.retryAfterMs === undefined || !(await attempts.pause(answer.retryAfterMs))) {
-        throw new ReadFailed(answer.reason, answer.detail);
+        throw Object.assign(new ReadFailed(answer.reason, answer.detail), { cursor: answer.keptFrom });
       }
     }
   }

@@ -100,6 +100,19 @@ test("whatever does not pay throws, and says what became of the key", async () =
   assert.equal(await gain(20), -12n);
 });
 
+test("metadata keeps a key that every object inherits", async () => {
+  const metadata = JSON.parse('{"__proto__": {"a": 1}, "b": {"__proto__": "c"}, "constructor": 2}');
+  const paid = await teller.pay({ from: 12, to: 13, amount: 1n, metadata });
+  assert.deepEqual([paid.metadata, (await teller.transfer(paid.id)).metadata], [metadata, metadata]);
+});
+
+test("a statement whose start is pruned says where the rest begins", async () => {
+  const problem = { reason: "not_kept", detail: "pruned", outcome: "refused", from: "7.0" };
+  const client = faulty(async () => globalThis.Response.json(problem, { status: 409 }));
+  const { reason, cursor } = await failure(errors.ReadFailed, client.statement(10));
+  assert.deepEqual([reason, cursor], ["not_kept", "7.0"]);
+});
+
 test("a mistaken argument pays nothing", async () => {
   const good = { from: 30, to: 31, amount: 1n };
   const mistakes = [{ amount: 1 }, { amount: "1" }, { to: 1.5 }, { from: false }, { key: "" }, { key: ".." }];

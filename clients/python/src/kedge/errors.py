@@ -123,8 +123,8 @@ class ReadFailed(KedgeError):
 class Pruned(ReadFailed):
     """That part of the history is no longer kept."""
 
-    def __init__(self, detail: str, cursor: str) -> None:
-        super().__init__("pruned", detail)
-        self.args = detail, cursor
+    def __init__(self, detail: str, cursor: str, reason: str = "pruned") -> None:
+        super().__init__(reason, detail)
+        self.args = detail, cursor, reason
         self.cursor = cursor
         """Where a statement or a feed can go on from."""

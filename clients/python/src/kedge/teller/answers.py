@@ -193,6 +193,8 @@ class Problem(Model):
     retry_after_ms: int | None = None
     """Absent if sending the request again will not help."""
     transfer: Transfer | None = None
+    kept_from: str | None = Field(default=None, validation_alias="from")
+    """Where what is left of a pruned statement begins."""
 
 
 class BatchError(Model):

@@ -12,7 +12,7 @@ from typing import Any
 
 import httpx
 
-from ..errors import InvalidArgument, KedgeError, ReadFailed
+from ..errors import InvalidArgument, KedgeError, Pruned, ReadFailed
 from .answers import Problem
 from .attempts import Attempts, M, Steps, T, Tellers, no_answer
 from .outcomes import Outcome
@@ -50,6 +50,8 @@ class Caller:
                 return answer
             pause_ms = answer.retry_after_ms
             if pause_ms is None or not (yield from attempts.pause(pause_ms)):
+                if answer.kept_from is not None:
+                    raise Pruned(answer.detail, answer.kept_from, answer.reason)
                 raise ReadFailed(answer.reason, answer.detail)
 
     def write(self, model: type[M], write: Write, key: str | None) -> Steps[M]:
