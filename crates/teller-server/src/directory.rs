@@ -157,8 +157,25 @@ impl Currencies {
         self.edition.unwrap_or_default().0 >= block.rebuilds.into()
     }
 
-    /// The name of the account that lends to overdrafts.
-    pub(crate) fn lender(&self, currency: Currency) -> AccountName {
-        AccountName::of(format!("float:{}", self.code(currency).unwrap_or(NO_CODE)).as_bytes())
+    /// Whether `currency` has its code in this edition, and so for good.
+    pub(crate) fn has_code_of(&self, currency: Currency) -> bool {
+        self.issues.iter().any(|issue| issue.currency == currency)
+    }
+
+    /// The name of the account that lends to overdrafts, if this edition has the currency.
+    pub(crate) fn lender(&self, currency: Currency) -> Option<AccountName> {
+        let code = self.can_show(currency).then(|| self.code(currency).unwrap_or(NO_CODE))?;
+        Some(AccountName::of(format!("float:{code}").as_bytes()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_teller_that_has_not_heard_of_a_currency_names_no_lender_for_it() {
+        let known = Currencies::default();
+        assert_eq!((known.has_code_of(Currency(1)), known.lender(Currency(1))), (false, None));
     }
 }

@@ -218,9 +218,9 @@ impl Caller {
     /// The account that lends in `borrower`'s currency, if it exists. The token must cover it.
     async fn lender_of(&self, borrower: AccountId) -> Result<Option<AccountId>, Problem> {
         let Terms { currency, role, .. } = self.holder(borrower).await?.account.terms;
-        // A teller that has yet to hear the first currency's code would name another lender.
-        let known = self.app.directory.currencies(|known| known.code(currency).is_some()).await?;
-        let mut lender = known.lender(currency);
+        // A teller that has yet to hear the currency's code would name another lender.
+        let known = self.app.directory.currencies(|known| known.has_code_of(currency)).await?;
+        let mut lender = known.lender(currency).ok_or(Failure::Unavailable(None))?;
         // A line from before the first currency had its code is repaid to the float that lent it.
         let unnamed = AccountName::of(format!("{FLOAT}{NO_CODE}").as_bytes());
         if currency == Currency::FIRST
