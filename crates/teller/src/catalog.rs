@@ -1,7 +1,7 @@
 //! Reading accounts and holds, and checking payees before a request is sent.
 
 use kedge_ledger::{Account, AccountId, Currency, Home, Step};
-use kedge_service::{HoldState, Holder, Naming};
+use kedge_service::{Catalog, CatalogReply, HoldState, Holder, Naming, Reply, Request};
 
 use crate::{
     Answer, Event, Failure, Teller,
@@ -51,6 +51,25 @@ impl Teller {
             (None, _) => End::Failed(Failure::NoSuchName),
         };
         self.calls.end(entry.item, end);
+    }
+
+    /// A procedure that asks for final accounts of one bucket is answered only once they all are.
+    pub(crate) fn handle_asked_accounts(
+        &mut self,
+        entry: Entry,
+        found: Vec<Result<Option<Holder>, Home>>,
+    ) {
+        let Some(item) = self.calls.get(entry.item) else { return };
+        let waits = matches!(&item.work, Work::Ask(_, request)
+            if matches!(**request, Request::Catalog(Catalog::FinalAccounts(_))));
+        if !waits || found.iter().all(|it| matches!(it, Ok(Some(_)))) {
+            let reply = Reply::Catalog(CatalogReply::Accounts(found));
+            return self.calls.end(entry.item, End::Reply(Box::new(reply)));
+        }
+        if let (Some(bucket), Some(Err(home))) = (item.work.bucket(), found.first()) {
+            self.set_home(bucket, home.shard);
+        }
+        self.retry(Topic::Single, entry);
     }
 
     pub(crate) fn handle_payee(&mut self, entry: Entry, found: Result<Option<Account>, Home>) {

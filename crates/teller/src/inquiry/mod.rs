@@ -311,6 +311,9 @@ impl Teller {
         mut replies: Vec<(Seat, Reply)>,
     ) {
         match (replies.remove(0), replies.pop()) {
+            ((_, Reply::Catalog(CatalogReply::Accounts(found))), _) if topic == Topic::Single => {
+                self.handle_asked_accounts(entries[0], found);
+            }
             ((_, reply), _) if topic == Topic::Single => {
                 self.calls.end(entries[0].item, End::Reply(Box::new(reply)));
             }
@@ -373,7 +376,10 @@ fn fits(shard: ShardId, request: &Request, reply: &Reply) -> bool {
             asked.len() == found.len()
         }
         (Request::Catalog(question), Reply::Catalog(reply)) => match (question, reply) {
-            (Catalog::Accounts(asked), CatalogReply::Accounts(found)) => asked.len() == found.len(),
+            (
+                Catalog::Accounts(asked) | Catalog::FinalAccounts(asked),
+                CatalogReply::Accounts(found),
+            ) => asked.len() == found.len(),
             (Catalog::Holds(asked), CatalogReply::Holds(found)) => asked.len() == found.len(),
             (Catalog::HoldsOf { .. } | Catalog::Due { .. }, CatalogReply::Page(_))
             | (Catalog::Tills { .. }, CatalogReply::Tills(_)) => true,

@@ -1,13 +1,18 @@
 //! Exchanges: two payments in two currencies, of which both are made or neither.
 
-use kedge_ledger::{Amount, Leg, ScopedKey, Step, Till};
+use kedge_ledger::{AccountId, Amount, Leg, ScopedKey, Step, Till};
+use kedge_service::{Catalog, CatalogReply, Reply, Request};
 
 use super::{
     Keyed,
     desk::{Desk, Halt},
     tills::Errand,
 };
-use crate::{Answer, Failure, InvalidPayment, Kind, Task, likeness::Likeness, task::request};
+use crate::{
+    Answer, Failure, InvalidPayment, Kind, Task,
+    likeness::Likeness,
+    task::{Target, request},
+};
 
 impl Task {
     /// Has a customer pay `sell` and a dealer pay `buy`: both or neither. The customer is the scope of
@@ -40,6 +45,10 @@ async fn exchange(desk: Desk, (sell, buy, keyed): (Leg, Leg, Keyed)) -> Result<A
         }
         // The dealer's money stays where it is if the first leg is going to be declined.
         let is_doomed = desk.is_strict && customer.can_pay(sell.currency, sell.amount).is_err();
+        if desk.is_strict {
+            outlast_losses(&desk, sell.payer, sell.payee).await?;
+            outlast_losses(&desk, sell.payer, buy.payee).await?;
+        }
         Ok(if is_doomed { Amount::ZERO } else { buy.amount })
     };
     let till = Till { source: buy.payer, is_for_credit: false };
@@ -48,4 +57,18 @@ async fn exchange(desk: Desk, (sell, buy, keyed): (Leg, Leg, Keyed)) -> Result<A
     let steps = |payer| [sell, Leg { payer, ..buy }].map(Step::Pay);
     let with_till = |till| request(id.scope, digest, steps(till), keyed.clone());
     Ok(Answer::Transfer(errand.run(&desk, need, with_till).await?))
+}
+
+/// Waits until no loss of blocks can take the opening of `payee` and leave the customer's exchange,
+/// whose leg would then come back.
+async fn outlast_losses(desk: &Desk, customer: AccountId, payee: AccountId) -> Result<(), Failure> {
+    let both = Request::Catalog(Catalog::Accounts(vec![customer.into(), payee.into()]));
+    let reply = desk.ask(Target::HomeOf(customer), both).await?;
+    let Reply::Catalog(CatalogReply::Accounts(found)) = reply else { unreachable!() };
+    // A shard loses its newest blocks first.
+    if !matches!(found[..], [Ok(Some(_)), Ok(Some(_))]) {
+        let opened = Request::Catalog(Catalog::FinalAccounts(vec![payee.into()]));
+        desk.ask(Target::HomeOf(payee), opened).await?;
+    }
+    Ok(())
 }

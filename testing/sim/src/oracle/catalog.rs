@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kedge_ledger::{Account, AccountId, Amount, BucketId, Home, OrderId, Role, Timestamp};
+use kedge_ledger::{Account, AccountId, Amount, BucketId, Home, OrderId, Record, Role, Timestamp};
 use kedge_service::{
     Catalog, CatalogReply, Hold, HoldPage, HoldState, Holder, MAX_BULK, Naming, Till,
 };
@@ -26,6 +26,14 @@ impl Judge<'_> {
             (Catalog::Accounts(asked), CatalogReply::Accounts(shown)) => {
                 let is_true = |(&it, shown): (&Naming, _)| {
                     self.is_told(at, it.bucket(), shown, holder(accounts, it))
+                };
+                asked.len() == shown.len() && asked.iter().zip(shown).all(is_true)
+            }
+            (Catalog::FinalAccounts(asked), CatalogReply::Accounts(shown)) => {
+                let is_true = |(&it, shown): (&Naming, &Result<_, _>)| {
+                    let is_left_out = |it: &Holder| *shown == Ok(None) && self.is_new(it.id);
+                    let truth = holder(accounts, it).filter(|it| !is_left_out(it));
+                    self.is_told(at, it.bucket(), shown, truth)
                 };
                 asked.len() == shown.len() && asked.iter().zip(shown).all(is_true)
             }
@@ -64,6 +72,15 @@ impl Judge<'_> {
             }
             _ => false,
         }
+    }
+
+    /// Whether a block that was not final at the question has opened or changed `account`.
+    fn is_new(&self, account: AccountId) -> bool {
+        let unfinal = &self.shard.feed[self.shard.end_of(self.question.final_height)..];
+        unfinal.iter().any(|it| {
+            it.record == Record::Changed(account)
+                || it.record.opening().is_some_and(|it| it.account == account)
+        })
     }
 
     fn is_told<T: PartialEq>(

@@ -349,3 +349,28 @@ fn a_name_that_has_survived_a_loss_does_not_pass_for_a_lost_one() {
 fn a_name_that_is_opened_after_a_loss_does_not_pass_for_a_lost_one() {
     reuse_a_key_with_a_neighbours_name(false);
 }
+
+#[test]
+fn an_exchange_waits_until_the_opening_of_a_payee_on_another_shard_is_final() {
+    let dev = Dev::with_teller(&["--shards", "2", "--custodial"]);
+    let teller = Teller::start(&dev.path().join("teller"));
+    let open = |shard: u64, wait_for| {
+        let is_there = |it: &String| AccountName::of(it.as_bytes()).bucket().get() % 2 == shard;
+        let name = (0..).map(|it| format!("euros{it}")).find(is_there);
+        let body = json!({ "name": name, "currency": "EUR", "wait_for": wait_for });
+        call(&teller, "POST /v1/accounts", "", &body.to_string())["id"].clone()
+    };
+    let dealer = open(1, "final");
+    let issuer = &call(&teller, "GET /v1/currencies", "", "")["currencies"][1]["issuer"];
+    let euros = |from, to| json!({ "from": from, "to": to, "amount": "9", "currency": "EUR" });
+    call(&teller, "POST /v1/transfers", "funds", &euros(issuer, &dealer).to_string());
+    let dev = stall(dev);
+    let wallet = open(0, "acknowledged");
+
+    let (sell, buy) = (json!({ "from": "1", "to": "3", "amount": "10" }), euros(&dealer, &wallet));
+    let body = json!({ "sell": sell, "buy": buy, "wait_for": "final" }).to_string();
+    eventually("an answer", || teller.call("POST /v1/exchanges", "fx", &body));
+    assert_eq!(dev.ask("balance 1")["accounts"][0]["nonce"], 0);
+    succeed(&mut dev.command_line("proof-cost 1 --shard 0"));
+    assert_eq!(call(&teller, "POST /v1/exchanges", "fx", &body)["is_final"], true);
+}
