@@ -8,15 +8,31 @@ It is open, and no node can fix it while clients of 9ce1192c must go on working.
 
 A client of 9ce1192c calls a payment final once its shard's final height reaches the payment's block. It takes that height from a stream, or from a member's status. A rebuilt committee uses the lost heights again.
 
+Two `kedge pay` commands of that release waited through a rebuild, one for finality within the shard and one for a credit on another. Both exited 0, and neither payee had the money.
+
+## What was tried
+
+Two guards were built for callers that send no `kedge-level`, and run with those commands. After each run, the same two payments were made anew.
+
+1. A client that still waits for a lost block names it in a new stream's first message. So a stream that begins by waiting for one of the 258 heights after a loss hears of no later finality. Nor does any status.
+2. The same, and no shard takes such a caller's wait for a ticket from a shard that has lost blocks.
+
+| | Lost, within the shard | Lost, between shards | New, within | New, between |
+|---|---|---|---|---|
+| No guard | exit 0 | exit 0 | exit 0 | exit 0 |
+| Guard 1 | exit 5 | exit 0 | exit 0 | exit 0 |
+| Guard 2 | exit 5 | exit 0 | exit 0 | exit 5, though paid |
+
+That client takes any arrival of its ticket for its own credit, and for proof of finality. Guard 2 did not even stop that, probably since the wait already stood when the shard was rebuilt. It also kept every later payment from that shard from being reported. Guard 1 helps only `--wait final` within a shard, and has the old `kedge status` show a false height for ever. Neither was kept.
+
 ## Why no fix is possible
 
-Take two such clients. One holds an acknowledgement in a lost block at height *h*, and the other holds none. Each now pays at the new committee, in a block at *h* or above, and waits.
+A caller asks the payee's shard for the arrival of a ticket that the rebuilt shard has used again.
 
-They send the same messages, since a client names only the highest block that it waits for. So they get the same answers. If those ever show that block as final, the first client calls its lost payment final. If they never do, no such client can see any payment on that shard become final again.
+1. It got that ticket from the new committee. It must be told, since clients of 9ce1192c are to go on working.
+2. It got the ticket from the old committee, and was paused through the rebuild. It must not be told.
 
-Skipping the lost heights does not help, because a final height covers all below it.
-
-A node could tell these clients from those of 249b0461, which send `kedge-level`, and refuse them after a loss. That is the second outcome, and it would also stop programs that heed `rebuilds` and send no level. Refusing them only for a while fails too, since a paused client can wait for any time.
+The question has only the ticket and the caller's token, and the client believes the answer without asking the payer's shard. So the shard sees the same in both.
 
 ## Tests
 
