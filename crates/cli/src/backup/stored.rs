@@ -13,7 +13,7 @@ use super::{
     folder::{Folder, Part},
     keys::KeysWriter,
     remains::Search,
-    survivors::Survivors,
+    survivors::{Survivors, with_stored_window},
 };
 use crate::{
     last_resort::rebuild::settings_file, output, provision::Ledger, safeguards::Safeguards,
@@ -45,17 +45,14 @@ impl StoredShard {
         let ledger = Ledger::open(ledger_folder)?;
         let node = NodeId::Shard(shard, Seat::ALL[0]);
         let config = Config::load(&settings_file(&ledger, node)?, assignments)?;
-        // An earlier release left no window in the store, so the longest that is known stands for it.
         let planned = kedge_node::Settings::from_table(ledger.topology.settings.clone())?;
-        let default = kedge_node::Settings::from_table(Default::default())?;
-        let known = [&config.settings, &planned, &default].map(Safeguards::of_settings);
+        let known = [&config.settings, &planned].map(Safeguards::of_settings);
         let known = known.into_iter().chain(Safeguards::by_committee(statuses).into_values());
         let mut block = config.settings.host.block;
         block.key_window_hours =
             known.map(|it| it.key_window_hours).max().unwrap_or(0).try_into()?;
         let mut replay = begin_rebuild(&config, shard)?;
-        block.key_window_hours =
-            block.key_window_hours.max(replay.key_window_hours()?.unwrap_or(0));
+        let block = with_stored_window(block, replay.key_window_hours()?);
         replay.learn(shown);
         let survivors = Survivors::of_folder(client.genesis(), ledger_folder, assignments);
         replay_all(&mut replay, shard, &survivors)?;

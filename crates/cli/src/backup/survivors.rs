@@ -113,14 +113,13 @@ impl<'a> Survivors<'a> {
     }
 
     pub(super) fn blocks(&self, shard: ShardId) -> Result<Blocks> {
-        let (mut relics, mut settings) = self.relics(Some(shard))?;
+        let (mut relics, settings) = self.relics(Some(shard))?;
         let stored = relics.stored_heights().unwrap_or_else(|error| {
             output::remark!("The old ledger's object store cannot be read: {error}.");
             None
         });
         let stored = stored.map(|it| *it.start()..=it.end().saturating_add(FOLDER_BLOCKS));
-        settings.key_window_hours =
-            settings.key_window_hours.max(relics.key_window_hours().unwrap_or(0));
+        let settings = with_stored_window(settings, relics.key_window_hours());
         let are_stored = stored.is_some();
         let spans = relics.archived_heights().chain(stored);
         let heights =
@@ -165,10 +164,17 @@ impl<'a> Survivors<'a> {
         }
 
         let known = configs.iter().map(|it| &it.settings).chain([&planned]).map(|it| it.host.block);
-        let hours = known.chain([BlockSettings::default()]).map(|it| it.key_window_hours);
+        let hours = known.map(|it| it.key_window_hours);
         let key_window_hours = hours.max().unwrap_or(0);
         Ok((relics, BlockSettings { key_window_hours, ..settings.host.block }))
     }
+}
+
+/// Lengthens a key window to the one that the store names. An earlier release left none there, and
+/// the operator's files may be stale, so the default then stands for it.
+pub(super) fn with_stored_window(known: BlockSettings, stored_hours: Option<u32>) -> BlockSettings {
+    let hours = stored_hours.unwrap_or(BlockSettings::default().key_window_hours);
+    BlockSettings { key_window_hours: known.key_window_hours.max(hours), ..known }
 }
 
 impl Blocks {

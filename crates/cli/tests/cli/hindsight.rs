@@ -131,6 +131,23 @@ fn the_keys_that_a_backup_lacks_come_from_the_store_or_else_no_old_key_is_taken(
     assert!(is_taken(&Teller::start(&dev.path().join("teller")), "new"));
 }
 
+#[test]
+fn a_block_that_is_gone_from_before_a_short_key_window_puts_no_key_in_doubt() {
+    let old =
+        Dev::start(&["--shards=1", "--set=block.key_window_hours=0", "--set=objects.sync_ms=300"]);
+    (0..3).for_each(|_| drop(old.ask("pay 1 2 1 --wait final")));
+    old.ask("backup backup --without-keys");
+    await_store(&old);
+    let first =
+        format!("objects/{}/shard-0/blocks/000000000001/000000000001", old.cluster().genesis.id());
+    let word = first.replace("blocks/000000000001/000000000001", "members/0");
+    eventually("the store names the window", || old.path().join(&word).exists().then_some(()));
+    let old = old.into_folder();
+    lose(old.path(), &["data"]);
+    fs::remove_file(old.path().join(first)).unwrap();
+    assert_eq!(restored_with(old.path(), "").cluster().genesis.old_keys(), None);
+}
+
 /// Account 1's owner learns neither end, and its payees keep no books.
 #[test]
 fn the_restore_lists_how_each_lost_payment_by_nonce_ended() {
