@@ -14,7 +14,9 @@ A failed name ended the work on a transfer.
 
 A transfer's shape is checked before its names. After any failure of a payee's name the key is read. If it is used, the answer is 409 only if the name is unknown even then. Otherwise it is 504 `wait_timed_out`, with the key's outcome.
 
-It is not 200, because without the payee's number the teller cannot tell whether that outcome is this request's.
+That left KY12 and MO8 with a 504 in place of 200. From level 4, a request notes its names in a [fingerprint](../decisions/342-fingerprints.md). If those are the resend's, the teller takes their numbers from the request, on two members' word, and compares as usual.
+
+A payment from below level 4, or one that was first sent by number, still gets the 504, and must. Take two names of one bucket. In one history the first was opened with the number that the key paid, and in the other the second was. Only the stopped shard differs, and the resend needs 200 in one and 409 in the other.
 
 ## Cost
 

@@ -18,7 +18,13 @@ A wider digest was rejected. It would change every request, record and index row
 
 ## Cost
 
-The resend of a plain transfer now reads a block. If that takes over a second, or the call has sent an attempt of its own, the digest alone decides, so that resends outlast an outage of the object store. A block does not show an exchange's dealer, a hold's lifetime to within a minute, a capture's deadline past its hold's end, what the capture of an ended hold asked for, or whether an amount was given or was all that was left. Those are compared only by the digest.
+The resend of a plain transfer now reads a block. If that takes over a second, the digest alone decides, so that resends outlast an outage of the object store. A block does not show an exchange's dealer, a hold's lifetime to within a minute, a capture's deadline past its hold's end, what the capture of an ended hold asked for, or whether an amount was given or was all that was left. All but the last are now in a [fingerprint](../decisions/342-fingerprints.md), which makes 112 bits with the digest.
+
+Three cases are left to the digest. In each, the two requests leave the same bytes wherever the teller can read, and one needs 200 and the other 409:
+
+- A request from before fingerprints.
+- A plain transfer whose block is in a store that is down.
+- A refund of all that is left, against one of an amount. Its second key is taken. Only one side of that pair can vary, so finding it takes about 2^48 tries, and not 2^24.
 
 ## Tests
 
@@ -31,3 +37,9 @@ The resend of a plain transfer now reads a block. If that takes over a second, o
 `a_refund_of_another_amount_with_the_same_digest_is_no_replay`
 
 `another_change_of_an_account_with_the_same_digest_is_no_replay`
+
+`an_exchange_with_another_dealer_and_the_same_digest_is_no_replay`
+
+`a_hold_is_signed_with_a_fingerprint_and_a_payment_to_a_name_is_from_level_4`
+
+`a_refund_of_all_that_is_left_is_told_from_one_of_an_amount_with_the_same_digest` is expected to fail.

@@ -65,19 +65,6 @@ def test_a_statement_does_not_need_a_payers_shard_that_was_once_rebuilt(site, tr
     promise(answer.code == 200, answer)
 
 
-@open_bug("KY12, MO8")
-def test_a_payment_to_a_name_is_replayed_while_its_payees_shard_is_stopped(site, trigger):
-    ledger = Dev(site, shards=2)
-    name = next(it for it in "abcdefghij" if ledger.shard_of(ledger.teller.open(it)) == 1)
-    payee = f"@{name}" if trigger else ledger.teller.open(name)
-    payment = terms(ledger.open(100, shard=0), payee, 1, wait_for="acknowledged", timeout_ms=5000)
-    ledger.teller.post("transfers", payment, "order-1").ok()
-    other = ledger.serve("ledger/teller", "other")
-    ledger.kill(*members(1))
-    again = other.trying_for(5).post("transfers", payment, "order-1")
-    promise(again.code == 200, again)
-
-
 @open_bug("TD2")
 def test_two_restarted_members_of_a_former_shard_answer_for_its_keys(site, trigger):
     ledger = Dev(site, shards=2)

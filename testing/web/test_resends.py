@@ -41,11 +41,25 @@ def open_name(teller, name):
 
 def test_a_resend_by_name_shows_its_debit_while_the_payees_shard_is_down(ledger, teller, other):
     name = next(it for it in NAMES if open_name(teller, it) % 2)
-    paid = teller.pay(2, f"@{name}", 5, "by-name").json()
-    with ledger.paused(*SHARD_1):
-        again = other.pay(2, f"@{name}", 5, "by-name", **BRIEF).json()
-    assert again["outcome"] == "acknowledged"
-    assert again["transfer"]["id"] == paid["id"]
+    wrong = next(it for it in NAMES if open_name(teller, it) % 2)
+    terms = {"from": "2", "to": f"@{name}", "amount": "5"}
+    calls = [
+        ("transfers", "by-name", terms),
+        ("holds", "held", terms),
+        ("sweeps", "swept", {"from": "42", "to": f"@{name}"}),
+        ("transfers/batch", "none", {"transfers": [{"key": "batched", **terms}]}),
+    ]
+
+    def send(to, path, key, body):
+        answer = to.call("POST", f"/v1/{path}", {"Idempotency-Key": key}, json=body | BRIEF)
+        return answer.status_code, answer.json().get("transfers", [answer.json()])[0].get("id")
+
+    first = [send(teller, *it) for it in calls]
+    assert all(status == 200 and made for status, made in first)
+    calls += [("transfers", "by-name", terms | it) for it in ({"amount": "6"}, {"to": f"@{wrong}"})]
+    with ledger.paused(*SHARD_1), ThreadPoolExecutor(len(calls)) as pool:
+        again = list(pool.map(lambda it: send(other, *it), calls))
+    assert again == [*first, (409, None), (504, None)]
 
 
 def test_a_request_is_not_called_another_because_its_payee_was_opened_meanwhile(

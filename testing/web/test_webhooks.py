@@ -220,6 +220,16 @@ def test_refused_events_of_more_accounts_than_lanes_hold_up_no_other(ledger, tel
         assert by_account == sorted(events, key=lambda it: it["data"]["account"])
 
 
+def test_an_event_that_is_given_up_early_holds_up_only_its_own_account(ledger, teller, tmp_path):
+    start, events = pay(teller, 6)
+    wanted = [it for it in events if it["data"]["account"] != "1"]
+    with receiver(lambda it: (204 if it in wanted else 500, {})) as shop:
+        settings = {"url": shop.url, "from": start, "concurrency": 2, "give_up_seconds": 1}
+        with relay(configure(tmp_path, ledger, shop=settings)) as metric:
+            eventually(lambda: len(shop.accepted) == len(wanted))
+            eventually(lambda: metric("enabled", "shop") == 0)
+
+
 def test_a_cursor_that_is_written_again_with_its_own_id_gets_all_after_it(ledger, teller, tmp_path):
     start, events = pay(teller, 6)
     with receiver(lambda it: (500 if it == events[0] else 204, {})) as shop:

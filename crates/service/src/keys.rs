@@ -21,6 +21,9 @@ pub const MAX_KEYS: usize = 4096;
 /// The most places in one [`Query::Requests`](crate::Query::Requests).
 pub const MAX_PLACES: usize = 256;
 
+/// The first byte of a second key that only notes what a teller's caller asked for.
+pub const FINGERPRINT_TAG: u8 = 0xf2;
+
 /// Asks a member whether some keys have been used on its shard within the window.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct KeyLookup {
@@ -70,9 +73,9 @@ impl KeySeries {
         Self(shared)
     }
 
-    /// The series of the second key that `record` has used, if it has used one.
+    /// The series of the second key that `record` has used, if it has used one. A fingerprint is in none.
     pub fn used_by(record: &Record) -> Option<Self> {
-        record.requested()?.second_key.map(Self::of)
+        record.requested()?.second_key.filter(|it| it.0[0] != FINGERPRINT_TAG).map(Self::of)
     }
 }
 

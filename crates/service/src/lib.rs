@@ -35,8 +35,8 @@ pub use events::{Alteration, Cause, Entry, Fact, Held, MAX_SECTIONS, Section, Se
 pub use failure::{Failure, Overload, Refusal};
 pub use key_rows::{Fingerprint, KeyListing, KeyPage, ListedKey, MAX_LISTED_BLOCKS};
 pub use keys::{
-    BatchAnswer, DeepLookup, Effects, Executed, Fate, FirstUses, KeyLookup, KeyReport, KeySeries,
-    KeyStatus, MAX_KEYS, MAX_PLACES, Ran,
+    BatchAnswer, DeepLookup, Effects, Executed, FINGERPRINT_TAG, Fate, FirstUses, KeyLookup,
+    KeyReport, KeySeries, KeyStatus, MAX_KEYS, MAX_PLACES, Ran,
 };
 pub use outlook::Outlook;
 pub use reply::{Answer, Finality, Line, Opened, Page, Recorded, Reply};

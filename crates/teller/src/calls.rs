@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Answer, Content, Failure, Time, WaitFor,
+    fingerprint::Fingerprint,
     follow::Used,
     likeness::Lookalike,
     limits::{
@@ -35,6 +36,8 @@ pub(crate) struct ItemId {
 #[derive(Debug)]
 pub(crate) struct Item {
     pub(crate) work: Work,
+    /// It becomes the second key only when the request is signed.
+    pub(crate) fingerprint: Option<Fingerprint>,
     pub(crate) wait_for: WaitFor,
     /// The shard that it was admitted for.
     pub(crate) shard: ShardId,
@@ -146,11 +149,15 @@ impl Calls {
     pub(crate) fn add(
         &mut self,
         call: CallId,
-        work: Work,
+        mut work: Work,
         wait_for: WaitFor,
         shard: ShardId,
         is_read: bool,
     ) -> (ItemId, Result<(), Limit>) {
+        let mut fingerprint = None;
+        if let (Work::Write(request), None) = (&mut work, self.open[&call].parent) {
+            fingerprint = Fingerprint::of(request).inspect(|_| request.second_key = None);
+        }
         let request = work.request();
         let weight = request.map_or(1, weight_of);
         self.weight += weight;
@@ -170,6 +177,7 @@ impl Calls {
             is_in_backlog: request.is_some(),
             is_read,
             work,
+            fingerprint,
             shard,
             clearance: None,
             earlier: None,

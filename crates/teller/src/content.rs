@@ -5,12 +5,13 @@ use kedge_service::{Deed, Effects, Hold};
 
 use crate::{
     Kind,
+    fingerprint::Fingerprint,
     kind::{claimed_leg, refund_position},
     task::legs_of,
 };
 
 /// What a transfer's caller asked for.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct Content {
     /// A sweep that moved money is here as the payment that it made.
     pub(crate) steps: Steps,
@@ -18,6 +19,8 @@ pub struct Content {
     pub metadata: Vec<u8>,
     /// A plain transfer has none.
     detail: Option<Box<Detail>>,
+    /// It has one only if it was read from its block.
+    pub(crate) fingerprint: Option<Box<Fingerprint>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,15 +33,25 @@ struct Detail {
     effects: Effects,
 }
 
+/// The spelling of a call is no part of what it asked for.
+impl PartialEq for Content {
+    fn eq(&self, other: &Self) -> bool {
+        (&self.steps, &self.metadata, &self.detail)
+            == (&other.steps, &other.metadata, &other.detail)
+    }
+}
+
 impl Content {
     pub(crate) fn plain(steps: Steps, metadata: Vec<u8>) -> Self {
-        Self { steps, metadata, detail: None }
+        Self { steps, metadata, detail: None, fingerprint: None }
     }
 
     /// Also gives the records of its legs.
     pub(crate) fn of(request: KeyedRequest, effects: Effects) -> (Self, Vec<Record>) {
+        let fingerprint = Fingerprint::of(&request).map(Box::new);
         let Some(kind) = Kind::of(&request) else {
-            return (Self::plain(request.steps, request.metadata), effects.records);
+            let plain = Self::plain(request.steps, request.metadata);
+            return (Self { fingerprint, ..plain }, effects.records);
         };
         let refund_of = claimed_leg(&request).zip(request.second_key.map(refund_position));
         let KeyedRequest { mut steps, metadata, .. } = request;
@@ -54,7 +67,7 @@ impl Content {
         let is_about_a_hold = payments.is_empty() || deed.capture().is_some();
         let kind = if kind == Kind::Capture && !is_about_a_hold { Kind::Update } else { kind };
         let detail = Detail { kind, refund_of, is_about_a_hold, effects };
-        (Self { steps, metadata, detail: Some(Box::new(detail)) }, payments)
+        (Self { steps, metadata, detail: Some(Box::new(detail)), fingerprint }, payments)
     }
 
     /// The call that it came from, unless that was a plain transfer.

@@ -5,6 +5,8 @@ use kedge_ledger::{Digest, Key, KeyedRequest, Leg, Nonce, OrderId, Record, Step}
 use kedge_service::refund_claim;
 use strum::VariantArray;
 
+use crate::fingerprint::Fingerprint;
+
 /// The first twelve bits of a digest that has its [`Kind`] in the next four.
 const MARK: u16 = 0xfff0;
 /// The first byte of a refund's second key.
@@ -52,7 +54,8 @@ impl Kind {
     /// Any signer can mark its digest, so a mark counts only if the steps are that call's.
     pub(crate) fn of(request: &KeyedRequest) -> Option<Self> {
         let is_plain = |step: &Step| matches!(step, Step::Pay(it) if it.payer == request.id.scope);
-        if request.second_key.is_none() && request.steps.iter().all(is_plain) {
+        let has_one_key = request.second_key.is_none() || Fingerprint::of(request).is_some();
+        if has_one_key && request.steps.iter().all(is_plain) {
             return None;
         }
         Some(Self::marked_in(request.digest).filter(|it| it.fits(request)).unwrap_or(Self::Update))

@@ -24,6 +24,7 @@ mod calls;
 mod catalog;
 mod congestion;
 mod content;
+mod fingerprint;
 mod follow;
 mod inquiry;
 mod kind;

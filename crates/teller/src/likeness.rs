@@ -1,18 +1,20 @@
 //! Telling a resend from another request that has the same digest.
 //!
 //! A digest is so short that a caller can find two requests with one. So a replay is also held against
-//! the request in the block.
+//! the request in the block, and against its [`Fingerprint`] for the terms that no step shows.
 
 use std::{sync::Arc, time::Duration};
 
 use kedge_ledger::{
-    AccountId, Amount, Digest, KeyUse, KeyedRequest, Leg, OrderId, Reference, Seen, Step, Timestamp,
+    AccountId, Amount, Digest, Key, KeyUse, KeyedRequest, Leg, OrderId, Reference, Seen, Step,
+    Timestamp,
 };
 use kedge_service::Executed;
 
 use crate::{
     Capture, Change, Failure, Keyed, Kind, Teller,
     calls::ItemId,
+    fingerprint::Fingerprint,
     follow::{CANCELLED, is_told_by},
     inquiry::Topic,
     refunded_leg,
@@ -24,7 +26,12 @@ const MAX_DELAY_S: u64 = 60;
 
 /// Tells whether a procedure can have signed a request. What it reads from the ledger is left open.
 #[derive(Clone)]
-pub(crate) struct Likeness(Arc<dyn Fn(&Executed) -> bool + Send + Sync>);
+pub(crate) struct Likeness {
+    /// The caller's. The writes that a procedure makes under keys of its own are not judged.
+    pub(crate) key: Key,
+    pub(crate) fingerprint: Option<Fingerprint>,
+    fits: Arc<dyn Fn(&Executed) -> bool + Send + Sync>,
+}
 
 /// A key's use that has a write's digest or looks plain, while its request is being read.
 #[derive(Debug)]
@@ -53,9 +60,18 @@ impl Likeness {
                 && (fitting_s.contains(&lifetime.as_secs())
                     || fitting_s.all(|it| digest_with(Duration::from_secs(it)) != request.digest))
         })
+        .with_terms(keyed, &(leg, lifetime.as_micros()))
     }
 
     pub(crate) fn of_ending(hold: OrderId, capture: Option<Capture>, keyed: &Keyed) -> Self {
+        let (mut whole, mut split) = (None, Vec::new());
+        match &capture {
+            Some(Capture::Payee { amount, reference }) => whole = Some((*amount, *reference)),
+            Some(Capture::Split(all)) => {
+                split.extend(all.iter().map(|it| (it.to, it.amount, it.reference)))
+            }
+            None => {}
+        }
         // A capture's deadline is at most its hold's time.
         let deadline = keyed.deadline.unwrap_or(Timestamp(u64::MAX));
         Self::with_any_deadline(keyed, move |Executed { request, .. }| {
@@ -76,6 +92,7 @@ impl Likeness {
                 && request.deadline.unwrap_or(Timestamp(u64::MAX)) <= deadline
                 && pays_alike
         })
+        .with_terms(keyed, &(hold, whole, split))
     }
 
     pub(crate) fn of_refund(
@@ -96,6 +113,7 @@ impl Likeness {
             let [Step::Pay(sold), Step::Pay(bought)] = request.steps[..] else { return false };
             (sold, Leg { payer: buy.payer, ..bought }) == (sell, buy)
         })
+        .with_terms(keyed, &(sell, buy))
     }
 
     pub(crate) fn of_change(account: AccountId, change: Change, keyed: &Keyed) -> Self {
@@ -118,15 +136,24 @@ impl Likeness {
         })
     }
 
-    /// The writes that a procedure makes under keys of its own are not judged.
     fn with_any_deadline(
         keyed: &Keyed,
         fits: impl Fn(&Executed) -> bool + Send + Sync + 'static,
     ) -> Self {
         let (key, metadata) = (keyed.key, keyed.metadata.clone());
-        Self(Arc::new(move |it| {
-            it.request.id.key != key || (it.request.metadata == metadata && fits(it))
-        }))
+        let fits = Arc::new(move |it: &Executed| it.request.metadata == metadata && fits(it));
+        Self { key, fingerprint: None, fits }
+    }
+
+    fn with_terms(self, keyed: &Keyed, terms: &impl borsh::BorshSerialize) -> Self {
+        let all = (terms, keyed.deadline, &keyed.metadata);
+        Self { fingerprint: Some(Fingerprint::of_terms(self.key, &all)), ..self }
+    }
+
+    fn admits(&self, executed: &Executed) -> bool {
+        let both = self.fingerprint.zip(Fingerprint::of(&executed.request));
+        executed.request.id.key != self.key
+            || ((self.fits)(executed) && both.is_none_or(|(ours, its)| ours.has_terms_of(its)))
     }
 }
 
@@ -139,9 +166,7 @@ impl Teller {
         });
         // Only tellers mark their digests, so the row of an owner's own request can mislead.
         let goes_by_row = matches!(item.work, Work::ReadKey { with_content, .. } if !with_content || found.row.outcome == CANCELLED);
-        // A call that finds its own attempt must not be slowed just when a leader has been lost.
-        let is_doubtful =
-            (is_plain_replay && item.in_doubt == 0) || (goes_by_row && is_told_by(found.row));
+        let is_doubtful = is_plain_replay || (goes_by_row && is_told_by(found.row));
         item.lookalike = Some(Box::new(found));
         if is_doubtful && self.calls.parent_of(id).is_none() {
             self.limit_comparison(id);
@@ -183,19 +208,24 @@ impl Teller {
         false
     }
 
+    /// That of the procedure which a task is part of.
+    pub(crate) fn likeness_for(&mut self, id: ItemId) -> Option<Likeness> {
+        match &self.calls.get(self.calls.parent_of(id)?)?.work {
+            Work::Run(procedure) => procedure.likeness.clone(),
+            _ => None,
+        }
+    }
+
     fn can_have_signed(&mut self, id: ItemId, executed: &Executed) -> bool {
         let (parent, theirs) = (self.calls.parent_of(id), &executed.request);
-        let likeness = match parent.and_then(|it| self.calls.get(it)).map(|it| &it.work) {
-            Some(Work::Run(procedure)) => procedure.likeness.clone(),
-            _ => None,
-        };
+        let likeness = self.likeness_for(id);
         match self.calls.get(id).map(|item| &item.work) {
             Some(Work::Write(ours)) if ours.digest == theirs.digest && parent.is_none() => {
                 (ours.deadline, &ours.metadata, &ours.steps)
                     == (theirs.deadline, &theirs.metadata, &theirs.steps)
             }
             Some(Work::Write(KeyedRequest { digest, .. }) | Work::Replay { digest, .. }) => {
-                *digest != theirs.digest || likeness.is_none_or(|it| it.0(executed))
+                *digest != theirs.digest || likeness.is_none_or(|it| it.admits(executed))
             }
             _ => true,
         }

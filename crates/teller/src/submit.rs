@@ -149,6 +149,7 @@ impl Teller {
         let (mut draft, mut weight, mut bytes) = (Draft::default(), 1, ENVELOPE_BYTES);
         draft.requests.reserve(queue.len().min(MAX_BATCH));
         while let Some(id) = queue.pop_front() {
+            let fingerprint = self.fingerprint_for(id);
             let Some(item) = self.calls.get(id) else { continue };
             let request = item.work.request().expect("only writes are posted");
             let clearance = item.clearance.expect("only cleared writes are posted");
@@ -157,7 +158,7 @@ impl Teller {
                 continue;
             }
             weight += request.weight() as u64;
-            bytes += encoded_length(request);
+            bytes += encoded_length(request) + fingerprint.map_or(0, |it| encoded_length(&it));
             let seen = draft.seen.unwrap_or(clearance.seen);
             let fits = weight <= most_weight && bytes <= most_bytes;
             if !draft.items.is_empty() && (!fits || seen.rebuilds != clearance.seen.rebuilds) {
@@ -165,7 +166,8 @@ impl Teller {
                 break;
             }
             draft.seen = Some(Seen { height: seen.height.min(clearance.seen.height), ..seen });
-            draft.requests.push(KeyedRequest { epoch: clearance.epoch, ..request.clone() });
+            let (epoch, second_key) = (clearance.epoch, request.second_key.or(fingerprint));
+            draft.requests.push(KeyedRequest { second_key, epoch, ..request.clone() });
             draft.items.push(id);
             item.in_doubt += 1;
         }

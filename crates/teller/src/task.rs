@@ -225,6 +225,11 @@ impl Task {
         Self(Work::ReadKey { id, with_content: false, is_for_write: true })
     }
 
+    /// The same with its content, on the word of two members.
+    pub fn recall_content(id: ScopedKey) -> Self {
+        Self(Work::ReadKey { id, with_content: true, is_for_write: true })
+    }
+
     /// Reads the transfer that `recorded` is a leg of.
     pub fn read_record(recorded: Recorded) -> Self {
         Self(Work::ReadRecord(Box::new(recorded)))

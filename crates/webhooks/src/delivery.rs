@@ -114,6 +114,9 @@ async fn insist<F: Future<Output = Result<(), Failure>>>(
             return Err(format!("it answered event {id} with 410 Gone"));
         };
         let left = patience.saturating_sub(start.elapsed());
+        if left.is_zero() && set_aside() {
+            return Ok(());
+        }
         if left.is_zero() {
             overdue.get_or_insert_with(|| vitals.note_overdue());
             tracing::error!("disabled until it takes event {id}, after {patience:?}: {why}");

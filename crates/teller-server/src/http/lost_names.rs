@@ -19,14 +19,17 @@ use super::{
 const ROSTER_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Caller {
-    /// Makes the write that `make` builds with the `names` of its `payees`.
+    /// Makes the write that `make` builds with the `names` of its `payees`. An exchange's dealer comes
+    /// after those.
     pub(super) async fn write_to(
         &self,
         id: ScopedKey,
         (names, payees): (&Names, &[Naming]),
         make: impl Fn(&Names) -> Result<Task, Problem>,
     ) -> Result<Answer, Problem> {
-        let result = self.write(id, make(names)).await;
+        let recalled = self.recalled_numbers(id, (names, payees)).await;
+        let task = make(recalled.as_ref().unwrap_or(names)).map(|task| task.spelling(payees));
+        let result = self.write(id, task).await;
         if !is_reuse(&result) || !has_name(payees) || !self.has_lost_blocks().await {
             return result;
         }

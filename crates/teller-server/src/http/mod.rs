@@ -16,6 +16,7 @@ mod reads;
 mod refunds;
 mod statements;
 mod transfers;
+mod unread_names;
 mod views;
 mod writes;
 

@@ -135,7 +135,10 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     request.check_before_names(&currencies)?;
     let names = caller.names(request.accounts()).await;
     let id = ScopedKey { scope: names.subject(&caller, request.from.0)?, key };
-    let task = request.task(id, |to| names.payee(to), &currencies);
+    let mut task = request.task(id, |to| names.payee(to), &currencies);
+    if task.is_err() {
+        task = Box::pin(request.resent(&caller, id, (&names, &currencies))).await.map_or(task, Ok);
+    }
     let kept = (!names.is_empty()).then_some(request).map(TransferRequest::keep);
     // These hold on to the connection's buffer, and the wait can be long.
     drop((body, std::mem::take(&mut caller.head.headers), std::mem::take(&mut caller.head.uri)));
@@ -177,7 +180,8 @@ pub(super) async fn exchange(mut caller: Caller) -> Result<Response, Problem> {
         let buy = leg(buy, names)?;
         Ok(Task::exchange(leg(sell, names)?, buy, keyed.clone())?)
     };
-    caller.show_outcome(caller.write_to(id, (&names, &[sell.to.0, buy.to.0]), make).await?).await
+    let parties = [sell.to.0, buy.to.0, buy.from.0];
+    caller.show_outcome(caller.write_to(id, (&names, &parties), make).await?).await
 }
 
 pub(super) async fn cancel(mut caller: Caller) -> Result<Response, Problem> {
@@ -236,9 +240,9 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
     try_join_all(flawed.into_iter().map(excuse)).await?;
 
     let call = Call { tasks, wait_for: caller.wait_for, timeout: caller.time_left() };
-    let settle = async |(index, id, problem): (usize, Option<ScopedKey>, Problem)| match id {
-        Some(id) => (index, caller.outcome_despite(id, problem).await),
-        None => (index, Err(problem)),
+    let settle = async |(index, id, problem): (usize, Option<ScopedKey>, Problem)| {
+        let request = kept.iter().find(|it| it.0 == index).map(|it| &*it.2);
+        (index, settle(&caller, (id, request), (&names, &currencies), problem).await)
     };
     let (mut answers, setbacks) =
         tokio::join!(caller.app.teller.call(call), join_all(setbacks.into_iter().map(&settle)));
@@ -262,6 +266,22 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
     let transfers = keys.into_iter().zip(results);
     let transfers = Vec::from_iter(transfers.map(|(key, it)| BatchResult(key, it, &currencies)));
     Ok(show_batch(&caller, transfers))
+}
+
+/// The result of a batch's transfer that `problem` has kept from being made.
+async fn settle(
+    caller: &Caller,
+    (id, request): (Option<ScopedKey>, Option<&TransferRequest<'static>>),
+    known: (&Names, &Currencies),
+    problem: Problem,
+) -> Result<Answer, Problem> {
+    let Some(id) = id else { return Err(problem) };
+    if let Some(request) = request
+        && let Some(task) = request.resent(caller, id, known).await
+    {
+        return caller.run(task).await;
+    }
+    caller.outcome_despite(id, problem).await
 }
 
 fn show_batch(caller: &Caller, transfers: Vec<BatchResult>) -> Response {
@@ -347,6 +367,23 @@ impl<'a> TransferRequest<'a> {
         })
     }
 
+    /// Its task, if it is a resend with a name that cannot be read.
+    async fn resent(
+        &self,
+        caller: &Caller,
+        id: ScopedKey,
+        (names, known): (&Names, &Currencies),
+    ) -> Option<Task> {
+        let names = caller.recalled_numbers(id, (names, &self.named_payees())).await?;
+        self.task(id, |to| names.payee(to), known).ok()
+    }
+
+    /// All its payees, if any is given by name.
+    fn named_payees(&self) -> Vec<Naming> {
+        let has_name = self.accounts().skip(1).any(|it| matches!(it, Naming::Name(_)));
+        self.accounts().skip(1).filter(|_| has_name).collect()
+    }
+
     async fn reconsider(
         &self,
         caller: &Caller,
@@ -381,7 +418,8 @@ impl<'a> TransferRequest<'a> {
         let metadata = metadata.clone().unwrap_or_default().bytes;
         let pay = |legs: &[Payout]| {
             let legs = legs.iter().copied();
-            Ok(Task::pay(Payment { from, key, currency, legs, deadline, metadata })?)
+            let task = Task::pay(Payment { from, key, currency, legs, deadline, metadata })?;
+            Ok(task.spelling(&self.named_payees()))
         };
         match (to, amount, reference, legs) {
             (Some(to), Some(amount), _, None) => {

@@ -16,7 +16,14 @@ impl Teller {
     ) -> bool {
         let is_decisive = |entry: &Entry| {
             let item = self.calls.get(entry.item);
-            item.is_some_and(|it| it.needs_witness || matches!(it.work, Work::ReadOldKey { .. }))
+            item.is_some_and(|it| {
+                it.needs_witness
+                    || matches!(
+                        it.work,
+                        Work::ReadOldKey { .. }
+                            | Work::ReadKey { is_for_write: true, with_content: true, .. }
+                    )
+            })
         };
         match topic {
             Topic::Single => !matches!(request, Request::Catalog(_)),

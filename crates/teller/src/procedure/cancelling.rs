@@ -7,7 +7,7 @@
 use kedge_ledger::ScopedKey;
 
 use super::desk::{Desk, Halt};
-use crate::{Answer, Failure, Status, Task, Transfer, task::Work};
+use crate::{Answer, Failure, Status, Task, Transfer};
 
 impl Task {
     /// Like [`cancel`](Self::cancel). But if the teller lacks the key of the scope's owner, that owner
@@ -20,8 +20,7 @@ impl Task {
 async fn cancel(desk: Desk, id: ScopedKey) -> Result<Answer, Halt> {
     // Below level 4, a shard lets any officer use up any account's keys.
     let may_try = desk.is_strict || desk.signs_for(&desk.account(id.scope).await?).await;
-    let recall = Work::ReadKey { id, with_content: true, is_for_write: true };
-    let first = if may_try { Task::cancel(id).0 } else { recall };
+    let Task(first) = if may_try { Task::cancel(id) } else { Task::recall_content(id) };
     let outcome = match desk.transfer(first).await {
         Err(Halt::Failed(Failure::NotFound | Failure::NotOwner(_))) => {
             let twin = desk.twin_of(id).ok_or(Failure::NotOwner(id.scope))?;

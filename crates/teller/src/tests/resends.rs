@@ -123,6 +123,9 @@ fn is_replayed(task: &Task, digest: Digest, second_key: Option<Key>, steps: &[St
         let row = KeyUse { digest, outcome, place, first: None };
         match question {
             Request::Query(_) => Some(Ok(Reply::Requests(vec![Some(executed)]))),
+            Request::Catalog(Catalog::Accounts(_)) => {
+                Some(Ok(Reply::Catalog(CatalogReply::Accounts(vec![Ok(None)]))))
+            }
             Request::Catalog(_) => {
                 Some(Ok(Reply::Catalog(CatalogReply::Holds(vec![Ok(HoldState::Ended)]))))
             }
@@ -144,6 +147,60 @@ fn a_capture_of_another_amount_with_the_same_digest_is_no_replay() {
     let digest = Kind::Capture.digest(&((hold, NO_EXTRAS), false, amount, reference));
     let steps = |amount| [Step::Release(hold), Step::Pay(testing::leg(2, 4, amount))];
     assert_eq!([5, 6].map(|it| is_replayed(&task, digest, None, &steps(it))), [true, false]);
+}
+
+#[test]
+fn an_exchange_with_another_dealer_and_the_same_digest_is_no_replay() {
+    let (key, sell) = (Key([1; 16]), testing::leg(2, 4, 5));
+    let buy = |dealer| Leg { currency: Currency(1), ..testing::leg(dealer, 6, 4) };
+    let task = Task::exchange(sell, buy(8), key.into()).unwrap();
+    let digest = Kind::Exchange.digest(&(sell, buy(8), NO_EXTRAS));
+    let fingerprint = |dealer| {
+        let Key(mut bytes) = crate::kind::own_key("terms", &(key, sell, buy(dealer), NO_EXTRAS));
+        bytes[..8].copy_from_slice(b"\xf2by name");
+        Some(Key(bytes))
+    };
+    let steps = [sell, buy(4098)].map(Step::Pay);
+    let replays =
+        [None, fingerprint(8), fingerprint(10)].map(|it| is_replayed(&task, digest, it, &steps));
+    assert_eq!(replays, [true, true, false]);
+}
+
+#[test]
+fn a_hold_is_signed_with_a_fingerprint_and_a_payment_to_a_name_is_from_level_4() {
+    let lifetime = (Timestamp(0), Duration::from_secs(9));
+    let hold = Task::hold(testing::leg(2, 4, 5), lifetime, Key([1; 16]).into()).unwrap();
+    let spelled = |payee: Naming| pay(2, 1, 4, 5).spelling(&[payee]);
+    let [named, numbered] = [AccountName::of(b"shop").into(), account(4).into()].map(spelled);
+    let read = |node, request: &Request| match request {
+        Request::Bulk(Bulk::Accounts(_)) => {
+            let payee = Account::new(PublicKey([0; 32]), Amount::ZERO);
+            Some(Ok(Reply::Bulk(BulkReply::Accounts(vec![Ok(Some(payee))]))))
+        }
+        _ => honest(node, request),
+    };
+    for (task, expected) in [(hold, [true; 2]), (named, [false, true]), (numbered, [false; 2])] {
+        let has_fingerprint = [Level::BASE, Level::STRICT].map(|level| {
+            let mut rig = Rig::new();
+            rig.teller.handle_level(level);
+            rig.call([task.clone()], WaitFor::Acknowledged);
+            rig.run(50, read, |_, _| None);
+            rig.sent[0].1.requests[0].second_key.is_some()
+        });
+        assert_eq!(has_fingerprint, expected);
+    }
+}
+
+/// What is left of U27.
+#[test]
+#[should_panic(expected = "another refund is replayed")]
+fn a_refund_of_all_that_is_left_is_told_from_one_of_an_amount_with_the_same_digest() {
+    let (leg, terms) =
+        (OrderId { payer: account(4), nonce: Nonce(0) }, (None, Reference::default()));
+    let task = Task::replay_refund((leg, account(2)), terms, &Key([1; 16]).into());
+    let (digest, claim) = (Kind::Refund.digest(&(leg, terms, NO_EXTRAS)), Some(refund_key(leg, 0)));
+    let steps = [Step::Pay(testing::leg(2, 4, 5))];
+    assert!(!is_replayed(&task, digest, claim, &steps), "another refund is replayed");
 }
 
 #[test]
