@@ -22,7 +22,9 @@ An independent test found two flaws in the first version. It joined the middle b
 
 Those reads cost twice as much, and `kedge balance` no longer gathers accounts into one question. A liar can still hide lines that are not final, falsify an account within the range of its true balances, or refuse a read.
 
-Acknowledgements, credits, past balances, a teller's reads and a node's HTTP answers remain one member's word. A second word there would add a round trip to every payment, or halve what a slow object store can serve. That was not built.
+Past balances, outcomes of nonces and a teller's statements are now compared too, and [so are its other reads](../decisions/341-one-more-member.md).
+
+A node's HTTP answer must remain its own word, since its caller hears nobody else. So must any answer that only one member gives. A write's own acknowledgement, finality and credit are still its leader's word. Confirming those would add a round trip and two reads to every payment. That was not attempted.
 
 ## Tests
 
@@ -34,7 +36,15 @@ Acknowledgements, credits, past balances, a teller's reads and a node's HTTP ans
 
 `a_page_may_lack_the_newest_lines_but_hides_no_final_one`
 
-`one_member_cannot_give_a_status_check_a_false_outcome` is expected to fail.
+`one_member_cannot_give_a_status_check_a_false_outcome`
+
+`one_member_cannot_have_a_transfer_read_as_final_or_credited`
+
+`one_member_cannot_give_a_balance_beyond_those_of_the_others`
+
+`one_member_cannot_change_a_past_balance`
+
+`a_leader_cannot_have_a_payment_answered_as_credited_that_nobody_else_has` is expected to fail.
 
 `a_busy_account_is_shown_as_one_member_had_it`
 

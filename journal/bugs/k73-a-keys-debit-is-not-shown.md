@@ -14,7 +14,7 @@ A read shows every write that has been answered, so it needs to know whether the
 
 The 503 has the debit in `transfer`.
 
-It cannot be a 200. The payee's shard may have credited the leg, and a caller been told so, just before it stopped. No other shard can tell that from a leg in flight.
+It cannot be a 200. The payee's shard may have credited the leg, and a caller been told so, just before it stopped. In another history it stopped a moment sooner, with the leg in flight. In neither has it told the payer's shard, so every running node is the same in both. A read must show `credited` in the first, and must not in the second.
 
 ## Cost
 
@@ -23,3 +23,5 @@ A read of a key that takes over half its time is made twice.
 ## Tests
 
 `a_keys_debit_is_shown_while_its_payees_shard_is_down`
+
+`a_keys_debit_can_be_read_while_its_payees_shard_is_stopped` is expected to fail.

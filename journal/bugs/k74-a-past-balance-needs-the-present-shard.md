@@ -18,6 +18,8 @@ Both now use `Client::currencies_of`, which also takes the currency from the fir
 
 With several currencies, the present shard is still needed for an account that has no line at a former home, or whose first lines are pruned. An empty page of a statement needs it too, since later lines may be there.
 
+The empty page cannot be mended. If the account was paid within its new home just before that stopped, the running shards are the same as if it was not, and the page must differ. The currency could be read from the hand-over, while that is kept. That is not built.
+
 ## Tests
 
 `a_past_balance_needs_no_shard_that_its_account_moved_to_later`

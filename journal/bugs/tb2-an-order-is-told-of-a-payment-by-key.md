@@ -14,7 +14,7 @@ Only the two records were compared.
 
 A member answers `conflict` if the record is a request's and has no reference. The client asks the same of an earlier home. With a reference, the two still count as one bill: Python's `transfer_for` follows a paid bill by sending its record as an order.
 
-That part cannot be mended while 249b0461's `transfer_for` is to keep working. It and the misled signer send the same bytes to the same ledger, and need opposite answers. Told `conflict`, its caller asks again, as documented, and gets the same order for ever. A salt or a unique reference avoids the bug.
+That part cannot be mended while 249b0461's `transfer_for` is to keep working. It and the misled signer send the same bytes to the same ledger, and need opposite answers. The expected failure asserts that the two signed orders are equal. Nor can a client tell them apart, since `transfer_for` gives a plain value, which may be saved or signed elsewhere. Told `conflict`, its caller asks again, as documented, and gets the same order for ever. A salt or a unique reference avoids the bug.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Indexing the window again was rejected, since a member answers for no key meanwh
 
 ## Cost
 
-A refund of a pruned payment costs up to 16 pages of a statement, and a lookup for each payer in them. An old refund is still not found if it is further back than that, or was declined or returned. A flawed call gets 503 in place of 400 while its shard is down.
+A refund of a pruned payment costs up to 16 pages of a statement, and a lookup for each payer in them. An old refund is still not found if it is further back than that, or was declined or returned. A key that was cancelled also gets `not_kept`: only the pruned leg said whose key it is, and any account may have cancelled that text. A flawed call gets 503 in place of 400 while its shard is down.
 
 ## Tests
 

@@ -16,8 +16,10 @@ A customer who owed 3.00 had a `balance` of 497.00.
 
 ## Cost
 
-That export writes its rows to a temporary file twice. A statement still shows only the money on hand, with a line for each hold and each change of limit.
+That export writes its rows to a temporary file twice. A statement still shows only the money on hand, with a line for each hold and each change of limit. A line's row has neither what was held nor what was lent then, and no block has the sum of an account's holds. Adding those to the index was not attempted.
 
 ## Tests
 
 `an_export_shows_what_a_customer_owns_as_a_teller_does`
+
+`a_statements_line_shows_what_its_customer_owns` is expected to fail.

@@ -18,7 +18,14 @@ Refusing `now` in a relay's file would be safer still, but would stop every docu
 
 ## Cost
 
-A new endpoint gets the events since its file was written. If the cursors are lost and the file is also written afresh, the relay cannot tell that from a first start.
+A new endpoint gets the events since its file was written. If the cursors are lost and the file is also written afresh, the relay cannot tell that from a first start:
+
+| | Monday | Tuesday | Wednesday | Tuesday's event |
+|---|---|---|---|---|
+| One history | The file is written, and the relay runs | A payment; the cursors are lost | The file is written again, and the relay starts | must be sent |
+| The other | The file is written, and no relay runs | A payment | The file is written again, and the relay starts | must not be, since it is from before `now` |
+
+On Wednesday the relay has the same file, with the same times, no cursor, and the same ledger, which it only reads. A fixed time as `from` avoids this.
 
 ## Tests
 

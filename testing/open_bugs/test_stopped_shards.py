@@ -44,27 +44,6 @@ def test_a_keys_debit_can_be_read_while_its_payees_shard_is_stopped(site, trigge
     promise(answer.code == 200, answer)
 
 
-@open_bug("K75")
-def test_a_statement_does_not_need_a_payers_shard_that_was_once_rebuilt(site, trigger):
-    ledger = Deployed(site, shards=2).init().boot()
-    teller = ledger.custodian()
-    (payer,) = ledger.open(1, shard=1)
-    payee = next(it for it in map(teller.open, "abcdefghij") if ledger.shard_of(it) == 0)
-    ledger.ask("pay", 0, payer, 1000)
-    ledger.ask("pay", payer, payee, 1, "--key", "owner.key")
-    ledger.await_store()
-    if trigger:
-        ledger.lose(*members(1))
-        ledger.local(*ledger.rebuilding(1))
-        ledger.start_rebuilt(1)
-    ledger.ask("pay", payer, payee, 1, "--key", "owner.key")
-    ledger.kill(*members(1), "teller")
-    ledger.start("teller")
-    teller.account(payee)
-    answer = teller.trying_for(5).get(f"accounts/{payee}/statement")
-    promise(answer.code == 200, answer)
-
-
 @open_bug("TD2")
 def test_two_restarted_members_of_a_former_shard_answer_for_its_keys(site, trigger):
     ledger = Dev(site, shards=2)

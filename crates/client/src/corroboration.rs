@@ -28,7 +28,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const GLANCE: Duration = Duration::from_millis(20);
 
 impl Client {
-    /// The same client, which asks two members for each account, and each page of a statement or feed.
+    /// The same client, which asks two members for each account, past balance, outcome and page.
     // With it, one liar cannot change those while another member answers. Off by default, because it
     // doubles the reads, and a node that passes an answer on could lie itself. Turn it on wherever an
     // answer is acted on. See journal/bugs/k23-one-members-word.md.
@@ -77,6 +77,12 @@ impl Access {
                         }
                         _ => None,
                     })
+                };
+                self.corroborate(committee, ask, agree).await.map(Some)
+            }
+            Request::Order(_) | Request::Query(Query::AccountsAt { .. }) => {
+                let agree = |new: &Reply, earlier: &[&Reply]| {
+                    earlier.iter().find_map(|other| common_fact(new, other))
                 };
                 self.corroborate(committee, ask, agree).await.map(Some)
             }
@@ -134,6 +140,17 @@ impl Access {
             lone().ok_or_else(|| unconfirmed(id))
         };
         self.persist(committee, Errand::Witnessed, attempt).await
+    }
+}
+
+/// A record or some past balances, if both replies have the same.
+fn common_fact(one: &Reply, other: &Reply) -> Option<Reply> {
+    match (one, other) {
+        (Reply::Record(one), Reply::Record(other)) => {
+            Some(Reply::Record(same(one.as_slice(), other.as_slice())?.pop()))
+        }
+        (Reply::Standings(these), Reply::Standings(those)) => (these == those).then(|| one.clone()),
+        _ => None,
     }
 }
 

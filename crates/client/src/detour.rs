@@ -1,24 +1,62 @@
 //! Going round a shard that is stopped, or has pruned its past, when it is needed only as a signpost.
 
-use std::{future::ready, pin::pin, time::Duration};
+use std::{collections::BTreeMap, future::ready, pin::pin, time::Duration};
 
 use futures_util::{StreamExt, future::Either, stream::FuturesUnordered};
 use kedge_api::Error;
-use kedge_ledger::ShardId;
+use kedge_ledger::{AccountId, Nonce, OrderId, ShardId};
 use kedge_service::Refusal;
+use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
     access::{Access, HEDGE},
     homes::SILENCE,
+    network::Committee,
 };
 
 /// How many detours may be in their first second. Calls that do need a stopped shard would otherwise
 /// all search the sound ones, and hold up the calls about those.
-pub(crate) const DETOUR_TURNS: usize = 8;
+const DETOUR_TURNS: usize = 8;
+/// How many lookups that are likely to need a stopped home may be asking their payers' present homes.
+const DOOMED_TURNS: usize = 4;
+/// For how long a lookup that was blocked makes that likely, and for how many payers.
+const BLOCK_MEMORY: (Duration, usize) = (Duration::from_secs(5), 4096);
+
+/// What a client's calls share.
+#[derive(Debug)]
+pub(crate) struct Detours {
+    turns: Semaphore,
+    doomed_turns: Semaphore,
+    /// Each payer's highest nonce that no former home in reach could find, and when.
+    blocked: Mutex<BTreeMap<AccountId, (Nonce, Instant)>>,
+}
+
+impl Default for Detours {
+    fn default() -> Self {
+        let [turns, doomed_turns] = [DETOUR_TURNS, DOOMED_TURNS].map(Semaphore::new);
+        Self { turns, doomed_turns, blocked: Mutex::default() }
+    }
+}
+
+impl Detours {
+    pub(crate) fn note_blocked(&self, OrderId { payer, nonce }: OrderId) {
+        let mut blocked = self.blocked.lock();
+        if blocked.len() >= BLOCK_MEMORY.1 {
+            blocked.clear();
+        }
+        let highest = blocked.get(&payer).map_or(nonce, |known| known.0.max(nonce));
+        blocked.insert(payer, (highest, Instant::now()));
+    }
+
+    fn is_doomed(&self, id: OrderId) -> bool {
+        let known = self.blocked.lock().get(&id.payer).copied();
+        known.is_some_and(|(nonce, at)| id.nonce <= nonce && at.elapsed() < BLOCK_MEMORY.0)
+    }
+}
 
 /// Gives the answer of the `usual` way, or what `detour` finds first. The detour begins after `delay`,
 /// or once the usual way is blocked. It is called pruned only if the detour is sure to find nothing.
@@ -103,7 +141,25 @@ pub(crate) async fn first_found<T>(
 
 impl Access {
     pub(crate) fn detour_turns(&self) -> &Semaphore {
-        &self.network.detour_turns[self.tier as usize]
+        &self.detours().turns
+    }
+
+    pub(crate) fn detours(&self) -> &Detours {
+        &self.network.detours[self.tier as usize]
+    }
+
+    /// A gate refuses lookups at once while a stopped home's share is full, so they come again and
+    /// again. Each first asks its payer's present home, and together they would fill that share too.
+    pub(crate) async fn turn_to_ask_about(
+        &self,
+        id: OrderId,
+    ) -> Result<Option<SemaphorePermit<'_>>, Error> {
+        if self.gate.is_none() || !self.detours().is_doomed(id) {
+            return Ok(None);
+        }
+        let turn = timeout(SILENCE, self.detours().doomed_turns.acquire()).await;
+        let home = Committee::Shard(self.network.home(id.payer.bucket()).shard);
+        turn.map(Result::ok).map_err(|_| home.silent())
     }
 
     /// Asks every shard at once. It gives `None` only if all have answered.
@@ -120,7 +176,11 @@ impl Access {
         };
         // A client has no roster but the genesis's until it has had reason to ask for one.
         let among_added = async {
-            left().roster().await?;
+            let access = left();
+            tokio::select! {
+                newest = access.roster() => drop(newest?),
+                Ok(()) = Box::pin(access.match_editions_of_shards()) => {}
+            }
             first_found(Vec::from_iter(self.network.shards().skip(known.len()).map(&ask))).await
         };
         first_found([Either::Left(among_known), Either::Right(among_added)]).await

@@ -69,7 +69,10 @@ impl Places {
             Request::Query(Query::Taken(_)) => (&self.disk, 4),
             // It reads one block.
             Request::Query(
-                Query::Requests { .. } | Query::LastInSeries(_) | Query::FirstUses(_),
+                Query::Requests { .. }
+                | Query::LastInSeries(_)
+                | Query::FirstUses(_)
+                | Query::SenderOf(_),
             ) => (&self.disk, 8),
             Request::Query(_) => (&self.searches, 1),
             _ => (&self.memory, 0),

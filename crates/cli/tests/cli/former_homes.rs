@@ -289,9 +289,8 @@ fn orders_that_need_a_stopped_home_do_not_keep_the_rest_of_a_resend_from_going_r
     });
 }
 
-/// What is left of LI69. The other statements have every turn for 50 s.
+/// K71. In one line for all shards, the other statements would have every turn for 50 s.
 #[test]
-#[should_panic(expected = "it waited behind the others")]
 fn many_statements_that_need_a_stopped_home_do_not_keep_another_from_going_round_it() {
     let dev = Dev::start(&["--shards", "3", "--custodial"]);
     Runtime::new().unwrap().block_on(async {
@@ -361,7 +360,6 @@ fn few_of_the_lookups_that_are_refused_for_a_stopped_home_wait_for_another_shard
 /// LI96. The gate is a front door's, at which the stopped shard's share is full and the present home's has 16 places.
 /// Each call takes its place when it is first polled, and the read is polled last.
 #[test]
-#[should_panic(expected = "they crowded out a read")]
 fn lookups_that_are_refused_for_a_stopped_home_leave_room_for_a_read_at_the_present_one() {
     let dev = Dev::start(&["--shards", "2", "--custodial"]);
     dev.ask("pay 3 6 1 --wait final");

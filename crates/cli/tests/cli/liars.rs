@@ -451,6 +451,15 @@ fn one_member_cannot_change_a_present_balance() {
     assert!(!shown.contains("123456789"), "the false balance is shown: {shown}");
 }
 
+#[test]
+fn one_member_cannot_change_a_past_balance() {
+    let shown = shown_with_one_liar("balance 1 --at 1", |reply| match reply {
+        Reply::Standings(all) => Some(&mut all.first_mut()?.as_mut()?.balance),
+        _ => None,
+    });
+    assert!(!shown.contains("123456789"), "the false balance is shown: {shown}");
+}
+
 /// TQ2.
 #[test]
 fn a_balance_is_shown_if_the_only_two_members_in_reach_differ() {

@@ -327,9 +327,8 @@ fn a_statement_passes_pruned_stays_while_a_shard_that_never_had_the_account_is_s
     assert_statement_leads_to_what_is_kept_without("shard-3");
 }
 
-/// What is left of LI76.
+/// K69.
 #[test]
-#[should_panic(expected = "the statement gives no cursor for what is kept")]
 fn a_statement_passes_pruned_stays_while_the_main_shard_is_stopped() {
     assert_statement_leads_to_what_is_kept_without("main");
 }

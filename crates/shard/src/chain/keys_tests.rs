@@ -338,6 +338,23 @@ fn a_bucket_whose_second_move_is_in_a_block_that_was_pruned_for_its_age_can_pay(
     }
 }
 
+/// What is left of OP2. The last shard has just what it has in the test above.
+#[test]
+#[should_panic(expected = "the key is not traced")]
+fn a_key_is_traced_past_a_pruned_move_once_the_window_is_lengthened() {
+    let [mut first, mut second, mut third] = [0, 1, 2].map(Rig::new);
+    first.hand_payer_to(&mut second);
+    second.finish_block();
+    let cancellation =
+        kedge_ledger::KeyedRequest { epoch: Epoch(1), ..request(key(PAYER, "a"), []) };
+    assert_eq!(second.send(second.chain.seen(), cancellation), None);
+    second.finish_block();
+    second.hand_payer_to(&mut third);
+    third.finish_blocks(2);
+    third.archive.0.remove(&Height(1));
+    assert_ne!(third.look_up(key(PAYER, "a"), None), unused(2, None), "the key is not traced");
+}
+
 #[test]
 fn a_deep_lookup_needs_no_stored_block_from_before_its_bucket_came() {
     let [mut first, mut second] = [0, 1].map(Rig::new);

@@ -1,6 +1,6 @@
 //! The ids of transfers that were read from history. A rebuilt committee's have its edition.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_events::claimed_leg;
@@ -15,6 +15,9 @@ use crate::directory::Currencies;
 
 /// The most debits that are looked up at once for one statement.
 const LOOKUPS_AT_ONCE: usize = 16;
+
+/// How long a payer's shard has to find a debit, before a block is read for it.
+const HEAD_START: Duration = Duration::from_millis(250);
 
 /// The blocks of each shard between which its credits were debited.
 type Senders = BTreeMap<ShardId, [Height; 2]>;
@@ -70,11 +73,11 @@ impl Caller {
     /// A channel is in the order of its blocks, so its first and last credit speak for those between.
     async fn senders(&self, lines: &[Recorded], rebuilds: &Rebuilds) -> Result<Senders, Problem> {
         let mut ends = BTreeMap::new();
-        for line in lines {
+        for (index, line) in lines.iter().enumerate() {
             if let Record::Received(Receipt::Credit(it), ticket, Delivery::Credited) = line.record
                 && common_mark(rebuilds, ticket.source, ANY_BLOCK, it.payer).is_none()
             {
-                let credit = (ticket.sequence, it.id());
+                let credit = (ticket.sequence, index);
                 let (first, last) = ends.entry(ticket.source).or_insert((credit, credit));
                 (*first, *last) = (credit.min(*first), credit.max(*last));
             }
@@ -83,12 +86,26 @@ impl Caller {
         let mut senders = Senders::from_iter(sources.map(|ticket| (ticket.source, ANY_BLOCK)));
         for (source, ((_, first), (_, last))) in ends {
             if let (Some(first), Some(last)) =
-                tokio::try_join!(self.debit(first), self.debit(last))?
+                tokio::try_join!(self.sent_in(&lines[first]), self.sent_in(&lines[last]))?
             {
-                senders.insert(source, [first.place.height, last.place.height]);
+                senders.insert(source, [first, last]);
             }
         }
         Ok(senders)
+    }
+
+    /// The block that debited a credit which came straight from its payer's shard. While that shard is
+    /// silent, the payee's reads it from the credit's own block.
+    async fn sent_in(&self, credit: &Recorded) -> Result<Option<Height>, Problem> {
+        let Some(payment) = credit.record.received() else { return Ok(None) };
+        let by_payee = async {
+            tokio::time::sleep(HEAD_START).await;
+            self.app.client.sender_of(credit).await
+        };
+        tokio::select! {
+            debit = self.debit(payment.id()) => Ok(debit?.map(|it| it.place.height)),
+            Ok(height) = Box::pin(by_payee) => Ok(Some(height)),
+        }
     }
 
     /// An arrival does not say which block sent it, so after a rebuild its debit may have to be looked
@@ -109,6 +126,12 @@ impl Caller {
                     && let Some(mark) = common_mark(rebuilds, ticket.source, blocks, it.payer) =>
             {
                 (it.id(), mark)
+            }
+            Record::Received(Receipt::Credit(it), ticket, Delivery::Credited)
+                if senders.contains_key(&ticket.source) =>
+            {
+                let Some(height) = self.sent_in(&line).await? else { return Ok(None) };
+                (it.id(), rebuilds.behind((ticket.source, height), it.payer))
             }
             Record::Received(receipt, ..) => {
                 let order = receipt.transfer().id();

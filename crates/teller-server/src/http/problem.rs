@@ -26,6 +26,7 @@ pub(super) struct Problem {
     extra: Option<Box<Extra>>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "it is always boxed")]
 enum Extra {
     /// The outcome so far.
     Transfer(Transfer, Arc<Currencies>),

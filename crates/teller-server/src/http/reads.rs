@@ -60,7 +60,8 @@ pub(super) async fn transfer(mut caller: Caller) -> Result<Response, Problem> {
             TransferId::Key(key) => return caller.run(Task::read_key(key, true)).await,
             TransferId::Nonce(order) => order,
         };
-        let recorded = caller.app.client.order(order).await?.ok_or(Failure::NotFound)?;
+        let recorded =
+            caller.app.client.corroborating().order(order).await?.ok_or(Failure::NotFound)?;
         let mut transfer = transfer_in(caller.run(Task::read_record(recorded)).await?);
         caller.ensure_names(id, &recorded).await?;
         // A record does not tell the loop which committee showed it.

@@ -136,7 +136,7 @@ async fn read_part(
     limit: u32,
 ) -> Result<Part, Problem> {
     let client = &caller.app.client;
-    let page = client.selected_statement(account, selection, from, limit).await?;
+    let page = client.corroborating().selected_statement(account, selection, from, limit).await?;
     let brought_forward = client.brought_forward(account, selection, from, &page).await?;
     let (helpers, mark) = (helpers_in(caller, account, &page.items).await?, caller.app.mark());
     let mut items = Vec::new();

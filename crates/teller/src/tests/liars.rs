@@ -66,3 +66,14 @@ fn one_member_cannot_give_a_balance_beyond_those_of_the_others() {
         }
     }
 }
+
+/// What is left of U30.
+#[test]
+#[should_panic(expected = "the leader's word stands")]
+fn a_leader_cannot_have_a_payment_answered_as_credited_that_nobody_else_has() {
+    let mut rig = Rig::new();
+    let call = rig.call([pay(2, 1, 4, 5)], WaitFor::Settled);
+    // Every member goes on saying that the key is unused.
+    rig.run(2100, honest, execute);
+    assert!(!matches!(rig.answers[&call][0], Answer::Transfer(_)), "the leader's word stands");
+}

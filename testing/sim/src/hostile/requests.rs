@@ -480,7 +480,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::Query(Query::SnapshotAt(_)) => "snapshot_at",
         Request::Query(Query::InFlightAt { .. }) => "in_flight_at",
         Request::Query(Query::Map(_)) => "map",
-        Request::Query(Query::Departure(..)) => "departure",
+        Request::Query(Query::Departure(..) | Query::SenderOf(_)) => "departure",
         Request::Query(Query::Taken(_) | Query::LastInSeries(_) | Query::FirstUses(_)) => "taken",
         Request::Query(Query::Included { .. }) => "included",
         Request::Query(Query::Salted { .. }) => "salted",

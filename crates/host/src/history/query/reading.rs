@@ -71,6 +71,9 @@ impl Reading {
             Query::Departure(bucket, epoch) => {
                 Some(Reply::Departure(history.steadily(|| past.stay(bucket, epoch))?.end))
             }
+            Query::SenderOf(place) => {
+                Some(Reply::Departure(history.steadily(|| past.sender_of(place))?))
+            }
             Query::Events(from) => Some(Reply::Events(history.steadily(|| past.sections(from))?)),
             Query::FirstSince(time) => {
                 Some(Reply::Record(history.steadily(|| past.first_since(time))?))

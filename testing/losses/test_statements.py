@@ -1,0 +1,25 @@
+"""Statements after a loss."""
+
+from testing.open_bugs.deployed import Deployed
+from testing.open_bugs.ledger import members
+
+
+def test_a_statement_does_not_need_a_payers_shard_that_was_once_rebuilt(site):
+    ledger = Deployed(site, shards=2).init().boot()
+    teller = ledger.custodian()
+    (payer,) = ledger.open(1, shard=1)
+    payee = next(it for it in map(teller.open, "abcdefghij") if ledger.shard_of(it) == 0)
+    ledger.ask("pay", 0, payer, 1000)
+    ledger.ask("pay", payer, payee, 1, "--key", "owner.key")
+    ledger.await_store()
+    ledger.lose(*members(1))
+    ledger.local(*ledger.rebuilding(1))
+    ledger.start_rebuilt(1)
+    ledger.ask("pay", payer, payee, 1, "--key", "owner.key")
+    ids = [it["transfer"] for it in teller.get(f"accounts/{payee}/statement").ok()["lines"]]
+    assert len(ids) == 2
+    ledger.kill(*members(1), "teller")
+    ledger.start("teller")
+    teller.account(payee)
+    answer = teller.trying_for(60).get(f"accounts/{payee}/statement")
+    assert [it["transfer"] for it in answer.ok()["lines"]] == ids
