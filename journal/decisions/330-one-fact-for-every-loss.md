@@ -33,6 +33,12 @@ The suspension is in the log, so it outlasts the command and a change of leader.
 - If a bucket was on its way to the shard, and its source is down during the command, the amendment misses it. The command warns of that.
 - A teller that has not read the roster yet takes one member's word for the edition.
 
+## Below level 4
+
+Nodes and tellers of 249b0461 may run at level 3, and what they give out must stay good. They give the same bare id to a lost transfer and to the next one after `start` or a move. They give the same cursor for a lost place and for the one that takes it.
+
+So one caller has an id or a cursor from before the loss, and another has the same bytes from after it. The first must get `not_found`, or be taken back. The second must get its transfer, or no line twice. Nothing in their calls differs. `testing/open_bugs/test_level_3.py` shows the id and the cursor.
+
 ## After `serve`
 
 At first `serve` noted nothing, since an amendment takes the main shard, and a suspended shard could not have been backed up. The wrong guess was that a suspension must stop reads. Only new blocks use ids again, so [`serve` now suspends too](../bugs/r1b-serve-gave-ids-away.md), and reads go on.

@@ -1,11 +1,12 @@
 """The ledger that 249b0461 left in `testing/frozen`, run by this build and still at level 3."""
 
 import re
+import shutil
 import subprocess
 from collections import defaultdict
 from pathlib import Path
 
-from .ledger import Ledger
+from .ledger import Ledger, members
 from .site import ROOT, Site
 
 
@@ -30,3 +31,13 @@ class Released(Ledger):
 
     def data(self, name: str) -> Path:
         return self.folder / "data" / name
+
+    def rebuild(self, shard: int) -> None:
+        """Loses the shard's disks, and makes new ones. It does not start them."""
+        self.kill(*members(shard))
+        for name in members(shard):
+            shutil.rmtree(self.data(name))
+        flags = ["--accept-data-loss", "--dir", self.folder, "--shard", shard]
+        self.ask("last-resort", "rebuild", *flags)
+        for name in members(shard):
+            (self.folder / "nodes" / name / "data").rename(self.data(name))
