@@ -14,7 +14,7 @@ A block was given to readers only once all its claims were checked.
 
 A claim that cannot be checked within a second is left open. Only a reader that is given that event waits for it, and it first gets the events before.
 
-That reader must wait. An event is the same at every teller for good, and whether it has `refund_of` depends on a record that only the stopped shard has. The payee's statement could confirm some true claims, but could refute none.
+That reader must wait. An event is the same at every teller for good, and whether it has `refund_of` depends on a record that only the stopped shard has. The payee's statement could confirm some true claims, but could refute none: the claimed nonce may have paid that payee, with the credit still in flight when its shard stopped, or have paid a neighbour. Every running shard is the same in both histories, and the event differs.
 
 ## Cost
 

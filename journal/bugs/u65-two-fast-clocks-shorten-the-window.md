@@ -20,10 +20,12 @@ Seeds 2 and 3 had first stopped at `not_kept` for a key that had lapsed. One sha
 
 ## Cost
 
-While members are unheard, one slow clock lengthens the window. The storm takes about four minutes of one core. It has one caller, and no holds, refunds, statements, events or object store.
+While members are unheard, one slow clock lengthens the window. The storm takes about four minutes of one core. A second one, as long, also places and captures holds, and checks that the shards' events have each key's money once for each use. Both have one caller, and no refunds, statements or object store.
 
 ## Tests
 
 `two_fast_clocks_let_no_key_lapse_whichever_majority_is_heard`
 
 `keys_hold_for_their_window_and_then_lapse_through_pruning_moves_and_wrong_clocks`
+
+`holds_captures_and_events_agree_with_the_answers_while_keys_lapse`

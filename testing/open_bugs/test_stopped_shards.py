@@ -56,3 +56,33 @@ def test_two_restarted_members_of_a_former_shard_answer_for_its_keys(site, trigg
         ledger.start(*members(1)[:2])
     answer = ledger.teller.trying_for(15).post("transfers", terms(payer, payee, 1, timeout_ms=5000))
     promise(answer.code == 200, answer)
+
+
+@open_bug("KY12, MO8")
+def test_a_payment_that_noted_no_name_is_replayed_by_name_while_that_shard_is_stopped(
+    site, trigger
+):
+    """It was first sent by number. Below level 4, no payment notes a name."""
+    ledger = Dev(site, shards=2)
+    name = next(it for it in "abcdefghij" if ledger.shard_of(ledger.teller.open(it)) == 1)
+    payee, payer = ledger.teller.open(name), ledger.open(100, shard=0)
+    payment = terms(payer, payee, 1, wait_for="acknowledged", timeout_ms=5000)
+    ledger.teller.post("transfers", payment, "order-1").ok()
+    other = ledger.serve("ledger/teller", "other")
+    ledger.kill(*members(1))
+    if trigger:
+        payment["to"] = f"@{name}"
+    again = other.trying_for(5).post("transfers", payment, "order-1")
+    promise(again.code == 200, again)
+
+
+@open_bug("K74")
+def test_an_empty_page_needs_no_shard_that_its_account_has_moved_to(site, trigger):
+    ledger = Dev(site, shards=2)
+    ledger.pay(2, 4, 5)
+    cursor = ledger.node().get("accounts/2/statement").ok()["next"]
+    ledger.ask("move", 2, "--to", 1)
+    if trigger:
+        ledger.kill(*members(1))
+    answer = ledger.node().trying_for(5).get(f"accounts/2/statement?from={cursor}")
+    promise(answer.code == 200, answer)

@@ -1,16 +1,18 @@
 //! Storms that outlast a key window of an hour, while members prune, buckets move and clocks are wrong.
 //!
 //! No feed is whole by the end. So each answer is judged as it comes, by what its caller was told
-//! before, and the balances must then be those that the answers add up to.
+//! before, and the balances must then be those that the answers add up to. So must the events.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_ledger::{
-    AccountId, Amount, Key, MAJORITY, SEATS, ScopedKey,
+    AccountId, Amount, Key, MAJORITY, OrderId, Place, SEATS, ScopedKey, ShardId, Timestamp,
     testing::{Setup, shard},
 };
-use kedge_service::{Counter, Refusal};
-use kedge_teller::{Answer, Call, Failure, Payment, Payout, Status, Task, TransferId, WaitFor};
+use kedge_service::{Counter, Fact, Query, Refusal, Reply, Request, Sections};
+use kedge_teller::{
+    Answer, Call, Capture, Failure, HoldId, Payment, Payout, Status, Task, TransferId, WaitFor,
+};
 
 use super::{Due, PAYERS, TELLERS, Wish, payers};
 use crate::{
@@ -32,6 +34,10 @@ const STORM: Duration = seconds(12);
 enum Deed {
     /// This amount.
     Pay(u64),
+    /// This amount, for longer than the story.
+    Hold(u64),
+    /// One of the two that this hold has.
+    Capture(OrderId),
     Cancel,
     Read,
 }
@@ -41,6 +47,10 @@ enum Deed {
 struct Use {
     deed: Deed,
     id: TransferId,
+    /// The hold that it made.
+    made: Option<OrderId>,
+    /// Whether it was to capture a hold that had ended.
+    is_declined: bool,
     /// When its caller began.
     sent_at: Time,
 }
@@ -53,10 +63,17 @@ struct Story {
     /// How many keys were honoured in the last sixth of their window, and how many were used again.
     late_replays: u32,
     lapses: u32,
+    /// Whether callers also place holds, and the events are read.
+    is_rich: bool,
+    /// The payer of each live hold.
+    holds: BTreeMap<OrderId, AccountId>,
+    /// How often each key has moved money by the answers, less how often by the events.
+    unseen: BTreeMap<ScopedKey, i32>,
+    cursors: BTreeMap<ShardId, Place>,
 }
 
 impl Story {
-    fn begin(seed: u64) -> Check<Self> {
+    fn begin(seed: u64, is_rich: bool) -> Check<Self> {
         use Fault::{Crash, EmptyDisk, Isolation, LostIndex, OldDisk, Pause, PowerLoss, Split};
         let faults = vec![Crash, PowerLoss, Pause, Isolation, Split, OldDisk, EmptyDisk, LostIndex];
         let mut plan = Plan { keepers: 0, faults, fault_gap: millis(1500), ..Plan::quiet(2) };
@@ -70,8 +87,19 @@ impl Story {
         run.calm()?;
         run.open_tellers_accounts(8)?;
         (0..TELLERS).for_each(|_| run.tellers.start(&run.world));
-        let (keys, uses, balances) = Default::default();
-        let mut story = Self { run, keys, uses, balances, late_replays: 0, lapses: 0 };
+        let (keys, uses, balances, holds, unseen, cursors) = Default::default();
+        let mut story = Self {
+            run,
+            keys,
+            uses,
+            balances,
+            late_replays: 0,
+            lapses: 0,
+            is_rich,
+            holds,
+            unseen,
+            cursors,
+        };
         story.balances = story.read_balances()?;
         Ok(story)
     }
@@ -92,7 +120,58 @@ impl Story {
                 self.run.calm()?;
             }
         }
-        self.call_until(began + ROUND)
+        self.call_until(began + ROUND)?;
+        self.read_events()
+    }
+
+    /// Reads on in each shard's events, at any member that has them.
+    fn read_events(&mut self) -> Check {
+        for shard in self.run.world.shards().into_iter().filter(|_| self.is_rich) {
+            let members = Committee::Shard(shard).members();
+            let first = Place { height: kedge_ledger::Height(1), index: 0 };
+            let (cursor, mut refusals) = (self.cursors.entry(shard).or_insert(first), 0);
+            while refusals < 2 * SEATS {
+                let member = self.run.dice.pick(&members);
+                let sections =
+                    match self.run.call(member, Request::Query(Query::Events(*cursor)))? {
+                        Some(Ok(Reply::Events(Sections(sections)))) => sections,
+                        // Blocks from before the first key are pruned at once.
+                        Some(Err(kedge_service::Failure::Refused(Refusal::Pruned(kept))))
+                            if *cursor == first =>
+                        {
+                            *cursor = kept.place;
+                            continue;
+                        }
+                        _ => Vec::new(),
+                    };
+                refusals = if sections.is_empty() { refusals + 1 } else { 0 };
+                for section in sections {
+                    require!(section.start == *cursor, "events", "shard {shard} skips {cursor}");
+                    *cursor = section.next;
+                    for entry in section.entries {
+                        if let (Fact::Paid(_) | Fact::Sent(_) | Fact::Held(_), Some(cause)) =
+                            (entry.fact, entry.cause)
+                            && self.uses.contains_key(&cause.key)
+                        {
+                            *self.unseen.entry(cause.key).or_default() -= 1;
+                        }
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes some new keys into holds and captures, and has callers send those again.
+    fn enrich(&mut self, id: ScopedKey, deed: Deed) -> Deed {
+        let live = self.holds.iter().find(|(_, payer)| **payer == id.scope);
+        match (self.uses.get(&id).map(|it| it.deed), deed) {
+            _ if !self.is_rich => deed,
+            (None, _) if self.run.dice.percent(15) => Deed::Hold(2),
+            (None, _) if self.run.dice.percent(15) => live.map_or(deed, |it| Deed::Capture(*it.0)),
+            (Some(last @ (Deed::Hold(_) | Deed::Capture(_))), Deed::Pay(1)) => last,
+            _ => deed,
+        }
     }
 
     /// The same two seats of each shard get any time within fifty years.
@@ -129,6 +208,7 @@ impl Story {
                 (dice.pick(&self.keys), dice.pick(&deeds))
             };
             let (sent_at, rest) = (self.run.world.now, dice.millis(0..1500));
+            let deed = self.enrich(id, deed);
             let answer = self.insist(&task(id, deed), WaitFor::Acknowledged, end)?;
             self.judge(id, deed, sent_at, &answer)?;
             self.run.run_for(rest)?;
@@ -160,34 +240,59 @@ impl Story {
         let last = self.uses.get(&id).copied();
         let age = last.map(|it| self.run.world.now - it.sent_at);
         let is_binding = age.is_some_and(|age| age <= WINDOW);
-        let clashes = |it: Use| matches!((it.deed, deed), (Deed::Pay(a), Deed::Pay(b)) if a != b);
+        let clashes = |it: Use| {
+            it.deed != deed && it.deed != Deed::Cancel && !matches!(deed, Deed::Cancel | Deed::Read)
+        };
+        let has_ended = matches!(deed, Deed::Capture(hold) if !self.holds.contains_key(&hold));
+        let made_by = |told: &kedge_teller::Transfer| Some(told.content.as_ref()?.held()?.id);
         let is_true = match answer {
             Answer::Failed(Failure::KeyReused) => last.is_some_and(clashes),
             // One shard can prune a lapsed key's credit while another still has the key.
             Answer::Failed(Failure::NotFound | Failure::Refused(Refusal::NotKept)) => {
                 deed == Deed::Read && !is_binding
             }
-            // A key's cancellations all have one id, so only `replayed` tells a new one.
+            // A key's cancellations, holds and declines all have one id, so that does not tell a new one.
             Answer::Transfer(told)
-                if let Some(last) = last.filter(|it| it.id == told.id)
-                    && (told.replayed || deed == Deed::Read) =>
+                if let Some(last) = last.filter(|it| {
+                    (it.id, it.made, it.is_declined)
+                        == (told.id, made_by(told), is_declined(told.status))
+                }) && (told.replayed || deed == Deed::Read) =>
             {
                 self.late_replays += u32::from(is_binding && age > Some(WINDOW * 5 / 6));
-                !clashes(last) && has_status_of(last.deed, told.status)
+                !clashes(last) && (last.is_declined || has_status_of(last.deed, told.status))
             }
             Answer::Transfer(told) => {
                 self.lapses += u32::from(last.is_some());
-                self.uses.insert(id, Use { deed, id: told.id, sent_at });
-                if let Deed::Pay(amount) = deed {
-                    self.balances.entry(id.scope).and_modify(|it| *it -= amount);
-                    self.balances.entry(payee_of(id.scope)).and_modify(|it| *it += amount);
+                let made = made_by(told);
+                self.uses
+                    .insert(id, Use { deed, id: told.id, made, is_declined: has_ended, sent_at });
+                if has_ended {
+                    !is_binding && is_declined(told.status)
+                } else {
+                    self.book(id, deed, made);
+                    !is_binding && has_status_of(deed, told.status)
                 }
-                !is_binding && has_status_of(deed, told.status)
             }
             _ => false,
         };
         require!(is_true, "keys", "{deed:?} of {id} gets {answer:?}, {age:?} after {last:?}");
         Ok(())
+    }
+
+    fn book(&mut self, id: ScopedKey, deed: Deed, made: Option<OrderId>) {
+        let (taken, released, paid) = match deed {
+            Deed::Pay(amount) => (amount, 0, amount),
+            Deed::Hold(amount) => (amount, 0, 0),
+            Deed::Capture(hold) => {
+                self.holds.remove(&hold);
+                (1, 2, 1)
+            }
+            Deed::Cancel | Deed::Read => return,
+        };
+        self.holds.extend(made.map(|hold| (hold, id.scope)));
+        self.balances.entry(id.scope).and_modify(|it| *it = *it + released - taken);
+        self.balances.entry(payee_of(id.scope)).and_modify(|it| *it += paid);
+        *self.unseen.entry(id).or_default() += 1;
     }
 
     fn read_balances(&mut self) -> Check<BTreeMap<AccountId, u64>> {
@@ -209,28 +314,51 @@ fn payee_of(payer: AccountId) -> AccountId {
 }
 
 fn task(id: ScopedKey, deed: Deed) -> Task {
-    let Deed::Pay(amount) = deed else {
-        return if deed == Deed::Cancel { Task::cancel(id) } else { Task::read_key(id, false) };
+    let (ScopedKey { scope: from, key }, (currency, deadline, metadata, reference)) =
+        (id, Default::default());
+    let payout = |amount| Payout { to: payee_of(from), amount: Amount(amount), reference };
+    let task = match deed {
+        Deed::Cancel => Ok(Task::cancel(id)),
+        Deed::Read => Ok(Task::read_key(id, false)),
+        Deed::Pay(amount) => {
+            Task::pay(Payment { from, key, currency, legs: [payout(amount)], deadline, metadata })
+        }
+        Deed::Hold(amount) => Task::hold(
+            payout(amount).paid_by(from, currency),
+            (Timestamp(1 << 62), WINDOW),
+            key.into(),
+        ),
+        Deed::Capture(hold) => {
+            let capture = Capture::Payee { amount: Some(Amount(1)), reference };
+            Task::capture(HoldId { payer: from, hold }, capture, key.into())
+        }
     };
-    let (currency, deadline, metadata, reference) = Default::default();
-    let legs = [Payout { to: payee_of(id.scope), amount: Amount(amount), reference }];
-    let payment = Payment { from: id.scope, key: id.key, currency, legs, deadline, metadata };
-    Task::pay(payment).expect("it is valid")
+    task.expect("it is valid")
+}
+
+fn is_declined(status: Status) -> bool {
+    matches!(status, Status::Declined { .. })
 }
 
 fn has_status_of(deed: Deed, status: Status) -> bool {
     match deed {
-        Deed::Pay(_) => matches!(status, Status::InFlight | Status::Credited),
+        Deed::Hold(_) => status == Status::Done,
+        Deed::Pay(_) | Deed::Capture(_) => matches!(status, Status::InFlight | Status::Credited),
         Deed::Cancel => status == Status::Cancelled,
         Deed::Read => false,
     }
 }
 
-fn outlast_the_window(seed: u64) -> Check {
-    let mut story = Story::begin(seed)?;
+fn outlast_the_window(seed: u64, is_rich: bool) -> Check {
+    let mut story = Story::begin(seed, is_rich)?;
     (0..ROUNDS).try_for_each(|round| story.play_round(round))?;
     story.run.run_for(PATIENCE)?;
     assert_eq!(story.read_balances()?, story.balances, "the answers do not add up");
+    if is_rich {
+        story.read_events()?;
+        let odd = Vec::from_iter(story.unseen.iter().filter(|it| *it.1 != 0));
+        assert!(odd.is_empty(), "the events differ from the answers: {odd:?}");
+    }
 
     let Story { mut run, late_replays, lapses, .. } = story;
     assert!(late_replays > 50 && lapses > 50, "{late_replays} late replays, {lapses} lapses");
@@ -243,5 +371,10 @@ fn outlast_the_window(seed: u64) -> Check {
 
 #[test]
 fn keys_hold_for_their_window_and_then_lapse_through_pruning_moves_and_wrong_clocks() -> Check {
-    outlast_the_window(1)
+    outlast_the_window(1, false)
+}
+
+#[test]
+fn holds_captures_and_events_agree_with_the_answers_while_keys_lapse() -> Check {
+    outlast_the_window(2, true)
 }
