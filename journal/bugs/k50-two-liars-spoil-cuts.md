@@ -18,6 +18,12 @@ Unless three agree, each offer is tried in the place of the first of the chosen 
 
 Up to eight more rounds of 128 cuts, and only if offers differ. Liars still win where no honest answer reaches the record that they spoil.
 
+## What was tried
+
+While no honest answer comes, the member cannot have the true record. To get it afterwards, a member whose cut failed at one of its 64 oldest records discarded that record, and refilled it. That mended the case of two mute colleagues.
+
+But members pass such a record on. Where all five had the false one, reading the cut from each deleted every copy. The member that was checked then stayed in `filling_history`, with the alarm that no member has the record. That is worse than a refused cut, so it was taken out, and `reading_cuts_deletes_no_record_that_every_member_has_from_a_liar` forbids it. A cure must fetch the other copy before it gives up its own, which the refill cannot do.
+
 ## Tests
 
 `two_liars_beside_one_honest_colleague_spoil_no_cut` and `two_liars_beside_two_honest_colleagues_whose_answers_are_short_spoil_no_cut`

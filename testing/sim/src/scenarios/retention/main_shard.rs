@@ -365,8 +365,23 @@ fn a_refill_that_cannot_be_checked_ends_though_two_colleagues_are_mute_and_one_i
 #[test]
 #[should_panic(expected = "it lacks a cut")]
 fn two_liars_spoil_no_cut_for_longer_than_both_honest_colleagues_are_mute() {
-    let (mut run, victim, [.., third, fourth]) = Run::with_liars(&[0, 1]).unwrap();
-    run.assert_gets_its_cuts_back(victim, 10, &[(third, 15_000), (fourth, 15_000)]).unwrap();
+    refill_while_the_honest_are_mute().unwrap();
+}
+
+fn refill_while_the_honest_are_mute() -> Check {
+    let (mut run, victim, [.., third, fourth]) = Run::with_liars(&[0, 1])?;
+    let before = run.heights_with_cuts(victim)?;
+    run.rewrite_stopped(victim, |place, round| (place >= 10).then_some(round))?;
+    let answer = CatchUp::Archive { first: 0, skipped: 0, parts: Vec::new() }.into();
+    for node in [third, fourth] {
+        run.world.meddling.hold_back_like(&answer, node, run.world.now + seconds(15));
+    }
+    run.world.start(victim)?;
+    run.run_for(seconds(20))?;
+    assert!(run.heights_with_cuts(victim)? != before, "the liars have spoiled nothing");
+    run.run_for(seconds(20))?;
+    assert!(run.heights_with_cuts(victim)? == before, "it lacks a cut");
+    Ok(())
 }
 
 /// The liars send the whole hole, and so make more recent cuts than one true record does.
@@ -411,5 +426,25 @@ fn a_cut_that_needs_a_record_which_every_member_has_lost_is_refused_for_good() -
             assert_eq!(refusal(&told), Some(due), "{node} at {height}");
         }
     }
+    Ok(())
+}
+
+/// Members pass an unchecked record on, so all can come to have the false one.
+#[test]
+fn reading_cuts_deletes_no_record_that_every_member_has_from_a_liar() -> Check {
+    let (mut run, victim, colleagues) = Run::with_liars(&[0, 1, 2, 3])?;
+    run.rewrite_stopped(victim, |place, round| (place >= 10).then_some(round))?;
+    run.world.start(victim)?;
+    run.run_for(seconds(20))?;
+    let alarms = |run: &Run| run.world.status(victim).expect("it is up").alarms;
+    assert_eq!(alarms(&run), [""; 0]);
+    for height in 0..=run.world.oracle.main_height().0 {
+        for node in colleagues.into_iter().chain([victim]) {
+            run.call(node, Request::Cut(Some(MainHeight(height))))?;
+        }
+    }
+    run.run_for(seconds(60))?;
+    let readiness = run.world.status(victim).expect("it is up").readiness;
+    assert_eq!((readiness, alarms(&run)), (kedge_service::Readiness::Healthy, Vec::new()));
     Ok(())
 }
