@@ -353,7 +353,8 @@ impl Run {
         self.storm(length)?;
         self.calm()?;
         // An outcome that is heard only now can lead to further deals.
-        while self.tellers.market.settle_every_deal(self.world.now) {
+        while self.tellers.market.settle_every_deal(self.world.now) || self.cancels_refused_deals()
+        {
             self.tellers.schedule_errands();
             self.calm()?;
         }
@@ -364,6 +365,14 @@ impl Run {
         self.tellers.market.read_every_hold(self.world.now);
         self.tellers.schedule_errands();
         self.await_all_final()
+    }
+
+    /// Below level 4, a refused call must leave its money in the till while its key is free. With
+    /// still clocks no leftovers go back, so such a key is cancelled and then sent once more.
+    fn cancels_refused_deals(&mut self) -> bool {
+        self.tellers.are_clocks_still
+            && self.world.roster.level() < kedge_ledger::Level::STRICT
+            && self.tellers.market.cancel_refused_deals(self.world.now)
     }
 
     fn fund(&mut self, first: usize, payers: &[AccountId]) -> Check {
