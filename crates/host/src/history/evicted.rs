@@ -145,14 +145,14 @@ impl History {
     pub(crate) fn is_in_store(&self, through: u64) -> bool {
         let mut wanted = self.wanted_of(self.pruned().next().0..=through);
         let ends = Vec::from_iter(wanted.next().into_iter().chain(wanted.next_back()));
-        self.shelf().is_some_and(|shelf| shelf.read(&ends).iter().all(|it| it.is_ok()))
+        self.shelf().is_some_and(|shelf| shelf.read_or_mend(&ends).iter().all(|it| it.is_ok()))
     }
 
     /// Reads again whatever was missing or damaged in the store.
     pub(crate) fn recheck_stored(&self) {
         let slot = self.evicted.trouble.lock().as_ref().map(|(slot, _)| *slot);
         if let Some((shelf, slot)) = self.shelf().zip(slot) {
-            drop(self.admit_stored(slot, shelf.read(&[slot]).remove(0)));
+            drop(self.admit_stored(slot, shelf.read_or_mend(&[slot]).remove(0)));
         }
         if let Some(index) = &self.index {
             index.recheck_stored();
@@ -245,7 +245,7 @@ impl History {
             self.shard.is_some() && it > self.pruned().0 && self.is_read_from_store(it)
         });
         slots.insert(0, slot);
-        let mut ahead = shelf.read(&slots);
+        let mut ahead = shelf.read_or_mend(&slots);
         let records = self.admit_stored(slot, ahead.remove(0)).ok()?;
         let mut kept = self.evicted.kept.lock();
         ahead.iter().flatten().rev().chain([&records]).for_each(|it| kept.add(it));

@@ -12,6 +12,7 @@ mod gate;
 mod inspector;
 mod keeper;
 mod offload;
+mod parity;
 mod progress;
 mod rebuilder;
 mod scrub;

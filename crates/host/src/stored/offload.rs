@@ -10,7 +10,7 @@ use kedge_store::{
 };
 
 use super::{
-    Horizons,
+    Horizons, Records,
     inspector::{Inspector, Verdict},
     progress::{Words, absent_if_lost},
     scrub::{Lap, Pace},
@@ -131,7 +131,10 @@ impl Offload {
             self.inspector.in_own_store(|| shelf.check_listing())?;
             cursors.has_listed = true;
         }
-        for (&end, verdict) in ends.iter().zip(self.inspector.secure(&ends, u64::MAX)?) {
+        let verdicts = self.inspector.secure(&ends, u64::MAX)?;
+        let sound = verdicts.iter().take_while(|it| **it == Verdict::Stored).count();
+        shelf.shield(&ends[..sound], self.stored)?;
+        for (&end, verdict) in ends.iter().zip(verdicts) {
             match verdict {
                 Verdict::Stored => cursors.checked = end,
                 Verdict::Lacking(why) => return Err(why),
@@ -176,7 +179,7 @@ impl Offload {
             self.cursors.fill_below = self.cursors.fill_below.and(Some(0));
             return Ok(false);
         };
-        let read = || shelf.read(&starts).into_iter().map(absent_if_lost).collect();
+        let read = || shelf.read_or_mend(&starts).into_iter().map(absent_if_lost).collect();
         let packs: Vec<_> = self.inspector.in_own_store(read)?;
         let mut is_further = false;
         for record in packs.iter().flatten().flatten().filter(|it| it.slot() <= self.fillable) {
@@ -207,7 +210,7 @@ impl Offload {
         let first = below(&self.cursors.index_below.take().unwrap_or(u64::MAX));
         let heights = Vec::from_iter(iter::successors(first, below).take(STEP_PACKS));
         let (mut has_indexed, mut trouble) = (false, None);
-        for (&height, found) in heights.iter().zip(self.inspector.shelf.read(&heights)) {
+        for (&height, found) in heights.iter().zip(self.inspector.shelf.read_or_mend(&heights)) {
             match history.admit_stored(height, found) {
                 Ok(records) if !history.index_stored(&records) => break,
                 Ok(_) => has_indexed = true,
@@ -218,7 +221,8 @@ impl Offload {
         trouble.filter(|_| !has_indexed).map_or(Ok(has_indexed), Err)
     }
 
-    /// Reads a few stored packs again, and mends them if the disk still has them.
+    /// Reads a few stored packs again, and mends them from the disk or from parity. It also gives
+    /// parity to evicted packs that have none.
     fn scrub(&mut self, _: &mut kedge_store::Result<()>) -> Result<bool> {
         let Inspector { shelf, history, .. } = &self.inspector;
         if !self.are_words_fresh || !self.words.are_shared() {
@@ -229,15 +233,24 @@ impl Offload {
         for (lap, floor) in self.cursors.laps.iter_mut().zip(floors) {
             ends.extend(lap.take_turn(shelf, floor.saturating_add(1)..=self.stored, self.pace));
         }
+        let (mut only_stored, mut lacking) = (Vec::new(), Vec::new());
         for (&end, verdict) in ends.iter().zip(self.inspector.secure(&ends, u64::MAX)?) {
             let evicted = history.wanted_of(shelf.pack_of(end)).find(|&it| it <= history.evicted());
             match (verdict, evicted) {
-                (Verdict::Stored, _) => {}
-                (Verdict::Lacking(why), Some(slot)) => drop(history.admit_stored(slot, Err(why))),
+                (Verdict::Stored, _) => only_stored.extend(evicted.map(|_| end)),
+                (Verdict::Lacking(_), Some(slot)) => lacking.push(slot),
                 (Verdict::Lacking(_), None) | (Verdict::NeedsBase, _) => self.unstored.push(end),
             }
         }
-        Ok(false)
+        for (&slot, found) in lacking.iter().zip(shelf.read_or_mend(&lacking)) {
+            let is_whole = |all: &Records| {
+                history.wanted_of(shelf.pack_of(slot)).all(|at| all.iter().any(|it| it.slot() == at))
+            };
+            let partial = ObjectError::Corrupt(shelf.head_name(slot));
+            let found = found.and_then(|it| Some(it).filter(is_whole).ok_or(partial));
+            drop(history.admit_stored(slot, found));
+        }
+        shelf.shield(&only_stored, self.stored).map(|()| false)
     }
 
     fn scrub_base(&mut self, _: &mut kedge_store::Result<()>) -> Result<bool> {
@@ -286,6 +299,7 @@ impl Offload {
                 shelf.objects.remove(&format!("{folder}/{name}"))?;
             }
         }
+        shelf.objects.remove(&shelf.parity_folder_of(last))?;
         shelf.objects.remove(&shelf.folder_of(last))?;
         cursors.deleted = last;
         Ok(true)

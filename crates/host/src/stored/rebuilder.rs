@@ -19,7 +19,7 @@ use super::{Shelf, progress::absent_if_lost};
 use crate::{
     Identity, OpenError, Settings, StateSource,
     checkpoint::write,
-    kind::{Checkpoint, Kind},
+    kind::{Checkpoint, Kind, Record},
 };
 
 /// So many blocks are fetched at once, and have their signatures checked side by side.
@@ -123,7 +123,7 @@ impl Rebuilder {
         let due = Vec::from_iter((first..=self.height().0).filter(is_due));
         let mut gap = None;
         for (&height, block) in
-            due.chunks(STEP_BLOCKS as usize).flat_map(|it| it.iter().zip(self.shelf.read(it)))
+            due.chunks(STEP_BLOCKS as usize).flat_map(|it| it.iter().zip(self.shelf.read_or_mend(it)))
         {
             match absent_if_lost(block)? {
                 None => gap.get_or_insert((height, height)).1 = height,
@@ -165,7 +165,7 @@ impl Rebuilder {
         heights: &[u64],
         anchors: Vec<Result<Anchor, ObjectError>>,
     ) -> Result<(), RebuildError> {
-        let blocks = heights.iter().zip(self.shelf.blocks(anchors));
+        let blocks = heights.iter().zip(blocks_of(&self.shelf, heights, anchors));
         let blocks = blocks.map(|(&height, block)| needed(self.shard, Height(height), block));
         let blocks = blocks.collect::<Result<Vec<_>, _>>()?;
 
@@ -190,7 +190,9 @@ impl Rebuilder {
             let (anchors, _) = anchors_of(&self.shelf, &self.anchors, &heights);
             // One at a time, so that no sound block is given up with a damaged one.
             for (height, anchor) in heights.into_iter().zip(anchors) {
-                if matches!(anchor, Err(ObjectError::Missing(_))) {
+                if matches!(anchor, Err(ObjectError::Missing(_)))
+                    && absent_if_lost(self.shelf.read_or_mend(&[height]).remove(0))?.is_none()
+                {
                     return Ok(None);
                 }
                 match self.replay_blocks(&[height], vec![anchor]) {
@@ -209,7 +211,7 @@ impl Rebuilder {
     /// Drops that state, and gives a way to read final blocks by their heights.
     pub fn into_blocks(self) -> impl Fn(&[u64]) -> Vec<Result<AnchoredBlock, ObjectError>> + use<> {
         let (shelf, shown) = (self.shelf, self.anchors);
-        move |heights| shelf.blocks(anchors_of(&shelf, &shown, heights).0)
+        move |heights| blocks_of(&shelf, heights, anchors_of(&shelf, &shown, heights).0)
     }
 
     /// Writes each new member's empty disk. The `roster` has given the five their keys, and the
@@ -305,6 +307,23 @@ fn anchors_of(
         anchors.push(from_main.cloned().map_or(stored, Ok));
     }
     (anchors, unstored)
+}
+
+/// The blocks at `heights`, which have these `anchors`. Lost ones are made again from parity.
+fn blocks_of(
+    shelf: &Shelf,
+    heights: &[u64],
+    anchors: Vec<Result<Anchor, ObjectError>>,
+) -> Vec<Result<AnchoredBlock, ObjectError>> {
+    let mut blocks = shelf.blocks(anchors);
+    let (lost, places): (Vec<u64>, Vec<_>) =
+        heights.iter().zip(&mut blocks).filter(|(_, it)| it.is_err()).unzip();
+    for (place, found) in places.into_iter().zip(shelf.read_or_mend(&lost)) {
+        if let Some(Record::Shard(block)) = found.ok().and_then(|mut it| it.pop()) {
+            *place = Ok(block);
+        }
+    }
+    blocks
 }
 
 /// Tells a block that the store lacks from a store that cannot be asked.

@@ -85,6 +85,15 @@ impl Shelf {
         }
     }
 
+    /// The names of the objects for the records of one pack.
+    pub(super) fn names_of(&self, records: &[Record]) -> Vec<String> {
+        let mut names = Vec::from_iter(records.first().map(|it| self.head_name(it.slot())));
+        if let [Record::Shard(it)] = records {
+            names.push(self.body_name(&it.block.header));
+        }
+        names
+    }
+
     /// The pack of each of `slots`, in two round trips at most.
     pub(crate) fn read(&self, slots: &[u64]) -> Vec<Result<Records>> {
         if self.kind.shard.is_none() {

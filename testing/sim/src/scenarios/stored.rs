@@ -2,6 +2,7 @@
 
 mod deposits;
 mod faults;
+mod parity;
 mod rebuilds;
 mod retention;
 mod sharing;
@@ -89,10 +90,15 @@ impl Run {
         self.names(&format!("/shard-0/blocks/{folder:012}/{height:012}")).len() >= 2
     }
 
-    /// Takes an early block of shard 0 out of the store.
+    /// Takes an early block of shard 0 out of the store, beyond repair.
     fn unstore(&self, height: u64) {
+        self.lose_parity();
         let part = format!("/shard-0/blocks/000000000001/{height:012}");
         self.objects().with(|all| all.retain(|name, _| !name.contains(&part)));
+    }
+
+    fn lose_parity(&self) {
+        self.objects().with(|all| all.retain(|name, _| !name.contains("/parity/")));
     }
 
     fn restart_all(&mut self, committee: Committee) -> Check {
@@ -208,6 +214,7 @@ fn an_empty_member_takes_old_history_on_three_signatures_and_reads_no_old_block(
     [emptied, other].into_iter().try_for_each(|node| run.restart_empty(node))?;
     let before = run.objects().with(|all| all.clone());
     // Were it to read those, it would find them gone.
+    run.lose_parity();
     run.objects()
         .with(|all| all.retain(|name, _| !name.contains("/blocks/000000000001/00000000002")));
     run.calm()?;

@@ -121,6 +121,7 @@ fn an_object_that_is_missing_damaged_or_misplaced_is_refused_and_counts_again_on
     let (node, sound) = (committee(0).members()[1], run.objects().with(|all| all.clone()));
     let at = |height: u64| run.names(&format!("/shard-0/blocks/000000000001/{height:012}"));
     let (first, second) = (at(1), at(2));
+    run.lose_parity();
     // Another block's sound parts, under this block's name and with a good checksum.
     let swapped = |nth: usize| {
         let parts = kedge_store::objects::unpack(&second[nth], &sound[&second[nth]]).unwrap();
