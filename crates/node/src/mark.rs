@@ -28,6 +28,7 @@ pub(crate) struct Mark {
     is_owed: bool,
     /// Whether the object store has blocks of its committee, once it has answered.
     has_stored: Arc<OnceLock<bool>>,
+    has_asked: bool,
 }
 
 impl Mark {
@@ -46,14 +47,21 @@ impl Mark {
             was_found,
             is_owed: was_found == Some(false),
             has_stored: Arc::default(),
+            has_asked: false,
         }
     }
 
+    /// Whether `folder` has the mark. This writes nothing.
+    pub(crate) fn is_in(folder: &Path, ledger: impl std::fmt::Display) -> bool {
+        fs::read_to_string(folder.join(file::HAS_RUN)).is_ok_and(|it| it == format!("{ledger}\n"))
+    }
+
     /// Unless the mark is there, calls `has_blocks` until the store answers.
-    pub(crate) fn ask_store(&self, has_blocks: impl Fn() -> Option<bool> + Send + 'static) {
+    pub(crate) fn ask_store(&mut self, has_blocks: impl Fn() -> Option<bool> + Send + 'static) {
         if self.forbids_bootstrap() {
             return;
         }
+        self.has_asked = true;
         let (has_stored, (tried, first_try)) = (self.has_stored.clone(), mpsc::channel());
         drop(thread::Builder::new().spawn(move || {
             while has_blocks().map(|it| has_stored.set(it)).is_none() {
@@ -81,6 +89,10 @@ impl Mark {
 
     pub(crate) fn report(&self, status: &mut Status) {
         status.has_run_before = self.forbids_bootstrap().then_some(true).or(self.was_found);
+        if self.has_asked && self.has_stored.get().is_none() && status.readiness == Readiness::Empty
+        {
+            status.waiting_for = Some(Status::AWAITS_STORE.to_owned());
+        }
         if self.forbids_bootstrap() && status.readiness == Readiness::Empty {
             // The host's own alarm cannot know this, and may offer a bootstrap.
             let alarm =

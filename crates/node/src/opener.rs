@@ -21,7 +21,7 @@ use kedge_store::{Disk, FORMAT_VERSION, FolderDisk, OverlayDisk, migrate, object
 
 use crate::{
     Config, NodeError, cgroup::Limits, checkers::Checkers, file, level::NodeLevel, mark::Mark,
-    pki::Tls, process, read_origin, rebuild::NEVER_STARTED,
+    origin::read_holdings, pki::Tls, process, rebuild::NEVER_STARTED,
 };
 
 /// Where folders of version 6 had their index, which nothing reads any more.
@@ -110,11 +110,11 @@ pub(crate) fn objects(config: &Config) -> Result<Option<Arc<dyn Objects>>, NodeE
 
 pub(crate) fn source(config: &Config, threads: Arc<Checkers>) -> StateSource {
     let path = config.folder.join(file::ACCOUNTS);
-    let origin = Arc::new(move || {
-        read_origin(&path)
+    let holdings = Arc::new(move |offset, buffer: &mut [u8]| {
+        read_holdings(&path, offset, buffer)
             .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
     });
-    StateSource { origin, threads }
+    StateSource { holdings, threads, has_run: Mark::is_in(&config.folder, config.genesis.id()) }
 }
 
 /// Opens hosts, and tells them the time.
@@ -182,7 +182,7 @@ impl Opener {
     /// What shows whether a member has run before.
     pub(crate) fn mark(&self) -> Mark {
         let Config { node, folder, genesis, .. } = &*self.config;
-        let (mark, genesis) = (Mark::read(folder, genesis.id()), genesis.clone());
+        let (mut mark, genesis) = (Mark::read(folder, genesis.id()), genesis.clone());
         let shard = if let NodeId::Shard(shard, _) = *node { Some(shard) } else { None };
         if let Some(objects) = self.storage.objects.clone() {
             mark.ask_store(move || has_stored_blocks(objects.clone(), genesis.clone(), shard).ok());

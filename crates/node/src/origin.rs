@@ -5,6 +5,7 @@
 use std::{
     fs::File,
     io::{self, BufRead, BufReader, BufWriter, Write},
+    os::unix::fs::FileExt,
     path::Path,
 };
 
@@ -39,16 +40,31 @@ impl OriginWriter {
     }
 }
 
+/// Fills `buffer` with a file's encoded accounts from `offset` on, and gives the length of them all.
+pub(crate) fn read_holdings(path: &Path, offset: u64, buffer: &mut [u8]) -> io::Result<u64> {
+    let mut file = File::open(path)?;
+    check_magic(&mut file)?;
+    let size_bytes = file.metadata()?.len().saturating_sub(MAGIC.len() as u64);
+    let offset = offset.min(size_bytes);
+    let length = buffer.len().min((size_bytes - offset) as usize);
+    file.read_exact_at(&mut buffer[..length], offset + MAGIC.len() as u64).map(|()| size_bytes)
+}
+
 /// The accounts in a file.
 pub fn read_origin(path: &Path) -> io::Result<AccountTable> {
     let mut file = BufReader::with_capacity(BUFFER_BYTES, File::open(path)?);
-    if <[u8; 16]>::deserialize_reader(&mut file)? != MAGIC {
-        return Err(io::Error::other("it is not a file of accounts, or not of this version"));
-    }
+    check_magic(&mut file)?;
     let mut accounts = AccountTable::default();
     while !file.fill_buf()?.is_empty() {
         let (id, account) = Holding::deserialize_reader(&mut file)?;
         accounts.add(id, account).map_err(io::Error::other)?;
     }
     Ok(accounts)
+}
+
+fn check_magic(file: &mut impl io::Read) -> io::Result<()> {
+    if <[u8; 16]>::deserialize_reader(file)? != MAGIC {
+        return Err(io::Error::other("it is not a file of accounts, or not of this version"));
+    }
+    Ok(())
 }

@@ -111,6 +111,9 @@ pub struct Build {
 }
 
 impl Status {
+    /// What an empty member with no mark of having run waits for, until its store has answered.
+    pub const AWAITS_STORE: &str = "the object store, to tell whether its committee has run before";
+
     /// Which of one committee's `members` leads. One that was cut off may still believe that it does,
     /// and a colleague's later term shows it to be wrong.
     pub fn leader_among<'a>(

@@ -6,6 +6,7 @@
 use std::{
     collections::BTreeMap,
     io,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -19,9 +20,12 @@ use crate::{
     disk::remove_if_present,
     error::About,
     frame::{self, Frame},
+    read_note, write_note,
 };
 
 const PREFIX: &str = "spool-";
+/// A disk without this note is new, and has yet to copy other spools.
+const NOTE: &str = "deposits-copied";
 /// A file takes no more records once it is this large.
 const FILE_BYTES: u64 = 64 << 20;
 
@@ -31,6 +35,7 @@ pub struct Spool {
     files: Mutex<Files>,
     /// It can be read while a slow disk holds the lock.
     size_bytes: AtomicU64,
+    is_new: bool,
 }
 
 struct Files {
@@ -51,6 +56,13 @@ pub struct Spooled {
     end: u64,
 }
 
+impl Spooled {
+    /// The file and the offset that follow these records.
+    pub fn next(&self) -> (u64, u64) {
+        (self.file, self.end)
+    }
+}
+
 impl Spool {
     /// Finds what earlier runs have left.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
@@ -65,7 +77,17 @@ impl Spool {
         let newest = lengths.keys().next_back().copied().unwrap_or(0);
         let size_bytes = lengths.values().sum::<u64>().into();
         let files = Files { lengths, newest, open: None, passed_bytes: 0 }.into();
-        Ok(Self { disk, files, size_bytes })
+        Ok(Self { is_new: read_note(&*disk, NOTE)?.is_none(), disk, files, size_bytes })
+    }
+
+    /// Whether no earlier run has [ended](Self::end_newness) that.
+    pub fn is_new(&self) -> bool {
+        self.is_new
+    }
+
+    /// Notes durably that it has taken over what a spool on an earlier disk may have held.
+    pub fn end_newness(&self) -> Result<()> {
+        write_note(&*self.disk, NOTE, &[])
     }
 
     /// How much of the disk it takes. That is 0 once all has been passed on.
@@ -98,8 +120,32 @@ impl Spool {
     pub fn oldest(&self, most: usize, most_bytes: u64) -> Result<Option<Spooled>> {
         let files = self.files.lock();
         let Some((&number, &length)) = files.lengths.first_key_value() else { return Ok(None) };
-        let (name, start) = (name_of(number), files.passed_bytes);
+        let start = files.passed_bytes;
         drop(files);
+        self.read(number, start..length, most, most_bytes)
+    }
+
+    /// The same from any [place](Spooled::next) on, or from the start for `(0, 0)`.
+    pub fn read_from(
+        &self,
+        (file, offset): (u64, u64),
+        most: usize,
+        most_bytes: u64,
+    ) -> Result<Option<Spooled>> {
+        let rest_of =
+            |(&number, &length)| (number, if number == file { offset } else { 0 }..length);
+        let rest = self.files.lock().lengths.range(file..).map(rest_of).find(|it| !it.1.is_empty());
+        rest.map_or(Ok(None), |(number, bytes)| self.read(number, bytes, most, most_bytes))
+    }
+
+    fn read(
+        &self,
+        number: u64,
+        Range { start, end: length }: Range<u64>,
+        most: usize,
+        most_bytes: u64,
+    ) -> Result<Option<Spooled>> {
+        let name = name_of(number);
         let mut found = Spooled { records: Vec::new(), file: number, end: start };
         let file = match self.disk.open(&name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {

@@ -100,6 +100,34 @@ pub enum CatchUp {
     /// The sender may lack the shard's starting accounts, and would like the next checkpoint not to
     /// build on them. It is sent from level 4 on.
     WantWhole,
+    /// Asks for the shard's starting accounts from this offset on. It is sent from level 4 on.
+    WantOrigin(u64),
+    /// A piece of the starting accounts, which are a run of encoded pairs of a number and an account.
+    Origin {
+        /// Where it begins.
+        offset: u64,
+        /// How long the whole run is.
+        size_bytes: u64,
+        /// The content.
+        #[debug("{} bytes", bytes.len())]
+        bytes: Bytes,
+    },
+    /// Asks for the index's rows of the keys in lost blocks. It is sent from level 4 on.
+    WantKeys {
+        /// The first height.
+        first: u64,
+        /// The last height.
+        last: u64,
+    },
+    /// The rows of keys in consecutive blocks, as far as the sender has them and they fit.
+    Keys {
+        /// The first one's height.
+        first: u64,
+        /// Each block's rows.
+        #[debug("{} blocks", blocks.len())]
+        #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
+        blocks: Vec<Bytes>,
+    },
 }
 
 /// What a member has done in the object store. It signs this, and leaves it there for its colleagues.

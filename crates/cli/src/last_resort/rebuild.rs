@@ -66,7 +66,7 @@ fn rebuild(
     }
     // Nothing has been changed yet, so a store that lacks a block leaves the old disks of use.
     let mut rebuilder = begin_rebuild(&args.config(ledger, members[0])?, args.shard)?;
-    ensure_key_window(ledger, members, &rebuilder).context("nothing was changed")?;
+    ensure_key_window(ledger, survey, members, &rebuilder).context("nothing was changed")?;
     args.with_deposits(ledger, || Ok(rebuilder.check_earlier_blocks(&survey.roster)?))
         .context("nothing was changed")?;
     args.catch_up(ledger, &mut rebuilder).context("nothing was changed")?;
@@ -138,14 +138,23 @@ pub(crate) fn settings_file(ledger: &Ledger, node: NodeId) -> Result<PathBuf> {
 }
 
 /// A shorter window than the lost members had would pay their old keys again.
-fn ensure_key_window(ledger: &Ledger, members: [NodeId; SEATS], old: &Rebuilder) -> Result<()> {
-    let needed = old.key_window_hours()?.unwrap_or(0);
+fn ensure_key_window(
+    ledger: &Ledger,
+    survey: &Survey,
+    members: [NodeId; SEATS],
+    old: &Rebuilder,
+) -> Result<()> {
+    let (needed, whose) = match old.key_window_hours()? {
+        Some(hours) => (hours.into(), "the lost members had"),
+        // An earlier release left none in the store.
+        None => (survey.likeliest_key_window_hours(), "the rest of the ledger has"),
+    };
     for node in members {
         let settings = ledger.node_folder(node).join(file::SETTINGS);
         let written = Config::load(&settings, &[])?.settings.host.block.key_window_hours;
         ensure!(
-            written >= needed,
-            "block.key_window_hours is {written}, and the lost members had {needed}; mend {}, and run \
+            u64::from(written) >= needed,
+            "block.key_window_hours is {written}, and {whose} {needed}; mend {}, and run \
              this again",
             settings.display()
         );

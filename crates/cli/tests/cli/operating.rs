@@ -158,12 +158,14 @@ fn the_original_folder_does_not_start_a_ledger_that_a_copy_has_started() {
     succeed(
         Command::new("cp").current_dir(ledger).args(["-a", "cluster.toml", "operator"]).arg(laptop),
     );
+    fs::create_dir(ledger.join("objects")).unwrap();
     let start = || ["main", "shard-0"].map(|name| start_committee(ledger, name));
     let nodes = start();
     succeed(&mut kedge_in(laptop, "bootstrap --dir . --never-started"));
     drop(nodes);
 
     fs::rename(ledger.join("data"), ledger.join("unmounted")).unwrap();
+    fs::remove_dir_all(ledger.join("objects")).unwrap();
     let nodes = start();
     let again = run(&mut kedge_in(ledger, "bootstrap --dir ."));
     drop((nodes, dev));
@@ -198,6 +200,23 @@ fn one_member_that_has_run_stops_a_false_word_that_its_committee_never_started()
     fs::rename(ledger.join("unmounted"), ledger.join("data")).unwrap();
     let _nodes = start();
     succeed(&mut kedge_in(ledger, "pay 1 2 250 --cluster cluster.toml --timeout 100"));
+}
+
+#[test]
+fn a_word_that_a_committee_never_started_is_not_taken_while_its_store_is_down() {
+    let mut dev = Dev::start(&["--shards", "1"]);
+    dev.ask("pay 1 2 250 --wait final");
+    dev.stop(Signal::TERM);
+    let ledger = dev.path();
+    fs::remove_dir_all(ledger.join("data")).unwrap();
+    fs::remove_file(ledger.join("operator/bootstrapped")).unwrap();
+    for node in fs::read_dir(ledger.join("nodes")).unwrap() {
+        fs::remove_file(node.unwrap().path().join(kedge_node::file::HAS_RUN)).unwrap();
+    }
+    fs::rename(ledger.join("objects"), ledger.join("unmounted")).unwrap();
+    let _nodes = ["main", "shard-0"].map(|name| start_committee(ledger, name));
+    let again = &mut kedge_in(ledger, "bootstrap --dir . --never-started");
+    common::refuse(again, "the object store that would show it");
 }
 
 #[test]

@@ -1,20 +1,22 @@
 //! Keeping the archive whole: writing new records, fetching missing ones, and checking or pruning
 //! old ones.
 
+mod mending;
+mod upkeep;
+
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use kedge_committee::{BootId, Moment};
-use kedge_ledger::{Format, Hash, MAJORITY, MainBlock, RosterEvidence, SEATS, Seat};
+use kedge_ledger::{Hash, Level, MAJORITY, MainBlock, RosterEvidence, SEATS, Seat};
 use kedge_service::{Counter, Status};
-use kedge_store::{Checkpoints, Disk, Result, Spares, Spot};
+use kedge_store::{Disk, Result, Spares, Spot};
 use kedge_wire::{CatchUp, MAX_ANSWER_BYTES};
 
 use super::{
-    checker::Checker,
     indexer::{Indexed, Indexer},
     keepers::Keepers,
-    offers::{self, Offer, Offers},
+    key_copier::KeyCopier,
+    offers::{Offer, Offers},
     refill::{RETRY, Records, Refill},
     retention::Retention,
     scrub::{START_BYTES, Scrub},
@@ -23,7 +25,6 @@ use super::{
 };
 use crate::{
     DiskSettings, Lane,
-    checkpoint::KEPT,
     effect::Outlet,
     history::History,
     kind::{Kind, Record},
@@ -90,6 +91,8 @@ pub(crate) struct Archivist {
     gone: u64,
     retention: Retention,
     keepers: Keepers,
+    /// There is none below level 4.
+    key_copier: Option<KeyCopier>,
     /// How far each colleague has said that it has pruned.
     pruned_by: [u64; SEATS],
     /// How far each has said that it has left records to the object store.
@@ -131,6 +134,7 @@ impl Archivist {
             history,
             disk,
             spares,
+            key_copier: None,
             was_upkeep: false,
             upkeep_interval: Duration::from_millis(settings.upkeep_ms.max(1).into()),
             reserve_bytes: settings.reserve_bytes,
@@ -164,6 +168,9 @@ impl Archivist {
     pub(crate) fn set_roster(&mut self, RosterEvidence { roster, main }: &RosterEvidence) {
         self.signed_retention = roster.retention().map(|blocks| (blocks, main.block.registry));
         self.history.accept_losses(roster);
+        if roster.level() >= Level::STRICT {
+            self.key_copier.get_or_insert_default();
+        }
     }
 
     /// How many blocks this member keeps, unless it keeps all. `logged` is the newest main block in its
@@ -236,6 +243,11 @@ impl Archivist {
                 outlet.counters.add(Counter::RecordsContinued, u64::from(skipped > 0));
                 self.handle_parts(now, from, Spot { height: first, part: skipped }, parts);
             }
+            CatchUp::Keys { first, blocks } => {
+                if let Some(copier) = &mut self.key_copier {
+                    copier.handle_keys(from, first, blocks);
+                }
+            }
             CatchUp::Pruned(through) => self.handle_pruned(now, from, through),
             CatchUp::Evicted(through) => self.handle_evicted(now, from, through),
             CatchUp::Lacks { first, last } => self.handle_lack(now, from, first..=last),
@@ -292,6 +304,9 @@ impl Archivist {
         if !self.history.has_stored_rows() {
             return Some("old blocks to be indexed from the object store".to_owned());
         }
+        if self.key_copier.as_ref().is_some_and(|it| !it.has_tried(&self.history, self.top)) {
+            return Some("its colleagues' keys of lost blocks".to_owned());
+        }
         (!self.is_settled()).then(|| "its archive to be checked and indexed".to_owned())
     }
 
@@ -315,57 +330,6 @@ impl Archivist {
         self.scrub.has_checked_newest() && self.history.last_unindexed(self.top).is_none()
     }
 
-    fn wanted(&self) -> Option<RangeInclusive<u64>> {
-        self.history.gap_from(self.resume_at, self.top)
-    }
-
-    fn handle_parts(&mut self, now: Moment, from: Seat, spot: Spot, parts: Vec<(Bytes, bool)>) {
-        if !parts.is_empty() {
-            self.shortage.handle_supply(spot.height);
-        }
-        if !self.has_fetched()
-            && let Some((first, records)) =
-                self.refill.handle_parts(now, self.wanted(), (from, spot), parts)
-        {
-            let mut offers = Vec::new();
-            if self.kind.shard.is_none() {
-                offers = self.offers.note(from, first, &records);
-                self.refill.hurry(now);
-            }
-            self.fetched = Some(((first, records), offers));
-        }
-    }
-
-    fn handle_pruned(&mut self, now: Moment, from: Seat, through: u64) {
-        self.pruned_by[from.index()] = through;
-        self.handle_lack(now, from, 1..=through);
-    }
-
-    pub(crate) fn handle_arriving(&mut self, now: Moment, from: Seat) {
-        self.refill.handle_arriving(now, from);
-    }
-
-    /// Those records are not lost, and only the store can show that they need no fetching.
-    fn handle_evicted(&mut self, now: Moment, from: Seat, through: u64) {
-        self.evicted_by[from.index()] = through;
-        self.refill.handle_lack(now, from);
-        if self.wanted().is_some_and(|it| *it.start() <= through) {
-            self.resume_at = through.saturating_add(1);
-        }
-    }
-
-    fn handle_lack(&mut self, now: Moment, from: Seat, slots: RangeInclusive<u64>) {
-        self.refill.handle_lack(now, from);
-        if let Some(wanted) = self.wanted().filter(|it| slots.contains(it.start()))
-            && let Some(missing) = self.shortage.handle_lack(now, wanted, (from, *slots.end()))
-        {
-            self.resume_at = missing.slots.end().saturating_add(1);
-            if missing.are_lost {
-                self.history.note_lost(missing.slots);
-            }
-        }
-    }
-
     /// The records that were not written go first in the queue again.
     fn handle_archived(&mut self, now: Moment, through: u64, mut left: Vec<Record>) {
         self.is_busy = false;
@@ -375,36 +339,6 @@ impl Archivist {
             self.paused_until = now + RETRY;
             left.append(&mut self.queue);
             self.queue = left;
-        }
-    }
-
-    fn handle_mended(&mut self, outlet: &mut Outlet, progressed: bool) {
-        self.is_busy = false;
-        let (now, was_storing) = (outlet.now.moment, std::mem::take(&mut self.is_storing));
-        if !progressed {
-            self.paused_until = now + RETRY;
-        } else if was_storing {
-            self.offers = Offers::default();
-            if let Some((to, request)) = self.refill.handle_stored(now, self.wanted()) {
-                outlet.tell(to, request);
-            }
-        }
-    }
-
-    fn handle_upkeep(&mut self, outlet: &mut Outlet, upkeep: Option<&Upkeep>) {
-        self.handle_scrubbed(upkeep.map(|it| it.scrub_cursor));
-        let (pruned, prunable) = (self.history.pruned().0, upkeep.map_or(0, |it| it.prunable));
-        if let Some(question) = self.retention.expire(&self.history, prunable) {
-            for seat in outlet.node.seat().into_iter().flat_map(Seat::others) {
-                outlet.tell(seat, question.clone());
-            }
-        } else {
-            for seat in self.keepers.next_to_ask(pruned) {
-                outlet.tell(seat, self.retention.question(pruned..=pruned));
-            }
-        }
-        if self.retention_blocks > 0 || pruned > 0 {
-            self.keepers.note(outlet);
         }
     }
 
@@ -464,15 +398,6 @@ impl Archivist {
         pruned_by[SEATS - MAJORITY]
     }
 
-    /// The first records count as pruned here too, once all five seats have pruned them, or a
-    /// majority has and they are nowhere.
-    fn pruned_everywhere(&self) -> u64 {
-        let lost = self.history.lost_through(self.history.pruned().next().0);
-        // A member that is behind may need its own records to apply the log.
-        let gone = if self.gone < self.top { self.gone } else { 0 };
-        self.pruned_by_majority().min(lost.unwrap_or(0)).max(gone)
-    }
-
     fn has_work(&self) -> bool {
         !self.queue.is_empty() || self.fetched.is_some()
     }
@@ -494,88 +419,6 @@ impl Archivist {
             let through = records[..written].last().map_or(0, Record::slot);
             ArchiveOutcome::Archived { through, left: records.split_off(written), result }.into()
         });
-    }
-
-    /// Stores what a colleague sent, as far as it is genuine.
-    fn start_mending(&mut self, outlet: &mut Outlet) {
-        (self.is_busy, self.is_storing) = (true, self.fetched.is_some());
-        let ((first, records), offers) = self.fetched.take().unwrap_or_default();
-        let (kind, history, top) = (self.kind.clone(), self.history.clone(), self.top);
-        let mend = move || -> Result<u64> {
-            let mut checker = Checker::new(&kind, &history);
-            let mut mended = store(&history, &mut checker, first..=top, records, false)?;
-            if mended == 0 && checker.is_blind() && !checker.has_discarded {
-                let offers =
-                    Vec::from_iter(offers.iter().map(|it| checker.signed_rounds(first, it)));
-                let chosen = offers::choose(&history, &offers);
-                let records = chosen.iter().map(|it| vec![it.encode().into()]).collect();
-                mended = store(&history, &mut checker, first..=top, records, true)?;
-            }
-            history.sync()?;
-            if checker.has_discarded {
-                // A colleague whose records count as progress would be asked again.
-                return Ok(0);
-            }
-            Ok(mended)
-        };
-        outlet.run(Lane::Archive, move |_| ArchiveOutcome::Mended(mend()).into());
-    }
-
-    fn start_upkeep(&mut self, outlet: &mut Outlet) {
-        self.is_busy = true;
-        let (history, disk, spares) =
-            (self.history.clone(), self.disk.clone(), self.spares.clone());
-        self.scrub.pace(outlet.now, history.heights());
-        let (cursor, due) = (self.scrub.cursor, self.scrub.overdue());
-        let (given_up, released) = (self.pruned_everywhere(), self.released);
-        let (cleared, reserve_bytes) = (self.retention.cleared(&history), self.reserve_bytes);
-        let upkeep = move || -> Result<Upkeep> {
-            history.prune(given_up.max(history.file_end_through(cleared)))?;
-            history.retry_holes();
-            let scrub_cursor = due.map_or(Ok(cursor), |due| history.scrub(cursor, due))?;
-            // Without a spare the log is only slower.
-            drop(spares.prepare());
-            let (space, prunable) = (space_on(&*disk, reserve_bytes), history.prunable(released));
-            Ok(Upkeep { space, scrub_cursor, prunable })
-        };
-        outlet.run(Lane::Archive, move |_| ArchiveOutcome::Upkeep(upkeep()).into());
-    }
-}
-
-/// Stores `records` as far as they pass, and tells how many did.
-fn store(
-    history: &History,
-    checker: &mut Checker,
-    slots: RangeInclusive<u64>,
-    records: Vec<Vec<Bytes>>,
-    may_be_blind: bool,
-) -> Result<u64> {
-    let mut stored: u64 = 0;
-    for (slot, parts) in slots.zip(records) {
-        let Some(record) = checker.check(slot, parts) else {
-            tracing::error!(slot, "a colleague sent a record that is not the anchored one");
-            break;
-        };
-        if checker.is_blind() && !may_be_blind {
-            break;
-        }
-        history.put(&record)?;
-        stored = stored.saturating_add(1);
-    }
-    Ok(stored)
-}
-
-/// A disk that cannot tell is as good as full. Its files are looked at only if that can matter.
-fn space_on(disk: &dyn Disk, reserve_bytes: u64) -> Space {
-    let free = || disk.free_bytes().unwrap_or(0);
-    let before = free();
-    if before >= reserve_bytes {
-        return Space { free_bytes: before, passing_bytes: 0 };
-    }
-    match Checkpoints::passing_bytes(disk, KEPT).unwrap_or(0) {
-        // One may have gone just now.
-        0 => Space { free_bytes: free(), passing_bytes: 0 },
-        passing_bytes => Space { free_bytes: before, passing_bytes },
     }
 }
 

@@ -1,6 +1,7 @@
 //! The archive's lane is shared, and no chore may keep new blocks from it. Nor may a colleague hold up
 //! a refill.
 
+use bytes::Bytes;
 use kedge_ledger::{
     NodeId,
     testing::{Setup, shard, transfer},
@@ -143,4 +144,39 @@ fn a_round_of_offers_ends_soon_and_has_each_prompt_one_whoever_is_mute_or_late()
             assert!(heard.contains(&prompt), "it chooses without {prompt} of {manners:?}");
         }
     }
+}
+
+/// A sync can take seconds on a busy disk, and the index makes a file of every few blocks.
+#[test]
+fn a_lost_index_is_whole_again_before_any_of_it_is_written() {
+    const BLOCKS: u64 = 200;
+    let mut ledger = Setup::new(1, [1000; 2]).build();
+    let (disk, kind) = (
+        MemoryDisk::new().shared(),
+        Kind { genesis: Arc::new(ledger.genesis.clone()), shard: Some(shard(0)) },
+    );
+    let store = Settings { index_memtable_bytes: 32 << 20, ..Settings::tiny() };
+    let (history, mut state) =
+        (Arc::new(History::open(&kind, &disk, &store).unwrap()), ledger.origin(shard(0)));
+    for nonce in 0..BLOCKS {
+        let payment = ledger.pay(transfer(0, nonce, 1, 1));
+        let block = ledger.block(&mut state, [payment]).block;
+        let anchor = ledger.anchor_one(block.header).into();
+        history.put(&Record::Shard(AnchoredBlock { anchor, block: block.into() })).unwrap();
+    }
+    let mut indexer = Indexer::new(history.clone(), disk.clone(), 0);
+    let now = Now { moment: Moment::default(), wall: Default::default() };
+    let mut outlet = Outlet::new(NodeId::Shard(shard(0), Seat::ALL[0]), now);
+    while !disk.list().unwrap().iter().any(|it| it.starts_with("index")) {
+        indexer.advance(&mut outlet, BLOCKS);
+        let Some(Effect::Job(job)) = outlet.effects.pop_front() else {
+            panic!("it is never written")
+        };
+        if let Done(Outcome::Disk(DiskOutcome::Archive(ArchiveOutcome::Indexed(it)))) =
+            job.run(&mut Idle)
+        {
+            indexer.handle_indexed(&mut outlet, &it);
+        }
+    }
+    assert_eq!(history.last_unindexed(BLOCKS), None);
 }

@@ -22,11 +22,14 @@ pub(super) struct Indexer {
     reserve_bytes: u64,
     is_busy: bool,
     may_have_work: bool,
+    /// After a start, nothing is written until all is indexed or memory is full. So a member that has
+    /// lost its index does not wait for a slow disk's syncs before it answers.
+    may_write: bool,
 }
 
 impl Indexer {
     pub(super) fn new(history: Arc<History>, disk: Arc<dyn Disk>, reserve_bytes: u64) -> Self {
-        Self { history, disk, reserve_bytes, is_busy: false, may_have_work: true }
+        Self { history, disk, reserve_bytes, is_busy: false, may_have_work: true, may_write: false }
     }
 
     /// The archive has changed, or it is time to try again what has failed.
@@ -37,7 +40,8 @@ impl Indexer {
     pub(super) fn handle_indexed(&mut self, outlet: &mut Outlet, indexed: &Indexed) {
         outlet.counters.add(Counter::RecordsMended, indexed.blocks);
         self.is_busy = false;
-        self.may_have_work |= indexed.blocks > 0 || indexed.has_written;
+        self.may_have_work |= indexed.blocks > 0 || indexed.has_written || !self.may_write;
+        self.may_write |= indexed.blocks == 0;
     }
 
     /// The index should have every block up to `top`.
@@ -47,8 +51,11 @@ impl Indexer {
         }
         (self.is_busy, self.may_have_work) = (true, false);
         let (history, disk) = (self.history.clone(), self.disk.clone());
-        let reserve_bytes = self.reserve_bytes;
+        let (reserve_bytes, may_write) = (self.reserve_bytes, self.may_write);
         outlet.run(Lane::Index, move |_| {
+            if !may_write {
+                return Indexed { blocks: history.index_more(top), has_written: false }.into();
+            }
             let spare_bytes = disk.free_bytes().unwrap_or(0).saturating_sub(reserve_bytes);
             let (blocks, has_written) = history.tend_index(top, spare_bytes);
             Indexed { blocks, has_written }.into()

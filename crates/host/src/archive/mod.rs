@@ -6,6 +6,7 @@ mod archivist;
 mod checker;
 mod indexer;
 mod keepers;
+mod key_copier;
 mod offers;
 mod refill;
 mod retention;

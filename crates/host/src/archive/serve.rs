@@ -30,6 +30,11 @@ impl Server {
             }
             CatchUp::WantSynced => history.sync().ok().map(|()| CatchUp::Synced(self.top)),
             CatchUp::WantArchive { first, skipped, last } => Some(self.parts(first, skipped, last)),
+            CatchUp::WantKeys { first, last } => {
+                let last = last.min(first.saturating_add(MAX_ITEMS as u64).saturating_sub(1));
+                let blocks = history.export_keys(first..=last, self.answer_bytes as usize)?;
+                Some(CatchUp::Keys { first, blocks: blocks.into_iter().map(Into::into).collect() })
+            }
             _ => None,
         }
     }

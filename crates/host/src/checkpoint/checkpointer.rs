@@ -9,9 +9,11 @@ use kedge_store::{Checkpoints, Result, StoreError};
 use kedge_wire::CatchUp;
 
 use super::{
+    StateSource,
     lineage::LineageNote,
     outcome::{CheckpointOutcome, Written},
-    write::{has_room, read_back, write},
+    trial::{Trial, Verdict},
+    write::{has_room, write},
 };
 use crate::{DiskSettings, Lane, effect::Outlet, history::History, kind::Checkpoint};
 
@@ -25,7 +27,7 @@ const REMINDER: Duration = Duration::from_millis(500);
 const POLL: Duration = Duration::from_millis(100);
 /// After this long a follower asks its leader too, which may be the only colleague that it reaches.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// Checkpoints that share layers are read back no faster than this, on average.
+/// Checkpoints are loaded as a test no faster than this, on average.
 const CHECKED_BYTES_PER_MS: u64 = 4000;
 
 /// When the next checkpoint is due.
@@ -65,8 +67,11 @@ pub(super) struct Checkpointer {
     is_writing: bool,
     /// Whether the one that is being written shares no file with another.
     is_renewing: bool,
-    /// The first that is written from then on is read back whole. It is `None` during that.
-    check_at: Option<Moment>,
+    /// The first that is written from then on gets a trial.
+    check_at: Moment,
+    trial: Option<Box<Trial>>,
+    /// `None` for the main shard, whose checkpoints have no layers.
+    source: Option<StateSource>,
     /// The newest checkpoint on the disk.
     pub(super) parent: Parent,
     /// How far each colleague has said that its archive is synced, and when to ask them again.
@@ -87,7 +92,7 @@ pub(super) struct Checkpointer {
 
 impl Checkpointer {
     pub(super) fn new(
-        checkpoints: Arc<Checkpoints>,
+        (checkpoints, source): (Arc<Checkpoints>, Option<StateSource>),
         settings: DiskSettings,
         (seat, parent): (Seat, Parent),
         now: Moment,
@@ -102,7 +107,9 @@ impl Checkpointer {
             pending: None,
             is_writing: false,
             is_renewing: false,
-            check_at: Some(now),
+            check_at: now,
+            trial: None,
+            source,
             parent,
             synced_by: [0; SEATS],
             poll_at: Moment::default(),
@@ -186,8 +193,8 @@ impl Checkpointer {
         };
         (self.is_writing, self.is_renewing) = (true, checkpoint.parent().is_none());
         let (checkpoints, history) = (self.checkpoints.clone(), history.clone());
-        self.check_at.take_if(|at| outlet.now.moment >= *at);
-        let should_check = self.check_at.is_none() && !self.is_renewing;
+        let (mut trial, log_bytes) = (self.trial.take(), self.settings.checkpoint_log_bytes);
+        let source = self.source.clone().filter(|_| outlet.now.moment >= self.check_at);
         let store = move || -> Result<Written> {
             // A draft that cannot be finished would take the last byte from the log while it lasts.
             if is_short_of_disk && !has_room(&checkpoints, &checkpoint) {
@@ -195,35 +202,47 @@ impl Checkpointer {
             }
             history.sync()?;
             note.write()?;
-            let check = |written: (Parent, u64)| match should_check {
-                true => read_back(&checkpoints, written.0.position).map(|()| written),
-                false => Ok(written),
-            };
             let (newest, size_bytes) =
-                match write(checkpoints.draft(checkpoint.position()), checkpoint).and_then(check) {
+                match write(checkpoints.draft(checkpoint.position()), checkpoint) {
                     Err(error @ (StoreError::Missing { .. } | StoreError::Damaged { .. })) => {
                         tracing::error!(%error, "the next checkpoint will be written whole");
                         return Ok(Written::Orphaned);
                     }
                     written => written?,
                 };
+            let mut tried_bytes = 0;
+            if let Some(source) = &source {
+                let begin = || Trial::new(source, (newest.position, size_bytes), log_bytes).into();
+                let verdict = trial.get_or_insert_with(begin).step(&checkpoints, source);
+                if verdict == Verdict::Failed {
+                    tracing::error!(
+                        "a checkpoint does not load, so the next will be written whole"
+                    );
+                    return checkpoints.remove(newest.position).map(|()| Written::Orphaned);
+                }
+                // A short disk has no room for the older layers that a trial holds on to.
+                let ended = trial.take_if(|_| verdict != Verdict::Unfinished || is_short_of_disk);
+                tried_bytes = ended.map_or(0, |it| it.cost_bytes);
+            }
+            let on_trial = trial.as_ref().map(|it| it.position);
             let older = checkpoints.list().into_iter().skip(KEPT).rev();
-            for position in older.filter(|it| !in_use.contains(&Some(*it))) {
+            for position in older.filter(|&it| !in_use.contains(&Some(it)) && on_trial != Some(it))
+            {
                 checkpoints.remove(position)?;
             }
             let older = checkpoints.list().get(KEPT - 1).copied();
-            Ok(Written::Done { newest, size_bytes, older })
+            Ok(Written::Done { newest, size_bytes, older, trial, tried_bytes })
         };
         outlet.run(Lane::Checkpoint, move |_| CheckpointOutcome::Written(store()).into());
     }
 
     /// After a failure the parent stays, so the next checkpoint has this one's changes too.
-    pub(super) fn finish(&mut self, written: &Written, now: Moment) {
+    pub(super) fn finish(&mut self, written: &mut Written, now: Moment) {
         self.is_writing = false;
         match *written {
-            Written::Done { newest, size_bytes, .. } => {
-                let pause = Duration::from_millis(size_bytes / CHECKED_BYTES_PER_MS);
-                self.check_at.get_or_insert(now + pause);
+            Written::Done { newest, ref mut trial, tried_bytes, .. } => {
+                let pause = Duration::from_millis(tried_bytes / CHECKED_BYTES_PER_MS);
+                (self.trial, self.check_at) = (trial.take(), self.check_at.max(now + pause));
                 self.secured = self.secured.max(newest.height.0);
                 self.build_on(newest, self.is_renewing, now);
             }

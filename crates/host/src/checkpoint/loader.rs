@@ -6,27 +6,15 @@ use std::{
 };
 
 use kedge_committee::Position;
-use kedge_ledger::{AccountTable, Genesis, Height, ShardId, State, Threads};
-use kedge_shard::{Chain, CheckpointReader, Origin, Parent};
+use kedge_ledger::{Height, ShardId, Threads};
+use kedge_shard::{CheckpointReader, Parent};
 use kedge_store::{Checkpoints, Result, StoreError};
 
-use super::write::write;
-use crate::{
-    OpenError,
-    kind::{Checkpoint, Kind, Loaded},
-};
+use super::{StateSource, write::write};
+use crate::kind::{Checkpoint, Kind, Loaded};
 
 /// So much is parsed at once, which is some dozens of buckets for threads to share.
-const BATCH_BYTES: u64 = 8 << 20;
-
-/// What a shard's member needs, besides its disk, to build its state.
-#[derive(Clone)]
-pub struct StateSource {
-    /// The shard's starting accounts.
-    pub origin: Origin,
-    /// The threads that share the hashing of a whole state.
-    pub threads: Arc<dyn Threads + Send>,
-}
+pub(super) const BATCH_BYTES: u64 = 8 << 20;
 
 #[derive(Clone)]
 pub(crate) struct Loader {
@@ -41,34 +29,14 @@ pub(crate) enum Intake {
     Main(Vec<u8>),
 }
 
-impl StateSource {
-    /// The same, for a shard that may have been admitted since genesis, and so began with no accounts.
-    pub(crate) fn of(mut self, genesis: &Genesis, shard: ShardId) -> Self {
-        if genesis.registry.committee(shard).is_none() {
-            self.origin = Arc::new(|| Ok(AccountTable::default()));
-        }
-        self
-    }
-
-    /// The chain of `shard` before its first block.
-    pub(crate) fn first_chain(
-        &self,
-        genesis: &Genesis,
-        shard: ShardId,
-    ) -> std::result::Result<Chain, OpenError> {
-        let accounts = (self.origin)().map_err(OpenError::Origin)?;
-        let state = State::origin_from_table(shard, genesis.map(), accounts, &*self.threads);
-        let state = state.ok().filter(|it| genesis.origin(shard) == *it.summary());
-        Ok(Chain::origin(state.ok_or(OpenError::WrongOrigin)?))
-    }
-}
-
 impl Loader {
     pub(crate) fn begin(&self) -> Intake {
         match self.kind.shard.zip(self.source.clone()) {
-            Some((shard, StateSource { origin, threads })) => {
-                Intake::Shard(shard, Box::new(CheckpointReader::new(origin)), threads)
-            }
+            Some((shard, source)) => Intake::Shard(
+                shard,
+                Box::new(CheckpointReader::new(source.origin())),
+                source.threads,
+            ),
             None => Intake::Main(Vec::new()),
         }
     }

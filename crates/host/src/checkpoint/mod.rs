@@ -4,21 +4,24 @@ mod checkpointer;
 mod fetch;
 mod lineage;
 mod loader;
+mod origin_fetch;
 mod outcome;
 mod serve;
+mod source;
 mod spared;
+mod trial;
 mod write;
 
 use std::sync::Arc;
 
 use kedge_committee::{Committee, Entry, LogIndex, Moment, Position};
-use kedge_ledger::{Height, Seat};
+use kedge_ledger::{BUCKETS, Height, Seat};
 use kedge_service::Counter;
 use kedge_shard::{CheckpointPlan, Parent};
 use kedge_store::{Checkpoints, Disk, Result};
 use kedge_wire::CatchUp;
 
-pub use self::loader::StateSource;
+pub use self::source::StateSource;
 use self::{
     checkpointer::Checkpointer, lineage::LineageFile, outcome::Written, serve::Trouble,
     spared::Spared,
@@ -27,6 +30,7 @@ pub(crate) use self::{
     checkpointer::KEPT,
     fetch::{Allowance, Fetch, MAX_WINDOW, Received},
     loader::Loader,
+    origin_fetch::{Copied, OriginFetch},
     outcome::CheckpointOutcome,
     serve::Served,
     write::write,
@@ -49,6 +53,7 @@ pub(crate) enum CheckpointNews {
 pub(crate) struct Checkpointing {
     files: Arc<Checkpoints>,
     history: Arc<History>,
+    origin: Option<StateSource>,
     lineage: LineageFile,
     checkpointer: Checkpointer,
     fetch: Fetch,
@@ -67,9 +72,20 @@ impl Checkpointing {
         now: Moment,
     ) -> Result<Self> {
         let parent = loaded.map_or(Ok(Parent::origin()), |it| write::parent_of(&files, it))?;
+        let mut checkpointer = Checkpointer::new(
+            (files.clone(), loader.source.clone()),
+            settings,
+            (seat, parent),
+            now,
+        );
+        // A member that has lost its starting accounts once stops relying on them.
+        if parent.swept.is_some_and(|it| it < BUCKETS as u64) && disk.open(source::COPY).is_ok() {
+            checkpointer.renew();
+        }
         Ok(Self {
             lineage: LineageFile::open(&loader.kind, disk, committee)?,
-            checkpointer: Checkpointer::new(files.clone(), settings, (seat, parent), now),
+            checkpointer,
+            origin: loader.source.clone(),
             fetch: Fetch::new(loader, files.clone(), settings.layer_accounts()),
             spared: Spared::new(&settings),
             was_asked_for_whole: false,
@@ -127,20 +143,21 @@ impl Checkpointing {
         self.fetch.need(outlet, leader, at_least);
     }
 
-    /// The job that reads the first chunk of the newest checkpoint, if that reaches `at_least`.
-    pub(crate) fn serve_newest(&self, at_least: LogIndex) -> impl FnOnce() -> Served + use<> {
-        let files = self.files.clone();
-        move || serve::first_chunk(&files, at_least)
-    }
-
-    /// The job that reads a further chunk.
-    pub(crate) fn serve_chunk(
-        &self,
-        position: Position,
-        index: u64,
-    ) -> impl FnOnce() -> Served + use<> {
-        let files = self.files.clone();
-        move || serve::chunk(&files, position, index)
+    /// The job that answers `request`, if that is for a checkpoint or for the starting accounts.
+    pub(crate) fn server(&self, request: &CatchUp) -> Option<Box<dyn FnOnce() -> Served + Send>> {
+        let (files, origin) = (self.files.clone(), self.origin.clone());
+        Some(match *request {
+            CatchUp::WantCheckpoint(at_least) => {
+                Box::new(move || serve::first_chunk(&files, at_least))
+            }
+            CatchUp::WantChunk { position, index } => {
+                Box::new(move || serve::chunk(&files, position, index))
+            }
+            CatchUp::WantOrigin(offset) => {
+                Box::new(move || origin.and_then(|it| serve::origin(&it, offset)).into())
+            }
+            _ => return None,
+        })
     }
 
     pub(crate) fn handle_served(&mut self, now: Moment, seat: Seat, served: &Served) {
@@ -194,13 +211,14 @@ impl Checkpointing {
         let now = outlet.now.moment;
         match outcome {
             CheckpointOutcome::Written(result) => {
-                let written = outlet.unless_full(result).unwrap_or(Written::NoRoom);
-                self.checkpointer.finish(&written, now);
+                let mut written = outlet.unless_full(result).unwrap_or(Written::NoRoom);
+                self.checkpointer.finish(&mut written, now);
                 let Written::Done { size_bytes, older, .. } = written else { return None };
                 outlet.counters.count(Counter::CheckpointsWritten);
                 self.spared.compact(committee, older?, size_bytes);
                 older.map(CheckpointNews::Covered)
             }
+            CheckpointOutcome::Copied(_) => unreachable!("a member that runs copies no accounts"),
             CheckpointOutcome::Parsed => {
                 self.fetch.handle_parsed();
                 None

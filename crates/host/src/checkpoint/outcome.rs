@@ -4,10 +4,13 @@ use kedge_committee::Position;
 use kedge_shard::Parent;
 use kedge_store::Result;
 
+use super::{Copied, trial::Trial};
 use crate::kind::Loaded;
 
 pub(crate) enum CheckpointOutcome {
     Written(Result<Written>),
+    /// A piece of a colleague's starting accounts has been taken in.
+    Copied(Copied),
     /// Part of a colleague's checkpoint has been taken in.
     Parsed,
     /// With a colleague's checkpoint, if that has passed its checks and is on the disk.
@@ -21,10 +24,13 @@ pub(crate) enum Written {
         size_bytes: u64,
         /// The older checkpoint, if there are two.
         older: Option<Position>,
+        /// The trial that is to go on, and what one that has just ended has read.
+        trial: Option<Box<Trial>>,
+        tried_bytes: u64,
     },
     /// There was no room to begin.
     NoRoom,
-    /// The checkpoint that it builds on has gone, or is damaged.
+    /// The checkpoint that it builds on has gone, or does not load.
     Orphaned,
 }
 

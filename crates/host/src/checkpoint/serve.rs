@@ -4,6 +4,8 @@ use kedge_committee::{LogIndex, Position};
 use kedge_store::{Checkpoints, Chunk, StoreError};
 use kedge_wire::CatchUp;
 
+use super::StateSource;
+
 /// What came of a colleague's request.
 pub(crate) struct Served {
     pub(crate) answer: Option<CatchUp>,
@@ -22,6 +24,12 @@ impl From<Option<CatchUp>> for Served {
     fn from(answer: Option<CatchUp>) -> Self {
         Self { answer, trouble: None }
     }
+}
+
+/// A piece of the starting accounts, unless this member has lost them too.
+pub(super) fn origin(source: &StateSource, offset: u64) -> Option<CatchUp> {
+    let (bytes, size_bytes) = source.piece(offset).ok()?;
+    Some(CatchUp::Origin { offset, size_bytes, bytes: bytes.into_boxed_slice().into() })
 }
 
 /// The first chunk of the newest checkpoint, if that reaches `at_least`.

@@ -1,11 +1,8 @@
 //! Putting a checkpoint's layers and head into the store.
 
-use std::io;
-
-use kedge_committee::Position;
 use kedge_ledger::Height;
 use kedge_shard::Parent;
-use kedge_store::{CheckpointDraft, Checkpoints, Result, StoreError};
+use kedge_store::{CheckpointDraft, Checkpoints, Result};
 
 use crate::kind::{Checkpoint, Loaded};
 
@@ -36,15 +33,6 @@ pub(crate) fn write(mut draft: CheckpointDraft, checkpoint: Checkpoint) -> Resul
         written.swept = Some(layer.swept());
     }
     Ok((written, draft.finish(|writer| checkpoint.write_head(writer))?))
-}
-
-/// Fails if a checkpoint is damaged in any of its layers, which only a start would otherwise find.
-pub(super) fn read_back(checkpoints: &Checkpoints, position: Position) -> Result<()> {
-    match checkpoints.read(position, |stream| io::copy(stream, &mut io::sink())) {
-        Err(error @ StoreError::Damaged { .. }) => Err(error),
-        // A device that fails may work again.
-        _ => Ok(()),
-    }
 }
 
 /// What the next checkpoint must know to build on one that has been loaded, and is on the disk.

@@ -14,8 +14,10 @@ const LEAST_KEPT: usize = 2;
 /// More stay within these bounds, which leave room for three walks at once.
 const MOST_KEPT: usize = 4 * MOST_AHEAD;
 const KEPT_BYTES: usize = 4 * AHEAD_BYTES;
-/// A walk reads so far ahead, if its next blocks are as large as its last.
-const MOST_AHEAD: usize = 32;
+/// A walk reads so far ahead at first, and so far once it has used all of that. Neither takes more
+/// than the bytes below, if the next blocks are as large as the last.
+const FIRST_AHEAD: usize = 32;
+const MOST_AHEAD: usize = 256;
 const AHEAD_BYTES: usize = 8 << 20;
 
 /// The newest come first. All have passed their checks.
@@ -38,9 +40,12 @@ impl Fetched {
     /// The blocks that a walk will need after `height`, if one of its neighbours shows that there is a walk.
     pub(super) fn ahead_of(&self, height: u64) -> Vec<u64> {
         let onwards = |step: i64| {
-            let last = height.checked_sub_signed(step)?;
-            let pack = self.0.iter().find(|it| it.parts_of(last).is_some())?;
-            let count = (AHEAD_BYTES / pack.size_bytes.max(1)).min(MOST_AHEAD) as i64;
+            let behind = (1..=FIRST_AHEAD as i64).map_while(|it| {
+                let slot = height.checked_sub_signed(step.saturating_mul(it))?;
+                Some(self.0.iter().find(|it| it.parts_of(slot).is_some())?.size_bytes)
+            });
+            let most = if behind.clone().count() < FIRST_AHEAD { FIRST_AHEAD } else { MOST_AHEAD };
+            let count = (AHEAD_BYTES / behind.max()?.max(1)).min(most) as i64;
             Some((1..count).map_while(move |it| height.checked_add_signed(step.saturating_mul(it))))
         };
         let ahead = [-1, 1].into_iter().find_map(onwards).into_iter().flatten();

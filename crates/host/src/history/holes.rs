@@ -6,6 +6,7 @@
 
 use std::{
     cell::Cell,
+    collections::BTreeMap,
     iter,
     ops::{Range, RangeInclusive},
 };
@@ -28,6 +29,8 @@ pub(super) struct Holes {
     accepted: Heights,
     /// The operator has given up the idempotency keys of these too.
     pub(super) keys_given_up: Heights,
+    /// Whether the two blocks beside a loss have the same bucket map, once they have been read for that.
+    pub(super) same_maps: BTreeMap<[u64; 2], bool>,
     /// The next record to try again, of those that the device failed to read.
     retry_from: u64,
 }

@@ -28,6 +28,46 @@ impl History {
         }
     }
 
+    /// The first stretch of `blocks` that is written off, and whose keys this disk should have and lacks.
+    pub(crate) fn keys_to_copy(&self, blocks: RangeInclusive<u64>) -> Option<RangeInclusive<u64>> {
+        self.index.as_ref()?;
+        let from = self.last_keyless().next().0.max(*blocks.start());
+        let first = self.first_with_lost_keys(from..=*blocks.end())?;
+        Some(
+            first..=self.holes.lock().written_off_until(first).saturating_sub(1).min(*blocks.end()),
+        )
+    }
+
+    /// The rows of keys in as many of `blocks` as this disk has, and as fit in one answer.
+    pub(crate) fn export_keys(
+        &self,
+        blocks: RangeInclusive<u64>,
+        most_bytes: usize,
+    ) -> Option<Vec<Vec<u8>>> {
+        self.index.as_ref()?.keys().export(blocks, most_bytes).ok()
+    }
+
+    pub(crate) fn import_keys(&self, height: u64, rows: &[u8]) {
+        self.index().keys().import(height, rows);
+    }
+
+    /// Whether the blocks on both sides of the loss that has the block `lost` show the same bucket map.
+    /// Epochs only rise, so no bucket has moved between them then.
+    fn is_map_kept_across(&self, lost: u64) -> bool {
+        let holes = self.holes.lock();
+        let sides = [holes.last_not_written_off(lost), holes.written_off_until(lost)];
+        if let Some(&is_kept) = holes.same_maps.get(&sides) {
+            return is_kept;
+        }
+        drop(holes);
+        let map_after = |height| match height {
+            0 => self.shard.map(|it| self.genesis.origin(it).map),
+            _ => self.block(Height(height)).ok().map(|it| it.block.header.state.map),
+        };
+        let [Some(before), Some(after)] = sides.map(map_after) else { return false };
+        *self.holes.lock().same_maps.entry(sides).or_insert(before == after)
+    }
+
     /// What is left of `blocks` without those whose keys are gone and given up, oldest first.
     fn with_surviving_keys(&self, blocks: RangeInclusive<Height>) -> Vec<RangeInclusive<Height>> {
         let (holes, mut spans) = (self.holes.lock(), Vec::new());
@@ -74,11 +114,23 @@ impl KeyArchive for SurvivingKeys<'_> {
         Ok(newest)
     }
 
-    /// The keys that a bucket used at an earlier home are not given up, so no arrival is passed over.
+    /// The keys that a bucket used at an earlier home are not given up. So lost blocks are passed over
+    /// only if no bucket can have arrived in them.
     fn adoptions(
         &self,
         blocks: RangeInclusive<Height>,
     ) -> Result<Vec<(Height, Adoption)>, Refusal> {
-        self.0.adoptions(blocks)
+        let (mut found, mut next) = (Vec::new(), *blocks.start());
+        for span in self.0.with_surviving_keys(blocks.clone()) {
+            if next < *span.start() && !self.0.is_map_kept_across(next.0) {
+                break;
+            }
+            next = span.end().next();
+            found.extend(self.0.adoptions(span)?);
+        }
+        if next <= *blocks.end() {
+            found.extend(self.0.adoptions(next..=*blocks.end())?);
+        }
+        Ok(found)
     }
 }

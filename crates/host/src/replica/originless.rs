@@ -1,12 +1,12 @@
 //! A shard's member that cannot start, since its file of starting accounts is missing or damaged.
 //!
-//! It has its colleagues write a checkpoint with every account, and fetches that. Its log stays as it
-//! is, and the next start begins from the checkpoint.
+//! It copies a colleague's. In case they have all lost theirs, it also has them write a checkpoint
+//! with every account, which takes a leader, and fetches that. Either way its log stays as it is.
 
 use std::sync::Arc;
 
 use kedge_committee::{LogIndex, Moment};
-use kedge_ledger::{Height, NodeId, Seat};
+use kedge_ledger::{Height, Level, NodeId, RosterEvidence, Seat};
 use kedge_service::{Readiness, Refusal, Request, RequestId, Status};
 use kedge_shard::CheckpointError;
 use kedge_store::{Checkpoints, Disk, StoreError};
@@ -15,7 +15,7 @@ use kedge_wire::{CatchUp, Message};
 use super::TICK;
 use crate::{
     Halt, Identity, OpenError, Settings, StateSource,
-    checkpoint::{CheckpointOutcome, Fetch, Loader, Received},
+    checkpoint::{CheckpointOutcome, Copied, Fetch, Loader, OriginFetch, Received},
     effect::Outlet,
     host::Role,
     job::{DiskOutcome, Outcome},
@@ -23,6 +23,9 @@ use crate::{
 };
 
 pub(crate) struct Originless {
+    copy: OriginFetch,
+    /// Whether the level is known to be one at which colleagues can read its requests.
+    may_ask: bool,
     fetch: Fetch,
     seat: Seat,
     /// Where its own newest checkpoint is. A start would not look at an older one.
@@ -44,23 +47,33 @@ impl Originless {
         };
         let alarm = format!("{error}; it is fetching every account from a colleague");
         tracing::error!("{alarm}");
+        let copy = OriginFetch::new((genesis.clone(), shard), seat, disk.clone(), source.clone());
         let checkpoints = Arc::new(Checkpoints::open(disk, &settings.store)?);
         let at_least = checkpoints.list().first().map(|it| it.index).unwrap_or_default();
         let loader = Loader { kind: Kind { genesis, shard: Some(shard) }, source: Some(source) };
         let fetch = Fetch::new(loader, checkpoints, settings.disk.layer_accounts());
-        Ok(Self { fetch, seat, at_least, ask_at: Moment::default(), alarm })
+        let (may_ask, ask_at) = Default::default();
+        Ok(Self { copy, may_ask, fetch, seat, at_least, ask_at, alarm })
     }
 }
 
 impl Role for Originless {
     fn handle_message(&mut self, outlet: &mut Outlet, from: NodeId, message: Message) {
-        if let Some(seat) = outlet.node.seat_of(from)
-            && let Message::CatchUp(CatchUp::Chunk { position, size_bytes, index, bytes, last }) =
-                message
-        {
-            let chunk = Received { position, size_bytes, index, bytes, last };
-            self.fetch.handle_chunk(outlet, None, seat, chunk);
+        let Some(seat) = outlet.node.seat_of(from) else { return };
+        match message {
+            Message::CatchUp(CatchUp::Chunk { position, size_bytes, index, bytes, last }) => {
+                let chunk = Received { position, size_bytes, index, bytes, last };
+                self.fetch.handle_chunk(outlet, None, seat, chunk);
+            }
+            Message::CatchUp(CatchUp::Origin { offset, size_bytes, bytes }) => {
+                self.copy.handle_piece(outlet, seat, (offset, size_bytes), bytes);
+            }
+            _ => {}
         }
+    }
+
+    fn set_roster(&mut self, evidence: &RosterEvidence) {
+        self.may_ask = evidence.roster.level() >= Level::STRICT;
     }
 
     fn handle_link_down(&mut self, _: &mut Outlet, _: NodeId) {}
@@ -73,6 +86,7 @@ impl Role for Originless {
         match outcome {
             Outcome::Disk(DiskOutcome::Checkpoint(CheckpointOutcome::Installed(result))) => {
                 if let Some((loaded, _)) = outlet.unless_full(result).flatten() {
+                    self.copy.abandon();
                     // This has the host opened again.
                     outlet.halt(Halt::Diverged { height: Height(loaded.slot()) });
                 }
@@ -81,14 +95,25 @@ impl Role for Originless {
             Outcome::Disk(DiskOutcome::Checkpoint(CheckpointOutcome::Parsed)) => {
                 self.fetch.handle_parsed();
             }
+            Outcome::Disk(DiskOutcome::Checkpoint(CheckpointOutcome::Copied(copied))) => {
+                self.copy.handle_copied(outlet, &copied);
+                if let Copied::All = copied {
+                    outlet.halt(Halt::Diverged { height: Height(0) });
+                }
+            }
             _ => unreachable!("a fetch hands out no such job"),
         }
     }
 
     fn advance(&mut self, outlet: &mut Outlet) -> bool {
         self.fetch.advance(outlet);
-        if outlet.now.moment >= self.ask_at {
-            self.ask_at = outlet.now.moment + TICK;
+        let now = outlet.now.moment;
+        if now < self.ask_at {
+            return false;
+        }
+        self.ask_at = now + TICK;
+        if self.may_ask {
+            self.copy.advance(outlet);
             self.seat.others().for_each(|seat| outlet.tell(seat, CatchUp::WantWhole));
             self.fetch.need(outlet, self.seat.next(), self.at_least);
         }
@@ -105,7 +130,8 @@ impl Role for Originless {
 
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {
         status.readiness = Readiness::CatchingUp;
-        status.waiting_for = Some("a checkpoint with every account".into());
+        status.waiting_for =
+            Some("a colleague's accounts, which it can ask for from level 4".into());
         status.alarms.push(self.alarm.clone());
         None
     }

@@ -47,6 +47,9 @@ impl Replica {
             (None, Deposit::Keep(height, header, _)) => {
                 outlet.send(from, Deposit::Refused(height, header));
             }
+            (None, Deposit::WantCopies(place)) => {
+                outlet.send(from, Deposit::Copies { from: place, next: None, objects: Vec::new() });
+            }
             (None, _) => {}
         }
     }

@@ -87,7 +87,7 @@ impl Shelf {
         shard: ShardId,
         source: &StateSource,
     ) -> Result<Chain> {
-        let mut reader = CheckpointReader::new(source.origin.clone());
+        let mut reader = CheckpointReader::new(source.origin());
         for count in 0..self.pieces_in(folder)? {
             reader.push(&self.one_part(format!("{folder}/{count:06}"))?, &*source.threads);
         }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use bytes::Bytes;
 use kedge_anchor::Chain;
-use kedge_ledger::{Hash, Height, MAX_SHARDS, MainHeight, NodeId, PublicKey, SEATS, ShardId};
+use kedge_ledger::{Hash, Height, MAX_SHARDS, MainHeight, NodeId, PublicKey, SEATS, Seat, ShardId};
 use kedge_service::Gauges;
 use kedge_store::{
     Spool,
@@ -18,6 +18,7 @@ use kedge_wire::Deposit;
 use super::{
     Shelf,
     chore::{Chore, PAUSE},
+    handover::Handover,
     inspector::Inspector,
     keeper::DepositOutcome,
     shelf::Object,
@@ -36,9 +37,10 @@ const STEP_BYTES: u64 = 32 << 20;
 pub(super) struct Depot {
     shelf: Shelf,
     spool: Arc<Spool>,
+    pub(super) handover: Handover,
     /// The disk's free space beyond its reserve. The spool never grows larger than that, and so
     /// leaves half of the room to the main shard's own work.
-    spare_bytes: Option<u64>,
+    pub(super) spare_bytes: Option<u64>,
     /// The objects that wait for the disk.
     queued: Vec<(String, Bytes)>,
     /// Whom to answer for those, and for the ones that are being written.
@@ -62,11 +64,23 @@ struct Account {
 }
 
 impl Depot {
-    pub(super) fn new(shelf: Shelf, spool: Spool) -> Self {
+    pub(super) fn new(shelf: Shelf, spool: Spool, seat: Seat) -> Self {
         let (spare_bytes, queued, askers, writing, accounts, searched, passing) =
             Default::default();
-        let spool = spool.into();
-        Self { shelf, spool, spare_bytes, queued, askers, writing, accounts, searched, passing }
+        let spool = Arc::new(spool);
+        let handover = Handover::new(spool.clone(), seat);
+        Self {
+            shelf,
+            spool,
+            handover,
+            spare_bytes,
+            queued,
+            askers,
+            writing,
+            accounts,
+            searched,
+            passing,
+        }
     }
 
     pub(super) fn handle_block(&mut self, outlet: &mut Outlet, asker: Asker, object: Bytes) {

@@ -149,7 +149,7 @@ impl Keeper {
             inherited: history.evicted(),
             gate: Gate::new(settings.objects.wait()),
             depositor: Depositor::new(settings.objects.wait()),
-            depot: spool.map(|it| Depot::new(shelf.clone(), it)),
+            depot: spool.map(|it| Depot::new(shelf.clone(), it, seat)),
             shelf,
             history,
             checkpoints,
@@ -342,7 +342,7 @@ impl Keeper {
     }
 
     pub(crate) fn report(&self, now: Moment, status: &mut Status) {
-        self.depot.iter().for_each(|it| it.gauge(&mut status.gauges));
+        self.report_depot(status);
         let is_old = |since: Moment| now.since(since) >= self.settings.sync() * 2;
         let shared = self.sharing.last_shared().unwrap_or(u64::MAX);
         let unstored = self.top.saturating_sub(self.through().min(shared));
@@ -438,11 +438,27 @@ impl Keeper {
         // A member that is behind cannot tell how much of a claim is possible.
         self.base = self.base.max(self.words.most(|it| it.base).min(self.top));
         if let Some(slots) = self.sharing.handle_words(&self.words, own.stored, self.top) {
-            self.stored.insert(slots);
+            self.take_claim(slots, own.stored);
         }
         if refusal.is_some() && self.level >= Level::STRICT {
             self.handle_expired(now, self.seat, own.pruned);
             self.seat.others().for_each(|seat| outlet.tell(seat, CatchUp::Expired(own.pruned)));
+        }
+    }
+
+    /// Takes three members' word that `slots` are stored. They pass over what they have pruned, so
+    /// this member sees to any of that which it has, and has not `claimed` itself.
+    fn take_claim(&mut self, mut slots: Range<u64>, claimed: u64) {
+        let first = claimed.saturating_add(1).max(*self.history.heights().start());
+        let pruned = self.words.most(|it| it.pruned);
+        if first <= pruned && self.history.can_supply(first..=first) {
+            if slots.start < first {
+                self.stored.insert(slots.start..slots.end.min(first));
+            }
+            slots.start = slots.start.max(pruned.saturating_add(1));
+        }
+        if !slots.is_empty() {
+            self.stored.insert(slots);
         }
     }
 

@@ -9,6 +9,7 @@ mod chore;
 mod depositor;
 mod depot;
 mod gate;
+mod handover;
 mod inspector;
 mod keeper;
 mod offload;

@@ -244,7 +244,9 @@ impl Offload {
         }
         for (&slot, found) in lacking.iter().zip(shelf.read_or_mend(&lacking)) {
             let is_whole = |all: &Records| {
-                history.wanted_of(shelf.pack_of(slot)).all(|at| all.iter().any(|it| it.slot() == at))
+                history
+                    .wanted_of(shelf.pack_of(slot))
+                    .all(|at| all.iter().any(|it| it.slot() == at))
             };
             let partial = ObjectError::Corrupt(shelf.head_name(slot));
             let found = found.and_then(|it| Some(it).filter(is_whole).ok_or(partial));

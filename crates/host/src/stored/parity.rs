@@ -51,7 +51,11 @@ impl Shelf {
             let bytes = pack(&name, [borsh::to_vec(&parity).expect("it is in memory")]);
             (name, bytes)
         };
-        if has_grown { self.objects.put_all(parities.into_iter().map(object).collect()) } else { Ok(()) }
+        if has_grown {
+            self.objects.put_all(parities.into_iter().map(object).collect())
+        } else {
+            Ok(())
+        }
     }
 
     /// The same as [`read`](Self::read), but a lost pack is first made again from parity, if it can be.
@@ -84,7 +88,8 @@ impl Shelf {
         let Some(lost) = parity.packs.get(&end) else { return Ok(false) };
         let mut sum = parity.sum.clone();
         let others = parity.packs.iter().filter(|(other, _)| **other != end);
-        let others = Vec::from_iter(others.map(|(_, all)| all.iter().map(|it| it.0.clone()).collect()));
+        let others =
+            Vec::from_iter(others.map(|(_, all)| all.iter().map(|it| it.0.clone()).collect()));
         for step in others.chunks(STEP_PACKS) {
             for objects in self.whole_objects(step)? {
                 let Some(objects) = objects else { return Ok(false) };
@@ -94,7 +99,8 @@ impl Shelf {
         let (mut rest, head) = (&sum[..], self.head_name(slot));
         let cut = |(name, length): &(String, u32)| {
             let bytes = rest.split_off(..*length as usize)?;
-            (name.starts_with(&head) && unpack(name, bytes).is_ok()).then(|| (name.clone(), bytes.to_vec()))
+            (name.starts_with(&head) && unpack(name, bytes).is_ok())
+                .then(|| (name.clone(), bytes.to_vec()))
         };
         let Some(objects) = lost.iter().map(cut).collect() else { return Ok(false) };
         self.objects.put_all(objects).map(|()| true)
@@ -102,7 +108,8 @@ impl Shelf {
 
     /// The parity of each stripe that has any of `slots`. One that is lost covers nothing.
     fn parities(&self, slots: &[u64]) -> Result<BTreeMap<u64, Parity>> {
-        let mut all = BTreeMap::from_iter(slots.iter().map(|&it| (self.stripe_of(it), Parity::default())));
+        let mut all =
+            BTreeMap::from_iter(slots.iter().map(|&it| (self.stripe_of(it), Parity::default())));
         let found = self.fetch(all.keys().map(|&it| self.parity_name(it)).collect());
         for (parity, parts) in all.values_mut().zip(found) {
             let bytes = absent_if_lost(parts)?.and_then(|mut it| it.pop()).unwrap_or_default();

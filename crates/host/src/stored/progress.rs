@@ -31,6 +31,11 @@ impl Words {
         self.reached_by(SEATS, |it| it.pruned).max(deleted)
     }
 
+    /// Every word that is there says that the records up to here are pruned.
+    pub(super) fn pruned_by_all_present(&self) -> u64 {
+        self.0.iter().flatten().map(|it| it.pruned).min().unwrap_or(0)
+    }
+
     /// The most that any member claims.
     pub(super) fn most(&self, field: impl Fn(&StoreProgress) -> u64) -> u64 {
         self.reached_by(1, field)
@@ -160,14 +165,19 @@ impl Shelf {
     }
 
     /// Signs each seat's word again with its `new` key, if one of its `old` keys has signed it. The
-    /// index runs that the lost members vouched for would otherwise have to be made again.
+    /// index runs that the lost members vouched for would otherwise have to be made again. All five
+    /// then say that the blocks up to `gone` are pruned.
     pub(super) fn pass_words_on(
         &self,
         old: &[Vec<PublicKey>; SEATS],
         new: [&SecretKey; SEATS],
+        gone: u64,
     ) -> Result<()> {
         let (words, hours) = (*self.words_by_any(old)?.0, self.key_window_hours()?);
         for ((seat, word), key) in Seat::ALL.into_iter().zip(words).zip(new) {
+            let blank = StoreProgress { shard: self.kind.shard, ..StoreProgress::default() };
+            let word = word.or((gone > 0).then_some(blank));
+            let word = word.map(|it| StoreProgress { pruned: it.pruned.max(gone), ..it });
             word.map(|word| self.put_word((seat, key), word, hours)).transpose()?;
         }
         Ok(())

@@ -15,7 +15,10 @@ use kedge_store::{
     objects::{ObjectError, Objects},
 };
 
-use super::{Shelf, progress::absent_if_lost};
+use super::{
+    Shelf,
+    progress::{Words, absent_if_lost},
+};
 use crate::{
     Identity, OpenError, Settings, StateSource,
     checkpoint::write,
@@ -117,13 +120,14 @@ impl Rebuilder {
     pub fn check_earlier_blocks(&self, roster: &Roster) -> Result<(), RebuildError> {
         let words = self.shelf.words_by_any(&self.keys_ever(roster))?;
         let trusted = words.vouched().saturating_sub(REREAD_BLOCKS);
-        let first = words.gone().max(words.pruned()).max(trusted).saturating_add(1);
+        let first = self.last_gone(&words)?.max(trusted).saturating_add(1);
         let losses = Vec::from_iter(roster.losses().filter(|it| it.shard == Some(self.shard)));
         let is_due = |height: &u64| !losses.iter().any(|it| (it.first..=it.last).contains(height));
         let due = Vec::from_iter((first..=self.height().0).filter(is_due));
         let mut gap = None;
-        for (&height, block) in
-            due.chunks(STEP_BLOCKS as usize).flat_map(|it| it.iter().zip(self.shelf.read_or_mend(it)))
+        for (&height, block) in due
+            .chunks(STEP_BLOCKS as usize)
+            .flat_map(|it| it.iter().zip(self.shelf.read_or_mend(it)))
         {
             match absent_if_lost(block)? {
                 None => gap.get_or_insert((height, height)).1 = height,
@@ -232,8 +236,9 @@ impl Rebuilder {
         // Whoever has this edition knows of the rebuild, and of the last block that it kept.
         let fence = roster.edition();
         let generations = members.each_ref().map(|(it, _)| it.generation);
-        self.shelf
-            .pass_words_on(&self.keys_ever(roster), members.each_ref().map(|(it, _)| &it.key))?;
+        let old_keys = self.keys_ever(roster);
+        let gone = self.last_gone(&self.shelf.words_by_any(&old_keys)?)?;
+        self.shelf.pass_words_on(&old_keys, members.each_ref().map(|(it, _)| &it.key), gone)?;
 
         let (genesis, layer_accounts) = (&*self.shelf.kind.genesis, settings.disk.layer_accounts());
         for (seat, (_, disk)) in Seat::ALL.into_iter().zip(members) {
@@ -276,6 +281,27 @@ impl Rebuilder {
             arriving.extend(own.map(|(it, _, accounts)| (it, accounts.clone())));
         }
         Ok(arriving)
+    }
+
+    /// The last block that counts as pruned: all five members had pruned it, or three had, and the
+    /// store's blocks begin only after it.
+    fn last_gone(&self, words: &Words) -> Result<u64, RebuildError> {
+        let lacks = |height: u64| {
+            absent_if_lost(self.shelf.read_or_mend(&[height]).remove(0)).map(|it| it.is_none())
+        };
+        let (mut gone, mut most) = (words.gone(), words.pruned());
+        if gone >= most || !lacks(gone.saturating_add(1))? {
+            return Ok(gone);
+        }
+        while gone < most {
+            let middle = gone.midpoint(most).saturating_add(1);
+            if lacks(middle)? {
+                gone = middle;
+            } else {
+                most = middle.saturating_sub(1);
+            }
+        }
+        Ok(gone)
     }
 
     /// Every key that each seat has had, the newest first. Any of them may have left a word in the store.

@@ -48,7 +48,10 @@ impl Exchange {
         let mut own = StoreProgress { shard: self.shelf.kind.shard, ..was };
         own.pruned = self.dispensable(&words, was)?;
         if is_same_store {
-            own.stored = was.stored.max(progress.stored);
+            // It passes over what is pruned, so it waits until the word can say how much that is.
+            if words.are_shared() || own.pruned >= self.history.pruned().0 {
+                own.stored = was.stored.max(progress.stored);
+            }
             own.checked = was.checked.max(progress.checked);
             own.base = was.base.max(progress.base);
             let by_others = words.most(|it| it.deleted).min(words.gone());
@@ -67,6 +70,8 @@ impl Exchange {
     fn dispensable(&self, words: &Words, was: StoreProgress) -> Result<u64> {
         let pruned = self.history.pruned().0;
         let passed = pruned.min(self.expired.max(was.pruned)).max(words.gone());
+        // A word that cannot be read just now, such as one by a key that is new, takes nothing back.
+        let passed = passed.max(was.pruned.min(words.pruned_by_all_present()));
         if passed >= pruned || !words.are_shared() || words.0[self.seat.index()].is_none() {
             return Ok(passed);
         }

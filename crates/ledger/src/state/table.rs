@@ -4,7 +4,10 @@ use std::io;
 
 use borsh::BorshDeserialize;
 
-use crate::{Account, AccountId, BUCKETS, Books, BucketId, Residents, StateError};
+use crate::{
+    Account, AccountId, BUCKETS, Books, BucketId, BucketSummary, Residents, Snapshot, StateError,
+    Summary,
+};
 
 /// Accounts by bucket. Nothing vouches for them until they have become a [`State`](crate::State).
 #[derive(Clone, Debug)]
@@ -32,6 +35,14 @@ impl AccountTable {
         Ok(())
     }
 
+    /// Hashes each bucket that has accounts. It fails if a bucket's balances overflow.
+    pub fn summaries(&self) -> Option<Vec<(BucketId, BucketSummary)>> {
+        let occupied = BucketId::first(BUCKETS).zip(&self.0).filter(|(_, it)| it.count() > 0);
+        let hash =
+            |it: &Residents| Some(BucketSummary { root: it.tree().root(), total: it.total()? });
+        occupied.map(|(id, accounts)| Some((id, hash(accounts)?))).collect()
+    }
+
     /// Adds the accounts that a [`Snapshot`](crate::Snapshot) wrote, and gives its books.
     pub fn read_snapshot(&mut self, reader: &mut impl io::Read) -> io::Result<Books> {
         let (books, count) = <(Books, u64)>::deserialize_reader(reader)?;
@@ -44,5 +55,14 @@ impl AccountTable {
             self.add(id, account).map_err(io::Error::other)?;
         }
         Ok(books)
+    }
+}
+
+impl Books {
+    /// The summary of the state that has these books, and buckets with these `summaries`.
+    pub fn summary_over(self, summaries: &[(BucketId, BucketSummary)]) -> Summary {
+        let mut snapshot = Snapshot::empty(self);
+        summaries.iter().for_each(|&(id, it)| snapshot.bucket_mut(id).summary = Some(it));
+        snapshot.summary()
     }
 }

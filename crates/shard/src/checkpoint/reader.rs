@@ -1,10 +1,12 @@
 //! Reading a checkpoint, as its bytes come, and checking it.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use borsh::BorshDeserialize;
+use kedge_committee::{Position, Seating};
 use kedge_ledger::{
-    AccountTable, Anchor, EvidenceError, Genesis, Hashes, ShardId, Staging, State, Threads, at_most,
+    AccountTable, Anchor, BUCKETS, Books, BucketId, BucketSummary, EvidenceError, Genesis, Hashes,
+    Height, Residents, ShardId, Signature, Staging, State, Threads, at_most,
 };
 
 use super::{
@@ -53,6 +55,8 @@ pub struct CheckpointReader {
     origin: Option<Origin>,
     is_over_origin: bool,
     hashes: Hashes,
+    /// The buckets whose accounts are passed over.
+    skipped: BTreeSet<BucketId>,
     accounts: Result<AccountTable, CheckpointError>,
     /// The start of a section, or of the head.
     unread: Vec<u8>,
@@ -66,6 +70,7 @@ impl CheckpointReader {
             origin: Some(origin),
             is_over_origin: false,
             hashes: Hashes::Kept,
+            skipped: BTreeSet::new(),
             accounts,
             unread: Vec::new(),
         }
@@ -75,6 +80,24 @@ impl CheckpointReader {
     /// memory, which suits one that is read beside the state that it will replace.
     pub fn defer_trees(&mut self) {
         self.hashes = Hashes::Shed;
+    }
+
+    /// Has it pass over all buckets but the `wanted` ones. Only [`add_summaries`](Self::add_summaries) can end it then.
+    pub fn keep_only(&mut self, wanted: impl Fn(BucketId) -> bool) {
+        self.skipped = BucketId::first(BUCKETS).filter(|&it| !wanted(it)).collect();
+    }
+
+    /// Adds the hashes of the buckets that it has kept, and tells whether `summaries` are then all
+    /// those of the state that its anchor names.
+    pub fn add_summaries(
+        self,
+        summaries: &mut Vec<(BucketId, BucketSummary)>,
+    ) -> Result<bool, CheckpointError> {
+        let mut accounts = self.accounts?;
+        let Head { anchor, books, .. } = Head::read(&self.unread, &mut accounts)?;
+        self.skipped.into_iter().for_each(|id| *accounts.bucket_mut(id) = Residents::default());
+        summaries.extend(accounts.summaries().ok_or(CheckpointError::State)?);
+        Ok(books.summary_over(summaries) == anchor.header.state)
     }
 
     /// Takes the next bytes. What is wrong with them is told at the [finish](Self::finish).
@@ -91,21 +114,20 @@ impl CheckpointReader {
         shard: ShardId,
         threads: &dyn Threads,
     ) -> Result<Chain, CheckpointError> {
-        let (mut accounts, mut head) = (self.accounts?, &self.unread[..]);
-        let (resumption, keys) = match u8::deserialize(&mut head)? {
-            VERSION => (None, RecentKeys::default()),
-            VERSION_WITH_KEYS => (None, RecentKeys::deserialize(&mut head)?),
-            VERSION_RESUMED => {
-                <(_, _)>::deserialize(&mut head).map(|(it, keys)| (Some(it), keys))?
-            }
-            version => return Err(CheckpointError::Version(version)),
-        };
-        let (position, seating, logged) = BorshDeserialize::deserialize(&mut head)?;
-        let unlogged = at_most::<MAX_UNANCHORED, u64>(&mut head)?;
-        let (staging, anchor, outbox, departed): (Staging, Arc<Anchor>, Outbox, _) =
-            BorshDeserialize::deserialize(&mut head)?;
-        let books = accounts.read_snapshot(&mut head)?;
-        borsh::from_slice::<()>(head)?;
+        let mut accounts = self.accounts?;
+        let Head {
+            resumption,
+            keys,
+            position,
+            seating,
+            logged,
+            unlogged,
+            staging,
+            anchor,
+            outbox,
+            departed,
+            books,
+        } = Head::read(&self.unread, &mut accounts)?;
         drop(self.unread);
 
         anchor.check(genesis)?;
@@ -149,8 +171,55 @@ impl CheckpointReader {
             (self.is_over_origin, bytes) = (true, rest);
         }
         self.unread.extend_from_slice(bytes);
-        let left = section::apply_all(accounts, &self.unread, threads)?.len();
+        let left = section::apply_all(accounts, &self.unread, &self.skipped, threads)?.len();
         self.unread.drain(..self.unread.len() - left);
         Ok(())
+    }
+}
+
+/// The end of a stream, before anything has been checked.
+struct Head {
+    resumption: Option<Signature>,
+    keys: RecentKeys,
+    position: Position,
+    seating: Seating,
+    logged: Height,
+    unlogged: Vec<u64>,
+    staging: Staging,
+    anchor: Arc<Anchor>,
+    outbox: Outbox,
+    departed: Vec<Residents>,
+    books: Books,
+}
+
+impl Head {
+    /// Any accounts in it are added to `accounts`.
+    fn read(mut head: &[u8], accounts: &mut AccountTable) -> Result<Self, CheckpointError> {
+        let (resumption, keys) = match u8::deserialize(&mut head)? {
+            VERSION => (None, RecentKeys::default()),
+            VERSION_WITH_KEYS => (None, RecentKeys::deserialize(&mut head)?),
+            VERSION_RESUMED => {
+                <(_, _)>::deserialize(&mut head).map(|(it, keys)| (Some(it), keys))?
+            }
+            version => return Err(CheckpointError::Version(version)),
+        };
+        let (position, seating, logged) = BorshDeserialize::deserialize(&mut head)?;
+        let unlogged = at_most::<MAX_UNANCHORED, u64>(&mut head)?;
+        let (staging, anchor, outbox, departed) = BorshDeserialize::deserialize(&mut head)?;
+        let books = accounts.read_snapshot(&mut head)?;
+        borsh::from_slice::<()>(head)?;
+        Ok(Self {
+            resumption,
+            keys,
+            position,
+            seating,
+            logged,
+            unlogged,
+            staging,
+            anchor,
+            outbox,
+            departed,
+            books,
+        })
     }
 }

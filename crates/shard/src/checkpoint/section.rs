@@ -3,7 +3,10 @@
 //! A section is a [`Kind`] (u8), a length (u32) and that many bytes, which begin with a bucket (u16).
 //! Other numbers are varints, and a slot is written as its distance from the one before.
 
-use std::{collections::BTreeMap, io, mem};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io, mem,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
@@ -105,6 +108,7 @@ impl<'a> SectionWriter<'a> {
 pub(super) fn apply_all<'a>(
     table: &mut AccountTable,
     mut bytes: &'a [u8],
+    skipped: &BTreeSet<BucketId>,
     threads: &dyn Threads,
 ) -> io::Result<&'a [u8]> {
     let accounts = bytes.len() / ROW_BYTES;
@@ -123,6 +127,7 @@ pub(super) fn apply_all<'a>(
                     *table.bucket_mut(id) = Residents::default();
                 }
             }
+            _ if skipped.contains(&bucket) => {}
             Kind::Accounts => pending.entry(bucket).or_default().push(Section::Accounts(body)),
             Kind::Balances => pending.entry(bucket).or_default().push(Section::Balances(body)),
         }

@@ -39,12 +39,17 @@ impl Batch {
     /// longer than [`MAX_VALUE_BYTES`].
     #[inline]
     pub fn push(&mut self, group: u64, index: u32, value: &[u8]) {
+        self.push_hashed(hash_of(group), index, value);
+    }
+
+    #[inline]
+    pub(super) fn push_hashed(&mut self, hash: u64, index: u32, value: &[u8]) {
         assert!(index >= self.last_index, "rows come in the order of their block");
         assert!(value.len() <= MAX_VALUE_BYTES, "a row's value is limited");
         let start = self.bytes.len();
         Row { id: RowId { height: self.height, index }, value }.write(&mut self.bytes);
         let end = u32::try_from(self.bytes.len()).expect("a block's records are limited");
-        self.rows.push((hash_of(group), start as u32, end));
+        self.rows.push((hash, start as u32, end));
         self.last_index = index;
     }
 

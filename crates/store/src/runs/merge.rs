@@ -101,7 +101,7 @@ impl Merge {
 }
 
 /// Reads a run's segments in order.
-struct Leaves {
+pub(super) struct Leaves {
     run: Arc<Run>,
     buffer: Vec<u8>,
     /// The numbers of the pages in the buffer.
@@ -113,7 +113,7 @@ struct Leaves {
 }
 
 impl Leaves {
-    fn new(run: Arc<Run>) -> Self {
+    pub(super) fn new(run: Arc<Run>) -> Self {
         let next_page = run.tree_pages.start;
         Self { run, buffer: Vec::new(), buffered: 0..0, next_page, rows: 0..0, page_end: 0 }
     }
@@ -122,8 +122,13 @@ impl Leaves {
         MergeError::Input(self.run.clone(), error)
     }
 
+    /// The rows of the present segment.
+    pub(super) fn rows(&self) -> &[u8] {
+        &self.buffer[self.rows.clone()]
+    }
+
     /// Goes on to the next segment, and gives its hash.
-    fn advance(&mut self) -> io::Result<Option<u64>> {
+    pub(super) fn advance(&mut self) -> io::Result<Option<u64>> {
         while self.rows.end == self.page_end {
             if self.next_page >= self.run.tree_pages.end {
                 return Ok(None);

@@ -1,5 +1,7 @@
 //! The calls that change a table.
 
+mod export;
+
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;

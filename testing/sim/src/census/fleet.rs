@@ -82,8 +82,8 @@ impl Fleet {
                 NodeId::Shard(shard, seat) if shard.index() < real => {
                     let (identity, state) =
                         (identity(keys.member(shard, seat)), ledger.origin(shard));
-                    let origin = Arc::new(move || Ok(state.sealed().table()));
-                    let source = StateSource { origin, threads: Arc::new(ThisThread) };
+                    let source =
+                        StateSource::in_memory(state.sealed().accounts(), Arc::new(ThisThread));
                     Host::open_shard(identity, settings, disk, source, boot, now)?
                 }
                 _ => continue,

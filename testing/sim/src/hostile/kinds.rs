@@ -84,8 +84,10 @@ impl Kind {
             Message::Relayed(Relayed::Packed(_)) => Self::Committee,
             Message::Relayed(Relayed::Append(_)) => Self::RelayedAppend,
             Message::Relayed(Relayed::Payloads(_)) => Self::RelayedPayloads,
-            Message::Deposit(Deposit::Keep(..)) => Self::Deposit,
-            Message::Deposit(Deposit::Kept(..) | Deposit::Refused(..)) => Self::DepositAnswer,
+            Message::Deposit(Deposit::Keep(..) | Deposit::Copies { .. }) => Self::Deposit,
+            Message::Deposit(Deposit::Kept(..) | Deposit::Refused(..) | Deposit::WantCopies(_)) => {
+                Self::DepositAnswer
+            }
             Message::Verifier(_) => Self::Proof,
             Message::Shard(message) => Self::to_shard(message),
             Message::CatchUp(message) => Self::catching_up(message),
@@ -146,10 +148,10 @@ impl Kind {
     fn catching_up(message: &CatchUp) -> Self {
         match message {
             CatchUp::WantCheckpoint(_) | CatchUp::WantWhole => Self::WantCheckpoint,
-            CatchUp::WantChunk { .. } => Self::WantChunk,
-            CatchUp::Chunk { .. } => Self::Chunk,
-            CatchUp::WantArchive { .. } => Self::WantArchive,
-            CatchUp::Archive { .. } => Self::Archive,
+            CatchUp::WantChunk { .. } | CatchUp::WantOrigin(_) => Self::WantChunk,
+            CatchUp::Chunk { .. } | CatchUp::Origin { .. } => Self::Chunk,
+            CatchUp::WantArchive { .. } | CatchUp::WantKeys { .. } => Self::WantArchive,
+            CatchUp::Archive { .. } | CatchUp::Keys { .. } => Self::Archive,
             CatchUp::Pruned(_) | CatchUp::Evicted(_) | CatchUp::Expired(_) => Self::Pruned,
             CatchUp::WantSynced => Self::WantSynced,
             CatchUp::Synced(_) => Self::Synced,

@@ -1,11 +1,14 @@
 //! Shards with so many accounts that each checkpoint adds a layer to those of the last.
 
+use std::sync::Arc;
+
 use kedge_ledger::{
-    Amount, NodeId,
-    testing::{Setup, account},
+    Amount, NodeId, ThisThread,
+    testing::{Setup, account, shard},
 };
 use kedge_service::Counter;
-use kedge_store::{Disk, MemoryDisk};
+use kedge_shard::CheckpointReader;
+use kedge_store::{Checkpoints, Disk, MemoryDisk};
 
 use super::{Check, Plan, Run, Soundness, Stop, committee, disks::leave_room};
 use crate::{
@@ -223,5 +226,55 @@ fn damage_to_a_layer_that_both_checkpoints_share_is_mended_before_a_start_needs_
         shared.sync().unwrap();
     }
     run.pay_around(15)?;
+    run.finish_after_a_blackout()
+}
+
+/// After the power cut, the committee has no leader until those members are back.
+#[test]
+fn members_copy_the_starting_accounts_from_one_colleague_with_no_leader() -> Check {
+    for (lacking, is_emptied) in [(1, false), (4, false), (1, true)] {
+        let mut run = Run::started(Plan::quiet(1))?;
+        run.make(Growth::Level)?;
+        run.pay(0, 1)?;
+        run.run_for(seconds(3))?;
+        let (nodes, members) = (run.world.nodes(), committee(0).members());
+        run.cut_power(&nodes)?;
+        for &node in &members[..lacking] {
+            run.world.machine(node).lacks_origin = true;
+        }
+        if is_emptied {
+            run.world.machine(members[0]).disk = MemoryDisk::default();
+        }
+        nodes.into_iter().try_for_each(|node| run.world.start(node))?;
+        run.run_for(seconds(20))?;
+        run.calm()?;
+        run.pay(0, 1)?;
+        run.finish()?;
+    }
+    Ok(())
+}
+
+/// Each member's newest checkpoint gets a layer with sound checksums and no accounts. It still loads,
+/// since its head has them all, but no checkpoint that builds on it does.
+#[test]
+fn a_layer_that_all_five_members_wrote_wrongly_is_replaced_before_a_start_needs_it() -> Check {
+    let (mut run, ..) = layered(|_| {})?;
+    for node in committee(0).members() {
+        run.cut_power(&[node])?;
+        let disk = run.world.machine(node).disk.shared();
+        let checkpoints = Checkpoints::open(disk, &run.world.settings.store).unwrap();
+        let (newest, origin) = (checkpoints.list()[0], run.world.fixture.origin(shard(0)));
+        let mut reader = CheckpointReader::new(Arc::new(move || Ok(origin.sealed().table())));
+        let mut bytes = Vec::new();
+        checkpoints.read(newest, |stream| stream.read_to_end(&mut bytes)).unwrap();
+        reader.push(&bytes, &ThisThread);
+        let chain = reader.finish(&run.world.fixture.genesis, shard(0), &ThisThread).unwrap();
+
+        let mut draft = checkpoints.draft(newest);
+        draft.add_layer(checkpoints.last_mark(newest).unwrap().unwrap(), |_| Ok(())).unwrap();
+        draft.finish(|out| chain.as_checkpoint(u64::MAX).unwrap().write_head(out)).unwrap();
+        run.calm()?;
+    }
+    run.pay_around(25)?;
     run.finish_after_a_blackout()
 }

@@ -210,6 +210,99 @@ fn lost_keys_raise_an_alarm_until_they_are_given_up_and_older_keys_still_count()
     Ok(())
 }
 
+#[test]
+fn new_disks_copy_the_keys_of_lost_blocks_from_their_colleagues_indexes() -> Check {
+    let mut plan = Plan { keepers: 0, ..Plan::quiet(1) };
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    let mut run = Run::started(plan)?;
+    run.make(Growth::Level)?;
+    let leader = run.leader(committee(0))?;
+    let batch = run.sign_rent(leader)?;
+    let Fate::Used { row, .. } = run.fate_of(leader, batch)? else { panic!("it is not paid") };
+    assert!(row.place.height.0 <= 4);
+    for _ in 0..30 {
+        run.pay(1, 2)?;
+        run.run_for(millis(500))?;
+    }
+    let members = committee(0).members();
+    for node in members {
+        run.world.stop(node, Stop::Crash)?;
+        run.world.machine(node).disk.remove("archive-000000000001-000000000004").unwrap();
+    }
+    members.into_iter().try_for_each(|node| run.world.start(node))?;
+    run.run_for(seconds(15))?;
+    let loss = Loss { shard: Some(kedge_ledger::testing::shard(0)), first: 1, last: 4 };
+    run.enact(Clause::Loss(loss))?;
+    for node in members {
+        run.restart_empty(node)?;
+        run.calm()?;
+    }
+    for node in members {
+        let keys = vec![(key(0, "rent"), None), (key(0, "new"), None)];
+        let reply = run.insist(node, Request::Keys(KeyLookup { keys, fresh: false }))?;
+        let Reply::Keys(report) = reply else { panic!("it is no report") };
+        assert_eq!(report.keys[0], KeyStatus::Used(row));
+        assert!(matches!(report.keys[1], KeyStatus::Unused { .. }));
+        assert_eq!(run.world.status(node).unwrap().alarms, [""; 0]);
+    }
+    Ok(())
+}
+
+/// Account 0 leaves shard 0 and comes back. Four blocks are then lost with their keys, either those of
+/// its return or later ones. Fails unless it can still pay by key.
+fn pay_by_key_after_two_moves_and_a_loss(is_return_lost: bool) -> Check {
+    use kedge_ledger::testing::{account, shard};
+    let mut plan = Plan { keepers: 0, ..Plan::quiet(2) };
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    let mut run = Run::started(plan)?;
+    run.make(Growth::Level)?;
+    let mut returned = 0..=0;
+    for home in [1, 0] {
+        let before = run.world.oracle.final_height(shard(0)).0;
+        run.clients.move_buckets(&run.world, &[account(0).bucket()], shard(home));
+        run.run_for(seconds(8))?;
+        returned = before..=run.world.oracle.final_height(shard(0)).0;
+    }
+    for _ in 0..40 {
+        run.pay(0, 0)?;
+        run.run_for(millis(500))?;
+    }
+    let after = returned.end().next_multiple_of(4);
+    let (first, last) =
+        if is_return_lost { (returned.start() / 4 * 4 + 1, after) } else { (after + 1, after + 4) };
+    let members = committee(0).members();
+    for node in members {
+        run.world.stop(node, Stop::Crash)?;
+        for start in (first..last).step_by(4) {
+            let name = format!("archive-{start:012}-{:012}", start + 3);
+            run.world.machine(node).disk.remove(&name).unwrap();
+        }
+        run.world.machine(node).lose_index();
+    }
+    members.into_iter().try_for_each(|node| run.world.start(node))?;
+    run.run_for(seconds(15))?;
+    let loss = Loss { shard: Some(shard(0)), first, last };
+    run.enact(Clause::Loss(loss))?;
+    run.enact(Clause::LostKeys(loss))?;
+    let lookup = KeyLookup { keys: vec![(key(0, "new"), None)], fresh: false };
+    let Reply::Keys(report) = run.insist(members[0], Request::Keys(lookup))? else { panic!() };
+    assert!(matches!(report.keys[0], KeyStatus::Unused { .. }), "it cannot pay by key");
+    Ok(())
+}
+
+#[test]
+fn an_account_that_moved_twice_before_a_loss_pays_by_key_once_the_lost_keys_are_given_up() -> Check
+{
+    pay_by_key_after_two_moves_and_a_loss(false)
+}
+
+/// K45. The shard no longer knows where the bucket came from.
+#[test]
+#[should_panic(expected = "it cannot pay by key")]
+fn an_account_whose_second_move_is_lost_pays_by_key_once_the_lost_keys_are_given_up() {
+    pay_by_key_after_two_moves_and_a_loss(true).unwrap();
+}
+
 /// TS1. Tellers ask again and again while they lack a majority, and the one member that serves gets it all.
 #[test]
 fn lookups_that_a_slow_disk_cannot_reach_in_time_are_turned_away() -> Check {

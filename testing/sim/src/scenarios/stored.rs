@@ -358,3 +358,25 @@ fn a_walk_through_evicted_blocks_is_answered_in_time_while_the_store_is_slow() -
     }
     Ok(())
 }
+
+/// Walks back through all of so many evicted blocks, while each call to the store takes `round_trip`.
+fn assert_walk_is_in_time(blocks: u64, round_trip: Duration) {
+    let mut run = Run::evicted(blocks / 2).unwrap();
+    run.set_round_trip(round_trip);
+    let (node, began) = (committee(0).members()[0], run.world.now);
+    let answer = run.refusal_of(node, Query::SnapshotAt(Height(1)));
+    let took = run.world.now - began;
+    assert!(matches!(answer, Ok(None)) && took < seconds(15), "it is late: {took:?}, {answer:?}");
+}
+
+#[test]
+fn a_walk_through_hundreds_of_evicted_blocks_is_answered_in_time_while_the_store_is_slow() {
+    assert_walk_is_in_time(280, millis(1500));
+}
+
+/// K92. Only the store has these blocks, and it gives not even one in that time.
+#[test]
+#[should_panic(expected = "it is late")]
+fn a_walk_is_answered_in_time_though_each_call_to_the_store_takes_eight_seconds() {
+    assert_walk_is_in_time(30, seconds(8));
+}

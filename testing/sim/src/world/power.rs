@@ -219,10 +219,12 @@ impl World {
             NodeId::Verifier(_) => Host::open_verifier(identity, &settings, disk, now),
             NodeId::Shard(shard, _) => {
                 let state = self.fixture.origin(shard);
-                let is_there = !self.machines[&node].lacks_origin;
-                let table = move || is_there.then(|| state.sealed().table());
-                let origin = Arc::new(move || table().ok_or(std::io::ErrorKind::NotFound.into()));
-                let source = StateSource { origin, threads: Arc::new(ThisThread) };
+                let mut source =
+                    StateSource::in_memory(state.sealed().accounts(), Arc::new(ThisThread));
+                if self.machines[&node].lacks_origin {
+                    source.holdings = Arc::new(|_, _| Err(std::io::ErrorKind::NotFound.into()));
+                    source.has_run = true;
+                }
                 Host::open_shard(identity, settings, storage, source, boot, now)
             }
         }

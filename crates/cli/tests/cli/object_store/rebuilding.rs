@@ -319,3 +319,21 @@ fn an_only_shard_is_rebuilt_with_its_own_key_window_and_no_shorter_one() {
     set_window(24);
     succeed(rebuild(&dev).args(["--timeout", "100"]));
 }
+
+/// An earlier release left no window in the store.
+#[test]
+fn an_only_shard_that_left_no_key_window_is_held_to_the_main_shards() {
+    let dev = Dev::start(&["--shards", "1", "--set", "block.key_window_hours=720"]);
+    dev.ask("pay 8 6 1 --wait final");
+    for member in named(&dev, "shard-0") {
+        member.kill();
+        let file = dev.path().join("nodes").join(&member.name).join("node.toml");
+        let settings = fs::read_to_string(&file).unwrap();
+        fs::write(file, settings.replace("key_window_hours = 720", "key_window_hours = 168"))
+            .unwrap();
+    }
+    take_away(&dev);
+    let words = format!("objects/{}/shard-0/members", dev.cluster().genesis.id());
+    fs::remove_dir_all(dev.path().join(words)).unwrap();
+    refuse(&mut rebuild(&dev), "the rest of the ledger has 720");
+}

@@ -100,6 +100,10 @@ impl Index {
         self.keys.first_missing_from(height)
     }
 
+    pub(super) fn keys(&self) -> &Table {
+        &self.keys
+    }
+
     /// Does a step of writing or merging in each table, and tells whether either had any to do. The
     /// index can be built again, so a failure is only logged and counted.
     pub(super) fn maintain(&self, pruned: u64, spare_bytes: u64) -> bool {

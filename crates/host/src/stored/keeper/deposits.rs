@@ -1,6 +1,7 @@
 //! Joins the keeper to the two ends of a deposit: a shard's leader, and a main member.
 
-use kedge_ledger::{Hash, Level, NodeId};
+use kedge_ledger::{Hash, Level, NodeId, Seat};
+use kedge_service::{Readiness, Status};
 use kedge_shard::Chain;
 use kedge_store::objects;
 use kedge_wire::Deposit;
@@ -13,6 +14,10 @@ pub(crate) enum DepositOutcome {
     /// The object for the block with this header.
     Packed(Hash, Vec<u8>),
     Spooled(kedge_store::Result<()>),
+    /// The answer for a colleague with a new disk.
+    Served(Seat, Option<Deposit>),
+    /// Some of a colleague's deposits have been copied, with where its next are.
+    Copied(Seat, kedge_store::Result<Option<(u64, u64)>>),
     /// With whether it got further.
     PassedOn(objects::Result<bool>),
 }
@@ -28,6 +33,13 @@ impl Keeper {
             }
             (NodeId::Main(seat), Deposit::Refused(_, header), None) => {
                 self.depositor.handle_answer(seat, header, false);
+            }
+            (NodeId::Main(seat), Deposit::WantCopies(from), Some(depot)) => {
+                depot.handover.serve(outlet, seat, from);
+            }
+            (NodeId::Main(seat), Deposit::Copies { from, next, objects }, Some(depot)) => {
+                let spare_bytes = depot.spare_bytes.unwrap_or(0);
+                depot.handover.handle_copies(outlet, seat, (from, next, objects), spare_bytes);
             }
             _ => {}
         }
@@ -65,6 +77,21 @@ impl Keeper {
         let inspector = is_due.then(|| (self.inspector(), self.keys));
         if let Some(depot) = &mut self.depot {
             depot.advance(outlet, spare_bytes, inspector);
+            if self.level >= Level::STRICT && spare_bytes.is_some() {
+                depot.handover.advance(outlet);
+            }
+        }
+    }
+
+    /// While the store works, deposits are on their way there, and health need not wait for a copy.
+    pub(super) fn report_depot(&self, status: &mut Status) {
+        let Some(depot) = &self.depot else { return };
+        depot.gauge(&mut status.gauges);
+        let matters = self.level >= Level::STRICT && !self.words.are_shared();
+        if matters && depot.handover.is_under_way() && status.readiness == Readiness::Healthy {
+            status.readiness = Readiness::FillingHistory;
+            status.waiting_for =
+                Some("the blocks that its colleagues keep for the object store".into());
         }
     }
 
@@ -75,6 +102,12 @@ impl Keeper {
             }
             (DepositOutcome::Spooled(it), Some(depot)) => depot.handle_spooled(outlet, it),
             (DepositOutcome::PassedOn(it), Some(depot)) => depot.handle_passed_on(outlet, it),
+            (DepositOutcome::Served(seat, it), Some(depot)) => {
+                depot.handover.handle_served(outlet, seat, it)
+            }
+            (DepositOutcome::Copied(seat, it), Some(depot)) => {
+                depot.handover.handle_copied(outlet, seat, it)
+            }
             (_, None) => unreachable!("only a depot hands out such a job"),
         }
     }

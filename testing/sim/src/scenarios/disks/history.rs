@@ -192,6 +192,67 @@ fn a_start_finds_old_damage_in_a_small_archive_before_the_member_is_healthy() ->
     Ok(())
 }
 
+#[test]
+fn a_member_that_crashed_in_mid_prune_finishes_it_with_no_index_and_no_free_byte() -> Check {
+    let mut plan = Plan { keepers: 0, ..forgetful(1000) };
+    plan.settings.disk.retention_blocks = 24;
+    let mut run = Run::started(plan)?;
+    make_blocks(&mut run, 20)?;
+    let (_, [node, ..]) = run.leader_and_followers(committee(0))?;
+    let unpruned = run.world.machine(node).disk.fork();
+    make_blocks(&mut run, 24)?;
+    run.run_for(seconds(5))?;
+    run.world.stop(node, Stop::Crash)?;
+    run.world.machine(node).lose_index();
+    let (disk, mut pruned) = (run.world.machine(node).disk.clone(), archive_files(&unpruned));
+    pruned.retain(|it| it < &archive_files(&disk)[0] && !it.contains('.'));
+    assert!(pruned.len() >= 2, "{pruned:?}");
+    for name in &pruned {
+        let file = unpruned.open(name).unwrap();
+        let mut bytes = vec![0; file.size_bytes().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        disk.create(name).unwrap().write_at(0, &bytes).unwrap();
+    }
+    super::leave_room(&mut run, &[node], 0);
+    run.world.start(node)?;
+    run.run_for(seconds(20))?;
+    assert!(!archive_files(&disk).contains(&pruned[0]));
+    Ok(())
+}
+
+/// Three members' copies of block 4 rot unseen, and the other two get new disks. Tells whether it is lost.
+fn is_lost_to_rot_and_new_disks(waits_between: bool) -> Check<bool> {
+    let mut plan = forgetful(1000);
+    plan.settings.disk.scrub_seconds = 1_000_000;
+    let mut run = Run::started(plan)?;
+    make_blocks(&mut run, 60)?;
+    let [rotten @ .., fourth, fifth] = committee(0).members();
+    for node in rotten {
+        let disk = run.world.machine(node).disk.clone();
+        let (first, size_bytes) = disk.sizes().swap_remove(0);
+        disk.flip_bit_at(&first, 8 * (size_bytes - 1));
+    }
+    run.restart_empty(fourth)?;
+    if waits_between {
+        await_health(&mut run, fourth)?;
+    }
+    run.restart_empty(fifth)?;
+    run.run_for(seconds(30))?;
+    Ok(run.world.status(fifth).unwrap().alarms.iter().any(|it| it.contains("no member has")))
+}
+
+#[test]
+fn rot_at_three_members_loses_nothing_if_the_other_disks_are_replaced_one_at_a_time() {
+    assert!(!is_lost_to_rot_and_new_disks(true).unwrap());
+}
+
+/// U4. No read lies between the rot and the loss of the last sound copies.
+#[test]
+#[should_panic(expected = "the block is lost")]
+fn rot_at_three_members_loses_nothing_if_the_other_disks_are_replaced_together() {
+    assert!(!is_lost_to_rot_and_new_disks(false).unwrap(), "the block is lost");
+}
+
 /// The shard makes two blocks a second, as a busy one does by default.
 #[test]
 fn a_busy_member_comes_back_to_check_its_old_blocks_again() -> Check {

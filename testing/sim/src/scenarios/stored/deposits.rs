@@ -85,3 +85,34 @@ fn a_follower_deposits_a_block_whose_leader_reaches_no_main_member() -> Check {
     run.write_lines(3)?;
     run.assert_outlasts_its_shard()
 }
+
+#[test]
+fn deposits_outlast_new_disks_for_all_main_members_in_turn() -> Check {
+    let mut plan = plan(2);
+    plan.settings.objects.local_blocks = 10_000;
+    let mut run = settled(plan)?;
+    run.objects().set_weather(Weather::Down);
+    run.write_lines(5)?;
+    run.await_all_final()?;
+    for node in Committee::Main.members() {
+        run.restart_empty(node)?;
+        run.calm()?;
+    }
+    run.assert_outlasts_its_shard()
+}
+
+/// U1. Payments must outlast the store, and nothing outside the shard can keep their blocks.
+#[test]
+#[should_panic(expected = "the object store cannot give it")]
+fn a_block_outlasts_its_shard_though_main_members_refuse_it_and_the_store_is_down() {
+    let story = || {
+        let mut run = settled(plan(2))?;
+        let store = run.world.store.take();
+        run.restart_all(Committee::Main)?;
+        run.world.store = store;
+        run.objects().set_weather(Weather::Down);
+        run.write_lines(3)?;
+        run.assert_outlasts_its_shard()
+    };
+    story().unwrap();
+}

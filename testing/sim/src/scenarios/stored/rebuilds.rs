@@ -40,8 +40,7 @@ impl Run {
             anchors.extend(shown);
         }
         let state = self.world.fixture.origin(shard(0));
-        let origin = Arc::new(move || Ok(state.sealed().table()));
-        let source = StateSource { origin, threads: Arc::new(ThisThread) };
+        let source = StateSource::in_memory(state.sealed().accounts(), Arc::new(ThisThread));
         let genesis = Arc::new(self.world.fixture.genesis.clone());
         let opened = Rebuilder::open((genesis, shard(0)), self.objects().shared(), source);
         Ok(opened.and_then(|mut rebuilder| {

@@ -97,3 +97,65 @@ fn a_retention_frees_a_store_that_takes_no_write() -> Check {
     assert!(!run.has_stored(256) && run.has_stored(257));
     Ok(())
 }
+
+/// All but the first `keepers` seats prune before the store ever works.
+fn pruned_before_the_store(keepers: usize) -> Check<Run> {
+    let mut plan = Plan { keepers, ..plan(2) };
+    (plan.settings.disk.retention_blocks, plan.settings.objects.local_blocks) = (20, 10_000);
+    plan.settings.disk.scrub_seconds = 1_000_000;
+    let mut run = Run::rebuildable(plan)?;
+    run.objects().set_weather(Weather::Down);
+    for _ in 0..150 {
+        run.pay(0, 0)?;
+        run.run_for(millis(500))?;
+    }
+    run.cut_power(&committee(0).members()[..keepers])?;
+    run.objects().set_weather(Weather::Fair);
+    run.run_for(seconds(15))?;
+    // Below level 4, no deposits would have brought them.
+    let pruned = run.counter(committee(0).members()[4], Counter::BlocksPruned);
+    assert!(pruned >= 100);
+    (1..=pruned).for_each(|height| run.unstore(height));
+    Ok(run)
+}
+
+impl Run {
+    fn assert_all_know_of_the_pruning(&mut self) -> Check {
+        self.run_for(seconds(20))?;
+        for node in committee(0).members() {
+            assert_eq!(self.world.status(node).unwrap().waiting_for, None);
+            assert!(matches!(self.refusal_of(node, first_record())?, Some(Refusal::Pruned(_))));
+        }
+        Ok(())
+    }
+}
+
+/// A new member cannot read a word until its roster has that seat's new key.
+#[test]
+fn a_rebuilt_committee_learns_what_was_pruned_though_one_word_is_unreadable_at_first() -> Check {
+    let (mut run, [.., last]) = (pruned_before_the_store(0)?, committee(0).members());
+    run.rebuild()?;
+    run.cut_power(&[last])?;
+    let name = run.names("/shard-0/members/4").remove(0);
+    let word = run.objects().with(|all| all.remove(&name)).unwrap();
+    run.run_for(seconds(5))?;
+    run.objects().with(|all| all.insert(name, word));
+    run.world.start(last)?;
+    run.assert_all_know_of_the_pruning()
+}
+
+#[test]
+fn a_rebuilt_committee_does_not_wait_for_blocks_that_only_a_lost_keeper_had() -> Check {
+    let mut run = pruned_before_the_store(1)?;
+    run.rebuild()?;
+    run.assert_all_know_of_the_pruning()
+}
+
+#[test]
+fn a_keeper_stores_what_its_colleagues_pruned_and_passed_over() -> Check {
+    let (mut run, [keeper, ..]) = (pruned_before_the_store(1)?, committee(0).members());
+    run.world.start(keeper)?;
+    run.run_for(seconds(10))?;
+    assert!((10..=150).all(|height| run.has_stored(height)));
+    Ok(())
+}
