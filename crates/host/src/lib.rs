@@ -33,6 +33,7 @@ mod main_role;
 mod registrar;
 mod relics;
 mod replica;
+mod roster_room;
 mod settings;
 mod shard_role;
 mod stopping;

@@ -313,6 +313,7 @@ impl Role for MainRole {
                  members say this, give one of them the lead with `kedge lead`; if fewer, give it to another"
             )
         }));
+        status.alarms.extend(crate::roster_room::alarms(&status.gauges));
         status.counters.merge(self.member.counters());
         self.member.gauge(&mut status.gauges);
         self.reads.gauge(&mut status.gauges);

@@ -82,6 +82,8 @@ pub(crate) struct Leadership {
     speedometer: Speedometer,
     surveys: Surveys,
     probation: Probation,
+    /// Since when it has known no leader, or has not served.
+    pub(crate) out_since: Option<Moment>,
     colleagues: Colleagues,
     pub(crate) accord: Accord,
     /// Its own settings, as its replies tell them.
@@ -124,6 +126,7 @@ impl Leadership {
             level: roster.level(),
             surveys: Surveys::new(id, roster),
             probation: Probation::default(),
+            out_since: None,
             colleagues: Colleagues::default(),
             accord: Accord::default(),
             readings: Readings {
@@ -279,6 +282,8 @@ impl Leadership {
         let (now, was_yielding, was_spared) =
             (outlet.now.moment, self.is_yielding(), self.is_spared);
         self.meter.note_stall(now, std::mem::take(&mut outlet.overslept));
+        let is_out = committee.leader().is_none() || !health.is_serving;
+        self.out_since = is_out.then(|| self.out_since.unwrap_or(now));
         self.follow_role(now, committee);
         if self.surveys.advance(outlet, committee) {
             self.note_distances(now, committee);

@@ -16,6 +16,9 @@ const UNSEATED: &str = "a leader to give this machine the seat; if there is none
 /// It is longer than for the log, since a block waits its turn behind upkeep and mending.
 const ARCHIVE_STALLED_AFTER: Duration = Duration::from_secs(10);
 
+/// Neither an election nor a start of the whole ledger takes this long.
+const STOPPED_AFTER: Duration = Duration::from_secs(30);
+
 impl Replica {
     pub(crate) fn report(&self, status: &mut Status) {
         let committee = self.committee.status();
@@ -70,12 +73,16 @@ impl Replica {
         }
         self.archivist.report(status);
         self.keeper.iter().for_each(|it| it.report(self.now, status));
+        self.report_stop(status);
         if let Some(free_bytes) = self.free_bytes {
             // The reserve is the part of the free space that is spoken for.
             status.gauges.set("disk.reserve_bytes", self.room.reserve_bytes, free_bytes);
         }
 
-        let counters = committee.counters;
+        Self::report_counters(committee.counters, status);
+    }
+
+    fn report_counters(counters: kedge_committee::Counters, status: &mut Status) {
         for (name, count) in [
             (Counter::BarrierExits, counters.barrier_exits),
             (Counter::RollCallExits, counters.roll_call_exits),
@@ -123,6 +130,37 @@ impl Replica {
                 .alarms
                 .push(format!("a write to its log has hung for {seconds} s; look at its disk"));
         }
+    }
+
+    /// Names what keeps this member, or its whole committee, from taking work.
+    fn report_stop(&self, status: &mut Status) {
+        if self.committee.lacks_disk(self.now) && !self.committee.is_short_of_disk() {
+            let alarm = "it takes no new work, since it reaches fewer than two colleagues that have \
+                         room; look at their disks and links";
+            status.alarms.push(alarm.to_owned());
+        }
+        let out_for = self.leadership.out_since.map_or(Duration::ZERO, |at| self.now.since(at));
+        let has_own_alarm = self.rollback.is_halted() || status.readiness == Readiness::Empty;
+        let is_being_served = status.leader.is_some()
+            && status.readiness != Readiness::Waiting
+            && status.awaited_committees.is_empty();
+        if out_for < STOPPED_AFTER || has_own_alarm || is_being_served {
+            return;
+        }
+        let cause = match &status.waiting_for {
+            Some(awaited) if status.readiness <= Readiness::CatchingUp => awaited.clone(),
+            _ => {
+                let counts =
+                    |it: &Seat| !status.excused.contains(it) && !status.called.contains(it);
+                let seats = Seat::ALL.into_iter().filter(counts).map(|it| it.to_string());
+                format!("a leader, which takes three of seats {}", Vec::from_iter(seats).join(", "))
+            }
+        };
+        status.alarms.push(format!(
+            "it has been out of service for over {} s, and waits for {cause}; see \
+             docs/operating/outages.md#alarms-of-a-stop",
+            STOPPED_AFTER.as_secs()
+        ));
     }
 
     fn readiness(&self, committee: &kedge_committee::Status) -> (Readiness, Option<String>) {

@@ -7,7 +7,7 @@ use kedge_gateway::Certificate;
 use kedge_ledger::{Generation, NodeId};
 use rustls::pki_types::CertificateDer;
 
-use super::{Endpoint, connection::Hello, error::LinkError};
+use super::{Endpoint, connection::Hello, error::LinkError, refusals::Refused};
 
 /// For each node that has been replaced, the least generation that its certificate must have.
 pub(super) type Retirements = BTreeMap<NodeId, Generation>;
@@ -34,8 +34,10 @@ impl Endpoint {
         self.tls.clock.hear(peer, certificate, Duration::from_secs(hello.clock_s));
         let expiry = Certificate::expiry_of(certificate).map_err(LinkError::Tls)?;
         if self.tls.clock.now() > Duration::from_micros(expiry.0) {
+            self.refusals.note(Refused::ExpiredCertificate, peer);
             return Err(LinkError::Expired);
         }
+        self.refusals.end(Refused::ExpiredCertificate, peer);
         // The peer is about to hang up, which would be taken for its death.
         if self.tls.is_expired() {
             return Err(LinkError::OwnExpired);

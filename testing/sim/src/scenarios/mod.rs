@@ -3,6 +3,7 @@
 //! The oracle watches each as it watches a storm, and each ends with the same calm and audit. So a
 //! scenario need only assert what is particular to it. Account `n` lives on shard `n mod shards`.
 
+mod alarms;
 mod backpressure;
 mod checkpoints;
 mod disks;

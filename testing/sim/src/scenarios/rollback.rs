@@ -50,7 +50,8 @@ impl Run {
         for node in committee.members() {
             let Some(status) = self.world.status(node) else { continue };
             assert!(status.waiting_for.is_some_and(|it| it.starts_with(other)));
-            assert!(status.alarms.is_empty() && !status.leading);
+            let names_it = |alarm: &String| alarm.contains(&format!("and waits for {other}"));
+            assert!(status.alarms.iter().all(names_it) && !status.leading);
             self.assert_refuses(node)?;
         }
         Ok(())

@@ -162,6 +162,17 @@ fn a_clock_that_is_past_only_its_peers_certificates_turns_no_peer_away() {
     assert_eq!(judge.accepts_of(network.with(30, 0), &COLLEAGUES), 4, "it turns them away");
 }
 
+#[test]
+fn a_clock_that_turns_its_peers_away_raises_an_alarm() {
+    for (skew_days, theirs) in [(YEAR, (30, 0)), (3 * YEAR, (730, 3 * YEAR))] {
+        let mut network = Network::new();
+        let mut judge = network.with(730, skew_days).start("shard-0-0");
+        assert_eq!(judge.accepts_of(network.with(theirs.0, theirs.1), &COLLEAGUES), 0);
+        let alarms = String::from_iter(judge.links.endpoint.refusals.alarms());
+        assert!(alarms.contains("whose certificate has expired"), "{alarms}");
+    }
+}
+
 /// A known issue. It sees just what it would if the certificates had expired.
 #[test]
 #[should_panic(expected = "it turns them away")]

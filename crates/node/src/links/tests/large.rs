@@ -64,6 +64,17 @@ fn a_long_proof_is_read_though_only_one_member_reaches_the_verifier() {
 }
 
 #[test]
+fn a_long_proof_that_is_passed_over_twice_raises_an_alarm() {
+    let mut network = Network::new();
+    let mut receiver = network.start("main-0");
+    for is_raised in [false, true] {
+        send_in_vain(&mut network, &mut receiver, "shard-0-0", MAX_COLLEAGUE_BYTES);
+        let alarms = String::from_iter(receiver.links.endpoint.refusals.alarms());
+        assert_eq!(alarms.contains("a long proof of shard-0-0"), is_raised);
+    }
+}
+
+#[test]
 fn a_proof_is_not_borne_out_by_one_of_less_than_half_its_length() {
     let mut network = Network::new();
     let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("main-0"));
