@@ -11,7 +11,7 @@ use kedge_client::{Client, Cluster};
 use kedge_ledger::{BucketMap, NodeId, Seat, ShardId};
 use kedge_load::{
     Audit, Bench, Expected, Options, Outcome, Part, Plan, Reconciliation, Row, Standings, audit,
-    export,
+    export, quiet_cut,
 };
 use kedge_service::{Counter, Status};
 use parking_lot::Mutex;
@@ -25,6 +25,8 @@ use crate::local::load_average;
 const LEAD: Duration = Duration::from_millis(500);
 /// How long after the last payment was due the others may take to end.
 const DRAIN: Duration = Duration::from_secs(60);
+/// How much longer a run that has missed that is given, so that its balances can still be judged.
+const LATE_DRAIN: Duration = Duration::from_secs(300);
 /// How long a script waits for a committee to have a leader.
 const LEADER_PATIENCE: Duration = Duration::from_secs(30);
 /// How long a member may take to say whether it leads.
@@ -56,6 +58,8 @@ pub struct Run {
 #[derive(Debug, Serialize)]
 pub struct Check {
     accounts: Reconciliation,
+    /// How many accounts differed only for as long as the run's last blocks were not anchored.
+    late: u64,
     audit: Audit,
     troubles: Vec<String>,
 }
@@ -120,7 +124,7 @@ impl Run {
         let mut rows = Row::read(&outcomes)?.collect::<Result<Vec<_>, _>>()?;
         rows.append(&mut stage.rows.lock());
         rows.sort_by_key(|row| row.payment.due_us);
-        let check = Check::new(&stage.ledger, before, &rows).await?;
+        let check = Check::new(&stage.ledger, before, &rows, measured.report().settled).await?;
         let (marks, samples) = (stage.marks.into_inner(), samples.into_inner());
         let bench = measured.report();
         Ok(Self { name, bench, marks, check, load_average, samples, rows, map: size.map() })
@@ -151,13 +155,25 @@ async fn prepare(ledger: &Ledger, load: &Load) -> Result<Bench> {
 }
 
 impl Check {
-    async fn new(ledger: &Ledger, before: Standings, rows: &[Row]) -> Result<Self> {
+    async fn new(
+        ledger: &Ledger,
+        before: Standings,
+        rows: &[Row],
+        is_settled: bool,
+    ) -> Result<Self> {
         let client = &ledger.client;
         let mut expected = Expected::new(before);
         rows.iter().for_each(|row| expected.add(row));
-        let cut = client.cut(None).await?;
-        let accounts = expected.compare(&export(client, &cut).await?);
-        Ok(Self { accounts, audit: audit(client, &cut).await?, troubles: ledger.troubles()? })
+        let mut cut = client.cut(None).await?;
+        let mut accounts = expected.compare(&export(client, &cut).await?);
+        let at_first = accounts.mismatches;
+        // Such a run has failed already. Only a cut with every block can tell late from lost.
+        if !is_settled && let Ok(Some(quiet)) = quiet_cut(client, LATE_DRAIN).await {
+            cut = quiet;
+            accounts = expected.compare(&export(client, &cut).await?);
+        }
+        let late = at_first.saturating_sub(accounts.mismatches);
+        Ok(Self { accounts, late, audit: audit(client, &cut).await?, troubles: ledger.troubles()? })
     }
 
     fn is_ok(&self) -> bool {
@@ -167,13 +183,14 @@ impl Check {
 
 impl Display for Run {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (counts, Check { accounts, audit, troubles }) = (self.bench.counts, &self.check);
+        let (counts, Check { accounts, late, audit, troubles }) = (self.bench.counts, &self.check);
         write!(out, "{}: {} offered, {} credited", self.name, counts.offered, counts.credited)?;
         let others = [
             (counts.declined, "declined"),
             (counts.busy, "busy"),
             (counts.refused, "refused"),
             (counts.unknown, "UNKNOWN"),
+            (*late, "LATE BALANCES"),
             (accounts.mismatches, "WRONG BALANCES"),
             (audit.findings.len() as u64, "AUDIT FINDINGS"),
         ];
