@@ -1,6 +1,6 @@
 # PR16. A move to full disks is not refused if the source does not hear the warning
 
-**Part of this bug is open.**
+**Part of this bug is open below level 4.**
 
 ## How it showed
 
@@ -21,7 +21,9 @@ If the link is whole, a pull comes and denies the warning, and a single follower
 ## What is left
 
 If the destination's leader reaches none of the source's five members, the bucket still leaves. To the source that is a shard that is down. If it waited for the destination's word, no bucket could be sent to such a shard,
-which works today. That was not built.
+which works today.
+
+So at level 4 (K78), a leader that is short of disk also has its followers warn the source, with a new message. Any one of them is believed, as its pull would be. That takes 24 more small messages for each warning. Below level 4 the bucket still leaves.
 
 ## Cost
 
@@ -32,6 +34,7 @@ A follower that lies can put off each move until the destination's next pull, an
 - `no_bucket_leaves_for_full_disks_just_after_their_leader_has_lost_four_links_to_the_source`, which was an expected failure.
 - `only_a_colleague_can_speak_for_a_leader_and_only_for_one_that_cannot_be_heard` is unchanged: a bucket still leaves while one colleague lies.
 - `no_bucket_leaves_for_full_disks_just_after_their_leader_has_lost_every_link_to_the_source` is expected to fail.
+- `at_level_4_followers_warn_of_full_disks_for_a_leader_that_cannot_reach_the_source` is the same story at level 4.
 
 ## Review
 

@@ -137,6 +137,11 @@ pub enum Moving {
     WantSize(HandOver),
     /// The answer. Three let a large bucket be staged.
     Size(Box<Signed<BucketSize>>),
+    /// As `WantAccounts`, for at most so many accounts, since the link is slow. It takes level 4.
+    WantFewAccounts(u32, #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")] Vec<Wanted>),
+    /// The sender's shard is short of disk, and this one must send it no bucket. A leader has its
+    /// followers pass it on, in case its own links are lost. It takes level 4.
+    Short(ShardId),
 }
 
 /// What a member is doing. It goes to the leader several times a second, unless it says nothing.

@@ -72,10 +72,10 @@ impl Copies {
         self.0.values().filter(is_here).map(|it| (it.destination, it.hand_over))
     }
 
-    /// The next accounts of each bucket that is `wanted`, as far as one parcel's worth goes. A
+    /// The next accounts of each bucket that is `wanted`, up to `most` or one parcel's worth. A
     /// follower has no copies, and sends every account of a bucket that has left.
-    pub(crate) fn parcels(&self, chain: &Chain, wanted: &[Wanted]) -> Vec<Parcel> {
-        let (mut parcels, mut room) = (Vec::new(), Parcel::MAX);
+    pub(crate) fn parcels(&self, chain: &Chain, wanted: &[Wanted], most: usize) -> Vec<Parcel> {
+        let (mut parcels, mut room) = (Vec::new(), most.clamp(1, Parcel::MAX));
         for &Wanted { hand_over, first, base } in wanted {
             let copy = self.0.get(&hand_over.bucket);
             let rehearsed = copy.filter(|it| it.hand_over == hand_over).map(|it| &it.accounts);

@@ -155,6 +155,11 @@ impl Member {
                 self.pulses.hear(context.now, seat, pulse);
             }
             ToShard::Detour(detour) => self.handle_detour(seat, detour),
+            ToShard::Moving(Moving::Short(source))
+                if source != context.shard && source.index() < context.roster.committees.len() =>
+            {
+                context.tell_shard(source, &Moving::Short(source));
+            }
             _ => context.counters.count(Counter::MessagesOutOfRole),
         }
     }
@@ -176,10 +181,22 @@ impl Member {
     fn handle_moving(&mut self, from: (ShardId, Seat), message: Moving) {
         let Self { context, chain, leader, .. } = self;
         match (message, leader) {
-            (Moving::WantAccounts(wanted), leader) => {
+            (Moving::Short(_), leader) => {
+                context.warned_at.insert(from.0, context.now);
+                if let Some(leader) = leader {
+                    leader.channels.handle_shortage(context, from.0);
+                }
+            }
+            (Moving::WantAccounts(wanted), _) => {
+                self.handle_moving(from, Moving::WantFewAccounts(u32::MAX, wanted));
+            }
+            (Moving::WantFewAccounts(most, wanted), leader) => {
                 let none = Copies::default();
                 let copies = leader.as_ref().map_or(&none, |it| &it.departures.copies);
-                context.tell_member(from, Moving::Accounts(copies.parcels(chain, &wanted)));
+                context.tell_member(
+                    from,
+                    Moving::Accounts(copies.parcels(chain, &wanted, most as usize)),
+                );
             }
             (Moving::WantSize(hand_over), _) => {
                 if let Some(size) = chain.size_of(&hand_over) {

@@ -133,8 +133,10 @@ impl Kind {
             ToShard::Endorsed(..) => Self::Endorsed,
             ToShard::WantMainBlock(..) => Self::WantMainBlock,
             ToShard::WantLogged(_) => Self::WantLogged,
-            ToShard::Moving(Moving::Offer(_)) => Self::Offer,
-            ToShard::Moving(Moving::WantAccounts(_) | Moving::WantSize(_)) => Self::WantAccounts,
+            ToShard::Moving(Moving::Offer(_) | Moving::Short(_)) => Self::Offer,
+            ToShard::Moving(
+                Moving::WantAccounts(_) | Moving::WantFewAccounts(..) | Moving::WantSize(_),
+            ) => Self::WantAccounts,
             ToShard::Moving(Moving::Accounts(_) | Moving::Size(_)) => Self::Accounts,
             ToShard::Moving(Moving::Epochs(_)) => Self::Epochs,
             ToShard::Moving(Moving::WantHomes(_)) => Self::WantHomes,

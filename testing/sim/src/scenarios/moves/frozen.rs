@@ -539,3 +539,25 @@ fn a_shortage_of_disk_that_is_no_longer_reported_stops_no_move() -> Check {
     require!(run.home_by(0)?.shard == shard(1), "liveness", "the move is still refused");
     Ok(())
 }
+
+#[test]
+fn parcels_start_small_and_grow_while_a_member_answers_in_time() -> Check {
+    let mut run = with_a_large_bucket(5000)?;
+    run.operator.begin(run.world.now, Growth::Level);
+    run.run_for(seconds(5))?;
+    let (source, destination) = (run.leader(committee(0))?, run.leader(committee(1))?);
+    let fetched = |run: &Run| {
+        run.world.status(destination).expect("it runs").counters.get(Counter::AccountsFetched)
+    };
+    run.world.network.cut(&[destination], &[source], run.world.now + seconds(10));
+    run.begin_move(1);
+    let mut sizes = Vec::new();
+    for _ in 0..10_000 {
+        let before = fetched(&run);
+        run.run_for(millis(1))?;
+        sizes.extend(Some(fetched(&run) - before).filter(|it| *it > 0));
+    }
+    assert!(sizes.first() == Some(&256) && sizes.contains(&1024), "{sizes:?}");
+    assert_eq!(run.await_epoch(1, 1)?, 1);
+    run.finish()
+}
