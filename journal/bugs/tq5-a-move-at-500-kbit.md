@@ -14,8 +14,14 @@ Once a parcel filled the link, the next answer took over 400 ms to begin. The le
 
 The answer of any member that has been asked counts, and while one is arriving nobody else is asked. Its bytes count as hearing that committee. The timeout grows meanwhile, the request is repeated only after 5 s, and a copy of an earlier parcel is ignored.
 
-The move now takes 55 s and 3.9 MB. At 250 kbit/s it had still not ended after 172 s.
+The move then took 55 s and 3.9 MB.
+
+From level 4, the destination also says how many accounts it wants. It starts at 256, doubles that after a prompt answer, and lowers it after a late one. That costs a move on a fast link up to four more round trips. With a first version, which started at 4,096, the move took 25 s and 1.7 MB.
+
+## What is left
+
+At 250 kbit/s neither version had ended after 170 s. The link is full from the start of the move, with about 300 packets a second of 100 bytes each. So small messages crowd the parcels out. Each repeat of the operator's order goes to all five members, which is the likeliest source. That was not traced.
 
 ## Tests
 
-`a_parcel_that_comes_after_the_next_member_was_asked_is_used`. The simulator's links have no rate, so the rest was checked only on real processes.
+`parcels_start_small_and_grow_while_a_member_answers_in_time` and `a_parcel_that_comes_after_the_next_member_was_asked_is_used`. The simulator's links have no rate, so the rest was checked only on real processes.
