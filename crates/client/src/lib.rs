@@ -64,7 +64,7 @@ pub use horizon::cut_with_all_acknowledged;
 pub use kedge_api::{Error, Grant, Outcome, Progress, Scope, Stage, Token, TokenError, TokenKey};
 pub use member::Member;
 pub use network::{ConnectError, Network, RELAY_WINDOW_BYTES};
-pub use payouts::LegFate;
+pub use payouts::{LegFate, payout_keys};
 pub use pipeline::{Event, EventKind, Events, Pipeline, Submission};
 pub use race::Race;
 pub use resolver::Resolver;

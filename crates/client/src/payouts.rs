@@ -16,6 +16,15 @@ use kedge_service::{
 
 use crate::{Client, Member, access::Errand, network::Committee};
 
+/// Nobody resends these keys, so there are no terms to compare.
+const NO_DIGEST: Digest = Digest([0; 8]);
+
+/// The keys in `batch` that [`Client::pay_if_next`] made up. Those are payments by nonce all the same.
+pub fn payout_keys(batch: &Requests) -> impl Iterator<Item = ScopedKey> {
+    let own = batch.requests.iter().filter(|it| it.id.scope == batch.lane.payer);
+    own.filter(|it| it.digest == NO_DIGEST).map(|it| it.id)
+}
+
 /// What came of one payment of [`Client::pay_if_next`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LegFate {
@@ -111,7 +120,7 @@ impl Batch<'_> {
         client.confirm(self.last).await?;
         let request = |(&id, &leg)| {
             let steps = [Step::Pay(leg)];
-            KeyedRequest { epoch, ..KeyedRequest::new(id, Digest([0; 8]), steps) }
+            KeyedRequest { epoch, ..KeyedRequest::new(id, NO_DIGEST, steps) }
         };
         let requests = self.keys.iter().zip(self.legs).map(request).collect();
         let requests = Requests { lane: self.next, seen: report.seen, requests };

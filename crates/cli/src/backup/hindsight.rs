@@ -2,14 +2,16 @@
 //! See journal/decisions/312-a-restore-reads-what-survives.md.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeSet, HashSet},
     fs::File,
     io::{BufWriter, Write},
 };
 
 use anyhow::{Context, Result};
+use kedge_client::payout_keys;
 use kedge_ledger::{
-    Anchor, Delivery, Height, MAX_SHARDS, OrderId, Receipt, Record, ShardId, Transfer,
+    Anchor, Delivery, Height, Input, MAX_SHARDS, OrderId, Receipt, Record, ScopedKey, ShardId,
+    Transfer,
 };
 use kedge_service::{Entry, Fact, Section};
 use kedge_shard::AnchoredBlock;
@@ -47,7 +49,7 @@ impl Hindsight {
     ) -> Result<Self> {
         let in_flight = receipts.iter().map(|it| it.transfer().id()).collect();
         let mut hindsight = Self { in_flight, shards: anchors.len(), ..Self::default() };
-        let (mut unread, mut lost) =
+        let (mut ends, mut lost) =
             (Vec::new(), BufWriter::new(File::create(scratch.0.join(LOST))?));
         writeln!(lost, "payer,nonce,payee,amount,reference,outcome")?;
         for shard in ShardId::first(MAX_SHARDS) {
@@ -57,9 +59,8 @@ impl Hindsight {
             let last = anchors.get(shard.index()).map(|it| it.header.height()).unwrap_or_default();
             let blocks = survivors.blocks(shard)?;
             let context = || format!("cannot read the blocks of shard {shard}");
-            if !hindsight.read_after(&blocks, last, &mut lost).with_context(context)? {
-                unread.push(shard.to_string());
-            }
+            let whole_to = hindsight.read_after(&blocks, last, &mut lost).with_context(context)?;
+            ends.push(format!("block {whole_to} of shard {shard}"));
             if !notes.has_every_key_of(shard) {
                 let mut writer = KeysWriter::create(scratch, shard)?;
                 let whole_from = writer.take_window(blocks.down_from(last), last, blocks.settings);
@@ -67,31 +68,30 @@ impl Hindsight {
             }
         }
         lost.flush()?;
-        if !unread.is_empty() {
-            output::remark!(
-                "No object store here shows all that came after the backup on shard {}. \
-                 Repeat the later freezes, closings, dismissals and changes of owner by hand.",
-                unread.join(", ")
-            );
-        }
+        // A store that lacks the newest blocks looks just like one of a ledger that stopped there.
+        output::remark!(
+            "Everything was read up to {}. For what came later, list the payments, and repeat the \
+             freezes, closings, dismissals and changes of owner, by hand.",
+            ends.join(", ")
+        );
         Ok(hindsight)
     }
 
-    /// Tells whether the blocks go on from `last` with no gap.
+    /// Tells how far the blocks go on from `last` with no gap.
     fn read_after(
         &mut self,
         blocks: &Blocks,
         mut last: Height,
         lost: &mut impl Write,
-    ) -> Result<bool> {
-        let mut is_whole = blocks.are_stored;
+    ) -> Result<Height> {
         for anchored in blocks.after(last) {
             let anchored = anchored?;
-            is_whole &= anchored.block.header.height() == last.next();
-            last = anchored.block.header.height();
+            if anchored.block.header.height() == last.next() {
+                last = last.next();
+            }
             self.take(&anchored, lost)?;
         }
-        Ok(is_whole)
+        Ok(last)
     }
 
     fn take(
@@ -115,6 +115,12 @@ impl Hindsight {
                 _ => {}
             }
         }
+        let mut payouts = HashSet::new();
+        for input in block.pieces.iter().flat_map(|it| &it.inputs) {
+            if let Input::Requests(batch) = input {
+                payouts.extend(payout_keys(&batch.signed.body));
+            }
+        }
         let (height, anchored, mut next) = (block.header.height(), anchor.main_height(), Some(0));
         while let Some(first) = next {
             let section = Section::of(block, anchored, first);
@@ -122,7 +128,7 @@ impl Hindsight {
             for entry in &section.entries {
                 if let Fact::Changed(id, alteration) = entry.fact {
                     self.restrictions.take(id, anchored, alteration);
-                } else if let Some((transfer, outcome)) = payment_by_nonce(entry) {
+                } else if let Some((transfer, outcome)) = payment_by_nonce(entry, &payouts) {
                     let Transfer { payer, nonce, payee, amount, reference, .. } = transfer;
                     writeln!(lost, "{payer},{nonce},{payee},{amount},{reference},{outcome}")?;
                 }
@@ -134,9 +140,12 @@ impl Hindsight {
 }
 
 /// A payment by key is left out, since its caller makes it again. A return does not show which it was.
-fn payment_by_nonce(entry: &Entry) -> Option<(Transfer, &'static str)> {
+fn payment_by_nonce(
+    entry: &Entry,
+    payouts: &HashSet<ScopedKey>,
+) -> Option<(Transfer, &'static str)> {
     match entry.fact {
-        _ if entry.cause.is_some() => None,
+        _ if entry.cause.as_ref().is_some_and(|it| !payouts.contains(&it.key)) => None,
         Fact::Paid(transfer) | Fact::Sent(transfer) => Some((transfer, "paid")),
         Fact::Returned(transfer) => Some((transfer, "returned")),
         Fact::Declined(transfer, _) => Some((transfer, "declined")),

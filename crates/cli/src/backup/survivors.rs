@@ -27,13 +27,11 @@ pub(super) struct Survivors<'a> {
     pub(super) newest: Option<Older>,
 }
 
-/// One shard's final blocks, as far as they have survived.
+/// One shard's final blocks, as far as they have survived. Those that are only in a log are not read.
 pub(super) struct Blocks {
     relics: Relics,
     /// No block is outside these heights.
     heights: Option<RangeInclusive<u64>>,
-    /// Whether the store has any. A data folder has its newest blocks only in its log, which is not read.
-    pub(super) are_stored: bool,
     /// They have the longest key window that is known.
     pub(super) settings: BlockSettings,
 }
@@ -120,11 +118,10 @@ impl<'a> Survivors<'a> {
         });
         let stored = stored.map(|it| *it.start()..=it.end().saturating_add(FOLDER_BLOCKS));
         let settings = with_stored_window(settings, relics.key_window_hours());
-        let are_stored = stored.is_some();
         let spans = relics.archived_heights().chain(stored);
         let heights =
             spans.reduce(|all, it| *all.start().min(it.start())..=*all.end().max(it.end()));
-        Ok(Blocks { relics, heights, are_stored, settings })
+        Ok(Blocks { relics, heights, settings })
     }
 
     fn relics(&self, shard: Option<ShardId>) -> Result<(Relics, BlockSettings)> {

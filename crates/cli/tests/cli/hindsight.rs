@@ -166,3 +166,20 @@ fn the_restore_lists_how_each_lost_payment_by_nonce_ended() {
     let ends = Vec::from_iter(cells.map(|it| [it[0], it[2], it[5]].join(" ")));
     assert_eq!(ends, ["1 2 declined", "4 1 paid", "1 3 paid"]);
 }
+
+#[test]
+fn the_restore_lists_every_line_of_a_lost_payout_file_and_says_how_far_it_has_read() {
+    let old = Dev::start(&["--shards", "1"]);
+    old.ask("backup backup");
+    let wages = String::from_iter((10..50).map(|payee| format!("1;{payee};100;wage of {payee}\n")));
+    fs::write(old.path().join("wages.csv"), format!("payer;payee;amount;reference\n{wages}")).unwrap();
+    old.ask("pay --file wages.csv");
+    await_store(&old);
+    let old = old.into_folder();
+    let line = "restore backup operator/topology.toml --genesis operator/genesis.bin --dir new";
+    let said = kedge(line.split(' ')).current_dir(old.path()).output().unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
+    assert!(said.contains(" of shard 0. For what came later"), "{said}");
+    let list = fs::read_to_string(old.path().join("new/lost.csv")).unwrap();
+    assert_eq!(list.lines().filter(|it| it.ends_with(",paid")).count(), 40);
+}
