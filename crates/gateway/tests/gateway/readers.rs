@@ -231,7 +231,8 @@ async fn a_search_is_asked_of_three_members_at_most_and_they_hear_when_its_calle
     rig.until(|world| world.hoard.iter().all(|(_, call)| call.responder.is_abandoned())).await;
 }
 
-/// On a busy machine a call can end before it is passed on, so there are several.
+/// Word of a timeout travels on the stream ahead of the next call but one, however busy the machine.
+/// Only waiting for it would prove nothing, since an idle stream is closed, which abandons every call.
 #[tokio::test]
 async fn a_leader_hears_when_the_caller_of_a_resend_has_timed_out() {
     let rig = Rig::new();
@@ -239,12 +240,18 @@ async fn a_leader_hears_when_the_caller_of_a_resend_has_timed_out() {
     rig.pay(order).await;
     rig.set_mood(member(0, 0), Mood::Hoards);
     let mut door = LedgerClient::new(rig.channel(member(1, 4)));
-    for _ in 0..10 {
+    let (mut arrived, mut tries) = (0, 0..120);
+    while arrived < 10 {
+        assert!(tries.next().is_some(), "only {arrived} calls reached the leader");
         let orders = Some((&rig.signed(order)).into());
         let resend = proto::PayRequest { orders, timeout_ms: 500, ..Default::default() };
         door.pay(rig.authorized(resend)).await.unwrap_err();
-        sleep(SHORT / 2).await;
-        let has_heard = rig.world().hoard.iter().all(|(_, call)| call.responder.is_abandoned());
-        assert!(has_heard, "the leader would search on");
+        let world = rig.world();
+        let calls = world.hoard.iter().map(|(_, call)| call);
+        let resends = Vec::from_iter(calls.filter(|it| matches!(it.request, Request::Submit(_))));
+        let wanted = resends.iter().filter(|it| !it.responder.is_abandoned()).count();
+        assert!(wanted <= 2, "the leader would search on");
+        arrived = resends.len();
     }
+    rig.until(|world| world.hoard.iter().all(|(_, call)| call.responder.is_abandoned())).await;
 }
