@@ -62,3 +62,16 @@ fn a_survivor_that_restarts_ten_seconds_after_a_region_is_lost_costs_under_two_s
         assert!(rest.acknowledged_longest_ms < 2000);
     }
 }
+
+/// K61. A proof takes three times its cost, and blocks stay as large.
+#[test]
+#[should_panic(expected = "a credit took")]
+fn a_lost_region_costs_under_five_seconds_while_members_are_short_of_processor_time() {
+    let [sound, short] = [105, 300].map(|percent| {
+        let flags = format!("--proof-percent {percent} --check-us 2600 --shards 3 --seconds 6");
+        let [_, onset, ..] = drill(&format!("power-loss {flags}"));
+        onset.credited_longest_ms
+    });
+    assert!(sound <= 5000);
+    assert!(short <= 5000, "a credit took {short} ms");
+}

@@ -1,6 +1,8 @@
 //! Steady payments from one shard to another, at the usual pace of blocks and proofs, each timed from
 //! when it fell due until it was credited.
 
+mod delays;
+
 use std::{collections::VecDeque, time::Duration};
 
 use kedge_ledger::{
