@@ -97,7 +97,9 @@ class Deal:
     def is_left_to_a_new_owner(self) -> bool:
         """A teller can neither use nor cancel a key of an account that it has given away."""
         refused = {it["call"] for it in self.refusals("not_owner")}
-        return refused >= {"deal", "cancel deal"} and not self.debits and not self.events
+        changes = {it.type for it in self.case.of_account[self.asked["scope"]]}
+        is_unused = not self.debits and not self.events
+        return "account.rekeyed" in changes and refused >= {"deal", "cancel deal"} and is_unused
 
     def check(self) -> None:
         self.need("B34", self.told or self.is_left_to_a_new_owner, "no outcome")
