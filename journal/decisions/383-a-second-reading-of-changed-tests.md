@@ -2,7 +2,7 @@
 
 ## The problem
 
-A test that changes with the code that it judges can hide a bug. A reader who wrote none of these changes read the changed and deleted lines of tests from cc4225ab to aee5811c, and three earlier changes. They were read and not run, and long additions were read only in part.
+A test that changes with the code that it judges can hide a bug. A reader who wrote none of these changes read the changed and deleted lines of tests from cc4225ab to 07d64791, and three earlier changes. They were read and not run, and long additions were read only in part.
 
 ## Made stricter
 
@@ -16,6 +16,7 @@ A test that changes with the code that it judges can hide a bug. A reader who wr
 | Check | What is lost |
 |---|---|
 | `lookups_take_both_members_of_the_tellers_region…`, `status_checks_of_payees…` | 206 far lookups pass where 6 did, and twice the calls. That is the price of asking one more member (341). The first has the same slack as before. |
+| `a_marketplaces_calls_each_happen_once_in_a_dozen_storms` | Seed 2 left money in a till, and the storm was changed. Below level 4, with still clocks, it now ends by cancelling and resending refused keys. So it no longer shows that such money stays until its caller cancels. Level 4 is judged as before. |
 | N207 | An import may leave twice the empty accounts, which is a fix's price. |
 | `hostile/kinds.rs` | New messages count under old kinds, so nothing demands that a traitor sends them. |
 | The waiting members of `rollback.rs` | They may now have an alarm, though only one that names what they wait for. |
@@ -37,6 +38,14 @@ A test that changes with the code that it judges can hide a bug. A reader who wr
 | `claim` in the events' tests | A false claim at position 0 cannot be refused for its position. |
 | `bear_out_long_proofs` | Two members now have to announce a long proof. The test of one member remains. |
 | The drills' second cut | It is taken only in a run that has failed to settle. |
+| The committee's harness | Only a resumed snapshot stays counted as damaged, so K5's expected failure now shows the loss itself. Any other member that is told that it has gone back fails the test. `forge_seating` writes the same bytes as before. |
+| Tests of missing objects that also lose the parity | They take away a new copy too, and assert the same. |
+| `the_original_folder_does_not_start…` | Only its store's folder is new. |
+| The test of a resend by name | It demands the first answer for four kinds of call, and exact refusals of two others. |
+| TK2's test at level 3 | The closing may be refused, but the payment must still read as credited. |
+| The oracle's `FinalAccounts` | It is new. It forbids a false name, but does not demand that an unfinal one is left out. |
+| The scripts of LD3 and TU8 | Their verdicts are unchanged. The first also loses the store's copies. The second lets an exchange wait, which is the fix. |
+| The golden formats | Lines were only added. |
 | The storm of lapsing keys | A replay must now match in its hold and its decline too. |
 
 ## Still to do
