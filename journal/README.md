@@ -201,17 +201,25 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 
 - 310 [Tellers refuse the keys from before a restore](decisions/310-keys-outlast-a-restore.md)
 - 311 [A last backup saves what is left of each shard](decisions/311-partial-backups.md)
+- 312 [A restore reads what has survived of the old ledger](decisions/312-a-restore-reads-what-survives.md)
+- 313 [Keys from the index, and keys that nothing lists](decisions/313-keys-that-nothing-lists.md)
 - 320 [Asking the store](decisions/320-asking-the-store.md)
 - 321 [Deposits](decisions/321-deposits.md)
+- 322 [Parity in the object store](decisions/322-parity.md)
 - 330 [One fact for every loss of blocks](decisions/330-one-fact-for-every-loss.md)
-- 331 [Opening by number still answers at the acknowledgement](decisions/331-openings-by-number.md)
+- 331 [Opening by number waits for finality](decisions/331-openings-by-number.md)
 - 340 [A committee's time and key window](decisions/340-a-committees-time.md)
+- 341 [A teller asks one more member than it needs](decisions/341-one-more-member.md)
+- 342 [A request notes its names and hidden terms in a second key](decisions/342-fingerprints.md)
 - 350 [A till is no party to a request](decisions/350-a-till-is-no-party.md)
 - 351 [A closed account takes an exchange's receipt](decisions/351-binding-receipts.md)
 - 352 [A leader keeps custodians apart](decisions/352-whose-account-it-is.md)
+- 353 [Three members of the source say how large a bucket is](decisions/353-who-says-how-large-a-bucket-is.md)
 - 360 [Files that fail safe](decisions/360-files-that-fail-safe.md)
+- 361 [Tills for names that a spreadsheet can change](decisions/361-tills-for-frail-names.md)
 - 370 [The simulator counts a seat that has yet to join as damaged](decisions/370-empty-seats-count-as-damaged.md)
 - 371 [A shard with no leader testifies](decisions/371-testimony.md)
 - 380 [Sweeps at level 4](decisions/380-sweeps-at-level-4.md)
 - 381 [Checks that had been loosened](decisions/381-loosened-checks.md)
 - 382 [Promises that were weakened, or that contradict each other](decisions/382-weakened-promises.md)
+- 390 [What the fixes cost](decisions/390-what-the-fixes-cost.md)

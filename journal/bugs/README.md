@@ -465,6 +465,8 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [CR3. A leader that could not write its archive kept the lead](cr3-a-leader-that-cannot-archive.md)
 - [CR4: a restart on a short disk left the member without its index](cr4-a-restart-on-a-short-disk.md)
 - [CT1. A shifted row was paid](ct1-a-shifted-row-was-paid.md)
+- [CU1. `kedge currency` failed after it had added a currency](cu1-a-currency-added-and-called-failed.md)
+- [CU2. A teller that had just started said that a float did not exist](cu2-a-new-teller-finds-no-float.md)
 - [HI1, RC2. A teller's statement dropped lines that were kept](hi1-a-teller-drops-kept-lines.md)
 - [HI2, HI8, HI10. Adjacent periods lost a line across a move](hi2-periods-lose-lines-across-a-move.md)
 - [HI3. Balances before a time held later payments](hi3-a-time-takes-in-later-payments.md)
@@ -476,8 +478,12 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [HI11 and RV8: members waited for blocks that a retention had deleted](hi11-a-member-waited-for-pruned-blocks.md)
 - [HI12: a member that was left on the old store raised no alarm](hi12-a-member-left-on-the-old-store.md)
 - [HI13. Over HTTP/1.0, a CSV that broke off looked whole](hi13-a-short-csv-looks-whole.md)
+- [K1: one damaged object lost evicted history](k1-one-damaged-object-lost-history.md)
 - [K2 and U3. The loss of one committee undid every shard's final payments](k2-one-lost-committee-undid-every-shard.md)
 - [K4: a second bootstrap was taken though the store had the history (narrowed)](k4-a-second-bootstrap-beside-the-store.md)
+- [K5. A member that went back to a snapshot of its memory was never noticed (narrowed)](k5-a-snapshot-of-memory-went-unnoticed.md)
+- [K6, K3. A copied folder, and a named seat (no fix)](k6-a-copied-folder-on-another-host.md)
+- [K10. A lying leader can stop its committee (tried and failed)](k10-signed-generations-do-not-save-a-committee.md)
 - [K13, CN13, U23, U59. A split number was paid](k13-a-split-number-was-paid.md)
 - [K16 and K66. A closing made an exchange pay one side, or stranded a till's money](k16-an-exchange-pays-one-side.md)
 - [K17. A lost transfer's id named the next payment, once its payer had moved](k17-a-lost-id-after-a-move.md)
@@ -487,11 +493,15 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [K21. A program that ignores `rebuilds` takes a lost payment for final](k21-a-program-that-ignores-rebuilds.md)
 - [K22. A rebuilt shard's old members served commands that had the old file](k22-old-members-served-commands.md)
 - [K23, U30. One member could falsify a statement, a feed or a balance](k23-one-members-word.md)
+- [K25. Two members that lied in one lookup had a key paid twice](k25-two-liars-in-one-lookup.md)
 - [K27 and K28. A public key was taken for a secret one, or the reverse](k27-a-public-key-as-a-secret.md)
 - [K29. A teller's revoked token worked until a restart](k29-a-revoked-token-works-on.md)
 - [K30. Callers with no token could hold 600 MiB of a node](k30-strangers-with-every-connection.md)
 - [K31. The oldest retired certificates were believed again](k31-retired-certificates-crowded-out.md)
 - [K32. Retired main keys could fool a new machine](k32-an-empty-node-believed-retired-keys.md)
+- [K33. A node with a wrong clock accepts an expired certificate](k33-a-wrong-clock-and-an-expired-certificate.md)
+- [K35. A lying leader staged 4 GB of invented accounts during any move](k35-a-liar-stages-invented-accounts.md)
+- [K36. Two members made every verifier hold 640 MiB each](k36-two-liars-announce-long-proofs.md)
 - [K37. A lone member could fill an auditor's memory](k37-a-lone-member-fills-memory.md)
 - [K39. A teller that had fallen behind paid nothing](k39-a-teller-that-has-fallen-behind.md)
 - [K40: a member stayed out for a damaged `accounts.bin`](k40-no-start-without-the-first-accounts.md)
@@ -504,14 +514,19 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [K48. A retired main key stopped a channel for good](k48-a-retired-key-stops-a-channel.md)
 - [K49: a liar could seat a generation that no replacement would pass](k49-a-seat-that-could-not-be-fenced.md)
 - [K50. Two liars spoiled a refilling member's cuts](k50-two-liars-spoil-cuts.md)
+- [K54. A drill called late balances wrong](k54-late-balances-were-called-wrong.md)
 - [K63. Status checks timed out, and were not refused](k63-checks-time-out-in-line.md)
 - [K64. A resend was searched to its end after its caller had gone](k64-a-resend-whose-caller-has-gone.md)
+- [K68, TD2. A moved account could not pay by key while its former shard was stopped](k68-td2-keys-at-a-stopped-former-home.md)
+- [K69, K71, K72. Reads that could go round a stopped shard did not](k69-k71-k72-detours.md)
 - [K70. One refund held up every reader of events](k70-a-refund-holds-up-every-reader.md)
 - [K73. A read of a key said nothing while its payee's shard was down](k73-a-keys-debit-is-not-shown.md)
 - [K74. A past balance needed the account's present shard](k74-a-past-balance-needs-the-present-shard.md)
+- [K75. A teller's statement needed a payer's shard that had once been rebuilt](k75-a-statement-needs-a-rebuilt-shard.md)
 - [K92: a walk through stored blocks took over 15 s](k92-a-walk-through-a-slow-store.md)
 - [K104: a member acknowledged into a removed log file](k104-a-removed-log-still-acknowledged.md)
 - [K105. One node could pose as another to the samples](k105-any-node-passed-for-another.md)
+- [K106: a crash in mid-prune on a full disk kept a member out](k106-a-full-disk-in-mid-prune.md)
 - [K107. An idle client could not find a ledger whose nodes had nearly all moved](k107-an-idle-client-after-many-moves.md)
 - [K108. An empty channel was busy while two leaders missed each other](k108-busy-while-leaders-miss-each-other.md)
 - [K109. False pulls that kept coming lifted a channel's limit](k109-false-pulls-lift-a-limit.md)
@@ -549,6 +564,8 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [OP8, U8. An added shard silently lacked the object store or the key window](op8-an-added-shard-lacks-settings.md)
 - [OP10, LD5 and OP9. `kedge teller dismiss` left officers, or dismissed the wrong custodian](op10-dismiss-goes-by-the-wrong-key.md)
 - [R1. After `last-resort start`, a name paid another customer](r1-the-last-resort-gave-ids-away.md)
+- [R1b. After `last-resort serve`, a lost transfer's id named another](r1b-serve-gave-ids-away.md)
+- [R1c. A teller remembered a name whose opening was lost](r1c-a-teller-remembered-a-lost-name.md)
 - [R2: one shard's retention stopped another's rebuild](r2-a-retention-stopped-another-rebuild.md)
 - [R3. A backup lacked an acknowledged payment in a second currency](r3-a-backup-without-a-later-currency.md)
 - [R5. A payment that was answered as final and credited came back after a rebuild](r5-a-final-payment-came-back.md)
@@ -600,9 +617,11 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [TJ4. Refunds of one leg went at one a second](tj4-refunds-waited-for-finality.md)
 - [TK1, TL1. A key that was answered as cancelled then paid](tk1-a-cancelled-key-paid.md)
 - [TK2. A payment that was answered as final and credited came back, because a closing overtook it](tk2-a-closing-overtook-a-lost-credit.md)
+- [TK4. A closed account takes the leg of an exchange that had begun](tk4-a-closed-account-takes-an-exchanges-leg.md)
 - [TK5. Repeated updates of one account stopped every credit of a channel](tk5-updates-of-one-account-stopped-a-channel.md)
 - [TK6. A capture of a hold whose end was pruned got `not_kept`](tk6-a-pruned-hold-was-not-declined.md)
 - [TL2. TypeScript never got a page that took over 11 s](tl2-typescript-never-got-a-slow-page.md)
+- [TL3. A captured hold could not be read while its payee's shard was down](tl3-a-captured-hold-needs-its-payee.md)
 - [TL4. A hold whose capture came back counted as paid](tl4-a-returned-capture-counted-as-paid.md)
 - [TL5 and TK3. The binding bit of an exchange's leg misled three readers](tl5-the-binding-bit-misled-readers.md)
 - [TL6. A dismissed custodian's exchange paid one side](tl6-a-dismissed-custodians-exchange.md)
@@ -616,14 +635,34 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [TM7. The only shard's rebuild refused that shard's own key window](tm7-a-rebuild-refused-its-own-key-window.md)
 - [TO1, TO2, TO3. A last backup needed more than the store](to1-a-last-backup-needed-more-than-the-store.md)
 - [TO4, TO5. A slow link passed for a lost shard, and still failed whole backups](to4-a-slow-link-passed-for-a-lost-shard.md)
+- [TO6. A last backup stopped silently at one lost anchor](to6-a-last-backup-stopped-at-a-lost-anchor.md)
 - [TP3, TP4. The operator's copy of the roster was stale or missing](tp3-the-operators-roster-went-stale.md)
+- [TP5, TP1 and TP2: blocks became final with no copy outside their committee](tp5-a-clock-opened-the-gate.md)
+- [TQ3. Commands idled 3 s for each page that only one member keeps](tq3-three-seconds-a-page.md)
+- [TQ5. A move over 500 kbit/s never ended (narrowed)](tq5-a-move-at-500-kbit.md)
 - [TS1. A lookup of keys waited over 15 s for its turn](ts1-a-lookup-with-no-answer.md)
+- [TT1: a damaged `accounts.bin` and a power cut stopped a shard](tt1-no-leader-without-the-first-accounts.md)
+- [TT2. A machine that heard nobody took its excuse back](tt2-a-deaf-machine-lost-its-excuse.md)
+- [TT3, TT6. At level 4 one clock still decided, beside two stopped or empty members](tt3-stopped-members-vote-for-one-clock.md)
+- [TT7. `kedge admit` took a shard that ran an old build](tt7-admit-took-an-old-build.md)
+- [TT8. After a rebuild, a statement gave a returned payment an id that named nothing](tt8-a-return-with-another-id.md)
+- [TU1. Python could not wait for finality on a restored ledger](tu1-python-on-a-restored-ledger.md)
+- [TU4. Python's wallet gave up beside a payout file](tu4-a-wallet-gave-up-beside-a-payout.md)
+- [TU5. A name that became an ordinary one was funded again](tu5-a-padded-name-was-funded-again.md)
+- [TU6. After a restore, the console called a paid key unused](tu6-the-console-called-an-old-key-unused.md)
+- [TU7. A freeze that was called off was carried out after a restore](tu7-a-called-off-freeze-after-a-restore.md)
+- [TU8. An exchange paid one side, when a rebuild lost its payee's opening](tu8-an-exchange-to-a-lost-opening.md)
+- [TU9. The teller's clients dropped the cursor of a pruned statement](tu9-teller-clients-dropped-a-pruned-cursor.md)
+- [TV2. A rolled ledger's store gave no last backup](tv2-no-last-backup-without-a-roster.md)
+- [TV3: new disks for the main members dropped the deposits](tv3-new-main-disks-dropped-deposits.md)
+- [TV4: a rebuild shortened the key window of a shard of 249b0461](tv4-a-rebuild-shortened-the-key-window.md)
+- [TW1 to TW4. A restore trusted its list of lost payments too far](tw1-the-list-of-lost-payments-was-short.md)
 - [U1: a slow store and five lost disks lost final payments](u1-a-slow-store-lost-final-payments.md)
 - [U2. `kedge pay` exited 0 for a payment that a rebuild then lost](u2-commands-ended-before-finality.md)
 - [U4: a member with old damage was called healthy (narrowed)](u4-old-damage-was-called-healthy.md)
 - [U5: a member acknowledged into a covered folder](u5-a-swapped-folder-lost-a-payment.md)
 - [U6: a full disk kept no copy of overwritten orders (narrowed)](u6-a-full-disk-kept-no-overwritten-orders.md)
-- [U7: a layer that both checkpoints share was damaged unseen (narrowed)](u7-a-shared-layer-was-damaged-unseen.md)
+- [U7: a layer that both checkpoints share could be wrong unseen](u7-a-shared-layer-was-damaged-unseen.md)
 - [U8. Two members with a shorter key window had keys paid twice](u8-two-short-windows-pay-twice.md)
 - [U9, U14, U37, U54. History was called gone while its keepers were silent](u9-silence-taken-for-pruning.md)
 - [U10. A restore forgot every idempotency key](u10-a-restore-forgot-keys.md)
@@ -636,16 +675,21 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [U21. A shard that had not heard of a rebuild dealt a lost account's number](u21-a-lost-number-dealt-after-a-move.md)
 - [U24 and K12. A restore undid freezes, new owners and payments that the store still had](u24-a-restore-undid-freezes.md)
 - [U25. One custodian read, froze and closed another's accounts](u25-custodians-freeze-each-other.md)
+- [U26. A node can use the tokens that it has seen, for ever](u26-a-node-can-use-its-callers-tokens.md)
 - [U27. Another request with the same digest got a replay](u27-two-requests-with-one-digest.md)
 - [U28. Callers with no token could fill a teller's connections](u28-strangers-fill-a-teller.md)
 - [U29 and TA4. One payer took all of a shard's holds, and holds at once passed the limit](u29-one-payer-takes-all-holds.md)
+- [U31. The operator's key cannot be replaced](u31-the-operators-key-cannot-be-replaced.md)
 - [U32. An interrupted `kedge currency add` left the issuer's key an officer](u32-a-reserved-issuer-is-an-officer.md)
 - [U33. A stolen node could raise the level](u33-a-stolen-node-raises-the-level.md)
 - [U34, U38. One shard that could not answer stopped all the others](u34-one-dead-machine-stops-every-shard.md)
+- [U34, K46, K76 to K80, U41. Stops that raised no alarm](u34-stops-without-an-alarm.md)
+- [U40: a lost index came back too slowly on a busy disk](u40-a-lost-index-waited-for-syncs.md)
 - [U41. The roster could fill with no warning](u41-the-roster-fills-in-silence.md)
 - [U42. The program panicked where it could get no random bytes](u42-a-panic-without-dev.md)
 - [U43, TB3, C5, C6. Readers from `now` skipped events, or stopped](u43-now-moves-on.md)
+- [U49. A flood through one teller holds up a payer at another](u49-a-flood-at-another-teller.md)
 - [U50. A backup saved nothing while any shard was down](u50-no-backup-during-an-outage.md)
 - [U52. A rebalance stopped at a bucket that is too large to move](u52-a-rebalance-stops-at-a-large-bucket.md)
 - [U65. No storm outlasted the key window, and two fast clocks shortened it](u65-two-fast-clocks-shorten-the-window.md)
-- [W33. Refunds that a payee signed added up to more than their leg](w33-refunds-beyond-their-leg.md)
+- [W33 and TN1. Refunds that a payee signed added up to more than their leg](w33-refunds-beyond-their-leg.md)

@@ -120,3 +120,42 @@ def test_a_payment_in_flight_that_came_back_unseen_is_not_credited(site, trigger
         as_of_an_earlier_release(site.root / "backup")
     new = Deployed(site, "new", has_store=False).restore("backup", old).boot()
     promise(new.node().balance(payee) == 0, "the payee has what came back")
+
+
+@open_bug("TW2")
+def test_a_freeze_that_the_store_missed_outlasts_a_restore(site, trigger):
+    old = Deployed(site).init().boot()
+    account, thief = old.open(2)
+    old.pay(0, account, 1000)
+    teller = old.custodian()
+    old.ask("backup", "before")
+    if trigger:
+        old.store.rename(site.root / "away")
+        old.store.touch()
+    teller.update(account, frozen=True, wait_for="final").ok()
+    if not trigger:
+        old.await_store()
+    old.kill_all()
+    if trigger:
+        old.store.unlink()
+        (site.root / "away").rename(old.store)
+    for name in [*members(0), *members("main")]:
+        (old.folder / "nodes" / name / "data").symlink_to(old.data(name))
+    new = Deployed(site, "new").restore("before", old).boot()
+    spent = new.attempt("pay", account, thief, 900, "--key", "owner.key")
+    promise(new.node().balance(thief) == 0, spent)
+
+
+@open_bug("TW4")
+def test_a_second_restore_makes_the_same_old_keys(site, trigger):
+    old = Deployed(site).init().boot()
+    old.custodian().open("alice")
+    old.ask("backup", "before", "--without-keys")
+    old.await_store()
+    old.kill_all()
+    first = Deployed(site, "first", has_store=False).restore("before", old)
+    if trigger:
+        shutil.rmtree(old.store)
+    second = Deployed(site, "second", has_store=False).restore("before", old)
+    files = {(it.folder / "operator/old-keys.bin").read_bytes() for it in (first, second)}
+    promise(len(files) == 1, files)
