@@ -1,4 +1,4 @@
-# TT2. A machine that heard nobody took its excuse back
+# TT2, TY1. A machine that heard nobody took its excuse back
 
 ## How it showed
 
@@ -13,6 +13,8 @@ A leader readmitted any seat that spoke, and excused only a silent one. An old b
 ## Fix
 
 Only a message that is addressed to this boot shows that a seat is present. One that hears nobody is excused like a silent one.
+
+An independent test of this fix found that a machine which goes deaf while it runs still knows that boot, and kept its seat by asking for pre-votes (TY1). Those no longer count. One that goes deaf in the middle of its rejoining still does, through its roll calls.
 
 ## Tests
 

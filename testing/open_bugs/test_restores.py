@@ -149,7 +149,8 @@ def test_a_freeze_that_the_store_missed_outlasts_a_restore(site, trigger):
 @open_bug("TW4")
 def test_a_second_restore_makes_the_same_old_keys(site, trigger):
     old = Deployed(site).init().boot()
-    old.custodian().open("alice")
+    teller = old.custodian()
+    teller.update(teller.open("alice"), frozen=True, wait_for="final").ok()
     old.ask("backup", "before", "--without-keys")
     old.await_store()
     old.kill_all()

@@ -172,7 +172,8 @@ fn the_restore_lists_every_line_of_a_lost_payout_file_and_says_how_far_it_has_re
     let old = Dev::start(&["--shards", "1"]);
     old.ask("backup backup");
     let wages = String::from_iter((10..50).map(|payee| format!("1;{payee};100;wage of {payee}\n")));
-    fs::write(old.path().join("wages.csv"), format!("payer;payee;amount;reference\n{wages}")).unwrap();
+    fs::write(old.path().join("wages.csv"), format!("payer;payee;amount;reference\n{wages}"))
+        .unwrap();
     old.ask("pay --file wages.csv");
     await_store(&old);
     let old = old.into_folder();

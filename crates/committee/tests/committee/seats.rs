@@ -439,8 +439,11 @@ fn two_excused_seats_elect_nobody_who_has_won_a_pre_vote() {
 #[test]
 fn a_machine_that_speaks_and_hears_nobody_holds_up_no_roll_call() {
     let hears = |letter: &Letter| letter.to != 4;
-    for mut cluster in [two_excused(), Cluster::led_by_0(0)] {
-        cluster.restart(4);
+    for case in 0..4 {
+        let mut cluster = if case < 2 { two_excused() } else { Cluster::led_by_0(0) };
+        if case % 2 == 0 {
+            cluster.restart(4);
+        }
         cluster.wait(ALL, ms(Timing::default().excuse_silent_ms + 1000), hears);
         assert_eq!(duties(&cluster, 0)[4], Excused);
         (0..4).for_each(|at| cluster.restart(at));

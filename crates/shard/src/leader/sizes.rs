@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use kedge_ledger::{BucketSize, HandOver, Level, Seat, ShardId, Signed};
+use kedge_ledger::{BucketSize, HandOver, Level, MAJORITY, Seat, ShardId, Signed};
 use kedge_wire::Moving;
 
 use crate::{Measured, Warrant, context::Context};
@@ -33,6 +33,18 @@ impl Sizes {
             return Some(due);
         }
         context.tell_shard(source, &Moving::WantSize(hand_over));
+        let sizes = self.measure(context, source, hand_over)?;
+        let enrolment = context.roster_evidence.as_ref()?.enrolment(source);
+        Some(Warrant::Sized(Measured { due, source, enrolment, sizes }.into()))
+    }
+
+    /// The answers that a warrant would have.
+    pub(super) fn measure(
+        &self,
+        context: &Context,
+        source: ShardId,
+        hand_over: HandOver,
+    ) -> Option<[Signed<BucketSize>; MAJORITY]> {
         let enrolment = context.roster_evidence.as_ref()?.enrolment(source)?;
         let counts = |(seat, size): &(&Seat, &Signed<BucketSize>)| {
             size.signer == enrolment.keys.0[seat.index()] && size.body.epoch == hand_over.epoch
@@ -40,7 +52,6 @@ impl Sizes {
         // The least of the three counts, so a liar's low figure is left out if three others answer.
         let mut sizes = Vec::from_iter(self.0.iter().filter(counts).map(|it| it.1.clone()));
         sizes.sort_by_key(|it| Reverse(it.body.capacity));
-        let (sizes, enrolment) = (sizes.first_chunk()?.clone(), Some(enrolment));
-        Some(Warrant::Sized(Measured { due, source, enrolment, sizes }.into()))
+        sizes.first_chunk().cloned()
     }
 }

@@ -118,6 +118,18 @@ fn with_a_large_bucket(uncopied_accounts: u64) -> Check<Run> {
     Run::started(plan)
 }
 
+#[test]
+fn a_parcel_that_comes_before_its_buckets_size_is_not_fetched_in_vain() -> Check {
+    let mut run = with_a_large_bucket(5000)?;
+    run.operator.begin(run.world.now, Growth::Level);
+    run.run_for(seconds(5))?;
+    run.begin_move(1);
+    assert_eq!(run.await_epoch(1, 1)?, 1);
+    assert_eq!(run.world.roster.level(), kedge_ledger::Level::STRICT);
+    assert_eq!(run.count(Counter::FetchesInVain), 0);
+    run.finish()
+}
+
 /// The switch comes before the move, or in the middle of it. Both leaders die on the way.
 #[test]
 fn at_level_4_a_bucket_that_needs_a_warrant_arrives_on_its_members_word() -> Check {
