@@ -642,7 +642,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [TQ5. A move over 500 kbit/s never ended (narrowed)](tq5-a-move-at-500-kbit.md)
 - [TS1. A lookup of keys waited over 15 s for its turn](ts1-a-lookup-with-no-answer.md)
 - [TT1: a damaged `accounts.bin` and a power cut stopped a shard](tt1-no-leader-without-the-first-accounts.md)
-- [TT2. A machine that heard nobody took its excuse back](tt2-a-deaf-machine-lost-its-excuse.md)
+- [TT2, TY1. A machine that heard nobody took its excuse back](tt2-a-deaf-machine-lost-its-excuse.md)
 - [TT3, TT6. At level 4 one clock still decided, beside two stopped or empty members](tt3-stopped-members-vote-for-one-clock.md)
 - [TT7. `kedge admit` took a shard that ran an old build](tt7-admit-took-an-old-build.md)
 - [TT8. After a rebuild, a statement gave a returned payment an id that named nothing](tt8-a-return-with-another-id.md)
@@ -657,6 +657,11 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [TV3: new disks for the main members dropped the deposits](tv3-new-main-disks-dropped-deposits.md)
 - [TV4: a rebuild shortened the key window of a shard of 249b0461](tv4-a-rebuild-shortened-the-key-window.md)
 - [TW1 to TW4. A restore trusted its list of lost payments too far](tw1-the-list-of-lost-payments-was-short.md)
+- [TY2. A rebalance fetched each bucket twice](ty2-a-rebalance-fetched-each-bucket-twice.md)
+- [TY3, TX1. Two stops that fixes brought in (open)](ty3-starting-accounts-are-read-once.md)
+- [TZ1. A silent main shard let a second bootstrap through](tz1-a-silent-main-shard-vouched.md)
+- [TZ2. A restore ignored parity](tz2-a-restore-ignored-parity.md)
+- [TZ3. Parity is not made again after a signed loss (open)](tz3-parity-after-a-signed-loss.md)
 - [U1: a slow store and five lost disks lost final payments](u1-a-slow-store-lost-final-payments.md)
 - [U2. `kedge pay` exited 0 for a payment that a rebuild then lost](u2-commands-ended-before-finality.md)
 - [U4: a member with old damage was called healthy (narrowed)](u4-old-damage-was-called-healthy.md)

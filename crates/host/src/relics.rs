@@ -79,7 +79,9 @@ impl Relics {
         let mut found = Vec::from_iter(heights.iter().map(|&height| self.archived(height)));
         let lacking = heights.iter().zip(&mut found).filter(|(_, block)| block.is_none());
         let (sought, places): (Vec<u64>, Vec<_>) = lacking.map(|(at, place)| (*at, place)).unzip();
-        for (place, pack) in iter::zip(places, self.shelf.iter().flat_map(|it| it.read(&sought))) {
+        for (place, pack) in
+            iter::zip(places, self.shelf.iter().flat_map(|it| it.read_or_mend(&sought)))
+        {
             match pack.map(|mut records| records.pop()) {
                 Ok(Some(Record::Shard(block))) => *place = Some(block),
                 Err(error @ ObjectError::Unavailable(_)) => return Err(error),
@@ -159,7 +161,7 @@ impl Relics {
 }
 
 fn stored_round(shelf: &Shelf, slot: u64) -> Option<ArchivedRound> {
-    match shelf.read(&[slot]).pop()?.ok()?.into_iter().find(|it| it.slot() == slot)? {
+    match shelf.read_or_mend(&[slot]).pop()?.ok()?.into_iter().find(|it| it.slot() == slot)? {
         Record::Main(round) => Some(ArchivedRound::clone(&round)),
         Record::Shard(_) => None,
     }

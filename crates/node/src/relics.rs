@@ -1,4 +1,4 @@
-//! What [`Relics`] need of real machines: their store and their data folders. Neither is written to.
+//! What [`Relics`] need of real machines: their store and their data folders.
 
 use std::{path::Path, sync::Arc};
 

@@ -1,5 +1,5 @@
 //! What has survived of the old ledger beside its backup: its object store, the data folders that are
-//! on this machine, and the operator's folder. They are only read, and no node is asked.
+//! on this machine, and the operator's folder. No node is asked.
 
 use std::{iter, ops::RangeInclusive, path::Path, sync::Arc};
 

@@ -43,7 +43,7 @@ impl AccountTable {
         occupied.map(|(id, accounts)| Some((id, hash(accounts)?))).collect()
     }
 
-    /// Adds the accounts that a [`Snapshot`](crate::Snapshot) wrote, and gives its books.
+    /// Adds the accounts that a [`Snapshot`] wrote, and gives its books.
     pub fn read_snapshot(&mut self, reader: &mut impl io::Read) -> io::Result<Books> {
         let (books, count) = <(Books, u64)>::deserialize_reader(reader)?;
         let mut previous = None;

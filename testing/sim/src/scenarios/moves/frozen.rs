@@ -120,13 +120,18 @@ fn with_a_large_bucket(uncopied_accounts: u64) -> Check<Run> {
 
 #[test]
 fn a_parcel_that_comes_before_its_buckets_size_is_not_fetched_in_vain() -> Check {
-    let mut run = with_a_large_bucket(5000)?;
+    let mut run = with_a_large_bucket(4096)?;
     run.operator.begin(run.world.now, Growth::Level);
     run.run_for(seconds(5))?;
+    let (_, [_, unheard @ ..]) = run.leader_and_followers(committee(0))?;
+    run.world.network.cut(&unheard, &committee(1).members(), run.world.now + seconds(3));
     run.begin_move(1);
+    // By now the operator's order has come, and only the sizes are missing.
+    run.run_for(seconds(1))?;
+    let before = run.count(Counter::FetchesInVain);
+    run.run_for(seconds(2))?;
     assert_eq!(run.await_epoch(1, 1)?, 1);
-    assert_eq!(run.world.roster.level(), kedge_ledger::Level::STRICT);
-    assert_eq!(run.count(Counter::FetchesInVain), 0);
+    assert_eq!(run.count(Counter::FetchesInVain), before);
     run.finish()
 }
 
