@@ -124,10 +124,10 @@ fn a_parcel_that_comes_before_its_buckets_size_is_not_fetched_in_vain() -> Check
     run.operator.begin(run.world.now, Growth::Level);
     run.run_for(seconds(5))?;
     let (_, [_, unheard @ ..]) = run.leader_and_followers(committee(0))?;
-    run.world.network.cut(&unheard, &committee(1).members(), run.world.now + seconds(3));
+    run.world.network.cut(&unheard, &committee(1).members(), run.world.now + seconds(4));
     run.begin_move(1);
-    // By now the operator's order has come, and only the sizes are missing.
-    run.run_for(seconds(1))?;
+    // The first parcel comes before the operator's order, which costs one round of the members.
+    run.run_for(seconds(2))?;
     let before = run.count(Counter::FetchesInVain);
     run.run_for(seconds(2))?;
     assert_eq!(run.await_epoch(1, 1)?, 1);
