@@ -228,6 +228,8 @@ fn a_member_that_can_keep_no_mark_is_bootstrapped_only_on_the_operators_word() {
     let state = ledger.join("nodes/main-2/state");
     fs::remove_dir(&state).unwrap();
     fs::write(state, "").unwrap();
+    // The refused command may tell the shard first. The second then needs a store that answers.
+    fs::create_dir(ledger.join("objects")).unwrap();
     let _nodes = ["main", "shard-0"].map(|name| start_committee(ledger, name));
     common::refuse(&mut kedge_in(ledger, "bootstrap --dir ."), "main-2 cannot write");
     succeed(&mut kedge_in(ledger, "bootstrap --dir . --never-started"));
