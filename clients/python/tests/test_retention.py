@@ -57,5 +57,12 @@ def test_what_is_pruned_is_never_taken_for_unpaid_or_for_the_whole(tmp_path):
         with kedge.Teller(listing["url"], listing["token"], timeout=PATIENCE) as teller:
             with pytest.raises(kedge.Pruned, match="not_kept") as refusal:
                 teller.statement(payer)
-            kept = teller.statement(payer, refusal.value.cursor)
+            cursor, kept = refusal.value.cursor, None
+            # Pruning goes on, so the start can move between two reads.
+            while kept is None:
+                try:
+                    kept = teller.statement(payer, cursor)
+                except kedge.Pruned as pruned:
+                    assert int(pruned.cursor.split(".")[0]) > int(cursor.split(".")[0])
+                    cursor = pruned.cursor
             assert [line.balance for line in kept.lines] == [90]
