@@ -18,7 +18,7 @@ The file's age alone was not enough: a slow relay then skipped events if the fil
 
 ## Cost
 
-If no shard gives the time, the teller counts on from when one last did. A teller that has never reached a shard gives its own, marked as such, and takes off its clock's lead when that cursor comes back (TL9). That skipped events if the clock was corrected meanwhile, as a reading of the code showed. So the cursor also has how long the process had run, and that process goes by this alone. Another process cannot: it gets the same cursor from a teller with a true clock now, and from one that was a day fast a day ago. It took off its own lead, and so refused the cursor or skipped events (TU3, from an independent test). It now starts an hour before the cursor or the present, whichever is earlier. Starting at the beginning would never skip, but would send all history to a reader from `now` though every clock is right. A 503 there stopped it for good (TJ1).
+If no shard gives the time, the teller counts on from when one last did. A teller that has never reached a shard gives its own, marked as such, and takes off its clock's lead when that cursor comes back (TL9). That skipped events if the clock was corrected meanwhile, as a reading of the code showed. So the cursor also has how long the process had run, and that process goes by this alone. Another process cannot: it gets the same cursor from a teller with a true clock now, and from one that was a day fast a day ago. It took off its own lead, and so refused the cursor or skipped events ([TU3](tu3-a-cursor-forgets-its-age.md)). A 503 there stopped it for good (TJ1).
 
 ## Tests
 

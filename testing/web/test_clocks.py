@@ -70,6 +70,22 @@ def test_an_event_source_misses_nothing_at_a_teller_that_has_never_had_the_time(
             assert paid in [it["data"].get("transfer") for it in read(reader, start["id"])]
 
 
+@pytest.mark.parametrize("environment", [86400], indirect=True)
+def test_an_event_source_that_must_go_on_waiting_has_its_cursor_renewed(
+    ledger, teller, environment, tmp_path
+):
+    with ExitStack() as stack:
+        with ledger.paused(*ledger.nodes):
+            starting = second_teller(ledger, teller.token, tmp_path / "log", environment)
+            wrong = stack.enter_context(starting)
+            _, start = messages(follow(wrong, "now", EVENT_SOURCE))
+            _, again = messages(follow(wrong, "now", EVENT_SOURCE | {"Last-Event-ID": start["id"]}))
+        assert again["id"] != start["id"]
+        paid = wrong.pay(6, 8, 1).json()["id"]
+        for reader in (wrong, teller):
+            assert paid in [it["data"].get("transfer") for it in read(reader, again["id"])]
+
+
 def test_an_event_source_misses_nothing_when_its_tellers_clock_is_corrected(
     ledger, teller, environment, tmp_path
 ):

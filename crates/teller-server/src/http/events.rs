@@ -24,7 +24,7 @@ use tokio::{
 
 use super::{
     Caller, JSON, Problem, Reason,
-    own_clock::{OwnClock, earlier_by},
+    own_clock::{OwnClock, RECONNECT_PAUSE, Reading, earlier_by},
     places::{Place, Places},
 };
 use crate::ConfigError;
@@ -140,27 +140,67 @@ impl Caller {
         self.head.headers.get(header::ACCEPT).is_some_and(|it| it == "text/event-stream")
     }
 
-    /// Where to start, whose events to give, and how many. A browser that connects again sends the
-    /// same URL, so its `Last-Event-ID` overrules `from`.
-    async fn selection(&self) -> Result<(Start, Filter, Option<usize>), Problem> {
-        let Query(Parameters { from, buckets, limit }) =
+    /// A browser that connects again sends the same URL, so its `Last-Event-ID` overrules `from`.
+    fn parameters(&self) -> Result<Parameters, Problem> {
+        let Query::<Parameters>(given) =
             Query::try_from_uri(&self.head.uri).map_err(|it| Problem::malformed(it.body_text()))?;
         let last_id = self.head.headers.get("last-event-id").filter(|id| !id.is_empty());
         let last_id = last_id.map(|id| id.to_str().or(Err(Error::Unreadable))).transpose()?;
-        let from = last_id.or(from.as_deref()).unwrap_or("beginning");
-        let start = match self.app.events.own_clock.read(from) {
-            Some(reading) => {
-                let now = self.app.client.with_timeout(CLOCK_TIMEOUT).time().await?;
-                let time = reading.by_ledger(now);
-                match self.app.client.ensure_since_restore(time).await {
-                    Err(kedge_client::Error::Malformed(_)) => Start::Beginning,
-                    checked => checked.map(|()| Start::Time(time))?,
-                }
-            }
+        Ok(Parameters { from: last_id.map(str::to_owned).or(given.from), ..given })
+    }
+
+    /// Where to start, whose events to give, and how many.
+    async fn selection(&self) -> Result<(Start, Filter, Option<usize>), Problem> {
+        let Parameters { from, buckets, limit } = self.parameters()?;
+        let buckets = buckets.map(|text| text.parse()).transpose().map_err(Problem::malformed)?;
+        let filter = Filter { buckets, accounts: self.permit.accounts.clone() };
+        let from = from.as_deref().unwrap_or("beginning");
+        let start = match self.app.events.own_clock.read(from, self.began) {
+            Some(reading) => self.start_for(&reading, &filter).await?,
             None => Start::parse(from, self.app.client.genesis().id())?,
         };
-        let buckets = buckets.map(|text| text.parse()).transpose().map_err(Problem::malformed)?;
-        Ok((start, Filter { buckets, accounts: self.permit.accounts.clone() }, limit))
+        Ok((start, filter, limit))
+    }
+
+    /// The earliest of a reading's starts that is kept, or else its last.
+    async fn start_for(&self, reading: &Reading, filter: &Filter) -> Result<Start, Problem> {
+        let time = self.app.client.with_timeout(CLOCK_TIMEOUT).time().await?;
+        let mut times = reading.starts(time, std::time::Instant::now()).into_iter();
+        loop {
+            let time = times.next().expect("the last one is taken");
+            let start = match self.app.client.ensure_since_restore(time).await {
+                Err(kedge_client::Error::Malformed(_)) => Start::Beginning,
+                checked => checked.map(|()| Start::Time(time))?,
+            };
+            if times.len() == 0 || self.is_kept(start, filter.clone()).await? {
+                return Ok(start);
+            }
+        }
+    }
+
+    async fn is_kept(&self, start: Start, filter: Filter) -> Result<bool, Problem> {
+        let events = &self.app.events;
+        let (_place, stream) = (events.places.take(self.permit.id)?, events.stream.clone());
+        match events.run(async move { stream.open(start, filter).await?.read(1).await }).await {
+            Err(problem) if problem.reason == Reason::NotKept => Ok(false),
+            read => read.map(|_| true),
+        }
+    }
+
+    /// The cursor to come back with, if the one that was given would stand for a later moment by then.
+    async fn renewed_cursor(&self) -> Option<String> {
+        let (client, own_clock) = (&self.app.client, &self.app.events.own_clock);
+        let from = self.parameters().ok()?.from?;
+        let reading = if matches!(Start::parse(&from, client.genesis().id()), Ok(Start::Now)) {
+            let time = client.with_timeout(CLOCK_TIMEOUT).time().await;
+            if let Some(time) = time.ok().or_else(|| client.presumed_time()) {
+                return Some(kedge_client::format_time(earlier_by(time, self.began.elapsed())));
+            }
+            Reading::of(self.began)
+        } else {
+            own_clock.read(&from, self.began)?
+        };
+        Some(own_clock.write(&reading, std::time::Instant::now()))
     }
 }
 
@@ -218,16 +258,9 @@ async fn fill_page(
 pub(super) async fn follow(caller: Caller) -> Result<Response, Problem> {
     match open_stream(&caller).await {
         Err(problem) if problem.reason.is_transient() && caller.is_event_source() => {
-            let mut body = format!(": {}\nretry: 1000\n\n", <&str>::from(problem.reason));
-            if let Ok((Start::Now, ..)) = caller.selection().await {
-                let now = caller.app.client.with_timeout(CLOCK_TIMEOUT).time().await;
-                let waited = caller.began.elapsed();
-                body +=
-                    &starting_point(match now.ok().or_else(|| caller.app.client.presumed_time()) {
-                        Some(now) => kedge_client::format_time(earlier_by(now, waited)),
-                        None => caller.app.events.own_clock.cursor(waited),
-                    });
-            }
+            let (reason, pause_ms) = (<&str>::from(problem.reason), RECONNECT_PAUSE.as_millis());
+            let mut body = format!(": {reason}\nretry: {pause_ms}\n\n");
+            body.extend(caller.renewed_cursor().await.map(starting_point));
             Ok((STREAM_HEADERS, body).into_response())
         }
         opened => opened,
