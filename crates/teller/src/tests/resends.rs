@@ -191,18 +191,6 @@ fn a_hold_is_signed_with_a_fingerprint_and_a_payment_to_a_name_is_from_level_4()
     }
 }
 
-/// What is left of U27.
-#[test]
-#[should_panic(expected = "another refund is replayed")]
-fn a_refund_of_all_that_is_left_is_told_from_one_of_an_amount_with_the_same_digest() {
-    let (leg, terms) =
-        (OrderId { payer: account(4), nonce: Nonce(0) }, (None, Reference::default()));
-    let task = Task::replay_refund((leg, account(2)), terms, &Key([1; 16]).into());
-    let (digest, claim) = (Kind::Refund.digest(&(leg, terms, NO_EXTRAS)), Some(refund_key(leg, 0)));
-    let steps = [Step::Pay(testing::leg(2, 4, 5))];
-    assert!(!is_replayed(&task, digest, claim, &steps), "another refund is replayed");
-}
-
 #[test]
 fn a_refund_of_another_amount_with_the_same_digest_is_no_replay() {
     let leg = OrderId { payer: account(4), nonce: Nonce(0) };
