@@ -20,7 +20,9 @@ Indexing the window again was rejected, since a member answers for no key meanwh
 
 ## Cost
 
-A refund of a pruned payment costs up to 16 pages of a statement, and a lookup for each payer in them. An old refund is still not found if it is further back than that, or was declined or returned. A key that was cancelled also gets `not_kept`: only the pruned leg said whose key it is, and any account may have cancelled that text. A flawed call gets 503 in place of 400 while its shard is down.
+The search ended after 16 pages at first, so a paid refund that was further back still got `not_kept`. It now reads all that is kept of the statement, with a lookup for each payer in it. If the call's time runs out first, the answer is 503. So a refund of a very busy payer's pruned payment gets 503 in place of 409.
+
+An old refund that was declined or returned left the payer no money, and still gets `not_kept`. A key that was cancelled also gets `not_kept`: only the pruned leg said whose key it is, and any account may have cancelled that text. A flawed call gets 503 in place of 400 while its shard is down.
 
 ## Tests
 

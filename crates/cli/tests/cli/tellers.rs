@@ -369,4 +369,14 @@ fn a_refund_that_no_member_has_indexed_by_its_leg_is_replayed_once_that_is_prune
     });
     assert_eq!(refund("return")["id"], first["id"]);
     assert_eq!(refund("another")["reason"], "not_kept");
+
+    // The refund is now many pages back.
+    (2..22).for_each(|key| drop(eventually("it pays", || teller.pay(key))));
+    proxy.edit(|_, request| match request {
+        Request::Query(Query::LastInSeries(series)) => *series = KeySeries([0; _]),
+        Request::Query(Query::Statement { limit, .. }) => *limit = 1,
+        _ => {}
+    });
+    assert_eq!(refund("return")["id"], first["id"]);
+    assert_eq!(refund("another")["reason"], "not_kept");
 }

@@ -22,8 +22,7 @@ use super::{
     writes::write_request,
 };
 
-/// The most pages of a payer's statement that are searched for a refund whose leg is pruned.
-const MAX_PAGES: usize = 16;
+/// The size of the pages of a payer's statement that are searched for a refund whose leg is pruned.
 const PAGE_LINES: u32 = 1024;
 
 write_request! {
@@ -158,7 +157,11 @@ impl Caller {
         let selection = Selection { newest_first: true, ..Selection::default() };
         let (mut from, mut tried) = (selection.start(), BTreeSet::from([leg.payer]));
         let mut doubt = None;
-        for _ in 0..MAX_PAGES {
+        loop {
+            // A search that is cut short does not show that the key is free.
+            if self.time_left().is_zero() {
+                return Err(Failure::Unavailable(None).into());
+            }
             let client = self.app.client.with_timeout(self.time_left());
             let page = match client.selected_statement(leg.payer, selection, from, PAGE_LINES).await
             {
