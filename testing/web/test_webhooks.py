@@ -220,6 +220,18 @@ def test_refused_events_of_more_accounts_than_lanes_hold_up_no_other(ledger, tel
         assert by_account == sorted(events, key=lambda it: it["data"]["account"])
 
 
+def test_a_long_retry_after_is_obeyed_and_holds_up_only_its_own_account(ledger, teller, tmp_path):
+    start, events = pay(teller, 6)
+    wanted = [it for it in events if it["data"]["account"] not in ("1", "2", "3")]
+    with receiver(lambda it: (204, {}) if it in wanted else (429, {"Retry-After": "3600"})) as shop:
+        settings = {"url": shop.url, "from": start, "concurrency": 2}
+        with relay(configure(tmp_path, ledger, shop=settings)) as metric:
+            eventually(lambda: len(shop.accepted) == len(wanted))
+            eventually(lambda: metric("oldest_timestamp_seconds", "shop") > 0)
+        sent = [event["id"] for _, _, event in shop.attempts]
+        assert len(sent) == len(set(sent))
+
+
 def test_an_event_that_is_given_up_early_holds_up_only_its_own_account(ledger, teller, tmp_path):
     start, events = pay(teller, 6)
     wanted = [it for it in events if it["data"]["account"] != "1"]

@@ -10,13 +10,13 @@ use bytes::Bytes;
 use reqwest::{StatusCode, Url, header};
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
 use crate::{metrics::Vitals, secret::Secret};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
-/// An event may be set aside once it has waited out the pauses before this one.
+/// An event may be set aside once it has waited out the pauses before this one, or so much of a longer one.
 const PAUSE_TO_SET_ASIDE: Duration = Duration::from_secs(4);
 /// The pause doubles up to this. An account's later events wait, so it is not hours.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5 * 60);
@@ -52,13 +52,14 @@ enum Failure {
 }
 
 impl Receiver {
-    /// Tries until the receiver accepts `message`, or wants no more, or the caller can `set_aside` the message.
+    /// Tries until the receiver accepts `message`, or wants no more, or the caller can `set_aside` the
+    /// message. That is told when the message may be sent again.
     pub(crate) async fn deliver(
         &self,
         message: &Message,
         patience: Duration,
         vitals: &Vitals,
-        set_aside: impl FnMut() -> bool,
+        set_aside: impl FnMut(Instant) -> bool,
     ) -> Result<(), String> {
         insist(&message.id, || self.attempt(message), patience, vitals, set_aside).await
     }
@@ -101,7 +102,7 @@ async fn insist<F: Future<Output = Result<(), Failure>>>(
     attempt: impl Fn() -> F,
     patience: Duration,
     vitals: &Vitals,
-    mut set_aside: impl FnMut() -> bool,
+    mut set_aside: impl FnMut(Instant) -> bool,
 ) -> Result<(), String> {
     let (start, mut pause, mut overdue) = (Instant::now(), FIRST_PAUSE, None);
     loop {
@@ -114,7 +115,7 @@ async fn insist<F: Future<Output = Result<(), Failure>>>(
             return Err(format!("it answered event {id} with 410 Gone"));
         };
         let left = patience.saturating_sub(start.elapsed());
-        if left.is_zero() && set_aside() {
+        if left.is_zero() && set_aside(Instant::now() + retry_after) {
             return Ok(());
         }
         if left.is_zero() {
@@ -125,11 +126,13 @@ async fn insist<F: Future<Output = Result<(), Failure>>>(
         }
         let wait = pause.mul_f64(rand::random_range(0.75..1.25)).min(left).max(retry_after);
         tracing::warn!("event {id} is sent again in {wait:.1?}: {why}");
-        sleep(wait).await;
+        let due = Instant::now() + wait;
+        sleep(wait.min(PAUSE_TO_SET_ASIDE)).await;
         pause = (2 * pause).min(LONGEST_PAUSE);
-        if pause >= PAUSE_TO_SET_ASIDE && set_aside() {
+        if pause.max(wait) >= PAUSE_TO_SET_ASIDE && set_aside(due) {
             return Ok(());
         }
+        sleep_until(due).await;
     }
 }
 
@@ -168,7 +171,7 @@ mod tests {
             let is_mended = vitals.is_enabled.get() == 0;
             is_mended.then_some(()).ok_or(Failure::Transient(String::new(), Duration::ZERO))
         };
-        assert_eq!(insist("1", attempt, Duration::from_secs(60), &vitals, || false).await, Ok(()));
+        assert_eq!(insist("1", attempt, Duration::from_secs(60), &vitals, |_| false).await, Ok(()));
         assert_eq!((vitals.delivered.get(), vitals.is_enabled.get()), (1, 1));
     }
 }

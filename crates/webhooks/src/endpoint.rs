@@ -20,7 +20,7 @@ use kedge_ledger::{AccountId, Timestamp};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, mpsc},
-    time::sleep,
+    time::{Instant, sleep, sleep_until},
 };
 use tracing::Instrument;
 
@@ -53,8 +53,8 @@ pub(crate) struct Endpoint {
 struct Run {
     /// The end of the newest batch. An account that is behind must deliver its events up to here itself.
     read: Mutex<Position>,
-    /// Takes each account that is set aside, and where its events are to go on.
-    laggards: mpsc::UnboundedSender<(AccountId, Position)>,
+    /// Takes each account that is set aside, and where and when its events are to go on.
+    laggards: mpsc::UnboundedSender<(AccountId, Position, Instant)>,
     /// One for each account that is behind and may have a reader.
     readers: Semaphore,
     /// When the oldest event happened that waits in the batch, and that of each account that is behind.
@@ -85,7 +85,9 @@ impl Endpoint {
         let (laggards, mut set_aside) = mpsc::unbounded_channel();
         self.cursor.change(|Progress { behind, .. }| {
             behind.retain(|&account, _| self.settings.filter.passes(account));
-            behind.iter().for_each(|(&account, &after)| _ = laggards.send((account, after)));
+            for (&account, &after) in behind.iter() {
+                _ = laggards.send((account, after, Instant::now()));
+            }
         });
         self.cursor.save().await.map_err(|error| explain(&error))?;
         tracing::info!("goes on after {}", self.stream.wording().cursor(reader.position()));
@@ -95,7 +97,7 @@ impl Endpoint {
             readers: Semaphore::new(self.settings.concurrency),
             oldest: Mutex::default(),
         };
-        let catch_up = |(account, after)| self.catch_up(account, after, run);
+        let catch_up = |(account, after, due)| self.catch_up(account, after, due, run);
         let laggards = poll_fn(|context| set_aside.poll_recv(context)).map(Ok);
         let both =
             try_join(self.lead(reader, run), laggards.try_for_each_concurrent(None, catch_up));
@@ -197,7 +199,7 @@ impl Endpoint {
                 let before = index.checked_sub(1).map_or(start, |it| events[it].position);
                 if !aside.contains(&account) {
                     let set_aside =
-                        || self.set_aside(account, before, run) && aside.insert(account);
+                        |due| self.set_aside(account, before, due, run) && aside.insert(account);
                     self.send(&self.message(&events[index], false), set_aside).await?;
                 }
                 self.note_done(events, index, &mut batch.lock(), run);
@@ -213,19 +215,23 @@ impl Endpoint {
         Message { id: wording.cursor(event.position), body: body.into(), is_behind }
     }
 
-    async fn send(&self, message: &Message, set_aside: impl FnMut() -> bool) -> Result<(), String> {
+    async fn send(
+        &self,
+        message: &Message,
+        set_aside: impl FnMut(Instant) -> bool,
+    ) -> Result<(), String> {
         let Settings { receiver, patience, .. } = &self.settings;
         receiver.deliver(message, *patience, &self.vitals, set_aside).await
     }
 
     /// Leaves the events of `account` from `after` on to [`catch_up`](Self::catch_up), if there is room.
     /// With a concurrency of one there is none, so all events stay in order.
-    fn set_aside(&self, account: AccountId, after: Position, run: &Run) -> bool {
+    fn set_aside(&self, account: AccountId, after: Position, due: Instant, run: &Run) -> bool {
         self.cursor.change(|Progress { behind, .. }| {
             let has_room = self.settings.concurrency > 1 && behind.len() < MAX_BEHIND;
             if has_room {
                 behind.insert(account, after);
-                _ = run.laggards.send((account, after));
+                _ = run.laggards.send((account, after, due));
             }
             has_room
         })
@@ -236,12 +242,14 @@ impl Endpoint {
         &self,
         account: AccountId,
         mut after: Position,
+        mut due: Instant,
         run: &Run,
     ) -> Result<(), String> {
         while let Some((position, refused)) =
-            Box::pin(self.gain_ground(account, after, run)).await?
+            Box::pin(self.gain_ground(account, after, &mut due, run)).await?
         {
-            self.send(&refused, || false).await?;
+            sleep_until(due).await;
+            self.send(&refused, |_| false).await?;
             self.cursor.change(|it| it.behind.insert(account, position));
             after = position;
         }
@@ -250,11 +258,12 @@ impl Endpoint {
         Ok(())
     }
 
-    /// The same up to an event that is refused. It gives that, so that no reader is kept while it waits.
+    /// The same up to an event that is refused. It gives that, so that no reader is kept until it is `due`.
     async fn gain_ground(
         &self,
         account: AccountId,
         after: Position,
+        due: &mut Instant,
         run: &Run,
     ) -> Result<Option<(Position, Message)>, String> {
         let _turn = run.readers.acquire().await;
@@ -272,8 +281,11 @@ impl Endpoint {
                 }
                 self.note_oldest(run, Some(account), Some(event));
                 let (message, mut is_refused) = (self.message(event, true), false);
-                let give_way = || {
-                    is_refused = true;
+                if *due > Instant::now() {
+                    return Ok(Some((event.position, message)));
+                }
+                let give_way = |next| {
+                    (is_refused, *due) = (true, next);
                     true
                 };
                 self.send(&message, give_way).await?;
