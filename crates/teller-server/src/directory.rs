@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::future::join;
+use futures_util::future::join3;
 use kedge_client::{Client, Error};
 use kedge_ledger::{
     AccountName, BucketId, Currency, Edition, Issue, MAX_SHARDS, MainHeight, Rebuilds, Seen,
@@ -21,6 +21,8 @@ use self::{arrears::Arrears, names::FinalNames};
 
 /// How often the roster is read, and how long that may take.
 const ROSTER_INTERVAL: Duration = Duration::from_secs(5);
+/// The rest after no shard has given the first roster.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// The code that stands for the first currency until it has one of its own.
 pub(crate) const NO_CODE: &str = "XXX";
 
@@ -29,6 +31,8 @@ pub(crate) struct Directory {
     currencies: RwLock<Arc<Currencies>>,
     /// They are good for all that is anchored up to here.
     read_at: RwLock<MainHeight>,
+    /// It is set once any node has shown which roster the ledger goes by.
+    has_roster: tokio::sync::watch::Sender<bool>,
     /// Where each bucket was when one of its transfers was last shown.
     homes: RwLock<Vec<ShardId>>,
     /// When each shard was last asked for its edition, because a bucket had come to it.
@@ -49,10 +53,19 @@ pub(crate) struct Currencies {
 impl Directory {
     pub(crate) fn new(client: &Client) -> Self {
         let client = client.with_timeout(ROSTER_INTERVAL);
-        let (currencies, read_at, arrears) = Default::default();
+        let (currencies, read_at, has_roster, arrears) = Default::default();
         let homes = RwLock::new(client.genesis().map().lines().map(|(_, it)| it.shard).collect());
         let asked_at = (0..MAX_SHARDS).map(|_| Instant::now().into()).collect();
-        Self { client, currencies, read_at, homes, asked_at, names: FinalNames::new(), arrears }
+        Self {
+            client,
+            currencies,
+            read_at,
+            has_roster,
+            homes,
+            asked_at,
+            names: FinalNames::new(),
+            arrears,
+        }
     }
 
     /// The currencies, read again unless they are `enough`.
@@ -99,8 +112,27 @@ impl Directory {
         Ok(())
     }
 
+    /// Ends once a roster has been read. Until then, the first currency only seems to have no code.
+    pub(crate) async fn await_first_roster(&self) {
+        _ = self.has_roster.subscribe().wait_for(|&it| it).await;
+    }
+
+    pub(crate) fn has_roster(&self) -> bool {
+        *self.has_roster.borrow()
+    }
+
     pub(crate) async fn keep_fresh(&self) -> ! {
-        join(self.keep_reading_roster(), self.names.keep_confirming(&self.client)).await.0
+        let names = self.names.keep_confirming(&self.client);
+        join3(self.keep_reading_roster(), names, self.read_first_roster()).await.0
+    }
+
+    /// Any shard that can answer a call can also give this, so no call waits for the main shard.
+    async fn read_first_roster(&self) {
+        while !self.has_roster() && self.client.learn_roster_of_any_shard().await.is_err() {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        self.adopt_known_roster();
+        self.has_roster.send_replace(true);
     }
 
     async fn keep_reading_roster(&self) -> ! {
@@ -117,6 +149,13 @@ impl Directory {
         if newest.is_err() {
             self.client.discover().await;
         }
+        let known = self.adopt_known_roster();
+        *self.read_at.write() = newest?.main.block.height;
+        self.has_roster.send_replace(true);
+        Ok(known)
+    }
+
+    fn adopt_known_roster(&self) -> Arc<Currencies> {
         let roster = self.client.known_roster();
         let (edition, mut known) = (Some(roster.edition()), self.currencies.write());
         if edition > known.edition {
@@ -127,8 +166,7 @@ impl Directory {
             }
             *known = Arc::new(Currencies { edition, issues, rebuilds });
         }
-        *self.read_at.write() = newest?.main.block.height;
-        Ok(known.clone())
+        known.clone()
     }
 }
 

@@ -206,7 +206,13 @@ impl Caller {
         &self,
         enough: impl Fn(&Currencies) -> bool + Copy,
     ) -> Result<Arc<Currencies>, Problem> {
-        let found = self.in_time(self.app.directory.currencies(enough)).await;
+        let directory = &self.app.directory;
+        if !directory.has_roster() {
+            // An outcome is worth more than its currency's code.
+            _ = Box::pin(tokio::time::timeout(self.time_left(), directory.await_first_roster()))
+                .await;
+        }
+        let found = self.in_time(directory.currencies(enough)).await;
         let found = found.ok().filter(|it| enough(it));
         let reason = if self.head.method.is_safe() { Reason::Unavailable } else { Reason::Unknown };
         found.ok_or_else(|| Problem::new(reason, "the ledger's roster cannot be read just now"))
