@@ -14,8 +14,18 @@ The credit's own block has the bundle that brought it, with the height that sent
 
 ## Cost
 
-A block is read for each such credit, or only for a page's first and last if they are on one side of the rebuild. A credit to an account that has moved may have been forwarded, so its bundle says nothing of its debit. That still needs the payer's shard.
+A block is read for each such credit, or only for a page's first and last if they are on one side of the rebuild. A page of a moved account also costs its shard's map.
+
+## What is left
+
+The bundle of a forwarded credit says nothing of its debit. At first every credit to a moved account counted as such. But only a former home forwards, so after one move a credit from any other shard is now known to be direct.
+
+A credit from a former home still needs the payer's shard, since its bundle is the same whether that home debited it or forwarded it. So does any credit after a second move, since the map does not name the homes between. Asking the former homes for those would make the page need them, and was not built.
 
 ## Tests
 
 `a_statement_does_not_need_a_payers_shard_that_was_once_rebuilt`
+
+`a_moved_accounts_statement_does_not_need_a_payers_shard_that_was_once_rebuilt`
+
+`a_credit_from_a_former_home_is_shown_while_that_rebuilt_shard_is_stopped` is expected to fail.

@@ -2,6 +2,7 @@
 
 from testing.open_bugs.deployed import Deployed
 from testing.open_bugs.ledger import members
+from testing.open_bugs.test_statements import paid_after_a_move
 
 
 def test_a_statement_does_not_need_a_payers_shard_that_was_once_rebuilt(site):
@@ -23,3 +24,12 @@ def test_a_statement_does_not_need_a_payers_shard_that_was_once_rebuilt(site):
     teller.account(payee)
     answer = teller.trying_for(60).get(f"accounts/{payee}/statement")
     assert [it["transfer"] for it in answer.ok()["lines"]] == ids
+
+
+def test_a_moved_accounts_statement_does_not_need_a_payers_shard_that_was_once_rebuilt(site):
+    ledger, teller, payee = paid_after_a_move(site, homes=(0, 2))
+    lines = teller.get(f"accounts/{payee}/statement").ok()["lines"]
+    assert "-e" in lines[0]["transfer"]
+    ledger.kill(*members(1))
+    answer = teller.trying_for(60).get(f"accounts/{payee}/statement")
+    assert answer.ok()["lines"][0]["transfer"] == lines[0]["transfer"]

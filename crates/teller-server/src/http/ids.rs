@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_events::claimed_leg;
 use kedge_ledger::{
-    AccountId, BucketId, Delivery, Edition, Height, OrderId, Rebuilds, Receipt, Record, ShardId,
+    AccountId, BucketId, Delivery, Edition, Epoch, Height, OrderId, Rebuilds, Receipt, Record,
+    ShardId,
 };
 use kedge_service::{Line, Recorded};
 use kedge_teller::{Failure, FullId, TransferId};
@@ -62,12 +63,33 @@ impl Caller {
         let records = Vec::from_iter(lines.iter().map(|line| line.recorded));
         let Some(newest) = records.iter().max_by_key(|it| it.place) else { return Ok(Vec::new()) };
         let rebuilds = &self.known_as_of(newest).await?.rebuilds;
-        // A credit to an account that has moved may have been forwarded, and so may any that came back.
-        let is_direct = !rebuilds.is_empty() && !self.app.client.has_moved(account).await?;
-        let senders =
-            if is_direct { self.senders(&records, rebuilds).await? } else { BTreeMap::new() };
+        let mut senders = Senders::new();
+        if !rebuilds.is_empty() {
+            let direct = self.direct_arrivals(account, newest.shard, &records).await?;
+            senders = self.senders(&direct, rebuilds).await?;
+        }
         let ids = stream::iter(records).map(|it| self.id_of(it, rebuilds, &senders));
         ids.buffered(LOOKUPS_AT_ONCE).try_collect().await
+    }
+
+    /// Those of `account`'s `lines` at `shard` that came from none of its former homes. Only such a home
+    /// forwards a credit.
+    async fn direct_arrivals(
+        &self,
+        account: AccountId,
+        shard: ShardId,
+        lines: &[Recorded],
+    ) -> Result<Vec<Recorded>, Problem> {
+        let (client, bucket) = (&self.app.client, account.bucket());
+        if client.map().home(bucket).epoch == Epoch(0) && !client.has_moved(account).await? {
+            return Ok(lines.to_vec());
+        }
+        if client.holdings(shard).await?.map.home(bucket).epoch > Epoch(1) {
+            return Ok(Vec::new());
+        }
+        let former = client.genesis().map().home(bucket).shard;
+        let is_direct = |it: &&Recorded| it.record.arrival().is_some_and(|it| it.source != former);
+        Ok(lines.iter().filter(is_direct).copied().collect())
     }
 
     /// A channel is in the order of its blocks, so its first and last credit speak for those between.
