@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_api::Error;
 use kedge_ledger::{AccountId, Currency, Record, Roster};
-use kedge_service::{Cursor, Naming};
+use kedge_service::{Cursor, Naming, Refusal};
 use tokio::time::sleep;
 
 use crate::{Client, homes::SILENCE};
@@ -14,7 +14,7 @@ use crate::{Client, homes::SILENCE};
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long accounts' shards have to tell their currencies, before the main shard is asked too.
 const HEAD_START: Duration = Duration::from_millis(250);
-/// How many of an account's first lines are searched for one that has its currency.
+/// How many of an account's first kept lines are searched for one that has its currency.
 const FIRST_LINES: u32 = 16;
 /// The most accounts whose past is searched at once.
 const SEARCHES_AT_ONCE: usize = 4;
@@ -51,7 +51,13 @@ impl Client {
 
     async fn currency_at_any_home(&self, account: AccountId) -> Result<Currency, Error> {
         let by_statement = async {
-            let page = self.statement(account, Cursor::default(), FIRST_LINES).await.ok()?;
+            let mut from = Cursor::default();
+            let page = loop {
+                match self.statement(account, from, FIRST_LINES).await {
+                    Err(Error::Refused(Refusal::Pruned(kept))) if kept > from => from = kept,
+                    page => break page.ok()?,
+                }
+            };
             let tells = |it: &Record| it.opening().is_some() || it.postings().next().is_some();
             page.items.iter().map(|line| line.recorded.record).find(tells).map(|it| it.currency())
         };

@@ -1,7 +1,7 @@
 //! Statements newest first, by period and as CSV, of an account that moves.
 
-use kedge_ledger::{NodeId, testing::shard};
-use kedge_service::{Query, Refusal, Reply, Request};
+use kedge_ledger::{Epoch, Height, NodeId, testing::shard};
+use kedge_service::{Cursor, Query, Refusal, Reply, Request};
 use serde_json::Value;
 
 use crate::{
@@ -151,5 +151,24 @@ fn a_past_balance_needs_no_shard_that_its_account_moved_to_later() {
     dev.ask("move 2 --to 1");
     dev.nodes().iter().filter(|it| it.shard == 1).for_each(crate::common::Node::kill);
     let past = dev.ask(&format!("balance 2 --at {height}"));
+    assert_eq!(money(&past["accounts"][0]["balance"]), BALANCE + 777);
+}
+
+#[test]
+fn a_past_balance_needs_no_later_shard_though_the_first_lines_are_pruned() {
+    let dev = Dev::with_teller(&[]);
+    dev.ask("pay 4 2 777 --wait final");
+    let height = dev.ask("audit")["height"].clone();
+    dev.ask("move 2 --to 1");
+    dev.nodes().iter().filter(|it| it.shard == 1).for_each(crate::common::Node::kill);
+    let (proxy, kept) = (Proxy::start(&dev), Cursor::at(Epoch(0), Height(1)));
+    proxy.fail(move |_, request| match request {
+        Request::Query(Query::Statement { from, .. }) if from.place < kept.place => {
+            Some(Refusal::Pruned(kept).into())
+        }
+        _ => None,
+    });
+    let said = succeed(&mut proxy.kedge(&format!("balance 2 --at {height} --json")));
+    let past: Value = serde_json::from_str(&said).unwrap();
     assert_eq!(money(&past["accounts"][0]["balance"]), BALANCE + 777);
 }
