@@ -37,3 +37,5 @@ The 1,025th account holds the endpoint up. Some such limit must remain. Take a r
 `a_cursor_that_is_written_again_with_its_own_id_gets_all_after_it`
 
 `an_event_that_is_given_up_early_holds_up_only_its_own_account`
+
+`refused_events_of_any_number_of_accounts_hold_up_no_other` is expected to fail.

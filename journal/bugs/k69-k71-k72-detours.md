@@ -28,4 +28,4 @@ A statement from the beginning, of an account that was opened after its bucket l
 
 `a_statement_passes_pruned_stays_while_the_main_shard_is_stopped`
 
-`a_statement_passes_pruned_stays_while_a_shard_that_never_had_the_account_is_stopped` is expected to fail.
+`a_statement_passes_pruned_stays_while_a_shard_that_never_had_the_account_is_stopped` and `many_statements_that_need_a_stopped_home_do_not_hold_up_an_account_that_was_opened_later` are expected to fail.

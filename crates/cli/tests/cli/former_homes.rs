@@ -310,6 +310,31 @@ fn many_statements_that_need_a_stopped_home_do_not_keep_another_from_going_round
     });
 }
 
+/// What is left of K71. Each of the others keeps a turn for a second, so they have all eight for 50 s.
+#[test]
+#[should_panic(expected = "it waited behind the others")]
+fn many_statements_that_need_a_stopped_home_do_not_hold_up_an_account_that_was_opened_later() {
+    let dev = Dev::start(&["--shards", "2", "--custodial"]);
+    dev.ask("move 3 --to 0");
+    dev.ask("open 4099");
+    Runtime::new().unwrap().block_on(async {
+        let (client, from) = (newcomer(&dev), Cursor::default());
+        client.account(account(3)).await.unwrap();
+        stop_shard(&dev, 1);
+        client.statement(account(4099), from, 1).await.expect("alone, it can go round");
+        let others = (0..400).map(|_| client.statement(account(3), from, 1));
+        let later = async {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            client.with_timeout(Duration::from_secs(3)).statement(account(4099), from, 1).await
+        };
+        let page = tokio::select! {
+            _ = join_all(others) => panic!("the 400 ended first"),
+            page = later => page,
+        };
+        assert!(page.is_ok(), "it waited behind the others");
+    });
+}
+
 /// LI77. One line for all shards would be 2 s long when the resend joins it, and grow.
 #[test]
 fn a_resend_waits_only_once_behind_calls_that_need_a_stopped_home() {
