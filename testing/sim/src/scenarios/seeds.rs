@@ -74,7 +74,7 @@ fn tellers_pay_each_key_once_in_a_dozen_storms() {
 fn a_marketplaces_calls_each_happen_once_in_a_dozen_storms() {
     let play = |seed| {
         let mut run = Run::new(Plan::draw(seed).with_market(100), false);
-        run.tellers.are_clocks_still = true;
+        (run.tellers.are_clocks_still, run.tellers.cancels_refused_keys) = (true, true);
         run.play()
     };
     let outcomes = Vec::from_iter((0..12).map(play));
@@ -86,6 +86,25 @@ fn a_marketplaces_calls_each_happen_once_in_a_dozen_storms() {
     for path in deals.map(Path::Deal).into_iter().chain(others) {
         assert!(outcomes.iter().any(|it| it.paths.get(path) > 0), "nothing leads to {path}");
     }
+}
+
+#[test]
+fn resends_alone_empty_a_marketplaces_tills_in_a_dozen_storms() {
+    (0..12).for_each(|seed| leave_tills_to_resends(seed, Some(Upgrade::BeforeStorms)));
+}
+
+/// The price of RC1's fix: a refused call's money waits for the sweep of leftovers. Only some storms
+/// refuse a call that has filled its till, so this goes on to the first that does.
+#[test]
+#[should_panic(expected = "is left with")]
+fn below_level_4_resends_alone_empty_a_marketplaces_tills() {
+    (0..500).for_each(|seed| leave_tills_to_resends(seed, None));
+}
+
+fn leave_tills_to_resends(seed: u64, upgrade: Option<Upgrade>) {
+    let mut run = Run::new(Plan { upgrade, ..Plan::draw(seed).with_market(100) }, false);
+    run.tellers.are_clocks_still = true;
+    assert_eq!(run.play().failure, None, "seed {seed}");
 }
 
 #[test]

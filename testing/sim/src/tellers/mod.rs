@@ -76,6 +76,9 @@ pub(super) struct Tellers {
     chore: Option<Answer>,
     /// Whether their wall clocks stand still. No resend is late then, so resends alone must empty the tills.
     pub(super) are_clocks_still: bool,
+    /// Whether the market ends by cancelling each key that was only refused, and sending it once more.
+    /// Below level 4, a refused call leaves its money in the till while its key is free.
+    pub(super) cancels_refused_keys: bool,
     dice: Dice,
 }
 
@@ -111,6 +114,7 @@ impl Tellers {
             calls: BTreeMap::new(),
             chore: None,
             are_clocks_still: false,
+            cancels_refused_keys: false,
             dice,
         }
     }
@@ -367,11 +371,8 @@ impl Run {
         self.await_all_final()
     }
 
-    /// Below level 4, a refused call must leave its money in the till while its key is free. With
-    /// still clocks no leftovers go back, so such a key is cancelled and then sent once more.
     fn cancels_refused_deals(&mut self) -> bool {
-        self.tellers.are_clocks_still
-            && self.world.roster.level() < kedge_ledger::Level::STRICT
+        self.tellers.cancels_refused_keys
             && self.tellers.market.cancel_refused_deals(self.world.now)
     }
 
