@@ -116,6 +116,6 @@ fn refill_over_a_link(records: u64, answer_time: Duration) {
             link.push_back((free_at, to, first));
             sent += 1;
         }
-        assert!(sent < 2 * records, "{sent} answers were sent, and {stored} were of use");
+        assert!(sent <= stored + 1, "{sent} answers were sent, and {stored} were of use");
     }
 }

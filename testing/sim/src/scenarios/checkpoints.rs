@@ -124,6 +124,21 @@ fn a_layer_that_is_deleted_or_rots_is_written_afresh_while_payments_go_on() -> C
     run.finish_after_a_blackout()
 }
 
+/// No checkpoint falls due, so none is given a trial that would find the damage.
+#[test]
+fn a_layer_that_rots_on_an_idle_shard_is_written_afresh_within_the_time_of_a_scrub() -> Check {
+    let (mut run, _, [rotten, ..]) = layered(|plan| plan.settings.disk.scrub_seconds = 70)?;
+    run.calm()?;
+    run.run_for(seconds(2))?;
+    let disk = &run.world.machine(rotten).disk;
+    disk.flip_bit_at(&layers(disk)[2], 8 * 22);
+    run.run_for(seconds(6))?;
+    assert_eq!(run.world.newest_slot(rotten)?, None);
+    run.run_for(seconds(15))?;
+    assert!(run.world.newest_slot(rotten)?.is_some(), "the layer is still rotten");
+    run.finish_after_a_blackout()
+}
+
 #[test]
 fn changes_are_not_forgotten_when_there_is_no_room_for_their_checkpoint() -> Check {
     let (mut run, _, [node, ..]) = layered(|_| {})?;

@@ -3,6 +3,7 @@
 use kedge_wire::CatchUp;
 
 use super::*;
+use crate::links::underway::Underway;
 
 fn records(first: u64) -> Message {
     let parts = vec![(vec![7; 1 << 20].into(), true)];
@@ -22,6 +23,29 @@ fn a_slow_link_carries_an_answer_once_however_often_it_is_asked_for() {
         sender.send("shard-0-1", records(first));
     }
     (0..=66).for_each(|first| receiver.expect_message("shard-0-0", &records(first)));
+}
+
+/// On a very slow link, an answer spends most of its time in the sender's socket.
+#[cfg(target_os = "linux")]
+#[test]
+fn an_answer_is_not_sent_again_while_the_kernel_still_has_some_of_it() {
+    use std::io::{Read, Write};
+
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut socket = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (mut far_end, _) = listener.accept().unwrap();
+    socket.set_nonblocking(true).unwrap();
+    let length_bytes: usize = std::iter::from_fn(|| socket.write(&[0; 1 << 14]).ok()).sum();
+
+    let mut underway = Underway::new([socket.local_addr().unwrap(), socket.peer_addr().unwrap()]);
+    let mut is_sent = || {
+        let is_sent = underway.admit(&records(1), length_bytes as u32, tokio::time::Instant::now());
+        underway.handle_written();
+        is_sent
+    };
+    assert_eq!([is_sent(), is_sent()], [true, false]);
+    far_end.read_exact(&mut vec![0; length_bytes]).unwrap();
+    eventually(|| is_sent().then_some(()));
 }
 
 #[test]
