@@ -307,23 +307,58 @@ fn a_closed_account_is_lent_nothing_and_still_repays() {
 
 #[test]
 fn an_officer_uses_a_strangers_key_only_for_its_rights_over_that_account() {
-    let mut world = World::strict();
+    use_a_strangers_key(World::strict());
+}
+
+/// R8.
+#[test]
+#[should_panic(expected = "the stranger's key is used")]
+fn below_level_4_an_officer_uses_up_no_strangers_key() {
+    use_a_strangers_key(World::with_accounts());
+}
+
+fn use_a_strangers_key(mut world: World) {
     let freeze = |number| Step::Freeze(account(number), true);
     for all in [vec![], vec![freeze(NEIGHBOUR)], vec![freeze(STRANGER), pay(0, 1, 1)]] {
-        assert_eq!(world.run(OFFICER, steps(STRANGER, all)), not_allowed(STRANGER));
+        assert_eq!(
+            world.run(OFFICER, steps(STRANGER, all)),
+            not_allowed(STRANGER),
+            "the stranger's key is used"
+        );
     }
     assert_eq!(world.run(OFFICER, steps(STRANGER, [freeze(STRANGER)])), done(1));
 }
 
-#[test]
-fn a_request_whose_till_is_short_keeps_its_key() {
-    let mut world = World::strict();
+fn with_an_empty_till(mut world: World) -> World {
     let till = Till { source: account(1), is_for_credit: false };
     let (owner, name) = (world.owner(0).public(), Some(till.name_in(account(0).bucket())));
     assert_eq!(world.as_officer([Step::Open { owner, currency: Currency::FIRST, name }]), done(1));
+    world
+}
+
+#[test]
+fn a_request_whose_till_is_short_keeps_its_key() {
+    let mut world = with_an_empty_till(World::strict());
     assert_eq!(world.as_officer([pay(0, 1, 5), pay(DEALT, 1, 5)]), not_allowed(DEALT));
     assert_eq!(world.as_officer([lend(DEALT, 5)]), not_allowed(DEALT));
     assert_eq!(world.balances([0]), [1000]);
+}
+
+/// R4.
+#[test]
+#[should_panic(expected = "it is declined for good")]
+fn below_level_4_an_exchange_whose_till_is_short_keeps_its_key() {
+    let mut world = with_an_empty_till(World::with_accounts());
+    let ended = world.as_officer([pay(0, 1, 5), pay(DEALT, 1, 5)]);
+    assert_ne!(ended, declined(1, Decline::InsufficientFunds), "it is declined for good");
+}
+
+/// K19.
+#[test]
+#[should_panic(expected = "it is declined for good")]
+fn below_level_4_a_change_of_limit_whose_till_is_short_keeps_its_key() {
+    let ended = with_an_empty_till(World::with_accounts()).as_officer([lend(DEALT, 5)]);
+    assert_ne!(ended, declined(0, Decline::InsufficientFunds), "it is declined for good");
 }
 
 #[test]
@@ -339,7 +374,17 @@ fn a_reserved_issuer_opens_no_account() {
 
 #[test]
 fn a_payee_that_is_closed_while_an_exchange_is_on_its_way_takes_its_side_and_nothing_else() {
-    let mut world = World::strict();
+    close_an_exchanges_payee(World::strict());
+}
+
+/// K16.
+#[test]
+#[should_panic(expected = "the exchange paid one side")]
+fn below_level_4_a_payee_that_is_closed_while_an_exchange_is_on_its_way_takes_its_side() {
+    close_an_exchanges_payee(World::with_accounts());
+}
+
+fn close_an_exchanges_payee(mut world: World) {
     let till = Till { source: account(2), is_for_credit: false };
     let (owner, name) = (world.owner(0).public(), Some(till.name_in(account(0).bucket())));
     let open = Step::Open { owner, currency: Currency::FIRST, name };
@@ -351,6 +396,7 @@ fn a_payee_that_is_closed_while_an_exchange_is_on_its_way_takes_its_side_and_not
     let closing = world.batch(STRIDE + 1, 0, vec![steps(1, [Step::Close(account(1), true)])]);
     world.block(1, vec![Input::Requests(closing)]);
     while world.deliver() {}
+    assert_ne!(world.balances([1]), [1000], "the exchange paid one side");
     assert_eq!(world.balances([1]), [1100]);
 }
 

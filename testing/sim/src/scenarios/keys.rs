@@ -118,6 +118,52 @@ fn a_retention_that_is_shorter_than_the_window_costs_no_member_a_key() -> Check 
 }
 
 #[test]
+fn two_members_with_a_window_of_an_hour_find_an_older_key() -> Check {
+    outlast_two_windows(true)
+}
+
+/// U8.
+#[test]
+#[should_panic(expected = "a used key is not found")]
+fn below_level_4_two_members_with_a_window_of_an_hour_find_an_older_key() {
+    outlast_two_windows(false).unwrap();
+}
+
+/// All restart two hours on, and with an interval by which few blocks are an hour.
+fn outlast_two_windows(is_strict: bool) -> Check {
+    let mut run = Run::started(Plan::quiet(1))?;
+    if is_strict {
+        run.make(Growth::Level)?;
+    }
+    let (leader, [one, other, ..]) = run.leader_and_followers(committee(0))?;
+    let batch = run.sign_rent(leader)?;
+    let Fate::Used { row, .. } = run.fate_of(leader, batch)? else { panic!("it is not paid") };
+    for _ in 0..50 {
+        run.pay(1, 2)?;
+        run.run_for(millis(250))?;
+    }
+    run.calm()?;
+
+    run.cut_power(&run.world.nodes())?;
+    run.world.settings.block.interval_ms = 120_000;
+    for node in run.world.nodes() {
+        run.world.machine(node).clock.advance_wall(seconds(2 * 3600));
+        run.world.settings.block.key_window_hours =
+            if [one, other].contains(&node) { 1 } else { 168 };
+        run.world.start(node)?;
+    }
+    run.run_for(seconds(20))?;
+    for member in [one, other] {
+        let found = run.insist(member, lookup())?;
+        assert!(
+            matches!(found, Reply::Keys(it) if it.keys == [KeyStatus::Used(row)]),
+            "a used key is not found"
+        );
+    }
+    Ok(())
+}
+
+#[test]
 fn two_members_with_a_shorter_window_keep_and_search_their_committees() -> Check {
     let mut plan = Plan { keepers: 0, ..Plan::quiet(1) };
     plan.settings.block.key_window_hours = 1;

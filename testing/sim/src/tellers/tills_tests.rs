@@ -163,13 +163,67 @@ fn below_level_4_a_refused_resend_leaves_the_first_attempts_money_in_the_till() 
 
 #[test]
 fn a_late_resend_spends_what_it_brought() -> Check {
-    let mut run = Run::strict_market()?;
+    lend_everything_late(Run::strict_market()?)
+}
+
+/// U22.
+#[test]
+#[should_panic(expected = "its own money lies in the till")]
+fn below_level_4_a_late_resend_spends_what_it_brought() {
+    lend_everything_late(Run::quiet_market().unwrap()).unwrap();
+}
+
+fn lend_everything_late(mut run: Run) -> Check {
     let all = run.funds_of(id(LENDER))?;
     run.cut_short(limit(1, all))?;
     run.run_for(Duration::from_secs(100))?;
-    assert_eq!(run.status_of(limit(1, all))?, Status::Done);
+    let answer = run.chore(limit(1, all), MAX_TIMEOUT)?;
+    let refused = Answer::Failed(Failure::CannotFund(id(LENDER)));
+    assert_ne!(answer, refused, "its own money lies in the till");
+    assert!(matches!(answer, Answer::Changed { .. }), "{answer:?}");
     assert_eq!((run.funds_of(id(LENDER))?, run.look_at_tills(&mut Watch::new())?), (0, 0));
     Ok(())
+}
+
+#[test]
+fn a_late_resend_debits_its_dealer_no_second_time() -> Check {
+    exchange_late(Run::strict_market()?)
+}
+
+/// MO6.
+#[test]
+#[should_panic(expected = "the dealer was debited again")]
+fn below_level_4_a_late_resend_debits_its_dealer_no_second_time() {
+    exchange_late(Run::quiet_market().unwrap()).unwrap();
+}
+
+fn exchange_late(mut run: Run) -> Check {
+    let before = run.funds_of(issuer())?;
+    run.cut_short(exchange(1, 110))?;
+    assert_eq!(run.funds_of(issuer())?, before - 110);
+    run.run_for(Duration::from_secs(31))?;
+    assert_eq!(run.status_of(exchange(1, 110))?, Status::Credited);
+    assert_eq!(run.funds_of(issuer())?, before - 110, "the dealer was debited again");
+    Ok(())
+}
+
+#[test]
+fn a_closed_lender_gets_back_what_was_left_in_its_till() -> Check {
+    close_a_lender(Run::strict_market()?)
+}
+
+/// K66.
+#[test]
+#[should_panic(expected = "money stays in tills")]
+fn below_level_4_a_closed_lender_gets_back_what_was_left_in_its_till() {
+    close_a_lender(Run::quiet_market().unwrap()).unwrap();
+}
+
+fn close_a_lender(mut run: Run) -> Check {
+    run.cut_short(limit(1, 20))?;
+    run.status_of(update(2, LENDER, Change { is_closed: Some(true), ..Change::default() }))?;
+    assert_eq!(run.look_at_tills(&mut Watch::new())?, 20);
+    run.empty_tills()
 }
 
 #[test]
@@ -202,10 +256,20 @@ fn a_frozen_dealer_pays_no_resend_and_the_key_outlasts_any_number_of_refusals() 
 
 #[test]
 fn a_change_of_limit_takes_only_the_difference_from_the_float() -> Check {
-    let mut run = Run::strict_market()?;
+    raise_a_limit(Run::strict_market()?)
+}
+
+/// MO3.
+#[test]
+#[should_panic(expected = "the float gave more than the difference")]
+fn below_level_4_a_change_of_limit_takes_only_the_difference_from_the_float() {
+    raise_a_limit(Run::quiet_market().unwrap()).unwrap();
+}
+
+fn raise_a_limit(mut run: Run) -> Check {
     run.status_of(limit(1, 15))?;
     run.cut_short(limit(2, 18))?;
-    assert_eq!(run.look_at_tills(&mut Watch::new())?, 3);
+    assert_eq!(run.look_at_tills(&mut Watch::new())?, 3, "the float gave more than the difference");
     Ok(())
 }
 
@@ -306,6 +370,35 @@ fn limits_that_race_leave_nothing_in_the_till_whichever_comes_when() -> Check {
         run.run_for(Duration::from_secs(5))?;
         run.tellers.chore = None;
         assert_eq!(run.look_at_tills(&mut Watch::new())?, 0, "in round {round}");
+    }
+    Ok(())
+}
+
+#[test]
+fn limits_that_race_for_all_of_a_float_leave_nothing_in_the_till() -> Check {
+    race_for_a_float(Run::strict_market()?)
+}
+
+/// AN1.
+#[test]
+#[should_panic(expected = "the float's money stays in the till")]
+fn below_level_4_limits_that_race_for_all_of_a_float_leave_nothing_in_the_till() {
+    race_for_a_float(Run::quiet_market().unwrap()).unwrap();
+}
+
+fn race_for_a_float(mut run: Run) -> Check {
+    let all = run.funds_of(id(LENDER))?;
+    for round in 0..20 {
+        assert_eq!(run.status_of(limit(3 * round, all))?, Status::Done);
+        let (lower, higher) = (limit(3 * round + 1, 2), limit(3 * round + 2, all - 2));
+        let call = Call { tasks: vec![higher], wait_for: WaitFor::Settled, timeout: MAX_TIMEOUT };
+        let at = run.world.now + millis(round.into()) / 2;
+        run.tellers.agenda.add(at, Due::Call(Wish::Chore(call)));
+        run.status_of(lower)?;
+        run.run_for(Duration::from_secs(5))?;
+        run.tellers.chore = None;
+        let left = run.look_at_tills(&mut Watch::new())?;
+        assert_eq!(left, 0, "the float's money stays in the till in round {round}");
     }
     Ok(())
 }

@@ -294,6 +294,11 @@ impl Clock {
         self.wall_offset_us = dice.within(0..2 * EPOCH_US);
     }
 
+    #[cfg(test)]
+    pub(crate) fn advance_wall(&mut self, forward: Duration) {
+        self.wall_offset_us += forward.as_micros() as u64;
+    }
+
     pub(crate) fn read(&self, now: Time) -> Now {
         let moment = Moment(self.origin.1 + (now - self.origin.0) * self.rate_percent / 100);
         Now { moment, wall: Timestamp(self.wall_offset_us + now.as_micros() as u64) }

@@ -41,25 +41,37 @@ fn at_level_4_a_long_proof_of_two_members_is_read_once_a_third_has_vouched_for_i
     }
 }
 
+/// K36.
+#[test]
+#[should_panic(expected = "two members' word was enough")]
+fn below_level_4_two_members_cannot_make_a_verifier_hold_a_long_proof() {
+    let mut network = Network::new();
+    let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("main-0"));
+    send_in_vain(&mut network, &mut receiver, "shard-0-1", MAX_COLLEAGUE_BYTES);
+    assert!(!is_long_proof_read(&mut sender, &mut receiver), "two members' word was enough");
+}
+
+/// A short proof follows the long one, and is the first to arrive if that is passed over.
+fn is_long_proof_read(sender: &mut Process, receiver: &mut Process) -> bool {
+    for message in [bulk(MAX_COLLEAGUE_BYTES), bulk(1)] {
+        eventually(|| sender.links.send(name("main-0"), message.clone()).then_some(()));
+    }
+    let first = eventually(|| match receiver.poll()? {
+        Event::Message { message, .. } => Some(message),
+        _ => None,
+    });
+    first.encode().len() > MAX_COLLEAGUE_BYTES
+}
+
 /// LI39. If its colleagues cannot reach the verifiers, its shard waits. A stolen member looks the same.
 #[test]
 #[should_panic(expected = "its long proof is never read")]
 fn a_long_proof_is_read_though_only_one_member_reaches_the_verifier() {
     let mut network = Network::new();
     let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("main-0"));
-    let proof = bulk(MAX_COLLEAGUE_BYTES);
     sender.send("main-0", bulk(1));
     receiver.expect_message("shard-0-0", &bulk(1));
-    let is_read = (0..3).any(|_| {
-        for message in [proof.clone(), bulk(1)] {
-            eventually(|| sender.links.send(name("main-0"), message.clone()).then_some(()));
-        }
-        let first = eventually(|| match receiver.poll()? {
-            Event::Message { message, .. } => Some(message),
-            _ => None,
-        });
-        first.encode().len() > MAX_COLLEAGUE_BYTES
-    });
+    let is_read = (0..3).any(|_| is_long_proof_read(&mut sender, &mut receiver));
     assert!(is_read, "its long proof is never read");
 }
 

@@ -64,7 +64,17 @@ fn three_disks_and_an_empty_one_do_not_speak_for_their_shard() -> Check {
 
 #[test]
 fn a_shard_that_was_admitted_and_never_started_holds_up_no_other() -> Check {
-    let mut run = strict_ledger(2)?;
+    admit_and_restart(strict_ledger(2)?)
+}
+
+/// U38.
+#[test]
+#[should_panic(expected = "never arrives")]
+fn below_level_4_a_shard_that_was_admitted_and_never_started_holds_up_no_other() {
+    admit_and_restart(Run::started(Plan::quiet(2)).unwrap()).unwrap();
+}
+
+fn admit_and_restart(mut run: Run) -> Check {
     // The operator takes it for started, and leaves it alone.
     run.world.bootstrapped.insert(committee(2));
     run.make(Growth::Shard)?;
