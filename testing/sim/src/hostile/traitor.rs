@@ -9,16 +9,16 @@ use bytes::Bytes;
 use kedge_committee::Headroom;
 use kedge_committee::{BootId, LogIndex, Position, Term};
 use kedge_ledger::{
-    Account, Amount, Anchor, BUCKETS, BucketId, BucketMap, BucketSummary, Edition, Epoch, Finding,
-    Format, HandOver, Hash, Height, Home, MAX_SHARDS, MainHeight, Move, MoveOrder, NodeId, Parcel,
-    PublicKey, Quorum, Seat, Sequence, Signature, Verdict, Wanted,
+    Account, Amount, Anchor, BUCKETS, BucketId, BucketMap, BucketSize, BucketSummary, Edition,
+    Epoch, Finding, Format, HandOver, Hash, Height, Home, MAX_SHARDS, MainHeight, Move, MoveOrder,
+    NodeId, Parcel, PublicKey, Quorum, Seat, Sequence, Signature, Timestamp, Verdict, Wanted,
     testing::{account, shard},
 };
 use kedge_proof::Span;
 use kedge_wire::{
     CatchUp, CommitteeId, Condition, Deposit, Detour, Errand, Forecast, Gossip, Inquiry, MAX_ITEMS,
     Message, Moving, NewestAnchor, News, Office, Pace, Probe, ProofTask, Pull, Pulse, Reach,
-    Receipts, Relayed, Report, ToMain, ToShard, ToVerifier, Unheard, Wish,
+    Readings, Receipts, Relayed, Report, ToMain, ToShard, ToVerifier, Unheard, Wish,
 };
 use strum::VariantArray;
 
@@ -193,13 +193,65 @@ impl<'a> Traitor<'a> {
                 evidence.amendment.edition = Edition(self.choices.around(evidence.edition().0));
                 NewestAnchor::Edition(evidence.into()).into()
             }
-            Kind::Deposit | Kind::DepositAnswer => {
+            Kind::Deposit | Kind::DepositAnswer | Kind::DepositRefused => {
                 let height = Height(self.choices.around(0));
                 let header = self.anchor(world).map_or(Hash::EMPTY, |it| it.header.hash());
                 match kind {
                     Kind::Deposit => Deposit::Keep(height, header, vec![7; 100].into()).into(),
+                    Kind::DepositRefused => Deposit::Refused(height, header).into(),
                     _ => Deposit::Kept(height, header).into(),
                 }
+            }
+            Kind::WantCopies => Deposit::WantCopies(self.spot()).into(),
+            Kind::Copies => {
+                let object = |it: &mut Self| {
+                    (it.choices.pick(&["", "block", "../block"]).into(), it.bytes())
+                };
+                let objects = self.list(MAX_ITEMS, object);
+                Deposit::Copies {
+                    from: self.spot(),
+                    next: self.flag().then(|| self.spot()),
+                    objects,
+                }
+                .into()
+            }
+            Kind::WantCertificate => ToMain::WantCertificate(MainHeight(number)).into(),
+            Kind::Certificate => ToShard::Certificate(self.anchor(world)?.main.into()).into(),
+            Kind::ProofLength => Gossip::ProofLength(self.choices.around_u32(0)).into(),
+            Kind::Readings => {
+                let sent_at_us = self.choices.around(world.now.as_micros() as u64);
+                Probe::Readings { sent_at_us, readings: self.readings(world) }.into()
+            }
+            Kind::Short => moving(Moving::Short(self.committee()?)),
+            Kind::WantFewAccounts => {
+                let most = self.choices.around_u32(1);
+                moving(Moving::WantFewAccounts(most, self.list(MAX_ITEMS, Self::wanted)))
+            }
+            Kind::WantSize => moving(Moving::WantSize(self.hand_over())),
+            Kind::Size => {
+                let NodeId::Shard(home, seat) = self.node else { return None };
+                let ((bucket, epoch), capacity) = (self.stay(), self.choices.around(1));
+                let key = world.fixture.keys.member(home, seat);
+                moving(Moving::Size(
+                    world.fixture.sign(BucketSize { bucket, epoch, capacity }, &key).into(),
+                ))
+            }
+            Kind::WantWhole => CatchUp::WantWhole.into(),
+            Kind::WantOrigin => CatchUp::WantOrigin(self.choices.around(0)).into(),
+            Kind::Origin => {
+                let (offset, bytes) = (self.choices.around(0), self.bytes());
+                let size_bytes = self.choices.around(bytes.len() as u64);
+                CatchUp::Origin { offset, size_bytes, bytes }.into()
+            }
+            Kind::WantKeys => CatchUp::WantKeys { first: number, last: height.0 }.into(),
+            Kind::Keys => {
+                CatchUp::Keys { first: number, blocks: self.list(MAX_ITEMS, Self::bytes) }.into()
+            }
+            Kind::Evicted => CatchUp::Evicted(number).into(),
+            Kind::Expired => CatchUp::Expired(number).into(),
+            Kind::Stored => {
+                CatchUp::Stored { sealed: number, through: height.0, newest: self.height().0 }
+                    .into()
             }
             Kind::WantCheckpoint => CatchUp::WantCheckpoint(self.position().index).into(),
             Kind::WantChunk => {
@@ -263,6 +315,21 @@ impl<'a> Traitor<'a> {
 
     fn position(&mut self) -> Position {
         Position { term: Term(self.choices.around(1)), index: LogIndex(self.choices.around(200)) }
+    }
+
+    /// A file of a spool, and an offset in it.
+    fn spot(&mut self) -> (u64, u64) {
+        (self.choices.around(0), self.choices.around(0))
+    }
+
+    fn readings(&mut self, world: &World) -> Readings {
+        let time = world.machines[&self.node].clock.read(world.now).wall;
+        Readings {
+            time: Timestamp(self.choices.around(time.0)),
+            key_window_hours: self.choices.around_u32(0),
+            retention_blocks: self.choices.around(1),
+            lacks_history: self.flag(),
+        }
     }
 
     fn span(&mut self) -> Span {
