@@ -28,6 +28,8 @@ LIMITS = [
 ]
 #: How much more the last lap may have than the first of the second half, and still be level.
 LEVEL = {"memory": 1.1, "disk": 1.1, "disk without the index": 1.1, "waits": 1.25}
+#: How long a node may be unhealthy without a break, as one is while it refills an emptied disk.
+SICK_S = 300
 KEY_WINDOW_S = 3600 * 17 / 16
 WAITS = ["keyed_p99_ms", "nonce_p99_ms", "ack_p99_ms"]
 
@@ -51,9 +53,18 @@ def judge(entries: list[Json]) -> Case:
     for lap in case.calls["lap"]:
         holds = lap["audit"] and not lap["wrong"] and list(lap["outcomes"]) == ["credited"]
         case.need(ids, holds, "not every payment was credited once", lap, lap["ended"])
+    check_health(case)
     if len(laps := case.calls["lap"]) >= 4:
         check_levels(case, laps[len(laps) // 2], laps[-1])
     return case
+
+
+def check_health(case: Case) -> None:
+    since: dict[str, float] = {}
+    for it in case.calls["sample"]:
+        since = {node: since.get(node, float(it["ended"])) for node in it["sick"]}
+        late = [node for node, began in since.items() if it["ended"] - began > SICK_S]
+        case.need("B17 D24", not late, f"a node is sick for over {SICK_S} s", late, it["ended"])
 
 
 def usual(case: Case, lap: Json, kind: str) -> dict[str, float]:
@@ -78,7 +89,10 @@ def check_levels(case: Case, earlier: Json, last: Json) -> None:
         }
     for kind, factor in LEVEL.items():
         if kind == "disk" and not has_outlasted_keys(case):
-            continue
+            # Until then, a disk may grow in step with the time since the first payment.
+            start = case.calls["lap"][0]["began"]
+            ages = [(it["began"] + it["ended"]) / 2 - start for it in (earlier, last)]
+            factor *= ages[1] / ages[0]
         before, after = (
             {it: lap[it] for it in WAITS} if kind == "waits" else usual(case, lap, kind)
             for lap in (earlier, last)
@@ -110,7 +124,7 @@ def print_figures(case: Case) -> None:
             if all(map(any, own)):
                 print(f"  {f'{kind} of {role}':26}", *(f"{max(it) / 1e6:7.0f}" for it in own))
     if not has_outlasted_keys(case):
-        print("The index's size is NOT judged. It grows for a key window, so that takes 14 laps.")
+        print("The index is NOT shown to level off. It grows for a key window, which takes 14 laps.")
 
 
 Lie = Callable[[Copy], None]
@@ -148,6 +162,24 @@ def waits_rise(copy: Copy) -> None:
     grow(copy, "waits")
 
 
+def the_index_swells(copy: Copy) -> None:
+    if len(laps := list(copy.calls("lap"))) < 4:
+        raise StopIteration
+    for it in copy.calls("sample"):
+        for node in it["disk"].keys() & it["index"].keys():
+            more = it["disk"][node] * (it["ended"] > laps[-1]["began"])
+            it["disk"][node] += more
+            it["index"][node] += more
+
+
+def a_refill_never_ends(copy: Copy) -> None:
+    samples = list(copy.calls("sample"))
+    if not samples or samples[-1]["ended"] - samples[0]["ended"] <= SICK_S:
+        raise StopIteration
+    for it in samples:
+        it["sick"].append("shard-1-2")
+
+
 def a_balance_is_wrong(copy: Copy) -> None:
     next(copy.calls("lap"))["wrong"] = [1]
 
@@ -157,5 +189,6 @@ def a_payment_is_refused(copy: Copy) -> None:
 
 
 LIES: dict[Lie, str] = {Over(*it[:3]): it[3] for it in LIMITS}
-LIES |= dict.fromkeys([memory_leaks, a_disk_fills, waits_rise], "B62")
+LIES |= dict.fromkeys([memory_leaks, a_disk_fills, the_index_swells, waits_rise], "B62")
+LIES[a_refill_never_ends] = "D24"
 LIES |= dict.fromkeys([a_balance_is_wrong, a_payment_is_refused], "B1")
