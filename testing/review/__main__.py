@@ -120,7 +120,7 @@ def torment(flags, faults):
 
 def exercise(flags, ledger):
     api = Api(ledger.cluster_file, Record(flags.dir / "faults.jsonl"))
-    faults, over = Faults(ledger, api), threading.Event()
+    faults, over = Faults(ledger, api, flags.seed), threading.Event()
     command = [sys.executable, "-m", __package__, "record", "--kedge", flags.kedge, "--dir", flags.dir]
     command += ["--crowd", str(flags.crowd), *(["--pruned"] if flags.pruned else [])]
     payouts = subjects.one_payout_file if flags.pruned else subjects.payout_files
@@ -176,6 +176,7 @@ def run_ledger(flags):
     flags.dir = flags.dir or Path(tempfile.mkdtemp(prefix="kedge-review-"))
     flags.dir.mkdir(exist_ok=True)
     print(f"The record and the logs are in {flags.dir}, and are kept if anything is wrong.")
+    print(f"The faults come in the order of --seed {flags.seed}.")
     folder = flags.dir / "ledger"
     kind = SeparateLedger if flags.losses else DevLedger if flags.dev else NetworkedLedger
     ledger = kind(flags.kedge, folder)
@@ -209,6 +210,7 @@ def main():
     add("--kedge", type=path, default="target/release/kedge", help="the program under review")
     add("--dir", type=path, help="the record's folder")
     add("--seconds", type=float, help="run: how long the rounds of faults go on")
+    add("--seed", type=int, default=random.randrange(10**6), help="run: the order of the faults")
     add("--dev", action="store_true", help="run: under `kedge dev`, with no namespaces or cuts")
     add("--quick", action="store_true", help="run: a short --dev --doctor, with no growth")
     add("--first", action="store_true", help="run: only the first ledger")

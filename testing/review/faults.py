@@ -32,7 +32,9 @@ def a_while():
 
 
 class Faults:
-    def __init__(self, ledger, api):
+    def __init__(self, ledger, api, seed=None):
+        """The seed fixes the order of the rounds' faults, and not their victims or timing."""
+        self.dealer = random.Random(seed)
         self.ledger, self.api, self.record = ledger, api, api.record
         self.revoked, self.cards, self.rpc = {}, [], Rpc(ledger.cluster_file, api.record)
         self.deck = [self.kill, self.pause, self.crash_all, self.rolling_restart, self.slow_provers]
@@ -47,7 +49,7 @@ class Faults:
     def round(self):
         status = self.ledger.status()
         if len(self.cards) < 6:
-            self.cards += random.sample(self.deck, len(self.deck))
+            self.cards += self.dealer.sample(self.deck, len(self.deck))
         with self.operating(), ThreadPoolExecutor(len(status) + 1) as threads:
             jobs = [threads.submit(self.strike, self.cards.pop(0), *it) for it in status.items()]
             jobs += [
