@@ -6,6 +6,7 @@ restart, give the old build twice.
 
 import argparse
 import json
+import sys
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -25,7 +26,9 @@ def main() -> None:
     arguments = parser.parse_args()
     folder = arguments.folder.resolve()
     old, new = Ledger(arguments.old.resolve(), folder), Ledger(arguments.new.resolve(), folder)
-    print(json.dumps(rehearse(old, new)))
+    print(json.dumps(report := rehearse(old, new)))
+    if not report["old_build_audits"]:
+        sys.exit("the old build cannot audit the upgraded ledger, which is the known issue U44")
 
 
 def rehearse(old: Ledger, new: Ledger) -> Json:
@@ -41,8 +44,9 @@ def rehearse(old: Ledger, new: Ledger) -> Json:
                 new.kedge(CHECK)
                 report["check_s"] = since(began)
             stopped = time.monotonic()
-        # The old build cannot audit a ledger that has a teller.
-        with new.running("" if new.binary == old.binary else "--no-teller"):
+        # A ledger keeps its teller. 9ce1192c makes none, and cannot audit a ledger that gets one.
+        is_as_before = new.binary == old.binary or (old.folder / "ledger/teller").exists()
+        with new.running("" if is_as_before else "--no-teller"):
             old.ask("pay 0 1 1")
             report["payment_s"] = since(stopped)
             for path, before in answers.items():
@@ -53,16 +57,33 @@ def rehearse(old: Ledger, new: Ledger) -> Json:
             report["healthy_s"] = since(stopped)
             counts = json.loads(load.communicate()[0])
             assert load.returncode == 0, counts
-            assert old.ask("audit")["ok"]
             assert new.ask("audit")["ok"]
+            report["old_build_audits"] = can_audit(old)
     report["longest_final_ms"] = counts["final_ms"]["max"]
     return report | {name: counts[name] for name in ("offered", "credited", "unknown")}
 
 
+def can_audit(ledger: Ledger) -> bool:
+    try:
+        assert ledger.ask("audit")["ok"]
+    except AssertionError as error:
+        if "too old to read the shard's books" in str(error):
+            return False
+        raise
+    return True
+
+
 def oldest_questions(ledger: Ledger) -> list[str]:
     """The outcome of the first payment, and the first line of its payer's statement."""
-    first = ledger.http("/v1/shards/0/feed?from=0.0&limit=1")["records"][0]["transfer"]
-    payer, nonce = first["payer"], first["nonce"]
+    cursor = "0.0"
+    transfers: list[Json] = []
+    # The openings of a teller's lanes come before any payment.
+    while not transfers:
+        page = ledger.http(f"/v1/shards/0/feed?from={cursor}&limit=1000")
+        assert page["records"], "shard 0 has made no payment"
+        transfers = [it["transfer"] for it in page["records"] if "transfer" in it]
+        cursor = page["next"]
+    payer, nonce = transfers[0]["payer"], transfers[0]["nonce"]
     return [f"/v1/payments/{payer}/{nonce}", f"/v1/accounts/{payer}/statement?limit=1"]
 
 
