@@ -12,8 +12,15 @@ A missing anchor was taken for the end of the shard.
 
 ## Fix
 
-The backup looks for a later block. If there is one, it makes the anchors in between anew from the main shard's stored records. The replay takes no block without its anchor, so if those are gone too, the backup warns where it stops.
+The backup looks for a later block. If there is one, it makes the anchors in between anew from the main shard's stored records.
 
-## Test
+If those are gone too, it lists the folder for the blocks' bodies. A header has the root of the state before it, so the later anchor vouches for them, and each is executed. A restore reads such blocks too.
 
-`an_anchor_that_the_store_has_lost_is_made_anew_or_else_the_backup_says_where_it_stops`
+## What is left
+
+A backup holds evidence for each receipt in flight, and that takes its block's anchor. So it still stops before a block that has lost both its anchor and its main block, if a destination has yet to take that block's receipts. It also stops if two bodies fit. It then warns, and the restore lists the later payments and keeps the later freezes.
+
+## Tests
+
+- `a_last_backup_passes_a_lost_anchor_and_says_where_a_lost_block_stops_it`
+- `a_last_backup_passes_a_lost_anchor_whose_receipts_are_in_flight` checks that the shorter backup is made, and is expected to fail for the later payment.

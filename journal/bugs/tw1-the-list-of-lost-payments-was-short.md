@@ -17,7 +17,7 @@ A file's batch is made of keyed requests, and the list left out all of those. Th
 
 The list has a batch's payments. The restore never says that it has read everything, only how far it got, and the manual has no short cut.
 
-Two parts are open, and nothing was tried for them. TW2's freeze is still undone unless the operator repeats it, though stopped members' logs and deposits have it. TW4 has only a true sentence in the manual.
+[TW2](tw2-a-restore-ignored-logs-and-deposits.md) and [TW4](tw4-old-keys-could-not-be-made-again.md) were fixed later.
 
 ## Tests
 

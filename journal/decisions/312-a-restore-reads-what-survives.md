@@ -19,7 +19,7 @@ A thief's freezes and dismissals outlast the restore too, unless it has `--backu
 
 ## What failed
 
-Data folders were expected to do as well as the store. A test showed that they lack the newest blocks: an archive's records are readable only after its next sync, and until then are only in the log. So a folder adds what it has, and only the store counts as having shown a shard to its end. Nodes whose folders survive can be started, and backed up.
+Data folders were expected to do as well as the store. A test showed that they lack the newest blocks: an archive's records are readable only after its next sync, and until then are only in the log. At first the restore only warned of that. It now [executes the log](../bugs/tw2-a-restore-ignored-logs-and-deposits.md). Reading the requests in a log without executing them would need no memory, but would take a declined freeze for a real one.
 
 A store that cannot be reached stops nothing, since a restore from the backup and the genesis alone is promised. One that fails halfway does stop it.
 

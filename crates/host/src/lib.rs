@@ -49,5 +49,5 @@ pub use job::{Done, Job, Lane};
 pub use relics::Relics;
 pub use settings::{DiskSettings, LeadershipSettings, ObjectSettings, Settings, VerifierSettings};
 pub use stopping::MAX_STOP;
-pub use stored::{RebuildError, Rebuilder, Storage, has_stored_blocks};
+pub use stored::{Deposits, RebuildError, Rebuilder, Storage, has_stored_blocks};
 pub use trial::{check_log, estimate_index_bytes};

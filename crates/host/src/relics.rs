@@ -1,12 +1,14 @@
 //! What is left of a committee's past in the object store and on its members' disks.
 //!
-//! It runs at the operator's, and not in a node. Whatever it gives bears the main shard's signatures.
+//! It runs at the operator's, and not in a node. Whatever it gives as final bears the main shard's signatures.
+
+mod logs;
 
 use std::{iter, ops::RangeInclusive, sync::Arc};
 
 use kedge_anchor::{ArchivedRound, cut_from_archive};
 use kedge_ledger::{
-    Anchor, Format, Genesis, Height, Listing, MainHeight, Roster, RosterEvidence, ShardId,
+    Anchor, Block, Format, Genesis, Height, Listing, MainHeight, Roster, RosterEvidence, ShardId,
 };
 use kedge_shard::AnchoredBlock;
 use kedge_store::{
@@ -15,16 +17,21 @@ use kedge_store::{
     read_note,
 };
 
+use self::logs::MemberDisk;
 use crate::{
+    Deposits, StateSource,
     kind::{Kind, Record, slot_of},
     registrar,
-    stored::Shelf,
+    stored::{Salvage, Shelf},
 };
 
-/// The places that may have one committee's final records.
+/// The places that may have one committee's records.
 pub struct Relics {
     kind: Kind,
-    shelf: Option<Shelf>,
+    salvage: Arc<Salvage>,
+    /// It reads the salvage.
+    shelf: Shelf,
+    disks: Vec<MemberDisk>,
     archives: Vec<Archive>,
     rosters: Vec<RosterEvidence>,
 }
@@ -32,24 +39,38 @@ pub struct Relics {
 impl Relics {
     /// Those of `shard`, or with `None`, of the main shard.
     pub fn new(
-        genesis: Arc<Genesis>,
-        shard: Option<ShardId>,
-        objects: Option<Arc<dyn Objects>>,
+        (genesis, shard): (Arc<Genesis>, Option<ShardId>),
+        store: Option<Arc<dyn Objects>>,
+        deposits: Arc<Deposits>,
     ) -> Self {
-        let kind = Kind { genesis, shard };
-        let shelf = objects.map(|objects| Shelf::new(kind.clone(), objects));
-        Self { kind, shelf, archives: Vec::new(), rosters: Vec::new() }
+        let (kind, salvage) = (Kind { genesis, shard }, Arc::new(Salvage::new(store, deposits)));
+        let shelf = Shelf::new(kind.clone(), salvage.clone());
+        Self { kind, salvage, shelf, disks: Vec::new(), archives: Vec::new(), rosters: Vec::new() }
     }
 
-    /// Adds a member's disk. Opening an archive can mend it, so `disk` should be an overlay.
+    /// Whether they include an object store.
+    pub fn has_store(&self) -> bool {
+        self.salvage.has_store()
+    }
+
+    /// Takes anchors from elsewhere, for blocks whose own may be missing.
+    pub fn learn(&self, anchors: &[Anchor]) {
+        for anchor in anchors.iter().filter(|it| self.kind.is_anchor_of(it.header.height().0, it)) {
+            self.salvage.add_anchor(&self.shelf, anchor);
+        }
+    }
+
+    /// Adds a member's disk. Opening an archive or a log can mend it, so `disk` should be an overlay.
     pub fn add_disk(
         &mut self,
         disk: Arc<dyn Disk>,
         settings: &Settings,
+        source: StateSource,
     ) -> kedge_store::Result<()> {
         let noted = read_note(&*disk, registrar::FILE).ok().flatten();
         let roster = noted.and_then(|bytes| RosterEvidence::decode(&bytes).ok());
         self.rosters.extend(roster.filter(|it| it.check(&self.kind.genesis).is_ok()));
+        self.disks.push(MemberDisk { disk: disk.clone(), settings: settings.clone(), source });
         self.archives.push(Archive::open(disk, settings)?);
         Ok(())
     }
@@ -64,12 +85,9 @@ impl Relics {
         self.archives.iter().filter_map(|it| Some(it.first_from(1)?..=it.last()?))
     }
 
-    /// From the first height of the store's first folder to that of its last. A store that fails is
-    /// not asked again.
-    pub fn stored_heights(&mut self) -> Result<Option<RangeInclusive<u64>>, ObjectError> {
-        let Some(shelf) = self.shelf.take() else { return Ok(None) };
-        let folders = shelf.objects.folders(&shelf.name("blocks"))?;
-        self.shelf = Some(shelf);
+    /// From the first height of the store's first folder to that of its last.
+    pub fn stored_heights(&self) -> Result<Option<RangeInclusive<u64>>, ObjectError> {
+        let folders = self.shelf.objects.folders(&self.shelf.name("blocks"))?;
         let firsts = || folders.iter().filter_map(|name| name.parse::<u64>().ok());
         Ok(firsts().min().zip(firsts().max()).map(|(first, last)| first..=last))
     }
@@ -79,9 +97,7 @@ impl Relics {
         let mut found = Vec::from_iter(heights.iter().map(|&height| self.archived(height)));
         let lacking = heights.iter().zip(&mut found).filter(|(_, block)| block.is_none());
         let (sought, places): (Vec<u64>, Vec<_>) = lacking.map(|(at, place)| (*at, place)).unzip();
-        for (place, pack) in
-            iter::zip(places, self.shelf.iter().flat_map(|it| it.read_or_mend(&sought)))
-        {
+        for (place, pack) in iter::zip(places, self.shelf.read_or_mend(&sought)) {
             match pack.map(|mut records| records.pop()) {
                 Ok(Some(Record::Shard(block))) => *place = Some(block),
                 Err(error @ ObjectError::Unavailable(_)) => return Err(error),
@@ -91,9 +107,14 @@ impl Relics {
         Ok(found)
     }
 
+    /// Every block that a shard sealed at `height`, or was filling. No signature vouches for them.
+    pub fn sealed_at(&self, height: Height) -> Result<Vec<Block>, ObjectError> {
+        self.shelf.sealed_at(height.0)
+    }
+
     /// The `block.key_window_hours` that the members had, unless an earlier release ran them.
-    pub fn key_window_hours(&self) -> Option<u32> {
-        self.shelf.as_ref()?.key_window_hours().ok()?
+    pub fn key_window_hours(&self) -> Result<Option<u32>, ObjectError> {
+        self.shelf.key_window_hours()
     }
 
     /// The newest amended roster up to the main block at `height`, of those that the store shows. It
@@ -108,7 +129,7 @@ impl Relics {
 
     /// The edition after `roster`, if one of the `slots` made it. The first of them did not.
     fn next_edition(&self, roster: &Roster, slots: RangeInclusive<u64>) -> Option<RosterEvidence> {
-        let (shelf, root) = (self.shelf.as_ref()?, roster.tree().root());
+        let (shelf, root) = (&self.shelf, roster.tree().root());
         let (mut unamended, mut amended) = slots.into_inner();
         while amended.abs_diff(unamended) > 1 {
             let middle = unamended.midpoint(amended);
@@ -127,7 +148,7 @@ impl Relics {
     /// The anchors of a shard's blocks from `first` up to that of `later`, made anew from the main
     /// shard's stored records. It lacks the earlier ones if the store lacks a record.
     pub fn anchors_before(&self, later: &Anchor, first: Height) -> Vec<Anchor> {
-        let read = |height| stored_round(self.shelf.as_ref()?, slot_of(height));
+        let read = |height| stored_round(&self.shelf, slot_of(height));
         let (shard, mut found) = (later.header.shard(), Vec::<Anchor>::new());
         let step = |&height: &MainHeight| {
             let (round, cut) = (read(height)?, cut_from_archive(height, read)?);

@@ -2,27 +2,35 @@
 
 use std::{path::Path, sync::Arc};
 
-use kedge_host::{ObjectSettings, Relics};
-use kedge_ledger::{Genesis, ShardId};
+use kedge_host::{Deposits, ObjectSettings, Relics};
 use kedge_objects::Location;
-use kedge_store::{FolderDisk, OverlayDisk};
+use kedge_store::{FolderDisk, OverlayDisk, objects::Objects};
 
-use crate::{Config, NodeError, Settings, opener::owner};
+use crate::{
+    Config, NodeError, Settings,
+    checkers::Checkers,
+    opener::{owner, source},
+};
 
-/// A committee's relics in the store that `settings` name. A relative path starts at `folder`.
-pub fn open_relics(
-    (genesis, shard): (Arc<Genesis>, Option<ShardId>),
+/// The store that `settings` name, if any. A relative path starts at `folder`.
+pub fn open_store(
     settings: &Settings,
     folder: &Path,
-) -> Result<Relics, NodeError> {
+) -> Result<Option<Arc<dyn Objects>>, NodeError> {
     let ObjectSettings { url, endpoint, region, credentials, .. } = &settings.host.objects;
-    let objects = Location { url, endpoint, region, credentials }.open(folder)?;
-    Ok(Relics::new(genesis, shard, objects))
+    Ok(Location { url, endpoint, region, credentials }.open(folder)?)
 }
 
 /// Adds a member's data folder to `relics`. That member may be running.
 pub fn add_data_folder(relics: &mut Relics, config: &Config) -> Result<(), NodeError> {
     let folder = FolderDisk::open_read_only(&config.data, &owner(config))?;
     let disk = Arc::new(OverlayDisk::over(Arc::new(folder))?);
-    Ok(relics.add_disk(disk, &config.settings.host.store)?)
+    let threads = Arc::new(Checkers::new(config.settings.runtime.signature_threads.get()));
+    Ok(relics.add_disk(disk, &config.settings.host.store, source(config, threads))?)
+}
+
+/// Adds those in a main member's data folder to `deposits`. That member may be running.
+pub fn add_deposits(deposits: &mut Deposits, config: &Config) -> Result<(), NodeError> {
+    let folder = FolderDisk::open_read_only(&config.data, &owner(config))?;
+    Ok(deposits.add_disk(Arc::new(folder))?)
 }

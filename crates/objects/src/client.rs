@@ -15,7 +15,8 @@ use std::{
 use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use kedge_store::objects::{ObjectError, Objects, Result, Want};
 use object_store::{
-    GetOptions, ObjectStore, ObjectStoreExt, PutPayload, local::LocalFileSystem, path::Path,
+    GetOptions, ListResult, ObjectStore, ObjectStoreExt, PutPayload, local::LocalFileSystem,
+    path::Path,
 };
 use tokio::runtime::{Builder, Runtime};
 
@@ -51,6 +52,14 @@ impl Client {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(1).max_blocking_threads(32).thread_name("objects").enable_all();
         Ok(Self { backend: backend.into(), runtime: Some(builder.build()?) })
+    }
+
+    fn list(&self, folder: &str) -> Result<ListResult> {
+        let folder = Path::from(folder);
+        self.run(move |backend, store| async move {
+            // A listing comes in pages, and there may be thousands.
+            backend.within(64 << 20, store.list_with_delimiter(Some(&folder))).await
+        })
     }
 
     /// The caller may be on any thread, also one of another runtime.
@@ -220,12 +229,13 @@ impl Objects for Client {
     }
 
     fn folders(&self, folder: &str) -> Result<Vec<String>> {
-        let folder = Path::from(folder);
-        self.run(move |backend, store| async move {
-            // A listing comes in pages, and there may be thousands.
-            let listed = backend.within(64 << 20, store.list_with_delimiter(Some(&folder))).await?;
-            Ok(listed.common_prefixes.iter().filter_map(|it| Some(it.filename()?.into())).collect())
-        })
+        let folders = self.list(folder)?.common_prefixes;
+        Ok(folders.iter().filter_map(|it| Some(it.filename()?.into())).collect())
+    }
+
+    fn files(&self, folder: &str) -> Result<Vec<String>> {
+        let objects = self.list(folder)?.objects;
+        Ok(objects.iter().filter_map(|it| Some(it.location.filename()?.into())).collect())
     }
 
     fn remove(&self, folder: &str) -> Result<()> {

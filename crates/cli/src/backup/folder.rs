@@ -1,4 +1,4 @@
-//! A backup's files. All but the last two hold only what is under anchored roots.
+//! A backup's files. All but the last three hold only what is under anchored roots.
 //!
 //! ```text
 //! cut.bin            every shard's header in one certified main block
@@ -8,6 +8,7 @@
 //! moving-N.bin       the accounts of the buckets that those bundles hand over
 //! keys-N.bin         the idempotency keys of shard N's window
 //! notes.bin          what else is known, with the checksums of the keys
+//! found-keys/        the keys that the backup lacked, and that a restore has found
 //! ```
 
 use std::{

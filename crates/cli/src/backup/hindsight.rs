@@ -10,15 +10,15 @@ use std::{
 use anyhow::{Context, Result};
 use kedge_client::payout_keys;
 use kedge_ledger::{
-    Anchor, Delivery, Height, Input, MAX_SHARDS, OrderId, Receipt, Record, ScopedKey, ShardId,
-    Transfer,
+    Anchor, Block, Delivery, Genesis, Height, Input, MAX_SHARDS, MainHeight, OrderId, Receipt,
+    Record, ScopedKey, ShardId, Summary, Transfer,
 };
 use kedge_service::{Entry, Fact, Section};
-use kedge_shard::AnchoredBlock;
 
 use super::{
     folder::Folder,
-    keys::{KeyList, KeysWriter},
+    found_keys,
+    keys::KeyList,
     notes::Notes,
     restrictions::Restrictions,
     survivors::{Blocks, Survivors},
@@ -43,9 +43,9 @@ pub(super) struct Hindsight {
 impl Hindsight {
     /// Reads every block after a backup's `anchors`. The keys' files and [`LOST`] go into `scratch`.
     pub(super) fn gain(
-        survivors: &Survivors,
+        (genesis, survivors): (&Genesis, &Survivors),
         (anchors, notes, receipts): (&[Anchor], &Notes, &[Receipt]),
-        scratch: &Folder,
+        (backup, scratch): (&Folder, &Folder),
     ) -> Result<Self> {
         let in_flight = receipts.iter().map(|it| it.transfer().id()).collect();
         let mut hindsight = Self { in_flight, shards: anchors.len(), ..Self::default() };
@@ -56,15 +56,15 @@ impl Hindsight {
             if shard.index() >= hindsight.shards {
                 break;
             }
-            let last = anchors.get(shard.index()).map(|it| it.header.height()).unwrap_or_default();
-            let blocks = survivors.blocks(shard)?;
+            let last = anchors.get(shard.index()).map_or(genesis.header(shard), |it| it.header);
             let context = || format!("cannot read the blocks of shard {shard}");
-            let whole_to = hindsight.read_after(&blocks, last, &mut lost).with_context(context)?;
+            let blocks = survivors.blocks(shard).with_context(context)?;
+            let whole_to =
+                hindsight.read_after(&blocks, last.state, &mut lost).with_context(context)?;
             ends.push(format!("block {whole_to} of shard {shard}"));
             if !notes.has_every_key_of(shard) {
-                let mut writer = KeysWriter::create(scratch, shard)?;
-                let whole_from = writer.take_window(blocks.down_from(last), last, blocks.settings);
-                hindsight.keys.push((shard, writer.finish(whole_from.with_context(context)?)?));
+                let list = found_keys::gather((backup, scratch), last, &blocks);
+                hindsight.keys.push((shard, list.with_context(context)?));
             }
         }
         lost.flush()?;
@@ -77,28 +77,37 @@ impl Hindsight {
         Ok(hindsight)
     }
 
-    /// Tells how far the blocks go on from `last` with no gap.
+    /// Reads the blocks after `state`, and gives the last final one that no gap comes before.
     fn read_after(
         &mut self,
         blocks: &Blocks,
-        mut last: Height,
+        mut state: Summary,
         lost: &mut impl Write,
     ) -> Result<Height> {
-        for anchored in blocks.after(last) {
+        let (mut whole_to, mut has_gap) = (state.height, false);
+        for anchored in blocks.after(state.height) {
             let anchored = anchored?;
-            if anchored.block.header.height() == last.next() {
-                last = last.next();
+            let (header, main_height) = (anchored.block.header, anchored.anchor.main_height());
+            for block in blocks.sealed_after(&state, header.height())? {
+                self.take_events(&block, (main_height, false), lost)?;
+                state = block.header.state;
             }
-            self.take(&anchored, lost)?;
+            has_gap |= header.height() != state.height.next();
+            if !has_gap {
+                whole_to = header.height();
+            }
+            self.take_receipts(&anchored.block);
+            self.take_events(&anchored.block, (main_height, true), lost)?;
+            state = header.state;
         }
-        Ok(last)
+        for block in blocks.sealed_after(&state, Height(u64::MAX))? {
+            self.take_events(&block, (MainHeight(u64::MAX), false), lost)?;
+        }
+        Ok(whole_to)
     }
 
-    fn take(
-        &mut self,
-        AnchoredBlock { anchor, block }: &AnchoredBlock,
-        lost: &mut impl Write,
-    ) -> Result<()> {
+    /// What it learns moves money, so `block` must have an anchor.
+    fn take_receipts(&mut self, block: &Block) {
         for record in &block.records {
             match *record {
                 Record::Received(Receipt::Return(transfer), ..)
@@ -115,20 +124,31 @@ impl Hindsight {
                 _ => {}
             }
         }
+    }
+
+    /// Takes the changes and payments of a block that no main block after `anchored` made final.
+    fn take_events(
+        &mut self,
+        block: &Block,
+        (anchored, has_anchor): (MainHeight, bool),
+        lost: &mut impl Write,
+    ) -> Result<()> {
         let mut payouts = HashSet::new();
         for input in block.pieces.iter().flat_map(|it| &it.inputs) {
             if let Input::Requests(batch) = input {
                 payouts.extend(payout_keys(&batch.signed.body));
             }
         }
-        let (height, anchored, mut next) = (block.header.height(), anchor.main_height(), Some(0));
+        let (height, mut next) = (block.header.height(), Some(0));
         while let Some(first) = next {
             let section = Section::of(block, anchored, first);
             let section = section.with_context(|| format!("block {height} is damaged"))?;
             for entry in &section.entries {
                 if let Fact::Changed(id, alteration) = entry.fact {
                     self.restrictions.take(id, anchored, alteration);
-                } else if let Some((transfer, outcome)) = payment_by_nonce(entry, &payouts) {
+                } else if let Some((transfer, outcome)) =
+                    payment_by_nonce(entry, &payouts, has_anchor)
+                {
                     let Transfer { payer, nonce, payee, amount, reference, .. } = transfer;
                     writeln!(lost, "{payer},{nonce},{payee},{amount},{reference},{outcome}")?;
                 }
@@ -143,12 +163,15 @@ impl Hindsight {
 fn payment_by_nonce(
     entry: &Entry,
     payouts: &HashSet<ScopedKey>,
+    has_anchor: bool,
 ) -> Option<(Transfer, &'static str)> {
     match entry.fact {
         _ if entry.cause.as_ref().is_some_and(|it| !payouts.contains(&it.key)) => None,
-        Fact::Paid(transfer) | Fact::Sent(transfer) => Some((transfer, "paid")),
+        Fact::Paid(transfer) | Fact::Sent(transfer) => {
+            Some((transfer, if has_anchor { "paid" } else { "unanchored" }))
+        }
         Fact::Returned(transfer) => Some((transfer, "returned")),
-        Fact::Declined(transfer, _) => Some((transfer, "declined")),
+        Fact::Declined(transfer, _) if has_anchor => Some((transfer, "declined")),
         _ => None,
     }
 }

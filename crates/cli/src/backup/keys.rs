@@ -2,6 +2,7 @@
 //! a restore. After the magic, a shard's file has each key with its block.
 
 use std::{
+    collections::HashSet,
     fs::File,
     io::{self, BufRead, BufWriter},
     path::PathBuf,
@@ -26,7 +27,7 @@ use super::{
 const LONGEST_GAP_BLOCKS: u32 = 16;
 
 /// What is known of one shard's file.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct KeyList {
     /// The window's first block, if the file has every key from there on.
     pub(super) whole_from: Option<Height>,
@@ -61,6 +62,8 @@ pub(super) struct KeysWriter {
     hasher: blake3::Hasher,
     /// Whether the last record opened an account.
     follows_opening: bool,
+    /// The blocks whose keys have come from another list.
+    listed: HashSet<Height>,
 }
 
 impl KeysWriter {
@@ -69,7 +72,13 @@ impl KeysWriter {
         let file = File::create(&path).with_context(|| format!("cannot write {}", path.display()));
         let mut file = BufWriter::with_capacity(BUFFER_BYTES, file?);
         MAGIC.serialize(&mut file)?;
-        Ok(Self { file, path, hasher: blake3::Hasher::new(), follows_opening: false })
+        Ok(Self {
+            file,
+            path,
+            hasher: blake3::Hasher::new(),
+            follows_opening: false,
+            listed: HashSet::new(),
+        })
     }
 
     /// Takes a shard's records in order. An opening's key is left out: the account's name keeps it
@@ -89,6 +98,18 @@ impl KeysWriter {
     pub(super) fn push(&mut self, height: Height, key: OldKey) -> io::Result<()> {
         (height, key).serialize(&mut self.hasher)?;
         (height, key).serialize(&mut self.file)
+    }
+
+    /// Takes a list that was made of whole blocks. A window then skips those.
+    pub(super) fn take_list(&mut self, list: KeyList, place: (&Folder, ShardId)) -> Result<()> {
+        list.read(place, |height, key| {
+            self.listed.insert(height);
+            self.push(height, key)
+        })
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.hasher.count() == 0
     }
 
     /// Takes the window that ends at `last`, by both its count of blocks and its hours, from `blocks`
@@ -118,7 +139,9 @@ impl KeysWriter {
             {
                 return Ok(is_whole.then_some(height.next()));
             }
-            block.records.iter().try_for_each(|record| self.take(height, record))?;
+            if !self.listed.contains(&height) {
+                block.records.iter().try_for_each(|record| self.take(height, record))?;
+            }
         }
         Ok(is_whole.then_some(Height(1)))
     }

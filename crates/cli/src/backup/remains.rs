@@ -16,7 +16,7 @@ use super::{
     folder::{Folder, Part},
     keys::{KeysWriter, last_evicted, window_start},
     older::Older,
-    stored::StoredShard,
+    stored::{StoredShard, Unprovable},
     survivors::Survivors,
 };
 use crate::{
@@ -44,6 +44,9 @@ pub(super) struct Search<'a> {
     /// The folder of the cluster file. The operator's has the settings that name the object store.
     pub(super) ledger_folder: &'a Path,
     pub(super) assignments: &'a [Assignment],
+    pub(super) survivors: &'a Survivors<'a>,
+    /// Whether a block whose anchor is lost is taken, if a final block builds on it.
+    pub(super) passes_lost_anchors: bool,
 }
 
 impl<'a> Search<'a> {
@@ -103,18 +106,16 @@ impl<'a> Search<'a> {
             replies.filter_map(|it| if let Reply::Roster(it) = it { Some(it) } else { None });
         let kept = self.older.and_then(|it| it.folder.read(Part::Roster).ok()).map(Arc::new);
         let filed = Ledger::open(self.ledger_folder).ok().and_then(|it| it.kept_roster());
-        let survivors =
-            Survivors::of_folder(client.genesis(), self.ledger_folder, self.assignments);
         let is_genuine = |it: &Arc<RosterEvidence>| it.check(client.genesis()).is_ok();
         let mut found = Vec::from_iter(shown.filter(is_genuine));
         if found.is_empty() {
-            found.extend(block_in_place(|| survivors.rosters()).into_iter().map(Arc::new));
+            found.extend(block_in_place(|| self.survivors.rosters()).into_iter().map(Arc::new));
         }
         let genuine = found.into_iter().chain(kept).chain(filed.map(Arc::new)).filter(is_genuine);
         if let Some(newest) = genuine.max_by_key(|it| it.roster.edition()) {
             return Ok(newest);
         }
-        let first = block_in_place(|| survivors.first_roster());
+        let first = block_in_place(|| self.survivors.first_roster());
         let first = first.context("no node, store or older backup has a roster")?;
         output::remark!(
             "No roster is left but that of the genesis, so the money has no code or decimals."
@@ -151,7 +152,7 @@ impl<'a> Search<'a> {
                     let shown = self.anchors(shard, patience).await;
                     last = shown.iter().map(|it| it.header.height().0).fold(last, u64::max);
                     let stored =
-                        block_in_place(|| self.in_store(shard, shown, &roster.roster, draft));
+                        block_in_place(|| self.in_store(shard, shown, &roster.roster, draft))?;
                     stored.map(|it| {
                         (it.anchor.clone().unwrap_or_else(origin), Remains::Store(it.into()))
                     })
@@ -220,12 +221,14 @@ impl<'a> Search<'a> {
         shown: Vec<Anchor>,
         roster: &Roster,
         draft: &Folder,
-    ) -> Option<StoredShard> {
-        StoredShard::copy(self, (shard, shown), roster, draft)
-            .inspect_err(|error| {
+    ) -> Result<Option<StoredShard>> {
+        match StoredShard::copy(self, (shard, shown), roster, draft) {
+            Err(error) if !error.is::<Unprovable>() => {
                 output::remark!("Shard {shard} cannot be read from an object store: {error:#}.");
-            })
-            .ok()
+                Ok(None)
+            }
+            stored => stored.map(Some),
+        }
     }
 }
 

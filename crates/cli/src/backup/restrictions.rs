@@ -2,6 +2,7 @@
 //!
 //! Nor does it grant one that was given since, because the restore may be meant to undo a theft. So an
 //! account that has had a new owner is frozen, and neither key can spend until an officer has chosen.
+//! And a freeze or a closing stands though it was lifted.
 
 use std::{collections::BTreeMap, fmt::Write};
 
@@ -39,17 +40,24 @@ impl Restrictions {
             }
             let newer = newer.as_ref().map(|read| read(bucket)).transpose()?.unwrap_or_default();
             for (id, old) in backup(bucket)?.of(bucket).filter(|(_, it)| !it.terms.role.is_hold()) {
-                let altered = alterations.remove(&id.slot()).map(|all| altered(old, all));
+                let altered = alterations.remove(&id.slot()).map(|all| Altered::of(old, all));
                 let mut listed = Vec::new();
-                for later in altered.into_iter().chain(newer.get(id.slot())) {
+                let mut impose = |later: Account, owner, name: fn(&str) -> &str| {
                     let mut account = changed.get(&id).copied().unwrap_or(old);
                     for change in restrict(&mut account, old.owner, &later) {
                         if !listed.contains(&change) {
-                            writeln!(lines, "{id},{change},{}", later.owner)?;
+                            writeln!(lines, "{id},{},{owner}", name(change))?;
                         }
                         listed.push(change);
                         changed.insert(id, account);
                     }
+                    anyhow::Ok(())
+                };
+                for later in altered.iter().map(|it| it.last).chain(newer.get(id.slot())) {
+                    impose(later, later.owner, |change| change)?;
+                }
+                if let Some(Altered { last, least }) = altered {
+                    impose(least, last.owner, as_lifted)?;
                 }
             }
         }
@@ -57,19 +65,43 @@ impl Restrictions {
     }
 }
 
-fn altered(mut account: Account, mut alterations: Vec<(MainHeight, Alteration)>) -> Account {
-    alterations.sort_by_key(|(anchored, _)| *anchored);
-    for (_, alteration) in alterations {
-        match alteration {
-            Alteration::Frozen(is_frozen) => account.terms.is_frozen = is_frozen,
-            Alteration::Closed(is_closed) => account.terms.is_closed = is_closed,
-            Alteration::Owner(owner) => account.owner = owner,
-            Alteration::Dismissed => account.terms.role = Role::Plain,
-            // The money that a credit line moves goes with the lost payments.
-            Alteration::Limit(_) => {}
-        }
+/// An account after its changes.
+struct Altered {
+    last: Account,
+    /// As it would be, had none of them given a right back.
+    least: Account,
+}
+
+impl Altered {
+    fn of(old: Account, mut alterations: Vec<(MainHeight, Alteration)>) -> Self {
+        alterations.sort_by_key(|(anchored, _)| *anchored);
+        let givings =
+            [Alteration::Frozen(false), Alteration::Closed(false), Alteration::Owner(old.owner)];
+        let all = alterations.into_iter().map(|(_, it)| it);
+        let takings = all.clone().filter(|it| !givings.contains(it));
+        Self { last: all.fold(old, alter), least: takings.fold(old, alter) }
+    }
+}
+
+fn alter(mut account: Account, alteration: Alteration) -> Account {
+    match alteration {
+        Alteration::Frozen(is_frozen) => account.terms.is_frozen = is_frozen,
+        Alteration::Closed(is_closed) => account.terms.is_closed = is_closed,
+        Alteration::Owner(owner) => account.owner = owner,
+        Alteration::Dismissed => account.terms.role = Role::Plain,
+        // The money that a credit line moves goes with the lost payments.
+        Alteration::Limit(_) => {}
     }
     account
+}
+
+/// The name of a change that the old ledger went on to undo.
+fn as_lifted(change: &str) -> &str {
+    match change {
+        "frozen" => "thawed",
+        "closed" => "reopened",
+        change => change,
+    }
 }
 
 /// Takes from `account` each right that it no longer had `later`, and names the changes that did so.
@@ -108,7 +140,23 @@ mod tests {
         let account = Account::new(PublicKey([1; 32]), Amount(5));
         let frozen = |at, is_frozen| (MainHeight(at), Alteration::Frozen(is_frozen));
         let changes = vec![frozen(9, false), frozen(9, true), frozen(4, false)];
-        assert!(altered(account, changes).terms.is_frozen);
+        assert!(Altered::of(account, changes).last.terms.is_frozen);
+    }
+
+    #[test]
+    fn a_change_that_was_undone_still_takes_its_right_away() {
+        let mut account = Account::new(PublicKey([1; 32]), Amount(5));
+        let changes = [(true, 2), (false, 1)].into_iter().flat_map(|(is_so, owner)| {
+            [
+                Alteration::Frozen(is_so),
+                Alteration::Closed(is_so),
+                Alteration::Owner(PublicKey([owner; 32])),
+            ]
+        });
+        let altered = Altered::of(account, changes.map(|it| (MainHeight(1), it)).collect());
+        assert_eq!(altered.last, account);
+        let taken = restrict(&mut account, altered.last.owner, &altered.least);
+        assert_eq!(taken, ["rekeyed", "frozen", "closed"]);
     }
 
     #[test]

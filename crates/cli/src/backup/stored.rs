@@ -1,11 +1,13 @@
-//! A shard as the object store has it, for a partial backup.
+//! A shard as the object store and stopped members' disks have it, for a partial backup.
 
-use anyhow::{Result, ensure};
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
 use kedge_ledger::{
-    Anchor, Books, Bundle, Evidence, Height, Limits, NodeId, Record, Residents, Roster, Seat,
-    Sequence, ShardId,
+    Anchor, Block, Books, Bundle, Evidence, Header, Height, Limits, NodeId, Record, Residents,
+    Roster, Seat, Sequence, ShardId, Summary,
 };
-use kedge_node::{Config, Rebuilder, begin_rebuild};
+use kedge_node::{Config, RebuildError, Rebuilder, begin_rebuild};
 use kedge_shard::{AnchoredBlock, BlockSettings};
 use tokio::task::block_in_place;
 
@@ -13,34 +15,39 @@ use super::{
     folder::{Folder, Part},
     keys::KeysWriter,
     remains::Search,
-    survivors::{Survivors, with_stored_window},
+    survivors::Blocks,
 };
 use crate::{
     last_resort::rebuild::settings_file, output, provision::Ledger, safeguards::Safeguards,
 };
 
-/// So many blocks are fetched at once.
-const STEP_BLOCKS: u64 = 16;
+/// The final blocks whose anchors are lost. Each has a stand-in, whose path leads nowhere.
+type Anchorless = BTreeMap<Height, AnchoredBlock>;
 
-type Fetch = dyn Fn(&[u64]) -> Vec<Result<AnchoredBlock>>;
+/// A backup needs the anchor of its last block, and of every block whose receipts are in flight.
+#[derive(Debug, thiserror::Error)]
+#[error("the anchor of block {0} is needed, and is lost")]
+pub(super) struct Unprovable(Height);
 
 pub(super) struct StoredShard {
     /// That of its last block, unless it has none.
     pub(super) anchor: Option<Anchor>,
     pub(super) books: Books,
     settings: BlockSettings,
-    fetch: Box<Fetch>,
+    blocks: Blocks,
+    anchorless: Anchorless,
 }
 
 impl StoredShard {
-    /// Replays the shard as far as the store has it, and writes its accounts into `draft`. `shown`
+    /// Replays the shard as far as it has survived, and writes its accounts into `draft`. `shown`
     /// are its newest anchors, if the main shard runs.
     pub(super) fn copy(
-        &Search { client, ledger_folder, assignments, statuses, .. }: &Search<'_>,
+        search: &Search<'_>,
         (shard, shown): (ShardId, Vec<Anchor>),
         roster: &Roster,
         draft: &Folder,
     ) -> Result<Self> {
+        let Search { ledger_folder, assignments, statuses, survivors, .. } = *search;
         ensure!(Ledger::is_complete(ledger_folder), "that takes the operator's cluster file");
         let ledger = Ledger::open(ledger_folder)?;
         let node = NodeId::Shard(shard, Seat::ALL[0]);
@@ -51,11 +58,22 @@ impl StoredShard {
         let mut block = config.settings.host.block;
         block.key_window_hours =
             known.map(|it| it.key_window_hours).max().unwrap_or(0).try_into()?;
-        let mut replay = begin_rebuild(&config, shard)?;
-        let block = with_stored_window(block, replay.key_window_hours()?);
+        let blocks = survivors.blocks(shard)?;
+        block.key_window_hours = block.key_window_hours.max(blocks.settings.key_window_hours);
+        let mut replay = if blocks.relics.has_store() {
+            begin_rebuild(&config, shard)?
+        } else {
+            blocks.relics.rebuilder().context("none is in reach, and no data folder is either")?
+        };
+        blocks.relics.learn(&shown);
         replay.learn(shown);
-        let survivors = Survivors::of_folder(client.genesis(), ledger_folder, assignments);
-        replay_all(&mut replay, shard, &survivors)?;
+        let mut anchorless = Anchorless::new();
+        if let Some(obstacle) = replay_all(&mut replay, (search, &blocks), &mut anchorless)? {
+            let height = replay.height();
+            output::remark!(
+                "WARNING: the store gives shard {shard} only up to block {height}: {obstacle}."
+            );
+        }
         let url = &config.settings.host.objects.url;
         ensure!(
             replay.height().0 > 0 || replay.has_any_word(roster)?,
@@ -69,11 +87,7 @@ impl StoredShard {
         );
 
         let books = replay.snapshot().books().clone();
-        let blocks = replay.into_blocks();
-        let fetch = move |heights: &[u64]| {
-            block_in_place(|| blocks(heights)).into_iter().map(|it| Ok(it?)).collect()
-        };
-        let stored = Self { anchor: None, books, settings: block, fetch: Box::new(fetch) };
+        let stored = Self { anchor: None, books, settings: block, blocks, anchorless };
         let last = stored.newest_first().next().transpose()?;
         Ok(Self { anchor: last.map(|it| Anchor::clone(&it.anchor)), ..stored })
     }
@@ -90,6 +104,8 @@ impl StoredShard {
             let AnchoredBlock { anchor, block } = anchored?;
             for bundle in block.prove_bundles(limits) {
                 if bundle.claim.end() > received(bundle.claim.destination) {
+                    let height = block.header.height();
+                    ensure!(!self.anchorless.contains_key(&height), Unprovable(height));
                     let own =
                         block.hand_overs().filter(|it| bundle.claim.hand_overs.contains(&it.0));
                     let accounts = own.map(|it| it.2.clone()).collect();
@@ -129,32 +145,85 @@ impl StoredShard {
     }
 
     fn newest_first(&self) -> impl Iterator<Item = Result<AnchoredBlock>> {
-        let lasts = (1..=self.books.height.0).rev().step_by(STEP_BLOCKS as usize);
-        lasts.flat_map(|last| {
-            (self.fetch)(&Vec::from_iter((1..=last).rev().take(STEP_BLOCKS as usize)))
+        let mut found = self.blocks.down_from(self.books.height);
+        (1..=self.books.height.0).rev().map(move |height| {
+            let block = block_in_place(|| found.next()).transpose()?.flatten();
+            let block = block.or_else(|| self.anchorless.get(&Height(height)).cloned());
+            block.with_context(|| format!("block {height} is missing"))
         })
     }
 }
 
-/// Replays as far as it can, and says so if a later block is known to be final.
-fn replay_all(replay: &mut Rebuilder, shard: ShardId, survivors: &Survivors) -> Result<()> {
-    let mut stopped_at = None;
-    let obstacle = loop {
-        if let Some(obstacle) = replay.go_as_far_as_stored()? {
-            break obstacle.to_string();
+/// Replays as far as it can. If a later block is known to be final, it gives what is in the way.
+fn replay_all(
+    replay: &mut Rebuilder,
+    (search, blocks): (&Search, &Blocks),
+    anchorless: &mut Anchorless,
+) -> Result<Option<String>> {
+    let mut obstacle = replay.go_as_far_as_stored()?.map(|it| it.to_string());
+    for later in blocks.after(replay.height()) {
+        let later = later?;
+        let mut run = with_new_anchors(search, blocks, replay.height(), &later.anchor)?;
+        let state = run.last().map_or(replay.summary(), |it| it.block.header.state);
+        let sealed = blocks.sealed_after(&state, later.block.header.height())?;
+        let line = line_to(&later.block.header, &state, sealed);
+        let line = line.filter(|it| it.is_empty() || search.passes_lost_anchors);
+        let first_anchorless = line.iter().flatten().next().map(|it| it.header.height());
+        let is_broken = line.is_none();
+        for block in line.into_iter().flatten() {
+            let mut anchor = Anchor::clone(&later.anchor);
+            anchor.listed.header = block.header;
+            let block = AnchoredBlock { anchor: anchor.into(), block: block.into() };
+            anchorless.insert(block.block.header.height(), block.clone());
+            run.push(block);
         }
-        if stopped_at.replace(replay.height()) == Some(replay.height()) {
-            break "the next is final, and its anchor is missing".into();
+        if !is_broken {
+            run.push(later);
         }
-        let anchors = survivors.anchors_after(shard, replay.height())?;
-        if anchors.is_empty() {
-            return Ok(());
+        if !run.is_empty() {
+            obstacle = None;
         }
-        replay.learn(anchors);
-    };
-    let height = replay.height();
-    output::remark!(
-        "WARNING: the store gives shard {shard} only up to block {height}: {obstacle}."
-    );
-    Ok(())
+        match (replay.take(run), first_anchorless) {
+            (Ok(()), _) if is_broken => {
+                let missing = "the next is final, and it or its anchor is missing";
+                return Ok(obstacle.or(Some(missing.into())));
+            }
+            (Err(_), Some(height)) => return Err(Unprovable(height).into()),
+            (Err(lack @ RebuildError::Lacks { .. }), None) => return Ok(Some(lack.to_string())),
+            (taken, _) => taken?,
+        }
+    }
+    Ok(obstacle)
+}
+
+/// The blocks between `height` and that of `later`, as far as their anchors can be made anew.
+fn with_new_anchors(
+    search: &Search,
+    blocks: &Blocks,
+    height: Height,
+    later: &Anchor,
+) -> Result<Vec<AnchoredBlock>> {
+    let (gap, mut found) = (height.next().0..later.header.height().0, Vec::new());
+    if !gap.is_empty() {
+        blocks.relics.learn(&search.survivors.anchors_before(later, height.next())?);
+    }
+    for height in gap {
+        let Some(block) = blocks.relics.blocks(&[height])?.pop().flatten() else { break };
+        found.push(block);
+    }
+    Ok(found)
+}
+
+/// The blocks that lead from `state` to that of `later`, if those that were `sealed` do so in just one
+/// way. A header has the root of the state before it, so the anchor of `later` vouches for their states.
+fn line_to(later: &Header, state: &Summary, mut sealed: Vec<Block>) -> Option<Vec<Block>> {
+    let (mut line, mut root) = (Vec::new(), later.prior_root);
+    while root != state.root() {
+        let fitting = Vec::from_iter(sealed.extract_if(.., |it| it.header.state.root() == root));
+        let [block] = <[Block; 1]>::try_from(fitting).ok()?;
+        root = block.header.prior_root;
+        line.push(block);
+    }
+    line.reverse();
+    Some(line)
 }

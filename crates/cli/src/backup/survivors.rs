@@ -1,14 +1,23 @@
 //! What has survived of the old ledger beside its backup: its object store, the data folders that are
 //! on this machine, and the operator's folder. No node is asked.
 
-use std::{iter, ops::RangeInclusive, path::Path, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    iter,
+    ops::RangeInclusive,
+    path::Path,
+    sync::{Arc, Mutex, OnceLock},
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use kedge_ledger::{
-    Anchor, Currency, Genesis, Height, MainBlock, MainHeight, NodeId, Roster, RosterEvidence, Seat,
-    ShardId,
+    Anchor, Block, Currency, Genesis, Height, MainBlock, MainHeight, NodeId, Roster,
+    RosterEvidence, Seat, ShardId, Summary,
 };
-use kedge_node::{Assignment, Config, Relics, Settings, add_data_folder, file, open_relics};
+use kedge_node::{
+    Assignment, Config, Deposits, Relics, Settings, add_data_folder, add_deposits, file, open_store,
+};
 use kedge_shard::{AnchoredBlock, BlockSettings};
 
 use super::{folder::Part, older::Older};
@@ -18,6 +27,8 @@ use crate::{dev, output, provision::Ledger};
 const STEP_BLOCKS: usize = 16;
 /// The store lists only its folders, each of which has up to so many blocks.
 const FOLDER_BLOCKS: u64 = 256;
+/// A store that takes so long to fail is not asked again for the next committee.
+const SLOW_FAILURE: Duration = Duration::from_secs(3);
 
 pub(super) struct Survivors<'a> {
     genesis: Arc<Genesis>,
@@ -25,15 +36,20 @@ pub(super) struct Survivors<'a> {
     assignments: &'a [Assignment],
     /// The newest backup in the same parent folder. It may be the one that is restored.
     pub(super) newest: Option<Older>,
+    deposits: OnceLock<Arc<Deposits>>,
+    /// The endpoint and URL of each store that has been slow to fail.
+    silent_stores: Mutex<BTreeSet<(String, String)>>,
 }
 
-/// One shard's final blocks, as far as they have survived. Those that are only in a log are not read.
+/// One shard's blocks, as far as they have survived.
 pub(super) struct Blocks {
-    relics: Relics,
+    pub(super) relics: Relics,
     /// No block is outside these heights.
     heights: Option<RangeInclusive<u64>>,
     /// They have the longest key window that is known.
     pub(super) settings: BlockSettings,
+    /// The longest key window that the store or the operator names, with no default for the store's.
+    pub(super) named_window_hours: u32,
 }
 
 impl<'a> Survivors<'a> {
@@ -55,8 +71,10 @@ impl<'a> Survivors<'a> {
         folder: &Path,
         assignments: &'a [Assignment],
     ) -> Self {
+        kedge_node::allow_many_files();
         let ledger = Ledger::open(folder).ok().filter(|it| it.genesis.id() == genesis.id());
-        Self { genesis: genesis.clone(), ledger, assignments, newest: None }
+        let (newest, deposits, silent_stores) = Default::default();
+        Self { genesis: genesis.clone(), ledger, assignments, newest, deposits, silent_stores }
     }
 
     /// A roster that has the currencies up to the block `main`.
@@ -80,7 +98,7 @@ impl<'a> Survivors<'a> {
 
     /// The rosters that the main shard's data folders and the store have.
     pub(super) fn rosters(&self) -> Vec<RosterEvidence> {
-        let Ok((mut relics, _)) = self.relics(None) else { return Vec::new() };
+        let Ok((relics, _)) = self.relics(None) else { return Vec::new() };
         let folders = relics.stored_heights().ok().flatten();
         let last = folders.map(|it| MainHeight(it.end().saturating_add(FOLDER_BLOCKS)));
         relics
@@ -99,62 +117,38 @@ impl<'a> Survivors<'a> {
         Some(RosterEvidence { roster, main: anchored.anchor.main.clone() })
     }
 
-    /// The anchor of the first block of `shard` that has survived after `height`, and as many of those
-    /// in between as can be made anew.
-    pub(super) fn anchors_after(&self, shard: ShardId, height: Height) -> Result<Vec<Anchor>> {
-        let Some(later) = self.blocks(shard)?.after(height).next().transpose()? else {
-            return Ok(Vec::new());
-        };
-        let mut anchors = self.relics(None)?.0.anchors_before(&later.anchor, height.next());
-        anchors.push(Anchor::clone(&later.anchor));
-        Ok(anchors)
+    /// As many of the anchors from block `first` up to `later` as can be made anew.
+    pub(super) fn anchors_before(&self, later: &Anchor, first: Height) -> Result<Vec<Anchor>> {
+        Ok(self.relics(None)?.0.anchors_before(later, first))
     }
 
     pub(super) fn blocks(&self, shard: ShardId) -> Result<Blocks> {
-        let (mut relics, settings) = self.relics(Some(shard))?;
-        let stored = relics.stored_heights().unwrap_or_else(|error| {
-            output::remark!("The old ledger's object store cannot be read: {error}.");
-            None
-        });
+        let (mut relics, configured) = self.relics(Some(shard))?;
+        for error in relics.replay_logs() {
+            output::remark!("A log of shard {shard} cannot be read: {error}.");
+        }
+        let stored = relics.stored_heights()?;
         let stored = stored.map(|it| *it.start()..=it.end().saturating_add(FOLDER_BLOCKS));
-        let settings = with_stored_window(settings, relics.key_window_hours());
+        let stored_hours = relics.key_window_hours()?;
+        let settings = with_stored_window(configured, stored_hours);
+        let named_window_hours = configured.key_window_hours.max(stored_hours.unwrap_or(0));
         let spans = relics.archived_heights().chain(stored);
         let heights =
             spans.reduce(|all, it| *all.start().min(it.start())..=*all.end().max(it.end()));
-        Ok(Blocks { relics, heights, settings })
+        Ok(Blocks { relics, heights, settings, named_window_hours })
     }
 
     fn relics(&self, shard: Option<ShardId>) -> Result<(Relics, BlockSettings)> {
-        let members =
-            Seat::ALL.map(|seat| shard.map_or(NodeId::Main(seat), |it| NodeId::Shard(it, seat)));
-        let folders =
-            self.ledger.iter().flat_map(|ledger| members.map(|it| ledger.node_folder(it)));
-        let configs =
-            folders.filter_map(|it| Config::load(&it.join(file::SETTINGS), self.assignments).ok());
-        let mut configs = Vec::from_iter(configs);
-        for config in &mut configs {
-            let of_dev = self.ledger.as_ref().map(|it| {
-                it.cluster_file().with_file_name(dev::DATA).join(config.node.to_string())
-            });
-            if let Some(folder) = of_dev.filter(|it| it.exists()) {
-                config.data = folder;
-            }
-        }
-
+        let configs = self.configs(shard);
         let mut planned =
             self.ledger.as_ref().map(|it| it.topology.settings.clone()).unwrap_or_default();
         self.assignments.iter().for_each(|it| it.apply(&mut planned));
         let planned = Settings::from_table(planned)?;
-        let (settings, node) =
-            configs.first().map_or((&planned, members[0]), |it| (&it.settings, it.node));
+        let first = (&planned, member(shard, Seat::ALL[0]));
+        let (settings, node) = configs.first().map_or(first, |it| (&it.settings, it.node));
         let folder = &self.ledger.as_ref().map(|it| it.node_folder(node)).unwrap_or_default();
-        let mut relics = open_relics((self.genesis.clone(), shard), settings, folder)
-            .unwrap_or_else(|error| {
-                output::remark!("The old ledger's object store cannot be read: {error}.");
-                Relics::new(self.genesis.clone(), shard, None)
-            });
-        let has_files = |it: &&Config| it.data.read_dir().is_ok_and(|mut all| all.next().is_some());
-        for config in configs.iter().filter(has_files) {
+        let mut relics = self.in_store(shard, settings, folder);
+        for config in configs.iter().filter(|it| has_files(it)) {
             if let Err(error) = add_data_folder(&mut relics, config) {
                 output::remark!("The data folder of {} cannot be read: {error}.", config.node);
             }
@@ -165,21 +159,94 @@ impl<'a> Survivors<'a> {
         let key_window_hours = hours.max().unwrap_or(0);
         Ok((relics, BlockSettings { key_window_hours, ..settings.host.block }))
     }
+
+    /// The relics among the deposits, and in the store that `settings` name if that answers.
+    fn in_store(&self, shard: Option<ShardId>, settings: &Settings, folder: &Path) -> Relics {
+        let deposits = self.deposits.get_or_init(|| self.read_deposits().into());
+        let with = |store| Relics::new((self.genesis.clone(), shard), store, deposits.clone());
+        let place = (settings.host.objects.endpoint.clone(), settings.host.objects.url.clone());
+        let mut silent_stores = self.silent_stores.lock().expect("no holder panics");
+        if silent_stores.contains(&place) {
+            return with(None);
+        }
+        let start = Instant::now();
+        let reach = || {
+            let relics = with(open_store(settings, folder)?);
+            relics.key_window_hours()?;
+            anyhow::Ok(relics)
+        };
+        reach().unwrap_or_else(|error| {
+            output::remark!("The old ledger's object store cannot be read: {error}.");
+            if start.elapsed() >= SLOW_FAILURE {
+                silent_stores.insert(place);
+            }
+            with(None)
+        })
+    }
+
+    fn read_deposits(&self) -> Deposits {
+        let mut deposits = Deposits::default();
+        for config in self.configs(None).into_iter().filter(has_files) {
+            if let Err(error) = add_deposits(&mut deposits, &config) {
+                output::remark!("The deposits of {} cannot be read: {error}.", config.node);
+            }
+        }
+        deposits
+    }
+
+    /// Those of a committee's members that have a folder here.
+    fn configs(&self, shard: Option<ShardId>) -> Vec<Config> {
+        let Some(ledger) = &self.ledger else { return Vec::new() };
+        let load = |seat| {
+            let node = member(shard, seat);
+            let path = ledger.node_folder(node).join(file::SETTINGS);
+            let mut config = Config::load(&path, self.assignments).ok()?;
+            let of_dev = ledger.cluster_file().with_file_name(dev::DATA).join(node.to_string());
+            if of_dev.exists() {
+                config.data = of_dev;
+            }
+            Some(config)
+        };
+        Seat::ALL.into_iter().filter_map(load).collect()
+    }
+}
+
+fn member(shard: Option<ShardId>, seat: Seat) -> NodeId {
+    shard.map_or(NodeId::Main(seat), |it| NodeId::Shard(it, seat))
+}
+
+fn has_files(config: &Config) -> bool {
+    config.data.read_dir().is_ok_and(|mut all| all.next().is_some())
 }
 
 /// Lengthens a key window to the one that the store names. An earlier release left none there, and
 /// the operator's files may be stale, so the default then stands for it.
-pub(super) fn with_stored_window(known: BlockSettings, stored_hours: Option<u32>) -> BlockSettings {
+fn with_stored_window(known: BlockSettings, stored_hours: Option<u32>) -> BlockSettings {
     let hours = stored_hours.unwrap_or(BlockSettings::default().key_window_hours);
     BlockSettings { key_window_hours: known.key_window_hours.max(hours), ..known }
 }
 
 impl Blocks {
-    /// Those after `height`, oldest first.
+    /// The final ones after `height`, oldest first.
     pub(super) fn after(&self, height: Height) -> impl Iterator<Item = Result<AnchoredBlock>> {
         let heights =
             self.heights.iter().flat_map(move |it| height.next().0.max(*it.start())..=*it.end());
         self.at(heights).filter_map(Result::transpose)
+    }
+
+    /// Those before `end` that lead on from `state`, oldest first, whether or not they became final.
+    pub(super) fn sealed_after(&self, state: &Summary, end: Height) -> Result<Vec<Block>> {
+        let (mut found, mut roots) = (Vec::new(), vec![state.root()]);
+        for height in state.height.next().0..end.0 {
+            let mut sealed = self.relics.sealed_at(Height(height))?;
+            sealed.retain(|it| roots.contains(&it.header.prior_root));
+            if sealed.is_empty() {
+                break;
+            }
+            roots = sealed.iter().map(|it| it.header.state.root()).collect();
+            found.extend(sealed);
+        }
+        Ok(found)
     }
 
     /// The block at each height from `height` down, if it has survived.

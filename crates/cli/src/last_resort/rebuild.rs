@@ -37,7 +37,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "FOLDER")]
     data: Option<PathBuf>,
     /// A setting that this machine needs to reach the store, such as objects.url=/mnt/history
-    #[arg(long = "set", value_name = "KEY=VALUE")]
+    #[arg(long = "set", value_name = "KEY=VALUE", value_parser = crate::backup::store_assignment)]
     assignments: Vec<Assignment>,
 }
 

@@ -7,10 +7,12 @@ use std::{
     thread,
 };
 
+use kedge_ledger::Rights;
 use serde_json::{Value, json};
 
 use crate::{
     common::{Dev, eventually, kedge, succeed},
+    currencies::rights,
     guides::RESTORING,
     partial_backups::await_store,
     proxy::Proxy,
@@ -75,6 +77,9 @@ impl Caller<'_> {
         post("credited", "transfers", "deposit", terms("14", &format!("@{day}"), 70));
         post("credited", "sweeps", "sweep", json!({ "from": format!("@{day}"), "to": "13" }));
         self.post(&format!("holds/{released}/release"), &format!("{day}-release"), json!({}));
+        let mut items = [terms("@shop", "21", 3), terms("22", "@alice", 4)];
+        items.iter_mut().for_each(|it| it["key"] = format!("{day}-item").into());
+        self.post("transfers/batch", "none", json!({ "transfers": items }));
         [sale, live]
     }
 }
@@ -87,8 +92,23 @@ fn ending(teller: &Teller, (route, key, body): &Request) -> Value {
     eventually("a request has ended", || {
         let answer: Value =
             serde_json::from_str(&teller.call(route, key, &body.to_string())?).ok()?;
-        (answer["retry_after_ms"].is_null() && answer["status"] != "in_flight").then_some(answer)
+        let has_ended = |it: &Value| it["retry_after_ms"].is_null() && it["status"] != "in_flight";
+        let mut of_batch = answer["transfers"].as_array().into_iter().flatten();
+        (has_ended(&answer) && of_batch.all(has_ended)).then_some(answer)
     })
+}
+
+/// An owner who signs for itself pays, cancels a nonce, and sends a file of payouts.
+fn sign_orders(dev: &Dev, day: &str) {
+    dev.ask("pay 17 23 6 --key new.key");
+    let nonce = &dev.ask("balance 24")["accounts"][0]["nonce"];
+    dev.command_line(&format!("cancel 24 {nonce}")).output().unwrap();
+    assert_ne!(&dev.ask("balance 24")["accounts"][0]["nonce"], nonce);
+    let wages =
+        String::from_iter((25..29).map(|payee| format!("24;{payee};10;{day} wage {payee}\n")));
+    let file = format!("{day}.csv");
+    fs::write(dev.path().join(&file), format!("payer;payee;amount;reference\n{wages}")).unwrap();
+    dev.ask(&format!("pay --file {file}"));
 }
 
 fn account(dev: &Dev, line: &str) -> Value {
@@ -98,7 +118,7 @@ fn account(dev: &Dev, line: &str) -> Value {
 /// Each account's money and terms, without the numbers and nonces that a restore may change.
 fn books(dev: &Dev) -> Vec<Value> {
     let names = NAMES.iter().chain(&EURO_NAMES).chain(&["monday", "tuesday"]);
-    let accounts = names.map(|it| format!("@{it}")).chain((0..=20).map(|it| it.to_string()));
+    let accounts = names.map(|it| format!("@{it}")).chain((0..=30).map(|it| it.to_string()));
     let fields = ["balance", "held", "limit", "available", "frozen", "closed", "owner", "currency"];
     let line = |name: String| {
         let shown = account(dev, &format!("show {name}"));
@@ -133,8 +153,8 @@ fn back_up_under_load(dev: &Dev, teller: &Teller) -> Vec<Request> {
     })
 }
 
-#[test]
-fn a_busy_ledger_with_every_kind_of_request_comes_back_with_the_same_books() {
+/// Gives the ledger, the public key of its `new.key`, and the first lane of a recovery officer.
+fn with_every_kind_of_account() -> (Dev, String, u64) {
     let old = Dev::with_teller(&["--custodial"]);
     let named = NAMES.map(|it| (it, "0", "USD")).into_iter();
     for (name, issuer, code) in named.chain(EURO_NAMES.map(|it| (it, "131071", "EUR"))) {
@@ -147,14 +167,28 @@ fn a_busy_ledger_with_every_kind_of_request_comes_back_with_the_same_books() {
     for line in ["open monday", "limit @bob 9000", "freeze 15", "close 16", &rekey(17)] {
         account(&old, line);
     }
+    sign_orders(&old, "monday");
+    let officer = appoint_a_recovery_officer(&old);
+    succeed(&mut old.command_line("move 3 --to 0"));
+    (old, owner, officer)
+}
+
+#[test]
+fn a_busy_ledger_with_every_kind_of_request_comes_back_with_the_same_books() {
+    let (old, owner, officer) = with_every_kind_of_account();
     let teller = teller_of(&old);
     let mut caller = Caller { teller: &teller, sent: Vec::new() };
     let [sale, hold] = caller.trade("monday");
+    caller.expect("credited", "transfers", "early", terms("20", "30", 2));
     let (monday, load) = (caller.sent.clone(), back_up_under_load(&old, &teller));
 
-    for line in ["open tuesday", "freeze 18", "close 19", &rekey(20)] {
+    let rekey = format!("rekey 20 --owner {}", owner.trim());
+    caller.expect("credited", "transfers", "parting", terms("20", "30", 8));
+    for line in ["open tuesday", "freeze 18", "close 19", &rekey, "freeze 29", "unfreeze 29"] {
         account(&old, line);
     }
+    sign_orders(&old, "tuesday");
+    old.ask(&format!("teller dismiss {officer}"));
     caller.trade("tuesday");
     caller.expect(
         "credited",
@@ -170,10 +204,11 @@ fn a_busy_ledger_with_every_kind_of_request_comes_back_with_the_same_books() {
     fs::remove_dir_all(old.path().join("data")).unwrap();
 
     let dev = restored_with(old.path(), "");
+    fs::copy(old.path().join("new.key"), dev.path().join("new.key")).unwrap();
     follow_the_operators_steps(&dev);
     let teller = teller_of(&dev);
     for request in &monday {
-        assert_eq!(ending(&teller, request)["reason"], "restored_ledger", "{request:?}");
+        assert_is_refused(&teller, request);
     }
     let is_lost = Vec::from_iter(load.iter().map(|it| ending(&teller, it)["status"] == "credited"));
     assert!(is_lost.contains(&true) && is_lost.contains(&false), "the backup was not under load");
@@ -184,9 +219,31 @@ fn a_busy_ledger_with_every_kind_of_request_comes_back_with_the_same_books() {
     caller.trade("tuesday");
     caller.expect("credited", "transfers", "late", terms("@shop", "@alice", 9));
     caller.expect("credited", &format!("holds/{hold}/capture"), "late", json!({}));
+    assert_eq!(caller.post("transfers", "parting", terms("20", "30", 8))["reason"], "not_owner");
+    if RESTORING.has_rule("new-owner-pays") {
+        dev.ask("pay 20 30 8 --key new.key");
+    }
 
     assert_eq!(books(&dev), before);
+    assert_eq!(rights(&dev, officer), Some(Rights::default()));
     assert_eq!(dev.ask("audit")["ok"], true);
+}
+
+fn assert_is_refused(teller: &Teller, request: &Request) {
+    let answer = ending(teller, request);
+    match request.2["transfers"].as_array() {
+        Some(items) => {
+            let refusals = answer.to_string().matches(r#""reason":"restored_ledger""#).count();
+            assert_eq!(refusals, items.len(), "{answer}");
+        }
+        None => assert_eq!(answer["reason"], "restored_ledger", "{request:?}"),
+    }
+}
+
+/// Gives its first lane.
+fn appoint_a_recovery_officer(dev: &Dev) -> u64 {
+    succeed(kedge(["key", "new", "safe.key"]).current_dir(dev.path()));
+    dev.ask("teller init safe --recover --key safe.key")["first_lane"].as_u64().unwrap()
 }
 
 fn follow_the_operators_steps(dev: &Dev) {
@@ -198,11 +255,14 @@ fn follow_the_operators_steps(dev: &Dev) {
         if let [id, "rekeyed", owner] = Vec::from_iter(line.split(','))[..] {
             account(dev, &format!("unfreeze {id}"));
             account(dev, &format!("rekey {id} --owner {owner}"));
+        } else if let [id, "thawed", _] = Vec::from_iter(line.split(','))[..] {
+            account(dev, &format!("unfreeze {id}"));
         }
     }
     for line in list("lost.csv").lines().filter(|_| RESTORING.has_rule("start-from-lost-csv")) {
         if let [payer, _, payee, amount, _, "paid"] = Vec::from_iter(line.split(','))[..] {
-            dev.ask(&format!("pay {payer} {payee} {amount}"));
+            let key = if payer == "17" { " --key new.key" } else { "" };
+            dev.ask(&format!("pay {payer} {payee} {amount}{key}"));
         }
     }
 }

@@ -27,15 +27,23 @@ fn changed_after_its_backup() -> Dev {
     old
 }
 
-fn assert_no_right_came_back(old: &Path) {
+/// A newer backup shows nothing of a freeze that was lifted.
+fn assert_no_right_came_back(old: &Path, shows_the_thaw: bool) {
     let dev = restored_with(old, "");
-    for line in ["pay 1 9 1", "pay 2 9 10", "pay 5 3 100", "pay 4 9 1000"] {
+    for line in ["pay 1 9 1", "pay 2 9 10", "pay 5 3 100", "pay 4 9 1000", "pay 6 9 200"] {
         dev.command_line(line).output().unwrap();
     }
-    assert_eq!(["9", "3"].map(|it| balance(&dev, it)), [BALANCE + 1000, BALANCE]);
+    let mut expected = vec!["1,rekeyed", "2,frozen", "3,closed"];
+    if shows_the_thaw {
+        assert_eq!(balance(&dev, "9"), BALANCE + 200);
+        dev.ask("account unfreeze 4 --config teller");
+        dev.ask("pay 4 9 1000");
+        expected.push("4,thawed");
+    }
+    assert_eq!(["9", "3"].map(|it| balance(&dev, it)), [BALANCE + 1200, BALANCE]);
     let list = fs::read_to_string(dev.path().join("restricted.csv")).unwrap();
     let listed = Vec::from_iter(list.lines().skip(1).map(|it| it.rsplit_once(',').unwrap().0));
-    assert_eq!(listed, ["1,rekeyed", "2,frozen", "3,closed"]);
+    assert_eq!(listed, expected);
 }
 
 fn lose(old: &Path, folders: &[&str]) {
@@ -46,7 +54,7 @@ fn lose(old: &Path, folders: &[&str]) {
 fn a_right_that_the_object_store_shows_to_be_gone_does_not_come_back() {
     let old = changed_after_its_backup().into_folder();
     lose(old.path(), &["data"]);
-    assert_no_right_came_back(old.path());
+    assert_no_right_came_back(old.path(), true);
     restored_with(old.path(), "--backup-only").ask("pay 2 9 10");
 }
 
@@ -70,7 +78,7 @@ fn a_right_that_a_data_folder_shows_to_be_gone_does_not_come_back() {
     }
     let old = old.into_folder();
     lose(old.path(), &["objects"]);
-    assert_no_right_came_back(old.path());
+    assert_no_right_came_back(old.path(), true);
 }
 
 #[test]
@@ -79,7 +87,7 @@ fn a_right_that_a_newer_backup_shows_to_be_gone_does_not_come_back() {
     old.ask("backup newer");
     let old = old.into_folder();
     lose(old.path(), &["data", "objects"]);
-    assert_no_right_came_back(old.path());
+    assert_no_right_came_back(old.path(), false);
 }
 
 #[test]
@@ -105,7 +113,7 @@ fn the_keys_that_a_backup_lacks_come_from_the_store_or_else_no_old_key_is_taken(
         assert_eq!(["paid", "new"].map(|it| is_taken(&teller, it)), [false, true]);
     }
 
-    lose(old.path(), &["objects"]);
+    lose(old.path(), &["objects", "backup/found-keys"]);
     let first = restored_with(old.path(), "");
     // The doubt outlasts a second restore.
     first.ask("backup backup");

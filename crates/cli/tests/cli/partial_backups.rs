@@ -13,12 +13,23 @@ use crate::{
     retention::block_of,
 };
 
-/// Kills the nodes whose names begin with any of `lost`, and makes a partial backup the one to restore.
+/// Kills the nodes whose names begin with any of `lost`, and removes their disks.
+fn lose(dev: &Dev, lost: &[&str]) {
+    let mut nodes = dev.nodes();
+    nodes.retain(|node| lost.iter().any(|it| node.name.starts_with(it)));
+    nodes.iter().for_each(|it| it.kill());
+    nodes.iter().for_each(|it| fs::remove_dir_all(&it.data_dir).unwrap());
+}
+
+/// Loses those nodes, and makes a partial backup the one to restore.
 fn salvage(dev: &Dev, lost: &[&str]) {
-    let is_lost = |name: &str| lost.iter().any(|it| name.starts_with(it));
-    dev.nodes().iter().filter(|it| is_lost(&it.name)).for_each(|it| it.kill());
+    lose(dev, lost);
+    back_up_partly(dev, "15");
+}
+
+fn back_up_partly(dev: &Dev, timeout: &str) {
     refuse(
-        dev.kedge(&["backup", "last", "--timeout", "15"]).current_dir(dev.path()),
+        dev.kedge(&["backup", "last", "--timeout", timeout]).current_dir(dev.path()),
         "a PARTIAL backup",
     );
     assert!(!dev.path().join("last").exists());
@@ -156,7 +167,7 @@ fn the_object_store_keeps_what_was_done_since_the_last_backup_when_every_node_is
 fn salvage_without_stored_anchors<T>(old: Dev, meanwhile: impl Fn(&Dev) -> T) -> Dev {
     old.ask("pay 2 4 7 --wait final");
     await_stored(&old, OrderId { payer: account(2), nonce: Nonce(0) });
-    old.nodes().iter().filter(|it| it.name.starts_with("shard-0")).for_each(|it| it.kill());
+    lose(&old, &["shard-0"]);
     let blocks = format!("objects/{}/shard-0/blocks/000000000001", old.cluster().genesis.id());
     let anchors = || {
         let objects = fs::read_dir(old.path().join(&blocks)).unwrap().flatten();
@@ -198,7 +209,7 @@ fn a_main_shard_that_waits_for_the_lost_shard_still_gives_its_last_anchors_and_i
 fn an_empty_mount_point_does_not_pass_for_the_store_of_a_shard_that_did_nothing() {
     let old = Dev::start(&[]);
     old.ask("pay 2 4 7 --wait final");
-    old.nodes().iter().filter(|it| it.name.starts_with("shard-0")).for_each(|it| it.kill());
+    lose(&old, &["shard-0"]);
     let empty = old.path().join("empty");
     fs::create_dir(&empty).unwrap();
     let url = format!("objects.url={}", empty.display());
@@ -219,7 +230,7 @@ fn the_store_gives_a_shards_keys_though_the_operator_has_no_nodes_folders_and_a_
     let first = topology.to_string();
     kedge_node::Assignment::new("settings.block.key_window_hours", 0).apply(&mut topology);
     fs::write(&path, topology.to_string()).unwrap();
-    old.nodes().iter().filter(|it| it.name.starts_with("shard-0")).for_each(|it| it.kill());
+    lose(&old, &["shard-0"]);
     fs::remove_dir_all(old.path().join("nodes/shard-0-0")).unwrap();
     salvage(&old, &[]);
     fs::write(&path, first).unwrap();
@@ -268,7 +279,7 @@ fn the_store_gives_a_last_backup_though_the_operator_has_no_roster() {
 }
 
 #[test]
-fn an_anchor_that_the_store_has_lost_is_made_anew_or_else_the_backup_says_where_it_stops() {
+fn a_last_backup_passes_a_lost_anchor_and_says_where_a_lost_block_stops_it() {
     let old = Dev::start(&["--shards=1", "--set=block.interval_ms=10"]);
     let root = old.path().join(format!("objects/{}", old.cluster().genesis.id()));
     let mut paid = 0;
@@ -280,17 +291,57 @@ fn an_anchor_that_the_store_has_lost_is_made_anew_or_else_the_backup_says_where_
     await_store(&old);
     old.nodes().iter().for_each(|it| it.kill());
     fs::remove_dir_all(old.path().join("data")).unwrap();
-    fs::remove_file(root.join("shard-0/blocks/000000000001/000000000005")).unwrap();
+    let blocks = root.join("shard-0/blocks/000000000001");
+    fs::remove_file(blocks.join("000000000005")).unwrap();
+    drop(fs::remove_dir_all(root.join("shard-0/parity")));
+    let assert_all_is_saved = || {
+        back_up_partly(&old, "1");
+        assert_eq!(balance(&restored_with(old.path(), "--partial"), "4"), BALANCE + paid);
+        fs::remove_dir_all(old.path().join("backup")).unwrap();
+    };
+    assert_all_is_saved();
+    fs::remove_dir_all(root.join("main")).unwrap();
+    assert_all_is_saved();
 
-    fs::rename(root.join("main"), root.join("away")).unwrap();
+    let objects = fs::read_dir(blocks).unwrap().flatten();
+    let bodies = objects.filter(|it| it.file_name().to_string_lossy().starts_with("000000000005"));
+    bodies.for_each(|it| fs::remove_file(it.path()).unwrap());
     refuse(
         old.kedge(&["backup", "short/last", "--timeout", "1"]).current_dir(old.path()),
         "only up to block 4",
     );
-    fs::rename(root.join("away"), root.join("main")).unwrap();
-    salvage(&old, &[]);
+}
+
+#[test]
+#[should_panic(expected = "the later payment is only listed")]
+fn a_last_backup_passes_a_lost_anchor_whose_receipts_are_in_flight() {
+    let old = Dev::start(&[]);
+    old.ask("pay 1 3 7 --wait final");
+    old.ask("pay 2 4 7 --wait final");
+    let root = old.path().join(format!("objects/{}", old.cluster().genesis.id()));
+    let anchor =
+        |shard, height| root.join(format!("shard-{shard}/blocks/000000000001/{height:012}"));
+    let await_anchors = |shard: u8, last| {
+        eventually("the store has them", || {
+            (1..=last).all(|it| anchor(shard, it).exists()).then_some(())
+        });
+    };
+    await_anchors(1, block_of(&old, "1 0", "record"));
+    lose(&old, &["shard-1"]);
+    old.ask("pay 6 5 20 --wait final");
+    old.ask("pay 8 10 1 --wait final");
+    let [before, after] = ["2 0", "8 0"].map(|order| block_of(&old, order, "record"));
+    await_anchors(0, after);
+    lose(&old, &["main", "shard-0"]);
+    (before + 1..after).for_each(|it| fs::remove_file(anchor(0, it)).unwrap());
+    ["main", "shard-0/parity"].iter().for_each(|it| drop(fs::remove_dir_all(root.join(it))));
+    back_up_partly(&old, "1");
+
     let dev = restored_with(old.into_folder().path(), "--partial");
-    assert_eq!(balance(&dev, "4"), BALANCE + paid);
+    assert_eq!(balance(&dev, "4"), BALANCE + 7);
+    let lost = fs::read_to_string(dev.path().join("lost.csv")).unwrap();
+    assert_eq!(Vec::from_iter(lost.lines().skip(1).map(|it| &it[..3])), ["6,0", "8,0"]);
+    assert_eq!(balance(&dev, "10"), BALANCE + 1, "the later payment is only listed");
 }
 
 /// The dealer's payment into its till is kept, with its key, and the exchange itself is lost.

@@ -16,6 +16,7 @@ mod offload;
 mod parity;
 mod progress;
 mod rebuilder;
+mod salvage;
 mod scrub;
 mod sharing;
 mod shelf;
@@ -30,11 +31,15 @@ use kedge_store::{
     objects::{self, Objects},
 };
 
-pub use self::rebuilder::{RebuildError, Rebuilder};
 pub(crate) use self::{
     gate::Gate,
     keeper::{Horizons, Keeper, Sight, StoreOutcome},
+    salvage::Salvage,
     shelf::{Records, Shelf},
+};
+pub use self::{
+    rebuilder::{RebuildError, Rebuilder},
+    salvage::Deposits,
 };
 use crate::kind::Kind;
 

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use kedge_committee::{Ballot, Write};
 use kedge_ledger::{
     Anchor, Checked, Clause, Edition, Genesis, HandOver, Height, NodeId, Piece, PublicKey,
-    Residents, Roster, SEATS, Seat, SecretKey, ShardId, Snapshot, check_pieces,
+    Residents, Roster, SEATS, Seat, SecretKey, ShardId, Snapshot, Summary, check_pieces,
 };
-use kedge_shard::{AnchoredBlock, Replay, ReplayError};
+use kedge_shard::{AnchoredBlock, Chain, Replay, ReplayError};
 use kedge_store::{
     Checkpoints, Disk, Log, StoreError,
     objects::{ObjectError, Objects},
@@ -90,8 +90,17 @@ impl Rebuilder {
             None => source.first_chain(&genesis, shard).map_err(RebuildError::Origin)?,
         };
         drop(loaded);
-        let replay =
-            Replay::new(&genesis, chain, absent_if_lost(shelf.settled())?.unwrap_or_default());
+        Self::resume(shelf, source, chain)
+    }
+
+    /// Begins at `chain`, which is a checkpoint's or the shard's first.
+    pub(crate) fn resume(
+        shelf: Shelf,
+        source: StateSource,
+        chain: Chain,
+    ) -> Result<Self, RebuildError> {
+        let (shard, settled) = (chain.shard(), absent_if_lost(shelf.settled())?);
+        let replay = Replay::new(&shelf.kind.genesis, chain, settled.unwrap_or_default());
         Ok(Self { shard, shelf, source, replay, anchors: Vec::new() })
     }
 
@@ -171,8 +180,11 @@ impl Rebuilder {
     ) -> Result<(), RebuildError> {
         let blocks = heights.iter().zip(blocks_of(&self.shelf, heights, anchors));
         let blocks = blocks.map(|(&height, block)| needed(self.shard, Height(height), block));
-        let blocks = blocks.collect::<Result<Vec<_>, _>>()?;
+        self.take(blocks.collect::<Result<_, _>>()?)
+    }
 
+    /// Replays the next blocks, which the caller knows to be final.
+    pub fn take(&mut self, blocks: Vec<AnchoredBlock>) -> Result<(), RebuildError> {
         let (genesis, threads) = (self.shelf.kind.genesis.clone(), self.source.threads.clone());
         let check = |it: AnchoredBlock| (check_pieces(&genesis, it.block.pieces.clone()), it);
         for (pieces, anchored) in (&*threads as &dyn kedge_ledger::Threads).map(
@@ -207,15 +219,14 @@ impl Rebuilder {
         }
     }
 
+    /// What the header of the last block that has been replayed says of the state.
+    pub fn summary(&self) -> Summary {
+        self.replay.summary()
+    }
+
     /// The state after the last block that has been replayed.
     pub fn snapshot(&self) -> &Snapshot {
         self.replay.snapshot()
-    }
-
-    /// Drops that state, and gives a way to read final blocks by their heights.
-    pub fn into_blocks(self) -> impl Fn(&[u64]) -> Vec<Result<AnchoredBlock, ObjectError>> + use<> {
-        let (shelf, shown) = (self.shelf, self.anchors);
-        move |heights| blocks_of(&shelf, heights, anchors_of(&shelf, &shown, heights).0)
     }
 
     /// Writes each new member's empty disk. The `roster` has given the five their keys, and the

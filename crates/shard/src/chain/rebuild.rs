@@ -10,7 +10,7 @@ use kedge_committee::{LogIndex, Position, Seating, Term};
 use kedge_ledger::{
     Anchor, Channel, Checked, Edition, Evidence, Format, Generation, Genesis, HandOver, Hash,
     Header, Height, KeyUse, Parcel, Piece, Residents, SEATS, SecretKey, Signature, Snapshot,
-    Staging, Threads, formats,
+    Staging, Summary, Threads, formats,
 };
 
 use super::{Chain, Hashing};
@@ -77,6 +77,14 @@ impl Replay {
     /// Where the buckets are after that block.
     pub fn map(&self) -> &kedge_ledger::BucketMap {
         self.chain.map()
+    }
+
+    /// What the header of the last block says of the state.
+    pub fn summary(&self) -> Summary {
+        let Hashing::Idle(trees) = &self.chain.hashing else {
+            unreachable!("no job has the trees")
+        };
+        *trees.summary()
     }
 
     /// The state after the last block.

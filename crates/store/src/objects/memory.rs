@@ -60,6 +60,20 @@ impl MemoryObjects {
         act(&mut self.0.lock().objects)
     }
 
+    /// What `pick` makes of the rest of each name in `folder`.
+    fn list(&self, folder: &str, pick: fn(&str) -> Option<&str>) -> Result<Vec<String>> {
+        self.call(|inner| {
+            let names = inner
+                .objects
+                .keys()
+                .filter(|_| !matches!(inner.weather, Weather::Empty | Weather::Unlisted));
+            let within = names.filter_map(|name| name.strip_prefix(folder)?.strip_prefix('/'));
+            let mut listing = Vec::from_iter(within.filter_map(pick).map(String::from));
+            listing.dedup();
+            Ok(listing)
+        })
+    }
+
     fn call<T>(&self, act: impl FnOnce(&mut Inner) -> Result<T>) -> Result<T> {
         let mut inner = self.0.lock();
         inner.calls += 1;
@@ -105,17 +119,11 @@ impl Objects for MemoryObjects {
     }
 
     fn folders(&self, folder: &str) -> Result<Vec<String>> {
-        self.call(|inner| {
-            let names = inner
-                .objects
-                .keys()
-                .filter(|_| !matches!(inner.weather, Weather::Empty | Weather::Unlisted));
-            let within = names.filter_map(|name| name.strip_prefix(folder)?.strip_prefix('/'));
-            let mut folders =
-                Vec::from_iter(within.filter_map(|it| Some(it.split_once('/')?.0.to_owned())));
-            folders.dedup();
-            Ok(folders)
-        })
+        self.list(folder, |rest| Some(rest.split_once('/')?.0))
+    }
+
+    fn files(&self, folder: &str) -> Result<Vec<String>> {
+        self.list(folder, |rest| Some(rest).filter(|it| !it.contains('/')))
     }
 
     fn remove(&self, folder: &str) -> Result<()> {

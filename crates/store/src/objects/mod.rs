@@ -54,6 +54,8 @@ pub trait Objects: Send + Sync {
     fn put_all(&self, objects: Vec<(String, Vec<u8>)>) -> Result<()>;
     /// The last parts of the names of the folders that are directly in `folder`.
     fn folders(&self, folder: &str) -> Result<Vec<String>>;
+    /// The last parts of the names of the objects that are directly in `folder`.
+    fn files(&self, folder: &str) -> Result<Vec<String>>;
     /// Removes every object under `folder`.
     fn remove(&self, folder: &str) -> Result<()>;
 }

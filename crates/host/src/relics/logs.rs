@@ -1,0 +1,91 @@
+//! The blocks that only a shard's logs have. An archive lacks all since its last sync.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use kedge_committee::Position;
+use kedge_ledger::{Height, Seat, SecretKey, ShardId};
+use kedge_shard::{Chain, Member, SealedBlock};
+use kedge_store::{Checkpoints, Disk, Log, Settings};
+
+use super::Relics;
+use crate::{OpenError, Rebuilder, StateSource, checkpoint::Loader, kind::Loaded};
+
+/// A member's disk, with what it takes to load its state.
+pub(super) struct MemberDisk {
+    pub(super) disk: Arc<dyn Disk>,
+    pub(super) settings: Settings,
+    pub(super) source: StateSource,
+}
+
+impl Relics {
+    /// Executes the most recent log, which has every committed entry if three disks are left. Another
+    /// follows only if it fails, or no archive has the block that it starts from. Gives the failures.
+    pub fn replay_logs(&mut self) -> Vec<OpenError> {
+        let Some(shard) = self.kind.shard else { return Vec::new() };
+        self.disks.sort_by_cached_key(|it| Reverse(it.last_entry()));
+        let (mut failures, mut is_first) = (Vec::new(), true);
+        for disk in &self.disks {
+            match self.replay_log(shard, disk, is_first) {
+                Ok(start) if start.0 == 0 || self.archived(start.0).is_some() => break,
+                Ok(_) => is_first = false,
+                Err(error) => failures.push(error),
+            }
+        }
+        failures
+    }
+
+    /// A replay that starts from a member's checkpoint, and so needs no store.
+    pub fn rebuilder(&self) -> Option<Rebuilder> {
+        let shard = self.kind.shard?;
+        self.disks.iter().find_map(|disk| {
+            let (chain, source) = self.checkpoint(shard, disk).ok()?;
+            Rebuilder::resume(self.shelf.clone(), source, chain).ok()
+        })
+    }
+
+    /// Gives the block that the log starts from.
+    fn replay_log(
+        &self,
+        shard: ShardId,
+        member: &MemberDisk,
+        keeps_unanchored: bool,
+    ) -> Result<Height, OpenError> {
+        let (chain, source) = self.checkpoint(shard, member)?;
+        let (_, log, _) = Log::open(member.disk.clone(), &member.settings, chain.applied())?;
+        let keep = |SealedBlock { block, anchor }| match anchor {
+            Some(anchor) if self.archived(anchor.header.height().0).is_none() => {
+                self.salvage.add_block(&self.shelf, &block);
+                self.salvage.add_anchor(&self.shelf, &anchor);
+            }
+            None if keeps_unanchored => self.salvage.add_block(&self.shelf, &block),
+            _ => {}
+        };
+        // Execution reads no seat, key or setting.
+        let (place, key) = ((shard, Seat::ALL[0]), SecretKey::from_seed([0; 32]));
+        let start = chain.sealed();
+        let member = Member::new(self.kind.genesis.clone(), place, key, Default::default(), chain);
+        member.reenact(&log.entries, &*source.threads, keep);
+        Ok(start)
+    }
+
+    /// The state that the member would start from.
+    fn checkpoint(
+        &self,
+        shard: ShardId,
+        MemberDisk { disk, settings, source }: &MemberDisk,
+    ) -> Result<(Chain, StateSource), OpenError> {
+        let source = source.clone().or_copy_on(&**disk).of(&self.kind.genesis, shard);
+        let loader = Loader { kind: self.kind.clone(), source: Some(source.clone()) };
+        let chain = match loader.load_newest(&Checkpoints::open(disk.clone(), settings)?)? {
+            Some(Loaded::Shard(chain)) => *chain,
+            _ => source.first_chain(&self.kind.genesis, shard)?,
+        };
+        Ok((chain, source))
+    }
+}
+
+impl MemberDisk {
+    fn last_entry(&self) -> Option<Position> {
+        Log::written_entries(&*self.disk).ok()?.last().map(|it| it.position)
+    }
+}
