@@ -1,7 +1,7 @@
 //! Statements newest first and by period, against the whole statement that the oracle has judged.
 
-use kedge_ledger::{NodeId, Place, Record, Timestamp, testing::account};
-use kedge_service::{Cursor, Line, Query, Refusal, Reply, Request, Selection};
+use kedge_ledger::{Epoch, NodeId, Place, Record, Timestamp, testing::account};
+use kedge_service::{Cursor, Line, Query, Readiness, Refusal, Reply, Request, Selection};
 use kedge_store::Disk;
 
 use super::{Check, Plan, Run, committee, refusal};
@@ -206,4 +206,49 @@ fn a_period_has_exactly_its_lines_or_says_that_some_are_pruned_or_lost() -> Chec
         }
     }
     Ok(())
+}
+
+/// The oracle judges each answer.
+#[test]
+fn a_member_that_rebuilds_its_index_tells_nothing_false_of_a_bucket_that_has_moved() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.settings.disk.checkpoint_log_bytes = 1000;
+    let mut run = Run::started(plan)?;
+    let (moved, mut heights) = (account(0), Vec::new());
+    for (home, epoch) in [(1, 1), (0, 2), (1, 3)] {
+        for _ in 0..20 {
+            run.pay(2, 0)?;
+            run.run_for(millis(250))?;
+        }
+        heights.push(run.pay(2, 4)?.place.height);
+        run.begin_move(home);
+        run.await_epoch(home, epoch)?;
+        run.calm()?;
+    }
+    let balances =
+        heights.iter().map(|&height| Query::AccountsAt { height, accounts: vec![moved] });
+    let departures = [0, 2].map(|epoch| Query::Departure(moved.bucket(), Epoch(epoch)));
+    let queries = Vec::from_iter(balances.chain(departures).map(Request::Query));
+
+    let (_, [member, ..]) = run.leader_and_followers(committee(0))?;
+    run.world.stop(member, Stop::Crash)?;
+    run.world.machine(member).lose_index();
+    run.world.machine(member).disk_delay = millis(20);
+    run.world.start(member)?;
+    let mut was_filling = false;
+    for query in queries.iter().cycle().take(1000) {
+        was_filling |=
+            run.world.status(member).is_some_and(|it| it.readiness == Readiness::FillingHistory);
+        run.world.ask(member, query.clone());
+        run.run_for(millis(4))?;
+    }
+    assert!(was_filling, "no question met the rebuilding");
+    run.calm()?;
+    for (nth, query) in queries.into_iter().enumerate() {
+        let response = run.call(member, query)?;
+        // The bucket was away at the second height.
+        assert_eq!(matches!(refusal(&response), Some(Refusal::Elsewhere(_))), nth == 1);
+        assert_eq!(matches!(response, Some(Ok(_))), nth != 1, "{response:?}");
+    }
+    run.finish()
 }
