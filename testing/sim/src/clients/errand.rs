@@ -50,7 +50,7 @@ impl Errand {
         }
     }
 
-    pub(super) fn orders(&self) -> impl Iterator<Item = OrderId> {
+    pub(crate) fn orders(&self) -> impl Iterator<Item = OrderId> {
         let orders = match self {
             Self::Submit { input, .. } if let Input::Orders(it) = input.as_ref() => &it.body.0[..],
             _ => &[],

@@ -5,8 +5,11 @@ mod losses;
 use std::time::Duration;
 
 use kedge_committee::MessageKind;
-use kedge_ledger::{Decline, NodeId, Record, Seat};
-use kedge_service::{Counter, Outlook, Readiness, Request};
+use kedge_ledger::{
+    Decline, NodeId, Record, Seat,
+    testing::{account, shard},
+};
+use kedge_service::{Counter, Outlook, Readiness, Recorded, Request};
 
 use super::{Check, Committee, Plan, Run, committee, ticket};
 use crate::agenda::{millis, seconds};
@@ -42,6 +45,21 @@ impl Run {
             self.call(node, Request::SwitchedOff(seats(&off)))?;
         }
         Ok(())
+    }
+
+    /// The load holds some orders back, and a leader rightly refuses a nonce that comes after those.
+    fn pay_in_turn(&mut self, payer: u64, payee: u64) -> Check<Recorded> {
+        let end = self.world.now + seconds(2);
+        while self
+            .clients
+            .unfinished()
+            .flat_map(|it| it.orders())
+            .any(|it| it.payer == account(payer))
+        {
+            assert!(self.world.now < end, "the load's orders of account {payer} are not answered");
+            self.run_for(millis(1))?;
+        }
+        self.pay(payer, payee)
     }
 
     fn await_work(&mut self, committees: &[Committee]) -> Check {
@@ -124,10 +142,10 @@ fn come_back_from_a_power_cut(seed: u64, way_out: WayOut) -> Check {
     }
     run.await_work(&committees)?;
     run.run_for(seconds(3))?;
-    let mut paid = run.pay(0, 1)?;
+    let mut paid = run.pay_in_turn(0, 1)?;
     // The load may have spent all that this payer had.
     if matches!(paid.record, Record::Declined(_, Decline::InsufficientFunds)) {
-        paid = run.pay(2, 1)?;
+        paid = run.pay_in_turn(2, 1)?;
     }
     run.await_arrival(ticket(paid))?;
     assert!(run.count(Counter::SwitchedOffExits) >= 3 * named);
@@ -222,6 +240,24 @@ fn a_seat_that_was_excused_cannot_stand_in_but_an_empty_replacement_can() -> Che
     run.name_switched_off(committee(0), &[leader])?;
     run.await_work(&[committee(0)])?;
     run.finish()
+}
+
+#[test]
+fn a_power_cut_while_an_excused_seat_awaits_its_successor_needs_no_operator() -> Check {
+    for committee in [committee(0), Committee::Main] {
+        let mut run = Run::started(Plan::quiet(2))?;
+        let replaced = run.leader(committee)?;
+        run.cut_power(&[replaced])?;
+        run.black_out(&[replaced], seconds(15))?;
+        run.await_work(&[committee])?;
+        run.run_for(seconds(10))?;
+        let before = run.world.oracle.final_height(shard(0));
+        run.run_loaded(seconds(3))?;
+        assert!(run.world.oracle.final_height(shard(0)) > before, "nothing becomes final");
+        run.restart_empty(replaced)?;
+        run.finish()?;
+    }
+    Ok(())
 }
 
 /// A member that is slow to reach its floor calls the roll again, and that call waits for the dead.
