@@ -19,7 +19,7 @@ mod work;
 use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use kedge_ledger::{BUCKETS, Currency, Rebuilds, Reference, SecretKey};
+use kedge_ledger::{BUCKETS, Currency, Reference, SecretKey};
 use serde_json::json;
 
 use self::{
@@ -30,6 +30,7 @@ use self::{
 };
 use crate::{
     currency::Currencies,
+    finality::Unconfirmed,
     flaws::Flaws,
     output::{self, grouped, table},
     target::Connection,
@@ -90,7 +91,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let currencies = Currencies::read(client).await?;
         let only = args.currency.as_deref().map(|code| currencies.find(code)).transpose()?;
 
-        let rebuilds = Rebuilds::of(&client.known_roster());
+        let unconfirmed = Unconfirmed::begin(&connection);
         let mut flaws = Flaws::default();
         let sorted = file::sort(&args.file, (cluster, &currencies), only, &mut flaws);
         let sorted = sorted.with_context(|| format!("cannot read {}", args.file.display()))?;
@@ -131,7 +132,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
                 };
                 work.empty_tills(&currencies.all().map(|it| (it, currencies.issuer(it))).collect())
                     .await?;
-                await_finality(&connection, &rebuilds).await?;
+                unconfirmed.await_finality().await?;
                 anyhow::Ok((again.map(|(left, _)| left.differences), differences))
             };
             let (surveyed_again, differences) =
@@ -144,16 +145,6 @@ pub(crate) fn run(args: Args) -> Result<()> {
             .differences
             .ensure_none_of("these accounts were open already, and are left as they are")
     })
-}
-
-/// Waits until all that this run has done or seen is final. The ledger had had `rebuilds` when it began.
-async fn await_finality(connection: &Connection, rebuilds: &Rebuilds) -> Result<()> {
-    let whole = kedge_client::cut_with_all_acknowledged(&connection.client);
-    let whole = tokio::time::timeout(connection.timeout, whole).await.ok();
-    whole.context("its accounts are not final yet; see `kedge status`")??;
-    let now = Rebuilds::of(&connection.client.roster().await?.roster);
-    ensure!(now == *rebuilds, "a shard has lost blocks meanwhile, which may have held accounts");
-    Ok(())
 }
 
 impl Args {

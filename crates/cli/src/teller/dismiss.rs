@@ -17,6 +17,7 @@ use serde_json::json;
 
 use super::init::{MAX_ROWS, ROW};
 use crate::{
+    finality::Unconfirmed,
     output::{self, grouped},
     target::{LONG_TIMEOUT, Target, operator_key},
 };
@@ -51,6 +52,7 @@ pub(super) fn run(args: Args) -> Result<()> {
     args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
         let (client, operator) = (&connection.client, operator_key(&connection.cluster)?);
         let first = args.first_lane;
+        let unconfirmed = Unconfirmed::begin(&connection);
         let (key, dismissed, silent, obstacle) = Default::default();
         let mut work = Dismissal { first, key, end: first.get(), dismissed, silent, obstacle };
         work.pass(&client.with_timeout(PATIENCE), client, operator).await?;
@@ -58,6 +60,9 @@ pub(super) fn run(args: Args) -> Result<()> {
             work.pass(client, client, operator).await?;
         }
         work.check(client).await?;
+        unconfirmed.await_finality().await.context(
+            "the dismissal is made, but not confirmed; run this again after any rebuild or last resort",
+        )?;
 
         let Dismissal { end, dismissed, .. } = work;
         let value =

@@ -19,6 +19,7 @@ use serde_json::json;
 use super::officers;
 use crate::{
     backup::old_keys,
+    finality::Unconfirmed,
     output::{self, grouped},
     owner,
     target::{Connection, LONG_TIMEOUT, Target, operator_key},
@@ -75,8 +76,10 @@ pub(super) fn run(args: Args) -> Result<()> {
     let KeysFile { first_lane, lanes, recover, .. } = config.keys;
     let last_lane = first_lane + u64::from(lanes) - 1;
     let custodian = Custodian { key: SecretKey::from_seed(seed), lanes: first_lane..last_lane + 1 };
-    args.target.run_with_timeout(LONG_TIMEOUT, async |Connection { cluster, client, .. }| {
-        let operator = operator_key(&cluster)?;
+    args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
+        let Connection { cluster, client, .. } = &connection;
+        let unconfirmed = Unconfirmed::begin(&connection);
+        let operator = operator_key(cluster)?;
         ensure!(
             operator.public() != custodian.key.public(),
             "that is the operator's key, which must stay out of tellers; make one with `kedge key new`"
@@ -87,8 +90,9 @@ pub(super) fn run(args: Args) -> Result<()> {
             !recover || !tellers.is_some_and(is_tellers),
             "that is the tellers' key; make one for the recovery officer with `kedge key new`"
         );
-        open_lanes(&client, operator, &custodian, recover).await?;
-        args.write_folder(&config, seed, &cluster)
+        open_lanes(client, operator, &custodian, recover).await?;
+        args.write_folder(&config, seed, cluster)?;
+        unconfirmed.await_finality().await.context("the appointment is not confirmed; run this again")
     })?;
 
     let (folder, owner) = (args.dir.display(), custodian.key.public().to_string());

@@ -12,6 +12,7 @@ use tokio::runtime::Runtime;
 use super::rebuilding::{await_stored, named, rebuild, take_away};
 use crate::{
     common::{Dev, Node, PATIENCE, Process, eventually, kedge, refuse, succeed},
+    currencies::rights,
     proxy::run,
 };
 
@@ -86,6 +87,36 @@ fn an_import_within_one_shard_ends_only_when_it_is_final() {
     fs::write(dev.path().join("customers.csv"), "name,currency,balance\nada,EUR,5\n").unwrap();
     let mut import = dev.kedge(&["import", "customers.csv", "--timeout", "10"]);
     refuse(import.current_dir(dev.path()), "not final yet");
+}
+
+#[test]
+fn an_appointment_or_a_dismissal_succeeds_only_once_it_is_final() {
+    let dev = Dev::start(&["--shards", "2"]);
+    for key in ["old.key", "new.key"] {
+        succeed(kedge(["key", "new", key]).current_dir(dev.path()));
+    }
+    dev.ask("teller init first --key old.key --rows 1");
+    let dev = stall(dev);
+    let lines = [
+        "teller dismiss 4294967296",
+        "teller init new --key new.key --rows 1 --first-lane 8589934592",
+    ];
+    for line in lines {
+        let mut command = dev.kedge(&Vec::from_iter(line.split(' ')));
+        assert_ne!(
+            run(command.args(["--timeout", "10"]).current_dir(dev.path())).code,
+            0,
+            "{line}"
+        );
+    }
+
+    let _new = lose_shard(&dev);
+    let are_officers = || [1 << 32, 1 << 33].map(|it| rights(&dev, it).is_some_and(|it| it.freeze));
+    assert_eq!(are_officers(), [true, false]);
+    for line in lines {
+        dev.ask(line);
+    }
+    assert_eq!(are_officers(), [false, true]);
 }
 
 #[test]
