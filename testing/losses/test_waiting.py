@@ -7,67 +7,16 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-import kedge
-from kedge.teller import Teller
+from testing.losses.callers import AMOUNT, Callers
 from testing.open_bugs.caller import terms
 from testing.open_bugs.deployed import Deployed
 from testing.open_bugs.ledger import members
 from testing.open_bugs.lost_credit import stall
 from testing.open_bugs.waiting import eventually
 
-AMOUNT, FUNDS = 7, 100
-#: A caller that is told nothing gives up after this long, which is no false answer.
-PATIENCE_S = 60
+FUNDS = 100
 PATIENT = ["committee.excuse_closed_ms", "committee.excuse_silent_ms", "limits.unanchored_ms"]
 SHARD = members(0)
-
-
-class Callers:
-    """Each method pays with its default wait, and tells whether it was told that it has paid."""
-
-    def __init__(self, ledger):
-        self.ledger, self.teller = ledger, ledger.custodian()
-        self.key = kedge.Key.load(ledger.site.root / "teller.key")
-
-    def by_nonce(self):
-        return [self.command, self.file, self.wallet]
-
-    def by_key(self):
-        return [self.http, self.keyed_command, self.python_teller]
-
-    def command(self, payer, payee):
-        return self._succeeds("pay", payer, payee, AMOUNT, "--key", "teller.key")
-
-    def file(self, payer, payee):
-        path = self.ledger.site.root / f"{payer}.csv"
-        path.write_text(f"payer,payee,amount,reference\n{payer},{payee},{AMOUNT},wage\n")
-        return self._succeeds("pay", "--file", path, "--key", "teller.key")
-
-    def wallet(self, payer, payee):
-        with kedge.Client(self.ledger.folder / "cluster.toml", timeout=PATIENCE_S) as client:
-            return returns(lambda: kedge.Wallet(client, payer, self.key).pay(payee, AMOUNT))
-
-    def http(self, payer, payee):
-        body = terms(payer, payee, AMOUNT, timeout_ms=1000 * PATIENCE_S)
-        return self.teller.post("transfers", body).get("status") == "credited"
-
-    def keyed_command(self, payer, payee):
-        return self._succeeds("transfer", "pay", payer, payee, AMOUNT, "--config", "teller")
-
-    def python_teller(self, payer, payee):
-        with Teller(f"http://{self.teller.address}", self.teller.token, timeout=PATIENCE_S) as it:
-            return returns(lambda: it.pay(payer=payer, payee=payee, amount=AMOUNT, key="wage"))
-
-    def _succeeds(self, *arguments):
-        return self.ledger.attempt(*arguments, seconds=PATIENCE_S).returncode == 0
-
-
-def returns(call):
-    try:
-        call()
-    except kedge.KedgeError:
-        return False
-    return True
 
 
 def last_resort(ledger, *arguments):
@@ -124,10 +73,17 @@ def serve(ledger):
     last_resort(ledger, "start", SHARD[0])
 
 
-@pytest.mark.parametrize("loss", [rebuild, start, stand_in, serve])
-def test_no_caller_is_told_of_a_lost_payment_or_pays_twice(site, loss):
-    ledger = Deployed(site, shards=2, settings=[f"{it}=3600000" for it in PATIENT]).init().boot()
-    callers, node = Callers(ledger), ledger.node()
+every_loss = pytest.mark.parametrize("loss", [rebuild, start, stand_in, serve])
+
+
+@pytest.fixture
+def ledger(site):
+    return Deployed(site, shards=2, settings=[f"{it}=3600000" for it in PATIENT]).init().boot()
+
+
+@every_loss
+def test_no_caller_is_told_of_a_lost_payment_or_pays_twice(ledger, programs, loss):
+    callers, node = Callers(ledger, programs), ledger.node()
     # Even accounts are on shard 0. Each caller pays once within it, and once to the other shard.
     calls = [it for it in callers.by_nonce() + callers.by_key() for _ in range(2)]
     payments = [(call, 1000 + 2 * at, 1100 + at) for at, call in enumerate(calls)]
@@ -166,4 +122,31 @@ def test_no_caller_is_told_of_a_lost_payment_or_pays_twice(site, loss):
         allowed = [AMOUNT] if is_told_paid else [0, AMOUNT] if call in callers.by_key() else [0]
         assert node.balance(payee) in allowed, (call.__name__, payee, told)
         assert call in callers.by_key() or not is_told_paid, (call.__name__, payee)
+    ledger.ask("audit")
+
+
+@every_loss
+def test_an_import_that_waits_through_a_loss_funds_each_customer_once(ledger, loss):
+    teller, node = ledger.custodian(), ledger.node()
+    balances = {f"customer-{it}": 100 + it for it in range(100, 124)}
+    lines = [f"{name},{balance}\n" for name, balance in balances.items()]
+    (ledger.site.root / "customers.csv").write_text("name,balance\n" + "".join(lines))
+    command, issued = ["import", "customers.csv", "--config", "teller"], node.balance(0)
+
+    def check():
+        assert {name: teller.balance(f"@{name}") for name in balances} == balances
+        assert node.balance(0) == issued - sum(balances.values())
+
+    with ThreadPoolExecutor() as threads:
+        stall(ledger, 0)
+        steps = loss(ledger)
+        next(steps)
+        importing = threads.submit(ledger.attempt, *command, seconds=15)
+        eventually("the issuer is debited", lambda: node.balance(0) < issued)
+        next(steps, None)
+        ledger.ask("move", 0, "--to", 1)
+        if importing.result().returncode == 0:
+            check()
+    ledger.ask(*command)
+    check()
     ledger.ask("audit")

@@ -30,13 +30,13 @@ class Ledger:
         self.arguments: dict[str, list[object]] = {}
         self.pids: dict[str, int] = {}
 
-    def run(self, *arguments: object) -> "subprocess.CompletedProcess[str]":
+    def run(self, *arguments: object, stdin: str = "") -> "subprocess.CompletedProcess[str]":
         """Runs a command in the site's folder."""
         return subprocess.run(
             [str(KEDGE), *map(str, arguments)],
             cwd=self.site.root,
             env=os.environ | {"KEDGE_CLUSTER": str(self.folder / "cluster.toml")},
-            stdin=subprocess.DEVNULL,
+            input=stdin,
             capture_output=True,
             text=True,
             timeout=3 * TIMEOUT_S,
