@@ -33,3 +33,23 @@ def test_a_payment_that_follows_its_payee_and_comes_back_keeps_its_id(site):
 
     eventually("the payment has come back", lambda: "return" in ids())
     assert ids()["return"] == ids()["debit"]
+
+
+def test_a_restart_after_the_last_resort_gives_no_lost_id_to_another(site):
+    ledger = Deployed(site, settings=["limits.unanchored_ms=3600000"]).init().boot()
+    teller, shard = ledger.custodian(), members(0)
+    payer, payee = teller.open("payer"), teller.open("payee")
+    ledger.pay(0, payer, 100)
+    ledger.kill(*members("main"), *shard[:2])
+    lost = teller.post("transfers", terms(payer, payee, 5, wait_for="acknowledged")).ok()["id"]
+    ledger.lose(*shard[2:])
+    ledger.start(*shard)
+    start = ["last-resort", "start", shard[0], "--accept-data-loss"]
+    eventually("the shard has started", lambda: ledger.attempt(*start).returncode == 0)
+
+    ledger.kill(*shard)
+    ledger.start(*shard, *members("main"))
+    ledger.ask("wait", *members("main"))
+    eventually("the shard works", lambda: "shard 0 works" in str(ledger.attempt(*start)))
+    assert teller.post("transfers", terms(payer, payee, 7)).ok()["id"] != lost
+    assert teller.post(f"transfers/{lost}/refunds", {}).code == 404

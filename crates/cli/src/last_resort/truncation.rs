@@ -47,6 +47,11 @@ pub(super) fn has_resumed(status: &Status, word: &Suspension) -> bool {
     status.counters.get(Counter::RebuiltInEdition) > word.edition.0
 }
 
+/// Whether a shard's suspension is in its log, where it outlasts a restart.
+pub(super) fn is_logged(running: &[Status]) -> bool {
+    agreed_stand(running.iter()).is_some()
+}
+
 /// Whether a shard has logged its suspension, and cannot end it before it hears from the main shard.
 pub(super) fn only_reads(running: &[Status]) -> bool {
     let answers = |it: &&Status| it.awaited_committees.is_empty() && !has_heard_main(it);

@@ -55,8 +55,7 @@ impl Member {
     /// Proposes the next step, if this member is elected and its last step is applied.
     pub(super) fn advance_suspension(&mut self, committee: &mut Committee) {
         let applied = self.chain.applied();
-        if self.may_lead
-            && committee.leading() == Some(applied.term)
+        if committee.leading() == Some(applied.term)
             && applied >= self.suspending.proposed
             && let Some(entry) = self.next_step()
             && let Ok(index) = self.backlog.propose(committee, entry)
@@ -67,10 +66,11 @@ impl Member {
 
     fn next_step(&self) -> Option<Entry<Checked>> {
         let edition = self.suspension()?;
+        // This cannot wait until the member may serve, because a restart would forget the word.
         if self.chain.suspension < Some(edition) {
             return self.suspending.word.clone().map(Entry::Suspend);
         }
-        let evidence = self.context.roster_evidence.as_ref()?;
+        let evidence = self.context.roster_evidence.as_ref().filter(|_| self.may_lead)?;
         let noted = Rebuilds::of(&evidence.roster).last_of(self.context.shard);
         Some(Entry::Resume(evidence.of_amendment(noted.filter(|it| *it > edition)?)?.into()))
     }

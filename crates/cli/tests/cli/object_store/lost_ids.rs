@@ -309,6 +309,20 @@ fn a_shard_that_is_told_to_serve_from_old_disks_gives_no_lost_id_to_another() {
     refuse(&mut dev.command_line("transfer refund 4-1"), "no such transfer");
 }
 
+/// The command of 249b0461 gives these words with no suspension.
+#[test]
+fn a_shard_is_not_started_by_force_unless_its_loss_will_be_noted() {
+    let dev = Dev::start(&["--shards", "1"]);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = kedge_client::Client::connect(&dev.cluster()).unwrap();
+        let member =
+            client.with_timeout(crate::common::PATIENCE).node("shard-0-0".parse().unwrap());
+        for answer in [member.force_start(Vec::new()).await, member.stop_waiting().await] {
+            assert!(answer.unwrap_err().to_string().contains("is not suspended"));
+        }
+    });
+}
+
 /// A payment to a name whose opening is then lost, and its key again with another name of that bucket.
 fn reuse_a_key_with_a_neighbours_name(is_neighbour_older: bool) {
     let dev = Dev::with_teller(&["--shards", "2", "--custodial"]);
