@@ -1,7 +1,7 @@
 //! Excusing seats: what it gains, what it costs, and the story of each rule in `docs/internals/seats.md`.
 
 use kedge_committee::Duty::{self, Active, Called, Excused};
-use kedge_committee::MessageKind::{Append, HandOver, PreVote};
+use kedge_committee::MessageKind::{Append, Barrier, HandOver, Hello, PreVote, RollCall};
 use kedge_committee::{Position, Standing, Timing};
 use kedge_ledger::Seat;
 
@@ -450,4 +450,29 @@ fn a_machine_that_speaks_and_hears_nobody_holds_up_no_roll_call() {
         cluster.wait(ALL, ms(5000), hears);
         assert!(cluster.leader().is_some());
     }
+}
+
+/// It has learnt its colleagues' boots, so its roll calls are addressed to them.
+#[test]
+fn a_machine_that_goes_deaf_while_it_rejoins_holds_up_no_roll_call() {
+    let hears = |letter: &Letter| letter.to != 4;
+    for mut cluster in [two_excused(), Cluster::led_by_0(0)] {
+        cluster.restart(4);
+        cluster.wait(ALL, ms(500), |letter| hears(letter) || letter.is(Hello));
+        cluster.wait(ALL, ms(Timing::default().excuse_silent_ms + 1000), hears);
+        assert_eq!(duties(&cluster, 0)[4], Excused);
+        (0..4).for_each(|at| cluster.restart(at));
+        cluster.wait(ALL, ms(5000), hears);
+        assert!(cluster.leader().is_some());
+    }
+}
+
+#[test]
+fn a_machine_that_hears_keeps_its_seat_however_long_it_waits_for_its_barrier() {
+    let mut cluster = Cluster::led_by_0(0);
+    cluster.restart(4);
+    let is_no_floor = |it: &Letter| it.to != 4 || !(it.is(Barrier) || it.is(RollCall));
+    cluster.wait(ALL, ms(2 * Timing::default().excuse_silent_ms), is_no_floor);
+    assert!(!cluster.member(4).is_ready());
+    assert_eq!(duties(&cluster, 0)[4], Active);
 }
