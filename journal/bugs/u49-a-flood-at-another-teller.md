@@ -16,8 +16,14 @@ Tellers share a token, so the gateway queues and refuses their batches together.
 | Small keyed batches pass large ones at the gateway, and are not refused with them | 0.03 s, 10.02 s |
 | That, and large batches leave 256 operations of each block | 0.02 s, 10.24 s; 0.02 s, 10.10 s |
 
-Neither helped, so neither was kept. The long wait was not traced. The token's other limits and the queue of key lookups are the next places to look.
+Neither helped, so neither was kept.
+
+## Cause
+
+The payment is acknowledged promptly, and then waits to become final. With a release build on a busy machine, its worst wait was 1.1 s for the acknowledgement. In a run with the default wait it was 10 s, and each 504 said that the key had an outcome.
+
+It shares its block with the flood, and `limits.transfer_proof_ms` lets a block's proof take 6 s. A lower setting shortens the wait, at the price of throughput.
 
 ## Tests
 
-None.
+`a_flood_does_not_double_the_wait_for_another_payers_credit` is expected to fail.

@@ -171,8 +171,11 @@ impl Member {
         match (errand, context.bypass(from)) {
             (Errand::Pull(pull), Some(_)) => leader.handle_pull(context, chain, from, pull),
             (Errand::Moving(message), Some(_)) => self.handle_moving(from, message),
-            (Errand::Pull(pull), None) if pull.lacks_disk => {
-                leader.channels.handle_warning(context, from.0, by);
+            (Errand::Pull(pull), None) => {
+                leader.channels.handle_relayed_credits(context, chain, from.0, pull.credited);
+                if pull.lacks_disk {
+                    leader.channels.handle_warning(context, from.0, by);
+                }
             }
             (_, None) => {}
         }

@@ -1,9 +1,15 @@
-//! Open bugs that delay credits, or word of them.
+//! Faults that delay credits, or word of them.
 
-use kedge_ledger::Record;
+use std::time::Duration;
 
-use super::{Check, Plan, Run, Traffic, committee, ticket};
-use crate::agenda::{Time, millis};
+use kedge_ledger::{NodeId, Record};
+
+use super::{Check, PROOF_PERCENT, Plan, Run, Traffic, committee, ticket};
+use crate::{
+    agenda::{Time, millis},
+    plan::Growth,
+    scenarios::Stop,
+};
 
 /// U46. Members that starve are still given proofs, though three sound ones could make them all.
 #[test]
@@ -25,10 +31,76 @@ fn two_starved_members_keep_credits_within_a_second_and_a_half() {
     assert!(starved <= millis(1500), "starved members held up credits: {starved:?}");
 }
 
-/// K108. The source's leader believes word that a follower passes on only once it has noticed the
-/// lost link itself.
+impl Traffic {
+    /// Gives `node` a new key, and restarts it with that.
+    fn give_key(&mut self, node: NodeId) -> Check {
+        let before = self.run.world.oracle.key_edition(node);
+        self.run.operator.begin(self.now(), Growth::Key(node));
+        self.go_on_until(|it| it.run.world.oracle.key_edition(node) > before)?;
+        self.run.world.stop(node, Stop::Crash)?;
+        self.run.world.machine(node).key_edition = self.run.world.oracle.key_edition(node);
+        self.run.world.start(node)?;
+        self.go_on_until(|it| it.run.operator.unfinished().is_none())?;
+        self.go_on_until(|it| it.run.world.is_healthy(node)).map(drop)
+    }
+}
+
+/// The p99 of credits while the members of their source get new keys in turn.
+fn with_new_keys(scheduling_delay: Duration, proof_percent: u32) -> Check<Duration> {
+    let mut traffic = Traffic::new(4, |_| ())?;
+    traffic.run.operator.begin(traffic.now(), Growth::Level);
+    traffic.go_on_until(|it| it.run.operator.unfinished().is_none())?;
+    for node in traffic.run.world.nodes() {
+        let machine = traffic.run.world.machine(node);
+        (machine.scheduling_delay, machine.proof_percent) = (scheduling_delay, proof_percent);
+    }
+    let calm = traffic.measure()?;
+    assert!(calm.p99 <= millis(1500), "the calm is too slow: {calm:?}");
+    let start = traffic.now();
+    for node in committee(0).members() {
+        traffic.give_key(node)?;
+    }
+    Ok(traffic.waits_since(start)?.p99)
+}
+
+/// U47.
 #[test]
-#[should_panic(expected = "an empty channel is busy")]
+#[should_panic(expected = "new keys held up credits")]
+fn new_keys_keep_credits_within_a_second_and_a_half() {
+    let p99 = with_new_keys(Duration::ZERO, PROOF_PERCENT).expect("the ledger goes on");
+    assert!(p99 <= millis(1500), "new keys held up credits: {p99:?}");
+}
+
+/// K59.
+#[test]
+#[should_panic(expected = "new keys held up credits")]
+fn new_keys_keep_credits_within_a_second_and_a_half_on_busy_machines() {
+    let p99 = with_new_keys(millis(10), 115).expect("the ledger goes on");
+    assert!(p99 <= millis(1500), "new keys held up credits: {p99:?}");
+}
+
+/// U49. The payment shares its block, and so its proof, with the flood. Orders are so dear here that
+/// a few make one.
+#[test]
+#[should_panic(expected = "the flood held up another payer")]
+fn a_flood_does_not_double_the_wait_for_another_payers_credit() {
+    let wait_behind = |orders| {
+        let mut plan = Plan::quiet(2);
+        (plan.settings.block, plan.settings.proof) = Default::default();
+        (plan.settings.proof.cpu_us_per_transfer, plan.settings.proof.segments) = (200_000, 1);
+        let mut run = Run::started(plan)?;
+        for _ in 0..orders {
+            run.pay(2, 4)?;
+        }
+        let sent = ticket(run.pay(0, 1)?);
+        run.await_arrival(sent)
+    };
+    let [alone, behind] = [0, 25].map(|it| wait_behind(it).expect("the ledger goes on"));
+    assert!(behind <= 2 * alone, "the flood held up another payer: {behind:?}, from {alone:?}");
+}
+
+/// Nothing is paid the other way, so the source's leader takes seconds to notice the lost link.
+#[test]
 fn a_channel_whose_leaders_have_just_lost_each_other_is_not_busy_while_it_is_empty() {
     let pay = || {
         let mut plan = Plan::quiet(2);
