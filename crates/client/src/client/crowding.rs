@@ -9,11 +9,13 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::LOOKUPS_AT_ONCE;
+use crate::network::Committee;
 
 /// A line's pace is measured over this long, during all of which some lookups have waited.
 const SPELL: Duration = Duration::from_secs(1);
 /// The part of its timeout that a lookup may be expected to wait.
 const WAITING_PART: f64 = 0.75;
+const CROWDED: Refusal = Refusal::Overloaded { cause: Overload::Queue, retry_after: SPELL };
 
 /// Clones share their lines.
 #[derive(Clone, Debug, Default)]
@@ -27,6 +29,7 @@ struct Line {
     spell: Option<(Instant, u32)>,
     /// Those of the last spell, for each second. With none, the shard is down and not crowded.
     answers_a_second: f64,
+    answered_at: Option<Instant>,
 }
 
 impl Crowding {
@@ -35,16 +38,39 @@ impl Crowding {
         (shard, timeout): (ShardId, Duration),
         lookup: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
-        let _place = self.0.lock().entry(shard).or_default().join(timeout)?;
-        let found = lookup.await?;
-        if let Some((_, answers)) = &mut self.0.lock().entry(shard).or_default().spell {
-            *answers = answers.saturating_add(1);
+        let place = self.0.lock().entry(shard).or_default().join(timeout)?;
+        let is_behind_others = Arc::strong_count(&place) > LOOKUPS_AT_ONCE + 1;
+        let found = lookup.await;
+        let mut lines = self.0.lock();
+        let line = lines.entry(shard).or_default();
+        match found {
+            Ok(_) => line.note_answer(),
+            // It came before the pace was known, and its time went in waiting for its turn.
+            Err(error)
+                if is_behind_others
+                    && line.is_moving()
+                    && error == Committee::Shard(shard).silent() =>
+            {
+                return Err(CROWDED.into());
+            }
+            Err(_) => {}
         }
-        Ok(found)
+        found
     }
 }
 
 impl Line {
+    fn note_answer(&mut self) {
+        self.answered_at = Some(Instant::now());
+        if let Some((_, answers)) = &mut self.spell {
+            *answers = answers.saturating_add(1);
+        }
+    }
+
+    fn is_moving(&self) -> bool {
+        self.answered_at.is_some_and(|at| at.elapsed() < SPELL)
+    }
+
     fn join(&mut self, timeout: Duration) -> Result<Arc<()>, Refusal> {
         let waiting = Arc::strong_count(&self.open).saturating_sub(LOOKUPS_AT_ONCE);
         if waiting == 0 {
@@ -59,7 +85,7 @@ impl Line {
         }
         let room = self.answers_a_second * timeout.as_secs_f64() * WAITING_PART;
         if self.answers_a_second > 0.0 && waiting as f64 > room {
-            return Err(Refusal::Overloaded { cause: Overload::Queue, retry_after: SPELL });
+            return Err(CROWDED);
         }
         Ok(self.open.clone())
     }
@@ -92,5 +118,32 @@ mod tests {
         let ends = join_all((0..40_000).map(&look_up)).await;
         assert!(!ends.contains(&Err(Error::Unknown)));
         assert!(ends.iter().filter(|it| it.is_ok()).count() > 20 * 640);
+    }
+
+    /// Gives how 10,000 lookups that come at once end, if each answer takes `pause`.
+    async fn burst(shard: ShardId, pause: Duration) -> Vec<Error> {
+        let (crowding, turns) = (&Crowding::default(), &Semaphore::new(LOOKUPS_AT_ONCE));
+        let patience = Duration::from_secs(10);
+        let look_up = async |_| {
+            let answer = async {
+                let _turn = turns.acquire().await;
+                sleep(pause).await;
+            };
+            let silent = |_| Committee::Shard(shard).silent();
+            let lookup = async { timeout(patience, answer).await.map_err(silent) };
+            crowding.admit((shard, patience), lookup).await
+        };
+        join_all((0..10_000).map(&look_up)).await.into_iter().filter_map(Result::err).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_tail_of_a_burst_is_refused_and_only_a_silent_shard_is_called_silent() {
+        let shard = ShardId::new(0).unwrap();
+        let is_refused = |it: &Error| matches!(it, Error::Refused(Refusal::Overloaded { .. }));
+        let tail = burst(shard, Duration::from_millis(100)).await;
+        assert!(!tail.is_empty() && tail.iter().all(is_refused), "{:?}", tail.first());
+
+        let all = burst(shard, Duration::from_secs(60)).await;
+        assert_eq!(all, vec![Committee::Shard(shard).silent(); 10_000]);
     }
 }
