@@ -4,19 +4,26 @@ import json
 import os
 import re
 import shutil
+import socket
+import ssl
 import subprocess
+from contextlib import suppress
 
 import pytest
 import requests
 
 from .conftest import HERE, KEDGE, MIGRATED
-from .ledger import eventually
+from .ledger import TIMEOUT_S, eventually
+
+
+def node_command(name, *flags):
+    paths = ["--config", f"ledger/nodes/{name}", "--data", f"ledger/data/{name}"]
+    ports = [f"--set=listen.{side}=127.0.0.1:0" for side in ("peers", "clients")]
+    return [KEDGE, "node", *paths, *ports, *flags]
 
 
 def node(ledger, name, *flags):
-    paths = ["--config", f"ledger/nodes/{name}", "--data", f"ledger/data/{name}"]
-    ports = [f"--set=listen.{side}=127.0.0.1:0" for side in ("peers", "clients")]
-    command = [KEDGE, "node", *paths, *ports, *flags]
+    command = node_command(name, *flags)
     return subprocess.run(
         command, cwd=ledger.folder, capture_output=True, text=True, timeout=120, check=False
     )
@@ -79,6 +86,42 @@ def test_a_disk_without_room_for_the_new_index_is_not_migrated(thaw):
         assert refused.returncode == 1
         assert "enlarge the disk" in refused.stderr
     assert files(ledger) == before
+
+
+def greet_as_the_first_release(listener, folder):
+    """Answers one call as the node whose folder that is. Its hello begins with its version."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(folder / "certificate.pem", folder / "tls.key")
+    with context.wrap_socket(listener.accept()[0], server_side=True) as caller:
+        caller.sendall(bytes([8, 2]))
+        with suppress(OSError):
+            caller.recv(1)
+
+
+@pytest.mark.parametrize("peer", ["shard-0-3", "main-1"])
+def test_a_node_migrates_only_once_its_peers_of_the_first_release_have_stopped(thaw, peer):
+    ledger = thaw("9ce1192c/whole")
+    nodes = ledger.folder / "ledger/nodes"
+    identity = ledger.folder / "ledger/data/shard-0-0/identity"
+    before = identity.read_bytes()
+    command = node_command("shard-0-0", f"--set=links.stall_ms={TIMEOUT_S * 1000}")
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as stopped:
+        listener.settimeout(TIMEOUT_S)
+        stopped.bind(("127.0.0.1", 0))
+        file = nodes / "shard-0-0/peers.toml"
+        listed = re.sub(r":\d+", f":{stopped.getsockname()[1]}", file.read_text())
+        port = listener.getsockname()[1]
+        file.write_text(re.sub(f"{peer} = .*", f'{peer} = "127.0.0.1:{port}"', listed, count=1))
+
+        with subprocess.Popen(command, cwd=ledger.folder) as started:
+            try:
+                for _ in range(3):
+                    greet_as_the_first_release(listener, nodes / peer)
+                    assert identity.read_bytes() == before
+                listener.close()
+                eventually("it has migrated", lambda: identity.read_bytes() != before)
+            finally:
+                started.kill()
 
 
 def test_the_check_fails_on_a_data_folder_that_is_not_there(thaw):
