@@ -20,7 +20,7 @@ From level 4, the destination also says how many accounts it wants. It starts at
 
 ## What is left
 
-At 250 kbit/s neither version had ended after 170 s. The link is full from the start of the move, with about 300 packets a second of 100 bytes each. So small messages crowd the parcels out. Each repeat of the operator's order goes to all five members, which is the likeliest source. That was not traced.
+At 250 kbit/s neither version had ended after 170 s. The link is full from the start of the move, with about 300 packets a second of 100 bytes each. The repeats of the operator's order were suspected. But the sockets' counters show that most of the busiest connections carry no data that way: they are those that the destination's members dialled to the main shard and the source. Each sends about six bare TCP acknowledgements a second, from one when idle. What those acknowledge was not traced.
 
 ## Tests
 

@@ -6,4 +6,4 @@
 
 Main members now have the gauges `roster.amendments` and `roster.revocations`, so `KedgeLimitNear` fires at four fifths. To lift the limits, the roster would have to forget amendments, which evidence refers to. That was not tried.
 
-The test is `main_members_show_how_full_the_roster_is`.
+The test is `main_members_show_how_full_the_roster_is`. `after_8192_other_amendments_a_node_can_be_moved` is expected to fail.

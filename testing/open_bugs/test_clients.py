@@ -2,6 +2,7 @@
 
 import kedge
 
+from .caller import terms
 from .dev import Dev
 from .ledger import members
 from .verdict import open_bug, promise
@@ -38,3 +39,14 @@ def test_a_payment_to_a_closed_trial_account_on_a_stopped_shard_does_not_exit_0(
         ledger.kill(*members(1))
     paid = ledger.attempt("pay", payer, payee, 5, "--wait", "acknowledged", seconds=60)
     promise(paid.returncode != 0, paid.stdout)
+
+
+@open_bug("K65")
+def test_a_declined_payment_by_key_leaves_its_payers_nonce_to_a_wallet(site, trigger):
+    # Unless a custodian owns it, a trial account is its own lane.
+    ledger = Dev(site, *([] if trigger else ["--custodial"]))
+    declined = ledger.teller.post("transfers", terms(1, 2, 10**18))
+    assert declined.code == 402, declined
+    paid = ledger.attempt("pay", 1, 3, 7, "--nonce", 0)
+    assert paid.returncode in (0, 4), paid
+    promise(paid.returncode == 0, paid.stderr)
