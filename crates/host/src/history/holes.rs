@@ -114,6 +114,12 @@ impl History {
         hole.max(self.holes.lock().unsupplied.last_through(last).filter(|&it| it >= first))
     }
 
+    /// The last record up to `through` whose loss is signed, unless it is pruned.
+    pub(crate) fn last_unpruned_signed(&self, through: u64) -> Option<u64> {
+        let last = self.holes.lock().accepted.last_through(through);
+        last.filter(|&slot| slot > self.pruned().0)
+    }
+
     /// The highest slot up to `top` whose loss is signed, and that the archive lacks, or else 0.
     pub(crate) fn last_signed_loss(&self, top: u64) -> u64 {
         let accepted = self.holes.lock().accepted.clone();

@@ -42,6 +42,8 @@ pub(crate) struct Cursors {
     index_below: Option<u64>,
     /// Holes are filled below here first, so that a lost record holds up no other.
     fill_below: Option<u64>,
+    /// The signed losses below here are the next whose parity is looked at.
+    signed_below: Option<u64>,
     /// The scrub of all records, and that of the blocks which a rebuild would replay.
     laps: [Lap; 2],
 }
@@ -85,13 +87,14 @@ impl Offload {
     /// Does a step of each kind of work. One that fails keeps no other from its turn, since a store
     /// may refuse only writes, or only deletes.
     pub(super) fn run(mut self) -> Offloaded {
-        let steps: [Step; 9] = [
+        let steps: [Step; 10] = [
             Self::evict_blocks,
             Self::evict_rows,
             Self::take_back_keys,
             Self::fill,
             Self::index,
             Self::scrub,
+            Self::renew_parity,
             Self::scrub_base,
             Self::store_base,
             Self::delete,
@@ -253,6 +256,25 @@ impl Offload {
             drop(history.admit_stored(slot, found));
         }
         shelf.shield(&only_stored, self.stored).map(|()| false)
+    }
+
+    /// Goes round the signed losses, one in each turn, and takes each out of its stripe's parity.
+    fn renew_parity(&mut self, _: &mut kedge_store::Result<()>) -> Result<bool> {
+        let Inspector { shelf, history, .. } = &self.inspector;
+        if !self.are_words_fresh || !self.words.are_shared() || history.evicted() == 0 {
+            return Ok(false);
+        }
+        let below = self.cursors.signed_below.take().unwrap_or(self.stored.saturating_add(1));
+        let Some(slot) = history.last_unpruned_signed(below.saturating_sub(1)) else {
+            return Ok(false);
+        };
+        self.cursors.signed_below = Some(*shelf.pack_of(slot).start());
+        let is_wanted = |end| history.wanted_of(shelf.pack_of(end)).next().is_some();
+        let renewed = self.inspector.in_own_store(|| shelf.parity_without(slot, is_wanted))?;
+        if let Some((name, bytes)) = renewed {
+            shelf.objects.put(name, bytes)?;
+        }
+        Ok(false)
     }
 
     fn scrub_base(&mut self, _: &mut kedge_store::Result<()>) -> Result<bool> {

@@ -46,16 +46,35 @@ impl Shelf {
                 has_grown = true;
             }
         }
-        let object = |(stripe, parity): (u64, Parity)| {
-            let name = self.parity_name(stripe);
-            let bytes = pack(&name, [borsh::to_vec(&parity).expect("it is in memory")]);
-            (name, bytes)
-        };
+        let object = |(stripe, parity)| self.parity_object(stripe, &parity);
         if has_grown {
             self.objects.put_all(parities.into_iter().map(object).collect())
         } else {
             Ok(())
         }
+    }
+
+    /// New parity for the stripe of `slot`, if the old covers that pack and cannot mend it, and so
+    /// can mend no other. There is none while a pack is lost that `is_wanted`, since the old parity
+    /// would mend that if the others were put back.
+    pub(super) fn parity_without(
+        &self,
+        slot: u64,
+        is_wanted: impl Fn(u64) -> bool,
+    ) -> Result<Option<Object>> {
+        let stripe = self.stripe_of(slot);
+        let old = self.parities(&[slot])?.remove(&stripe).unwrap_or_default();
+        if !old.packs.contains_key(self.pack_of(slot).end())
+            || absent_if_lost(self.read_or_mend(&[slot]).remove(0))?.is_some()
+        {
+            return Ok(None);
+        }
+        let (covered, mut new) = (Vec::from_iter(old.packs.into_keys()), Parity::default());
+        for step in covered.chunks(STEP_PACKS) {
+            self.sound_packs(step)?.into_iter().for_each(|(end, objects)| new.add(end, objects));
+        }
+        let is_whole = covered.iter().all(|&end| new.packs.contains_key(&end) || !is_wanted(end));
+        Ok(is_whole.then(|| self.parity_object(stripe, &new)))
     }
 
     /// The same as [`read`](Self::read), but a lost pack is first made again from parity, if it can be.
@@ -69,8 +88,8 @@ impl Shelf {
         for (slot, place) in lost.into_iter().zip(places) {
             let parities = parities.as_ref().map_err(Clone::clone);
             match parities.and_then(|all| self.mend(slot, &all[&self.stripe_of(slot)])) {
-                Ok(true) => *place = self.read(&[slot]).remove(0),
-                Ok(false) => {}
+                Ok(Some(records)) => *place = Ok(records),
+                Ok(None) => {}
                 Err(error) => *place = Err(error),
             }
         }
@@ -82,17 +101,18 @@ impl Shelf {
         self.name(&format!("parity/{:012}", folder_start(slot)))
     }
 
-    /// Writes the pack of `slot` again, and tells whether the rest of its stripe was enough for that.
-    fn mend(&self, slot: u64, parity: &Parity) -> Result<bool> {
+    /// Makes the pack of `slot` again, if the rest of its stripe is enough for that. It gives the
+    /// records even if the store does not take them back, since it may be full or read-only.
+    fn mend(&self, slot: u64, parity: &Parity) -> Result<Option<Records>> {
         let end = *self.pack_of(slot).end();
-        let Some(lost) = parity.packs.get(&end) else { return Ok(false) };
+        let Some(lost) = parity.packs.get(&end) else { return Ok(None) };
         let mut sum = parity.sum.clone();
         let others = parity.packs.iter().filter(|(other, _)| **other != end);
         let others =
             Vec::from_iter(others.map(|(_, all)| all.iter().map(|it| it.0.clone()).collect()));
         for step in others.chunks(STEP_PACKS) {
             for objects in self.whole_objects(step)? {
-                let Some(objects) = objects else { return Ok(false) };
+                let Some(objects) = objects else { return Ok(None) };
                 xor_into(&mut sum, &objects);
             }
         }
@@ -102,8 +122,14 @@ impl Shelf {
             (name.starts_with(&head) && unpack(name, bytes).is_ok())
                 .then(|| (name.clone(), bytes.to_vec()))
         };
-        let Some(objects) = lost.iter().map(cut).collect() else { return Ok(false) };
-        self.objects.put_all(objects).map(|()| true)
+        let Some(objects) = lost.iter().map(cut).collect::<Option<Vec<_>>>() else {
+            return Ok(None);
+        };
+        let Some(records) = self.records_in(slot, &objects) else { return Ok(None) };
+        if let Err(error) = self.objects.put_all(objects) {
+            tracing::warn!(%error, "{head} was made again from parity, and cannot be written back");
+        }
+        Ok(Some(records))
     }
 
     /// The parity of each stripe that has any of `slots`. One that is lost covers nothing.
@@ -158,6 +184,12 @@ impl Shelf {
     /// How many slots apart the packs of one stripe are.
     fn stride(&self) -> u64 {
         if self.kind.shard.is_some() { SHARD_STRIPES } else { *self.pack_of(1).end() }
+    }
+
+    fn parity_object(&self, stripe: u64, parity: &Parity) -> Object {
+        let name = self.parity_name(stripe);
+        let bytes = pack(&name, [borsh::to_vec(parity).expect("it is in memory")]);
+        (name, bytes)
     }
 
     fn parity_name(&self, stripe: u64) -> String {

@@ -104,13 +104,21 @@ impl Shelf {
         blocks.map(|block| Ok(vec![Record::Shard(block?)])).collect()
     }
 
+    /// The pack of `slot`, if `objects` make one that passes the checks of a [`read`](Self::read).
+    pub(super) fn records_in(&self, slot: u64, objects: &[Object]) -> Option<Records> {
+        let parts = |name: String| unpack(&name, &objects.iter().find(|it| it.0 == name)?.1).ok();
+        let head = parts(self.head_name(slot))?;
+        if self.kind.shard.is_none() {
+            return self.rounds(slot, head).ok();
+        }
+        let anchor = self.anchor_in(slot, &head).ok()?;
+        let body = parts(self.body_name(&anchor.header))?;
+        Some(vec![Record::Shard(anchored(anchor, &body)?)])
+    }
+
     /// The anchors of a shard's blocks.
     pub(crate) fn anchors(&self, heights: &[u64]) -> Vec<Result<Anchor>> {
-        let check = |(&height, parts): (&u64, Result<Vec<Vec<u8>>>)| {
-            let anchor = parts?.first().and_then(|bytes| Anchor::decode(bytes).ok());
-            let anchor = anchor.filter(|it| self.kind.is_anchor_of(height, it));
-            anchor.ok_or_else(|| ObjectError::Corrupt(self.head_name(height)))
-        };
+        let check = |(&height, parts): (&u64, Result<Vec<_>>)| self.anchor_in(height, &parts?);
         heights.iter().zip(self.heads(heights)).map(check).collect()
     }
 
@@ -124,6 +132,12 @@ impl Shelf {
             anchored(anchor, &parts).ok_or(corrupt)
         };
         anchors.into_iter().map(check).collect()
+    }
+
+    fn anchor_in(&self, height: u64, parts: &[Vec<u8>]) -> Result<Anchor> {
+        let anchor = parts.first().and_then(|bytes| Anchor::decode(bytes).ok());
+        let anchor = anchor.filter(|it| self.kind.is_anchor_of(height, it));
+        anchor.ok_or_else(|| ObjectError::Corrupt(self.head_name(height)))
     }
 
     /// Their headers are checked when a cut is made of them.

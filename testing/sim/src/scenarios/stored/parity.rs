@@ -56,6 +56,49 @@ fn a_rebuild_mends_a_block_that_it_must_replay() -> Check {
     run.finish()
 }
 
+/// Blocks 3, 11 and 19 share their parity.
+#[test]
+fn parity_mends_again_once_a_loss_that_it_could_not_mend_is_signed() -> Check {
+    let mut run = Run::evicted(20)?;
+    [3, 11].into_iter().for_each(|height| run.spoil_block(height));
+    for height in [3, 11] {
+        run.accept_loss(committee(0), height, height)?;
+    }
+    run.run_for(seconds(20))?;
+    run.spoil_block(19);
+    run.run_for(seconds(40))?;
+    assert!(run.has_stored(19));
+    run.assert_no_alarm(committee(0));
+    Ok(())
+}
+
+/// The signed block turns up in a replica, and the other can then be mended.
+#[test]
+fn a_signed_loss_takes_no_parity_from_a_lost_block_that_is_not_signed() -> Check {
+    let mut run = Run::evicted(20)?;
+    let mut replica = run.objects().with(|all| all.clone());
+    replica.retain(|name, _| name.contains("/shard-0/blocks/000000000001/000000000003"));
+    [3, 11].into_iter().for_each(|height| run.spoil_block(height));
+    run.accept_loss(committee(0), 3, 3)?;
+    run.run_for(seconds(20))?;
+    run.objects().with(|all| all.extend(replica));
+    run.run_for(seconds(40))?;
+    assert!(run.has_stored(11));
+    Ok(())
+}
+
+#[test]
+fn a_lost_block_is_read_from_parity_though_the_store_takes_no_write() -> Check {
+    let mut run = Run::evicted(10)?;
+    run.objects().set_weather(Weather::Full);
+    run.spoil_block(1);
+    assert_eq!(run.refusal_of(committee(0).members()[0], first_record())?, None);
+    run.objects().set_weather(Weather::Fair);
+    run.run_for(seconds(20))?;
+    assert!(run.has_stored(1));
+    run.finish()
+}
+
 /// K1. Whoever has a member's credentials can write over the parity too.
 #[test]
 #[should_panic(expected = "the history is lost")]
