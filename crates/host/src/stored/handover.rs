@@ -55,6 +55,11 @@ impl Handover {
         self.sources.iter().any(|it| it.next.is_some() && it.unanswered <= MOST_ASKS)
     }
 
+    /// Whether the copy that is under way has met any deposit.
+    pub(super) fn has_found_any(&self) -> bool {
+        !self.copied.is_empty()
+    }
+
     pub(super) fn advance(&mut self, outlet: &mut Outlet) {
         let now = outlet.now.moment;
         for (seat, source) in Seat::ALL.into_iter().zip(&mut self.sources) {

@@ -83,11 +83,14 @@ impl Keeper {
         }
     }
 
-    /// While the store works, deposits are on their way there, and health need not wait for a copy.
+    /// Health waits for a copy if the store is away or refuses writes, or if there are deposits at all,
+    /// as with a slow store. Otherwise a colleague that is down need not hold it up.
     pub(super) fn report_depot(&self, status: &mut Status) {
         let Some(depot) = &self.depot else { return };
         depot.gauge(&mut status.gauges);
-        let matters = self.level >= Level::STRICT && !self.words.are_shared();
+        let is_store_away = !self.words.are_shared() || self.syncing.trouble.is_some();
+        let matters =
+            self.level >= Level::STRICT && (is_store_away || depot.handover.has_found_any());
         if matters && depot.handover.is_under_way() && status.readiness == Readiness::Healthy {
             status.readiness = Readiness::FillingHistory;
             status.waiting_for =

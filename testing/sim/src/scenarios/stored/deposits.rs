@@ -1,5 +1,7 @@
 //! No block becomes final while only its own committee has it.
 
+use kedge_service::Gauges;
+
 use super::*;
 use crate::agenda::Time;
 
@@ -99,6 +101,33 @@ fn deposits_outlast_new_disks_for_all_main_members_in_turn() -> Check {
         run.calm()?;
     }
     run.assert_outlasts_its_shard()
+}
+
+/// A full store still shows every member's word.
+#[test]
+fn a_new_main_disk_is_not_healthy_without_the_deposits_that_a_full_store_lacks() -> Check {
+    let mut plan = plan(2);
+    plan.settings.objects.local_blocks = 10_000;
+    let mut run = settled(plan)?;
+    run.objects().set_weather(Weather::Full);
+    // Each start begins another file of deposits, and each file takes a round trip to copy.
+    for _ in 0..20 {
+        run.write_lines(1)?;
+        run.await_all_final()?;
+        run.restart_all(Committee::Main)?;
+    }
+    run.run_for(seconds(10))?;
+    let held = |run: &Run, node| {
+        run.world.status(node).unwrap().gauges.get(Gauges::DEPOSITS).unwrap().used
+    };
+    let node = Committee::Main.members()[0];
+    run.restart_empty(node)?;
+    run.world.machine(node).disk_delay = millis(100);
+    run.wait_for(|run| (!run.world.is_healthy(node)).then(|| "it is not healthy".to_owned()))?;
+    let when_healthy = held(&run, node);
+    run.run_for(seconds(20))?;
+    assert_eq!(when_healthy, held(&run, node));
+    Ok(())
 }
 
 /// U1. Payments must outlast the store, and nothing outside the shard can keep their blocks.
