@@ -13,6 +13,7 @@ use std::{
 };
 
 use kedge_service::{Readiness, Status};
+use kedge_store::objects::ObjectError;
 
 use crate::file;
 
@@ -28,6 +29,8 @@ pub(crate) struct Mark {
     is_owed: bool,
     /// Whether the object store has blocks of its committee, once it has answered.
     has_stored: Arc<OnceLock<bool>>,
+    /// Why the store's first answer was none.
+    store_error: Arc<OnceLock<ObjectError>>,
     has_asked: bool,
 }
 
@@ -47,6 +50,7 @@ impl Mark {
             was_found,
             is_owed: was_found == Some(false),
             has_stored: Arc::default(),
+            store_error: Arc::default(),
             has_asked: false,
         }
     }
@@ -57,14 +61,19 @@ impl Mark {
     }
 
     /// Unless the mark is there, calls `has_blocks` until the store answers.
-    pub(crate) fn ask_store(&mut self, has_blocks: impl Fn() -> Option<bool> + Send + 'static) {
+    pub(crate) fn ask_store(
+        &mut self,
+        has_blocks: impl Fn() -> Result<bool, ObjectError> + Send + 'static,
+    ) {
         if self.forbids_bootstrap() {
             return;
         }
         self.has_asked = true;
         let (has_stored, (tried, first_try)) = (self.has_stored.clone(), mpsc::channel());
+        let store_error = self.store_error.clone();
         drop(thread::Builder::new().spawn(move || {
-            while has_blocks().map(|it| has_stored.set(it)).is_none() {
+            while let Err(error) = has_blocks().map(|it| has_stored.set(it)) {
+                _ = store_error.set(error);
                 _ = tried.send(());
                 thread::sleep(STORE_PATIENCE);
             }
@@ -92,6 +101,8 @@ impl Mark {
         if self.has_asked && self.has_stored.get().is_none() && status.readiness == Readiness::Empty
         {
             status.waiting_for = Some(Status::AWAITS_STORE.to_owned());
+            let error = self.store_error.get();
+            status.alarms.extend(error.map(|it| format!("{}: {it}", Status::CANNOT_ASK_STORE)));
         }
         if self.forbids_bootstrap() && status.readiness == Readiness::Empty {
             // The host's own alarm cannot know this, and may offer a bootstrap.

@@ -46,7 +46,14 @@ pub fn check(config: Config) -> Result<Trial, NodeError> {
     process::allow_many_files();
     Tls::new(config.node, &config.credentials)?;
     let folder = FolderDisk::open_read_only(&config.data, &owner(&config))?;
-    try_start(&Arc::new(config), Arc::new(folder))
+    let config = Arc::new(config);
+    let trial = try_start(&config, Arc::new(folder))?;
+    // A member without its starting accounts opens too, but serves only if a colleague gives them.
+    if let NodeId::Shard(shard, _) = config.node {
+        let threads = Arc::new(Checkers::new(config.settings.runtime.signature_threads.get()));
+        source(&config, threads).check(&config.genesis, shard)?;
+    }
+    Ok(trial)
 }
 
 fn try_start(config: &Arc<Config>, folder: Arc<FolderDisk>) -> Result<Trial, NodeError> {
@@ -185,7 +192,7 @@ impl Opener {
         let (mut mark, genesis) = (Mark::read(folder, genesis.id()), genesis.clone());
         let shard = if let NodeId::Shard(shard, _) = *node { Some(shard) } else { None };
         if let Some(objects) = self.storage.objects.clone() {
-            mark.ask_store(move || has_stored_blocks(objects.clone(), genesis.clone(), shard).ok());
+            mark.ask_store(move || has_stored_blocks(objects.clone(), genesis.clone(), shard));
         }
         mark
     }

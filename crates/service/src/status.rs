@@ -111,6 +111,8 @@ pub struct Build {
 }
 
 impl Status {
+    /// How the alarm of an empty member begins, if the object store has refused its question.
+    pub const CANNOT_ASK_STORE: &str = "it cannot ask the object store whether it has run";
     /// What an empty member with no mark of having run waits for, until its store has answered.
     pub const AWAITS_STORE: &str = "the object store, to tell whether its committee has run before";
 

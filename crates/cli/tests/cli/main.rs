@@ -50,6 +50,7 @@ mod retention;
 mod seats;
 mod side_by_side;
 mod sight;
+mod starting_accounts;
 mod statements;
 mod strays;
 mod switched_off;

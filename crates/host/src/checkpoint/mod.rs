@@ -218,7 +218,9 @@ impl Checkpointing {
                 self.spared.compact(committee, older?, size_bytes);
                 older.map(CheckpointNews::Covered)
             }
-            CheckpointOutcome::Copied(_) => unreachable!("a member that runs copies no accounts"),
+            CheckpointOutcome::Copied(_) | CheckpointOutcome::Reread(_) => {
+                unreachable!("a member that runs copies no accounts")
+            }
             CheckpointOutcome::Parsed => {
                 self.fetch.handle_parsed();
                 None

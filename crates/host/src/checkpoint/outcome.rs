@@ -11,6 +11,8 @@ pub(crate) enum CheckpointOutcome {
     Written(Result<Written>),
     /// A piece of a colleague's starting accounts has been taken in.
     Copied(Copied),
+    /// With whether the member's own starting accounts have passed their check.
+    Reread(bool),
     /// Part of a colleague's checkpoint has been taken in.
     Parsed,
     /// With a colleague's checkpoint, if that has passed its checks and is on the disk.

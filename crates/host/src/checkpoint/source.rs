@@ -50,7 +50,12 @@ impl StateSource {
         Self { holdings, threads, has_run: false }
     }
 
-    /// The same, for a shard that may have been admitted since genesis, and so began with no accounts.
+    /// Fails unless these are the starting accounts that `genesis` names for `shard`.
+    pub fn check(&self, genesis: &Genesis, shard: ShardId) -> Result<(), OpenError> {
+        self.clone().of(genesis, shard).first_chain(genesis, shard).map(drop)
+    }
+
+    /// The same source, for a shard that may have been admitted since genesis, and so began with no accounts.
     pub(crate) fn of(mut self, genesis: &Genesis, shard: ShardId) -> Self {
         if genesis.registry.committee(shard).is_none() {
             self.holdings = Arc::new(|_, _| Ok(0));
@@ -59,8 +64,8 @@ impl StateSource {
     }
 
     /// The same, with the copy of a colleague's starting accounts, if `disk` has one.
-    pub(crate) fn or_copy_on(self, disk: &dyn Disk) -> Self {
-        self.reading(disk, COPY).unwrap_or(self)
+    pub(crate) fn copy_on(&self, disk: &dyn Disk) -> Option<Self> {
+        self.reading(disk, COPY).ok()
     }
 
     /// The same, with the accounts in the file `name`.

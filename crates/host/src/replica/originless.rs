@@ -2,11 +2,12 @@
 //!
 //! It copies a colleague's. In case they have all lost theirs, it also has them write a checkpoint
 //! with every account, which takes a leader, and fetches that. Either way its log stays as it is.
+//! Meanwhile it goes on trying its own file, which may come back.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kedge_committee::{LogIndex, Moment};
-use kedge_ledger::{Height, Level, NodeId, RosterEvidence, Seat};
+use kedge_ledger::{Genesis, Height, Level, NodeId, RosterEvidence, Seat, ShardId};
 use kedge_service::{Readiness, Refusal, Request, RequestId, Status};
 use kedge_shard::CheckpointError;
 use kedge_store::{Checkpoints, Disk, StoreError};
@@ -14,7 +15,7 @@ use kedge_wire::{CatchUp, Message};
 
 use super::TICK;
 use crate::{
-    Halt, Identity, OpenError, Settings, StateSource,
+    Halt, Identity, Lane, OpenError, Settings, StateSource,
     checkpoint::{CheckpointOutcome, Copied, Fetch, Loader, OriginFetch, Received},
     effect::Outlet,
     host::Role,
@@ -22,7 +23,13 @@ use crate::{
     kind::Kind,
 };
 
+/// The least pause between two tries of its own file.
+const REREAD_PAUSE: Duration = Duration::from_secs(1);
+/// The pause is so many times as long as a try took, so that a large file leaves the lane to the copy.
+const REREAD_PAUSE_FACTOR: u32 = 10;
+
 pub(crate) struct Originless {
+    own: OwnFile,
     copy: OriginFetch,
     /// Whether the level is known to be one at which colleagues can read its requests.
     may_ask: bool,
@@ -32,6 +39,17 @@ pub(crate) struct Originless {
     at_least: LogIndex,
     ask_at: Moment,
     alarm: String,
+}
+
+/// The node's own starting accounts, and when they are tried.
+struct OwnFile {
+    shard: (Arc<Genesis>, ShardId),
+    source: StateSource,
+    /// Until it has failed, a checkpoint may be at fault, and another start would end as this one did.
+    has_failed: bool,
+    began: Moment,
+    /// There is none during a try, and none once the file has passed.
+    try_at: Option<Moment>,
 }
 
 impl Originless {
@@ -45,7 +63,16 @@ impl Originless {
         let (NodeId::Shard(shard, seat), true) = (node, is_about_origin(&error)) else {
             return Err(error);
         };
-        let alarm = format!("{error}; it is fetching every account from a colleague");
+        let alarm = format!(
+            "{error}; it is fetching every account from a colleague, unless its accounts.bin is put back"
+        );
+        let own = OwnFile {
+            shard: (genesis.clone(), shard),
+            source: source.clone(),
+            has_failed: !matches!(checkpoint_error(&error), Some(CheckpointError::StateOverOrigin)),
+            began: Moment::default(),
+            try_at: Some(Moment::default()),
+        };
         tracing::error!("{alarm}");
         let copy = OriginFetch::new((genesis.clone(), shard), seat, disk.clone(), source.clone());
         let checkpoints = Arc::new(Checkpoints::open(disk, &settings.store)?);
@@ -53,7 +80,30 @@ impl Originless {
         let loader = Loader { kind: Kind { genesis, shard: Some(shard) }, source: Some(source) };
         let fetch = Fetch::new(loader, checkpoints, settings.disk.layer_accounts());
         let (may_ask, ask_at) = Default::default();
-        Ok(Self { copy, may_ask, fetch, seat, at_least, ask_at, alarm })
+        Ok(Self { own, copy, may_ask, fetch, seat, at_least, ask_at, alarm })
+    }
+}
+
+impl OwnFile {
+    fn advance(&mut self, outlet: &mut Outlet) {
+        let now = outlet.now.moment;
+        if self.try_at.take_if(|at| *at <= now).is_none() {
+            return;
+        }
+        self.began = now;
+        let ((genesis, shard), source) = (self.shard.clone(), self.source.clone());
+        outlet.run(Lane::Checkpoint, move |_| {
+            CheckpointOutcome::Reread(source.check(&genesis, shard).is_ok()).into()
+        });
+    }
+
+    /// Takes what came of a try, and tells whether the member should start again.
+    fn is_back(&mut self, now: Moment, is_sound: bool) -> bool {
+        if !is_sound {
+            let pause = now.since(self.began).saturating_mul(REREAD_PAUSE_FACTOR);
+            (self.has_failed, self.try_at) = (true, Some(now + pause.max(REREAD_PAUSE)));
+        }
+        is_sound && self.has_failed
     }
 }
 
@@ -101,6 +151,12 @@ impl Role for Originless {
                     outlet.halt(Halt::Diverged { height: Height(0) });
                 }
             }
+            Outcome::Disk(DiskOutcome::Checkpoint(CheckpointOutcome::Reread(is_sound))) => {
+                if self.own.is_back(outlet.now.moment, is_sound) {
+                    self.copy.abandon();
+                    outlet.halt(Halt::Diverged { height: Height(0) });
+                }
+            }
             _ => unreachable!("a fetch hands out no such job"),
         }
     }
@@ -112,6 +168,7 @@ impl Role for Originless {
             return false;
         }
         self.ask_at = now + TICK;
+        self.own.advance(outlet);
         if self.may_ask {
             self.copy.advance(outlet);
             self.seat.others().for_each(|seat| outlet.tell(seat, CatchUp::WantWhole));
@@ -138,12 +195,14 @@ impl Role for Originless {
 }
 
 fn is_about_origin(error: &OpenError) -> bool {
-    match error {
-        OpenError::Origin(_) | OpenError::WrongOrigin => true,
-        OpenError::Store(StoreError::Contents { source, .. }) => matches!(
-            source.get_ref().and_then(|it| it.downcast_ref()),
+    matches!(error, OpenError::Origin(_) | OpenError::WrongOrigin)
+        || matches!(
+            checkpoint_error(error),
             Some(CheckpointError::Origin(_) | CheckpointError::StateOverOrigin)
-        ),
-        _ => false,
-    }
+        )
+}
+
+fn checkpoint_error(error: &OpenError) -> Option<&CheckpointError> {
+    let OpenError::Store(StoreError::Contents { source, .. }) = error else { return None };
+    source.get_ref()?.downcast_ref()
 }
