@@ -47,10 +47,14 @@ fn spare_addresses(dev: &Dev, pairs: std::ops::Range<u16>) -> String {
 }
 
 fn start_committee(folder: &Path, name: &str) -> Vec<Process> {
+    start_seats(folder, name, 0..5)
+}
+
+fn start_seats(folder: &Path, name: &str, seats: std::ops::Range<u8>) -> Vec<Process> {
     let line =
         |seat| format!("node --config nodes/{name}-{seat}/node.toml --data data/{name}-{seat}");
     let start = |seat| kedge_in(folder, &line(seat)).stderr(Stdio::null()).spawn().unwrap();
-    (0..5).map(start).map(Process).collect()
+    seats.map(start).map(Process).collect()
 }
 
 /// A ledger as `kedge init` leaves it, on ports that were free a moment ago.
@@ -217,6 +221,7 @@ fn a_word_that_a_committee_never_started_is_not_taken_while_its_store_is_down() 
     let _nodes = ["main", "shard-0"].map(|name| start_committee(ledger, name));
     let again = &mut kedge_in(ledger, "bootstrap --dir . --never-started");
     common::refuse(again, "the object store that would show it");
+    common::refuse(again, "objects is not a directory");
 }
 
 #[test]
@@ -234,6 +239,27 @@ fn a_member_that_can_keep_no_mark_is_bootstrapped_only_on_the_operators_word() {
     common::refuse(&mut kedge_in(ledger, "bootstrap --dir ."), "main-2 cannot write");
     succeed(&mut kedge_in(ledger, "bootstrap --dir . --never-started"));
     succeed(&mut kedge_in(ledger, "pay 1 2 250 --cluster cluster.toml --timeout 100"));
+}
+
+/// The main shard's roll call cannot end while one of its members is down.
+#[test]
+fn no_committee_is_started_while_another_may_yet_be_refused() {
+    let mut dev = Dev::start(&["--shards", "1"]);
+    let ledger = initialised(&mut dev);
+    let ledger = ledger.path();
+    let state = ledger.join("nodes/main-2/state");
+    fs::remove_dir(&state).unwrap();
+    fs::write(state, "").unwrap();
+    let _nodes = (start_committee(ledger, "shard-0"), start_seats(ledger, "main", 0..4));
+    common::eventually("the shard is found empty, and main-2 answers", || {
+        let said = run(&mut kedge_in(ledger, "status --cluster cluster.toml --json")).said;
+        let said = said.replace([' ', '\n'], "");
+        let is_empty = said.matches(r#""readiness":"empty""#).count() == 5;
+        (is_empty && said.matches(r#""readiness":"#).count() == 9).then_some(())
+    });
+    common::refuse(&mut kedge_in(ledger, "bootstrap --dir . --timeout 3"), "start main-");
+    let unstarted = fs::read_to_string(ledger.join("operator/unstarted")).unwrap();
+    assert!(unstarted.contains("shard-0"), "the shard was told to start");
 }
 
 #[test]
