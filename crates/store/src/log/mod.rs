@@ -86,13 +86,15 @@ impl Log {
         let highest = names.iter().filter_map(|name| spares::number_of(name)).max();
         let spares = Arc::new(Spares::new(disk.clone(), settings, highest.unwrap_or(0) + 1));
 
-        let replay = Replay::run(&*disk, &names, base)?;
+        let mut replay = Replay::run(&*disk, &names, base)?;
         let mark = replay.has_lost_its_start.then_some(Ballot { vote: None, ..replay.tip.ballot });
         let committed = replay.entries.as_ref().map(|_| replay.committed).unwrap_or_default();
-        let mut unsaved = Vec::new();
+        let mut unsaved = std::mem::take(&mut replay.overwritten);
+        overwritten::drop_saved(&*disk, &mut unsaved);
         if replay.entries.is_none() {
-            unsaved = Self::written_entries(&*disk)?;
-            unsaved.retain(|entry| entry.position.index > replay.committed.index);
+            let is_beyond = |entry: &Entry| entry.position.index > replay.committed.index;
+            unsaved.retain(|entry| !is_beyond(entry));
+            unsaved.extend(Self::written_entries(&*disk)?.into_iter().filter(is_beyond));
         }
         let Replay { mut segments, newest_bytes: mut bytes, mut tip, entries, damage, .. } = replay;
         for name in names.iter().filter(|name| segments.iter().all(|kept| kept.name != **name)) {

@@ -4,7 +4,7 @@
 //! disks, they may have committed all the same, and this member may have had the last copy (CO22).
 //! The log's segments are reused, so each overwritten tail is also saved in a file of its own.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 
 use kedge_committee::{Entry, LogIndex, Position, Write};
@@ -22,6 +22,7 @@ const MAX_TOTAL_BYTES: u64 = 64 << 20;
 const FULL_FILE_BYTES: usize = 8 << 20;
 
 /// The end of the log that is not known to have committed. Its payloads are shared, not copied.
+#[derive(Default)]
 pub(super) struct Tail(VecDeque<Entry>);
 
 impl Tail {
@@ -89,6 +90,16 @@ pub(super) fn keep_one_file_of(entries: &mut Vec<Entry>) {
         size_bytes += frame::OVERHEAD_BYTES + entry.payload.len();
         fits
     });
+}
+
+/// Drops those of `entries` that a file holds already.
+pub(super) fn drop_saved(disk: &dyn Disk, entries: &mut Vec<Entry>) {
+    if entries.is_empty() {
+        return;
+    }
+    let saved = read(disk).map(|it| it.entries).unwrap_or_default();
+    let saved = BTreeSet::from_iter(saved.iter().map(|it| (it.position, &it.payload)));
+    entries.retain(|it| !saved.contains(&(it.position, &it.payload)));
 }
 
 /// What the files hold.

@@ -97,3 +97,48 @@ fn the_tail_of_a_log_that_a_start_drops_is_saved() {
     let saved = overwritten::read(&disk).unwrap();
     assert_eq!((saved.entries, saved.has_gaps), (entries(1, 4..=5), false));
 }
+
+/// Overwrites a tail while the disk has no room for a file, and restarts. Gives what has been saved
+/// once the tail's segment has gone.
+fn saved_after_a_restart(has_room_by_then: bool) -> Vec<Entry> {
+    let disk = MemoryDisk::new();
+    let fill = || disk.set_file_capacity(Some(disk.list().unwrap().len()));
+    write_a_tail(disk.shared());
+    let mut log = open(disk.shared());
+    log.spares().prepare().unwrap();
+    fill();
+    log.append(&[write(entries(2, 4..=4))]).unwrap();
+
+    let mut log = open(disk.shared());
+    disk.set_file_capacity(None);
+    (5..=30).for_each(|index| log.append(&[write(entries(2, index..=index))]).unwrap());
+    if !has_room_by_then {
+        fill();
+    }
+    log.discard_through(LogIndex(30)).unwrap();
+    disk.set_file_capacity(None);
+    let mut log = Log::open(disk.shared(), &settings(), at(2, 30)).unwrap().0;
+    log.discard_through(LogIndex(30)).unwrap();
+    overwritten::read(&disk).unwrap().entries
+}
+
+#[test]
+fn a_tail_that_a_full_disk_could_not_take_is_saved_after_a_restart() {
+    assert_eq!(saved_after_a_restart(true), entries(1, 4..=5));
+}
+
+#[test]
+fn a_restart_saves_no_tail_twice() {
+    let disk = MemoryDisk::new();
+    write_a_tail(disk.shared());
+    open(disk.shared()).append(&[write(entries(2, 4..=4))]).unwrap();
+    open(disk.shared()).discard_through(LogIndex(4)).unwrap();
+    assert_eq!(overwritten::read(&disk).unwrap().entries, entries(1, 4..=5));
+}
+
+/// U6. The log must reuse its segments to go on, and memory ends with the process.
+#[test]
+#[should_panic(expected = "the tail is lost")]
+fn an_overwritten_tail_outlasts_a_restart_though_the_disk_is_full_until_its_segment_has_gone() {
+    assert_eq!(saved_after_a_restart(false), entries(1, 4..=5), "the tail is lost");
+}

@@ -6,6 +6,7 @@ use kedge_committee::{Entry, Position};
 
 use super::Segment;
 use super::format::{self, Header, MAX_HEADER_BYTES, Tip};
+use super::overwritten::{Tail, keep_one_file_of};
 use crate::disk::is_damage;
 use crate::error::About;
 use crate::frame::Frame;
@@ -62,6 +63,9 @@ pub(super) struct Replay {
     pub(super) damage: Vec<Damage>,
     /// Every entry of every record, in the order of writing, if that was asked for.
     pub(super) written: Option<Vec<Entry>>,
+    /// The entries that later records took out of the log, as many as one file of them takes.
+    pub(super) overwritten: Vec<Entry>,
+    tail: Tail,
 }
 
 impl Replay {
@@ -85,6 +89,8 @@ impl Replay {
             has_lost_its_start: false,
             damage: Vec::new(),
             written,
+            overwritten: Vec::new(),
+            tail: Tail::default(),
         };
         // A segment that the next one follows from is whole, even if its end mark is not.
         let mut bad_end = None;
@@ -104,6 +110,7 @@ impl Replay {
             }
             if follows != Some(true) {
                 replay.segments.clear();
+                replay.tail = Tail::default();
                 replay.entries = (start.last == base).then(Vec::new);
                 replay.has_lost_its_start = start.last.index > base.index;
             }
@@ -165,6 +172,11 @@ impl Replay {
         self.committed = write.committed;
         if let Some(written) = &mut self.written {
             written.extend_from_slice(&write.entries);
+        }
+        let taken_out = self.tail.apply(&write);
+        if !taken_out.is_empty() {
+            self.overwritten.extend(taken_out);
+            keep_one_file_of(&mut self.overwritten);
         }
 
         if let Some(reset) = write.reset {
