@@ -128,6 +128,8 @@ pub(crate) struct Asked {
 
 pub(crate) enum Purpose {
     Inquiry(InquiryId, Topic),
+    /// Whether a silent member may keep what this inquiry's other members have pruned.
+    Retentions(InquiryId),
     /// Where the buckets of this silent shard are.
     Map(ShardId),
     Submission(Submission),
@@ -351,6 +353,7 @@ impl Teller {
             Purpose::Inquiry(id, topic) => {
                 self.handle_answer((id, topic), (shard, seat), took, response)
             }
+            Purpose::Retentions(id) => self.handle_retentions(id, response),
             Purpose::Map(silent) => self.handle_map(silent, response),
             Purpose::Submission(it) => self.handle_submitted(shard, it, took, response),
             Purpose::Finality => self.handle_finality(shard, response),

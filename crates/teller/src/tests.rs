@@ -1,6 +1,7 @@
 //! The loop against scripted members. The simulator runs it against real ones.
 
 mod liars;
+mod pruned;
 mod reach;
 mod rebuilds;
 mod refunds;

@@ -1,6 +1,7 @@
 //! Gathering many tasks' questions into one, and putting it to members until enough have answered.
 
 mod lines;
+mod pruning;
 mod quorum;
 mod ranking;
 mod witnesses;
@@ -65,6 +66,9 @@ struct Inquiry {
     attempts: [u8; SEATS],
     is_engaged: [bool; SEATS],
     has_pruned: [bool; SEATS],
+    /// Whether a member has refused for a reason that soon passes.
+    has_met_busy: bool,
+    has_asked_of_retentions: bool,
     failures: usize,
     began: Time,
     hedge_at: Time,
@@ -96,6 +100,8 @@ impl Teller {
             attempts: [0; SEATS],
             is_engaged: [false; SEATS],
             has_pruned: [false; SEATS],
+            has_met_busy: false,
+            has_asked_of_retentions: false,
             failures: 0,
             began: now,
             hedge_at: now,
@@ -163,8 +169,7 @@ impl Teller {
                     return self.handle_refused_question(entry, refusal);
                 }
                 view.note_refusal(refusal);
-                inquiry.has_pruned[seat.index()] =
-                    matches!(refusal, Refusal::Pruned(_) | Refusal::NotKept);
+                inquiry.note_refusal(seat, refusal);
             }
             _ => view.ranking.demote(seat),
         }
@@ -176,16 +181,13 @@ impl Teller {
         if is_gone && topic == Topic::Likeness {
             self.give_up(id);
         } else if is_gone {
-            for entry in self.close_inquiry(id).entries {
-                // A write's key is used by now, and a refusal would be taken for a no.
-                match self.calls.get(entry.item).is_some_and(|item| item.work.is_write()) {
-                    true => self.expire(entry.item),
-                    false => self.calls.fail(entry.item, Failure::Refused(Refusal::NotKept)),
-                }
-            }
+            self.end_as_not_kept(id);
         } else if inquiry.failures >= SEATS && !inquiry.has_fewest() {
-            self.give_up(id);
+            if !self.ask_of_retentions(id) {
+                self.give_up(id);
+            }
         } else if inquiry.needs_witness
+            || inquiry.has_pruned[seat.index()]
             || inquiry.replies.len() + inquiry.awaited() < topic.members()
         {
             self.ask_next(id);
@@ -237,6 +239,7 @@ impl Teller {
             } else if inquiry.is_engaged.contains(&false) {
                 self.ask_next(id);
             } else {
+                self.ask_of_retentions(id);
                 self.ask_for_map(shard);
             }
         }

@@ -1,0 +1,69 @@
+//! Reads of pruned history while members are down.
+
+use super::*;
+
+fn status_of(node: NodeId, keeps_longest: bool) -> Reply {
+    let mut status = kedge_service::Status {
+        node,
+        readiness: Readiness::Healthy,
+        waiting_for: None,
+        alarms: Vec::new(),
+        leader: None,
+        leading: false,
+        term: 1,
+        sealed: Height(5),
+        anchored: Height(5),
+        main_height: MainHeight(5),
+        edition: Edition(0),
+        counters: Default::default(),
+        gauges: Gauges::default(),
+        waits: Default::default(),
+        build: None,
+        time: None,
+        certificate_expiry: None,
+        refusing: None,
+        linked: Vec::new(),
+        zone: None,
+        drained: false,
+        generation: Generation(0),
+        seated_generations: Vec::new(),
+        excused: Vec::new(),
+        called: Vec::new(),
+        awaited: Vec::new(),
+        damaged: false,
+        has_run_before: None,
+        needs_operator: false,
+        awaited_committees: Vec::new(),
+        last_entry: (1, 1),
+        safe_to_stop: true,
+    };
+    status.counters.add(Counter::KeepsLongest, keeps_longest.into());
+    Reply::Status(status.into())
+}
+
+#[test]
+fn silent_members_are_done_without_only_if_a_majority_has_pruned_and_none_keeps_more() {
+    let request = pay(2, 1, 4, 5).0.request().unwrap().clone();
+    let busy = Refusal::Overloaded { cause: Overload::Queue, retry_after: Duration::ZERO };
+    for (pruners, others_say, keeps_longest, is_gone) in [
+        (4, None, true, true),
+        (3, None, true, true),
+        (4, Some(Refusal::CatchingUp), true, true),
+        (4, Some(busy), true, false),
+        (4, None, false, false),
+        (4, Some(Refusal::CatchingUp), false, false),
+        (2, None, true, false),
+    ] {
+        let mut rig = Rig::new();
+        let call = rig.call([Task::read_key(request.id, true)], WaitFor::Acknowledged);
+        let read = |node: NodeId, question: &Request| match question {
+            Request::Query(_) if node.seat()?.index() < pruners => Some(Err(Refusal::NotKept)),
+            Request::Query(_) => others_say.map(Err),
+            Request::Status => Some(Ok(status_of(node, keeps_longest))),
+            _ => member(node, question, 5, KeyStatus::Used(row_of(&request))),
+        };
+        rig.run(2100, read, execute);
+        let is_not_kept = rig.outcome(call) == Err(Failure::Refused(Refusal::NotKept));
+        assert_eq!(is_not_kept, is_gone, "{pruners} {others_say:?} {keeps_longest}");
+    }
+}
