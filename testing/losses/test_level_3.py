@@ -1,5 +1,6 @@
-"""A shard of the released ledger is rebuilt while that is still at level 3."""
+"""The released ledger meets a loss or an outage while it is still at level 3."""
 
+from testing.open_bugs.caller import terms
 from testing.open_bugs.ledger import members
 from testing.open_bugs.lost_credit import LostCredit
 from testing.open_bugs.released import Released
@@ -12,3 +13,20 @@ def test_a_closing_turns_back_no_credited_payment_that_a_rebuild_has_lost(site):
     ledger.rebuild(1)
     payment = credit.close_payee(lambda: ledger.start(*members(1)), is_source_paused=True)
     assert payment["status"] == "credited"
+
+
+def test_the_level_does_not_rise_while_the_store_lacks_a_final_block(site):
+    ledger = Released(site)
+    store, away = ledger.folder / "objects", site.root / "away"
+    store.rename(away)
+    store.touch()
+    teller = ledger.serve("ledger/teller", "teller")
+    issuer = teller.get("currencies").ok()["currencies"][0]["issuer"]
+    payee = teller.open("customer")
+    for _ in range(3):
+        teller.post("transfers", terms(issuer, payee, 1, wait_for="settled")).ok()
+    refusal = ledger.attempt("upgrade", seconds=5).stderr
+    assert "nothing was switched: the object store lacks the final block" in refusal
+    store.unlink()
+    away.rename(store)
+    assert "from level 3 to level 4" in ledger.ask("upgrade")

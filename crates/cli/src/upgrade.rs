@@ -1,5 +1,7 @@
 //! `kedge upgrade`: switches a ledger to this build's level, once every node has that.
 
+mod backlog;
+
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -38,6 +40,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
         ensure_all_have(level, &statuses, &args.without)?;
 
         if before < level {
+            backlog::await_stored(client, connection.timeout)
+                .await
+                .context("nothing was switched")?;
             evidence = switch(cluster, client, &evidence.roster).await?;
         }
         Ledger::keep_roster_beside(&args.target.cluster, &evidence);
@@ -49,6 +54,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
             true => format!("the ledger has gone from level {before} to level {level}"),
             false => format!("the ledger is at level {level} already, the highest of this build"),
         })?;
+        if before < level {
+            let stored = backlog::await_stored(client, connection.timeout).await;
+            stored.context("the object store fell behind during the switch")?;
+        }
         let names = Vec::from_iter(unaware.iter().map(NodeId::to_string)).join(", ");
         ensure!(unaware.is_empty(), "{names} did not confirm it; run this again to check");
         Ok(())

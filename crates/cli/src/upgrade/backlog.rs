@@ -1,0 +1,62 @@
+//! Waiting for the object store before a switch.
+//!
+//! Below level 4, a block can be final and only on its shard's disks. Nothing deposits it later, and a
+//! rebuild cannot get past it, so it would put every payment after the switch at risk too.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Result, bail};
+use kedge_client::Client;
+use kedge_ledger::{NodeId, ShardId};
+use kedge_service::{Counter, Readiness};
+use tokio::time::{Instant, sleep};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The furthest that any of a shard's members has got.
+#[derive(Clone, Copy, Default)]
+struct Heights {
+    anchored: u64,
+    stored: u64,
+}
+
+/// Waits until the store has every block that is final now. Later ones need not be there, so a store
+/// that is only slow stops nothing.
+pub(super) async fn await_stored(client: &Client, timeout: Duration) -> Result<()> {
+    let deadline = Instant::now() + timeout;
+    let mut awaited = heights(client).await;
+    loop {
+        awaited.retain(|_, it| it.stored < it.anchored);
+        let Some((shard, first)) = awaited.first_key_value() else { return Ok(()) };
+        if Instant::now() >= deadline {
+            bail!(
+                "the object store lacks the final block {} of shard {shard}, so that shard could \
+                 not be rebuilt. Mend the store, and wait until the counter blocks_not_stored falls; \
+                 see docs/operating/object-store.md#alarms",
+                first.stored.saturating_add(1)
+            );
+        }
+        sleep(POLL_INTERVAL).await;
+        for (shard, now) in heights(client).await {
+            awaited.entry(shard).and_modify(|it| it.stored = now.stored);
+        }
+    }
+}
+
+/// Leaves out the shards that have no store, or no member that has caught up.
+async fn heights(client: &Client) -> BTreeMap<ShardId, Heights> {
+    let mut shards = BTreeMap::<_, Heights>::new();
+    for status in client.with_timeout(STATUS_TIMEOUT).status().await.into_values().flatten() {
+        if let NodeId::Shard(shard, _) = status.node
+            && status.counters.get(Counter::HasObjectStore) > 0
+            && matches!(status.readiness, Readiness::FillingHistory | Readiness::Healthy)
+        {
+            let (most, anchored) = (shards.entry(shard).or_default(), status.anchored.0);
+            let stored = anchored.saturating_sub(status.counters.get(Counter::BlocksNotStored));
+            *most =
+                Heights { anchored: most.anchored.max(anchored), stored: most.stored.max(stored) };
+        }
+    }
+    shards
+}
