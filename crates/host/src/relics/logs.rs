@@ -74,7 +74,8 @@ impl Relics {
         shard: ShardId,
         MemberDisk { disk, settings, source }: &MemberDisk,
     ) -> Result<(Chain, StateSource), OpenError> {
-        let source = source.clone().or_copy_on(&**disk).of(&self.kind.genesis, shard);
+        let source = source.copy_on(&**disk).unwrap_or_else(|| source.clone());
+        let source = source.of(&self.kind.genesis, shard);
         let loader = Loader { kind: self.kind.clone(), source: Some(source.clone()) };
         let chain = match loader.load_newest(&Checkpoints::open(disk.clone(), settings)?)? {
             Some(Loaded::Shard(chain)) => *chain,
