@@ -14,8 +14,7 @@ use tokio::time::{Instant, sleep};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The furthest that any of a shard's members has got.
-#[derive(Clone, Copy, Default)]
+/// How far a shard's blocks are final, and how far they are stored.
 struct Heights {
     anchored: u64,
     stored: u64,
@@ -46,17 +45,22 @@ pub(super) async fn await_stored(client: &Client, timeout: Duration) -> Result<(
 
 /// Leaves out the shards that have no store, or no member that has caught up.
 async fn heights(client: &Client) -> BTreeMap<ShardId, Heights> {
-    let mut shards = BTreeMap::<_, Heights>::new();
+    let mut shards = BTreeMap::<_, Vec<Heights>>::new();
     for status in client.with_timeout(STATUS_TIMEOUT).status().await.into_values().flatten() {
         if let NodeId::Shard(shard, _) = status.node
             && status.counters.get(Counter::HasObjectStore) > 0
             && matches!(status.readiness, Readiness::FillingHistory | Readiness::Healthy)
         {
-            let (most, anchored) = (shards.entry(shard).or_default(), status.anchored.0);
+            let anchored = status.anchored.0;
             let stored = anchored.saturating_sub(status.counters.get(Counter::BlocksNotStored));
-            *most =
-                Heights { anchored: most.anchored.max(anchored), stored: most.stored.max(stored) };
+            shards.entry(shard).or_default().push(Heights { anchored, stored });
         }
     }
-    shards
+    // A member counts only the blocks in its archive, so one with a slow disk overrates the store.
+    let together = |(shard, mut members): (ShardId, Vec<Heights>)| {
+        members.sort_by_key(|it| it.stored);
+        let anchored = members.iter().map(|it| it.anchored).max().unwrap_or(0);
+        (shard, Heights { anchored, stored: members[members.len() / 2].stored })
+    };
+    shards.into_iter().map(together).collect()
 }
