@@ -28,4 +28,5 @@ A folder that is on another machine must be brought or mounted. A payment whose 
 
 - `test_final_blocks_that_the_store_missed_outlast_a_restore_and_a_last_backup`, with deposits alone and with logs alone
 - `test_logs_give_what_was_only_acknowledged_and_a_last_backup_with_no_store`
+- `test_a_last_backup_follows_a_move_that_only_logs_have`. The first fix stopped at an adoption, whose accounts it sought only in the store.
 - `test_a_restore_keeps_a_freeze_whose_anchor_never_reached_the_store`

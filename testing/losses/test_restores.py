@@ -88,6 +88,20 @@ def test_logs_give_what_was_only_acknowledged_and_a_last_backup_with_no_store(si
     assert new.boot().node().balance(payee) == 700
 
 
+def test_a_last_backup_follows_a_move_that_only_logs_have(site):
+    old = Deployed(site, shards=2, has_store=False).init().boot()
+    (payee,) = old.open(1, shard=1)
+    old.ask("move", payee, "--to", 0)
+    old.pay(0, payee, 700)
+    old.ask("open", 2000, "--owner", old.new_key("other.key"))
+    old.pay(0, 2000, 1)
+    old.kill_all()
+    bring_disks(old, *members(0), *members(1))
+    old.attempt("backup", "last", seconds=1)
+    new, _ = restore(old, "last.partial", "new", "--partial", "--backup-only")
+    assert new.boot().node().balance(payee) == 700
+
+
 def frozen_after_a_backup(site):
     """Gives a ledger of which only the store is left, and the account."""
     old = Deployed(site).init().boot()
@@ -126,6 +140,19 @@ def test_a_last_backup_that_is_repeated_takes_the_name_and_keeps_the_earlier_one
     new, _ = restore(old, "last.partial", "new", "--partial", "--backup-only")
     assert new.boot().custodian().account(account)["frozen"]
     assert (site.root / "last.1.partial").exists()
+
+
+def test_a_damaged_newest_backup_does_not_hide_the_freeze_in_the_one_before(site):
+    old = Deployed(site, has_store=False).init().boot()
+    (account,) = old.open(1)
+    old.ask("backup", "monday")
+    old.custodian().update(account, frozen=True).ok()
+    old.ask("backup", "tuesday")
+    old.pay(0, account, 1)
+    old.ask("backup", "wednesday")
+    old.kill_all()
+    (site.root / "wednesday/accounts-0.bin").unlink()
+    assert restrictions(restore(old, "monday", "new")[0]) == [(account, "frozen")]
 
 
 def test_a_second_restore_makes_the_same_old_keys_though_the_store_is_gone(site):

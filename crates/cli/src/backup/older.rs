@@ -32,10 +32,17 @@ impl Older {
 
     /// The backup in `parent` that has the most blocks.
     pub(super) fn newest_in(genesis: &Genesis, parent: &Path) -> Option<Self> {
+        Self::all_in(genesis, parent).pop()
+    }
+
+    /// This ledger's backups in `parent`, oldest first.
+    pub(super) fn all_in(genesis: &Genesis, parent: &Path) -> Vec<Self> {
         let entries = fs::read_dir(parent).into_iter().flatten().flatten();
         let finished = entries.filter(|it| !it.file_name().to_string_lossy().starts_with(DRAFT));
         let backups = finished.filter_map(|it| Self::open(genesis, &it.path()).ok());
-        backups.max_by_key(|it| it.anchors.iter().map(|it| it.header.height().0).sum::<u64>())
+        let mut backups = Vec::from_iter(backups);
+        backups.sort_by_key(|it| it.anchors.iter().map(|it| it.header.height().0).sum::<u64>());
+        backups
     }
 
     /// Its bundles past the counts that their destinations have `received`, each with the accounts

@@ -161,6 +161,11 @@ fn replay_all(
     anchorless: &mut Anchorless,
 ) -> Result<Option<String>> {
     let mut obstacle = replay.go_as_far_as_stored()?.map(|it| it.to_string());
+    let mut others = BTreeMap::new();
+    let mut elsewhere = |shard, height: Height| {
+        let theirs = others.entry(shard).or_insert_with(|| search.survivors.blocks(shard).ok());
+        theirs.as_ref()?.relics.blocks(&[height.0]).ok()?.pop()?
+    };
     for later in blocks.after(replay.height()) {
         let later = later?;
         let mut run = with_new_anchors(search, blocks, replay.height(), &later.anchor)?;
@@ -183,7 +188,7 @@ fn replay_all(
         if !run.is_empty() {
             obstacle = None;
         }
-        match (replay.take(run), first_anchorless) {
+        match (replay.take(run, &mut elsewhere), first_anchorless) {
             (Ok(()), _) if is_broken => {
                 let missing = "the next is final, and it or its anchor is missing";
                 return Ok(obstacle.or(Some(missing.into())));

@@ -34,8 +34,8 @@ pub(super) struct Survivors<'a> {
     genesis: Arc<Genesis>,
     ledger: Option<Ledger>,
     assignments: &'a [Assignment],
-    /// The newest backup in the same parent folder. It may be the one that is restored.
-    pub(super) newest: Option<Older>,
+    /// The backups in the same parent folder, oldest first. The one that is restored is among them.
+    pub(super) backups: Vec<Older>,
     deposits: OnceLock<Arc<Deposits>>,
     /// The endpoint and URL of each store that has been slow to fail.
     silent_stores: Mutex<BTreeSet<(String, String)>>,
@@ -61,8 +61,8 @@ impl<'a> Survivors<'a> {
     ) -> Result<Self> {
         let (genesis_file, backup) = (genesis_file.canonicalize()?, std::path::absolute(backup)?);
         let folder = genesis_file.ancestors().nth(2).unwrap_or(&genesis_file);
-        let newest = backup.parent().and_then(|parent| Older::newest_in(genesis, parent));
-        Ok(Self { newest, ..Self::of_folder(genesis, folder, assignments) })
+        let backups = backup.parent().map(|it| Older::all_in(genesis, it)).unwrap_or_default();
+        Ok(Self { backups, ..Self::of_folder(genesis, folder, assignments) })
     }
 
     /// Those that the ledger's `folder` leads to, if it is that.
@@ -73,15 +73,16 @@ impl<'a> Survivors<'a> {
     ) -> Self {
         kedge_node::allow_many_files();
         let ledger = Ledger::open(folder).ok().filter(|it| it.genesis.id() == genesis.id());
-        let (newest, deposits, silent_stores) = Default::default();
-        Self { genesis: genesis.clone(), ledger, assignments, newest, deposits, silent_stores }
+        let (backups, deposits, silent_stores) = Default::default();
+        Self { genesis: genesis.clone(), ledger, assignments, backups, deposits, silent_stores }
     }
 
     /// A roster that has the currencies up to the block `main`.
     pub(super) fn roster(&self, main: &MainBlock) -> Option<Arc<Roster>> {
         let (relics, _) = self.relics(None).ok()?;
         let filed = self.ledger.as_ref().and_then(Ledger::kept_roster);
-        let backed_up = self.newest.as_ref().and_then(|it| it.folder.read(Part::Roster).ok());
+        let backed_up =
+            self.backups.iter().rev().filter_map(|it| it.folder.read(Part::Roster).ok());
         let is_recent = |it: &RosterEvidence| {
             (it.main.block.height >= main.height || it.main.block.registry == main.registry)
                 && it.check(&self.genesis).is_ok()

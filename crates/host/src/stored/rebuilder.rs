@@ -64,6 +64,9 @@ pub enum RebuildError {
     Disk(#[from] StoreError),
 }
 
+/// Gives another shard's final block that hands a bucket over, and that the store lacks.
+type FindBlock<'a> = dyn FnMut(ShardId, Height) -> Option<AnchoredBlock> + 'a;
+
 /// A shard's state, as far as it has been replayed.
 pub struct Rebuilder {
     shard: ShardId,
@@ -180,11 +183,15 @@ impl Rebuilder {
     ) -> Result<(), RebuildError> {
         let blocks = heights.iter().zip(blocks_of(&self.shelf, heights, anchors));
         let blocks = blocks.map(|(&height, block)| needed(self.shard, Height(height), block));
-        self.take(blocks.collect::<Result<_, _>>()?)
+        self.take(blocks.collect::<Result<_, _>>()?, &mut |_, _| None)
     }
 
     /// Replays the next blocks, which the caller knows to be final.
-    pub fn take(&mut self, blocks: Vec<AnchoredBlock>) -> Result<(), RebuildError> {
+    pub fn take(
+        &mut self,
+        blocks: Vec<AnchoredBlock>,
+        elsewhere: &mut FindBlock<'_>,
+    ) -> Result<(), RebuildError> {
         let (genesis, threads) = (self.shelf.kind.genesis.clone(), self.source.threads.clone());
         let check = |it: AnchoredBlock| (check_pieces(&genesis, it.block.pieces.clone()), it);
         for (pieces, anchored) in (&*threads as &dyn kedge_ledger::Threads).map(
@@ -192,7 +199,7 @@ impl Rebuilder {
             blocks,
             &check,
         ) {
-            let arriving = self.arriving(&pieces)?;
+            let arriving = self.arriving(&pieces, elsewhere)?;
             self.replay.apply((&genesis, &*threads), anchored, pieces, &arriving)?;
         }
         Ok(())
@@ -274,6 +281,7 @@ impl Rebuilder {
     fn arriving(
         &self,
         pieces: &[Piece<Checked>],
+        elsewhere: &mut FindBlock<'_>,
     ) -> Result<Vec<(HandOver, Residents)>, RebuildError> {
         let inputs = pieces.iter().flat_map(|it| &it.inputs);
         let mut arriving = Vec::new();
@@ -285,6 +293,7 @@ impl Rebuilder {
             }
             let source = (shipment.source, shipment.height);
             let found = self.shelf.source_block(self.height().next(), source);
+            let found = found.or_else(|why| elsewhere(shipment.source, shipment.height).ok_or(why));
             let block = needed(shipment.source, shipment.height, found)?.block;
             let own = block
                 .hand_overs()
