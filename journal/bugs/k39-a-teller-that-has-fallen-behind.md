@@ -14,6 +14,12 @@ Refusing calls was not tried, since at that load it cannot even read them all. I
 
 The same test then paid 1,132 a second of 12,000, with a debug build. Most of those answers still came too late for their callers, who learn of the payment when they send its key again.
 
+## What is left
+
+The bug is narrowed. The test was repeated on a machine with a load of 100 to 180. Release builds paid 3,805 and 1,470 a second. Debug builds paid under 200 a second in five runs of eleven, and nothing in three of those. No alarm names a teller that is behind.
+
+It has no expected failure, since its verdict rests on the speed of real processors.
+
 ## Cost
 
 An overloaded teller closes connections, and their open calls must be sent again.
