@@ -4,6 +4,7 @@ import asyncio
 import json
 import subprocess
 import sys
+import time
 import uuid
 from datetime import UTC, datetime
 
@@ -136,6 +137,25 @@ def test_a_hold_ends_once_and_a_leg_is_refunded_no_further_than_it_goes(teller):
     found = teller.refunds(paid.id, leg=0)
     assert (len(found.refunds), found.refunded, found.refundable) == (1, 15, 30)
     assert balances(teller, buyer, seller, fees) == [70, 30, 0]
+
+
+def test_a_follower_from_now_misses_nothing_that_is_paid_while_its_teller_hangs(
+    ledger, monkeypatch
+):
+    teller, send, paid = kedge.Teller(*ledger.access, timeout=PATIENCE), httpx.Client.send, []
+
+    def hang(*arguments, **options):
+        monkeypatch.undo()
+        time.sleep(0.5)
+        paid.append(teller.pay(6, 8, 1).id)
+        response = send(*arguments, **options)
+        paid.append(teller.pay(6, 8, 1).id)
+        return response
+
+    monkeypatch.setattr(httpx.Client, "send", hang)
+    with teller:
+        events = (it for page in teller.follow("now") for it in page.events)
+        assert next(it.data.transfer for it in events if it.data.transfer in paid) == paid[0]
 
 
 def test_currencies_are_exchanged_swept_and_followed_from_a_cursor(teller):

@@ -48,11 +48,13 @@ export interface EventPage {
   events: Event[];
   next: string;
   more: boolean;
+  /** The ledger's time. Only a page from `"now"` has it. */
+  time?: Date;
 }
 
 export function readEvents(json: unknown): EventPage {
   const it = fields(json);
-  return { events: list(readEvent, it.events), next: text(it.next), more: flag(it.more) };
+  return { events: list(readEvent, it.events), next: text(it.next), more: flag(it.more), time: optional(time, it.time) };
 }
 
 function readEvent(json: unknown): Event {

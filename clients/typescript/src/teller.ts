@@ -17,6 +17,8 @@ const MAX_BATCH = 1000;
 const POLL_MS = 100;
 /** A follower gets an empty page after so long, so that its saved cursor outruns pruning. */
 const MAX_SILENCE_MS = 5000;
+/** A page from `"now"` that takes longer may stand for a later moment than the follower meant. */
+const MAX_DELAY_MS = 250;
 
 export type WaitFor = "acknowledged" | "final" | "credited" | "settled";
 
@@ -201,7 +203,8 @@ export class Teller {
   /** Pages of `events` until `signal` aborts. It throws `ReadFailed` if no teller answers in time. */
   async *follow(options: EventOptions = {}): AsyncGenerator<EventPage, void> {
     let { cursor } = options;
-    let silenceEnd = performance.now() + MAX_SILENCE_MS;
+    const began = performance.now();
+    let silenceEnd = began + MAX_SILENCE_MS;
     while (!options.signal?.aborted) {
       const page = await this.events({ ...options, cursor }).catch((error: unknown) => {
         if (!options.signal?.aborted) {
@@ -210,6 +213,11 @@ export class Teller {
       });
       if (!page) {
         return;
+      }
+      const waitedMs = performance.now() - began;
+      if (cursor === "now" && page.time && waitedMs > MAX_DELAY_MS) {
+        cursor = new Date(page.time.getTime() - waitedMs);
+        continue;
       }
       cursor = page.next;
       if (page.events.length > 0 || performance.now() >= silenceEnd) {

@@ -323,3 +323,22 @@ test("currencies are exchanged, swept, and followed from a cursor", async () => 
   assert.deepEqual(changes, [100n, -40n, -60n]);
   await failure(errors.ReadFailed, client.follow({ cursor: "nonsense" }).next());
 });
+
+test("a follower from now misses nothing that is paid while its teller hangs", async () => {
+  let missed, later;
+  const client = faulty(async (...request) => {
+    await sleep(500);
+    missed = await teller.pay({ from: 96, to: 98, amount: 1n });
+    const response = await fetch(...request);
+    later = await teller.pay({ from: 96, to: 98, amount: 1n });
+    return response;
+  });
+  const seen = [];
+  for await (const page of client.follow({ cursor: "now" })) {
+    seen.push(...page.events.map((it) => it.data.transfer));
+    if (seen.includes(later.id)) {
+      break;
+    }
+  }
+  assert.ok(seen.includes(missed.id));
+});

@@ -187,13 +187,17 @@ impl Caller {
         }
     }
 
+    async fn ledger_time(&self) -> Option<kedge_ledger::Timestamp> {
+        let time = self.app.client.with_timeout(CLOCK_TIMEOUT).time().await;
+        time.ok().or_else(|| self.app.client.presumed_time())
+    }
+
     /// The cursor to come back with, if the one that was given would stand for a later moment by then.
     async fn renewed_cursor(&self) -> Option<String> {
         let (client, own_clock) = (&self.app.client, &self.app.events.own_clock);
         let from = self.parameters().ok()?.from?;
         let reading = if matches!(Start::parse(&from, client.genesis().id()), Ok(Start::Now)) {
-            let time = client.with_timeout(CLOCK_TIMEOUT).time().await;
-            if let Some(time) = time.ok().or_else(|| client.presumed_time()) {
+            if let Some(time) = self.ledger_time().await {
                 return Some(kedge_client::format_time(earlier_by(time, self.began.elapsed())));
             }
             Reading::of(self.began)
@@ -211,12 +215,20 @@ pub(super) async fn page(caller: Caller) -> Result<Response, Problem> {
         return Err(Problem::malformed(format!("`limit` must be from 1 to {MAX_EVENTS}")));
     }
     let (place, stream) = (events.places.take(caller.permit.id)?, events.stream.clone());
-    let bytes = events.run(async move { fill_page(&stream, start, filter, limit).await }).await?;
+    let mut bytes =
+        events.run(async move { fill_page(&stream, start, filter, limit).await }).await?;
+    // A caller whose answer came late can count back from this to when it first asked.
+    if start == Start::Now
+        && let Some(time) = caller.ledger_time().await
+    {
+        bytes.extend(format!(r#","time":"{}""#, kedge_client::format_time(time)).bytes());
+    }
+    bytes.extend(b"}\n");
     let body = Bytes::from_owner(Page { bytes, _place: place });
     Ok(([(header::CONTENT_TYPE, JSON)], body).into_response())
 }
 
-/// What comes before an error is given, and the next page meets the error.
+/// A page's JSON, but for its last brace. What comes before an error is given, and the next page meets the error.
 async fn fill_page(
     stream: &Arc<Stream<Ledger>>,
     start: Start,
@@ -249,7 +261,7 @@ async fn fill_page(
     };
     bytes.pop_if(|last| *last == b',');
     let next = wording.cursor(reader.position());
-    bytes.extend(format!("],\"next\":\"{next}\",\"more\":{more}}}\n").bytes());
+    bytes.extend(format!("],\"next\":\"{next}\",\"more\":{more}").bytes());
     Ok(bytes)
 }
 

@@ -1,7 +1,7 @@
 """The calls that read the stream of final events."""
 
 import time
-from datetime import datetime
+from datetime import datetime, timedelta
 from urllib.parse import urlencode
 
 from .answers import EventPage
@@ -12,6 +12,8 @@ from .requests import digits, timestamp
 POLL_SECONDS = 0.1
 # A follower gets an empty page after so long, so that its saved cursor outruns pruning.
 MAX_SILENCE_SECONDS = 5.0
+# A page from "now" that takes longer may stand for a later moment than the follower meant.
+MAX_DELAY_SECONDS = 0.25
 
 Start = str | datetime | None
 """A cursor, a time, `"now"`, or None for the beginning."""
@@ -38,10 +40,14 @@ def wait_for_events(
     caller: Caller, cursor: Start, buckets: str | None, limit: int
 ) -> Steps[EventPage]:
     """The next page that has events, or an empty one after a silence."""
-    end = time.monotonic() + MAX_SILENCE_SECONDS
+    began = time.monotonic()
     while True:
         page = yield from events(caller, cursor, buckets=buckets, limit=limit)
-        if page.events or time.monotonic() >= end:
+        waited = time.monotonic() - began
+        if cursor == "now" and page.time and waited > MAX_DELAY_SECONDS:
+            cursor = page.time - timedelta(seconds=waited)
+            continue
+        if page.events or waited >= MAX_SILENCE_SECONDS:
             return page
         if not page.more:
             yield POLL_SECONDS
