@@ -9,6 +9,7 @@ import subprocess
 import threading
 import time
 from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -230,6 +231,16 @@ def test_a_long_retry_after_is_obeyed_and_holds_up_only_its_own_account(ledger, 
             eventually(lambda: metric("oldest_timestamp_seconds", "shop") > 0)
         sent = [event["id"] for _, _, event in shop.attempts]
         assert len(sent) == len(set(sent))
+
+
+def test_an_endpoint_whose_start_is_in_the_future_waits_for_it(ledger, teller, tmp_path):
+    start = datetime.now(UTC) + timedelta(seconds=4)
+    with receiver() as shop:
+        settings = {"url": shop.url, "from": start.isoformat()}
+        with relay(configure(tmp_path, ledger, shop=settings)):
+            eventually(lambda: datetime.now(UTC) > start + timedelta(seconds=1))
+            paid = teller.pay(6, 8, 1).json()["id"]
+            eventually(lambda: any(it["data"].get("transfer") == paid for it in shop.accepted))
 
 
 def test_an_event_that_is_given_up_early_holds_up_only_its_own_account(ledger, teller, tmp_path):

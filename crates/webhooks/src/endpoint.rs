@@ -134,6 +134,9 @@ impl Endpoint {
     async fn open(&self) -> Result<Reader<Ledger>, Error> {
         let open = |start| self.stream.open(start, self.settings.filter.clone());
         let start = self.cursor.reached().map_or(self.settings.from, |it| Start::After(it.head));
+        if let Start::Time(time) = start {
+            self.await_time(time).await?;
+        }
         if start != Start::Now {
             return open(start).await;
         }
@@ -157,6 +160,19 @@ impl Endpoint {
             }
             opened => opened,
         }
+    }
+
+    /// The ledger refuses a start in its future. Two readings of its time can differ a little, so this
+    /// waits a second longer.
+    async fn await_time(&self, time: Timestamp) -> Result<(), Error> {
+        let safe = Timestamp(time.0.saturating_add(RETRY_PAUSE.as_micros() as u64));
+        if self.client.time().await? < time {
+            tracing::info!("waits until {}", kedge_client::format_time(time));
+        }
+        while self.client.time().await? < safe {
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
     }
 
     async fn wait_out(&self, error: Error) -> Result<(), String> {
