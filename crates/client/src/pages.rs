@@ -168,7 +168,15 @@ impl Client {
             wanted.last_epoch = remaining().stay_at(wanted, before, earliest).await?;
         }
         if newest_first {
-            return remaining().lines_backwards(wanted, from).await;
+            let lines = remaining().lines_backwards(wanted, from).await;
+            // A stay that is pruned cannot tell that it began after the period.
+            if matches!(lines, Err(Error::Refused(Refusal::Pruned(at))) if at.epoch > wanted.last_epoch)
+                && Box::pin(remaining().ends_in_last_stay(wanted)).await?
+            {
+                let end = Cursor::new(wanted.last_epoch, Cursor::END.place);
+                return remaining().lines_backwards(wanted, end).await;
+            }
+            return lines;
         }
         if let Some(since) = since {
             let first_epoch = remaining().stay_at(wanted, since, earliest).await?;
@@ -177,6 +185,18 @@ impl Client {
             }
         }
         remaining().lines(wanted, from).await
+    }
+
+    /// Whether the home in the period's last stay shows that the period ended before the account left.
+    async fn ends_in_last_stay(&self, wanted: Wanted) -> Result<bool, Error> {
+        let Some(before) = wanted.selection.before else { return Ok(false) };
+        let since = before.0.checked_sub(1).map(Timestamp);
+        let selection = Selection { newest_first: false, since, before: Some(before) };
+        let start = Cursor::at(wanted.last_epoch, Height(0));
+        match self.lines_in_stay(Wanted { selection, ..wanted }, start).await {
+            Err(Error::Refused(Refusal::Pruned(_))) => Ok(false),
+            page => Ok(!page?.more),
+        }
     }
 
     /// The stay that `time` cuts, which is the last one that is known to have begun before it. The

@@ -20,6 +20,8 @@ enum Word {
     Open,
     /// The member no longer keeps it.
     Pruned(Refusal),
+    /// The member has given an answer that counts only if another gives it too.
+    Unconfirmed,
     /// The member is in no state to say, and that may last for hours.
     Unable,
 }
@@ -40,6 +42,11 @@ impl Pruning {
         };
     }
 
+    /// Notes that the answer of the member in `seat` lacks a second member's word.
+    pub(crate) fn note_unconfirmed(&mut self, seat: Seat) {
+        self.0[seat.index()] = Word::Unconfirmed;
+    }
+
     /// Whether the member in `seat` no longer keeps the answer.
     pub(crate) fn has_pruned(&self, seat: Seat) -> bool {
         matches!(self.0[seat.index()], Word::Pruned(_))
@@ -58,10 +65,15 @@ impl Pruning {
         if refusals.len() < MAJORITY {
             return None;
         }
+        // No second word can come. A caller that can do with one must ask again.
+        if refusals.len() == SEATS - 1 && self.0.contains(&Word::Unconfirmed) {
+            return Some(Refusal::NotKept);
+        }
         if refusals.len() < SEATS {
             let seats = || Seat::ALL.into_iter();
-            let awaited =
-                seats().filter(|&it| self.0[it.index()] == Word::Open && !is_silent(it)).count();
+            let is_open =
+                |seat: Seat| matches!(self.0[seat.index()], Word::Open | Word::Unconfirmed);
+            let awaited = seats().filter(|&it| is_open(it) && !is_silent(it)).count();
             let vouchers = seats().filter(|&it| self.has_pruned(it) && keeps_longest(it)).count();
             if awaited > 0 || vouchers == 0 {
                 return None;

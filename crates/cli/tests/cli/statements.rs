@@ -1,11 +1,14 @@
 //! Statements newest first, by period and as CSV, of an account that moves.
 
-use kedge_ledger::{Epoch, Height, NodeId, testing::shard};
+use kedge_ledger::{
+    Epoch, Height, NodeId, Seat,
+    testing::{account, shard, transfer},
+};
 use kedge_service::{Cursor, Query, Refusal, Reply, Request};
 use serde_json::Value;
 
 use crate::{
-    common::{BALANCE, Dev, money, refuse, succeed},
+    common::{BALANCE, Dev, PATIENCE, money, refuse, succeed},
     proxy::Proxy,
     tellers::Teller,
 };
@@ -171,4 +174,52 @@ fn a_past_balance_needs_no_later_shard_though_the_first_lines_are_pruned() {
     let said = succeed(&mut proxy.kedge(&format!("balance 2 --at {height} --json")));
     let past: Value = serde_json::from_str(&said).unwrap();
     assert_eq!(money(&past["accounts"][0]["balance"]), BALANCE + 777);
+}
+
+#[test]
+fn the_last_member_that_keeps_a_stay_gives_its_lines_and_their_evidence() {
+    let dev = Dev::start(&["--shards", "3", "--custodial"]);
+    dev.ask("move 3 --to 1");
+    dev.ask("pay 3 4 5 --wait final");
+    dev.ask("pay 4 7 5 --wait final");
+    dev.ask("move 3 --to 2");
+    let (proxy, keeper) = (Proxy::start(&dev), NodeId::Shard(shard(1), Seat::ALL[4]));
+    let stay = |epoch| Cursor::at(epoch, Height(0));
+    proxy.fail(move |node, request| match *request {
+        _ if node == keeper => None,
+        Request::Query(Query::Departure(_, epoch @ Epoch(..2))) => {
+            Some(Refusal::Pruned(stay(epoch.next())).into())
+        }
+        Request::Order(_) => Some(Refusal::NotKept.into()),
+        Request::Query(Query::RecordEvidence(_)) => Some(Refusal::Pruned(stay(Epoch(2))).into()),
+        _ => None,
+    });
+    let client = proxy.client().with_timeout(PATIENCE);
+    let (page, evidence) = proxy.runtime.block_on(async {
+        let paid = transfer(4, 0, 7, 5).id();
+        tokio::join!(client.statement(account(3), stay(Epoch(1)), 1), client.payment_evidence(paid))
+    });
+    assert_eq!((page.map(|it| it.items.len()), evidence.map(drop)), (Ok(1), Ok(())));
+}
+
+#[test]
+fn a_pruned_stay_refuses_only_a_period_that_may_reach_into_it() {
+    let dev = Dev::start(&["--shards", "2", "--custodial"]);
+    dev.ask("pay 2 4 1 --wait final");
+    let before_move = jiff::Timestamp::now();
+    dev.ask("pay 2 4 20 --wait final");
+    dev.ask("move 2 --to 1");
+    dev.ask("pay 2 4 300 --wait final");
+    let after_move = jiff::Timestamp::now();
+    dev.ask("pay 4 6 1 --wait final");
+    let proxy = Proxy::start(&dev);
+    proxy.fail(|node, request| {
+        let is_gone = matches!(node, NodeId::Shard(it, _) if it == shard(1))
+            && matches!(request, Request::Query(Query::Statement { .. }));
+        is_gone.then(|| Refusal::Pruned(Cursor::at(Epoch(1), Height(0))).into())
+    });
+    let read = |time| proxy.kedge(&format!("statement 2 --newest-first --before {time} --json"));
+    let page: Value = serde_json::from_str(&succeed(&mut read(before_move))).unwrap();
+    assert_eq!(page["lines"][0]["change"], "-1");
+    assert!(!read(after_move).output().unwrap().status.success());
 }
