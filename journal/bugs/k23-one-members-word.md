@@ -24,7 +24,15 @@ Those reads cost twice as much, and `kedge balance` no longer gathers accounts i
 
 Past balances, outcomes of nonces and a teller's statements are now compared too, and [so are its other reads](../decisions/341-one-more-member.md).
 
-A node's HTTP answer must remain its own word, since its caller hears nobody else. So must any answer that only one member gives. A write's own acknowledgement, finality and credit are still its leader's word. Confirming those would add a round trip and two reads to every payment. That was not attempted.
+A node's HTTP answer must remain its own word, since its caller hears nobody else. So must any answer that only one member gives. A write's own acknowledgement, finality and credit are still its leader's word.
+
+## The attempt at writes
+
+A teller was made to answer a write only once a status check by key had shown the same row and finality, and to ask two members about each credit. The expected failure then passed. On a busy machine, the median went from 42 to 69 ms until acknowledged, and from 143 to 182 ms until settled.
+
+It failed against a better liar. A status check needs the leader, so a scripted leader that let no follower answer was believed alone, as any lone answer is. It was taken out again. Fifteen tests of the teller also failed, and were not looked into: their scripted members mostly never learn of a write.
+
+Requiring two members' lookups, which need no leader, could still protect finality. That was not built. No such check protects an acknowledgement, since followers believe their leader too (K10, K24).
 
 ## Tests
 

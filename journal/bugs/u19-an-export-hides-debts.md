@@ -16,7 +16,21 @@ A customer who owed 3.00 had a `balance` of 497.00.
 
 ## Cost
 
-That export writes its rows to a temporary file twice. A statement still shows only the money on hand, with a line for each hold and each change of limit. A line's row has neither what was held nor what was lent then, and no block has the sum of an account's holds. Adding those to the index was not attempted.
+That export writes its rows to a temporary file twice. A statement still shows only the money on hand, with a line for each hold and each change of limit. A line's row has neither what was held nor what was lent then, and no block has the sum of an account's holds. So the index cannot be given them from its blocks.
+
+## The attempt at statements
+
+`balance` itself cannot change: 249b0461 documents it as the money on hand, and never below zero. So a teller's lines were given an `own_balance`, counted back from the present account past every later line.
+
+The expected failure then passed. But each page had to read all the history after it:
+
+| Lines in the statement | First page, before | With `own_balance` |
+|---|---|---|
+| 1,000 | 0.05 s | 0.15 s |
+| 11,000 | 0.03 s | 0.31 s |
+| 111,000 | 0.05 s | 5.1 s |
+
+That was a debug build on a busy machine. A longer statement could not be read at all, and every page would need each later home. It was taken out again. Giving the field only near the present, or only on request, would avoid that, and was not built.
 
 ## Tests
 
