@@ -10,7 +10,10 @@ use std::{
 
 use serde_json::Value;
 
-use crate::common::{BALANCE, Dev, Lines, Process, refuse, succeed};
+use crate::{
+    common::{BALANCE, Dev, Lines, Process, refuse, succeed},
+    proxy::balance,
+};
 
 const HEADER: &str = "payer,payee,amount,reference";
 
@@ -329,8 +332,23 @@ fn only_a_hold_that_is_released_leaves_its_reference_unpaid() {
         ));
         refuse(&mut file(), "has paid this reference");
         dev.ask(&format!("hold {ending} {}", hold["id"].as_str().unwrap()));
-        assert_eq!(file().output().unwrap().status.success(), ending == "release");
+        let earlier = ending == "capture";
+        assert!(succeed(&mut file()).ends_with(&format!(",{earlier},credited\n")));
     }
+    assert_eq!(balance(&dev, 2), BALANCE + 200);
+}
+
+#[test]
+fn a_capture_pays_the_line_of_its_hold_only_on_its_own_terms() {
+    let dev = Dev::with_teller(&[]);
+    let file = |lines: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{lines}\n"));
+    let hold = dev.ask("hold place 1 12 5 --reference run-2");
+    dev.ask(&format!("hold capture {} 2", hold["id"].as_str().unwrap()));
+    for other in ["1,12,5,run-2", "1,13,2,run-2"] {
+        refuse(&mut file(other), "has paid this reference, as 2 to 12");
+    }
+    succeed(&mut pay(&dev, "payouts.csv", &sheet(1..=3)));
+    assert_paid_once(&dev, 3);
 }
 
 #[test]

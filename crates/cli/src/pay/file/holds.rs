@@ -1,14 +1,17 @@
 //! A hold looks like a payment in its payer's statement, but one that is released has paid nobody.
 //! Nor has one whose whole capture has come back.
 
-use std::collections::{BTreeMap, HashMap};
+use std::{
+    collections::{BTreeMap, HashMap},
+    mem::take,
+};
 
 use anyhow::Result;
 use kedge_client::Client;
-use kedge_ledger::{AccountId, Nonce, Place, Record, Transfer};
+use kedge_ledger::{AccountId, Nonce, Place, Record, Reference, Transfer};
 use kedge_service::{Naming, Recorded};
 
-/// Finds the released holds among one payer's records.
+/// Finds the released and the captured holds among one payer's records.
 #[derive(Default)]
 pub(super) struct Holds {
     /// The last payment to each account of the payer's bucket, where its holds are kept.
@@ -19,18 +22,31 @@ pub(super) struct Holds {
     /// The hold behind each leg of a capture that has not come back.
     legs: BTreeMap<Nonce, Transfer>,
     repaid: Vec<Transfer>,
+    /// Those of the legs that have no reference of their own, until they are taken.
+    captures: BTreeMap<Nonce, Capture>,
+}
+
+/// A leg of a capture, which pays the reference of its hold.
+pub(super) struct Capture {
+    /// The payment into the hold.
+    pub(super) placed: Transfer,
+    pub(super) leg: Transfer,
+    pub(super) recorded: Recorded,
 }
 
 impl Holds {
     pub(super) fn note(&mut self, payer: AccountId, recorded: &Recorded) {
         let debit = match recorded.record {
-            Record::Paid(it) | Record::Sent(it, _) if it.payer == payer => Some(it.nonce),
+            Record::Paid(it) | Record::Sent(it, _) if it.payer == payer => Some(it),
             _ => None,
         };
         let next = Place { index: recorded.place.index + 1, ..recorded.place };
         match (self.ended, debit) {
             (Some((placed, place)), Some(leg)) if place == recorded.place => {
-                self.legs.insert(leg, placed);
+                self.legs.insert(leg.nonce, placed);
+                if leg.reference == Reference::default() {
+                    self.captures.insert(leg.nonce, Capture { placed, leg, recorded: *recorded });
+                }
                 self.ended = Some((placed, next));
             }
             _ => self.close_ended(),
@@ -45,6 +61,7 @@ impl Holds {
 
     /// Takes note that the payer's payment with this nonce has come back.
     pub(super) fn note_return(&mut self, leg: Nonce) {
+        self.captures.remove(&leg);
         let Some(placed) = self.legs.remove(&leg) else { return };
         let mut neighbours =
             self.legs.range(..leg).rev().take(1).chain(self.legs.range(leg..).take(1));
@@ -62,17 +79,30 @@ impl Holds {
     /// The payments into holds that have been released. The statement must have been read to its end.
     pub(super) async fn take_released(&mut self, client: &Client) -> Result<Vec<Transfer>> {
         self.close_ended();
-        let payees = Vec::from_iter(self.repaid.iter().map(|it| Naming::from(it.payee)));
-        let holders = client.holders(&payees).await?;
-        let are_holds =
-            holders.iter().map(|it| it.is_some_and(|it| it.account.terms.role.is_hold()));
-        Ok(self
-            .repaid
-            .drain(..)
-            .zip(are_holds)
-            .filter_map(|(it, is_hold)| is_hold.then_some(it))
-            .collect())
+        of_holds(client, take(&mut self.repaid), |it| it.payee).await
     }
+
+    /// The new captures of the holds that `is_wanted`.
+    pub(super) async fn take_captures(
+        &mut self,
+        client: &Client,
+        is_wanted: impl Fn(&Transfer) -> bool,
+    ) -> Result<Vec<Capture>> {
+        let wanted = take(&mut self.captures).into_values().filter(|it| is_wanted(&it.placed));
+        of_holds(client, wanted.collect(), |it| it.placed.payee).await
+    }
+}
+
+/// Those of `items` whose `account` is a hold. Any other account can pay back and forth too.
+async fn of_holds<T>(
+    client: &Client,
+    items: Vec<T>,
+    account: fn(&T) -> AccountId,
+) -> Result<Vec<T>> {
+    let accounts = Vec::from_iter(items.iter().map(|it| Naming::from(account(it))));
+    let holders = client.holders(&accounts).await?;
+    let are_holds = holders.iter().map(|it| it.is_some_and(|it| it.account.terms.role.is_hold()));
+    Ok(items.into_iter().zip(are_holds).filter_map(|(it, is_hold)| is_hold.then_some(it)).collect())
 }
 
 #[cfg(test)]
@@ -94,6 +124,7 @@ mod tests {
         }
         holds.close_ended();
         holds.note_return(Nonce(2));
+        assert!(holds.captures.keys().eq([&Nonce(1)]));
         assert_eq!(holds.repaid, []);
         holds.note_return(Nonce(1));
         assert_eq!(holds.repaid, [placed]);

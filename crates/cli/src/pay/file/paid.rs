@@ -1,13 +1,16 @@
 //! Which of a payer's lines its statement shows to be paid, or perhaps paid.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, bail, ensure};
-use kedge_ledger::{Reference, Transfer};
+use kedge_ledger::{Nonce, Reference, Transfer};
 use kedge_service::Recorded;
 use uuid::Uuid;
 
-use super::alike::{Alike, Clue, Side, Terms, clues, clues_of_saving};
+use super::{
+    alike::{Alike, Clue, Side, Terms, clues, clues_of_saving},
+    holds::Capture,
+};
 use crate::{
     pay::read::{Payout, Request},
     saved::are_other_dates,
@@ -16,6 +19,8 @@ use crate::{
 pub(super) struct Paid<'a> {
     /// The file's references, each with the transfers that have paid it.
     exact: HashMap<[u8; 16], Vec<(Transfer, Recorded)>>,
+    /// The reference that each leg of a capture has paid on behalf of its hold.
+    captured: BTreeMap<Nonce, Reference>,
     /// The transfers that may have paid a line under another spelling. A transfer whose very
     /// reference is in the file belongs to that line, and is not here.
     alike: Alike<Transfer>,
@@ -30,7 +35,7 @@ impl<'a> Paid<'a> {
         let exact = references.map(|it| (it.0, Vec::new())).collect();
         let mut alike = Alike::new();
         payouts.iter().flat_map(|it| clues_of(it)).for_each(|clue| alike.watch(clue));
-        Self { exact, alike, twins: twins(payouts) }
+        Self { exact, captured: BTreeMap::new(), alike, twins: twins(payouts) }
     }
 
     /// Notes a transfer that has taken the payer's money.
@@ -41,8 +46,25 @@ impl<'a> Paid<'a> {
         }
     }
 
+    /// Whether a line has the very reference of `transfer`.
+    pub(super) fn is_listed(&self, transfer: &Transfer) -> bool {
+        self.exact.contains_key(&transfer.reference.0)
+    }
+
+    /// Notes where a hold's money has gone. That says more than the hold, so it comes first.
+    pub(super) fn add_capture(&mut self, Capture { placed, leg, recorded }: Capture) {
+        if let Some(paid) = self.exact.get_mut(&placed.reference.0) {
+            paid.insert(0, (leg, recorded));
+            self.captured.insert(leg.nonce, placed.reference);
+        }
+    }
+
     /// Notes that a transfer has come back, which leaves its reference unpaid.
     pub(super) fn remove(&mut self, transfer: Transfer) {
+        let of_hold = self.captured.get(&transfer.nonce);
+        if let Some(paid) = of_hold.and_then(|it| self.exact.get_mut(&it.0)) {
+            paid.retain(|(it, _)| *it != transfer);
+        }
         match self.exact.get_mut(&transfer.reference.0) {
             Some(paid) => paid.retain(|(it, _)| *it != transfer),
             None => self.update_alike(&transfer, |paid| paid.retain(|it| *it != transfer)),
@@ -56,7 +78,8 @@ impl<'a> Paid<'a> {
         for reference in [payout.strict_reference, request.reference] {
             let all = &self.exact[&reference.0];
             let is_same = |it: Transfer| {
-                it.leg() == Request { reference, ..request }.with_nonce(it.nonce).leg()
+                it.leg()
+                    == Request { reference: it.reference, ..request }.with_nonce(it.nonce).leg()
             };
             // A hold and its capture can both have the reference.
             if let Some(&(paid, recorded)) = all.iter().find(|it| is_same(it.0)).or(all.first()) {
