@@ -87,6 +87,24 @@ impl Currencies {
         Ok(Self::of(&client.roster().await?.roster))
     }
 
+    /// Enough of the currencies to satisfy `suffice`, or else all. A currency never changes, so any
+    /// roster that has it serves, and only its absence needs the word of the main shard.
+    pub(crate) async fn read_enough(
+        client: &Client,
+        suffice: impl Fn(&Self) -> bool,
+    ) -> Result<Self> {
+        let known = || Some(Self::of(&client.known_roster())).filter(&suffice);
+        if let Some(known) = known() {
+            return Ok(known);
+        }
+        let of_a_shard =
+            async { client.learn_roster_of_any_shard().await.ok().and_then(|()| known()) };
+        tokio::select! {
+            all = Self::read(client) => all,
+            Some(enough) = of_a_shard => Ok(enough),
+        }
+    }
+
     pub(crate) fn of(roster: &Roster) -> Self {
         Vec::from_iter(roster.currencies().copied()).into()
     }

@@ -153,3 +153,18 @@ fn a_currency_that_has_been_added_is_no_failure_although_no_roster_can_be_read_a
     let added = run(&mut proxy.kedge("currency add JPY --decimals 0 --timeout 30"));
     assert!(added.code == 0 && added.said.contains("JPY"), "{added}");
 }
+
+#[test]
+fn a_later_currency_is_paid_and_read_while_the_main_shard_is_down() {
+    let dev = Dev::start(&["--shards", "1"]);
+    // These files know nothing of the currency.
+    let files = dev.copy_of_operators_files();
+    dev.ask("currency add EUR --decimals 2 --issuer 5000");
+    dev.nodes().iter().filter(|it| it.name.starts_with("main")).for_each(|it| it.kill());
+    let run = |line: &str| {
+        let cluster = files.path().join("cluster.toml");
+        succeed(kedge(line.split(' ')).args(["--timeout", "60", "--cluster"]).arg(cluster))
+    };
+    assert!(run("balance 5000").contains(" EUR"));
+    run("pay 5000 5000 1 --currency EUR --wait credited");
+}
