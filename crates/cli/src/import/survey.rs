@@ -12,7 +12,7 @@ use kedge_service::{Cursor, Holder, Naming, Refusal};
 use super::{
     OPENING_BALANCE,
     file::{Customer, Rank, Sorted, new_spool, no_room},
-    tills::TillId,
+    tills::{Fundings, TillId, find_tills},
 };
 use crate::{flaws::Flaws, output};
 
@@ -54,9 +54,10 @@ pub(super) struct Survey {
     pub(super) sums: BTreeMap<Currency, Sums>,
     /// The lines whose accounts are open, and not as they say.
     pub(super) differences: Flaws,
-    /// How many open accounts have another balance now, and no statement that goes back to their first.
+    /// How many open accounts have no statement that goes back to their first balance.
     pub(super) uncompared: u64,
-    changed: Vec<(Customer, AccountId)>,
+    /// The open accounts whose first balances are yet to be compared with their lines.
+    to_compare: Vec<(Customer, AccountId)>,
     /// The open accounts that the file names, in order.
     pub(super) listed: Vec<AccountId>,
 }
@@ -101,6 +102,7 @@ impl Survey {
             if !pending.is_empty() {
                 survey.pending.push(spool.append(pending.into_iter()).with_context(no_room)?);
             }
+            survey.compare_tills(client, owners).await?;
             survey.compare_statements(client).await?;
         }
         survey.listed.sort_unstable();
@@ -118,8 +120,7 @@ impl Survey {
         if let Some(holder) = holder.filter(|_| !is_pending) {
             match owners.difference(&customer, &holder) {
                 Some(difference) => self.differences.add(customer.line, difference),
-                None if balance(&holder) == customer.balance.into() => _ = self.count(&customer),
-                None => self.changed.push((customer, holder.id)),
+                None => self.to_compare.push((customer, holder.id)),
             }
             return None;
         }
@@ -139,12 +140,38 @@ impl Survey {
         sums
     }
 
-    /// An account whose balance is not its line's has either been used since, or was given another.
+    /// Settles the lines that agree with what their till gave, which takes one statement for many.
+    async fn compare_tills(&mut self, client: &Client, owners: Owners) -> Result<()> {
+        let mut lines = BTreeMap::<_, usize>::new();
+        self.to_compare.iter().for_each(|(it, _)| *lines.entry(it.till()).or_default() += 1);
+        lines.retain(|_, count| *count > 1);
+        let tills = find_tills(client, owners, lines.keys().copied()).await?;
+        let read = async |(id, till): (TillId, Holder)| {
+            anyhow::Ok((id, Fundings::read(client, till.id).await?))
+        };
+        let reading = stream::iter(tills).map(read).buffered(STATEMENTS_AT_ONCE);
+        let fundings: BTreeMap<_, _> = reading.try_collect().await?;
+        for (customer, id) in std::mem::take(&mut self.to_compare) {
+            let given = fundings.get(&customer.till()).and_then(|till| {
+                // 249b0461 funded frail names from the other till.
+                let has_all = till.is_whole && !customer.is_frail;
+                till.balances.get(&id).copied().or(has_all.then_some(0))
+            });
+            if given == Some(customer.balance.into()) {
+                self.count(&customer);
+            } else {
+                self.to_compare.push((customer, id));
+            }
+        }
+        Ok(())
+    }
+
+    /// Today's balance shows nothing, since use can have brought it to that of an edited line.
     async fn compare_statements(&mut self, client: &Client) -> Result<()> {
         let read =
             async |(customer, id)| anyhow::Ok((customer, id, opening_balance(client, id).await?));
-        let changed = stream::iter(std::mem::take(&mut self.changed));
-        let mut found = changed.map(read).buffered(STATEMENTS_AT_ONCE);
+        let open = stream::iter(std::mem::take(&mut self.to_compare));
+        let mut found = open.map(read).buffered(STATEMENTS_AT_ONCE);
         while let Some((customer @ Customer { line, balance, .. }, id, opening)) =
             found.try_next().await?
         {

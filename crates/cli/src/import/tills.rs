@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use kedge_client::Client;
-use kedge_ledger::{AccountName, BUCKETS, BucketId, Currency};
-use kedge_service::{Holder, Naming};
+use kedge_client::{Client, Error};
+use kedge_ledger::{AccountId, AccountName, BUCKETS, BucketId, Currency, Record};
+use kedge_service::{Cursor, Holder, MAX_PAGE, Naming, Refusal};
 
-use super::survey::Owners;
+use super::{OPENING_BALANCE, survey::Owners};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct TillId {
@@ -40,4 +40,37 @@ pub(super) fn till_name(owners: Owners, id: TillId) -> AccountName {
     let kind: &[u8] = if id.is_frail { b"\0frail import" } else { b"\0import" };
     let text = [kind, &owners.stager.0, &id.currency.0.to_le_bytes()].concat();
     AccountName::of(&text).in_bucket(id.bucket)
+}
+
+/// The opening balances that a till's statement shows.
+#[derive(Default)]
+pub(super) struct Fundings {
+    pub(super) balances: BTreeMap<AccountId, i128>,
+    /// Whether the statement goes back to the till's own opening.
+    pub(super) is_whole: bool,
+}
+
+impl Fundings {
+    pub(super) async fn read(client: &Client, till: AccountId) -> Result<Self> {
+        let (mut from, mut found) = (Cursor::default(), Self::default());
+        loop {
+            let page = match client.statement(till, from, MAX_PAGE).await {
+                Err(Error::Refused(Refusal::Pruned(_))) => return Ok(Self::default()),
+                page => page?,
+            };
+            for record in page.items.iter().map(|line| line.recorded.record) {
+                found.is_whole |= record.opening().is_some();
+                if let Record::Paid(it) = record
+                    && it.reference == OPENING_BALANCE
+                {
+                    let account = if it.payer == till { it.payee } else { it.payer };
+                    found.balances.entry(account).or_insert(record.change_to(account));
+                }
+            }
+            if !page.more {
+                return Ok(found);
+            }
+            from = page.next;
+        }
+    }
 }

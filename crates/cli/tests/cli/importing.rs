@@ -2,6 +2,7 @@
 
 use std::{fs, process::Stdio};
 
+use kedge_ledger::AccountName;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -195,6 +196,28 @@ fn a_name_that_is_a_value_is_not_funded_again_as_an_ordinary_one() {
     refuse(&mut import(&dev, "4711", 1), "earlier imports are no longer kept");
     write(&dev, "dollars.csv", "name,currency,balance\n4711,USD,1\n");
     dev.ask("import dollars.csv");
+}
+
+#[test]
+fn a_line_that_was_edited_to_its_accounts_present_balance_is_named_and_left_out_of_the_sums() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    // The first three share a till, and the last is alone.
+    let bucket = |name: &str| AccountName::of(name.as_bytes()).bucket();
+    let mut names = (0..).map(|it| format!("c{it}")).filter(|it| bucket(it) == bucket("ann"));
+    let [bob, cat] = [(); 2].map(|()| names.next().unwrap());
+    let import = |[a, b, d]: [u64; 3]| {
+        write(&dev, "all.csv", format!("name;balance\nann;{a}\n{bob};{b}\n{cat};-7\ndan;{d}\n"));
+        let said = dev.command_line("import all.csv --currency EUR --json").output().unwrap();
+        let mut values = serde_json::Deserializer::from_slice(&said.stdout).into_iter::<Value>();
+        let told = values.next().unwrap().unwrap();
+        let sums = &told["currencies"][0];
+        json!([said.status.code(), told["differing"], sums["balances"], sums["debts"]])
+    };
+    assert_eq!(import([1000, 0, 50]), json!([0, 0, "1050", "7"]));
+    dev.ask(&format!("transfer pay @ann @{bob} 100 --currency EUR"));
+    dev.ask("transfer pay @ann @dan 10 --currency EUR");
+    assert_eq!(import([890, 100, 60]), json!([1, 3, "0", "7"]));
+    assert_eq!(import([1000, 0, 50]), json!([0, 0, "1050", "7"]));
 }
 
 #[test]
