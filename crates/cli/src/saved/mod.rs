@@ -7,6 +7,7 @@ mod amount;
 mod form;
 mod months;
 mod name;
+mod shown;
 mod value;
 
 use std::io::Read;
@@ -18,6 +19,7 @@ pub(crate) use self::{
     amount::{Amounts, parse_amount},
     form::{after_saving, before_saving, traces},
     name::{MAX_WIDTH, Origins, is_frail},
+    shown::{as_shown, as_typed},
     value::{KEPT_DIGITS, are_other_dates, rounded, values},
 };
 use crate::flaws::{CUT_SHORT, Flaws};

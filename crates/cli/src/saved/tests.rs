@@ -1,4 +1,8 @@
-use std::{collections::HashMap, fmt::Debug, hash::Hash};
+use std::{
+    collections::{HashMap, HashSet},
+    fmt::Debug,
+    hash::Hash,
+};
 
 use jiff::civil::date;
 
@@ -103,6 +107,26 @@ fn a_respelling_that_no_rule_knows_may_still_be_the_same_reference() {
 }
 
 #[test]
+fn a_reference_is_known_by_what_a_spreadsheet_shows_for_it_and_not_the_other_way() {
+    let shows = |typed, shown| as_typed(typed).iter().any(|it| as_shown(shown).contains(it));
+    for (typed, shown) in [
+        ("14.03.1985", "14/03/85"),
+        ("June 1985", "06/01/85"),
+        ("1.2.", "01.02.27"),
+        ("Jan-27", "01/27/27"),
+        ("14:30", "02:30:00 PM"),
+        ("0:30", "12:30:00 AM"),
+        ("1e-5", "0,00001"),
+        ("12345678e9", "1,23E+16"),
+        ("9999999999999999", "1E+016"),
+        ("00000000000000000000000000000417", "417"),
+        ("März/e17", "M?rz/e17"),
+    ] {
+        assert!(shows(typed, shown) && !shows(shown, typed), "{typed} and {shown}");
+    }
+}
+
+#[test]
 fn next_months_references_are_new_ones() {
     assert!(!may_be_one("2027-01", "Feb-27") && !may_be_one("2027-01-08", "1/15/2027"));
     for series in [
@@ -166,6 +190,8 @@ fn the_references_of_one_series_are_never_taken_for_each_other() {
     for series in dates.iter().chain(&numbers) {
         assert_apart(values, series);
         assert_apart(traces, series);
+        let typed: HashSet<_> = series.iter().flat_map(|it| as_typed(it)).collect();
+        assert_eq!(series.iter().flat_map(|it| as_shown(it)).find(|it| typed.contains(it)), None);
     }
 }
 

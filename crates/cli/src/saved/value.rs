@@ -153,7 +153,7 @@ pub(super) fn is_month(word: &str) -> bool {
     read_month(word).is_some()
 }
 
-fn words(text: &str) -> Vec<&str> {
+pub(super) fn words(text: &str) -> Vec<&str> {
     text.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()).collect()
 }
 
@@ -167,7 +167,7 @@ fn join(words: &[&str]) -> Option<String> {
     Some(numbers.join(" ").trim_end().into())
 }
 
-fn dates(text: &str) -> Vec<Value> {
+pub(super) fn dates(text: &str) -> Vec<Value> {
     let mut words = words(text);
     // A spreadsheet takes `MAR1` for a date too.
     let is_digit = |it: char| it.is_ascii_digit();

@@ -311,6 +311,33 @@ fn a_reference_that_became_a_date_is_held_back_after_an_edit_of_its_amount() {
     succeed(&mut file("1,11,2,bonus-11"));
 }
 
+#[test]
+fn a_reference_that_is_shown_in_another_way_is_held_back_after_an_edit_of_one_term() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let file =
+        |lines: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{lines}\n").replace(',', ";"));
+    succeed(&mut file("1;11;1;14.03.1985\n1;12;2;14:30\n1;13;3;1234e56"));
+    for (saved, nonce) in
+        [("1;11;9;14.03.85", 0), ("1;19;2;02:30:00 PM", 1), ("1;13;9;1.23E+59", 2)]
+    {
+        refuse(&mut file(saved), &format!("line 2: 1/{nonce} has paid"));
+    }
+    // A payment with no reference has not paid the number 0.
+    dev.ask("pay 1 14 4");
+    succeed(&mut file("1;11;9;15.03.85\n1;14;8;0"));
+}
+
+/// What is left of K14. The same line is a new payment if the payee's next invoice has that number.
+#[test]
+#[should_panic(expected = "an edited line is paid again")]
+fn a_date_that_became_its_serial_number_is_held_back_after_an_edit_of_its_amount() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let file = |line: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{line}\n"));
+    succeed(&mut file("1,11,1,\"2027-01-31\""));
+    let again = file("1,11,2,\"46418\"").output().unwrap();
+    assert!(!again.status.success(), "an edited line is paid again");
+}
+
 /// What is left of K14. The same line is a new payment if another payee's invoice has that number.
 #[test]
 #[should_panic(expected = "an edited line is paid again")]

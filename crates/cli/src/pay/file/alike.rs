@@ -57,6 +57,21 @@ pub(super) fn clues_of_saving(reference: &str, side: Side) -> impl Iterator<Item
     traces.into_iter().map(move |kept| Clue::new(("saving", kept), form))
 }
 
+/// What a spreadsheet shows for a reference is held back if it shares one of the terms.
+pub(super) fn clues_of_showing(
+    reference: &str,
+    (payee, amount): Terms,
+    side: Side,
+) -> impl Iterator<Item = Clue> {
+    let (values, form) = match side {
+        Side::Paid => (saved::as_typed(reference), "paid"),
+        Side::Line => (saved::as_shown(reference), "line"),
+    };
+    values.into_iter().flat_map(move |it| {
+        [Clue::new(("shown to", payee, &it), form), Clue::new(("shown for", amount.0, &it), form)]
+    })
+}
+
 /// Items by their clues. A series has many items and few forms.
 pub(super) struct Alike<T>(HashMap<u64, Vec<(u64, Vec<T>)>>);
 

@@ -8,7 +8,7 @@ use kedge_service::Recorded;
 use uuid::Uuid;
 
 use super::{
-    alike::{Alike, Clue, Side, Terms, clues, clues_of_saving},
+    alike::{Alike, Clue, Side, Terms, clues, clues_of_saving, clues_of_showing},
     holds::Capture,
 };
 use crate::{
@@ -119,7 +119,10 @@ impl<'a> Paid<'a> {
         // The ledger does not say whether the reference was written as text.
         let in_hexadecimal = transfer.reference.to_string();
         let texts = as_text(&transfer.reference).into_iter().chain([&in_hexadecimal[..]]);
-        let clues = texts.flat_map(|it| clues(it, (transfer.payee, transfer.amount)));
+        let terms = (transfer.payee, transfer.amount);
+        let typed = texts.clone().filter(|_| transfer.reference != Reference::default());
+        let of_showing = typed.flat_map(|it| clues_of_showing(it, terms, Side::Paid));
+        let clues = texts.flat_map(|it| clues(it, terms)).chain(of_showing);
         let text = as_text(&transfer.reference);
         let of_saving = text.into_iter().flat_map(|it| clues_of_saving(it, Side::Paid));
         for clue in clues.chain(text.map(spacing)).chain(of_saving) {
@@ -132,6 +135,7 @@ fn clues_of(payout: &Payout) -> Vec<Clue> {
     let mut clues = clues(&payout.name, terms(payout));
     clues.extend(payout.is_padded.then(|| spacing(&payout.name)));
     clues.extend(clues_of_saving(&payout.name, Side::Line));
+    clues.extend(clues_of_showing(&payout.name, terms(payout), Side::Line));
     clues
 }
 
