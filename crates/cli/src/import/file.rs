@@ -16,7 +16,7 @@ use crate::{
     flaws::Flaws,
     naming::parse_name,
     output, owner,
-    saved::{Amounts, KEPT_DIGITS, Origins, Rows, is_frail},
+    saved::{Amounts, KEPT_DIGITS, Origins, Reading, Rows, is_frail},
 };
 
 /// How many lines are sorted in memory at once.
@@ -35,6 +35,8 @@ pub(super) struct Customer {
     pub(super) digits: Option<(u128, u8)>,
     /// What a spreadsheet can have made the name of.
     pub(super) origins: Origins,
+    /// What value it can stand for.
+    pub(super) reading: Option<Reading>,
     /// Whether the name [`is_frail`].
     pub(super) is_frail: bool,
     pub(super) currency: Currency,
@@ -186,6 +188,7 @@ impl<'a> Layout<'a> {
             name: parse_unspoilt_name(name)?,
             digits: name.parse().ok().map(|value| (value, name.len() as u8)),
             origins: Origins::of(name),
+            reading: Reading::of(name),
             is_frail: is_frail(name),
             currency: currency.context("it has no currency")?,
             balance,

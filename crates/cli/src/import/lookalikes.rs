@@ -22,7 +22,7 @@ use super::{
 use crate::{
     currency::Currencies,
     flaws::Flaws,
-    saved::{KEPT_DIGITS, MAX_WIDTH, Origins, rounded},
+    saved::{KEPT_DIGITS, MAX_WIDTH, Origins, Reading, rounded},
 };
 
 /// The most digits that a number with groups is padded to with leading zeros.
@@ -31,6 +31,8 @@ const MAX_GROUPED_WIDTH: usize = 15;
 const MAX_DECIMALS: usize = 4;
 /// With a larger unit, too many numbers round to one name to look them all up.
 const MAX_SEARCHED_UNIT: u128 = 1000;
+/// How many names have their sources looked up together. Each has up to about a hundred.
+const SOURCED_AT_ONCE: usize = 2048;
 const ADVICE: &str =
     "Export the names again as text. If this is another customer, add --distinct-names";
 
@@ -81,23 +83,50 @@ impl Lookalikes<'_> {
             return Ok(());
         }
         let unlisted = self.unlisted(&doubtful).await?;
+        let imported = self.imported(&doubtful).await?;
+        let nothing = Unlisted::default();
         for run in pending {
+            let mut unmarked = Vec::new();
             for customer in new_customers(run)? {
-                let Some(unlisted) = self.doubt(&customer).and_then(|it| unlisted.get(&it)) else {
-                    continue;
-                };
+                let Some(doubt) = self.doubt(&customer) else { continue };
+                let unlisted = unlisted.get(&doubt).unwrap_or(&nothing);
                 let given = Some(customer.savings()).filter(|&it| it > Amount::ZERO);
                 let given = given.unwrap_or(customer.lent());
                 let cause = match unlisted.accounts.get(&given) {
                     Some(id) => format!("account {id} began with the same, and is not in the file"),
                     None if unlisted.is_partial => "earlier imports are no longer kept".into(),
-                    None => continue,
+                    None => {
+                        unmarked.extend(imported.contains(&doubt).then_some(customer));
+                        continue;
+                    }
                 };
                 let flaw = format!("a spreadsheet may have changed this name: {cause}. {ADVICE}");
                 flaws.add(customer.line, flaw);
             }
+            for some in unmarked.chunks(SOURCED_AT_ONCE) {
+                flaws.extend(self.open_sources(some).await?);
+            }
         }
         Ok(())
+    }
+
+    /// Those of the doubts about ordinary names whose currency has had an import.
+    async fn imported(&self, doubts: &BTreeSet<Doubt>) -> Result<BTreeSet<Doubt>> {
+        let ordinary = doubts.iter().filter(|&&(_, origins)| origins == Origins::Frail);
+        let ids = ordinary.flat_map(|&(currency, _)| tills_of(currency)).filter(|it| !it.is_frail);
+        let tills = find_tills(self.client, self.owners, ids).await?;
+        Ok(tills.keys().map(|it| (it.currency, Origins::Frail)).collect())
+    }
+
+    /// Names each of `new` that may have been funded under a frail name, though by no till for those.
+    async fn open_sources(&self, new: &[Customer]) -> Result<Flaws> {
+        let mut others = Vec::new();
+        for customer in new {
+            let sources =
+                BTreeSet::from_iter(customer.reading.into_iter().flat_map(Reading::sources));
+            others.extend(sources.into_iter().map(|text| (customer, text, true)));
+        }
+        self.open_among(others).await
     }
 
     /// Where else its money may have gone, under a spelling that cannot be looked up.
@@ -121,12 +150,17 @@ impl Lookalikes<'_> {
             let twins = rounded(value).chain(whole);
             others.extend(twins.map(|it| (customer, format!("{it:0width$}"), true)));
         }
+        self.open_among(others).await
+    }
+
+    /// Takes customers, each with another spelling, and whether its account's balance must agree too.
+    async fn open_among(&self, others: Vec<(&Customer, String, bool)>) -> Result<Flaws> {
         let names = others.iter().map(|(_, text, _)| AccountName::of(text.as_bytes()));
         let holders = self.client.holders(&Vec::from_iter(names.map(Naming::Name))).await?;
         let mut flaws = Flaws::default();
-        for ((customer, text, is_rounded), holder) in others.into_iter().zip(holders) {
+        for ((customer, text, must_agree), holder) in others.into_iter().zip(holders) {
             let Some(holder) = holder else { continue };
-            if !is_rounded || self.may_be_account_of(customer, holder.id).await? {
+            if !must_agree || self.may_be_account_of(customer, holder.id).await? {
                 let cause = "a spreadsheet can turn one name into the other";
                 flaws
                     .add(customer.line, format!("`{text}` is open already, and {cause}. {ADVICE}"));

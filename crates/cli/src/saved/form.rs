@@ -7,7 +7,8 @@
 use super::value::{self, KEPT_DIGITS, is_digits, rounded};
 
 /// What spreadsheets write for true and false. No form tells these from other words.
-const TRUTHS: &str = "true false wahr falsch vrai faux verdadero vero verdadeiro falso waar onwaar";
+pub(super) const TRUTHS: &str =
+    "true false wahr falsch vrai faux verdadero vero verdadeiro falso waar onwaar";
 
 /// Something that survives a respelling, and the form in which a text has it. Two texts may be one if
 /// they have the same [`Kept`] in different forms.

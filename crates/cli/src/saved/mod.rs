@@ -8,6 +8,7 @@ mod form;
 mod months;
 mod name;
 mod shown;
+mod sources;
 mod value;
 
 use std::io::Read;
@@ -20,6 +21,7 @@ pub(crate) use self::{
     form::{after_saving, before_saving, traces},
     name::{MAX_WIDTH, Origins, is_frail},
     shown::{as_shown, as_typed},
+    sources::Reading,
     value::{KEPT_DIGITS, are_other_dates, rounded, values},
 };
 use crate::flaws::{CUT_SHORT, Flaws};

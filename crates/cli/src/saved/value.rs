@@ -11,7 +11,7 @@ use super::months::WordedDate;
 /// The significant digits that a spreadsheet keeps of a number.
 pub(crate) const KEPT_DIGITS: u32 = 15;
 /// The day from which a spreadsheet counts its dates.
-const DAY_ZERO: Date = date(1899, 12, 30);
+pub(super) const DAY_ZERO: Date = date(1899, 12, 30);
 /// English, German, French, Spanish, Italian, Portuguese and Dutch, without accents. A name's
 /// first three letters or more stand for it.
 const MONTHS: [&str; 12] = [
