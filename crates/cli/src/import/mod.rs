@@ -221,7 +221,7 @@ impl Args {
         if survey.uncompared > 0 {
             let count = grouped(survey.uncompared);
             output::remark!(
-                "{count} open accounts have other balances now; what they began with was not checked"
+                "what {count} open accounts began with is no longer kept, and was not checked"
             );
         }
         output::print(self.custody.target.json, &value, || {
