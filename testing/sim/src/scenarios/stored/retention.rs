@@ -159,3 +159,45 @@ fn a_keeper_stores_what_its_colleagues_pruned_and_passed_over() -> Check {
     assert!((10..=150).all(|height| run.has_stored(height)));
     Ok(())
 }
+
+/// A bucket moves to shard 0, an evicted block of that shard is lost and signed away, and the shard
+/// loses its disks under load while the store is slow. The retention then passes the loss.
+#[test]
+fn a_retention_a_move_a_signed_loss_and_a_rebuild_go_together() {
+    let story = |seed| -> Check {
+        let mut plan = Plan { keepers: 0, load: Plan::draw(seed).load, ..plan(2) };
+        (plan.setup.seed, plan.settings.disk.retention_blocks) = (seed, 30);
+        let (mut run, [node, ..]) = (Run::rebuildable(plan)?, committee(0).members());
+        run.write_lines(35)?;
+        run.clients.move_buckets(&run.world, &[account(1).bucket()], shard(0));
+        run.run_loaded(seconds(5))?;
+        run.calm()?;
+        run.run_for(seconds(8))?;
+        let lost = run.counter(node, Counter::BlocksEvicted) - seed;
+        assert!((1..lost).contains(&run.counter(node, Counter::BlocksPruned)));
+        run.unstore(lost);
+        run.accept_loss(committee(0), lost, lost)?;
+        run.run_for(seconds(10))?;
+
+        run.set_round_trip(seconds(2));
+        run.clients.move_buckets(&run.world, &[account(2).bucket()], shard(1));
+        run.run_loaded(seconds(2 + seed))?;
+        run.cut_power(&committee(0).members())?;
+        run.set_round_trip(millis(25));
+        run.run_for(seconds(30))?;
+        run.rebuild()?;
+        run.calm()?;
+        run.run_for(seconds(8))?;
+        for _ in 0..50 {
+            run.pay(0, 0)?;
+            run.run_for(millis(500))?;
+        }
+        run.calm()?;
+        run.run_for(seconds(8))?;
+        assert!(run.counter(node, Counter::BlocksPruned) >= lost);
+        run.assert_no_alarm(committee(0));
+        run.assert_all_know_of_the_pruning()
+    };
+    let story = |seed| story(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    (0..4).into_par_iter().for_each(story);
+}
