@@ -230,6 +230,19 @@ fn a_member_that_has_lost_its_starting_accounts_fetches_them_all_from_a_colleagu
     Ok(())
 }
 
+/// K40. A colleague may run a build that cannot give them.
+#[test]
+#[should_panic(expected = "cannot read the shard's starting accounts")]
+fn below_level_4_a_member_starts_without_its_starting_accounts() {
+    let mut run = Run::started(Plan::quiet(1)).unwrap();
+    run.make(Growth::Retention(1000)).unwrap();
+    run.run_for(seconds(3)).unwrap();
+    let node = committee(0).members()[4];
+    run.cut_power(&[node]).unwrap();
+    run.world.machine(node).lacks_origin = true;
+    run.world.start(node).unwrap_or_else(|failure| panic!("{failure}"));
+}
+
 #[test]
 fn damage_to_a_layer_that_both_checkpoints_share_is_mended_before_a_start_needs_it() -> Check {
     let (mut run, ..) = layered(|_| {})?;

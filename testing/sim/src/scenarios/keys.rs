@@ -258,10 +258,50 @@ fn lost_keys_raise_an_alarm_until_they_are_given_up_and_older_keys_still_count()
 
 #[test]
 fn new_disks_copy_the_keys_of_lost_blocks_from_their_colleagues_indexes() -> Check {
+    replace_all_disks_after_a_loss(true)
+}
+
+/// RV16. A colleague may run a build that cannot give them.
+#[test]
+#[should_panic(expected = "fresh: false }) with Some(Err(Refused(HistoryIncomplete)))")]
+fn below_level_4_new_disks_copy_the_keys_of_lost_blocks() {
+    replace_all_disks_after_a_loss(false).unwrap();
+}
+
+/// K67. Its colleagues have the rows, but it makes them again from every block of the window.
+#[test]
+#[should_panic(expected = "it waits for the blocks")]
+fn a_new_disk_answers_for_keys_before_it_has_every_block_of_the_window() {
+    let story = || -> Check<_> {
+        let mut plan = Plan::quiet(1);
+        plan.settings.disk.checkpoint_log_bytes = 1000;
+        let mut run = Run::started(plan)?;
+        run.make(Growth::Level)?;
+        let (leader, [node, ..]) = run.leader_and_followers(committee(0))?;
+        let batch = run.sign_rent(leader)?;
+        run.fate_of(leader, batch)?;
+        for _ in 0..30 {
+            run.pay(1, 2)?;
+            run.run_for(millis(500))?;
+        }
+        run.restart_empty(node)?;
+        run.world.machine(node).archive_delay = seconds(8);
+        run.run_for(seconds(15))?;
+        let early = refusal(&run.call(node, lookup())?);
+        run.world.machine(node).archive_delay = millis(0);
+        run.insist(node, lookup()).map(|_| early)
+    };
+    assert_ne!(story().unwrap(), Some(Refusal::HistoryIncomplete), "it waits for the blocks");
+}
+
+/// Fails unless every member can then answer for a key of a lost block.
+fn replace_all_disks_after_a_loss(is_strict: bool) -> Check {
     let mut plan = Plan { keepers: 0, ..Plan::quiet(1) };
     plan.settings.disk.checkpoint_log_bytes = 1000;
     let mut run = Run::started(plan)?;
-    run.make(Growth::Level)?;
+    if is_strict {
+        run.make(Growth::Level)?;
+    }
     let leader = run.leader(committee(0))?;
     let batch = run.sign_rent(leader)?;
     let Fate::Used { row, .. } = run.fate_of(leader, batch)? else { panic!("it is not paid") };
