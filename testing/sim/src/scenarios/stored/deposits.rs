@@ -130,6 +130,39 @@ fn a_new_main_disk_is_not_healthy_without_the_deposits_that_a_full_store_lacks()
     Ok(())
 }
 
+/// UC2. Such a member cannot tell that its committee has a store.
+#[test]
+#[should_panic(expected = "the object store cannot give it")]
+fn a_member_that_lacks_its_committees_store_lets_no_block_become_final_without_a_copy() {
+    lose_a_shard_with_one_member_that_has_no_store().unwrap();
+}
+
+/// Nobody else can store the blocks before the shard is lost.
+fn lose_a_shard_with_one_member_that_has_no_store() -> Check {
+    for should_lead in [true, false] {
+        let mut plan = plan(2);
+        plan.settings.objects.local_blocks = 10_000;
+        let mut run = settled(plan)?;
+        let (_, [node, ..]) = run.leader_and_followers(committee(0))?;
+        let store = run.world.store.take();
+        run.world.stop(node, Stop::Crash)?;
+        if should_lead {
+            run.world.machine(node).priority += 1;
+        }
+        run.world.start(node)?;
+        run.world.store = store;
+        run.run_for(seconds(60))?;
+        assert_eq!(run.leader(committee(0))? == node, should_lead);
+        let has_alarm = run.has_alarm(node, "objects.url is not set");
+
+        run.objects().set_weather(Weather::Down);
+        run.write_lines(5)?;
+        run.assert_outlasts_its_shard()?;
+        assert!(has_alarm);
+    }
+    Ok(())
+}
+
 /// U1. Payments must outlast the store, and nothing outside the shard can keep their blocks.
 #[test]
 #[should_panic(expected = "the object store cannot give it")]
