@@ -90,21 +90,12 @@ fn a_marketplaces_calls_each_happen_once_in_a_dozen_storms() {
 
 #[test]
 fn resends_alone_empty_a_marketplaces_tills_in_a_dozen_storms() {
-    (0..12).for_each(|seed| leave_tills_to_resends(seed, Some(Upgrade::BeforeStorms)));
-}
-
-/// The price of RC1's fix: a refused call's money waits for the sweep of leftovers. Only some storms
-/// refuse a call that has filled its till, so this goes on to the first that does.
-#[test]
-#[should_panic(expected = "is left with")]
-fn below_level_4_resends_alone_empty_a_marketplaces_tills() {
-    (0..500).for_each(|seed| leave_tills_to_resends(seed, None));
-}
-
-fn leave_tills_to_resends(seed: u64, upgrade: Option<Upgrade>) {
-    let mut run = Run::new(Plan { upgrade, ..Plan::draw(seed).with_market(100) }, false);
-    run.tellers.are_clocks_still = true;
-    assert_eq!(run.play().failure, None, "seed {seed}");
+    for seed in 0..12 {
+        let upgrade = Some(Upgrade::BeforeStorms);
+        let mut run = Run::new(Plan { upgrade, ..Plan::draw(seed).with_market(100) }, false);
+        run.tellers.are_clocks_still = true;
+        assert_eq!(run.play().failure, None, "seed {seed}");
+    }
 }
 
 #[test]

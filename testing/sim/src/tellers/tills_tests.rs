@@ -152,13 +152,30 @@ fn limit(key: u8, amount: u64) -> Task {
 
 #[test]
 fn below_level_4_a_refused_resend_leaves_the_first_attempts_money_in_the_till() -> Check {
-    let mut run = Run::quiet_market()?;
+    assert_eq!(left_by_a_refused_resend(Run::quiet_market()?)?, 500);
+    Ok(())
+}
+
+#[test]
+fn a_refused_resend_empties_its_till() -> Check {
+    assert_eq!(left_by_a_refused_resend(Run::strict_market()?)?, 0);
+    Ok(())
+}
+
+/// The price of RC1's fix. The money waits for the sweep of leftovers, or for a cancellation.
+#[test]
+#[should_panic(expected = "the dealer's money stays in the till")]
+fn below_level_4_a_refused_resend_empties_its_till() {
+    let left = Run::quiet_market().and_then(left_by_a_refused_resend).unwrap();
+    assert_eq!(left, 0, "the dealer's money stays in the till");
+}
+
+fn left_by_a_refused_resend(mut run: Run) -> Check<u64> {
     run.cut_short(exchange(1, 500))?;
     run.status_of(update(2, IN_EUROS, Change { is_closed: Some(true), ..Change::default() }))?;
     let refused = Answer::Failed(Failure::NoSuchPayee(id(IN_EUROS)));
     assert_eq!(run.chore(exchange(1, 500), MAX_TIMEOUT)?, refused);
-    assert_eq!(run.look_at_tills(&mut Watch::new())?, 500);
-    Ok(())
+    run.look_at_tills(&mut Watch::new())
 }
 
 #[test]
