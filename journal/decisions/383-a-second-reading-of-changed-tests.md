@@ -50,6 +50,8 @@ A test that changes with the code that it judges can hide a bug. A reader who wr
 
 ## Still to do
 
+[384](384-the-checks-that-were-left.md) has what became of these, and of the looser checks.
+
 U58, U61, U64, U66, U68, U69, U71 to U73 and U75 to U78 are as [381](381-loosened-checks.md) left them. Two real builds meet in `test_roll.py` and `test_admission.py`, but not in CI (U67), which has no time to compile a second one.
 
 An expected failure for new keys under load (K59, U47) was written and dropped, since its set-up failed in the simulator. A lossy region (K53, U45) and congested links (K54) kept to B44 and B60 in seven simulated drills.
