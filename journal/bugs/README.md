@@ -429,23 +429,17 @@ Those that are not fixed come first. Each of them is in the [known issues](../..
 
 Each file says how far its bug is fixed. The open ones are in [the README](../../README.md#known-issues).
 
-- [C2. One payer's metadata could stop the readers of events](c2-deep-metadata-stops-readers.md)
-- [C3: a failed delete had a checkpoint stored without end](c3-a-failed-delete-repeated-a-base.md)
-- [C4, C10, C14, C15 and C17i: the store's client misread its library](c4-real-buckets-and-directories.md)
-- [C7: the systemd unit ignored a rebuilt member's data](c7-the-unit-ignored-rebuilt-data.md)
-- [C9. Two certificates of tellers clashed](c9-two-certificates-of-tellers-clashed.md)
 - [C11. Slow bodies with no length held up every other write](c11-bodies-with-no-length.md)
 - [C13: an endpoint with the bucket's name half worked](c13-an-endpoint-with-the-buckets-name.md)
 - [C17a, C17b, C17e. Bodies and times were read loosely](c17b-bodies-and-times-were-read-loosely.md)
 - [C17h, OP1. A cell was read in two ways](c17h-a-cell-was-read-in-two-ways.md)
 - [C17j. Root locked a teller out](c17j-root-locked-a-teller-out.md)
+- [C2. One payer's metadata could stop the readers of events](c2-deep-metadata-stops-readers.md)
+- [C3: a failed delete had a checkpoint stored without end](c3-a-failed-delete-repeated-a-base.md)
+- [C4, C10, C14, C15 and C17i: the store's client misread its library](c4-real-buckets-and-directories.md)
+- [C7: the systemd unit ignored a rebuilt member's data](c7-the-unit-ignored-rebuilt-data.md)
+- [C9. Two certificates of tellers clashed](c9-two-certificates-of-tellers-clashed.md)
 - [CN1, KY4, MO7, CN11. A cancelled key exited 0](cn1-a-cancelled-key-exited-0.md)
-- [CN2. Rows above the header vanished](cn2-rows-above-the-header-vanished.md)
-- [CN3, CT2, CN22, K14. A respelled reference was paid again](cn3-a-respelled-reference-was-paid-again.md)
-- [CN4. On a restored ledger, an import skipped balances with exit 0](cn4-an-import-after-a-restore.md)
-- [CN6. Paid lines were called not sent](cn6-paid-lines-were-called-not-sent.md)
-- [CN8, C1, CN7, C12, C17c. Clients stayed with a bad teller](cn8-clients-stayed-with-a-bad-teller.md)
-- [CN9. A name on stdin needed spaces](cn9-a-name-on-stdin-needed-spaces.md)
 - [CN10. A resend exited 1 while unknown](cn10-a-resend-exited-1-while-unknown.md)
 - [CN12, K15, U13. A respelled name was funded again](cn12-a-respelled-name-was-funded-again.md)
 - [CN14, TB6. The marketplace undid its answers](cn14-the-marketplace-undid-its-answers.md)
@@ -454,6 +448,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [CN17, CN24. Two imports stopped each other](cn17-two-imports-stopped-each-other.md)
 - [CN18. A command refused a key that is not ASCII](cn18-a-command-refused-a-key-that-is-not-ascii.md)
 - [CN19. A freeze ended payments of bills](cn19-a-freeze-ended-payments-of-bills.md)
+- [CN2. Rows above the header vanished](cn2-rows-above-the-header-vanished.md)
 - [CN20, MO13. A released hold counted as paid](cn20-a-released-hold-counted-as-paid.md)
 - [CN21. A payout run that waited through a rebuild paid a line twice](cn21-a-payout-line-paid-twice.md)
 - [CN23. Python's `submit` said `credited` of a lost payment, and sent nothing](cn23-python-repeated-a-lost-answer.md)
@@ -461,6 +456,11 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [CN27. A refund dropped its key](cn27-a-refund-dropped-its-key.md)
 - [CN28. A bill was paid twice when one caller waited through a rebuild](cn28-a-bill-paid-twice.md)
 - [CN29. Python resent a lost order by itself, and cancelled before finality](cn29-python-built-on-what-was-not-final.md)
+- [CN3, CT2, CN22, K14. A respelled reference was paid again](cn3-a-respelled-reference-was-paid-again.md)
+- [CN4. On a restored ledger, an import skipped balances with exit 0](cn4-an-import-after-a-restore.md)
+- [CN6. Paid lines were called not sent](cn6-paid-lines-were-called-not-sent.md)
+- [CN8, C1, CN7, C12, C17c. Clients stayed with a bad teller](cn8-clients-stayed-with-a-bad-teller.md)
+- [CN9. A name on stdin needed spaces](cn9-a-name-on-stdin-needed-spaces.md)
 - [CR1, CR2. A move or a refill over a slow link never ended](cr1-a-move-over-a-slow-link.md)
 - [CR3. A leader that could not write its archive kept the lead](cr3-a-leader-that-cannot-archive.md)
 - [CR4: a restart on a short disk left the member without its index](cr4-a-restart-on-a-short-disk.md)
@@ -468,6 +468,9 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [CU1. `kedge currency` failed after it had added a currency](cu1-a-currency-added-and-called-failed.md)
 - [CU2. A teller that had just started said that a float did not exist](cu2-a-new-teller-finds-no-float.md)
 - [HI1, RC2. A teller's statement dropped lines that were kept](hi1-a-teller-drops-kept-lines.md)
+- [HI11 and RV8: members waited for blocks that a retention had deleted](hi11-a-member-waited-for-pruned-blocks.md)
+- [HI12: a member that was left on the old store raised no alarm](hi12-a-member-left-on-the-old-store.md)
+- [HI13. Over HTTP/1.0, a CSV that broke off looked whole](hi13-a-short-csv-looks-whole.md)
 - [HI2, HI8, HI10. Adjacent periods lost a line across a move](hi2-periods-lose-lines-across-a-move.md)
 - [HI3. Balances before a time held later payments](hi3-a-time-takes-in-later-payments.md)
 - [HI4: an empty member with no retention had the store's history deleted](hi4-an-empty-keeper-had-the-store-deleted.md)
@@ -475,20 +478,20 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [HI6: a signed loss in the store stopped statements for good](hi6-a-signed-loss-stopped-statements.md)
 - [HI7: a retention could not free a full store](hi7-a-full-store-was-never-pruned.md)
 - [HI9. Readers of old events stopped new events for everybody](hi9-old-readers-stop-new-events.md)
-- [HI11 and RV8: members waited for blocks that a retention had deleted](hi11-a-member-waited-for-pruned-blocks.md)
-- [HI12: a member that was left on the old store raised no alarm](hi12-a-member-left-on-the-old-store.md)
-- [HI13. Over HTTP/1.0, a CSV that broke off looked whole](hi13-a-short-csv-looks-whole.md)
 - [K1: one damaged object lost evicted history](k1-one-damaged-object-lost-history.md)
-- [K2 and U3. The loss of one committee undid every shard's final payments](k2-one-lost-committee-undid-every-shard.md)
-- [K4: a second bootstrap was taken though the store had the history (narrowed)](k4-a-second-bootstrap-beside-the-store.md)
-- [K5. A member that went back to a snapshot of its memory was never noticed (narrowed)](k5-a-snapshot-of-memory-went-unnoticed.md)
-- [K6, K3. A copied folder, and a named seat (no fix)](k6-a-copied-folder-on-another-host.md)
 - [K10. A lying leader can stop its committee (tried and failed)](k10-signed-generations-do-not-save-a-committee.md)
+- [K104: a member acknowledged into a removed log file](k104-a-removed-log-still-acknowledged.md)
+- [K105. One node could pose as another to the samples](k105-any-node-passed-for-another.md)
+- [K106: a crash in mid-prune on a full disk kept a member out](k106-a-full-disk-in-mid-prune.md)
+- [K107. An idle client could not find a ledger whose nodes had nearly all moved](k107-an-idle-client-after-many-moves.md)
+- [K108. An empty channel was busy while two leaders missed each other](k108-busy-while-leaders-miss-each-other.md)
+- [K109. False pulls that kept coming lifted a channel's limit](k109-false-pulls-lift-a-limit.md)
 - [K13, CN13, U23, U59. A split number was paid](k13-a-split-number-was-paid.md)
 - [K16 and K66. A closing made an exchange pay one side, or stranded a till's money](k16-an-exchange-pays-one-side.md)
 - [K17. A lost transfer's id named the next payment, once its payer had moved](k17-a-lost-id-after-a-move.md)
 - [K18. `kedge pay --wait acknowledged` exits 0 for a trial payee that is closed](k18-a-closed-trial-payee.md)
 - [K19, R4 and RC1. A funded call was declined for good because its till was short](k19-a-short-till-uses-the-key.md)
+- [K2 and U3. The loss of one committee undid every shard's final payments](k2-one-lost-committee-undid-every-shard.md)
 - [K20. A lost payment was called credited when its twin arrived](k20-a-twins-arrival.md)
 - [K21. A program that ignores `rebuilds` takes a lost payment for final](k21-a-program-that-ignores-rebuilds.md)
 - [K22. A rebuilt shard's old members served commands that had the old file](k22-old-members-served-commands.md)
@@ -504,8 +507,10 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [K36. Two members made every verifier hold 640 MiB each](k36-two-liars-announce-long-proofs.md)
 - [K37. A lone member could fill an auditor's memory](k37-a-lone-member-fills-memory.md)
 - [K39. A teller that had fallen behind paid nothing](k39-a-teller-that-has-fallen-behind.md)
+- [K4: a second bootstrap was taken though the store had the history (narrowed)](k4-a-second-bootstrap-beside-the-store.md)
 - [K40: a member stayed out for a damaged `accounts.bin`](k40-no-start-without-the-first-accounts.md)
 - [K41. A mended endpoint stayed disabled](k41-a-mended-endpoint-stays-disabled.md)
+- [K41b. One event's long `Retry-After` held up every account](k41b-a-long-retry-after-holds-up-others.md)
 - [K42. A large batch that was resent after a move could stay unknown](k42-a-large-resend-never-ended.md)
 - [K43. A backup, audit or export of a large shard timed out](k43-a-long-download-timed-out.md)
 - [K44: a main member that kept more waited for evicted records](k44-a-main-member-waited-for-evicted-records.md)
@@ -513,8 +518,10 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [K47. True disks from just after a seal left a committee halted](k47-true-disks-from-just-after-a-seal.md)
 - [K48. A retired main key stopped a channel for good](k48-a-retired-key-stops-a-channel.md)
 - [K49: a liar could seat a generation that no replacement would pass](k49-a-seat-that-could-not-be-fenced.md)
+- [K5. A member that went back to a snapshot of its memory was never noticed (narrowed)](k5-a-snapshot-of-memory-went-unnoticed.md)
 - [K50. Two liars spoiled a refilling member's cuts](k50-two-liars-spoil-cuts.md)
 - [K54. A drill called late balances wrong](k54-late-balances-were-called-wrong.md)
+- [K6, K3. A copied folder, and a named seat (no fix)](k6-a-copied-folder-on-another-host.md)
 - [K63. Status checks timed out, and were not refused](k63-checks-time-out-in-line.md)
 - [K64. A resend was searched to its end after its caller had gone](k64-a-resend-whose-caller-has-gone.md)
 - [K68, TD2. A moved account could not pay by key while its former shard was stopped](k68-td2-keys-at-a-stopped-former-home.md)
@@ -524,13 +531,8 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [K74. A past balance needed the account's present shard](k74-a-past-balance-needs-the-present-shard.md)
 - [K75. A teller's statement needed a payer's shard that had once been rebuilt](k75-a-statement-needs-a-rebuilt-shard.md)
 - [K92: a walk through stored blocks took over 15 s](k92-a-walk-through-a-slow-store.md)
-- [K104: a member acknowledged into a removed log file](k104-a-removed-log-still-acknowledged.md)
-- [K105. One node could pose as another to the samples](k105-any-node-passed-for-another.md)
-- [K106: a crash in mid-prune on a full disk kept a member out](k106-a-full-disk-in-mid-prune.md)
-- [K107. An idle client could not find a ledger whose nodes had nearly all moved](k107-an-idle-client-after-many-moves.md)
-- [K108. An empty channel was busy while two leaders missed each other](k108-busy-while-leaders-miss-each-other.md)
-- [K109. False pulls that kept coming lifted a channel's limit](k109-false-pulls-lift-a-limit.md)
 - [KY1. One slow clock had keys paid twice after a longer block interval](ky1-one-early-time-ends-the-key-window.md)
+- [KY13. A teller that had just started left `currency` out](ky13-a-new-teller-omits-the-currency.md)
 - [KY2. After a move, a split with a closed payee was partly paid](ky2-a-split-is-partly-paid.md)
 - [KY3. An old use of a key hid the new one after its bucket moved back](ky3-an-old-use-hides-the-new.md)
 - [KY5, MO2, MO8. A resent refund needed its payment](ky5-a-resent-refund-needs-its-leg.md)
@@ -548,21 +550,21 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [LD9 and R12. A float in the wrong currency, and a repayment to the wrong float](ld9-the-wrong-float.md)
 - [LS1. `kedge pay --wait acknowledged` waited for finality](ls1-wait-acknowledged-waited-for-finality.md)
 - [MO1. An owner emptied its frozen account by lowering a credit line](mo1-an-owner-empties-its-frozen-account.md)
-- [MO3 and AN1. Changes of a limit kept the float's money in a till](mo3-a-lower-limit-drains-the-float.md)
-- [MO4, R11, KY7. Lookups needed blocks that could not matter, or waited for lost ones](mo4-refunds-search-too-far-back.md)
-- [MO6, U22 and MO5. A resend debited the dealer again, or was refused for good](mo6-a-late-resend-starts-afresh.md)
-- [MO9. Opening a name whose account had another owner got 200](mo9-a-replayed-opening-hides-a-new-owner.md)
 - [MO10. A dealer could not tell which exchange a debit was for](mo10-a-dealers-debits-are-bare.md)
 - [MO11. A closed account was lent money, and a frozen dealer's exchange was paid](mo11-controls-do-not-bind-tills.md)
 - [MO12. One hold that needed a stopped shard delayed all expiries of a healthy one](mo12-one-hold-delays-all-expiries.md)
 - [MO14, RQ1 and TB4. A request that its owner signed read as what it was not](mo14-a-request-reads-as-what-it-was-not.md)
+- [MO3 and AN1. Changes of a limit kept the float's money in a till](mo3-a-lower-limit-drains-the-float.md)
+- [MO4, R11, KY7. Lookups needed blocks that could not matter, or waited for lost ones](mo4-refunds-search-too-far-back.md)
+- [MO6, U22 and MO5. A resend debited the dealer again, or was refused for good](mo6-a-late-resend-starts-afresh.md)
+- [MO9. Opening a name whose account had another owner got 200](mo9-a-replayed-opening-hides-a-new-owner.md)
+- [OP10, LD5 and OP9. `kedge teller dismiss` left officers, or dismissed the wrong custodian](op10-dismiss-goes-by-the-wrong-key.md)
 - [OP2. After an upgrade, buckets that had moved twice could not pay by key](op2-a-pruned-move-stops-keys.md)
 - [OP4. `kedge dev` left a used ledger at its old level](op4-dev-keeps-an-old-level.md)
 - [OP5. The manual's roll restarted nothing, and exited 0](op5-a-roll-that-restarts-nothing.md)
 - [OP6. A script of preparations that was run again prepared everything twice](op6-a-script-of-preparations-run-again.md)
 - [OP7: a rebuilt shard waited for blocks that 9ce1192c had pruned](op7-a-rebuilt-shard-waited-for-pruned-blocks.md)
 - [OP8, U8. An added shard silently lacked the object store or the key window](op8-an-added-shard-lacks-settings.md)
-- [OP10, LD5 and OP9. `kedge teller dismiss` left officers, or dismissed the wrong custodian](op10-dismiss-goes-by-the-wrong-key.md)
 - [R1. After `last-resort start`, a name paid another customer](r1-the-last-resort-gave-ids-away.md)
 - [R1b. After `last-resort serve`, a lost transfer's id named another](r1b-serve-gave-ids-away.md)
 - [R1c. A teller remembered a name whose opening was lost](r1c-a-teller-remembered-a-lost-name.md)
@@ -576,18 +578,18 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [RC3, RC4. A teller's answer at its timeout was short, or late](rc3-a-tellers-answer-at-its-timeout.md)
 - [RQ2, R10, RQ3 and RQ4. Holds and refunds counted what was not paid](rq2-holds-and-refunds-count-too-much.md)
 - [RV1. A rebuild said that nothing final was lost, though the store lacked final blocks](rv1-a-rebuild-over-a-gap.md)
-- [RV2. A restored ledger gave the backup's balances as those of any earlier time](rv2-balances-from-before-a-restore.md)
-- [RV3 and CN5. On a restored ledger, an owner's resend was refused though it had paid](rv3-an-owners-resend-after-a-restore.md)
-- [RV4. Once the treasury had a new owner, no backup restored with its owners](rv4-a-treasury-with-a-new-owner.md)
-- [RV5: one damaged object hid all older history](rv5-one-damaged-object-hid-older-history.md)
-- [RV6. A statement whose period began before a restore was cut with no sign](rv6-a-period-across-a-restore.md)
-- [RV9. A restore's openings and freezes were refused until the tellers were back](rv9-a-restores-steps-out-of-order.md)
 - [RV10. A backup that lacked its roster passed as whole](rv10-a-backup-without-its-roster.md)
 - [RV11. A restore credited a payment that had come back](rv11-a-restore-credited-a-return.md)
 - [RV12. After a restore, the resend of a split paid a leg twice](rv12-a-resent-split-paid-a-leg-twice.md)
 - [RV13: a false alarm of lost history, which a signature made true](rv13-a-false-alarm-of-lost-history.md)
 - [RV14. A slow backup exited 0, passed its audit, and could not be restored](rv14-a-slow-backup-that-cannot-be-restored.md)
 - [RV17, RV7, RV15. A rebuild trusted the folders that it found](rv17-rebuilt-members-with-no-store.md)
+- [RV2. A restored ledger gave the backup's balances as those of any earlier time](rv2-balances-from-before-a-restore.md)
+- [RV3 and CN5. On a restored ledger, an owner's resend was refused though it had paid](rv3-an-owners-resend-after-a-restore.md)
+- [RV4. Once the treasury had a new owner, no backup restored with its owners](rv4-a-treasury-with-a-new-owner.md)
+- [RV5: one damaged object hid all older history](rv5-one-damaged-object-hid-older-history.md)
+- [RV6. A statement whose period began before a restore was cut with no sign](rv6-a-period-across-a-restore.md)
+- [RV9. A restore's openings and freezes were refused until the tellers were back](rv9-a-restores-steps-out-of-order.md)
 - [A read from the object store had no answer for 15 s](stored-reads-wait-out-their-patience.md)
 - [TA1. A refund that waited through a rebuild was not counted](ta1-a-refund-behind-a-lost-one.md)
 - [TA2: finality did not wait for `objects.wait_ms`](ta2-finality-did-not-wait-for-the-store.md)
@@ -620,6 +622,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [TK4. A closed account takes the leg of an exchange that had begun](tk4-a-closed-account-takes-an-exchanges-leg.md)
 - [TK5. Repeated updates of one account stopped every credit of a channel](tk5-updates-of-one-account-stopped-a-channel.md)
 - [TK6. A capture of a hold whose end was pruned got `not_kept`](tk6-a-pruned-hold-was-not-declined.md)
+- [TL11. At a hung store, a resend with a short timeout always got 504](tl11-a-short-resend-at-a-hung-store.md)
 - [TL2. TypeScript never got a page that took over 11 s](tl2-typescript-never-got-a-slow-page.md)
 - [TL3. A captured hold could not be read while its payee's shard was down](tl3-a-captured-hold-needs-its-payee.md)
 - [TL4. A hold whose capture came back counted as paid](tl4-a-returned-capture-counted-as-paid.md)
@@ -627,7 +630,6 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [TL6. A dismissed custodian's exchange paid one side](tl6-a-dismissed-custodians-exchange.md)
 - [TL7. A reference of 32 digits was paid again once rounded](tl7-a-rounded-id-was-paid-again.md)
 - [TL8, TL10. A follower did not wait at its start, and `?` fitted no schema](tl8-a-follower-does-not-wait-at-its-start.md)
-- [TL11. At a hung store, a resend with a short timeout always got 504](tl11-a-short-resend-at-a-hung-store.md)
 - [TM1. A backup claimed keys that a signed loss had taken](tm1-a-backup-claimed-keys-that-it-lacked.md)
 - [TM2. A partial backup lost a final block that the store had](tm2-a-partial-backup-lost-a-stored-block.md)
 - [TM3. After a rebuild, an unchanged resend to a name got `key_reused`](tm3-a-resend-to-a-lost-name.md)
@@ -647,6 +649,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [TT7. `kedge admit` took a shard that ran an old build](tt7-admit-took-an-old-build.md)
 - [TT8. After a rebuild, a statement gave a returned payment an id that named nothing](tt8-a-return-with-another-id.md)
 - [TU1. Python could not wait for finality on a restored ledger](tu1-python-on-a-restored-ledger.md)
+- [TU3. A cursor from a teller with a fast clock skipped events at another](tu3-a-cursor-forgets-its-age.md)
 - [TU4. Python's wallet gave up beside a payout file](tu4-a-wallet-gave-up-beside-a-payout.md)
 - [TU5. A name that became an ordinary one was funded again](tu5-a-padded-name-was-funded-again.md)
 - [TU6. After a restore, the console called a paid key unused](tu6-the-console-called-an-old-key-unused.md)
@@ -657,19 +660,16 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [TV3: new disks for the main members dropped the deposits](tv3-new-main-disks-dropped-deposits.md)
 - [TV4: a rebuild shortened the key window of a shard of 249b0461](tv4-a-rebuild-shortened-the-key-window.md)
 - [TW1 to TW4. A restore trusted its list of lost payments too far](tw1-the-list-of-lost-payments-was-short.md)
+- [TW2. A restore undid what only stopped members' logs and deposits had](tw2-a-restore-ignored-logs-and-deposits.md)
+- [TW4. A lost old-keys.bin could not be made again](tw4-old-keys-could-not-be-made-again.md)
+- [TW5. A relative path to the store led nowhere](tw5-a-relative-store-was-not-found.md)
+- [TW6. A hung store held up a restore](tw6-a-hung-store-held-up-a-restore.md)
 - [TY2. A rebalance fetched each bucket twice](ty2-a-rebalance-fetched-each-bucket-twice.md)
 - [TY3, TX1. Two stops that fixes brought in (open)](ty3-starting-accounts-are-read-once.md)
 - [TZ1. A silent main shard let a second bootstrap through](tz1-a-silent-main-shard-vouched.md)
 - [TZ2. A restore ignored parity](tz2-a-restore-ignored-parity.md)
 - [TZ3. Parity is not made again after a signed loss (open)](tz3-parity-after-a-signed-loss.md)
 - [U1: a slow store and five lost disks lost final payments](u1-a-slow-store-lost-final-payments.md)
-- [U2. `kedge pay` exited 0 for a payment that a rebuild then lost](u2-commands-ended-before-finality.md)
-- [U4: a member with old damage was called healthy (narrowed)](u4-old-damage-was-called-healthy.md)
-- [U5: a member acknowledged into a covered folder](u5-a-swapped-folder-lost-a-payment.md)
-- [U6: a full disk kept no copy of overwritten orders (narrowed)](u6-a-full-disk-kept-no-overwritten-orders.md)
-- [U7: a layer that both checkpoints share could be wrong unseen](u7-a-shared-layer-was-damaged-unseen.md)
-- [U8. Two members with a shorter key window had keys paid twice](u8-two-short-windows-pay-twice.md)
-- [U9, U14, U37, U54. History was called gone while its keepers were silent](u9-silence-taken-for-pruning.md)
 - [U10. A restore forgot every idempotency key](u10-a-restore-forgot-keys.md)
 - [U11. A leader with a slow clock changed a closed period](u11-a-slow-leader-changes-a-closed-period.md)
 - [U12. A teller with a slow clock made holds that had already expired](u12-a-slow-teller-ends-holds.md)
@@ -677,6 +677,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [U17, TE1. Two signers are told of one payment](u17-two-signers-were-told-of-one-payment.md)
 - [U18, U20. A 200 need not mean paid, and a bare cursor names no account](u18-u20-released-answers.md)
 - [U19. An export showed a debtor as having money](u19-an-export-hides-debts.md)
+- [U2. `kedge pay` exited 0 for a payment that a rebuild then lost](u2-commands-ended-before-finality.md)
 - [U21. A shard that had not heard of a rebuild dealt a lost account's number](u21-a-lost-number-dealt-after-a-move.md)
 - [U24 and K12. A restore undid freezes, new owners and payments that the store still had](u24-a-restore-undid-freezes.md)
 - [U25. One custodian read, froze and closed another's accounts](u25-custodians-freeze-each-other.md)
@@ -689,12 +690,23 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [U33. A stolen node could raise the level](u33-a-stolen-node-raises-the-level.md)
 - [U34, U38. One shard that could not answer stopped all the others](u34-one-dead-machine-stops-every-shard.md)
 - [U34, K46, K76 to K80, U41. Stops that raised no alarm](u34-stops-without-an-alarm.md)
+- [U4: a member with old damage was called healthy (narrowed)](u4-old-damage-was-called-healthy.md)
 - [U40: a lost index came back too slowly on a busy disk](u40-a-lost-index-waited-for-syncs.md)
 - [U41. The roster could fill with no warning](u41-the-roster-fills-in-silence.md)
 - [U42. The program panicked where it could get no random bytes](u42-a-panic-without-dev.md)
 - [U43, TB3, C5, C6. Readers from `now` skipped events, or stopped](u43-now-moves-on.md)
 - [U49. A flood through one teller holds up a payer at another](u49-a-flood-at-another-teller.md)
+- [U5: a member acknowledged into a covered folder](u5-a-swapped-folder-lost-a-payment.md)
 - [U50. A backup saved nothing while any shard was down](u50-no-backup-during-an-outage.md)
 - [U52. A rebalance stopped at a bucket that is too large to move](u52-a-rebalance-stops-at-a-large-bucket.md)
+- [U6: a full disk kept no copy of overwritten orders (narrowed)](u6-a-full-disk-kept-no-overwritten-orders.md)
 - [U65. No storm outlasted the key window, and two fast clocks shortened it](u65-two-fast-clocks-shorten-the-window.md)
+- [U7: a layer that both checkpoints share could be wrong unseen](u7-a-shared-layer-was-damaged-unseen.md)
+- [U8. Two members with a shorter key window had keys paid twice](u8-two-short-windows-pay-twice.md)
+- [U9, U14, U37, U54. History was called gone while its keepers were silent](u9-silence-taken-for-pruning.md)
+- [UC4. A lost keyed payment was never made again if its account had a new owner since](uc4-a-keyed-payment-before-a-new-owner.md)
+- [UC5. A thief's thaw cancelled a freeze at a restore](uc5-a-thaw-cancelled-a-freeze-at-a-restore.md)
+- [UC6, UC7. The last resort could leave its loss unnoted at level 4](uc6-a-restart-forgot-the-suspension.md)
+- [UC8. A repeated last backup left the stale one in place](uc8-a-repeated-backup-kept-the-stale-one.md)
+- [UD1. A rebuild undid an appointment or a dismissal that had exited 0](ud1-a-dismissal-that-a-rebuild-undid.md)
 - [W33 and TN1. Refunds that a payee signed added up to more than their leg](w33-refunds-beyond-their-leg.md)
