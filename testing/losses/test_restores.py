@@ -12,6 +12,7 @@ from testing.open_bugs.ledger import members
 def bring_disks(old, *names):
     """Puts the nodes' data folders where the operator's commands look for them."""
     for name in names:
+        (old.folder / "nodes" / name).mkdir(parents=True, exist_ok=True)
         (old.folder / "nodes" / name / "data").symlink_to(old.data(name))
 
 
@@ -100,6 +101,71 @@ def test_a_last_backup_follows_a_move_that_only_logs_have(site):
     old.attempt("backup", "last", seconds=1)
     new, _ = restore(old, "last.partial", "new", "--partial", "--backup-only")
     assert new.boot().node().balance(payee) == 700
+
+
+def rot_a_log(old):
+    segment = old.data("shard-0-0") / "log-000001"
+    content = bytearray(segment.read_bytes())
+    content[len(content.rstrip(b"\0")) // 2] ^= 4
+    segment.write_bytes(content)
+
+
+def lose_the_nodes_folders(old):
+    shutil.rmtree(old.folder / "nodes")
+
+
+@pytest.mark.parametrize(("mishap", "first"), [(rot_a_log, 0), (lose_the_nodes_folders, 2)])
+def test_a_last_backup_reads_the_sound_disks_that_are_brought(site, mishap, first):
+    old = Deployed(site, has_store=False).init().boot()
+    (payee,) = old.open(1)
+    # The leader's log is read first, and the lanes fill more than one segment of it.
+    old.ask("lead", "shard-0-0")
+    old.new_key("teller.key")
+    old.ask("teller", "init", "teller", "--key", "teller.key", "--rows", 8)
+    for amount in [700, 1, 1]:
+        old.pay(0, payee, amount)
+    old.kill_all()
+    mishap(old)
+    bring_disks(old, *members(0)[first:])
+    old.attempt("backup", "last", seconds=1)
+    new, _ = restore(old, "last.partial", "new", "--partial", "--backup-only")
+    assert new.boot().node().balance(payee) >= 700
+
+
+def test_a_repeated_last_backup_has_no_less_than_the_first(site):
+    old = Deployed(site, shards=2, has_store=False).init().boot()
+    (payee,) = old.open(1)
+    old.ask("backup", "nightly/one")
+    old.pay(0, payee, 700)
+    for lost in [members(1), members(0)]:
+        old.lose(*lost)
+        old.attempt("backup", "last", "--older", "nightly/one", seconds=5)
+    new, _ = restore(old, "last.partial", "new", "--partial", "--backup-only")
+    assert new.boot().node().balance(payee) == 700
+
+
+def test_a_restore_lists_the_thaw_of_an_account_that_the_backup_has_as_frozen(site):
+    old = Deployed(site).init().boot()
+    (account,), teller = old.open(1), old.custodian()
+    teller.update(account, frozen=True, closed=True).ok()
+    old.ask("backup", "before")
+    teller.update(account, frozen=False, closed=False, wait_for="final").ok()
+    old.await_store()
+    old.kill_all()
+    new, _ = restore(old, "before", "new")
+    assert restrictions(new) == [(account, "reopened"), (account, "thawed")]
+
+
+def test_found_keys_are_whole_though_nothing_else_names_their_short_window(site):
+    old = Deployed(site, settings=["block.key_window_hours=24"]).init().boot()
+    old.custodian().update(old.open(1)[0], frozen=True, wait_for="final").ok()
+    old.ask("backup", "before", "--without-keys")
+    old.await_store()
+    old.kill_all()
+    first, _ = restore(old, "before", "first")
+    (old.folder / "operator/topology.toml").unlink()
+    second, _ = restore(old, "before", "second")
+    assert len({(it.folder / "operator/old-keys.bin").read_bytes() for it in (first, second)}) == 1
 
 
 def frozen_after_a_backup(site):

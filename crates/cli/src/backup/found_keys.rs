@@ -47,12 +47,14 @@ pub(super) fn gather(
         writer.take_list(earlier.list, (&place, shard))?;
     }
     let whole_from = writer.take_window(blocks.down_from(last), last, blocks.settings)?;
-    let long_enough = earlier.filter(|it| it.window_hours >= blocks.named_window_hours);
+    let named_hours = blocks.named_window_hours.or(earlier.map(|it| it.window_hours));
+    let window_hours = named_hours.unwrap_or(blocks.settings.key_window_hours);
+    let long_enough = earlier.filter(|it| it.window_hours >= window_hours);
     let whole_from = whole_from.or(long_enough.and_then(|it| it.list.whole_from));
     let has_any = last.0 > 0 && (whole_from.is_some() || !writer.is_empty());
     let list = writer.finish(whole_from)?;
 
-    let found = Found { header, window_hours: blocks.named_window_hours, list };
+    let found = Found { header, window_hours, list };
     if has_any
         && earlier.is_none_or(|it| it.list != list)
         && let Err(error) = found.keep(scratch, &place)

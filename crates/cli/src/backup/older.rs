@@ -41,8 +41,13 @@ impl Older {
         let finished = entries.filter(|it| !it.file_name().to_string_lossy().starts_with(DRAFT));
         let backups = finished.filter_map(|it| Self::open(genesis, &it.path()).ok());
         let mut backups = Vec::from_iter(backups);
-        backups.sort_by_key(|it| it.anchors.iter().map(|it| it.header.height().0).sum::<u64>());
+        backups.sort_by_key(Self::blocks);
         backups
+    }
+
+    /// The sum of its shards' heights.
+    pub(super) fn blocks(&self) -> u64 {
+        self.anchors.iter().map(|it| it.header.height().0).sum()
     }
 
     /// Its bundles past the counts that their destinations have `received`, each with the accounts

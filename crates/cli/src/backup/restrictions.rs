@@ -59,6 +59,10 @@ impl Restrictions {
                 if let Some(Altered { last, least }) = altered {
                     impose(least, last.owner, as_lifted)?;
                 }
+                let last = altered.map(|it| it.last).or(newer.get(id.slot())).unwrap_or(old);
+                for change in lifted(&old, &last).filter(|it| !listed.contains(it)) {
+                    writeln!(lines, "{id},{},{}", as_lifted(change), last.owner)?;
+                }
             }
         }
         Ok((!lines.is_empty()).then(|| format!("account,change,last_owner\n{lines}")))
@@ -93,6 +97,13 @@ fn alter(mut account: Account, alteration: Alteration) -> Account {
         Alteration::Limit(_) => {}
     }
     account
+}
+
+/// The restrictions that an account had in the backup, and no longer had `later`.
+fn lifted(old: &Account, later: &Account) -> impl Iterator<Item = &'static str> {
+    let frozen = (old.terms.is_frozen && !later.terms.is_frozen).then_some("frozen");
+    let closed = (old.terms.is_closed && !later.terms.is_closed).then_some("closed");
+    frozen.into_iter().chain(closed)
 }
 
 /// The name of a change that the old ledger went on to undo.

@@ -21,7 +21,7 @@ use kedge_node::{
 use kedge_shard::{AnchoredBlock, BlockSettings};
 
 use super::{folder::Part, older::Older};
-use crate::{dev, output, provision::Ledger};
+use crate::{dev, last_resort::rebuild::settings_file, output, provision::Ledger};
 
 /// So many blocks are fetched at once.
 const STEP_BLOCKS: usize = 16;
@@ -48,8 +48,8 @@ pub(super) struct Blocks {
     heights: Option<RangeInclusive<u64>>,
     /// They have the longest key window that is known.
     pub(super) settings: BlockSettings,
-    /// The longest key window that the store or the operator names, with no default for the store's.
-    pub(super) named_window_hours: u32,
+    /// The longest key window that the store or the operator names, if either does.
+    pub(super) named_window_hours: Option<u32>,
 }
 
 impl<'a> Survivors<'a> {
@@ -132,7 +132,9 @@ impl<'a> Survivors<'a> {
         let stored = stored.map(|it| *it.start()..=it.end().saturating_add(FOLDER_BLOCKS));
         let stored_hours = relics.key_window_hours()?;
         let settings = with_stored_window(configured, stored_hours);
-        let named_window_hours = configured.key_window_hours.max(stored_hours.unwrap_or(0));
+        let hours = configured.key_window_hours;
+        let is_named = self.ledger.is_some() || hours != BlockSettings::default().key_window_hours;
+        let named_window_hours = is_named.then_some(hours).max(stored_hours);
         let spans = relics.archived_heights().chain(stored);
         let heights =
             spans.reduce(|all, it| *all.start().min(it.start())..=*all.end().max(it.end()));
@@ -200,8 +202,7 @@ impl<'a> Survivors<'a> {
         let Some(ledger) = &self.ledger else { return Vec::new() };
         let load = |seat| {
             let node = member(shard, seat);
-            let path = ledger.node_folder(node).join(file::SETTINGS);
-            let mut config = Config::load(&path, self.assignments).ok()?;
+            let mut config = self.config(ledger, node)?;
             let of_dev = ledger.cluster_file().with_file_name(dev::DATA).join(node.to_string());
             if of_dev.exists() {
                 config.data = of_dev;
@@ -209,6 +210,18 @@ impl<'a> Survivors<'a> {
             Some(config)
         };
         Seat::ALL.into_iter().filter_map(load).collect()
+    }
+
+    /// Makes the rest of a node's folder again, if only its data has been brought.
+    fn config(&self, ledger: &Ledger, node: NodeId) -> Option<Config> {
+        let folder = ledger.node_folder(node);
+        if !folder.join(dev::DATA).exists() {
+            return Config::load(&folder.join(file::SETTINGS), self.assignments).ok();
+        }
+        settings_file(ledger, node)
+            .and_then(|path| Ok(Config::load(&path, self.assignments)?))
+            .inspect_err(|it| output::remark!("The data folder of {node} cannot be read: {it:#}."))
+            .ok()
     }
 }
 

@@ -19,14 +19,16 @@ pub(super) struct MemberDisk {
 
 impl Relics {
     /// Executes the most recent log, which has every committed entry if three disks are left. Another
-    /// follows only if it fails, or no archive has the block that it starts from. Gives the failures.
+    /// follows only if it fails, is cut short by damage, or no archive has the block that it starts
+    /// from. Gives the failures.
     pub fn replay_logs(&mut self) -> Vec<OpenError> {
         let Some(shard) = self.kind.shard else { return Vec::new() };
         self.disks.sort_by_cached_key(|it| Reverse(it.last_entry()));
         let (mut failures, mut is_first) = (Vec::new(), true);
         for disk in &self.disks {
             match self.replay_log(shard, disk, is_first) {
-                Ok(start) if start.0 == 0 || self.archived(start.0).is_some() => break,
+                Ok(None) => {}
+                Ok(Some(start)) if start.0 == 0 || self.archived(start.0).is_some() => break,
                 Ok(_) => is_first = false,
                 Err(error) => failures.push(error),
             }
@@ -43,13 +45,14 @@ impl Relics {
         })
     }
 
-    /// Gives the block that the log starts from.
+    /// Gives the block that the log starts from, unless damage has kept it from its last entry.
     fn replay_log(
         &self,
         shard: ShardId,
         member: &MemberDisk,
         keeps_unanchored: bool,
-    ) -> Result<Height, OpenError> {
+    ) -> Result<Option<Height>, OpenError> {
+        let written = member.last_entry();
         let (chain, source) = self.checkpoint(shard, member)?;
         let (_, log, _) = Log::open(member.disk.clone(), &member.settings, chain.applied())?;
         let keep = |SealedBlock { block, anchor }| match anchor {
@@ -63,9 +66,10 @@ impl Relics {
         // Execution reads no seat, key or setting.
         let (place, key) = ((shard, Seat::ALL[0]), SecretKey::from_seed([0; 32]));
         let start = chain.sealed();
+        let reached = log.entries.last().map_or(chain.applied(), |it| it.position);
         let member = Member::new(self.kind.genesis.clone(), place, key, Default::default(), chain);
         member.reenact(&log.entries, &*source.threads, keep);
-        Ok(start)
+        Ok((Some(reached) >= written).then_some(start))
     }
 
     /// The state that the member would start from.
