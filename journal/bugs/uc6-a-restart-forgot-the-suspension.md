@@ -1,4 +1,4 @@
-# UC6, UC7. The last resort could leave its loss unnoted at level 4
+# UC6, UC7, UE6. The last resort could leave its loss unnoted at level 4
 
 ## How it showed
 
@@ -19,11 +19,10 @@ The elected member logs the suspension at once, and the command exits 0 only whe
 
 That check is at the node's door. The simulator's operator goes past it, and forces only starts that lose nothing.
 
-## What is left
-
-Three members that all restart between the election and the next entry still forget the word. The command is then still running, and gives it again, but the shard may serve before that.
+That left the moment between the forced start and the entry. An independent test of the fix killed the members and the command there, and got a lost id again in 5 tries of 12 (UE6). So each member also writes the word to its disk, ahead of any later write to its log. A full disk can still refuse that file.
 
 ## Tests
 
 - `test_a_restart_after_the_last_resort_gives_no_lost_id_to_another`
 - `a_shard_is_not_started_by_force_unless_its_loss_will_be_noted`
+- `a_suspension_outlasts_a_restart_before_it_is_logged`

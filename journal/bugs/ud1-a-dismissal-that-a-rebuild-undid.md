@@ -1,4 +1,4 @@
-# UD1. A rebuild undid an appointment or a dismissal that had exited 0
+# UD1, UE7. A rebuild undid an appointment or a dismissal that had exited 0
 
 ## How it showed
 
@@ -13,6 +13,8 @@ Both commands ended at the acknowledgement. [Decision 331](../decisions/331-open
 ## Fix
 
 Both wait for finality, by the code that `kedge import` uses, and fail if a shard has lost blocks meanwhile. `kedge currency add` also appoints, but the roster opens its issuer again after a loss.
+
+An independent test of that found that a second `dismiss` said "dismissed already" of one that could still be lost (UE7). It waits too.
 
 ## Cost
 

@@ -38,6 +38,7 @@ mod settings;
 mod shard_role;
 mod stopping;
 mod stored;
+mod suspension_note;
 mod trial;
 mod verifying;
 

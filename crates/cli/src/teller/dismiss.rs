@@ -59,10 +59,14 @@ pub(super) fn run(args: Args) -> Result<()> {
         if work.obstacle.is_some() {
             work.pass(client, client, operator).await?;
         }
-        work.check(client).await?;
-        unconfirmed.await_finality().await.context(
-            "the dismissal is made, but not confirmed; run this again after any rebuild or last resort",
-        )?;
+        // An earlier run's dismissal must not be reported before it is final either.
+        let has_found_none = work.key.is_none() && work.obstacle.is_none();
+        let checked = work.check(client).await;
+        if checked.is_ok() || has_found_none {
+            let advice = "the dismissal is not confirmed; run this again";
+            unconfirmed.await_finality().await.context(advice)?;
+        }
+        checked?;
 
         let Dismissal { end, dismissed, .. } = work;
         let value =

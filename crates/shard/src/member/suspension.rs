@@ -20,17 +20,25 @@ pub(super) struct Suspending {
 }
 
 impl Member {
-    /// Takes the operator's word that entries may be lost.
-    pub fn suspend(&mut self, word: Box<Signed<Suspension>>) -> Result<(), Refusal> {
+    /// Takes the operator's word that entries may be lost. Tells whether it is new here.
+    pub fn suspend(&mut self, word: &Signed<Suspension>) -> Result<bool, Refusal> {
         if word.body.shard != self.context.shard || !word.is_genuine(&self.context.genesis) {
             return Err(Flaw::Signature.into());
         }
         if self.context.roster.level() < Level::STRICT {
             return Err(Refusal::CatchingUp);
         }
-        let known = self.suspending.word.take();
-        self.suspending.word = known.into_iter().chain([word]).max_by_key(|it| it.body.edition);
-        Ok(())
+        let known = &mut self.suspending.word;
+        let is_new = known.as_ref().is_none_or(|it| it.body.edition < word.body.edition);
+        if is_new {
+            *known = Some(Box::new(word.clone()));
+        }
+        Ok(is_new)
+    }
+
+    /// Takes the word that it had before a restart.
+    pub fn recall_suspension(&mut self, word: Option<Box<Signed<Suspension>>>) {
+        self.suspending.word = word;
     }
 
     /// Whether it must only answer reads.

@@ -309,6 +309,31 @@ fn a_shard_that_is_told_to_serve_from_old_disks_gives_no_lost_id_to_another() {
     refuse(&mut dev.command_line("transfer refund 4-1"), "no such transfer");
 }
 
+/// With no majority, no log can have it.
+#[test]
+fn a_suspension_outlasts_a_restart_before_it_is_logged() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (members, cluster) = (named(&dev, "shard-0"), dev.cluster());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { kedge_client::Client::connect(&cluster) }).unwrap();
+    let client = client.with_timeout(crate::common::PATIENCE);
+    let edition = runtime.block_on(client.roster()).unwrap().roster.edition();
+    members[1..].iter().for_each(Node::kill);
+    let word = kedge_ledger::Suspension { shard: kedge_ledger::testing::shard(0), edition };
+    let operator = cluster.operator.as_ref().unwrap();
+    let word = kedge_ledger::Signed::new(cluster.genesis.id(), word, operator);
+    let member = client.node(members[0].name.parse().unwrap());
+    let status = || runtime.block_on(member.status()).ok();
+    eventually("it has no leader", || status().filter(|it| it.leader.is_none()));
+    runtime.block_on(member.ask(kedge_service::Request::Suspend(word.into()))).unwrap();
+    eventually("it is written", || members[0].data_dir.join("suspension").exists().then_some(()));
+
+    members[0].kill();
+    let _again = members[0].restart();
+    let counters = eventually("it answers", status).counters;
+    assert_eq!(counters.get(kedge_service::Counter::SuspendedUntilEdition), edition.next().0);
+}
+
 /// The command of 249b0461 gives these words with no suspension.
 #[test]
 fn a_shard_is_not_started_by_force_unless_its_loss_will_be_noted() {

@@ -101,13 +101,10 @@ fn an_appointment_or_a_dismissal_succeeds_only_once_it_is_final() {
         "teller dismiss 4294967296",
         "teller init new --key new.key --rows 1 --first-lane 8589934592",
     ];
-    for line in lines {
+    for line in [lines[0], lines[1], lines[0]] {
         let mut command = dev.kedge(&Vec::from_iter(line.split(' ')));
-        assert_ne!(
-            run(command.args(["--timeout", "10"]).current_dir(dev.path())).code,
-            0,
-            "{line}"
-        );
+        let ended = run(command.args(["--timeout", "10"]).current_dir(dev.path()));
+        assert!(ended.code != 0 && !ended.to_string().contains("dismissed already"), "{ended}");
     }
 
     let _new = lose_shard(&dev);
