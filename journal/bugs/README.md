@@ -429,6 +429,8 @@ Those that are not fixed come first. Each of them is in the [known issues](../..
 
 Each file says how far its bug is fixed. The open ones are in [the README](../../README.md#known-issues).
 
+- [A new main disk was healthy before it had copied the deposits](a-new-main-disk-was-healthy-without-its-deposits.md)
+- [A refused bootstrap had started another committee (narrowed)](a-refused-bootstrap-started-another-committee.md)
 - [C11. Slow bodies with no length held up every other write](c11-bodies-with-no-length.md)
 - [C13: an endpoint with the bucket's name half worked](c13-an-endpoint-with-the-buckets-name.md)
 - [C17a, C17b, C17e. Bodies and times were read loosely](c17b-bodies-and-times-were-read-loosely.md)
@@ -521,9 +523,12 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [K5. A member that went back to a snapshot of its memory was never noticed (narrowed)](k5-a-snapshot-of-memory-went-unnoticed.md)
 - [K50. Two liars spoiled a refilling member's cuts](k50-two-liars-spoil-cuts.md)
 - [K54. A drill called late balances wrong](k54-late-balances-were-called-wrong.md)
+- [K59, U47. Credits are late while members get new keys](k59-u47-new-keys-delay-credits.md)
 - [K6, K3. A copied folder, and a named seat (no fix)](k6-a-copied-folder-on-another-host.md)
 - [K63. Status checks timed out, and were not refused](k63-checks-time-out-in-line.md)
 - [K64. A resend was searched to its end after its caller had gone](k64-a-resend-whose-caller-has-gone.md)
+- [K65. A teller's batches take the nonces of a payer that is its own lane](k65-a-payer-that-is-its-own-lane.md)
+- [K67. A new disk answers for keys only once it has indexed the whole window (open)](k67-a-new-disk-indexes-its-whole-key-window.md)
 - [K68, TD2. A moved account could not pay by key while its former shard was stopped](k68-td2-keys-at-a-stopped-former-home.md)
 - [K69, K71, K72. Reads that could go round a stopped shard did not](k69-k71-k72-detours.md)
 - [K70. One refund held up every reader of events](k70-a-refund-holds-up-every-reader.md)
@@ -664,11 +669,12 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [TW4. A lost old-keys.bin could not be made again](tw4-old-keys-could-not-be-made-again.md)
 - [TW5. A relative path to the store led nowhere](tw5-a-relative-store-was-not-found.md)
 - [TW6. A hung store held up a restore](tw6-a-hung-store-held-up-a-restore.md)
+- [TW7. A damaged backup hid the freezes in the one before it](tw7-a-damaged-backup-hid-a-freeze.md)
 - [TY2. A rebalance fetched each bucket twice](ty2-a-rebalance-fetched-each-bucket-twice.md)
-- [TY3, TX1. Two stops that fixes brought in (open)](ty3-starting-accounts-are-read-once.md)
+- [TY3, TX1. Two stops that fixes brought in](ty3-starting-accounts-are-read-once.md)
 - [TZ1. A silent main shard let a second bootstrap through](tz1-a-silent-main-shard-vouched.md)
 - [TZ2. A restore ignored parity](tz2-a-restore-ignored-parity.md)
-- [TZ3. Parity is not made again after a signed loss (open)](tz3-parity-after-a-signed-loss.md)
+- [TZ3. Parity was not made again after a signed loss](tz3-parity-after-a-signed-loss.md)
 - [U1: a slow store and five lost disks lost final payments](u1-a-slow-store-lost-final-payments.md)
 - [U10. A restore forgot every idempotency key](u10-a-restore-forgot-keys.md)
 - [U11. A leader with a slow clock changed a closed period](u11-a-slow-leader-changes-a-closed-period.md)
@@ -690,6 +696,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [U33. A stolen node could raise the level](u33-a-stolen-node-raises-the-level.md)
 - [U34, U38. One shard that could not answer stopped all the others](u34-one-dead-machine-stops-every-shard.md)
 - [U34, K46, K76 to K80, U41. Stops that raised no alarm](u34-stops-without-an-alarm.md)
+- [U39. A node that happened to restart migrated its folder for good](u39-a-node-migrates-unasked.md)
 - [U4: a member with old damage was called healthy (narrowed)](u4-old-damage-was-called-healthy.md)
 - [U40: a lost index came back too slowly on a busy disk](u40-a-lost-index-waited-for-syncs.md)
 - [U41. The roster could fill with no warning](u41-the-roster-fills-in-silence.md)
@@ -702,11 +709,23 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [U6: a full disk kept no copy of overwritten orders (narrowed)](u6-a-full-disk-kept-no-overwritten-orders.md)
 - [U65. No storm outlasted the key window, and two fast clocks shortened it](u65-two-fast-clocks-shorten-the-window.md)
 - [U7: a layer that both checkpoints share could be wrong unseen](u7-a-shared-layer-was-damaged-unseen.md)
+- [U76. A story's payment overtook the orders of its load](u76-a-story-overtook-its-load.md)
 - [U8. Two members with a shorter key window had keys paid twice](u8-two-short-windows-pay-twice.md)
 - [U9, U14, U37, U54. History was called gone while its keepers were silent](u9-silence-taken-for-pruning.md)
+- [UA1, UA2. Reads of what only one member kept never ended](ua1-ua2-a-lone-keeper.md)
+- [UA3. Newest first, a period that was kept was refused as pruned](ua3-a-kept-period-is-called-pruned.md)
+- [UB1. The clients' `follow("now")` skipped events while a teller hung](ub1-a-follower-from-now-starts-late.md)
+- [UB2. A relay that started before its `from` disabled the endpoint](ub2-a-future-start-disables-an-endpoint.md)
+- [UB3. A line that a captured hold had paid got its whole file refused](ub3-a-captured-hold-had-its-file-refused.md)
+- [UB4. An edited line of an import passed for a used account](ub4-an-edited-line-passed-for-a-used-account.md)
+- [UB5. A currency's code needed the main shard](ub5-a-currencys-code-needed-the-main-shard.md)
+- [UC1. An upgrade during an outage of the store left later payments at risk](uc1-an-upgrade-in-an-outage-of-the-store.md)
+- [UC2. One member without `objects.url` let blocks become final with no copy (open)](uc2-a-member-without-the-store-opened-the-gate.md)
+- [UC3. Parity mended nothing while the store took no write](uc3-parity-needed-a-store-that-takes-writes.md)
 - [UC4. A lost keyed payment was never made again if its account had a new owner since](uc4-a-keyed-payment-before-a-new-owner.md)
 - [UC5. A thief's thaw cancelled a freeze at a restore](uc5-a-thaw-cancelled-a-freeze-at-a-restore.md)
-- [UC6, UC7. The last resort could leave its loss unnoted at level 4](uc6-a-restart-forgot-the-suspension.md)
+- [UC6, UC7, UE6. The last resort could leave its loss unnoted at level 4](uc6-a-restart-forgot-the-suspension.md)
 - [UC8. A repeated last backup left the stale one in place](uc8-a-repeated-backup-kept-the-stale-one.md)
-- [UD1. A rebuild undid an appointment or a dismissal that had exited 0](ud1-a-dismissal-that-a-rebuild-undid.md)
+- [UD1, UE7. A rebuild undid an appointment or a dismissal that had exited 0](ud1-a-dismissal-that-a-rebuild-undid.md)
+- [UE1 to UE5. A last backup or a restore passed over what had survived](ue4-a-restore-passed-over-sound-disks.md)
 - [W33 and TN1. Refunds that a payee signed added up to more than their leg](w33-refunds-beyond-their-leg.md)
