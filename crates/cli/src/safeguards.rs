@@ -82,3 +82,27 @@ impl Safeguards {
         Ok(())
     }
 }
+
+/// Whether two colleagues of `node` have an object store. It must then have one too, since as leader
+/// it would otherwise let blocks become final with no copy outside its committee.
+pub(crate) fn needs_store<'a>(
+    node: NodeId,
+    statuses: impl IntoIterator<Item = &'a Status>,
+) -> bool {
+    let is_colleague = |it: &&Status| it.node != node && node.seat_of(it.node).is_some();
+    statuses.into_iter().filter(is_colleague).filter(|it| has_store(it)).count() >= 2
+}
+
+/// The alarm for a `member` that lacks its colleagues' object store.
+pub(crate) fn missing_store<'a>(
+    member: &Status,
+    statuses: impl IntoIterator<Item = &'a Status>,
+) -> Option<&'static str> {
+    let has_said = member.counters.get(Counter::FirstDealt) > 0;
+    (has_said && !has_store(member) && needs_store(member.node, statuses))
+        .then_some("objects.url is not set, and its colleagues have an object store")
+}
+
+fn has_store(status: &Status) -> bool {
+    status.counters.get(Counter::HasObjectStore) > 0
+}

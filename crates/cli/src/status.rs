@@ -11,7 +11,7 @@ use serde::Serialize;
 use crate::{
     output::{self, table},
     record::utc,
-    safeguards::Safeguards,
+    safeguards::{self, Safeguards},
     switched_off,
     target::Target,
 };
@@ -161,6 +161,10 @@ impl Overview {
         for Status { node, readiness, waiting_for, alarms, .. } in statuses(self.nodes()) {
             lines.extend(waiting_for.iter().map(|what| format!("{node} is {readiness}: {what}")));
             lines.extend(alarms.iter().map(|alarm| format!("ALARM at {node}: {alarm}")));
+        }
+        for member in statuses(self.nodes()) {
+            let alarm = safeguards::missing_store(member, statuses(self.nodes()));
+            lines.extend(alarm.map(|alarm| format!("ALARM at {}: {alarm}", member.node)));
         }
         let ledger = Safeguards::of_ledger(statuses(self.nodes()));
         for (shard, own) in Safeguards::by_committee(statuses(self.nodes())) {

@@ -331,6 +331,26 @@ fn no_shard_is_added_without_the_store_or_the_key_window_that_the_others_have() 
     });
 }
 
+#[test]
+fn a_machine_without_its_colleagues_store_is_not_made_and_does_not_pass_for_a_replacement() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (node, file) = (dev.node("shard-0-4"), dev.path().join("nodes/shard-0-4/node.toml"));
+    node.kill();
+    fs::write(&file, fs::read_to_string(&file).unwrap().replace("url =", "#")).unwrap();
+    let says_so = |command: &mut Command| {
+        let output = command.output().unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        said.contains("objects.url is not set").then_some(output.status.success())
+    };
+    let replace = || says_so(&mut operate(dev.path(), "replace --node shard-0-4 --fence"));
+    assert!(!eventually("it is refused for its settings", replace));
+
+    let _restarted = node.restart();
+    eventually("the status has an alarm", || says_so(&mut dev.command_line("status")));
+    let wait = ["wait", "shard-0-4", "--generation", "0", "--timeout", "1"];
+    assert!(!eventually("the wait fails", || says_so(&mut dev.kedge(&wait))));
+}
+
 /// The static binary is in that state wherever there is no `/dev`.
 #[test]
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
