@@ -720,7 +720,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [UB4. An edited line of an import passed for a used account](ub4-an-edited-line-passed-for-a-used-account.md)
 - [UB5. A currency's code needed the main shard](ub5-a-currencys-code-needed-the-main-shard.md)
 - [UC1. An upgrade during an outage of the store left later payments at risk](uc1-an-upgrade-in-an-outage-of-the-store.md)
-- [UC2. One member without `objects.url` let blocks become final with no copy (open)](uc2-a-member-without-the-store-opened-the-gate.md)
+- [UC2. One member without `objects.url` let blocks become final with no copy (narrowed)](uc2-a-member-without-the-store-opened-the-gate.md)
 - [UC3. Parity mended nothing while the store took no write](uc3-parity-needed-a-store-that-takes-writes.md)
 - [UC4. A lost keyed payment was never made again if its account had a new owner since](uc4-a-keyed-payment-before-a-new-owner.md)
 - [UC5. A thief's thaw cancelled a freeze at a restore](uc5-a-thaw-cancelled-a-freeze-at-a-restore.md)
@@ -728,4 +728,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [UC8. A repeated last backup left the stale one in place](uc8-a-repeated-backup-kept-the-stale-one.md)
 - [UD1, UE7. A rebuild undid an appointment or a dismissal that had exited 0](ud1-a-dismissal-that-a-rebuild-undid.md)
 - [UE1 to UE5. A last backup or a restore passed over what had survived](ue4-a-restore-passed-over-sound-disks.md)
+- [UF1, UF3. Two new guards took silence for a good answer](uf1-silence-passed-for-an-answer.md)
+- [UF2. A last backup stops at a move whose source still runs (open)](uf2-a-last-backup-stops-at-an-arrival.md)
+- [UF4. A backup after a thief's thaw hid the freeze in the one before](uf4-a-later-backup-hid-a-freeze.md)
 - [W33 and TN1. Refunds that a payee signed added up to more than their leg](w33-refunds-beyond-their-leg.md)

@@ -118,6 +118,8 @@ def test_a_node_migrates_only_once_its_peers_of_the_first_release_have_stopped(t
                 for _ in range(3):
                     greet_as_the_first_release(listener, nodes / peer)
                     assert identity.read_bytes() == before
+                    # A call that breaks off does not show that the peer has stopped.
+                    listener.accept()[0].close()
                 listener.close()
                 eventually("it has migrated", lambda: identity.read_bytes() != before)
             finally:

@@ -27,6 +27,12 @@ def test_the_level_does_not_rise_while_the_store_lacks_a_final_block(site):
         teller.post("transfers", terms(issuer, payee, 1, wait_for="settled")).ok()
     refusal = ledger.attempt("upgrade", seconds=5).stderr
     assert "nothing was switched: the object store lacks the final block" in refusal
+    shards = members(0) + members(1)
+    ledger.kill(*shards)
+    without = [f"--without={name}" for name in shards]
+    assert "nothing was switched" in ledger.attempt("upgrade", *without, seconds=5).stderr
+    ledger.start(*shards)
     store.unlink()
     away.rename(store)
+    ledger.ask("wait")
     assert "from level 3 to level 4" in ledger.ask("upgrade")

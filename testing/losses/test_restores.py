@@ -221,6 +221,17 @@ def test_a_damaged_newest_backup_does_not_hide_the_freeze_in_the_one_before(site
     assert restrictions(restore(old, "monday", "new")[0]) == [(account, "frozen")]
 
 
+def test_a_backup_after_a_thaw_does_not_hide_the_freeze_in_the_one_before(site):
+    old = Deployed(site, has_store=False).init().boot()
+    (account,), teller = old.open(1), old.custodian()
+    old.ask("backup", "monday")
+    for day, frozen in [("tuesday", True), ("wednesday", False)]:
+        teller.update(account, frozen=frozen).ok()
+        old.ask("backup", day)
+    old.kill_all()
+    assert restrictions(restore(old, "monday", "new")[0]) == [(account, "thawed")]
+
+
 def test_a_second_restore_makes_the_same_old_keys_though_the_store_is_gone(site):
     old, _ = frozen_after_a_backup(site)
     first, _ = restore(old, "before", "first")

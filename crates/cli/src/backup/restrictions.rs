@@ -24,23 +24,25 @@ impl Restrictions {
         of_bucket.entry(id.slot()).or_default().push((anchored, alteration));
     }
 
-    /// Restricts the accounts of `backup` by those changes, and by how a `newer` backup has them. It
-    /// puts them among the `changed` ones, and lists them as CSV if there are any.
+    /// Restricts the accounts of `backup` by those changes, and by the `newer` backups, newest
+    /// first. It puts them among the `changed` ones, and lists them as CSV if there are any.
     pub(super) fn impose(
         mut self,
         backup: impl Fn(BucketId) -> Result<Residents>,
-        newer: Option<impl Fn(BucketId) -> Result<Residents>>,
+        newer: &[impl Fn(BucketId) -> Result<Residents>],
         changed: &mut BTreeMap<AccountId, Account>,
     ) -> Result<Option<String>> {
         let mut lines = String::new();
         for bucket in BucketId::first(BUCKETS) {
             let mut alterations = self.0.remove(&bucket).unwrap_or_default();
-            if alterations.is_empty() && newer.is_none() {
+            if alterations.is_empty() && newer.is_empty() {
                 continue;
             }
-            let newer = newer.as_ref().map(|read| read(bucket)).transpose()?.unwrap_or_default();
+            let newer: Vec<_> = newer.iter().map(|read| read(bucket)).collect::<Result<_>>()?;
             for (id, old) in backup(bucket)?.of(bucket).filter(|(_, it)| !it.terms.role.is_hold()) {
                 let altered = alterations.remove(&id.slot()).map(|all| Altered::of(old, all));
+                let mut between = newer.iter().filter_map(|it| it.get(id.slot()));
+                let newest = between.next();
                 let mut listed = Vec::new();
                 let mut impose = |later: Account, owner, name: fn(&str) -> &str| {
                     let mut account = changed.get(&id).copied().unwrap_or(old);
@@ -53,13 +55,14 @@ impl Restrictions {
                     }
                     anyhow::Ok(())
                 };
-                for later in altered.iter().map(|it| it.last).chain(newer.get(id.slot())) {
+                for later in altered.iter().map(|it| it.last).chain(newest) {
                     impose(later, later.owner, |change| change)?;
                 }
                 if let Some(Altered { last, least }) = altered {
                     impose(least, last.owner, as_lifted)?;
                 }
-                let last = altered.map(|it| it.last).or(newer.get(id.slot())).unwrap_or(old);
+                let last = altered.map(|it| it.last).or(newest).unwrap_or(old);
+                between.try_for_each(|it| impose(it, last.owner, as_lifted))?;
                 for change in lifted(&old, &last).filter(|it| !listed.contains(it)) {
                     writeln!(lines, "{id},{},{}", as_lifted(change), last.owner)?;
                 }

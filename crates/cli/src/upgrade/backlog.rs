@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, time::Duration};
 use anyhow::{Result, bail};
 use kedge_client::Client;
 use kedge_ledger::{NodeId, ShardId};
-use kedge_service::{Counter, Readiness};
+use kedge_service::{Counter, Readiness, Status};
 use tokio::time::{Instant, sleep};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,32 +24,53 @@ struct Heights {
 /// that is only slow stops nothing.
 pub(super) async fn await_stored(client: &Client, timeout: Duration) -> Result<()> {
     let deadline = Instant::now() + timeout;
-    let mut awaited = heights(client).await;
+    let statuses =
+        async || client.with_timeout(STATUS_TIMEOUT).status().await.into_values().flatten();
+    let first = Vec::from_iter(statuses().await);
+    let mut awaited = heights(first.iter().cloned());
+    if first.iter().any(has_store) {
+        // A shard that cannot say what it has stored counts as having stored nothing.
+        for header in client.cut(None).await?.anchors.iter().map(|it| it.header) {
+            let is_member =
+                |it: &Status| matches!(it.node, NodeId::Shard(shard, _) if shard == header.shard());
+            if !first.iter().any(|it| is_member(it) && has_caught_up(it)) {
+                awaited.insert(header.shard(), Heights { anchored: header.height().0, stored: 0 });
+            }
+        }
+    }
     loop {
         awaited.retain(|_, it| it.stored < it.anchored);
         let Some((shard, first)) = awaited.first_key_value() else { return Ok(()) };
         if Instant::now() >= deadline {
             bail!(
-                "the object store lacks the final block {} of shard {shard}, so that shard could \
-                 not be rebuilt. Mend the store, and wait until the counter blocks_not_stored falls; \
-                 see docs/operating/object-store.md#alarms",
+                "the object store lacks the final block {} of shard {shard}, or no member is up to \
+                 show that it has it. Start the shard or mend the store, and wait until the counter \
+                 blocks_not_stored falls; see docs/operating/object-store.md#alarms",
                 first.stored.saturating_add(1)
             );
         }
         sleep(POLL_INTERVAL).await;
-        for (shard, now) in heights(client).await {
+        for (shard, now) in heights(statuses().await) {
             awaited.entry(shard).and_modify(|it| it.stored = now.stored);
         }
     }
 }
 
+fn has_store(status: &Status) -> bool {
+    status.counters.get(Counter::HasObjectStore) > 0
+}
+
+fn has_caught_up(status: &Status) -> bool {
+    matches!(status.readiness, Readiness::FillingHistory | Readiness::Healthy)
+}
+
 /// Leaves out the shards that have no store, or no member that has caught up.
-async fn heights(client: &Client) -> BTreeMap<ShardId, Heights> {
+fn heights(statuses: impl Iterator<Item = Status>) -> BTreeMap<ShardId, Heights> {
     let mut shards = BTreeMap::<_, Vec<Heights>>::new();
-    for status in client.with_timeout(STATUS_TIMEOUT).status().await.into_values().flatten() {
+    for status in statuses {
         if let NodeId::Shard(shard, _) = status.node
-            && status.counters.get(Counter::HasObjectStore) > 0
-            && matches!(status.readiness, Readiness::FillingHistory | Readiness::Healthy)
+            && has_store(&status)
+            && has_caught_up(&status)
         {
             let anchored = status.anchored.0;
             let stored = anchored.saturating_sub(status.counters.get(Counter::BlocksNotStored));

@@ -1,5 +1,7 @@
 //! Asking which peers still run the first release, before this node has links of its own.
 
+use std::io::ErrorKind;
+
 use futures_util::future::join_all;
 use kedge_client::Resolver;
 use kedge_ledger::NodeId;
@@ -15,18 +17,24 @@ use super::{
 use crate::{Directory, pki::Tls};
 
 /// The main members and colleagues of `node` that answer with an earlier version of the protocol.
+/// One that is `known` to have done so counts until it refuses a connection, or gives a later version.
 pub(crate) async fn elders(
     node: NodeId,
     tls: &Tls,
     directory: &Directory,
     settings: LinkSettings,
+    known: &[NodeId],
 ) -> Vec<NodeId> {
     let is_asked =
         |peer| peer != node && (matches!(peer, NodeId::Main(_)) || node.seat_of(peer).is_some());
     let ask = async |(&peer, address): (&NodeId, &String)| {
         let version = version_of(peer, address, tls, settings);
-        let version = timeout(settings.stall() * HANDSHAKE_STALLS, version).await.ok()?.ok()?;
-        (version < VERSION).then_some(peer)
+        let is_old = match timeout(settings.stall() * HANDSHAKE_STALLS, version).await {
+            Ok(Ok(version)) => version < VERSION,
+            Ok(Err(LinkError::Io(error))) if error.kind() == ErrorKind::ConnectionRefused => false,
+            _ => known.contains(&peer),
+        };
+        is_old.then_some(peer)
     };
     let asked = directory.iter().filter(|(peer, _)| is_asked(**peer));
     join_all(asked.map(&ask)).await.into_iter().flatten().collect()
