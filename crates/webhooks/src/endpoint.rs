@@ -10,8 +10,8 @@ use std::{
 };
 
 use futures_util::{
-    FutureExt, StreamExt, TryStreamExt,
-    future::{try_join, try_join_all},
+    FutureExt, StreamExt, TryFutureExt, TryStreamExt,
+    future::{pending, try_join, try_join_all},
     stream::poll_fn,
 };
 use kedge_client::Client;
@@ -49,6 +49,15 @@ pub(crate) struct Endpoint {
     pub(crate) stream: Arc<Stream<Ledger>>,
 }
 
+/// Why deliveries cannot go on.
+#[derive(Debug, thiserror::Error)]
+enum Stop {
+    #[error(transparent)]
+    Unread(Error),
+    #[error("{0}")]
+    Other(String),
+}
+
 /// What the batches share with the accounts that are behind. All run in one task.
 struct Run {
     /// The end of the newest batch. An account that is behind must deliver its events up to here itself.
@@ -78,7 +87,7 @@ impl Endpoint {
         span.in_scope(|| tracing::error!("disabled until the relay is restarted, since {why}"));
     }
 
-    async fn relay(&self) -> Result<Infallible, String> {
+    async fn relay(&self) -> Result<Infallible, Stop> {
         let reader = self.persist(|| self.open()).await?;
         // After a restart, `now` would be a later place.
         self.cursor.reach(reader.position());
@@ -89,7 +98,7 @@ impl Endpoint {
                 _ = laggards.send((account, after, Instant::now()));
             }
         });
-        self.cursor.save().await.map_err(|error| explain(&error))?;
+        self.cursor.save().await.map_err(|error| Stop::Other(explain(&error)))?;
         tracing::info!("goes on after {}", self.stream.wording().cursor(reader.position()));
         let run = &Run {
             read: Mutex::new(reader.position()),
@@ -97,7 +106,9 @@ impl Endpoint {
             readers: Semaphore::new(self.settings.concurrency),
             oldest: Mutex::default(),
         };
-        let catch_up = |(account, after, due)| self.catch_up(account, after, due, run);
+        let catch_up = |(account, after, due)| {
+            self.catch_up(account, after, due, run).or_else(move |stop| self.strand(account, stop))
+        };
         let laggards = poll_fn(|context| set_aside.poll_recv(context)).map(Ok);
         let both =
             try_join(self.lead(reader, run), laggards.try_for_each_concurrent(None, catch_up));
@@ -105,7 +116,7 @@ impl Endpoint {
     }
 
     /// Delivers the events of all accounts that are not behind.
-    async fn lead(&self, mut reader: Reader<Ledger>, run: &Run) -> Result<Infallible, String> {
+    async fn lead(&self, mut reader: Reader<Ledger>, run: &Run) -> Result<Infallible, Stop> {
         loop {
             let start = reader.position();
             let mut events = match self.gather(&mut reader).await {
@@ -122,7 +133,7 @@ impl Endpoint {
     async fn persist<T, F: Future<Output = Result<T, Error>>>(
         &self,
         attempt: impl Fn() -> F,
-    ) -> Result<T, String> {
+    ) -> Result<T, Stop> {
         loop {
             match attempt().await {
                 Ok(done) => return Ok(done),
@@ -175,10 +186,10 @@ impl Endpoint {
         Ok(())
     }
 
-    async fn wait_out(&self, error: Error) -> Result<(), String> {
+    async fn wait_out(&self, error: Error) -> Result<(), Stop> {
         self.vitals.read_failures.inc();
         if !error.is_transient() {
-            return Err(error.to_string());
+            return Err(Stop::Unread(error));
         }
         tracing::warn!("waits for the ledger: {error}");
         sleep(RETRY_PAUSE).await;
@@ -200,7 +211,7 @@ impl Endpoint {
 
     /// Each account's events go in order, in one lane. The lanes go side by side. The batch is all
     /// that comes after `start`.
-    async fn deliver(&self, start: Position, events: &[Event], run: &Run) -> Result<(), String> {
+    async fn deliver(&self, start: Position, events: &[Event], run: &Run) -> Result<(), Stop> {
         let concurrency = self.settings.concurrency;
         let mut lanes = vec![Vec::new(); concurrency];
         for (index, event) in events.iter().enumerate() {
@@ -220,7 +231,7 @@ impl Endpoint {
                 }
                 self.note_done(events, index, &mut batch.lock(), run);
             }
-            Ok::<_, String>(())
+            Ok::<_, Stop>(())
         };
         try_join_all(lanes.into_iter().map(run_lane)).await.map(drop)
     }
@@ -235,9 +246,9 @@ impl Endpoint {
         &self,
         message: &Message,
         set_aside: impl FnMut(Instant) -> bool,
-    ) -> Result<(), String> {
+    ) -> Result<(), Stop> {
         let Settings { receiver, patience, .. } = &self.settings;
-        receiver.deliver(message, *patience, &self.vitals, set_aside).await
+        receiver.deliver(message, *patience, &self.vitals, set_aside).await.map_err(Stop::Other)
     }
 
     /// Leaves the events of `account` from `after` on to [`catch_up`](Self::catch_up), if there is room.
@@ -260,7 +271,7 @@ impl Endpoint {
         mut after: Position,
         mut due: Instant,
         run: &Run,
-    ) -> Result<(), String> {
+    ) -> Result<(), Stop> {
         while let Some((position, refused)) =
             Box::pin(self.gain_ground(account, after, &mut due, run)).await?
         {
@@ -281,7 +292,7 @@ impl Endpoint {
         after: Position,
         due: &mut Instant,
         run: &Run,
-    ) -> Result<Option<(Position, Message)>, String> {
+    ) -> Result<Option<(Position, Message)>, Stop> {
         let _turn = run.readers.acquire().await;
         let filter = Filter { accounts: Some(vec![account..=account]), buckets: None };
         let open = || self.stream.open(Start::After(after), filter.clone());
@@ -312,6 +323,17 @@ impl Endpoint {
             }
         }
         Ok(None)
+    }
+
+    /// An account whose next events are pruned stays behind for good, and keeps the cursor before them.
+    /// Any other `stop` is the whole endpoint's.
+    async fn strand(&self, account: AccountId, stop: Stop) -> Result<(), Stop> {
+        let Stop::Unread(Error::NotKept) = stop else { return Err(stop) };
+        let _overdue = self.vitals.note_overdue();
+        tracing::error!(
+            "disabled for account {account} until the cursor is moved on, since {stop}"
+        );
+        pending().await
     }
 
     fn note_done(&self, events: &[Event], index: usize, batch: &mut Batch, run: &Run) {
