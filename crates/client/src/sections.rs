@@ -1,10 +1,10 @@
 //! The blocks behind events. No header vouches for a section, so two members must give the same.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kedge_api::Error;
-use kedge_ledger::{Place, SEATS, Seat, ShardId};
-use kedge_service::{Query, Refusal, Reply, Request, Section, Sections};
+use kedge_ledger::{Place, Seat, ShardId};
+use kedge_service::{Query, Reply, Request, Section, Sections};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -20,13 +20,8 @@ impl Client {
     pub async fn sections(&self, shard: ShardId, from: Place) -> Result<Vec<Section>, Error> {
         let committee = self.committee(shard).await?;
         let heard = &Mutex::new(BTreeMap::<_, Vec<Section>>::new());
-        let pruners = &Mutex::new(BTreeSet::new());
         let attempt = |member: Member| async move {
-            let mut sections = sections_of(&member, from).await.inspect_err(|error| {
-                if matches!(error, Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) {
-                    pruners.lock().insert(member.id());
-                }
-            })?;
+            let mut sections = sections_of(&member, from).await?;
             let is_first = {
                 let mut heard = heard.lock();
                 for (&witness, said) in heard.iter().filter(|(it, _)| **it != member.id()) {
@@ -42,10 +37,6 @@ impl Client {
             if is_first {
                 // A failure has a third member asked, and the second is usually about to answer.
                 sleep(SEARCH_HEDGE).await;
-            }
-            // A block that only one member keeps can never be confirmed.
-            if pruners.lock().len() >= SEATS - 1 {
-                return Err(Refusal::NotKept.into());
             }
             Err(unconfirmed(member.id()))
         };

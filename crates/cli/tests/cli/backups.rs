@@ -279,6 +279,25 @@ fn a_backup_that_lacks_the_first_blocks_of_the_key_window_does_not_claim_every_k
 }
 
 #[test]
+fn a_backup_takes_from_the_indexes_the_keys_of_blocks_that_only_one_member_keeps() {
+    let dev = Dev::with_teller(&["--shards", "1", "--custodial"]);
+    dev.ask("transfer pay 1 2 1 --config teller");
+    dev.ask("pay 3 4 1 --wait final");
+    let proxy = Proxy::start(&dev);
+    let cut = proxy.runtime.block_on(async { proxy.client().cut(None).await.unwrap() });
+    let kept = Place { height: cut.anchors[0].header.height().next(), index: 0 };
+    proxy.fail(move |node, request| {
+        let is_old = matches!(request, Request::Query(Query::Feed { from, .. }) if *from < kept);
+        (is_old && node.seat()?.index() > 0).then(|| Refusal::Pruned(kept.into()).into())
+    });
+    succeed(&mut proxy.kedge("backup backup"));
+    let restored =
+        restore(dev.path(), TempDir::new().unwrap().path()).arg("--backup-only").output().unwrap();
+    let said = String::from_utf8_lossy(&restored.stderr);
+    assert!(restored.status.success() && !said.contains("not every idempotency key"), "{said}");
+}
+
+#[test]
 fn a_backup_asks_for_no_long_page_before_a_short_one_has_come_quickly() {
     let dev = Dev::with_teller(&["--shards", "1", "--custodial"]);
     dev.ask("transfer pay 1 2 1 --config teller");
