@@ -70,6 +70,14 @@ impl Permit {
     pub(crate) fn covers(&self, account: AccountId) -> bool {
         self.accounts.as_ref().is_none_or(|ranges| ranges.iter().any(|it| it.contains(&account)))
     }
+
+    /// The accounts that it covers, unless they are more than `most`.
+    pub(crate) fn few_accounts(&self, most: usize) -> Option<Vec<AccountId>> {
+        let numbers =
+            self.accounts.as_ref()?.iter().flat_map(|it| it.start().get()..=it.end().get());
+        let first = Vec::from_iter(numbers.flat_map(AccountId::new).take(most + 1));
+        (first.len() <= most).then_some(first)
+    }
 }
 
 /// Why a token opens nothing.

@@ -380,3 +380,44 @@ fn a_refund_that_no_member_has_indexed_by_its_leg_is_replayed_once_that_is_prune
     assert_eq!(refund("return")["id"], first["id"]);
     assert_eq!(refund("another")["reason"], "not_kept");
 }
+
+/// Resends a declined refund of a pruned payment, which no member has indexed by its leg.
+fn resend_a_declined_refund(token_flags: &[&str]) {
+    let dev = Dev::with_teller(&[]);
+    let (proxy, folder) = (Proxy::start(&dev), dev.path().join("teller"));
+    fs::copy(dev.path().join("proxied.toml"), dev.cluster_file()).unwrap();
+    let mut teller = Teller::start(&folder);
+    let route = format!("POST /v1/transfers/{}/refunds", eventually("it pays", || teller.pay(1)));
+    dev.ask(&format!("transfer pay 2 4 {} --config teller", BALANCE + 1));
+    let mut token = kedge(["teller", "token", "refund", "--config"]);
+    teller.token = succeed(token.arg(&folder).args(token_flags)).trim().into();
+    let refund = |key| -> Value {
+        serde_json::from_str(&teller.call(&route, key, r#"{"timeout_ms": 60000}"#).unwrap())
+            .unwrap()
+    };
+    assert_eq!(refund("return")["status"], "declined");
+
+    proxy.fail(|_, it| matches!(it, Request::Order(_)).then_some(Refusal::NotKept.into()));
+    proxy.edit(|_, request| {
+        if let Request::Query(Query::LastInSeries(series)) = request {
+            *series = KeySeries([0; _]);
+        }
+    });
+    assert_ne!(refund("another")["status"], "declined");
+    let again = refund("return");
+    // A ledger that is dropped in a panic keeps its folder.
+    drop((teller, proxy, dev));
+    assert_eq!(again["status"], "declined", "the resend is refused: {again}");
+}
+
+#[test]
+fn a_declined_refund_that_is_not_indexed_is_replayed_to_a_token_for_few_accounts() {
+    resend_a_declined_refund(&["--accounts", "2-9,900000"]);
+}
+
+/// TH8.
+#[test]
+#[should_panic(expected = "the resend is refused")]
+fn a_declined_refund_that_is_not_indexed_is_replayed_to_a_token_for_all_accounts() {
+    resend_a_declined_refund(&[]);
+}

@@ -6,7 +6,7 @@ use axum::{http::StatusCode, response::Response};
 use futures_util::future::{Either, select};
 use kedge_client::Error;
 use kedge_ledger::{AccountId, Amount, MAX_STEPS, OrderId, Record, Reference, ScopedKey};
-use kedge_service::{Refusal, Selection};
+use kedge_service::{Cursor, Refusal, Selection};
 use kedge_teller::{
     Answer, Call, Failure, FoundLeg, FullId, LegId, Marked, Refund, Status, Task, TransferId,
     WaitFor,
@@ -82,7 +82,7 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
         }
     };
     if found.as_ref().is_err_and(|problem| problem.reason == Reason::NotKept)
-        && let Some(task) = caller.credited_refund(transfer, position, replay_of).await?
+        && let Some(task) = caller.unindexed_refund(transfer, position, replay_of).await?
     {
         return caller.show_outcome(caller.run(task).await?).await;
     }
@@ -146,7 +146,9 @@ impl Caller {
 
     /// The key's `replay` under whichever account has used it to pay the leg's payer back. Members
     /// cannot name that account if an earlier release indexed the refund, or a false claim has followed it.
-    async fn credited_refund(
+    /// A refund that was declined or returned is on no statement of that payer, so the token's own accounts
+    /// are tried instead, if they are few.
+    async fn unindexed_refund(
         &self,
         id: FullId,
         position: Option<u8>,
@@ -156,23 +158,18 @@ impl Caller {
         let (leg, _) = LegId { transfer, position }.presumed();
         let selection = Selection { newest_first: true, ..Selection::default() };
         let (mut from, mut tried) = (selection.start(), BTreeSet::from([leg.payer]));
-        let mut doubt = None;
+        let (mut own, mut doubt) = (self.permit.few_accounts(PAGE_LINES as usize), None);
         loop {
             // A search that is cut short does not show that the key is free.
             if self.time_left().is_zero() {
                 return Err(Failure::Unavailable(None).into());
             }
-            let client = self.app.client.with_timeout(self.time_left());
-            let page = match client.selected_statement(leg.payer, selection, from, PAGE_LINES).await
-            {
-                Err(Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) => break,
-                page => page?,
+            let (payees, next) = match own.take() {
+                Some(all) => (all, None),
+                None => self.payers_of(leg.payer, selection, from).await?,
             };
-            let payers = page.items.iter().filter_map(|line| match line.recorded.record {
-                Record::Paid(it) => Some(it.payer),
-                other => Some(other.received()?.payer),
-            });
-            let untried = payers.filter(|&it| self.permit.covers(it) && tried.insert(it));
+            let untried =
+                payees.into_iter().filter(|&it| self.permit.covers(it) && tried.insert(it));
             let tasks = Vec::from_iter(untried.map(|payee| replay((leg, payee))));
             let (wait_for, timeout) = (WaitFor::Acknowledged, self.time_left());
             let answers = self.app.teller.call(Call { tasks: tasks.clone(), wait_for, timeout });
@@ -186,12 +183,31 @@ impl Caller {
                     _ => return Ok(Some(task)),
                 }
             }
-            if !page.more {
-                break;
-            }
-            from = page.next;
+            let Some(next) = next else { break };
+            from = next;
         }
         doubt.map_or(Ok(None), |failure| Err(failure.into()))
+    }
+
+    /// The payers on a page of `account`'s statement, and where the next page starts, if any is kept.
+    async fn payers_of(
+        &self,
+        account: AccountId,
+        selection: Selection,
+        from: Cursor,
+    ) -> Result<(Vec<AccountId>, Option<Cursor>), Problem> {
+        let client = self.app.client.with_timeout(self.time_left());
+        let page = match client.selected_statement(account, selection, from, PAGE_LINES).await {
+            Err(Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) => {
+                return Ok((Vec::new(), None));
+            }
+            page => page?,
+        };
+        let payers = page.items.iter().filter_map(|line| match line.recorded.record {
+            Record::Paid(it) => Some(it.payer),
+            other => Some(other.received()?.payer),
+        });
+        Ok((payers.collect(), page.more.then_some(page.next)))
     }
 
     /// A leg of a transfer, if the token covers either of its `parties`. The caller must
