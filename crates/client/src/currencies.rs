@@ -4,11 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_api::Error;
-use kedge_ledger::{AccountId, Currency, Record, Roster};
-use kedge_service::{Cursor, Naming, Refusal};
+use kedge_ledger::{AccountId, Currency, Epoch, Height, Record, Roster};
+use kedge_service::{Cursor, Naming, Query, Refusal, Reply, Request};
 use tokio::time::sleep;
 
-use crate::{Client, homes::SILENCE};
+use crate::{Client, homes::SILENCE, network::Committee};
 
 /// How long a read of a shard waits for the main shard to give a code.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -23,7 +23,8 @@ impl Client {
     /// The currency of each account, or the first for one that does not exist.
     ///
     /// An account has its currency for life, so the present tells it for any height. While its shard is
-    /// silent, the main shard can say that the ledger has only one, or a former home can show a line.
+    /// silent, the main shard can say that the ledger has only one, or a former home can show a line,
+    /// or the account as it was before a recent move.
     pub async fn currencies_of(&self, accounts: &[AccountId]) -> Result<Vec<Currency>, Error> {
         let by_roster = async {
             sleep(HEAD_START).await;
@@ -61,10 +62,28 @@ impl Client {
             let tells = |it: &Record| it.opening().is_some() || it.postings().next().is_some();
             page.items.iter().map(|line| line.recorded.record).find(tells).map(|it| it.currency())
         };
+        let by_former_home = async {
+            sleep(SILENCE).await;
+            self.currency_before_move(account).await
+        };
         tokio::select! {
             found = self.account(account) => Ok(found?.map(|it| it.terms.currency).unwrap_or_default()),
             Some(found) = by_statement => Ok(found),
+            Some(found) = Box::pin(by_former_home) => Ok(found),
         }
+    }
+
+    /// Members show a whole account only as of their recent blocks.
+    async fn currency_before_move(&self, account: AccountId) -> Option<Currency> {
+        let (access, bucket) = (&self.access, account.bucket());
+        let epoch = Epoch(access.network.home(bucket).epoch.0.checked_sub(1)?);
+        let former = access.home_in(bucket, epoch, None).await.ok()?;
+        let (departure, _) = access.departure(bucket, former).await.ok()??;
+        let height = Height(departure.0.checked_sub(1)?);
+        let request = Request::Query(Query::BalanceInclusion { height, account });
+        let accept = |reply| if let Reply::BalanceInclusion(it) = reply { Some(it) } else { None };
+        let shown = access.read(Committee::Shard(former.shard), request, accept).await.ok()??;
+        (shown.claim.id == account).then_some(shown.claim.account.terms.currency)
     }
 
     /// A roster that has `currency`, if any node soon gives one. Nobody is asked about the first.

@@ -176,6 +176,40 @@ fn a_past_balance_needs_no_later_shard_though_the_first_lines_are_pruned() {
     assert_eq!(money(&past["accounts"][0]["balance"]), BALANCE + 777);
 }
 
+/// Reads a past balance of an account that has no line, while the shard that it moved to is stopped.
+fn read_an_idle_accounts_past(is_move_old: bool) {
+    let dev = Dev::with_teller(&[]);
+    dev.ask("pay 4 6 1 --wait final");
+    let height = dev.ask("audit")["height"].clone();
+    dev.ask("move 2 --to 1");
+    dev.nodes().iter().filter(|it| it.shard == 1).for_each(crate::common::Node::kill);
+    let proxy = Proxy::start(&dev);
+    proxy.fail(move |_, request| {
+        let is_undone = matches!(request, Request::Query(Query::BalanceInclusion { .. }));
+        (is_move_old && is_undone).then(|| Refusal::TooOld.into())
+    });
+    let timeout_s = if is_move_old { 4 } else { 60 };
+    let mut read = proxy.kedge(&format!("balance 2 --at {height} --json --timeout {timeout_s}"));
+    let output = read.output().unwrap();
+    // A ledger that is dropped in a panic keeps its folder.
+    drop((proxy, dev));
+    assert!(output.status.success(), "the balance is not given: {output:?}");
+    let past: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(money(&past["accounts"][0]["balance"]), BALANCE);
+}
+
+#[test]
+fn an_idle_accounts_past_balance_needs_no_shard_that_it_has_just_moved_to() {
+    read_an_idle_accounts_past(false);
+}
+
+/// K74.
+#[test]
+#[should_panic(expected = "the balance is not given")]
+fn an_idle_accounts_past_balance_needs_no_shard_that_it_moved_to_long_ago() {
+    read_an_idle_accounts_past(true);
+}
+
 #[test]
 fn the_last_member_that_keeps_a_stay_gives_its_lines_and_their_evidence() {
     let dev = Dev::start(&["--shards", "3", "--custodial"]);
