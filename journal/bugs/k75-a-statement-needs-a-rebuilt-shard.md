@@ -20,7 +20,9 @@ A block is read for each such credit, or only for a page's first and last if the
 
 The bundle of a forwarded credit says nothing of its debit. At first every credit to a moved account counted as such. But only a former home forwards, so after one move a credit from any other shard is now known to be direct.
 
-A credit from a former home still needs the payer's shard, since its bundle is the same whether that home debited it or forwarded it. So does any credit after a second move, since the map does not name the homes between. Asking the former homes for those would make the page need them, and was not built.
+After a second of silence, `Client::direct_senders` tells more, at the cost of a map from each other shard. A credit is direct after any number of moves if its sender was never the payee's home. So is one from the payee's first home, if no other shard has ever held the payer.
+
+The payer's shard is still needed for a credit that was forwarded or may have been: one from a home between the first and the present, or from the first home if a payer on the page has moved. It is also needed if the shards that would tell are stopped too.
 
 ## Tests
 
@@ -28,4 +30,6 @@ A credit from a former home still needs the payer's shard, since its bundle is t
 
 `a_moved_accounts_statement_does_not_need_a_payers_shard_that_was_once_rebuilt`
 
-`a_credit_from_a_former_home_is_shown_while_that_rebuilt_shard_is_stopped` is expected to fail.
+`a_credit_that_cannot_have_been_forwarded_needs_no_rebuilt_shard`
+
+`a_credit_from_a_second_home_is_shown_while_that_rebuilt_shard_is_stopped` is expected to fail.

@@ -1,5 +1,7 @@
 """Statements after a loss."""
 
+import pytest
+
 from testing.open_bugs.deployed import Deployed
 from testing.open_bugs.ledger import members
 from testing.open_bugs.test_statements import paid_after_a_move
@@ -33,3 +35,13 @@ def test_a_moved_accounts_statement_does_not_need_a_payers_shard_that_was_once_r
     ledger.kill(*members(1))
     answer = teller.trying_for(60).get(f"accounts/{payee}/statement")
     assert answer.ok()["lines"][0]["transfer"] == lines[0]["transfer"]
+
+
+@pytest.mark.parametrize("homes", [(1, 0), (0, 2, 0)], ids=["first home", "two moves"])
+def test_a_credit_that_cannot_have_been_forwarded_needs_no_rebuilt_shard(site, homes):
+    ledger, teller, payee = paid_after_a_move(site, homes)
+    newest = f"accounts/{payee}/statement?order=desc&limit=1"
+    (line,) = teller.get(newest).ok()["lines"]
+    assert "-e" in line["transfer"]
+    ledger.kill(*members(1))
+    assert teller.trying_for(60).get(newest).ok()["lines"][0]["transfer"] == line["transfer"]

@@ -46,14 +46,15 @@ def paid_after_a_move(site, homes):
     ledger.lose(*members(1))
     ledger.local(*ledger.rebuilding(1))
     ledger.start_rebuilt(1)
-    ledger.ask("move", int(payee) % BUCKETS, "--to", homes[1])
+    for home in homes[1:]:
+        ledger.ask("move", int(payee) % BUCKETS, "--to", home)
     ledger.ask("pay", payer, payee, 1, "--key", "owner.key")
     return ledger, teller, payee
 
 
 @open_bug("K75")
-def test_a_credit_from_a_former_home_is_shown_while_that_rebuilt_shard_is_stopped(site, trigger):
-    ledger, teller, payee = paid_after_a_move(site, homes=(1, 0))
+def test_a_credit_from_a_second_home_is_shown_while_that_rebuilt_shard_is_stopped(site, trigger):
+    ledger, teller, payee = paid_after_a_move(site, homes=(0, 1, 0))
     newest = f"accounts/{payee}/statement?order=desc&limit=1"
     teller.get(newest).ok()
     if trigger:

@@ -28,6 +28,7 @@ mod cluster;
 mod corroboration;
 mod currencies;
 mod detour;
+mod forwarding;
 mod hearsay;
 mod homes;
 mod horizon;

@@ -95,7 +95,7 @@ impl Access {
     }
 
     /// The present map of `shard`, once two of its members have given the same.
-    async fn seconded_map(&self, shard: ShardId) -> Result<BucketMap, Error> {
+    pub(crate) async fn seconded_map(&self, shard: ShardId) -> Result<BucketMap, Error> {
         let hearsay = &Hearsay::default();
         let attempt = |member: Member| async move {
             let Reply::Map { map, .. } = member.ask(Request::Query(Query::Map(None))).await? else {

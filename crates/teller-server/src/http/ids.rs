@@ -20,6 +20,9 @@ const LOOKUPS_AT_ONCE: usize = 16;
 /// How long a payer's shard has to find a debit, before a block is read for it.
 const HEAD_START: Duration = Duration::from_millis(250);
 
+/// How long a page's debits may take, before other shards are asked where its accounts have lived.
+const SILENCE: Duration = Duration::from_secs(1);
+
 /// The blocks of each shard between which its credits were debited.
 type Senders = BTreeMap<ShardId, [Height; 2]>;
 
@@ -63,13 +66,49 @@ impl Caller {
         let records = Vec::from_iter(lines.iter().map(|line| line.recorded));
         let Some(newest) = records.iter().max_by_key(|it| it.place) else { return Ok(Vec::new()) };
         let rebuilds = &self.known_as_of(newest).await?.rebuilds;
-        let mut senders = Senders::new();
-        if !rebuilds.is_empty() {
-            let direct = self.direct_arrivals(account, newest.shard, &records).await?;
-            senders = self.senders(&direct, rebuilds).await?;
+        if rebuilds.is_empty() {
+            return self.ids_given(&records, &[], rebuilds).await;
         }
-        let ids = stream::iter(records).map(|it| self.id_of(it, rebuilds, &senders));
+        let direct = self.direct_arrivals(account, newest.shard, &records).await?;
+        tokio::select! {
+            ids = self.ids_given(&records, &direct, rebuilds) => ids,
+            Some(ids) = Box::pin(self.ids_by_moves(account, &records, &direct, rebuilds)) => Ok(ids),
+        }
+    }
+
+    /// The ids of `lines`, of which those that are `direct` were not forwarded.
+    async fn ids_given(
+        &self,
+        lines: &[Recorded],
+        direct: &[Recorded],
+        rebuilds: &Rebuilds,
+    ) -> Result<Vec<Option<FullId>>, Problem> {
+        let senders = self.senders(direct, rebuilds).await?;
+        let ids = stream::iter(lines.to_vec()).map(|it| self.id_of(it, rebuilds, &senders));
         ids.buffered(LOOKUPS_AT_ONCE).try_collect().await
+    }
+
+    /// The ids of `lines` while a payer's shard is silent, if the history of moves shows that more of
+    /// them are direct than the `known` ones.
+    async fn ids_by_moves(
+        &self,
+        account: AccountId,
+        lines: &[Recorded],
+        known: &[Recorded],
+        rebuilds: &Rebuilds,
+    ) -> Option<Vec<Option<FullId>>> {
+        tokio::time::sleep(SILENCE).await;
+        let arrivals = |all: &[Recorded]| all.iter().filter_map(|it| it.record.arrival()).count();
+        if arrivals(known) == arrivals(lines) {
+            return None;
+        }
+        let senders = self.app.client.direct_senders(account, lines).await.ok()?;
+        let mut direct = lines.to_vec();
+        direct.retain(|it| it.record.arrival().is_some_and(|it| senders.contains(&it.source)));
+        if arrivals(&direct) <= arrivals(known) {
+            return None;
+        }
+        self.ids_given(lines, &direct, rebuilds).await.ok()
     }
 
     /// Those of `account`'s `lines` at `shard` that came from none of its former homes. Only such a home
