@@ -15,6 +15,8 @@ use crate::{output, target::Target};
 const CHUNK_EVENTS: usize = 1024;
 /// The rest after the ledger has failed a read.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// A start from `now` that takes longer stands for a later moment than was meant.
+const MAX_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -41,12 +43,15 @@ pub(crate) fn run(Args { from, follow, buckets, account, target }: Args) -> Resu
         let (stream, filter) =
             (Stream::of(connection.client.clone()), Filter { buckets, accounts });
         let (began, mut opened) = (Instant::now(), stream.open(start, filter.clone()).await);
+        let again = async || {
+            stream.open(as_of(began, start, &connection.client).await?, filter.clone()).await
+        };
+        if follow && start == Start::Now && opened.is_ok() && began.elapsed() > MAX_DELAY {
+            opened = again().await;
+        }
         while let Some(error) = opened.as_ref().err().filter(|it| follow && it.is_transient()) {
             wait_out(error).await;
-            let again = async {
-                stream.open(as_of(began, start, &connection.client).await?, filter.clone()).await
-            };
-            opened = again.await;
+            opened = again().await;
         }
         let mut reader = opened?;
         let mut lines = Vec::new();

@@ -81,3 +81,22 @@ fn a_follower_that_starts_while_the_main_shard_refuses_waits_and_misses_nothing(
     proxy.fail(|_, _| None);
     Lines::of(follower.0.stdout.take().unwrap()).expect("transfer.debited");
 }
+
+#[test]
+fn a_follower_whose_start_is_slow_misses_nothing() {
+    let dev = Dev::start(&[]);
+    let (proxy, (asked, has_asked)) = (Proxy::start(&dev), std::sync::mpsc::channel());
+    proxy.fail(move |_, it| {
+        matches!(it, Request::Cut(_)).then(|| {
+            _ = asked.send(());
+            Refusal::NoMajority.into()
+        })
+    });
+    let mut command = proxy.kedge("events --from now --follow --timeout 100");
+    let mut follower = Process(command.stdout(Stdio::piped()).spawn().unwrap());
+    has_asked.recv().unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    dev.ask("pay 1 2 5 --wait final");
+    proxy.fail(|_, _| None);
+    Lines::of(follower.0.stdout.take().unwrap()).expect("transfer.debited");
+}

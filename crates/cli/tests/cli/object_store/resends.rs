@@ -1,0 +1,64 @@
+//! Resends whose blocks are in a store that is down.
+
+use std::fs;
+
+use kedge_ledger::Record;
+use kedge_service::{Query, Refusal, Reply, Request};
+use serde_json::Value;
+
+use crate::{
+    common::{Dev, eventually},
+    proxy::Proxy,
+    tellers::Teller,
+};
+
+/// A true pair of requests takes billions of tries to find, so the members' debit is changed instead.
+#[test]
+fn a_resend_is_held_against_its_debits_while_the_store_is_down() {
+    let settings = [
+        "objects.local_blocks=4",
+        "objects.sync_ms=300",
+        "store.archive_segment_heights=2",
+        "store.index_file_heights=8",
+        "disk.upkeep_ms=50",
+        "disk.checkpoint_log_bytes=1000",
+    ];
+    let flags = settings.into_iter().flat_map(|it| ["--set", it]).chain(["--shards", "1"]);
+    let dev = Dev::with_teller(&Vec::from_iter(flags));
+    let proxy = Proxy::start(&dev);
+    fs::copy(dev.path().join("proxied.toml"), dev.cluster_file()).unwrap();
+    let teller = Teller::start(&dev.path().join("teller"));
+    let body = r#"{"from": "1", "to": "2", "amount": "6", "reference": "a", "timeout_ms": 60000}"#;
+    let send = || -> Value {
+        serde_json::from_str(&teller.call("POST /v1/transfers", "order", body).unwrap()).unwrap()
+    };
+    let first = send();
+    assert_eq!(first["status"], "credited", "{first}");
+    for node in dev.nodes().into_iter().filter(|it| it.name.starts_with("shard-0")) {
+        eventually("the first block is evicted", || {
+            let is_first =
+                |name: &str| name.starts_with("archive") && name.contains("-000000000001-");
+            let mut files = fs::read_dir(&node.data_dir).unwrap().flatten();
+            let has_it = files.any(|it| is_first(it.file_name().to_str().unwrap()));
+            super::pay(&dev, 4);
+            (!has_it).then_some(())
+        });
+    }
+    fs::rename(dev.path().join("objects"), dev.path().join("away")).unwrap();
+    fs::write(dev.path().join("objects"), "").unwrap();
+    // A member may still have the block in memory.
+    proxy.fail(|_, it| {
+        matches!(it, Request::Query(Query::Requests { .. }))
+            .then(|| Refusal::HistoryIncomplete.into())
+    });
+    assert_eq!(send()["id"], first["id"]);
+
+    proxy.edit_replies(|_, reply| {
+        if let Reply::Record(Some(it)) = reply
+            && let Record::Paid(leg) = &mut it.record
+        {
+            leg.amount.0 = 5;
+        }
+    });
+    eventually("another payment is refused", || (send()["reason"] == "key_reused").then_some(()));
+}
