@@ -20,10 +20,16 @@ A wider digest was rejected. It would change every request, record and index row
 
 The resend of a plain transfer now reads a block. If that takes over a second, the digest alone decides, so that resends outlast an outage of the object store. A block does not show an exchange's dealer, a hold's lifetime to within a minute, a capture's deadline past its hold's end, what the capture of an ended hold asked for, or whether an amount was given or was all that was left. All but the last are now in a [fingerprint](../decisions/342-fingerprints.md), which makes 112 bits with the digest. For the last, a refund of an amount has one bit of its digest changed if that would be the digest of the same refund of all that is left. The block shows all their other terms. One in 2^48 of an earlier release's refunds would get 409 if it were resent.
 
-Two cases are left to the digest. In each, the two requests leave the same bytes wherever the teller can read, and one needs 200 and the other 409:
+Two cases are left to the digest:
 
-- A request from before fingerprints.
+- A request from before fingerprints. The two requests leave the same bytes, and one needs 200 and the other 409.
 - A plain transfer whose block is in a store that is down.
+
+## An attempt at the second case
+
+Members' indexes have each debit, even while the store is down. A teller that compared a resend with those was built. On a real ledger with its store down, it replayed a true resend and refused another amount. But a resend could then wait a second longer, and three of the teller's tests failed. It was left out before that was mended, so this fix is possible and unfinished.
+
+No debit shows a declined transfer, metadata or a deadline. Those take a fingerprint on every transfer, which doubles the index of keys, and was not built.
 
 ## Tests
 
@@ -42,3 +48,5 @@ Two cases are left to the digest. In each, the two requests leave the same bytes
 `a_hold_is_signed_with_a_fingerprint_and_a_payment_to_a_name_is_from_level_4`
 
 `a_refund_of_all_that_is_left_is_told_from_one_of_an_amount_with_the_same_hash` uses a hash with a built-in pair, since a true one takes 2^48 tries. It replaces an expected failure that no fix could have passed: the request that it wanted refused was byte for byte a true refund of all that is left.
+
+`other_metadata_with_the_same_digest_is_no_replay_while_its_block_cannot_be_read` is expected to fail.

@@ -223,3 +223,31 @@ fn a_short_resend_is_followed_to_its_credit_though_its_block_never_comes() {
     rig.run(400, read, execute);
     assert_eq!(rig.outcome(call), Ok((Status::Credited, true)));
 }
+
+/// U27. The members know every key that the first request was signed with. No record has metadata.
+#[test]
+#[should_panic(expected = "another request is replayed")]
+fn other_metadata_with_the_same_digest_is_no_replay_while_its_block_cannot_be_read() {
+    let (mut rig, mut twin) = (Rig::new(), pay(2, 1, 4, 5));
+    rig.teller.handle_level(Level::STRICT);
+    rig.call([pay(2, 1, 4, 5)], WaitFor::Acknowledged);
+    rig.run(100, honest, execute);
+    let first = rig.sent[0].1.requests[0].clone();
+    let crate::task::Work::Write(request) = &mut twin.0 else { unreachable!() };
+    request.metadata = b"{}".to_vec();
+
+    let read = |node, question: &Request| {
+        let mut reply = honest(node, question);
+        if let (Request::Keys(lookup), Some(Ok(Reply::Keys(report)))) = (question, &mut reply) {
+            for ((id, _), status) in lookup.keys.iter().zip(&mut report.keys) {
+                if *id == first.id || Some(id.key) == first.second_key {
+                    *status = KeyStatus::Used(row_of(&first));
+                }
+            }
+        }
+        reply
+    };
+    let call = rig.call([twin], WaitFor::Acknowledged);
+    rig.run(2100, read, execute);
+    assert!(rig.outcome(call).is_err(), "another request is replayed");
+}
