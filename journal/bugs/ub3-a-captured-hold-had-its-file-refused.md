@@ -10,7 +10,7 @@ The line was compared with the payment into the hold, whose payee is the hold's 
 
 ## Fix
 
-A leg of a capture that has no reference counts under its hold's, until it comes back. A line with that leg's payee and amount is paid already. One with other terms is still refused, and so is one whose hold is open, since its payee has nothing yet. It costs one lookup for each such leg.
+A leg of a capture counts under its hold's reference, until it comes back. A line with that leg's payee and amount is paid already. One with other terms is still refused, and so is one whose hold is open, since its payee has nothing yet. It costs one lookup for each such leg.
 
 ## Tests
 

@@ -378,6 +378,46 @@ fn a_capture_pays_the_line_of_its_hold_only_on_its_own_terms() {
     assert_paid_once(&dev, 3);
 }
 
+/// Calls the teller, since `kedge hold capture` takes no reference.
+fn capture(dev: &Dev, hold: &Value, amount: u64, reference: Option<&str>) {
+    let listing = fs::read(dev.path().join("teller.json")).unwrap();
+    let listing: Value = serde_json::from_slice(&listing).unwrap();
+    let [url, token] = ["url", "token"].map(|it| listing[it].as_str().unwrap());
+    let mut body = serde_json::json!({"amount": amount.to_string(), "timeout_ms": 50000});
+    if let Some(reference) = reference {
+        body["reference"] = reference.into();
+    }
+    let mut curl = Command::new("curl");
+    curl.arg(format!("{url}/v1/holds/{}/capture", hold["id"].as_str().unwrap()));
+    curl.args(["-s", "--oauth2-bearer", token, "-H", "Idempotency-Key: capture", "--json"]);
+    let answer: Value = serde_json::from_str(&succeed(curl.arg(body.to_string()))).unwrap();
+    assert_eq!(answer["status"], "credited", "{answer}");
+}
+
+#[test]
+fn a_line_that_a_capture_has_paid_is_held_back_under_another_spelling() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    for (payer, typed, saved, own) in
+        [(1, "4711-01", "Jan-11", None), (2, "2027-01-31", "46418", Some("ship/a"))]
+    {
+        let hold = dev.ask(&format!("hold place {payer} 12 100 --reference {typed}"));
+        capture(&dev, &hold, 80, own);
+        let text = format!("{HEADER}\n{payer},12,80,\"{saved}\"\n");
+        refuse(&mut pay(&dev, "payouts.csv", &text), &format!("has paid 80 to 12 as `{typed}`"));
+    }
+    assert_eq!(balance(&dev, 12), BALANCE + 160);
+}
+
+#[test]
+fn a_capture_with_a_reference_of_its_own_pays_the_line_of_its_hold() {
+    let dev = Dev::with_teller(&[]);
+    let hold = dev.ask("hold place 1 12 2 --reference run-2");
+    capture(&dev, &hold, 2, Some("ship/a"));
+    succeed(&mut pay(&dev, "payouts.csv", &sheet(1..=3)));
+    succeed(&mut pay(&dev, "payouts.csv", &format!("{HEADER}\n1,12,2,ship/a\n")));
+    assert_paid_once(&dev, 3);
+}
+
 #[test]
 fn a_line_that_is_paid_is_found_though_it_would_not_be_sent_today() {
     let dev = Dev::start(&["--shards", "1"]);

@@ -85,6 +85,10 @@ impl<T> Alike<T> {
         self.0.entry(clue.common).or_default();
     }
 
+    pub(super) fn is_watched(&self, clue: Clue) -> bool {
+        self.0.contains_key(&clue.common)
+    }
+
     /// The items with this very clue, if it is watched.
     pub(super) fn items(&mut self, clue: Clue) -> Option<&mut Vec<T>> {
         let forms = self.0.get_mut(&clue.common)?;

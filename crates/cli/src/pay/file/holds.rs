@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::Result;
 use kedge_client::Client;
-use kedge_ledger::{AccountId, Nonce, Place, Record, Reference, Transfer};
+use kedge_ledger::{AccountId, Nonce, Place, Record, Transfer};
 use kedge_service::{Naming, Recorded};
 
 /// Finds the released and the captured holds among one payer's records.
@@ -22,11 +22,11 @@ pub(super) struct Holds {
     /// The hold behind each leg of a capture that has not come back.
     legs: BTreeMap<Nonce, Transfer>,
     repaid: Vec<Transfer>,
-    /// Those of the legs that have no reference of their own, until they are taken.
+    /// The same legs, until they are taken.
     captures: BTreeMap<Nonce, Capture>,
 }
 
-/// A leg of a capture, which pays the reference of its hold.
+/// A leg of a capture, which pays the reference of its hold as well as any of its own.
 pub(super) struct Capture {
     /// The payment into the hold.
     pub(super) placed: Transfer,
@@ -44,9 +44,7 @@ impl Holds {
         match (self.ended, debit) {
             (Some((placed, place)), Some(leg)) if place == recorded.place => {
                 self.legs.insert(leg.nonce, placed);
-                if leg.reference == Reference::default() {
-                    self.captures.insert(leg.nonce, Capture { placed, leg, recorded: *recorded });
-                }
+                self.captures.insert(leg.nonce, Capture { placed, leg, recorded: *recorded });
                 self.ended = Some((placed, next));
             }
             _ => self.close_ended(),
@@ -82,13 +80,13 @@ impl Holds {
         of_holds(client, take(&mut self.repaid), |it| it.payee).await
     }
 
-    /// The new captures of the holds that `is_wanted`.
+    /// The new captures that `is_wanted`.
     pub(super) async fn take_captures(
         &mut self,
         client: &Client,
-        is_wanted: impl Fn(&Transfer) -> bool,
+        is_wanted: impl Fn(&Capture) -> bool,
     ) -> Result<Vec<Capture>> {
-        let wanted = take(&mut self.captures).into_values().filter(|it| is_wanted(&it.placed));
+        let wanted = take(&mut self.captures).into_values().filter(is_wanted);
         of_holds(client, wanted.collect(), |it| it.placed.payee).await
     }
 }

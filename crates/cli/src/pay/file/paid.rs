@@ -40,34 +40,43 @@ impl<'a> Paid<'a> {
 
     /// Notes a transfer that has taken the payer's money.
     pub(super) fn add(&mut self, transfer: Transfer, recorded: Recorded) {
-        match self.exact.get_mut(&transfer.reference.0) {
-            Some(paid) => paid.push((transfer, recorded)),
-            None => self.update_alike(&transfer, |paid| paid.push(transfer)),
-        }
+        self.add_as(transfer.reference, transfer, recorded);
     }
 
-    /// Whether a line has the very reference of `transfer`.
-    pub(super) fn is_listed(&self, transfer: &Transfer) -> bool {
-        self.exact.contains_key(&transfer.reference.0)
+    /// Whether a line has the reference of the capture's hold, or perhaps another spelling of it.
+    pub(super) fn may_have_paid(&self, Capture { placed, leg, .. }: &Capture) -> bool {
+        let for_hold = Transfer { reference: placed.reference, ..*leg };
+        self.exact.contains_key(&placed.reference.0)
+            || clues_of_paid(&for_hold).into_iter().any(|it| self.alike.is_watched(it))
     }
 
-    /// Notes where a hold's money has gone. That says more than the hold, so it comes first.
+    /// Notes where a hold's money has gone, as a payment of the hold's reference.
     pub(super) fn add_capture(&mut self, Capture { placed, leg, recorded }: Capture) {
+        self.captured.insert(leg.nonce, placed.reference);
+        self.add_as(placed.reference, leg, recorded);
+        // That says more than the hold, so it comes first.
         if let Some(paid) = self.exact.get_mut(&placed.reference.0) {
-            paid.insert(0, (leg, recorded));
-            self.captured.insert(leg.nonce, placed.reference);
+            paid.rotate_right(1);
         }
     }
 
-    /// Notes that a transfer has come back, which leaves its reference unpaid.
-    pub(super) fn remove(&mut self, transfer: Transfer) {
-        let of_hold = self.captured.get(&transfer.nonce);
-        if let Some(paid) = of_hold.and_then(|it| self.exact.get_mut(&it.0)) {
-            paid.retain(|(it, _)| *it != transfer);
+    fn add_as(&mut self, reference: Reference, transfer: Transfer, recorded: Recorded) {
+        let named = Transfer { reference, ..transfer };
+        match self.exact.get_mut(&reference.0) {
+            Some(paid) => paid.push((transfer, recorded)),
+            None => self.update_alike(&named, |paid| paid.push(named)),
         }
-        match self.exact.get_mut(&transfer.reference.0) {
-            Some(paid) => paid.retain(|(it, _)| *it != transfer),
-            None => self.update_alike(&transfer, |paid| paid.retain(|it| *it != transfer)),
+    }
+
+    /// Notes that a transfer has come back, which leaves its reference unpaid, and its hold's.
+    pub(super) fn remove(&mut self, transfer: Transfer) {
+        let of_hold = self.captured.get(&transfer.nonce).copied();
+        for reference in of_hold.into_iter().chain([transfer.reference]) {
+            let named = Transfer { reference, ..transfer };
+            match self.exact.get_mut(&reference.0) {
+                Some(paid) => paid.retain(|(it, _)| *it != transfer),
+                None => self.update_alike(&named, |paid| paid.retain(|it| *it != named)),
+            }
         }
     }
 
@@ -116,19 +125,23 @@ impl<'a> Paid<'a> {
     }
 
     fn update_alike(&mut self, transfer: &Transfer, change: impl Fn(&mut Vec<Transfer>)) {
-        // The ledger does not say whether the reference was written as text.
-        let in_hexadecimal = transfer.reference.to_string();
-        let texts = as_text(&transfer.reference).into_iter().chain([&in_hexadecimal[..]]);
-        let terms = (transfer.payee, transfer.amount);
-        let typed = texts.clone().filter(|_| transfer.reference != Reference::default());
-        let of_showing = typed.flat_map(|it| clues_of_showing(it, terms, Side::Paid));
-        let clues = texts.flat_map(|it| clues(it, terms)).chain(of_showing);
-        let text = as_text(&transfer.reference);
-        let of_saving = text.into_iter().flat_map(|it| clues_of_saving(it, Side::Paid));
-        for clue in clues.chain(text.map(spacing)).chain(of_saving) {
+        for clue in clues_of_paid(transfer) {
             self.alike.items(clue).map(&change);
         }
     }
+}
+
+fn clues_of_paid(transfer: &Transfer) -> Vec<Clue> {
+    // The ledger does not say whether the reference was written as text.
+    let in_hexadecimal = transfer.reference.to_string();
+    let texts = as_text(&transfer.reference).into_iter().chain([&in_hexadecimal[..]]);
+    let terms = (transfer.payee, transfer.amount);
+    let typed = texts.clone().filter(|_| transfer.reference != Reference::default());
+    let of_showing = typed.flat_map(|it| clues_of_showing(it, terms, Side::Paid));
+    let clues = texts.flat_map(|it| clues(it, terms)).chain(of_showing);
+    let text = as_text(&transfer.reference);
+    let of_saving = text.into_iter().flat_map(|it| clues_of_saving(it, Side::Paid));
+    clues.chain(text.map(spacing)).chain(of_saving).collect()
 }
 
 fn clues_of(payout: &Payout) -> Vec<Clue> {
