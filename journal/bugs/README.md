@@ -513,6 +513,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [K40: a member stayed out for a damaged `accounts.bin`](k40-no-start-without-the-first-accounts.md)
 - [K41. A mended endpoint stayed disabled](k41-a-mended-endpoint-stays-disabled.md)
 - [K41b. One event's long `Retry-After` held up every account](k41b-a-long-retry-after-holds-up-others.md)
+- [K41c. One account's pruned events disabled its whole endpoint](k41c-a-pruned-account-disables-its-endpoint.md)
 - [K42. A large batch that was resent after a move could stay unknown](k42-a-large-resend-never-ended.md)
 - [K43. A backup, audit or export of a large shard timed out](k43-a-long-download-timed-out.md)
 - [K44: a main member that kept more waited for evicted records](k44-a-main-member-waited-for-evicted-records.md)
@@ -713,6 +714,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [U8. Two members with a shorter key window had keys paid twice](u8-two-short-windows-pay-twice.md)
 - [U9, U14, U37, U54. History was called gone while its keepers were silent](u9-silence-taken-for-pruning.md)
 - [UA1, UA2. Reads of what only one member kept never ended](ua1-ua2-a-lone-keeper.md)
+- [UA1b. A backup timed out on blocks that only one member kept](ua1b-a-backup-at-a-lone-keeper.md)
 - [UA3. Newest first, a period that was kept was refused as pruned](ua3-a-kept-period-is-called-pruned.md)
 - [UB1. The clients' `follow("now")` skipped events while a teller hung](ub1-a-follower-from-now-starts-late.md)
 - [UB2. A relay that started before its `from` disabled the endpoint](ub2-a-future-start-disables-an-endpoint.md)
@@ -731,4 +733,8 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [UF1, UF3. Two new guards took silence for a good answer](uf1-silence-passed-for-an-answer.md)
 - [UF2. A last backup stops at a move whose source still runs (open)](uf2-a-last-backup-stops-at-an-arrival.md)
 - [UF4. A backup after a thief's thaw hid the freeze in the one before](uf4-a-later-backup-hid-a-freeze.md)
+- [UG1. A line that a capture had paid was paid again once its reference was respelled](ug1-captured-line-paid-again-when-respelled.md)
+- [UG2. A capture with a reference of its own got the file of its hold's line refused](ug2-capture-with-a-reference-refused-its-file.md)
+- [UG3. A late follower from now needs every shard](ug3-a-late-follower-needs-every-shard.md)
+- [UG4. `kedge events --from now --follow` skipped events after a slow start](ug4-the-events-command-starts-late.md)
 - [W33 and TN1. Refunds that a payee signed added up to more than their leg](w33-refunds-beyond-their-leg.md)
