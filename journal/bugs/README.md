@@ -737,4 +737,5 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [UG2. A capture with a reference of its own got the file of its hold's line refused](ug2-capture-with-a-reference-refused-its-file.md)
 - [UG3. A late follower from now needs every shard](ug3-a-late-follower-needs-every-shard.md)
 - [UG4. `kedge events --from now --follow` skipped events after a slow start](ug4-the-events-command-starts-late.md)
+- [US1, US2. Two fresh seeds fail (open)](us1-two-seeds-that-fail.md)
 - [W33 and TN1. Refunds that a payee signed added up to more than their leg](w33-refunds-beyond-their-leg.md)
