@@ -164,6 +164,8 @@ impl Overview {
         }
         for member in statuses(self.nodes()) {
             let alarm = safeguards::missing_store(member, statuses(self.nodes()));
+            // From level 4 the member raises it itself.
+            let alarm = alarm.filter(|alarm| !member.alarms.iter().any(|it| it.starts_with(alarm)));
             lines.extend(alarm.map(|alarm| format!("ALARM at {}: {alarm}", member.node)));
         }
         let ledger = Safeguards::of_ledger(statuses(self.nodes()));

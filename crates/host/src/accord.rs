@@ -94,6 +94,14 @@ impl Accord {
         self.0[seat.index()].and_then(|it| it.readings).is_some_and(|it| it.lacks_history)
     }
 
+    /// Whether a member with no object store must take its committee to have one, once any colleague
+    /// has replied. Two that have none outvote one that has, so one liar slows no ledger without a store.
+    pub(crate) fn has_store(&self) -> Option<bool> {
+        let heard = self.replies().count();
+        let with = self.replies().filter(|it| it.readings.is_some_and(|it| it.has_store)).count();
+        (heard > 0).then_some(with >= 2 || with == 1 && heard < MAJORITY)
+    }
+
     /// The clocks of the `count` known members come first, if each colleague's was read at that moment.
     fn sorted_clocks(
         &self,
@@ -146,6 +154,7 @@ mod tests {
                 key_window_hours,
                 retention_blocks: 0,
                 lacks_history: false,
+                has_store: false,
             };
             accord.hear(at(10), (seat, Level::STRICT), at(0), Some(readings));
         }
@@ -166,6 +175,24 @@ mod tests {
             assert_eq!(time(1015, &[wrong, 1000]), Some(1015));
             assert_eq!(time(1015, &[wrong, wrong, 1000, 1000]), Some(1015));
         }
+    }
+
+    /// UC2.
+    #[test]
+    fn one_colleagues_store_counts_until_two_others_say_that_they_have_none() {
+        let has_store = |stores: &[bool]| {
+            let mut accord = heard(stores.iter().map(|_| (0, 0)));
+            for (reply, &has_store) in accord.0.iter_mut().flatten().zip(stores) {
+                reply.readings.as_mut().unwrap().has_store = has_store;
+            }
+            accord.has_store()
+        };
+        assert_eq!(has_store(&[]), None);
+        assert_eq!(has_store(&[false]), Some(false));
+        assert_eq!(has_store(&[true]), Some(true));
+        assert_eq!(has_store(&[true, false]), Some(true));
+        assert_eq!(has_store(&[true, false, false]), Some(false));
+        assert_eq!(has_store(&[true, true, false, false]), Some(true));
     }
 
     /// TT6.

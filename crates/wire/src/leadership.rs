@@ -76,6 +76,8 @@ pub struct Readings {
     pub retention_blocks: u64,
     /// Whether it is still fetching or indexing history, and so may not answer for keys.
     pub lacks_history: bool,
+    /// Whether it has an object store.
+    pub has_store: bool,
 }
 
 /// What one member tells another in each round of probes.

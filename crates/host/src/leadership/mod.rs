@@ -115,6 +115,7 @@ impl Leadership {
         (id, seat): (CommitteeId, Seat),
         roster: Arc<Roster>,
         settings: &Settings,
+        has_store: bool,
     ) -> Self {
         Self {
             seat,
@@ -134,6 +135,7 @@ impl Leadership {
                 key_window_hours: settings.block.key_window_hours,
                 retention_blocks: settings.disk.retention_blocks,
                 lacks_history: true,
+                has_store,
             },
             safeguards: [
                 (Counter::HasObjectStore, (!settings.objects.url.is_empty()).into()),

@@ -17,8 +17,10 @@ impl Replica {
                 self.checkpointing.handle_message(outlet, &self.committee, seat, message);
             }
             CatchUp::Stored { sealed, through, newest } => {
-                let keeper = self.keeper.as_mut().filter(|_| self.committee.leader() == Some(seat));
-                keeper.into_iter().for_each(|it| it.handle_told(sealed, through, newest));
+                if self.committee.leader() == Some(seat) {
+                    self.keeper.iter_mut().for_each(|it| it.handle_told(sealed, through, newest));
+                    self.storeless.iter_mut().for_each(|it| it.gate.handle_told(sealed));
+                }
             }
             // It was asked for before this member could start.
             CatchUp::Origin { .. } => {}

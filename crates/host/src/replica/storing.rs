@@ -1,10 +1,11 @@
-//! What a replica passes on to its [`Keeper`](crate::stored::Keeper), if it has an object store.
+//! What a replica passes on to its [`Keeper`](crate::stored::Keeper), if it has an object store, and
+//! else to its [`Storeless`].
 
 use kedge_ledger::NodeId;
 use kedge_shard::Chain;
-use kedge_wire::{Deposit, Message};
+use kedge_wire::{Deposit, Message, ToMain};
 
-use super::Replica;
+use super::{Replica, storeless::Storeless};
 use crate::{
     effect::Outlet,
     stored::{Horizons, Sight, StoreOutcome},
@@ -13,9 +14,16 @@ use crate::{
 impl Replica {
     /// Sends a shard's message. A candidate may wait for its block to be stored.
     pub(crate) fn send(&mut self, outlet: &mut Outlet, to: NodeId, message: Message) {
-        match &mut self.keeper {
-            Some(keeper) => keeper.gate.send(outlet, to, message),
-            None => outlet.send(to, message),
+        match (&mut self.keeper, &mut self.storeless) {
+            (Some(keeper), _) => keeper.gate.send(outlet, to, message),
+            (None, Some(storeless)) => storeless.gate.send(outlet, to, message),
+            (None, None) => {
+                // A candidate is repeated, so one is dropped until it is known to need no gate.
+                let is_candidate = matches!(message, Message::Main(ToMain::Candidate(_)));
+                if !is_candidate || self.leadership.accord.has_store() == Some(false) {
+                    outlet.send(to, message);
+                }
+            }
         }
     }
 
@@ -24,6 +32,8 @@ impl Replica {
         let is_leading = self.is_storing();
         if let Some(keeper) = &mut self.keeper {
             keeper.advance_sealed(outlet, chain, is_leading);
+        } else if let Some(storeless) = &mut self.storeless {
+            storeless.advance(outlet, chain, is_leading);
         }
     }
 
@@ -50,7 +60,9 @@ impl Replica {
             (None, Deposit::WantCopies(place)) => {
                 outlet.send(from, Deposit::Copies { from: place, next: None, objects: Vec::new() });
             }
-            (None, _) => {}
+            (None, answer) => {
+                self.storeless.iter_mut().for_each(|it| it.gate.handle_answer(from, &answer));
+            }
         }
     }
 
@@ -58,6 +70,8 @@ impl Replica {
         let is_leading = self.is_storing();
         if let Some(keeper) = &mut self.keeper {
             keeper.handle_outcome(outlet, outcome, is_leading);
+        } else if let Some(storeless) = &mut self.storeless {
+            storeless.gate.handle_packed(outlet, outcome);
         }
     }
 
@@ -77,6 +91,10 @@ impl Replica {
             if keeper.wants_checkpoint(outlet.now.moment, &sight) {
                 self.checkpointing.hurry();
             }
+        } else if self.leadership.accord.has_store() == Some(true) {
+            self.storeless.get_or_insert_with(|| Storeless::new(self.kind.clone(), self.seat));
+        } else {
+            self.storeless = None;
         }
     }
 

@@ -16,11 +16,11 @@ use kedge_service::Counter;
 use kedge_shard::Chain;
 use kedge_wire::{Deposit, Traffic};
 
-use super::{Shelf, keeper::DepositOutcome};
-use crate::{Lane, effect::Outlet};
+use super::{keeper::DepositOutcome, shelf::body_of};
+use crate::{Lane, effect::Outlet, kind::Kind};
 
 /// How long a block waits for three main members, once it has been sent. After that, one will do.
-pub(super) const PATIENCE: Duration = Duration::from_secs(3);
+const PATIENCE: Duration = Duration::from_secs(3);
 /// Three are asked at first. All are asked after this time, and again after each twice as long.
 const FIRST_REPEAT: Duration = Duration::from_millis(500);
 const LONGEST_REPEAT: Duration = Duration::from_secs(4);
@@ -29,6 +29,7 @@ const MAX_UNDER_WAY: usize = 8;
 const MAX_OBJECT_BYTES: usize = Traffic::Bulk.max_message_bytes() - 1024;
 
 pub(super) struct Depositor {
+    kind: Kind,
     /// How long the store may take over a block before it counts as behind.
     wait: Duration,
     /// A sealed block that the store lacks, and since when.
@@ -54,9 +55,14 @@ struct Parcel {
 }
 
 impl Depositor {
-    pub(super) fn new(wait: Duration) -> Self {
+    pub(super) fn new(kind: Kind, wait: Duration) -> Self {
         let (awaited, is_store_behind, under_way, through, unhelpful) = Default::default();
-        Self { wait, awaited, is_store_behind, under_way, through, unhelpful }
+        Self { kind, wait, awaited, is_store_behind, under_way, through, unhelpful }
+    }
+
+    /// How long a leader may take to have a block stored, or else deposited.
+    pub(super) fn longest_wait(&self) -> Duration {
+        self.wait + PATIENCE
     }
 
     pub(super) fn through(&self) -> u64 {
@@ -68,7 +74,7 @@ impl Depositor {
     }
 
     /// Deposits the unanchored blocks after the one that is `stored`, if the store is behind.
-    pub(super) fn lead(&mut self, outlet: &mut Outlet, shelf: &Shelf, chain: &Chain, stored: u64) {
+    pub(super) fn lead(&mut self, outlet: &mut Outlet, chain: &Chain, stored: u64) {
         let (now, sealed) = (outlet.now.moment, chain.sealed().0);
         self.awaited.take_if(|(height, _)| sealed.min(*height) <= stored);
         if stored < sealed && (self.awaited.is_some() || chain.unanchored_blocks().next().is_some())
@@ -81,7 +87,7 @@ impl Depositor {
         }
         self.is_store_behind &= stored < sealed;
         if self.is_store_behind {
-            self.deposit(outlet, shelf, chain, (stored, sealed));
+            self.deposit(outlet, chain, (stored, sealed));
         }
     }
 
@@ -89,7 +95,6 @@ impl Depositor {
     pub(super) fn deposit(
         &mut self,
         outlet: &mut Outlet,
-        shelf: &Shelf,
         chain: &Chain,
         (stored, last): (u64, u64),
     ) {
@@ -97,7 +102,7 @@ impl Depositor {
         let due = chain.unanchored_blocks().take_while(|it| it.header.height().0 <= last);
         let due = due.filter(|it| it.header.height().0 > begun);
         for block in due.take(MAX_UNDER_WAY.saturating_sub(self.under_way.len())) {
-            self.begin(outlet, shelf.clone(), block.clone());
+            self.begin(outlet, block.clone());
         }
     }
 
@@ -147,12 +152,14 @@ impl Depositor {
         }
     }
 
-    fn begin(&mut self, outlet: &mut Outlet, shelf: Shelf, block: Arc<Block>) {
+    fn begin(&mut self, outlet: &mut Outlet, block: Arc<Block>) {
         let (height, header) = (block.header.height(), block.header.hash());
         let (sent, repeat_at, answers) = Default::default();
         self.under_way.push_back(Parcel { height, header, sent, repeat_at, answers });
-        outlet
-            .run(Lane::Seal, move |_| DepositOutcome::Packed(header, shelf.body(&block).1).into());
+        let kind = self.kind.clone();
+        outlet.run(Lane::Seal, move |_| {
+            DepositOutcome::Packed(header, body_of(&kind, &block).1).into()
+        });
     }
 }
 

@@ -11,15 +11,17 @@ use kedge_committee::Moment;
 use kedge_ledger::NodeId;
 use kedge_service::Counter;
 use kedge_shard::Chain;
-use kedge_wire::{Message, ToMain};
+use kedge_wire::{Deposit, Message, ToMain};
 
-use crate::effect::Outlet;
+use super::{StoreOutcome, depositor::Depositor, keeper::DepositOutcome};
+use crate::{effect::Outlet, kind::Kind};
 
 /// The most messages that are held. There is one for each block and receiver. Any more are dropped,
 /// since a candidate is repeated while it is not anchored.
 const MAX_HELD: usize = 1024;
 
 pub(crate) struct Gate {
+    depositor: Depositor,
     patience: Duration,
     may_give_up: bool,
     has_given_up: bool,
@@ -34,30 +36,45 @@ pub(crate) struct Gate {
 }
 
 impl Gate {
-    pub(super) fn new(patience: Duration) -> Self {
+    pub(crate) fn new(kind: Kind, patience: Duration) -> Self {
+        let depositor = Depositor::new(kind, patience);
         let (has_given_up, secured, told, overdue, held) = Default::default();
-        Self { patience, may_give_up: true, has_given_up, secured, told, overdue, held }
+        Self { depositor, patience, may_give_up: true, has_given_up, secured, told, overdue, held }
     }
 
-    /// From now on, a candidate waits for as long as it takes, and is overdue after `patience`.
-    pub(super) fn never_give_up(&mut self, patience: Duration) {
+    /// From now on, a candidate waits for as long as it takes.
+    pub(crate) fn never_give_up(&mut self) {
+        let patience = self.depositor.longest_wait();
         (self.patience, self.may_give_up, self.has_given_up) = (patience, false, false);
     }
 
-    pub(super) fn stored(&self) -> u64 {
+    pub(crate) fn stored(&self) -> u64 {
         self.secured.max(self.told)
-    }
-
-    pub(super) fn overdue(&self) -> u64 {
-        self.overdue
     }
 
     pub(super) fn handle_stored(&mut self, through: u64) {
         self.secured = self.secured.max(through);
     }
 
-    pub(super) fn handle_told(&mut self, through: u64) {
+    pub(crate) fn handle_told(&mut self, through: u64) {
         self.told = through;
+    }
+
+    /// Takes a main member's answer to a deposit.
+    pub(crate) fn handle_answer(&mut self, from: NodeId, answer: &Deposit) {
+        if let (NodeId::Main(seat), Deposit::Kept(_, header) | Deposit::Refused(_, header)) =
+            (from, answer)
+        {
+            self.depositor.handle_answer(seat, *header, matches!(answer, Deposit::Kept(..)));
+        }
+    }
+
+    /// Takes the object that a job has made for a deposit.
+    pub(crate) fn handle_packed(&mut self, outlet: &mut Outlet, outcome: StoreOutcome) {
+        let StoreOutcome::Deposit(DepositOutcome::Packed(header, object)) = outcome else {
+            unreachable!("a gate hands out no such job")
+        };
+        self.depositor.handle_packed(outlet, header, object);
     }
 
     /// Sends `message`, now or soon.
@@ -77,7 +94,32 @@ impl Gate {
         outlet.send(to, message);
     }
 
-    pub(super) fn advance(&mut self, outlet: &mut Outlet, chain: &Chain) {
+    /// Ends the deposits that are done, and tells whether more blocks are now safe.
+    pub(crate) fn end_deposits(&mut self, outlet: &mut Outlet) -> bool {
+        self.depositor.advance(outlet);
+        let is_further = self.depositor.through() > self.stored();
+        self.handle_stored(self.depositor.through());
+        is_further
+    }
+
+    /// Lets the candidates of safe blocks go, and deposits the blocks that are late. A leader that
+    /// may deposit gives the last block that it has `written` to the store.
+    pub(crate) fn advance(&mut self, outlet: &mut Outlet, chain: &Chain, written: Option<u64>) {
+        self.release(outlet, chain);
+        match written {
+            Some(written) => self.depositor.lead(outlet, chain, written),
+            None => self.depositor.follow(),
+        }
+        // There may be no leader, or one that reaches no main member.
+        self.depositor.deposit(outlet, chain, (self.stored(), self.overdue));
+    }
+
+    pub(crate) fn deadline(&self) -> Option<Moment> {
+        let held = self.held.iter().find(|it| it.0 > self.overdue).map(|it| it.1);
+        held.into_iter().chain(self.depositor.deadline()).min()
+    }
+
+    fn release(&mut self, outlet: &mut Outlet, chain: &Chain) {
         // A wait that can be given up runs its course, so that it is this member's last.
         let anchored = if self.may_give_up { 0 } else { chain.finality().height.0 };
         let free = self.stored().max(anchored);
@@ -98,9 +140,5 @@ impl Gate {
                 self.held.push_back((height, until, to, message));
             }
         }
-    }
-
-    pub(crate) fn deadline(&self) -> Option<Moment> {
-        self.held.iter().find(|it| it.0 > self.overdue).map(|it| it.1)
     }
 }

@@ -26,7 +26,6 @@ pub(super) use self::deposits::DepositOutcome;
 use super::{
     Gate, Shelf,
     chore::{Chore, PAUSE},
-    depositor::{self, Depositor},
     depot::Depot,
     inspector::{Inspector, Verdict},
     offload::{Cursors, Offloaded},
@@ -85,7 +84,6 @@ pub(crate) struct Keeper {
     key: SecretKey,
     keys: [Option<PublicKey>; SEATS],
     pub(crate) gate: Gate,
-    depositor: Depositor,
     /// Only a main member has one.
     depot: Option<Depot>,
     pub(crate) horizons: Horizons,
@@ -142,8 +140,7 @@ impl Keeper {
             keys: shelf.keys(roster),
             key_window_hours: settings.block.key_window_hours,
             inherited: history.evicted(),
-            gate: Gate::new(settings.objects.wait()),
-            depositor: Depositor::new(settings.objects.wait()),
+            gate: Gate::new(shelf.kind.clone(), settings.objects.wait()),
             depot: spool.map(|it| Depot::new(shelf.clone(), it, seat)),
             shelf,
             history,
@@ -184,12 +181,12 @@ impl Keeper {
     pub(crate) fn set_roster(&mut self, roster: &Roster) {
         (self.keys, self.level) = (self.shelf.keys(roster), roster.level());
         if self.level >= Level::STRICT {
-            self.gate.never_give_up(self.settings.wait() + depositor::PATIENCE);
+            self.gate.never_give_up();
         }
     }
 
     pub(crate) fn deadline(&self) -> Option<Moment> {
-        self.gate.deadline().into_iter().chain(self.depositor.deadline()).min()
+        self.gate.deadline()
     }
 
     /// All five members have pruned the slots up to here, so the store may have deleted them.

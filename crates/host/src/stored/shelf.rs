@@ -32,8 +32,7 @@ pub(crate) struct Shelf {
 impl Shelf {
     /// A restored ledger has another id, and so never meets the objects of the old one.
     pub(crate) fn new(kind: Kind, objects: Arc<dyn Objects>) -> Self {
-        let committee = kind.shard.map_or("main".into(), |shard| format!("shard-{shard}"));
-        Self { root: format!("{}/{committee}", kind.genesis.id()), kind, objects }
+        Self { root: root_of(&kind), kind, objects }
     }
 
     /// Another shard's shelf in the same store.
@@ -58,16 +57,13 @@ impl Shelf {
     }
 
     pub(super) fn folder_of(&self, slot: u64) -> String {
-        let first = slot.next_multiple_of(FOLDER_RECORDS).saturating_sub(FOLDER_RECORDS - 1);
-        self.name(&format!("blocks/{first:012}"))
+        folder_in(&self.root, slot)
     }
 
     /// The object for a sealed block. Its name has the header's hash, since a rebuilt committee
     /// uses the heights of blocks that never became final again.
     pub(super) fn body(&self, block: &Block) -> Object {
-        let name = self.body_name(&block.header);
-        let bytes = pack(&name, [block.encode()].into_iter().chain(block.parts()));
-        (name, bytes)
+        body_of(&self.kind, block)
     }
 
     /// The object that makes a block's body a part of history.
@@ -180,12 +176,33 @@ impl Shelf {
     }
 
     pub(super) fn body_name_at(&self, height: u64, header: Hash) -> String {
-        format!("{}-{header}", self.head_name(height))
+        body_name_in(&self.root, height, header)
     }
 
     fn body_name(&self, header: &Header) -> String {
         self.body_name_at(header.height().0, header.hash())
     }
+}
+
+/// A block's [body](Shelf::body), which a member with no store can make too.
+pub(super) fn body_of(kind: &Kind, block: &Block) -> Object {
+    let name = body_name_in(&root_of(kind), block.header.height().0, block.header.hash());
+    let bytes = pack(&name, [block.encode()].into_iter().chain(block.parts()));
+    (name, bytes)
+}
+
+fn root_of(kind: &Kind) -> String {
+    let committee = kind.shard.map_or("main".into(), |shard| format!("shard-{shard}"));
+    format!("{}/{committee}", kind.genesis.id())
+}
+
+fn folder_in(root: &str, slot: u64) -> String {
+    let first = slot.next_multiple_of(FOLDER_RECORDS).saturating_sub(FOLDER_RECORDS - 1);
+    format!("{root}/blocks/{first:012}")
+}
+
+fn body_name_in(root: &str, height: u64, header: Hash) -> String {
+    format!("{}/{height:012}-{header}", folder_in(root, height))
 }
 
 /// The block that `parts` make, if it is the one that `anchor` commits to.

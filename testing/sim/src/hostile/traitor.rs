@@ -329,6 +329,7 @@ impl<'a> Traitor<'a> {
             key_window_hours: self.choices.around_u32(0),
             retention_blocks: self.choices.around(1),
             lacks_history: self.flag(),
+            has_store: world.store.is_some(),
         }
     }
 

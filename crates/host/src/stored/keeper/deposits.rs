@@ -28,12 +28,7 @@ impl Keeper {
             (NodeId::Shard(..), Deposit::Keep(height, header, object), Some(depot)) => {
                 depot.handle_block(outlet, (from, height, header), object);
             }
-            (NodeId::Main(seat), Deposit::Kept(_, header), None) => {
-                self.depositor.handle_answer(seat, header, true);
-            }
-            (NodeId::Main(seat), Deposit::Refused(_, header), None) => {
-                self.depositor.handle_answer(seat, header, false);
-            }
+            (_, answer, None) => self.gate.handle_answer(from, &answer),
             (NodeId::Main(seat), Deposit::WantCopies(from), Some(depot)) => {
                 depot.handover.serve(outlet, seat, from);
             }
@@ -54,21 +49,11 @@ impl Keeper {
 
     /// Lets the candidates of safe blocks go, and deposits the blocks that the store is late with.
     pub(super) fn advance_gate(&mut self, outlet: &mut Outlet, chain: &Chain, is_leading: bool) {
-        self.depositor.advance(outlet);
-        let is_further = self.depositor.through() > self.gate.stored();
-        self.gate.handle_stored(self.depositor.through());
-        if is_further && is_leading {
+        if self.gate.end_deposits(outlet) && is_leading {
             self.tell_followers(outlet);
         }
-        self.gate.advance(outlet, chain);
-        if is_leading && self.level >= Level::STRICT {
-            self.depositor.lead(outlet, &self.shelf, chain, self.last_body);
-        } else {
-            self.depositor.follow();
-        }
-        // There may be no leader, or one that reaches no main member.
-        let overdue = (self.gate.stored(), self.gate.overdue());
-        self.depositor.deposit(outlet, &self.shelf, chain, overdue);
+        let may_deposit = is_leading && self.level >= Level::STRICT;
+        self.gate.advance(outlet, chain, may_deposit.then_some(self.last_body));
     }
 
     pub(super) fn advance_depot(&mut self, outlet: &mut Outlet, spare_bytes: Option<u64>) {
@@ -100,8 +85,8 @@ impl Keeper {
 
     pub(super) fn handle_deposit_outcome(&mut self, outlet: &mut Outlet, outcome: DepositOutcome) {
         match (outcome, &mut self.depot) {
-            (DepositOutcome::Packed(header, it), _) => {
-                self.depositor.handle_packed(outlet, header, it)
+            (packed @ DepositOutcome::Packed(..), _) => {
+                self.gate.handle_packed(outlet, StoreOutcome::Deposit(packed))
             }
             (DepositOutcome::Spooled(it), Some(depot)) => depot.handle_spooled(outlet, it),
             (DepositOutcome::PassedOn(it), Some(depot)) => depot.handle_passed_on(outlet, it),

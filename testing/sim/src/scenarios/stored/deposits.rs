@@ -130,15 +130,9 @@ fn a_new_main_disk_is_not_healthy_without_the_deposits_that_a_full_store_lacks()
     Ok(())
 }
 
-/// UC2. Such a member cannot tell that its committee has a store.
-#[test]
-#[should_panic(expected = "the object store cannot give it")]
-fn a_member_that_lacks_its_committees_store_lets_no_block_become_final_without_a_copy() {
-    lose_a_shard_with_one_member_that_has_no_store().unwrap();
-}
-
 /// Nobody else can store the blocks before the shard is lost.
-fn lose_a_shard_with_one_member_that_has_no_store() -> Check {
+#[test]
+fn a_member_that_lacks_its_committees_store_lets_no_block_become_final_without_a_copy() -> Check {
     for should_lead in [true, false] {
         let mut plan = plan(2);
         plan.settings.objects.local_blocks = 10_000;
