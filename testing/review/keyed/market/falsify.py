@@ -40,6 +40,13 @@ class Forgery(Copy):
             it for it in self.records("paid", "sent") if it["transfer"]["reference"] == reference
         )
 
+    def tills_leg(self) -> Json:
+        """The dealer's payment into its till has the same reference, so this goes by the payee."""
+        bought = next(self.answers("exchange"))["reply"]["legs"][1]
+        paid: Iterator[Json] = (it["transfer"] for it in self.records("paid", "sent"))
+        wanted = bought["reference"], bought["to"]
+        return next(it for it in paid if (it["reference"], str(it["payee"])) == wanted)
+
     def records(self, *kinds: str) -> Iterator[Json]:
         feeds = self.calls("whole feed")
         return (it for feed in feeds for it in feed["records"] if it["kind"] in kinds)
@@ -96,11 +103,7 @@ def a_false_past_balance(it: Forgery) -> None:
 
 
 def half_an_exchange(it: Forgery) -> None:
-    """The dealer's payment into its till has the same reference, so the leg goes by its payee."""
-    bought = next(it.answers("exchange"))["reply"]["legs"][1]
-    paid = (x["transfer"] for x in it.records("paid", "sent"))
-    wanted = bought["reference"], bought["to"]
-    next(x for x in paid if (x["reference"], str(x["payee"])) == wanted)["reference"] = "ff" * 16
+    it.tills_leg()["reference"] = "ff" * 16
 
 
 def a_hold_ends_twice(it: Forgery) -> None:
@@ -192,8 +195,7 @@ def a_sweep_leaves_money(it: Forgery) -> None:
 
 
 def money_stays_in_a_till(it: Forgery) -> None:
-    bought = it.debit(next(it.answers("exchange"))["deal"]["content"]["buy"]["reference"])
-    bought["transfer"]["amount"] = "0"
+    it.tills_leg()["amount"] = "0"
 
 
 def an_overdraft_beyond_its_limit(it: Forgery) -> None:
