@@ -91,11 +91,21 @@ class Run(ExitStack):
 
     def crash_leader(self, committee: str) -> None:
         """The node comes back once its successor has had time to take over."""
-        self.command("wait")
-        status = json.loads(self.command("status", "--json"))
-        members = (it for group in [status["main"], *status["shards"]] for it in group["members"])
-        leaders = (it["name"] for it in members if it["status"]["leading"])
-        node = self.nodes[next(it for it in leaders if it.startswith(committee))]
+
+        def leader() -> str | None:
+            self.command("wait")
+            # An election can begin at any moment, and this command fails during one.
+            with suppress(subprocess.CalledProcessError):
+                status = json.loads(self.command("status", "--json"))
+                leaders = (it["leader"] or "" for it in [status["main"], *status["shards"]])
+                return next((it for it in leaders if it.startswith(committee)), None)
+            return None
+
+        deadline = time.monotonic() + PATIENCE
+        while not (name := leader()):
+            assert time.monotonic() < deadline, f"{committee} has no leader"
+            time.sleep(0.1)
+        node = self.nodes[name]
         os.kill(node["pid"], signal.SIGKILL)
         time.sleep(1.5)
         node["pid"] = self.start(node["argv"]).pid

@@ -17,8 +17,8 @@ def test_a_payment_that_follows_its_payee_and_comes_back_keeps_its_id(site):
     ledger.local(*ledger.rebuilding(1))
     ledger.start_rebuilt(1)
     # The debit gets a height that the rebuilt shard had lost.
-    kept = ledger.status()["shard-1-0"]["sealed"]
-    while ledger.status()["shard-0-0"]["sealed"] <= kept:
+    kept = ledger.status_of("shard-1-0")["sealed"]
+    while ledger.status_of("shard-0-0")["sealed"] <= kept:
         ledger.pay(0, payer, 1)
 
     stall(ledger, 0)

@@ -1,8 +1,5 @@
 """Every kind of caller waits through every kind of loss, while buckets move."""
 
-import os
-import shutil
-import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -54,13 +51,7 @@ def stand_in(ledger):
 
 
 def serve(ledger):
-    snapshots = ledger.site.root / "snapshots"
-    for name in SHARD:
-        os.kill(ledger.pids[name], signal.SIGSTOP)
-    for name in SHARD:
-        shutil.copytree(ledger.data(name), snapshots / name)
-    for name in SHARD:
-        os.kill(ledger.pids[name], signal.SIGCONT)
+    snapshots = ledger.snapshot(*SHARD)
     yield
     ledger.kill(*members("main"))
     ledger.lose(*SHARD)

@@ -1,12 +1,14 @@
 """A ledger that is deployed as docs/operating/deploying.md says, with a folder for each machine."""
 
 import json
+import os
 import shutil
+import signal
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
-from .ledger import Ledger, members
+from .ledger import Ledger, is_paused, members
 from .site import Site
 from .waiting import TIMEOUT_S, eventually
 
@@ -76,6 +78,18 @@ class Deployed(Ledger):
         self.kill(*names)
         for name in names:
             shutil.rmtree(self.data(name))
+
+    def snapshot(self, *names: str) -> Path:
+        """Copies running nodes' disks as of one moment. Gives a folder with one for each name."""
+        folder, pids = self.site.root / "snapshots", [self.pids[it] for it in names]
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+        eventually(f"{names} are paused", lambda: all(map(is_paused, pids)))
+        for name in names:
+            shutil.copytree(self.data(name), folder / name)
+        for pid in pids:
+            os.kill(pid, signal.SIGCONT)
+        return folder
 
     def await_store(self) -> None:
         """Waits until the object store has every final block."""

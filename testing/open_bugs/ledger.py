@@ -93,6 +93,10 @@ class Ledger:
         """What each node that answers says of itself."""
         return {it["node"]: it for it in reports(json.loads(self.run("status", "--json").stdout))}
 
+    def status_of(self, name: str) -> Json:
+        """`kedge status` waits only briefly for each node, so this asks until the node answers."""
+        return eventually(f"{name} answers", lambda: self.status().get(name))
+
     def alarms(self) -> list[str]:
         return sorted({alarm for it in self.status().values() for alarm in it["alarms"]})
 
@@ -135,6 +139,15 @@ def reports(status: Json) -> Iterator[Json]:
     elif isinstance(status, dict | list):
         for part in status.values() if isinstance(status, dict) else status:
             yield from reports(part)
+
+
+def is_paused(pid: int) -> bool:
+    """A thread finishes its system call before it obeys SIGSTOP."""
+    try:
+        stats = [it.read_text() for it in Path(f"/proc/{pid}/task").glob("*/stat")]
+    except OSError:
+        return False
+    return {it.rsplit(")", 1)[1].split()[0] for it in stats} == {"T"}
 
 
 def is_running(pid: int) -> bool:

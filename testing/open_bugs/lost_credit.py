@@ -13,8 +13,7 @@ def stall(ledger: Ledger, shard: int) -> None:
     """Until its members restart, no block of the shard becomes final that any of them now lacks."""
 
     def sealed() -> list[int]:
-        status = ledger.status()
-        return [int(status.get(it, {}).get("sealed", 0)) for it in members(shard)]
+        return [int(ledger.status_of(it)["sealed"]) for it in members(shard)]
 
     ledger.ask("proof-cost", 600_000, "--shard", shard)
     last = max(sealed())

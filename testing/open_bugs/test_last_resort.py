@@ -1,8 +1,6 @@
 """Losses of blocks that nothing notes."""
 
-import os
 import shutil
-import signal
 
 from .caller import terms
 from .deployed import Deployed
@@ -43,17 +41,12 @@ def test_old_disks_give_no_lost_transfers_id_to_another(site, trigger):
     ledger.pay(0, payer, 100)
     stall(ledger, 0)
     folders = {it: ledger.data(it) for it in members(0)}
-    for name in folders:
-        os.kill(ledger.pids[name], signal.SIGSTOP)
-    for name, folder in folders.items():
-        shutil.copytree(folder, site.root / "snapshots" / name)
-    for name in folders:
-        os.kill(ledger.pids[name], signal.SIGCONT)
+    snapshots = ledger.snapshot(*folders)
     first = teller.post("transfers", terms(payer, payee, 5, wait_for="acknowledged")).ok()
     ledger.kill(*folders)
     for name, folder in folders.items() if trigger else []:
         shutil.rmtree(folder)
-        (site.root / "snapshots" / name).rename(folder)
+        (snapshots / name).rename(folder)
     ledger.start(*folders)
     second = teller.post("transfers", terms(payer, payee, 7)).ok()
     promise(first["id"] != second["id"], second)

@@ -6,10 +6,8 @@ It packages target/release/kedge, or the program that KEDGE names, such as dist/
 import gzip
 import json
 import os
-import random
 import re
 import shlex
-import socket
 import ssl
 import subprocess
 import time
@@ -18,6 +16,8 @@ from http.client import HTTPSConnection
 from pathlib import Path
 
 import pytest
+
+from testing.open_bugs.site import Site
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("KEDGE", REPOSITORY / "target/release/kedge")).resolve()
@@ -80,17 +80,12 @@ def service(root, unit, instance):
             process.terminate()
 
 
-def free_ports(count):
-    """Consecutive ports, below those that the kernel gives to outgoing connections."""
-    for first in random.sample(range(10_000, 30_000), 100):
-        ports = range(first, first + count)
-        try:
-            for port in ports:
-                socket.create_server(("127.0.0.1", port)).close()
-        except OSError:
-            continue
-        return ports
-    pytest.fail("no ports are free")
+@pytest.fixture
+def ports():
+    """Pairs of ports that no other test's ledger will take, by the first of each."""
+    site = Site()
+    yield [int(site.address().split(":")[1]) for _ in range(11)]
+    site.close(keep_folder=False)
 
 
 def pay(port, certificate, token):
@@ -150,13 +145,13 @@ def test_the_scripts_only_make_users_and_reload_units(package, tmp_path):
     assert "daemon-reload" in commands[0]
 
 
-def test_it_pays_once_by_key_and_an_upgrade_and_a_purge_lose_nothing(root, tmp_path):
+def test_it_pays_once_by_key_and_an_upgrade_and_a_purge_lose_nothing(root, ports, tmp_path):
     def kedge(line):
         command = [root / "usr/bin/kedge", *line.split()]
         return run(*command, cwd=tmp_path, HOME=tmp_path, KEDGE_CLUSTER="ledger/cluster.toml")
 
-    *node_ports, teller_port = free_ports(21)
-    nodes = [f"localhost:{port}" for port in node_ports[::2]]
+    *node_ports, teller_port = ports
+    nodes = [f"localhost:{port}" for port in node_ports]
     topology = f"main = {nodes[:5]}\nshards = [{nodes[5:]}]\ntreasury = 1000\n"
     (tmp_path / "topology.toml").write_text(topology + "[settings.proof]\ncpu_ms = 10\n")
     kedge("init topology.toml --force")
