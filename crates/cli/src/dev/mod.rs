@@ -50,7 +50,7 @@ const OBJECTS: &str = "objects";
 const NODES_JSON: &str = "nodes.json";
 /// How much of a failed node's log is shown.
 const LOG_LINES: usize = 5;
-/// How long the main shard, once it is up, has to name the nodes that have been admitted.
+/// How long the main shard, once it is up, has to give its roster or to amend it.
 const ROSTER_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long the nodes of the genesis are waited for, between looks for shards that hold them up.
 const GLANCE: Duration = Duration::from_secs(2);
@@ -234,10 +234,11 @@ async fn supervise(
             bail!("{node} did not start ({status}); its log ends:\n{tail}");
         }
     }
-    crate::upgrade::raise_new(&cluster, &client, true).await?;
+    let patient = client.with_timeout(ROSTER_TIMEOUT);
+    crate::upgrade::raise_new(&cluster, &patient, true).await?;
     ledger.inherit(&client, ROSTER_TIMEOUT).await?;
-    ledger.keep_roster(&*client.with_timeout(ROSTER_TIMEOUT).roster().await?)?;
-    crate::retention::sign_first(&cluster, &client, &ledger.topology.settings).await?;
+    ledger.keep_roster(&*patient.roster().await?)?;
+    crate::retention::sign_first(&cluster, &patient, &ledger.topology.settings).await?;
     let proofs = Sharing::choose(&ledger.topology)?.explanation;
     let mut teller = None;
     if with_teller {
