@@ -3,6 +3,7 @@
 use std::fs;
 
 use rustix::process::Signal;
+use serde_json::Value;
 
 use crate::{
     common::{BALANCE, Dev, eventually, glance, money, succeed},
@@ -32,11 +33,12 @@ fn pay_keys(dev: &Dev, keys: u64) -> Vec<String> {
     (0..keys).map(|key| eventually("a key has its outcome", || teller.pay(key))).collect()
 }
 
-/// Pays by nonce until no member has a file of keys for the blocks so far.
-fn await_loss_of_keys(dev: &Dev) {
+/// Closes the window, and pays by nonce until no member has a file of keys for the blocks so far.
+fn lose_keys(dev: &mut Dev) {
     let statement = dev.ask("statement 2 --newest-first --limit 1");
     let place = statement["lines"][0]["place"].as_str().unwrap();
     let last: u64 = place.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse().unwrap();
+    set_window(dev, 0);
     let first_of = |file: fs::DirEntry| -> Option<u64> {
         file.file_name().to_str()?.strip_prefix("index-keys-")?.split('-').next()?.parse().ok()
     };
@@ -53,8 +55,7 @@ fn await_loss_of_keys(dev: &Dev) {
 fn a_longer_window_takes_its_keys_back_from_the_object_store() {
     let mut dev = start(&["objects.local_blocks=4"]);
     let ids = pay_keys(&dev, 10);
-    set_window(&mut dev, 0);
-    await_loss_of_keys(&dev);
+    lose_keys(&mut dev);
 
     set_window(&mut dev, 24);
     succeed(&mut dev.command_line("wait"));
@@ -67,16 +68,21 @@ fn a_longer_window_takes_its_keys_back_from_the_object_store() {
 fn a_window_that_reaches_pruned_keys_raises_an_alarm() {
     let mut dev = start(&["disk.retention_blocks=4"]);
     pay_keys(&dev, 1);
-    set_window(&mut dev, 0);
-    await_loss_of_keys(&dev);
+    lose_keys(&mut dev);
 
     let mut node = dev.node("shard-0-0");
     node.kill();
     node.argv.extend(["--set", "block.key_window_hours=24"].map(String::from));
     let _process = node.restart();
-    let status = eventually("the member names the cause", || {
-        let status = glance(&mut dev.kedge(&["status", "--json"]));
-        status.contains("pruned blocks, so it refuses payments by key").then_some(status)
+    // For a moment after its start, it may wait for its colleagues to confirm its roster as well.
+    eventually("the member names the cause and the remedy", || {
+        let all: Value =
+            serde_json::from_str(&glance(&mut dev.kedge(&["status", "--json"]))).unwrap();
+        let status = &all["shards"][0]["members"][0]["status"];
+        let alarms = status["alarms"].to_string();
+        alarms.contains("pruned blocks, so it refuses payments by key").then_some(())?;
+        let awaited = status["waiting_for"].as_str().unwrap_or_default();
+        assert!(status["readiness"] != "healthy" && !awaited.is_empty(), "it is healthy: {status}");
+        awaited.contains("lower block.key_window_hours").then_some(())
     });
-    assert!(status.contains("lower block.key_window_hours"), "it is called healthy: {status}");
 }
