@@ -41,10 +41,14 @@ pub(crate) fn explain(request: &Request, scene: &Scene) -> Result<Vec<Option<Cha
         return Err(format!("its decline should be {declined:?}"));
     }
     let is_till = |id| (scene.find)(id).is_some_and(|it| it.source_of_till().is_some());
-    let by_till = |step: &Step| matches!(*step, Step::Pay(leg) if is_till(leg.payer));
-    let is_exchange = matches!(request.steps[..], [Step::Pay(one), Step::Pay(other)] if one.currency != other.currency);
-    let may_bind = request.is_strict && (run.rights.freeze || is_exchange);
-    let is_binding = may_bind && request.steps.iter().any(by_till);
+    let is_binding = match request.steps[..] {
+        [Step::Pay(leg)] => run.source_behind(leg) == Some(leg.payee),
+        [Step::Pay(one), Step::Pay(other)] if request.is_strict && one.payer != other.payer => {
+            (run.rights.freeze || one.currency != other.currency)
+                && (is_till(one.payer) || is_till(other.payer))
+        }
+        _ => false,
+    };
     let due = if declined.is_some() { Vec::new() } else { run.records };
     let is_alike = |(&(due, _), &found): (&(Fact, _), &Fact)| match (due, found) {
         (Fact::Paid(due), Fact::Sent(found, _)) => {

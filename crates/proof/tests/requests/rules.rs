@@ -401,6 +401,22 @@ fn close_an_exchanges_payee(mut world: World) {
 }
 
 #[test]
+fn a_plain_payment_from_a_till_comes_back_from_a_closed_account() {
+    let mut world = World::strict();
+    let till = Till { source: account(2), is_for_credit: false };
+    let (owner, name) = (world.owner(0).public(), Some(till.name_in(account(0).bucket())));
+    let open = Step::Open { owner, currency: Currency::FIRST, name };
+    world.as_officer([open, pay(0, DEALT, 90)]).unwrap();
+    let closing = world.batch(STRIDE + 1, 0, vec![steps(1, [Step::Close(account(1), true)])]);
+    world.block(1, vec![Input::Requests(closing)]);
+
+    assert_eq!(world.as_officer([pay(DEALT, 1, 5)]), done(1));
+    assert_eq!(world.as_officer([pay(DEALT, 1, 5), pay(DEALT, 1, 6)]), done(2));
+    while world.deliver() {}
+    assert_eq!(world.balances([DEALT, 1]), [90, 1000]);
+}
+
+#[test]
 fn a_dismissed_custodians_exchange_pays_both_sides_too() {
     let mut world = World::strict();
     let till = Till { source: account(2), is_for_credit: false };

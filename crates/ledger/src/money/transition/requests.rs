@@ -157,15 +157,18 @@ impl<A: PriorState> Execution<'_, A> {
             let Step::Pay(leg) = step else { return false };
             running.at_start(leg.payer).is_some_and(|it| it.till().is_some())
         };
-        // A lane that may freeze could reopen the payee anyway. A custodian that has been dismissed
-        // keeps its tills, and can still make exchanges with them.
-        let is_exchange = matches!(
-            request.steps[..],
-            [Step::Pay(sell), Step::Pay(buy)] if sell.currency != buy.currency
-        );
-        self.block.books.is_strict()
-            && (running.rights.freeze || is_exchange)
-            && request.steps.iter().any(is_paid_by_a_till)
+        match request.steps[..] {
+            [Step::Pay(leg)] => self.gives_back(running, &leg),
+            // A lane that may freeze could reopen the payee anyway. A custodian that has been
+            // dismissed keeps its tills, and can still make exchanges with them.
+            [Step::Pay(sell), Step::Pay(buy)] => {
+                self.block.books.is_strict()
+                    && sell.payer != buy.payer
+                    && (running.rights.freeze || sell.currency != buy.currency)
+                    && request.steps.iter().any(is_paid_by_a_till)
+            }
+            _ => false,
+        }
     }
 
     /// Channels are written only once no step can fail, since a gap in one would stop it for good.

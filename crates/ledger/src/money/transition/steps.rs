@@ -72,7 +72,7 @@ impl<A: PriorState> Execution<'_, A> {
     }
 
     /// Whether `leg` gives a till's source its own money, which it takes even while closed.
-    fn gives_back(&self, running: &Running, leg: &Leg) -> bool {
+    pub(super) fn gives_back(&self, running: &Running, leg: &Leg) -> bool {
         let till = running.at_start(leg.payer).and_then(|payer| payer.till());
         self.block.books.is_strict()
             && running.rights.freeze
