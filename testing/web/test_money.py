@@ -167,6 +167,11 @@ def test_an_exchange_debits_both_sides_or_neither(bank: Bank) -> None:
     assert bank.balances(*accounts) == [20, 80, 212, 88]
     refund = bank.write(f"transfers/{answers[0]['id']}/refunds", leg=0)
     assert summary(refund) == (409, "not_refundable")
+    fills = bank.get(f"accounts/{accounts[2]}/statement")["lines"][1:]
+    assert fills, "the buyer pays through a till"
+    for path in (f"transfers/{it['transfer']}/refunds" for it in fills):
+        assert bank.get(path)["refundable"] == "0"
+        assert summary(bank.write(path)) == (409, "not_refundable")
     assert bank.update(accounts[2], closed=True).ok
     assert summary(exchange("closed", 21, 23)) == (409, "cannot_fund")
     assert bank.balances(*accounts) == [20, 80, 212, 88]

@@ -13,6 +13,7 @@ use kedge_service::{Arrival, Effects, Recorded, Request};
 use super::{
     Keyed, are_of_one_committee,
     desk::{Desk, Halt},
+    tills::{has_a_till, may_serve_a_till},
 };
 use crate::{
     Answer, Content, Failure, InvalidPayment, Kind, Status, Task, Transfer, WaitFor,
@@ -40,7 +41,7 @@ pub struct FoundLeg {
     pub payment: kedge_ledger::Transfer,
     /// Its record on the payer's shard.
     pub debit: Recorded,
-    /// A refund's leg is not.
+    /// A refund's leg is not, nor is a teller's payment into or out of a till.
     is_refundable: bool,
     /// In an exchange, the debit of the other leg, which must have come back.
     counterpart: Option<Record>,
@@ -132,7 +133,9 @@ async fn list(desk: &Desk, leg: &FoundLeg) -> Result<Answer, Halt> {
 
 async fn find(desk: Desk, LegId { transfer, position }: LegId) -> Result<Answer, Halt> {
     let recorded = desk.order(transfer).await?;
-    let (kind, legs) = match desk.request_of(&recorded).await? {
+    let request = desk.request_of(&recorded).await?;
+    let may_serve_a_till = request.as_ref().is_some_and(|it| may_serve_a_till(&it.request));
+    let (kind, legs) = match request {
         Some(it) => {
             let effects = Effects { records: it.records, made: it.made };
             let (content, legs) = Content::of(it.request, effects);
@@ -149,7 +152,8 @@ async fn find(desk: Desk, LegId { transfer, position }: LegId) -> Result<Answer,
     };
     let is_refundable = matches!(kind, None | Some(Kind::Sweep | Kind::Capture | Kind::Exchange))
         && !matches!(record, Record::Declined(..))
-        && payment.payer != payment.payee;
+        && payment.payer != payment.payee
+        && !(may_serve_a_till && has_a_till(&desk, [payment.payer, payment.payee]).await?);
     let debit = Recorded { record, ..recorded };
     let counterpart = legs.into_iter().find(|&it| it != record && kind == Some(Kind::Exchange));
     Ok(Answer::Leg(Box::new(FoundLeg { payment, debit, is_refundable, counterpart })))

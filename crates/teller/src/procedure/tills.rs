@@ -22,7 +22,8 @@ use super::{
     leftovers::has_gone_back,
 };
 use crate::{
-    Failure, LegStatus, Status, Transfer, TransferId, WaitFor, kind::own_key, limits::MAX_TIMEOUT,
+    Failure, Kind, LegStatus, Status, Transfer, TransferId, WaitFor, kind::own_key,
+    limits::MAX_TIMEOUT,
 };
 
 /// Below level 4, a call spends money that it finds in a till only if that was sent so lately.
@@ -318,6 +319,18 @@ impl Errand<'_> {
             ..KeyedRequest::new(id, self.digest, [step])
         }
     }
+}
+
+/// Whether `request` looks like a teller's own payment into or out of a till. That is a plain payment
+/// with the digest of its errand, or of its key if it is a leftover. A caller's can look so by chance.
+pub(super) fn may_serve_a_till(request: &KeyedRequest) -> bool {
+    let is_marked = matches!(Kind::marked_in(request.digest), Some(Kind::Exchange | Kind::Update));
+    Kind::of(request).is_none() && (is_marked || request.digest == Digest::of(&request.id.key.0))
+}
+
+pub(super) async fn has_a_till(desk: &Desk, parties: [AccountId; 2]) -> Result<bool, Failure> {
+    let holders = desk.accounts(parties.map(Into::into)).await?;
+    Ok(holders.iter().flatten().any(|it| it.account.till().is_some()))
 }
 
 /// What a payment has put into a till.
