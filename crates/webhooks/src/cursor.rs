@@ -77,7 +77,10 @@ impl CursorFile {
                 return Ok(());
             };
             let line = progress.cursor().text(ledger) + "\n";
-            kedge_files::write_file(&path, line, kedge_files::PUBLIC)?;
+            // Writing the cursor voids the other file until that is written too.
+            if fs::read(&path).ok().as_deref() != Some(line.as_bytes()) {
+                kedge_files::write_file(&path, line, kedge_files::PUBLIC)?;
+            }
             let ahead = path.with_extension(AHEAD);
             if !progress.behind.is_empty() {
                 let stamp = stamp(&path).map_err(|error| Error::of_file(&path, error))?;
@@ -111,4 +114,32 @@ impl CursorFile {
 fn stamp(path: &Path) -> io::Result<String> {
     let written = path.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
     Ok(format!("cursor written {}\n", written.as_nanos()))
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::{Hash, MainHeight};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_save_that_is_cut_short_keeps_the_other_accounts_ahead_of_one_that_waits() {
+        let state = tempfile::tempdir().unwrap();
+        let open = || CursorFile::open(state.path(), "shop", LedgerId(Hash([1; 32]))).unwrap();
+        let at = |height| Position::end_of(MainHeight(height));
+        let file = open();
+        file.reach(at(5));
+        file.change(|it| it.behind.insert("3".parse().unwrap(), at(2)));
+        file.save().await.unwrap();
+        let ahead = file.path.with_extension(AHEAD);
+        let (saved, before) = (file.reached(), fs::read(&ahead).unwrap());
+
+        // The clock of a file system is coarse.
+        sleep(Duration::from_millis(20)).await;
+        file.reach(at(9));
+        file.save().await.unwrap();
+        assert_eq!(open().reached(), file.reached());
+        fs::write(&ahead, before).unwrap();
+        assert_eq!(open().reached(), saved);
+    }
 }
