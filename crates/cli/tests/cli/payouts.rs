@@ -409,6 +409,25 @@ fn a_line_that_a_capture_has_paid_is_held_back_under_another_spelling() {
 }
 
 #[test]
+fn a_line_is_held_back_under_another_spelling_until_its_hold_is_released() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    let hold = dev.ask("hold place 1 12 100 --reference 4711-01");
+    let text = format!("{HEADER}\n1,12,80,Jan-11\n");
+    refuse(&mut pay(&dev, "payouts.csv", &text), "has paid 100 to 12 as `4711-01`");
+    dev.ask(&format!("hold release {}", hold["id"].as_str().unwrap()));
+    succeed(&mut pay(&dev, "payouts.csv", &text));
+    assert_eq!(balance(&dev, 12), BALANCE + 80);
+}
+
+#[test]
+fn one_capture_is_not_the_payment_of_two_lines() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    capture(&dev, &dev.ask("hold place 1 12 50 --reference jan/rent"), 50, Some("feb/rent"));
+    let text = format!("{HEADER}\n1,12,50,jan/rent\n1,12,50,feb/rent\n");
+    refuse(&mut pay(&dev, "payouts.csv", &text), "take one of the two lines out");
+}
+
+#[test]
 fn a_capture_with_a_reference_of_its_own_pays_the_line_of_its_hold() {
     let dev = Dev::with_teller(&[]);
     let hold = dev.ask("hold place 1 12 2 --reference run-2");

@@ -2,20 +2,22 @@
 //! Nor has one whose whole capture has come back.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     mem::take,
 };
 
 use anyhow::Result;
 use kedge_client::Client;
-use kedge_ledger::{AccountId, Nonce, Place, Record, Transfer};
+use kedge_ledger::{AccountId, Nonce, Place, Record, Role, Transfer};
 use kedge_service::{Naming, Recorded};
 
-/// Finds the released and the captured holds among one payer's records.
+/// Finds the open, the released and the captured holds among one payer's records.
 #[derive(Default)]
 pub(super) struct Holds {
     /// The last payment to each account of the payer's bucket, where its holds are kept.
     last: HashMap<AccountId, Transfer>,
+    /// The accounts in `last` that have not been looked at since that payment.
+    unread: BTreeSet<AccountId>,
     /// One that has just come back. A capture gives it back too, and pays in the block's very next
     /// record. After a release, that record is the end of the request.
     ended: Option<(Transfer, Place)>,
@@ -54,6 +56,7 @@ impl Holds {
             self.ended = self.last.remove(&transfer.payer).map(|placed| (placed, next));
         } else if transfer.payee.bucket() == payer.bucket() {
             self.last.insert(transfer.payee, transfer);
+            self.unread.insert(transfer.payee);
         }
     }
 
@@ -77,7 +80,17 @@ impl Holds {
     /// The payments into holds that have been released. The statement must have been read to its end.
     pub(super) async fn take_released(&mut self, client: &Client) -> Result<Vec<Transfer>> {
         self.close_ended();
-        of_holds(client, take(&mut self.repaid), |it| it.payee).await
+        let released = of_holds(client, take(&mut self.repaid), |it| it.payee).await?;
+        Ok(released.into_iter().map(|(placed, _)| placed).collect())
+    }
+
+    /// The new payments into holds that are still open, each with whom its money is held for.
+    pub(super) async fn take_open(
+        &mut self,
+        client: &Client,
+    ) -> Result<Vec<(Transfer, AccountId)>> {
+        let placed = take(&mut self.unread).into_iter().filter_map(|it| self.last.get(&it));
+        of_holds(client, placed.copied().collect(), |it| it.payee).await
     }
 
     /// The new captures that `is_wanted`.
@@ -87,20 +100,25 @@ impl Holds {
         is_wanted: impl Fn(&Capture) -> bool,
     ) -> Result<Vec<Capture>> {
         let wanted = take(&mut self.captures).into_values().filter(is_wanted);
-        of_holds(client, wanted.collect(), |it| it.placed.payee).await
+        let captures = of_holds(client, wanted.collect(), |it| it.placed.payee).await?;
+        Ok(captures.into_iter().map(|(capture, _)| capture).collect())
     }
 }
 
-/// Those of `items` whose `account` is a hold. Any other account can pay back and forth too.
+/// Those of `items` whose `account` is a hold, with whom its latest money is held for. Any other
+/// account can pay back and forth too.
 async fn of_holds<T>(
     client: &Client,
     items: Vec<T>,
     account: fn(&T) -> AccountId,
-) -> Result<Vec<T>> {
+) -> Result<Vec<(T, AccountId)>> {
     let accounts = Vec::from_iter(items.iter().map(|it| Naming::from(account(it))));
     let holders = client.holders(&accounts).await?;
-    let are_holds = holders.iter().map(|it| it.is_some_and(|it| it.account.terms.role.is_hold()));
-    Ok(items.into_iter().zip(are_holds).filter_map(|(it, is_hold)| is_hold.then_some(it)).collect())
+    let held = items.into_iter().zip(holders).filter_map(|(it, holder)| {
+        let Role::Hold { payee, .. } = holder?.account.terms.role else { return None };
+        Some((it, payee))
+    });
+    Ok(held.collect())
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, bail, ensure};
-use kedge_ledger::{Nonce, Reference, Transfer};
+use kedge_ledger::{AccountId, Nonce, Reference, Transfer};
 use kedge_service::Recorded;
 use uuid::Uuid;
 
@@ -21,6 +21,8 @@ pub(super) struct Paid<'a> {
     exact: HashMap<[u8; 16], Vec<(Transfer, Recorded)>>,
     /// The reference that each leg of a capture has paid on behalf of its hold.
     captured: BTreeMap<Nonce, Reference>,
+    /// Whom each hold that was seen open is for.
+    held_for: BTreeMap<Nonce, AccountId>,
     /// The transfers that may have paid a line under another spelling. A transfer whose very
     /// reference is in the file belongs to that line, and is not here.
     alike: Alike<Transfer>,
@@ -35,12 +37,22 @@ impl<'a> Paid<'a> {
         let exact = references.map(|it| (it.0, Vec::new())).collect();
         let mut alike = Alike::new();
         payouts.iter().flat_map(|it| clues_of(it)).for_each(|clue| alike.watch(clue));
-        Self { exact, captured: BTreeMap::new(), alike, twins: twins(payouts) }
+        let (captured, held_for) = Default::default();
+        Self { exact, captured, held_for, alike, twins: twins(payouts) }
     }
 
     /// Notes a transfer that has taken the payer's money.
     pub(super) fn add(&mut self, transfer: Transfer, recorded: Recorded) {
         self.add_as(transfer.reference, transfer, recorded);
+    }
+
+    /// Notes that a transfer that has been added is held for `payee`, whom its capture would pay.
+    pub(super) fn add_hold(&mut self, placed: Transfer, payee: AccountId) {
+        if !self.exact.contains_key(&placed.reference.0) {
+            self.held_for.insert(placed.nonce, payee);
+            let named = Transfer { payee, ..placed };
+            self.update_alike(&named, |paid| paid.push(named));
+        }
     }
 
     /// Whether a line has the reference of the capture's hold, or perhaps another spelling of it.
@@ -70,6 +82,10 @@ impl<'a> Paid<'a> {
 
     /// Notes that a transfer has come back, which leaves its reference unpaid, and its hold's.
     pub(super) fn remove(&mut self, transfer: Transfer) {
+        if let Some(&payee) = self.held_for.get(&transfer.nonce) {
+            let named = Transfer { payee, ..transfer };
+            self.update_alike(&named, |paid| paid.retain(|it| *it != named));
+        }
         let of_hold = self.captured.get(&transfer.nonce).copied();
         for reference in of_hold.into_iter().chain([transfer.reference]) {
             let named = Transfer { reference, ..transfer };
@@ -94,6 +110,12 @@ impl<'a> Paid<'a> {
             if let Some(&(paid, recorded)) = all.iter().find(|it| is_same(it.0)).or(all.first()) {
                 let (id, amount, payee) = (paid.id(), paid.amount, paid.payee);
                 ensure!(is_same(paid), "{id} has paid this reference, as {amount} to {payee}");
+                let is_own = [payout.strict_reference, request.reference].contains(&paid.reference);
+                ensure!(
+                    is_own || !self.exact.contains_key(&paid.reference.0),
+                    "{id} has captured the hold with this reference, and has another line's. It is \
+                     one payment, so take one of the two lines out"
+                );
                 return Ok(Some((paid, recorded)));
             }
         }
