@@ -15,6 +15,11 @@ use crate::{
 pub(crate) const WRITE_REFERENCE: &str = ".venv/bin/python scripts/docs/reference.py";
 pub(crate) const CHECK_LINKS: &str = ".venv/bin/python scripts/docs/links.py";
 
+/// About half of the time of its folder, so it is a step of its own.
+const RESTORES: &str = "testing/losses/test_restores.py";
+/// The files that run Schemathesis, which takes about half of the time of their folder.
+const SCHEMAS: &str = "testing/web/test_schemathesis.py testing/web/test_teller.py";
+
 /// Where there are too few cores to start all that are due, an earlier step goes first.
 pub(crate) const STEPS: &[Step] = &[
     // Any other cargo command would quietly bring a stale lock file up to date.
@@ -45,8 +50,10 @@ pub(crate) const STEPS: &[Step] = &[
     live("reference", |shell| shell.run_with(WRITE_REFERENCE, ["--check"])).after("build"),
     live("open-bugs", open_bugs).after("build"),
     live("frozen", |shell| pytest(shell, "testing/frozen")).after("build"),
-    live("losses", |shell| pytest(shell, "testing/losses")).after("build"),
-    live("web", |shell| pytest(shell, "testing/web")).after("build"),
+    live("losses", |shell| pytest_without(shell, "testing/losses", RESTORES)).after("build"),
+    live("restores", |shell| pytest(shell, RESTORES)).after("build"),
+    live("web", |shell| pytest_without(shell, "testing/web", SCHEMAS)).after("build"),
+    live("schemas", |shell| pytest(shell, SCHEMAS)).after("build"),
     live("python", python).after("build"),
     live("typescript", |shell| shell.run("clients/typescript/test/run.sh")).after("build"),
     live("go", |shell| pytest(shell, "clients/go")).after("build"),
@@ -146,8 +153,14 @@ fn strict(shell: &Shell) -> Result<()> {
     .try_for_each(|flags| simulate(shell, &format!("--strict {flags}")))
 }
 
-fn pytest(shell: &Shell, folder: &str) -> Result<()> {
-    shell.run(&format!(".venv/bin/python -m pytest -p no:cacheprovider {folder}"))
+fn pytest(shell: &Shell, arguments: &str) -> Result<()> {
+    shell.run(&format!(".venv/bin/python -m pytest -p no:cacheprovider {arguments}"))
+}
+
+/// Runs all of a folder but the `files` that another step runs.
+fn pytest_without(shell: &Shell, folder: &str, files: &str) -> Result<()> {
+    let ignored = Vec::from_iter(files.split_whitespace().map(|it| format!("--ignore={it}")));
+    pytest(shell, &format!("{folder} {}", ignored.join(" ")))
 }
 
 /// Each open bug still shows, so a fix cannot leave its bug among the known issues.
