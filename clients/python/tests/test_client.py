@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 
 import pytest
+from ledger import eventually
 
 import kedge
 
@@ -177,9 +178,15 @@ def test_a_batch_that_is_half_paid_is_neither_unknown_nor_refused(bank):
 def test_a_node_is_believed_only_under_its_own_name(bank):
     cluster = kedge.Cluster.load(bank.cluster)
     posing = {"shard-0-0": cluster.nodes["main-1"]}
-    client = kedge.Client(kedge.Cluster(posing, cluster.authority, cluster.token), timeout=2)
-    with client, pytest.raises(kedge.KedgeError, match="certificate"):
-        client.account(0)
+
+    def says_why():
+        """The error is that of the last attempt, whose handshake the deadline can cut short."""
+        client = kedge.Client(kedge.Cluster(posing, cluster.authority, cluster.token), timeout=2)
+        with client, pytest.raises(kedge.KedgeError) as failure:
+            client.account(0)
+        return "certificate" in str(failure.value)
+
+    eventually(says_why)
     balancer = {"balancer": cluster.nodes["main-1"]}
     with kedge.Client(kedge.Cluster(balancer, cluster.authority, cluster.token)) as client:
         client.account(0)

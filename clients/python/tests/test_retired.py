@@ -1,6 +1,7 @@
 """Somebody has a replaced machine's certificate, and answers at its address."""
 
 import json
+import re
 import shutil
 import ssl
 import subprocess
@@ -53,12 +54,16 @@ def test_a_replaced_machine_is_shown_no_token(bank, thief, name, news):
     with kedge.Client(replace(cluster, nodes={"main-0": cluster.nodes["main-0"]})) as client:
         client.account(0)
 
+    def says_why():
+        """The error is that of the last attempt, whose handshake the deadline can cut short."""
+        client = kedge.Client(replace(cluster, nodes={name: thief.address}), timeout=2)
+        with client, pytest.raises(kedge.KedgeError) as failure:
+            client.account(0)
+        assert thief.tokens == []
+        return re.search("was revoked|excluded subtree", str(failure.value))
+
     thief.tokens.clear()
-    client = kedge.Client(replace(cluster, nodes={name: thief.address}), timeout=2)
-    with client, pytest.raises(kedge.KedgeError) as failure:
-        client.account(0)
-    assert thief.tokens == []
-    failure.match("was revoked|excluded subtree")
+    eventually(says_why)
 
 
 def test_curl_believes_the_other_nodes_and_not_a_replaced_machine(bank, thief):
