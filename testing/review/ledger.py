@@ -55,6 +55,12 @@ def is_running(pid):
     return False
 
 
+def parent_of(pid):
+    with suppress(OSError):
+        return int(Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()[1])
+    return None
+
+
 class Ledger:
     def __init__(self, kedge, folder):
         self.kedge, self.folder, self.settings = kedge, folder, dict(SETTINGS)
@@ -107,7 +113,7 @@ class Ledger:
     def wait(self, *nodes):
         done = self.cli("wait", "--timeout", PATIENCE_S, *nodes)
         if done.returncode:
-            raise TimeoutError(f"the ledger did not heal: {done.stderr}")
+            raise TimeoutError(f"the ledger did not heal (exit {done.returncode}): {done.stderr}")
 
     def data(self, node):
         return self.folder / "data" / node
@@ -134,12 +140,16 @@ class Ledger:
             until(lambda: not is_running(pid), "a node to stop")
 
     def close(self):
-        for pid in filter(is_running, self.pids.values()):
-            os.kill(pid, signal.SIGKILL)
+        # `kedge dev` reaps a node that has ended, whose id may then go to a stranger.
+        parents = {os.getpid(), *(it.pid for it in self.children if it.returncode is None)}
+        own = [it for it in self.pids.values() if parent_of(it) in parents]
+        for pid in own:
+            with suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
         for child in self.children:
             child.terminate()
             child.wait()
-        until(lambda: not any(map(is_running, self.pids.values())), "the nodes to stop")
+        until(lambda: not any(map(is_running, own)), "the nodes to stop")
         shutil.rmtree(self.folder / "data", ignore_errors=True)
 
 
