@@ -174,7 +174,13 @@ class Rpc(Api):
     def failure(self, error):
         """With no `Failure` among the details, the outcome is unknown."""
         failure = class_of(self.schema.FindMessageTypeByName("kedge.v1.Failure"))()
-        status = rpc_status.from_call(error)
+        try:
+            status = rpc_status.from_call(error)
+        except ValueError:
+            # The call's own deadline has overtaken an answer whose details had just come.
+            if error.code() != grpc.StatusCode.DEADLINE_EXCEEDED:
+                raise
+            status = None
         if status and any(it.Unpack(failure) for it in status.details):
             return problem(plain(failure))
         return "unknown", None
