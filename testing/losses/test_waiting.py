@@ -16,10 +16,6 @@ PATIENT = ["committee.excuse_closed_ms", "committee.excuse_silent_ms", "limits.u
 SHARD = members(0)
 
 
-def last_resort(ledger, *arguments):
-    ledger.ask("last-resort", *arguments, "--accept-data-loss")
-
-
 def rebuild(ledger):
     """Like the others below, it loses what is acknowledged while it yields."""
     ledger.await_store()
@@ -34,7 +30,7 @@ def start(ledger):
     yield
     ledger.lose(*SHARD[2:])
     ledger.start(*SHARD)
-    last_resort(ledger, "start", SHARD[0])
+    ledger.last_resort("start", SHARD[0])
 
 
 def stand_in(ledger):
@@ -44,10 +40,10 @@ def stand_in(ledger):
     ledger.start(*SHARD[:2])
     eventually("two members answer", lambda: set(SHARD[:2]) <= set(ledger.status()))
     seat = ["--dir", ledger.folder, "--node", SHARD[2]]
-    last_resort(ledger, "stand-in", *seat, "--old-machine-is-off")
+    ledger.ask("last-resort", "stand-in", *seat, "--old-machine-is-off", "--accept-data-loss")
     ledger.install(SHARD[2])
     ledger.start(SHARD[2])
-    last_resort(ledger, "start", SHARD[0])
+    ledger.last_resort("start", SHARD[0])
 
 
 def serve(ledger):
@@ -58,10 +54,10 @@ def serve(ledger):
     for name in SHARD:
         (snapshots / name).rename(ledger.data(name))
     ledger.start(*SHARD)
-    last_resort(ledger, "serve", SHARD[0])
+    ledger.last_resort("serve", SHARD[0])
     ledger.start(*members("main"))
     ledger.ask("wait", *members("main"))
-    last_resort(ledger, "start", SHARD[0])
+    ledger.last_resort("start", SHARD[0])
 
 
 every_loss = pytest.mark.parametrize("loss", [rebuild, start, stand_in, serve])

@@ -86,6 +86,18 @@ class Ledger:
         self.start(*names)
         self.ask("wait", *names)
 
+    def last_resort(self, word: str, member: str) -> None:
+        """The command gives members that have just been started only a few seconds to show up."""
+
+        def is_taken() -> bool:
+            done = self.attempt("last-resort", word, member, "--accept-data-loss")
+            is_early = "three running members" in done.stderr or "is not what" in done.stderr
+            assert done.returncode == 0 or is_early, done
+            print(done.stderr, end="")
+            return done.returncode == 0
+
+        eventually(f"`last-resort {word}` is taken", is_taken)
+
     def kill_all(self) -> None:
         self.kill(*self.pids)
 

@@ -27,7 +27,7 @@ def test_a_credited_payment_does_not_come_back_after_the_last_resort_at_level_3(
 
     def bring_back():
         ledger.start(*members(1))
-        ledger.ask("last-resort", "start", behind[0], "--accept-data-loss")
+        ledger.last_resort("start", behind[0])
 
     payment = credit.close_payee(bring_back, is_source_paused=trigger)
     promise(payment["status"] == "credited", payment)

@@ -38,7 +38,7 @@ def test_the_last_resort_gives_no_lost_id_to_another_transfer(site, trigger):
         shutil.rmtree(ledger.data(name))
     ledger.start(*members(1))
     if trigger:
-        ledger.ask("last-resort", "start", behind[0], "--accept-data-loss")
+        ledger.last_resort("start", behind[0])
     promise(teller.post("transfers", payment).ok()["id"] != lost["id"], lost)
 
 
