@@ -1,9 +1,22 @@
-# UF2. A last backup stops at a move whose source still runs (open)
+# UF2. A last backup stopped at a move whose source still ran
 
-**Found by** an independent test of the fixes of restores. With no store, a stopped shard's folders were brought. The backup warned, left out every block from a bucket's arrival on, and so lost a final 701.
+## How it showed
 
-A replay needs the source's block with the hand-over. It looks for that only in the store and in data folders.
+**Found by** an independent test of the fixes of restores.
 
-No fix was tried. Bringing a data folder of the source too gives the whole shard. Starting the replay from an older backup that is past the move, or asking the source's members, might cure it.
+With no store, a stopped shard's folders were brought. The backup warned, left out every block from a bucket's arrival on, and so lost a final 701.
 
-`test_a_last_backup_follows_a_move_from_a_shard_that_still_runs` is expected to fail.
+## Cause
+
+A block that adopts a bucket does not hold its accounts. The replay looked for them only in the source's block, in the store or in the source's data folders.
+
+## Fix
+
+A shard's own disk now suffices, whatever has become of the source. Its log has the accounts of each bucket that arrived after its checkpoint, and the command keeps those as it executes the log. A replay that began in the store, and meets an obstacle, goes on from a member's checkpoint if that is past it.
+
+**Cost:** the command holds those buckets' accounts in memory, and a second state while it loads such a checkpoint.
+
+## Tests
+
+- `a_shards_own_log_gives_a_bucket_that_arrived_though_nothing_has_its_sources_blocks`
+- `a_members_checkpoint_takes_a_last_backup_past_an_arrival_that_the_store_lacks`

@@ -17,6 +17,17 @@ The two ends of each channel show the rest. What a source has sent and a destina
 
 Unsent receipts are the word of two members, or come from anchored blocks in the store. The audit checks their count and sum against both ends' books.
 
+## A bucket that has left a lost shard
+
+Its hand-over is unsent, and its accounts are in the backup twice: in the lost shard's old state, and at their next shard. At first no backup was made. These options were weighed, and only the last was built.
+
+| Option | Why, or why not |
+|---|---|
+| Keep the newer copy | It has the debits and nonces of payments in the lost blocks, whose keys and other legs are gone. Their resends would pay again. |
+| Keep the newer copy, less what the lost blocks did to it | An account's lost nonces would lie below kept ones, so the manual's rule for lost payments would be false. |
+| Keep the older copy, and undo only that bucket's later records at other shards | It loses least. But each key must be traced to a bucket, and the audit would take the supply on the word of a list that no root covers. |
+| **Save the next shard as it was just before the arrival** | Each shard is still at one anchored block, so the audit and the manual hold unchanged. That shard loses its later payments, which its feed has. |
+
 ## A payee that has spent the money
 
 Then some final payment has no funds, and no rule can keep both it and the supply. Undoing it would spread to its own payee. So the restore stops, and the operator may have the issuer advance the money.

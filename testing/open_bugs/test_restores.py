@@ -120,23 +120,3 @@ def test_a_payment_in_flight_that_came_back_unseen_is_not_credited(site, trigger
         as_of_an_earlier_release(site.root / "backup")
     new = Deployed(site, "new", has_store=False).restore("backup", old).boot()
     promise(new.node().balance(payee) == 0, "the payee has what came back")
-
-
-@open_bug("UF2")
-def test_a_last_backup_follows_a_move_from_a_shard_that_still_runs(site, trigger):
-    old = Deployed(site, shards=2, has_store=False).init().boot()
-    (payee,) = old.open(1, shard=1 if trigger else 0)
-    old.ask("backup", "before")
-    if trigger:
-        old.ask("move", payee, "--to", 0)
-    for amount in [700, 1, 1]:
-        old.pay(0, payee, amount)
-    old.kill(*members(0))
-    for name in members(0):
-        (old.folder / "nodes" / name / "data").symlink_to(old.data(name))
-    old.attempt("backup", "last", seconds=10)
-    old.kill_all()
-    new = Deployed(site, "new", has_store=False)
-    flags = ["--dir", new.folder, "--force", "--genesis", old.folder / "operator/genesis.bin"]
-    done = new.run("restore", "last.partial", new.topology, "--partial", *flags)
-    promise(done.returncode == 0 and new.boot().node().balance(payee) >= 700, done)

@@ -8,7 +8,8 @@ use std::{iter, ops::RangeInclusive, sync::Arc};
 
 use kedge_anchor::{ArchivedRound, cut_from_archive};
 use kedge_ledger::{
-    Anchor, Block, Format, Genesis, Height, Listing, MainHeight, Roster, RosterEvidence, ShardId,
+    Anchor, Block, Format, Genesis, HandOver, Height, Listing, MainHeight, Residents, Roster,
+    RosterEvidence, ShardId,
 };
 use kedge_shard::AnchoredBlock;
 use kedge_store::{
@@ -34,6 +35,8 @@ pub struct Relics {
     disks: Vec<MemberDisk>,
     archives: Vec<Archive>,
     rosters: Vec<RosterEvidence>,
+    /// The buckets that arrived in the logs that have been replayed.
+    arrived: Vec<(HandOver, Residents)>,
 }
 
 impl Relics {
@@ -45,7 +48,8 @@ impl Relics {
     ) -> Self {
         let (kind, salvage) = (Kind { genesis, shard }, Arc::new(Salvage::new(store, deposits)));
         let shelf = Shelf::new(kind.clone(), salvage.clone());
-        Self { kind, salvage, shelf, disks: Vec::new(), archives: Vec::new(), rosters: Vec::new() }
+        let (disks, archives, rosters, arrived) = Default::default();
+        Self { kind, salvage, shelf, disks, archives, rosters, arrived }
     }
 
     /// Whether they include an object store.

@@ -22,7 +22,7 @@ pub(super) struct Notes {
 /// How a partial backup differs from a cut.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Partial {
-    /// The shards that were not read from their members.
+    /// The shards that were not read from their members, or not up to their last final blocks.
     pub(super) unheard: Vec<ShardId>,
     /// The receipts that have arrived, and that their sources' blocks have yet to send, in order.
     pub(super) unsent: Vec<(Ticket, Receipt)>,

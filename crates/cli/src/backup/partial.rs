@@ -2,13 +2,20 @@
 //!
 //! Those blocks are no cut. A shard that is behind has not received all that the others have sent it,
 //! so that is in flight. Nor has it sent all that they have received from it, so a restore takes that
-//! back. See journal/decisions/311-partial-backups.md.
+//! back. A bucket cannot be taken back, so a shard that has received one in that way is saved as it was
+//! before. See journal/decisions/311-partial-backups.md.
 
-use anyhow::{Context, Result, bail};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
+
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::Cut;
 use kedge_ledger::{
-    Books, Bundle, Evidence, Receipt, Record, Residents, Scan, Sequence, ShardId, Ticket,
+    Books, Bundle, Evidence, Height, Receipt, Record, Residents, RosterEvidence, Scan, Sequence,
+    ShardId, Ticket,
 };
 
 use super::{
@@ -30,36 +37,67 @@ struct Salvage<'a> {
     remains: Vec<Remains<'a>>,
 }
 
+/// What shards have taken in, and their sources' blocks have yet to send.
+#[derive(Default)]
+struct Unsent {
+    /// In order of ticket.
+    receipts: Vec<(Ticket, Receipt)>,
+    /// The first at each shard that has any.
+    adoptions: BTreeMap<ShardId, Adoption>,
+}
+
+/// The block in which a bucket arrived, and the shard that it came from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Adoption {
+    height: Height,
+    source: ShardId,
+}
+
 /// Writes every file of a partial backup. Nothing has audited them yet.
 pub(super) async fn write(copying: &Copying, search: &Search<'_>, with_keys: bool) -> Result<()> {
     search.name_waiting_committees().await;
     let (folder, roster) = (&copying.folder, search.roster().await?);
-    let (anchors, remains): (Vec<_>, Vec<_>) =
-        search.shards(&roster, folder).await?.into_iter().unzip();
-    folder.write(Part::Cut, &anchors)?;
+    let (anchors, remains) = search.shards(&roster, folder).await?.into_iter().unzip();
+    let mut salvage = Salvage { copying, search, cut: Partial::cut(anchors), remains };
+    let count = salvage.remains.len();
+    let shards = || ShardId::first(count);
+    let runs = |it: &ShardId| matches!(salvage.remains[it.index()], Remains::Members);
+    let running = Vec::from_iter(shards().filter(runs));
+    let mut unheard = BTreeSet::from_iter(shards().filter(|it| !runs(it)));
+    // It tells an abandoned draft from a new one.
+    folder.write(Part::Cut, &salvage.cut.anchors)?;
     folder.write(Part::Roster, &*roster)?;
-    let salvage = &Salvage { copying, search, cut: Partial::cut(anchors), remains };
-    let shards = || ShardId::first(salvage.remains.len());
 
     let copies = stream::iter(shards()).map(|shard| salvage.copy_accounts(shard));
-    let books: Vec<Books> = copies.buffered(SHARDS_AT_ONCE).try_collect().await?;
-    let mut unsent = Vec::new();
+    let mut books: Vec<Books> = copies.buffered(SHARDS_AT_ONCE).try_collect().await?;
+    let unsent = loop {
+        let Unsent { receipts, adoptions } = salvage.unsent(&books).await?;
+        if adoptions.is_empty() {
+            break receipts;
+        }
+        for (shard, adoption) in adoptions {
+            salvage.set_back(shard, adoption, &roster).await?;
+            books[shard.index()] = salvage.copy_accounts(shard).await?;
+            unheard.insert(shard);
+        }
+    };
+    let salvage = &salvage;
+    folder.write(Part::Cut, &salvage.cut.anchors)?;
     for own in &books {
-        let context = || format!("cannot read the receipts of shard {}", own.shard);
-        salvage.copy_in_flight(own, &books).await.with_context(context)?;
-        unsent.extend(salvage.unsent(own, &books).await.with_context(context)?);
+        salvage.copy_in_flight(own, &books).await.with_context(|| unreadable(own.shard))?;
     }
-    unsent.sort_by_key(|(ticket, _)| *ticket);
     let copies = stream::iter(shards().filter(|_| with_keys)).map(|shard| salvage.copy_keys(shard));
     let keys = copies.buffered(SHARDS_AT_ONCE).try_collect().await?;
 
-    let (heard, unheard): (Vec<_>, _) =
-        shards().partition(|it| matches!(salvage.remains[it.index()], Remains::Members));
-    let mut came_back = copying.returns(&salvage.cut, &heard).await?;
+    let mut came_back = copying.returns(&salvage.cut, &running).await?;
     came_back.extend(search.older.iter().flat_map(|it| &it.notes.came_back));
     came_back.sort();
-    Notes { keys, came_back, partial: Some(Partial { unheard, unsent }) }
+    Notes { keys, came_back, partial: Some(Partial { unheard: Vec::from_iter(unheard), unsent }) }
         .write(folder, &salvage.cut.anchors)
+}
+
+fn unreadable(shard: ShardId) -> String {
+    format!("cannot read the receipts of shard {shard}")
 }
 
 impl Salvage<'_> {
@@ -103,8 +141,16 @@ impl Salvage<'_> {
         folder.write(Part::Moving(own.shard), &moving)
     }
 
-    /// The receipts that a shard has taken in, and that their sources' blocks have yet to send.
-    async fn unsent(&self, own: &Books, all: &[Books]) -> Result<Vec<(Ticket, Receipt)>> {
+    async fn unsent(&self, all: &[Books]) -> Result<Unsent> {
+        let mut unsent = Unsent::default();
+        for own in all {
+            self.add_unsent(own, all, &mut unsent).await.with_context(|| unreadable(own.shard))?;
+        }
+        unsent.receipts.sort_by_key(|(ticket, _)| *ticket);
+        Ok(unsent)
+    }
+
+    async fn add_unsent(&self, own: &Books, all: &[Books], unsent: &mut Unsent) -> Result<()> {
         let sent = |peer: ShardId| {
             all.get(peer.index()).map(|it| it.channel(own.shard).sent.count).unwrap_or_default()
         };
@@ -115,21 +161,52 @@ impl Salvage<'_> {
                 let known = older.notes.partial.iter().flat_map(|it| &it.unsent).copied();
                 let is_unsent =
                     |it: &Ticket| it.destination == own.shard && it.sequence >= sent(it.source);
-                return Ok(known.filter(|(ticket, _)| is_unsent(ticket)).collect());
+                unsent.receipts.extend(known.filter(|(ticket, _)| is_unsent(ticket)));
+                return Ok(());
             }
         };
-        let receipt_of = |record| match record {
-            Record::Received(receipt, ticket, _) => Ok((ticket, receipt)),
-            _ => bail!("a bucket has come to it from a shard of which only an older state is left"),
-        };
-        arrivals.into_iter().map(receipt_of).collect()
+        for (height, record) in arrivals {
+            match record {
+                Record::Received(receipt, ticket, _) => unsent.receipts.push((ticket, receipt)),
+                Record::Adopted(_, Ticket { source, .. }) => {
+                    let adoption = Adoption { height, source };
+                    let first = unsent.adoptions.entry(own.shard).or_insert(adoption);
+                    *first = adoption.min(*first);
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes `shard` as it was before `adoption`. Its accounts must then be copied again.
+    async fn set_back(
+        &mut self,
+        shard: ShardId,
+        Adoption { height, source }: Adoption,
+        roster: &RosterEvidence,
+    ) -> Result<()> {
+        let remains = mem::replace(&mut self.remains[shard.index()], Remains::Members);
+        let (anchor, remains) =
+            self.search.before((shard, height), remains, roster, &self.copying.folder).await?;
+        let saved = anchor.header.height();
+        ensure!(saved < height, "nothing has shard {shard} before block {height}");
+        output::remark!(
+            "WARNING: shard {shard} is saved only up to block {saved}, because block {height} took \
+             in a bucket that shard {source} handed over after its own last saved block. Save the \
+             feed of shard {shard}, and bring its data folders to the restore."
+        );
+        let mut anchors = mem::take(&mut self.cut.anchors);
+        (anchors[shard.index()], self.remains[shard.index()]) = (anchor, remains);
+        self.cut = Partial::cut(anchors);
+        Ok(())
     }
 
     async fn arrivals_at_members(
         &self,
         own: &Books,
         sent: impl Fn(ShardId) -> Sequence,
-    ) -> Result<Vec<Record>> {
+    ) -> Result<Vec<(Height, Record)>> {
         let (client, mut firsts, mut found) = (&self.copying.client, Vec::new(), Vec::new());
         for channel in own.channels.iter().filter(|it| it.received.count > sent(it.peer)) {
             let ticket = Ticket {
@@ -142,11 +219,11 @@ impl Salvage<'_> {
         let (mut feed, mut next) = (Feed::new(client, own.shard), firsts.into_iter().min());
         while let Some(from) = next.filter(|it| it.height <= own.height) {
             let page = feed.read(from).await?;
-            let records =
-                page.items.iter().filter(|it| it.place.height <= own.height).map(|it| it.record);
-            found.extend(
-                records.filter(|it| it.arrival().is_some_and(|it| it.sequence >= sent(it.source))),
-            );
+            let records = page.items.iter().map(|it| (it.place.height, it.record));
+            found.extend(records.filter(|(height, record)| {
+                *height <= own.height
+                    && record.arrival().is_some_and(|it| it.sequence >= sent(it.source))
+            }));
             next = page.more.then_some(page.next);
         }
         Ok(found)

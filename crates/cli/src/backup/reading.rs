@@ -20,6 +20,7 @@ use super::{
     accounts_file::{Locator, Stored},
     folder::{Folder, Part},
     notes::{Notes, Partial},
+    stand_ins::is_stand_in,
     survivors::Survivors,
 };
 use crate::{audit, output, watched::Watched};
@@ -119,9 +120,19 @@ pub(super) async fn check(
     let reading = Reading { genesis: genesis.clone(), folder, bundles, currencies, keeper };
     let found = match &notes.partial {
         None => audit::audit(&reading, &cut).await?,
-        Some(partial) => audit_uneven(&Watched::new(&reading), &cut, &partial.unsent).await?,
+        Some(partial) => {
+            audit_uneven(&Watched::new(&reading), &cut, &partial.unsent, &partial.unheard).await?
+        }
     };
     ensure!(found.ok, "the backup is damaged; use another:\n{}", audit::summary(&found));
+    let anchorless = reading.bundles.iter().flatten().filter(|it| is_stand_in(&it.anchor));
+    let unproved: usize = anchorless.map(|it| it.claim.count()).sum();
+    if unproved > 0 {
+        output::remark!(
+            "WARNING: {unproved} receipts in flight have lost their anchors. The genesis vouches for \
+             their count and sum, and not for their payees."
+        );
+    }
     let kept = reading.keeper.contents(mem::take);
     ensure!(
         roster.is_some() || !kept.has_terms,

@@ -16,7 +16,7 @@ use super::{
     folder::{Folder, Part},
     keys::{KeysWriter, last_evicted, window_start},
     older::Older,
-    stored::{StoredShard, Unprovable},
+    stored::{Gap, StoredShard},
     survivors::Survivors,
 };
 use crate::{
@@ -45,8 +45,9 @@ pub(super) struct Search<'a> {
     pub(super) ledger_folder: &'a Path,
     pub(super) assignments: &'a [Assignment],
     pub(super) survivors: &'a Survivors<'a>,
-    /// Whether a block whose anchor is lost is taken, if a final block builds on it.
-    pub(super) passes_lost_anchors: bool,
+    /// Whether a replay passes a lost anchor that a final block builds on, or a lost block that a
+    /// member's checkpoint does.
+    pub(super) passes_gaps: bool,
 }
 
 impl<'a> Search<'a> {
@@ -158,13 +159,7 @@ impl<'a> Search<'a> {
                     })
                 }
             };
-            let older = self
-                .older
-                .and_then(|it| Some((it.anchors.get(shard.index())?.clone(), Remains::Older(it))));
-            let Some(best) = older.into_iter().chain(newest).max_by_key(|it| it.0.header.height())
-            else {
-                bail!("nothing has shard {shard}; name an earlier backup with --older");
-            };
+            let best = self.or_older(shard, newest)?;
             let saved = best.0.header.height().0;
             if saved < last {
                 output::remark!(
@@ -174,6 +169,48 @@ impl<'a> Search<'a> {
             found.push(best);
         }
         Ok(found)
+    }
+
+    /// The newest final block of `shard` before `end`, and where that is.
+    pub(super) async fn before(
+        &self,
+        (shard, end): (ShardId, Height),
+        remains: Remains<'a>,
+        roster: &RosterEvidence,
+        draft: &Folder,
+    ) -> Result<(Anchor, Remains<'a>)> {
+        let found = match remains {
+            Remains::Members => {
+                self.last_with_a_record(shard, end).await.map(|it| (it, Remains::Members))
+            }
+            Remains::Store(stored) => block_in_place(|| stored.set_back(end, draft))
+                .map(|it| (it.anchor.clone(), Remains::Store(it.into()))),
+            Remains::Older(_) => {
+                bail!("the earlier backup has no state of shard {shard} before block {end}")
+            }
+        };
+        let found = found.inspect_err(|error| {
+            output::remark!(
+                "Shard {shard} cannot be read as it was before block {end}: {error:#}."
+            );
+        });
+        let origin = || origin_anchor(self.client.genesis(), shard, roster);
+        self.or_older(shard, found.ok().map(|(anchor, it)| (anchor.unwrap_or_else(origin), it)))
+    }
+
+    /// What was `found` of a shard, unless the older backup has a later block.
+    fn or_older(
+        &self,
+        shard: ShardId,
+        found: Option<(Anchor, Remains<'a>)>,
+    ) -> Result<(Anchor, Remains<'a>)> {
+        let older = self
+            .older
+            .and_then(|it| Some((it.anchors.get(shard.index())?.clone(), Remains::Older(it))));
+        let best = older.into_iter().chain(found).max_by_key(|it| it.0.header.height());
+        best.with_context(|| {
+            format!("nothing has shard {shard}; name an earlier backup with --older")
+        })
     }
 
     /// Writes a running shard's keys up to the block of `anchor`. Gives the window's first block, if
@@ -191,7 +228,7 @@ impl<'a> Search<'a> {
     }
 
     /// The anchor that the main shard has `listed`, or else the last that the shard has logged for a
-    /// block with a record. A block with none has changed no account.
+    /// block with a record.
     async fn at_members(&self, shard: ShardId, listed: Option<&Anchor>) -> Result<Option<Anchor>> {
         let members = self
             .statuses
@@ -206,7 +243,12 @@ impl<'a> Search<'a> {
         if listed.is_some() {
             return Ok(listed.cloned());
         }
-        for height in (1..=anchored.0).rev().map(Height) {
+        self.last_with_a_record(shard, anchored.next()).await
+    }
+
+    /// The anchor of the last block before `end` that has a record. One with none has changed no account.
+    async fn last_with_a_record(&self, shard: ShardId, end: Height) -> Result<Option<Anchor>> {
+        for height in (1..end.0).rev().map(Height) {
             match self.client.record_evidence(shard, Place { height, index: 0 }).await {
                 Err(Error::Refused(Refusal::NoSuchRecord)) => {}
                 evidence => return Ok(Some(evidence?.anchor)),
@@ -223,7 +265,7 @@ impl<'a> Search<'a> {
         draft: &Folder,
     ) -> Result<Option<StoredShard>> {
         match StoredShard::copy(self, (shard, shown), roster, draft) {
-            Err(error) if !error.is::<Unprovable>() => {
+            Err(error) if !error.is::<Gap>() => {
                 output::remark!("Shard {shard} cannot be read from an object store: {error:#}.");
                 Ok(None)
             }

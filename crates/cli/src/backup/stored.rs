@@ -1,11 +1,11 @@
 //! A shard as the object store and stopped members' disks have it, for a partial backup.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use kedge_ledger::{
-    Anchor, Block, Books, Bundle, Evidence, Header, Height, Limits, NodeId, Record, Residents,
-    Roster, Seat, Sequence, ShardId, Summary,
+    Anchor, Books, Bundle, Evidence, HandOver, Height, Limits, NodeId, Record, Residents, Roster,
+    Seat, Sequence, ShardId, State,
 };
 use kedge_node::{Config, RebuildError, Rebuilder, begin_rebuild};
 use kedge_shard::{AnchoredBlock, BlockSettings};
@@ -15,19 +15,17 @@ use super::{
     folder::{Folder, Part},
     keys::KeysWriter,
     remains::Search,
+    stand_ins::{block_before, is_stand_in, line_to},
     survivors::Blocks,
 };
 use crate::{
     last_resort::rebuild::settings_file, output, provision::Ledger, safeguards::Safeguards,
 };
 
-/// The final blocks whose anchors are lost. Each has a stand-in, whose path leads nowhere.
-type Anchorless = BTreeMap<Height, AnchoredBlock>;
-
-/// A backup needs the anchor of its last block, and of every block whose receipts are in flight.
+/// A replay has passed a lost anchor or block, which the backup then cannot do without.
 #[derive(Debug, thiserror::Error)]
-#[error("the anchor of block {0} is needed, and is lost")]
-pub(super) struct Unprovable(Height);
+#[error("block {0} is needed, and it or its anchor is lost")]
+pub(super) struct Gap(Height);
 
 pub(super) struct StoredShard {
     /// That of its last block, unless it has none.
@@ -35,7 +33,6 @@ pub(super) struct StoredShard {
     pub(super) books: Books,
     settings: BlockSettings,
     blocks: Blocks,
-    anchorless: Anchorless,
 }
 
 impl StoredShard {
@@ -63,12 +60,14 @@ impl StoredShard {
         let mut replay = if blocks.relics.has_store() {
             begin_rebuild(&config, shard)?
         } else {
-            blocks.relics.rebuilder().context("none is in reach, and no data folder is either")?
+            blocks
+                .relics
+                .rebuilder(Height(0))
+                .context("none is in reach, and no data folder is either")?
         };
         blocks.relics.learn(&shown);
         replay.learn(shown);
-        let mut anchorless = Anchorless::new();
-        if let Some(obstacle) = replay_all(&mut replay, (search, &blocks), &mut anchorless)? {
+        if let Some(obstacle) = replay_all(&mut replay, search, &blocks)? {
             let height = replay.height();
             output::remark!(
                 "WARNING: the store gives shard {shard} only up to block {height}: {obstacle}."
@@ -87,9 +86,26 @@ impl StoredShard {
         );
 
         let books = replay.snapshot().books().clone();
-        let stored = Self { anchor: None, books, settings: block, blocks, anchorless };
+        let stored = Self { anchor: None, books, settings: block, blocks };
         let last = stored.newest_first().next().transpose()?;
         Ok(Self { anchor: last.map(|it| Anchor::clone(&it.anchor)), ..stored })
+    }
+
+    /// Steps back to its last anchored block before `end`, and writes its accounts again.
+    pub(super) fn set_back(mut self, end: Height, draft: &Folder) -> Result<Self> {
+        let part = Part::Accounts(self.books.shard);
+        let (mut snapshot, mut last) = (draft.read::<State>(part)?.sealed().clone(), None);
+        for anchored in self.newest_first() {
+            let AnchoredBlock { anchor, block } = anchored?;
+            if block.header.height() < end && !is_stand_in(&anchor) {
+                last = Some(Anchor::clone(&anchor));
+                break;
+            }
+            snapshot.undo(&block)?;
+        }
+        draft.write(part, &snapshot)?;
+        (self.anchor, self.books) = (last, snapshot.books().clone());
+        Ok(self)
     }
 
     /// The bundles past the counts that their destinations have `received`, each with the accounts
@@ -104,8 +120,6 @@ impl StoredShard {
             let AnchoredBlock { anchor, block } = anchored?;
             for bundle in block.prove_bundles(limits) {
                 if bundle.claim.end() > received(bundle.claim.destination) {
-                    let height = block.header.height();
-                    ensure!(!self.anchorless.contains_key(&height), Unprovable(height));
                     let own =
                         block.hand_overs().filter(|it| bundle.claim.hand_overs.contains(&it.0));
                     let accounts = own.map(|it| it.2.clone()).collect();
@@ -121,13 +135,18 @@ impl StoredShard {
     }
 
     /// The records of what arrived past the counts that the sources have `sent`.
-    pub(super) fn arrivals(&self, sent: impl Fn(ShardId) -> Sequence) -> Result<Vec<Record>> {
+    pub(super) fn arrivals(
+        &self,
+        sent: impl Fn(ShardId) -> Sequence,
+    ) -> Result<Vec<(Height, Record)>> {
         let mut found = Vec::new();
         for anchored in self.newest_first() {
             let block = anchored?.block;
             let is_later =
                 |it: &&Record| it.arrival().is_some_and(|it| it.sequence >= sent(it.source));
-            found.extend(block.records.iter().filter(is_later));
+            found.extend(
+                block.records.iter().filter(is_later).map(|it| (block.header.height(), *it)),
+            );
             if block.prior_channels.iter().all(|it| it.received.count <= sent(it.peer)) {
                 break;
             }
@@ -146,43 +165,61 @@ impl StoredShard {
 
     fn newest_first(&self) -> impl Iterator<Item = Result<AnchoredBlock>> {
         let mut found = self.blocks.down_from(self.books.height);
+        let mut later = None::<Arc<Anchor>>;
         (1..=self.books.height.0).rev().map(move |height| {
-            let block = block_in_place(|| found.next()).transpose()?.flatten();
-            let block = block.or_else(|| self.anchorless.get(&Height(height)).cloned());
-            block.with_context(|| format!("block {height} is missing"))
+            let next = later.take();
+            let block = match (block_in_place(|| found.next()).transpose()?.flatten(), next) {
+                (None, Some(next)) => block_in_place(|| block_before(&next, &self.blocks))?,
+                (block, _) => block,
+            };
+            let block = block.ok_or(Gap(Height(height)))?;
+            later = Some(block.anchor.clone());
+            Ok(block)
         })
     }
 }
 
-/// Replays as far as it can. If a later block is known to be final, it gives what is in the way.
-fn replay_all(
+/// Replays as far as it can, and goes on from a member's checkpoint if that is past what is in the way.
+/// If a later block is known to be final, it gives the last such obstacle.
+fn replay_all(replay: &mut Rebuilder, search: &Search, blocks: &Blocks) -> Result<Option<String>> {
+    loop {
+        let Some(obstacle) = replay_unbroken(replay, search, blocks)? else { return Ok(None) };
+        let past_it = || blocks.relics.rebuilder(replay.height().next());
+        let Some(later) = search.passes_gaps.then(past_it).flatten() else {
+            return Ok(Some(obstacle));
+        };
+        *replay = later;
+    }
+}
+
+fn replay_unbroken(
     replay: &mut Rebuilder,
-    (search, blocks): (&Search, &Blocks),
-    anchorless: &mut Anchorless,
+    search: &Search,
+    blocks: &Blocks,
 ) -> Result<Option<String>> {
     let mut obstacle = replay.go_as_far_as_stored()?.map(|it| it.to_string());
     let mut others = BTreeMap::new();
-    let mut elsewhere = |shard, height: Height| {
-        let theirs = others.entry(shard).or_insert_with(|| search.survivors.blocks(shard).ok());
-        theirs.as_ref()?.relics.blocks(&[height.0]).ok()?.pop()?
+    let mut elsewhere = |(source, height): (ShardId, Height), due: &[HandOver]| {
+        let logged = due.iter().map(|it| blocks.relics.arrived(it)).collect::<Option<Vec<_>>>();
+        logged.or_else(|| {
+            let theirs =
+                others.entry(source).or_insert_with(|| search.survivors.blocks(source).ok());
+            let block = theirs.as_ref()?.relics.blocks(&[height.0]).ok()?.pop()??.block;
+            let find = |due: &HandOver| Some(block.hand_overs().find(|it| it.0 == *due)?.2.clone());
+            due.iter().map(find).collect()
+        })
     };
     for later in blocks.after(replay.height()) {
         let later = later?;
         let mut run = with_new_anchors(search, blocks, replay.height(), &later.anchor)?;
         let state = run.last().map_or(replay.summary(), |it| it.block.header.state);
         let sealed = blocks.sealed_after(&state, later.block.header.height())?;
-        let line = line_to(&later.block.header, &state, sealed);
-        let line = line.filter(|it| it.is_empty() || search.passes_lost_anchors);
-        let first_anchorless = line.iter().flatten().next().map(|it| it.header.height());
+        let line = line_to(&later.anchor, &state, sealed);
+        let line = line.filter(|it| it.is_empty() || search.passes_gaps);
+        let first_anchorless = line.iter().flatten().next().map(|it| it.block.header.height());
         let is_broken = line.is_none();
-        for block in line.into_iter().flatten() {
-            let mut anchor = Anchor::clone(&later.anchor);
-            anchor.listed.header = block.header;
-            let block = AnchoredBlock { anchor: anchor.into(), block: block.into() };
-            anchorless.insert(block.block.header.height(), block.clone());
-            run.push(block);
-        }
-        if !is_broken {
+        if let Some(line) = line {
+            run.extend(line);
             run.push(later);
         }
         if !run.is_empty() {
@@ -193,7 +230,7 @@ fn replay_all(
                 let missing = "the next is final, and it or its anchor is missing";
                 return Ok(obstacle.or(Some(missing.into())));
             }
-            (Err(_), Some(height)) => return Err(Unprovable(height).into()),
+            (Err(_), Some(height)) => return Err(Gap(height).into()),
             (Err(lack @ RebuildError::Lacks { .. }), None) => return Ok(Some(lack.to_string())),
             (taken, _) => taken?,
         }
@@ -217,18 +254,4 @@ fn with_new_anchors(
         found.push(block);
     }
     Ok(found)
-}
-
-/// The blocks that lead from `state` to that of `later`, if those that were `sealed` do so in just one
-/// way. A header has the root of the state before it, so the anchor of `later` vouches for their states.
-fn line_to(later: &Header, state: &Summary, mut sealed: Vec<Block>) -> Option<Vec<Block>> {
-    let (mut line, mut root) = (Vec::new(), later.prior_root);
-    while root != state.root() {
-        let fitting = Vec::from_iter(sealed.extract_if(.., |it| it.header.state.root() == root));
-        let [block] = <[Block; 1]>::try_from(fitting).ok()?;
-        root = block.header.prior_root;
-        line.push(block);
-    }
-    line.reverse();
-    Some(line)
 }

@@ -36,6 +36,7 @@ mod operating;
 mod overwriting;
 mod owners;
 mod partial_backups;
+mod partial_moves;
 mod payout_batches;
 mod payouts;
 mod provision;

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Kills the nodes whose names begin with any of `lost`, and removes their disks.
-fn lose(dev: &Dev, lost: &[&str]) {
+pub(crate) fn lose(dev: &Dev, lost: &[&str]) {
     let mut nodes = dev.nodes();
     nodes.retain(|node| lost.iter().any(|it| node.name.starts_with(it)));
     nodes.iter().for_each(|it| it.kill());
@@ -22,12 +22,12 @@ fn lose(dev: &Dev, lost: &[&str]) {
 }
 
 /// Loses those nodes, and makes a partial backup the one to restore.
-fn salvage(dev: &Dev, lost: &[&str]) {
+pub(crate) fn salvage(dev: &Dev, lost: &[&str]) {
     lose(dev, lost);
     back_up_partly(dev, "15");
 }
 
-fn back_up_partly(dev: &Dev, timeout: &str) {
+pub(crate) fn back_up_partly(dev: &Dev, timeout: &str) {
     refuse(
         dev.kedge(&["backup", "last", "--timeout", timeout]).current_dir(dev.path()),
         "a PARTIAL backup",
@@ -47,7 +47,7 @@ pub(crate) fn await_store(dev: &Dev) {
     });
 }
 
-fn refuse_to_restore(dev: &Dev, flags: &str, reason: &str) {
+pub(crate) fn refuse_to_restore(dev: &Dev, flags: &str, reason: &str) {
     let line = format!(
         "restore backup operator/topology.toml --genesis operator/genesis.bin --dir new {flags}"
     );
@@ -55,7 +55,7 @@ fn refuse_to_restore(dev: &Dev, flags: &str, reason: &str) {
 }
 
 /// Two shards, with the odd accounts on shard 1.
-fn without_a_store() -> Dev {
+pub(crate) fn without_a_store() -> Dev {
     Dev::with_teller(&["--custodial", "--set", "objects.url=\"\""])
 }
 
@@ -313,7 +313,6 @@ fn a_last_backup_passes_a_lost_anchor_and_says_where_a_lost_block_stops_it() {
 }
 
 #[test]
-#[should_panic(expected = "the later payment is only listed")]
 fn a_last_backup_passes_a_lost_anchor_whose_receipts_are_in_flight() {
     let old = Dev::start(&[]);
     old.ask("pay 1 3 7 --wait final");
@@ -338,10 +337,9 @@ fn a_last_backup_passes_a_lost_anchor_whose_receipts_are_in_flight() {
     back_up_partly(&old, "1");
 
     let dev = restored_with(old.into_folder().path(), "--partial");
-    assert_eq!(balance(&dev, "4"), BALANCE + 7);
-    let lost = fs::read_to_string(dev.path().join("lost.csv")).unwrap();
-    assert_eq!(Vec::from_iter(lost.lines().skip(1).map(|it| &it[..3])), ["6,0", "8,0"]);
-    assert_eq!(balance(&dev, "10"), BALANCE + 1, "the later payment is only listed");
+    let balances = ["4", "5", "6", "10"].map(|it| balance(&dev, it));
+    assert_eq!(balances, [BALANCE + 7, BALANCE + 20, BALANCE - 20, BALANCE + 1]);
+    assert_eq!(fs::read_to_string(dev.path().join("lost.csv")).unwrap().lines().count(), 1);
 }
 
 /// The dealer's payment into its till is kept, with its key, and the exchange itself is lost.

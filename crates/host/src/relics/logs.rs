@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use kedge_committee::Position;
-use kedge_ledger::{Height, Seat, SecretKey, ShardId};
+use kedge_ledger::{HandOver, Height, Residents, Seat, SecretKey, ShardId};
 use kedge_shard::{Chain, Member, SealedBlock};
 use kedge_store::{Checkpoints, Disk, Log, Settings};
 
@@ -24,33 +24,41 @@ impl Relics {
     pub fn replay_logs(&mut self) -> Vec<OpenError> {
         let Some(shard) = self.kind.shard else { return Vec::new() };
         self.disks.sort_by_cached_key(|it| Reverse(it.last_entry()));
-        let (mut failures, mut is_first) = (Vec::new(), true);
+        let (mut failures, mut arrived, mut is_first) = (Vec::new(), Vec::new(), true);
         for disk in &self.disks {
-            match self.replay_log(shard, disk, is_first) {
+            match self.replay_log((shard, disk), is_first, &mut arrived) {
                 Ok(None) => {}
                 Ok(Some(start)) if start.0 == 0 || self.archived(start.0).is_some() => break,
                 Ok(_) => is_first = false,
                 Err(error) => failures.push(error),
             }
         }
+        self.arrived = arrived;
         failures
     }
 
-    /// A replay that starts from a member's checkpoint, and so needs no store.
-    pub fn rebuilder(&self) -> Option<Rebuilder> {
+    /// The accounts that came with `hand_over`, if a log that has been replayed has its arrival.
+    pub fn arrived(&self, hand_over: &HandOver) -> Option<Residents> {
+        self.arrived.iter().find(|(it, _)| it == hand_over).map(|(_, accounts)| accounts.clone())
+    }
+
+    /// A replay that starts from a member's checkpoint of block `least` or later, and so needs no store.
+    pub fn rebuilder(&self, least: Height) -> Option<Rebuilder> {
         let shard = self.kind.shard?;
         self.disks.iter().find_map(|disk| {
             let (chain, source) = self.checkpoint(shard, disk).ok()?;
-            Rebuilder::resume(self.shelf.clone(), source, chain).ok()
+            Rebuilder::resume(self.shelf.clone(), source, chain)
+                .ok()
+                .filter(|it| it.height() >= least)
         })
     }
 
     /// Gives the block that the log starts from, unless damage has kept it from its last entry.
     fn replay_log(
         &self,
-        shard: ShardId,
-        member: &MemberDisk,
+        (shard, member): (ShardId, &MemberDisk),
         keeps_unanchored: bool,
+        arrived: &mut Vec<(HandOver, Residents)>,
     ) -> Result<Option<Height>, OpenError> {
         let written = member.last_entry();
         let (chain, source) = self.checkpoint(shard, member)?;
@@ -68,7 +76,7 @@ impl Relics {
         let start = chain.sealed();
         let reached = log.entries.last().map_or(chain.applied(), |it| it.position);
         let member = Member::new(self.kind.genesis.clone(), place, key, Default::default(), chain);
-        member.reenact(&log.entries, &*source.threads, keep);
+        arrived.extend(member.reenact(&log.entries, &*source.threads, keep));
         Ok((Some(reached) >= written).then_some(start))
     }
 

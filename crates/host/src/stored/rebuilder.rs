@@ -64,8 +64,8 @@ pub enum RebuildError {
     Disk(#[from] StoreError),
 }
 
-/// Gives another shard's final block that hands a bucket over, and that the store lacks.
-type FindBlock<'a> = dyn FnMut(ShardId, Height) -> Option<AnchoredBlock> + 'a;
+/// Gives the accounts of each of some hand-overs, whose block of another shard the store lacks.
+type FindAccounts<'a> = dyn FnMut((ShardId, Height), &[HandOver]) -> Option<Vec<Residents>> + 'a;
 
 /// A shard's state, as far as it has been replayed.
 pub struct Rebuilder {
@@ -190,7 +190,7 @@ impl Rebuilder {
     pub fn take(
         &mut self,
         blocks: Vec<AnchoredBlock>,
-        elsewhere: &mut FindBlock<'_>,
+        elsewhere: &mut FindAccounts<'_>,
     ) -> Result<(), RebuildError> {
         let (genesis, threads) = (self.shelf.kind.genesis.clone(), self.source.threads.clone());
         let check = |it: AnchoredBlock| (check_pieces(&genesis, it.block.pieces.clone()), it);
@@ -281,23 +281,27 @@ impl Rebuilder {
     fn arriving(
         &self,
         pieces: &[Piece<Checked>],
-        elsewhere: &mut FindBlock<'_>,
+        elsewhere: &mut FindAccounts<'_>,
     ) -> Result<Vec<(HandOver, Residents)>, RebuildError> {
         let inputs = pieces.iter().flat_map(|it| &it.inputs);
         let mut arriving = Vec::new();
         for shipment in inputs.filter_map(|it| it.sound().ok()?.shipment()) {
             let is_due =
                 |it: &HandOver| shipment.claim.destination == self.shard && self.replay.awaits(it);
-            if !shipment.claim.hand_overs.iter().any(is_due) {
+            let due = Vec::from_iter(shipment.claim.hand_overs.iter().copied().filter(is_due));
+            if due.is_empty() {
                 continue;
             }
             let source = (shipment.source, shipment.height);
             let found = self.shelf.source_block(self.height().next(), source);
-            let found = found.or_else(|why| elsewhere(shipment.source, shipment.height).ok_or(why));
+            if found.is_err()
+                && let Some(accounts) = elsewhere(source, &due)
+            {
+                arriving.extend(due.into_iter().zip(accounts));
+                continue;
+            }
             let block = needed(shipment.source, shipment.height, found)?.block;
-            let own = block
-                .hand_overs()
-                .filter(|(it, ..)| is_due(it) && shipment.claim.hand_overs.contains(it));
+            let own = block.hand_overs().filter(|(it, ..)| due.contains(it));
             arriving.extend(own.map(|(it, _, accounts)| (it, accounts.clone())));
         }
         Ok(arriving)

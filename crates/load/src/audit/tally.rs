@@ -105,13 +105,14 @@ pub(crate) fn received_from(source: ShardId, books: &[Books]) -> Vec<(ShardId, S
 
 /// Adds up the receipts of `source` that are in flight. They must fill, one by one, the gap between
 /// what it has sent and what each destination has received. Hand-overs fill it too, but are added up
-/// apart, from their accounts. Where a destination is ahead, `unsent` must fill the gap.
+/// apart, from their accounts. Where a destination is ahead, `unsent` must fill the gap. Only an `unheard`
+/// source's bundles need no anchors.
 pub(crate) fn add_receipts(
     genesis: &Genesis,
     source: &Books,
     books: &[Books],
     bundles: &[Evidence<Bundle>],
-    unsent: &[(Ticket, Receipt)],
+    (unsent, unheard): (&[(Ticket, Receipt)], &[ShardId]),
 ) -> Result<Total, Finding> {
     let mut reached: BTreeMap<_, _> =
         books.iter().map(|it| (it.shard, it.channel(source.shard).received)).collect();
@@ -119,7 +120,10 @@ pub(crate) fn add_receipts(
     for evidence in bundles {
         let bundle = &evidence.claim;
         let broken = Finding::Channel(source.shard, bundle.destination);
-        evidence.check(genesis).map_err(|error| Finding::Bundle(source.shard, error))?;
+        match evidence.check(genesis) {
+            Err(EvidenceError::NotInMainBlock) if unheard.contains(&source.shard) => {}
+            checked => checked.map_err(|error| Finding::Bundle(source.shard, error))?,
+        }
         let Some(tally) = reached.get_mut(&bundle.destination) else { return Err(broken) };
         // A destination takes whole bundles, so its count is always at the start of one.
         if evidence.anchor.header.shard() != source.shard || bundle.first != tally.count {

@@ -31,8 +31,16 @@ impl Scene {
     }
 
     fn receipts(&self, bundles: &[Evidence<Bundle>]) -> Result<Total, Finding> {
+        self.receipts_if(&[], bundles)
+    }
+
+    fn receipts_if(
+        &self,
+        unheard: &[ShardId],
+        bundles: &[Evidence<Bundle>],
+    ) -> Result<Total, Finding> {
         let books = self.states.each_ref().map(|state| state.sealed().books().clone());
-        add_receipts(&self.ledger.genesis, &books[0], &books, bundles, &[])
+        add_receipts(&self.ledger.genesis, &books[0], &books, bundles, (&[], unheard))
     }
 }
 
@@ -97,4 +105,18 @@ fn receipts_whose_amounts_were_swapped_are_found() {
         transfer.amount = Amount(amount);
     }
     assert_eq!(scene.receipts(&bundles), Err(Finding::Bundle(shard(0), EvidenceError::NotInBlock)));
+}
+
+#[test]
+fn only_a_shard_that_is_unheard_needs_no_anchor_and_its_receipts_must_still_fit_their_block() {
+    let scene = Scene::new();
+    let mut bundles = scene.in_flight.clone();
+    bundles[0].anchor.main = bundles[1].anchor.main.clone();
+    let found = |error| Err(Finding::Bundle(shard(0), error));
+    assert_eq!(scene.receipts_if(&[shard(1)], &bundles), found(EvidenceError::NotInMainBlock));
+    assert_eq!(scene.receipts_if(&[shard(0)], &bundles), Ok(Total { count: 2, amount: 12 }));
+
+    let Receipt::Credit(transfer) = &mut bundles[0].claim.receipts[0] else { unreachable!() };
+    transfer.payee = account(3);
+    assert_eq!(scene.receipts_if(&[shard(0)], &bundles), found(EvidenceError::NotInBlock));
 }
