@@ -8,7 +8,7 @@
 |---|---|---|---|
 | UE4 | One flipped bit in one of five logs lost a final payment and a freeze. | A log that damage had cut short counted as read. | The next log is read unless one has reached its last written entry. |
 | UE1 | Data folders were ignored in silence where the operator had kept only `operator/`. | A node's settings and keys were needed to open one. | The node's folder is made again, as for a rebuild. One that still cannot be read is named. |
-| UE2 | A repeated last backup with `--older` took the name of a better one. | `--older` hid the earlier attempt. | It goes on from whichever has more blocks. |
+| UE2 | A repeated last backup with `--older` took the name of a better one. | `--older` hid the earlier attempt. | It takes each shard from [whichever is ahead there](uj1-backups-were-compared-as-wholes.md). |
 | UE3 | A thaw of an account that the backup had as frozen was not listed. | Only changes that the restore made were. | It is listed as `thawed`, and a reopening as `reopened`. |
 | UE5 | With a short key window, a second restore did not trust `found-keys/`. | With no operator's folder, the default window passed for the ledger's. | The window of the found keys stands if nothing names another. |
 

@@ -10,8 +10,8 @@ use std::{
 use anyhow::{Context, Result};
 use kedge_client::payout_keys;
 use kedge_ledger::{
-    Anchor, Block, Delivery, Genesis, Height, Input, MAX_SHARDS, MainHeight, OrderId, Receipt,
-    Record, ScopedKey, ShardId, Summary, Transfer,
+    Anchor, Block, Currency, Delivery, Genesis, Height, Input, Issue, MAX_SHARDS, MainHeight,
+    OrderId, Receipt, Record, ScopedKey, ShardId, Summary, Transfer,
 };
 use kedge_service::{Entry, Fact, Section};
 
@@ -20,10 +20,10 @@ use super::{
     found_keys,
     keys::KeyList,
     notes::Notes,
-    restrictions::Restrictions,
+    restrictions::{Change, Restrictions},
     survivors::{Blocks, Survivors},
 };
-use crate::output;
+use crate::{currency::Currencies, output};
 
 /// Lists the payments after the backup that were made by nonce, and how they ended.
 pub(super) const LOST: &str = "lost.csv";
@@ -38,20 +38,24 @@ pub(super) struct Hindsight {
     in_flight: BTreeSet<OrderId>,
     /// It counts those that were added after the backup, and were given a bucket.
     shards: usize,
+    /// They include any that were added after the backup, if a roster with those has survived.
+    currencies: Currencies,
 }
 
 impl Hindsight {
     /// Reads every block after a backup's `anchors`. The keys' files and [`LOST`] go into `scratch`.
     pub(super) fn gain(
-        (genesis, survivors): (&Genesis, &Survivors),
+        (genesis, survivors, issues): (&Genesis, &Survivors, &[Issue]),
         (anchors, notes, receipts): (&[Anchor], &Notes, &[Receipt]),
         (backup, scratch): (&Folder, &Folder),
     ) -> Result<Self> {
         let in_flight = receipts.iter().map(|it| it.transfer().id()).collect();
-        let mut hindsight = Self { in_flight, shards: anchors.len(), ..Self::default() };
+        let currencies = Currencies::from([issues, &survivors.currencies()].concat());
+        let mut hindsight =
+            Self { in_flight, shards: anchors.len(), currencies, ..Self::default() };
         let (mut ends, mut lost) =
             (Vec::new(), BufWriter::new(File::create(scratch.0.join(LOST))?));
-        writeln!(lost, "payer,nonce,payee,amount,reference,outcome")?;
+        writeln!(lost, "payer,nonce,payee,amount,reference,outcome,currency")?;
         for shard in ShardId::first(MAX_SHARDS) {
             if shard.index() >= hindsight.shards {
                 break;
@@ -145,17 +149,31 @@ impl Hindsight {
             let section = section.with_context(|| format!("block {height} is damaged"))?;
             for entry in &section.entries {
                 if let Fact::Changed(id, alteration) = entry.fact {
-                    self.restrictions.take(id, anchored, alteration);
+                    let shard = block.header.shard();
+                    self.restrictions.take(id, Change { anchored, shard, height, alteration });
                 } else if let Some((transfer, outcome)) =
                     payment_by_nonce(entry, &payouts, has_anchor)
                 {
                     let Transfer { payer, nonce, payee, amount, reference, .. } = transfer;
-                    writeln!(lost, "{payer},{nonce},{payee},{amount},{reference},{outcome}")?;
+                    let code = self.code(transfer.currency);
+                    writeln!(
+                        lost,
+                        "{payer},{nonce},{payee},{amount},{reference},{outcome},{code}"
+                    )?;
                 }
             }
             next = (section.next.height == height).then_some(section.next.index);
         }
         Ok(())
+    }
+
+    /// A later currency that no roster names goes by its number.
+    fn code(&self, currency: Currency) -> String {
+        if currency == Currency::FIRST || self.currencies.issue(currency).is_some() {
+            self.currencies.code(currency).into()
+        } else {
+            format!("#{}", currency.0)
+        }
     }
 }
 

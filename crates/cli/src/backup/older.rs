@@ -1,9 +1,9 @@
 //! An earlier backup of the same ledger, which a new one can build on.
 
-use std::{fs, path::Path};
+use std::{cmp::Reverse, fs, path::Path};
 
 use anyhow::{Result, ensure};
-use kedge_ledger::{Anchor, Bundle, Evidence, Genesis, Height, Residents, Sequence, ShardId};
+use kedge_ledger::{Anchor, Bundle, Evidence, Genesis, Height, Residents, Scan, Sequence, ShardId};
 
 use super::{
     DRAFT,
@@ -30,24 +30,31 @@ impl Older {
         Ok(Self { notes: Notes::read(&folder, &anchors)?, folder, anchors })
     }
 
-    /// The backup in `parent` that has the most blocks.
-    pub(super) fn newest_in(genesis: &Genesis, parent: &Path) -> Option<Self> {
-        Self::all_in(genesis, parent).pop()
-    }
-
-    /// This ledger's backups in `parent`, oldest first.
+    /// This ledger's backups in `parent`. A partial one can be newer than another on some shards only.
     pub(super) fn all_in(genesis: &Genesis, parent: &Path) -> Vec<Self> {
         let entries = fs::read_dir(parent).into_iter().flatten().flatten();
         let finished = entries.filter(|it| !it.file_name().to_string_lossy().starts_with(DRAFT));
         let backups = finished.filter_map(|it| Self::open(genesis, &it.path()).ok());
         let mut backups = Vec::from_iter(backups);
-        backups.sort_by_key(Self::blocks);
+        backups.sort_by_key(|it| it.anchors.iter().map(|it| it.header.height().0).sum::<u64>());
         backups
     }
 
-    /// The sum of its shards' heights.
-    pub(super) fn blocks(&self) -> u64 {
-        self.anchors.iter().map(|it| it.header.height().0).sum()
+    /// Those of `all` that have `shard`, each with its block. The latest block comes first.
+    pub(super) fn by_block_of(all: &[Self], shard: ShardId) -> Vec<(&Anchor, &Self)> {
+        let mut found = Vec::from_iter(
+            all.iter().rev().filter_map(|it| Some((it.anchors.get(shard.index())?, it))),
+        );
+        found.sort_by_key(|(anchor, _)| Reverse(anchor.header.height()));
+        found
+    }
+
+    /// Fails unless its accounts of the shard of `anchor` are the ones under that.
+    pub(super) fn check_accounts(&self, anchor: &Anchor) -> Result<()> {
+        let part = Part::Accounts(anchor.header.shard());
+        let (scanned, ()) = self.folder.read_with(part, |file| Scan::read(file, |_| ()))?;
+        ensure!(scanned.has_root(anchor.header.state.root()), "{part} is damaged");
+        Ok(())
     }
 
     /// Its bundles past the counts that their destinations have `received`, each with the accounts

@@ -15,7 +15,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::Cut;
 use kedge_ledger::{
     Books, Bundle, Evidence, Height, Receipt, Record, Residents, RosterEvidence, Scan, Sequence,
-    ShardId, Ticket,
+    ShardId, State, Ticket,
 };
 
 use super::{
@@ -92,6 +92,7 @@ pub(super) async fn write(copying: &Copying, search: &Search<'_>, with_keys: boo
     let mut came_back = copying.returns(&salvage.cut, &running).await?;
     came_back.extend(search.older.iter().flat_map(|it| &it.notes.came_back));
     came_back.sort();
+    came_back.dedup();
     Notes { keys, came_back, partial: Some(Partial { unheard: Vec::from_iter(unheard), unsent }) }
         .write(folder, &salvage.cut.anchors)
 }
@@ -106,6 +107,11 @@ impl Salvage<'_> {
         let (scanned, writer) = match &self.remains[shard.index()] {
             Remains::Members => self.copying.client.scan(&self.cut, shard, new_writer).await?,
             Remains::Store(stored) => return Ok(stored.books.clone()),
+            Remains::Origin => {
+                let state = State::empty(shard, self.copying.client.genesis().map());
+                self.copying.folder.write(Part::Accounts(shard), state.sealed())?;
+                return Ok(state.sealed().books().clone());
+            }
             Remains::Older(older) => {
                 output::remark!("Shard {shard} is taken from {}.", older.folder.0.display());
                 older
@@ -136,6 +142,7 @@ impl Salvage<'_> {
             }
             Remains::Store(stored) => apart(stored.in_flight(&client.genesis().limits, received)?),
             Remains::Older(older) => apart(older.in_flight(own.shard, received)?),
+            Remains::Origin => apart(Vec::new()),
         };
         folder.write(Part::Receipts(own.shard), &bundles)?;
         folder.write(Part::Moving(own.shard), &moving)
@@ -157,6 +164,7 @@ impl Salvage<'_> {
         let arrivals = match &self.remains[own.shard.index()] {
             Remains::Members => self.arrivals_at_members(own, sent).await?,
             Remains::Store(stored) => stored.arrivals(sent)?,
+            Remains::Origin => Vec::new(),
             Remains::Older(older) => {
                 let known = older.notes.partial.iter().flat_map(|it| &it.unsent).copied();
                 let is_unsent =
@@ -238,6 +246,7 @@ impl Salvage<'_> {
             }
             Remains::Store(stored) => stored.copy_keys(&mut writer),
             Remains::Older(older) => older.copy_keys(shard, &mut writer),
+            Remains::Origin => Ok(Some(Height(1))),
         };
         writer.finish(whole_from.unwrap_or_else(|error| {
             output::remark!("Some idempotency keys of shard {shard} are left out: {error:#}.");

@@ -9,9 +9,9 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kedge_client::Cut;
 use kedge_ledger::{
-    Account, AccountId, Anchor, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle,
-    Evidence, Genesis, Issue, MainBlock, Receipt, Residents, Roster, RosterEvidence, Scan, Scanned,
-    Sequence, ShardId,
+    Account, AccountId, Anchor, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Epoch,
+    Evidence, Genesis, Height, Issue, MainBlock, Receipt, Residents, Roster, RosterEvidence, Scan,
+    Scanned, Sequence, ShardId,
 };
 use kedge_load::{Audit, Source, audit_uneven, check_final};
 use tokio::task::block_in_place;
@@ -25,6 +25,9 @@ use super::{
 };
 use crate::{audit, output, watched::Watched};
 
+/// How far each bucket has come: its epoch, and its shard's block. One in flight has block 0 of its next epoch.
+pub(super) type Ages = BTreeMap<BucketId, (Epoch, Height)>;
+
 /// What is kept of a backup that has passed its audit.
 #[derive(Default)]
 pub(super) struct Contents {
@@ -36,6 +39,7 @@ pub(super) struct Contents {
     pub(super) anchors: Vec<Anchor>,
     /// Whether it can be of the first release, which had no tellers and so no keys.
     pub(super) predates_keys: bool,
+    pub(super) ages: Ages,
     stored: BTreeMap<BucketId, Stored>,
     moving: BTreeMap<BucketId, Residents>,
     /// The first empty slot of each bucket that has accounts.
@@ -235,7 +239,12 @@ impl Source for Reading {
             |books: &Books| (new_sink(books), (Locator::new(shard, books), self.keeper.clone()));
         let (scanned, (sink, (locator, _))) =
             self.folder.read_with(Part::Accounts(shard), |file| Scan::read(file, sinks))?;
-        self.keeper.contents(|it| it.stored.extend(locator.buckets));
+        let books = scanned.books();
+        let held = books.map.lines().filter(|(_, home)| home.shard == shard);
+        self.keeper.contents(|it| {
+            it.stored.extend(locator.buckets);
+            it.ages.extend(held.map(|(bucket, home)| (bucket, (home.epoch, books.height))));
+        });
         Ok((scanned, sink))
     }
 
@@ -259,7 +268,10 @@ impl Source for Reading {
         for (hand_over, accounts) in bundles.iter().flat_map(|it| &it.claim.hand_overs).zip(&shown)
         {
             self.keeper.clone().take(hand_over.bucket, accounts, hand_over.summary);
-            self.keeper.contents(|it| it.moving.insert(hand_over.bucket, accounts.clone()));
+            self.keeper.contents(|it| {
+                it.moving.insert(hand_over.bucket, accounts.clone());
+                it.ages.insert(hand_over.bucket, (hand_over.epoch, Height(0)));
+            });
         }
         Ok(shown)
     }

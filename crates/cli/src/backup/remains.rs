@@ -2,7 +2,7 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use kedge_client::{Client, Error};
 use kedge_ledger::{
@@ -33,6 +33,8 @@ pub(super) enum Remains<'a> {
     Members,
     Store(Box<StoredShard>),
     Older(&'a Older),
+    /// It was added to the ledger, and so began with no account.
+    Origin,
 }
 
 /// The places to look in.
@@ -40,7 +42,8 @@ pub(super) enum Remains<'a> {
 pub(super) struct Search<'a> {
     pub(super) client: &'a Client,
     pub(super) statuses: &'a [Status],
-    pub(super) older: Option<&'a Older>,
+    /// The earlier backups.
+    pub(super) older: &'a [Older],
     /// The folder of the cluster file. The operator's has the settings that name the object store.
     pub(super) ledger_folder: &'a Path,
     pub(super) assignments: &'a [Assignment],
@@ -97,7 +100,7 @@ impl<'a> Search<'a> {
         shown
     }
 
-    /// The newest roster that any node has, or else the store, or the older backup, or the operator's folder.
+    /// The newest roster that any node has, or else the store, or an older backup, or the operator's folder.
     pub(super) async fn roster(&self) -> Result<Arc<RosterEvidence>> {
         let client = self.client.with_timeout(PATIENCE);
         let ask = async |it: &Status| client.node(it.node).ask(Request::Roster).await;
@@ -105,7 +108,8 @@ impl<'a> Search<'a> {
         let replies = replies.chain(self.ask_main(Request::RosterSoFar).await);
         let shown =
             replies.filter_map(|it| if let Reply::Roster(it) = it { Some(it) } else { None });
-        let kept = self.older.and_then(|it| it.folder.read(Part::Roster).ok()).map(Arc::new);
+        let kept =
+            self.older.iter().filter_map(|it| it.folder.read(Part::Roster).ok()).map(Arc::new);
         let filed = Ledger::open(self.ledger_folder).ok().and_then(|it| it.kept_roster());
         let is_genuine = |it: &Arc<RosterEvidence>| it.check(client.genesis()).is_ok();
         let mut found = Vec::from_iter(shown.filter(is_genuine));
@@ -159,7 +163,7 @@ impl<'a> Search<'a> {
                     })
                 }
             };
-            let best = self.or_older(shard, newest)?;
+            let best = self.or_older(shard, newest, roster)?;
             let saved = best.0.header.height().0;
             if saved < last {
                 output::remark!(
@@ -185,8 +189,8 @@ impl<'a> Search<'a> {
             }
             Remains::Store(stored) => block_in_place(|| stored.set_back(end, draft))
                 .map(|it| (it.anchor.clone(), Remains::Store(it.into()))),
-            Remains::Older(_) => {
-                bail!("the earlier backup has no state of shard {shard} before block {end}")
+            Remains::Older(_) | Remains::Origin => {
+                bail!("no earlier backup has a state of shard {shard} before block {end}")
             }
         };
         let found = found.inspect_err(|error| {
@@ -195,22 +199,43 @@ impl<'a> Search<'a> {
             );
         });
         let origin = || origin_anchor(self.client.genesis(), shard, roster);
-        self.or_older(shard, found.ok().map(|(anchor, it)| (anchor.unwrap_or_else(origin), it)))
+        self.or_older(
+            shard,
+            found.ok().map(|(anchor, it)| (anchor.unwrap_or_else(origin), it)),
+            roster,
+        )
     }
 
-    /// What was `found` of a shard, unless the older backup has a later block.
+    /// What was `found` of a shard, unless an older backup has a later block.
     fn or_older(
         &self,
         shard: ShardId,
         found: Option<(Anchor, Remains<'a>)>,
+        roster: &RosterEvidence,
     ) -> Result<(Anchor, Remains<'a>)> {
-        let older = self
-            .older
-            .and_then(|it| Some((it.anchors.get(shard.index())?.clone(), Remains::Older(it))));
-        let best = older.into_iter().chain(found).max_by_key(|it| it.0.header.height());
-        best.with_context(|| {
-            format!("nothing has shard {shard}; name an earlier backup with --older")
-        })
+        let reached = found.as_ref().map(|(anchor, _)| anchor.header.height());
+        for (anchor, older) in Older::by_block_of(self.older, shard) {
+            if Some(anchor.header.height()) <= reached {
+                break;
+            }
+            match older.check_accounts(anchor) {
+                Ok(()) => return Ok((anchor.clone(), Remains::Older(older))),
+                Err(error) => {
+                    let path = older.folder.0.display();
+                    output::remark!("WARNING: {path} is passed over for shard {shard}: {error:#}.");
+                }
+            }
+        }
+        if let Some(found) = found {
+            return Ok(found);
+        }
+        let lack = format!("nothing has shard {shard}; name an earlier backup with --older");
+        let genesis = self.client.genesis();
+        ensure!(shard.index() >= genesis.origins.len(), lack);
+        output::remark!(
+            "WARNING: {lack}, if any has it. It is saved as it began, with no accounts."
+        );
+        Ok((origin_anchor(genesis, shard, roster), Remains::Origin))
     }
 
     /// Writes a running shard's keys up to the block of `anchor`. Gives the window's first block, if
@@ -222,7 +247,9 @@ impl<'a> Search<'a> {
     ) -> Result<Option<Height>> {
         let (shard, last) = (anchor.header.shard(), anchor.header.height());
         let first = window_start(self.statuses, shard).min(last.next());
-        let rest = self.older.map_or(Ok(first), |it| it.lend_keys(shard, (first, last), writer))?;
+        let lender = Older::by_block_of(self.older, shard).into_iter().next();
+        let rest =
+            lender.map_or(Ok(first), |(_, it)| it.lend_keys(shard, (first, last), writer))?;
         let evicted = last_evicted(self.statuses, shard);
         Ok(writer.download((self.client, shard), (rest, last), evicted).await?.then_some(first))
     }

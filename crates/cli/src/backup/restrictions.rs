@@ -4,65 +4,84 @@
 //! account that has had a new owner is frozen, and neither key can spend until an officer has chosen.
 //! And a freeze or a closing stands though it was lifted.
 
-use std::{collections::BTreeMap, fmt::Write};
+use std::{cmp::Reverse, collections::BTreeMap, fmt::Write};
 
 use anyhow::Result;
 use kedge_ledger::{
-    Account, AccountId, BUCKETS, BucketId, MainHeight, PublicKey, Residents, Rights, Role,
+    Account, AccountId, BUCKETS, BucketId, Height, MainHeight, PublicKey, Residents, Rights, Role,
+    ShardId,
 };
 use kedge_service::Alteration;
 
-/// What was done to accounts after a backup, by bucket and slot. A bucket is adopted only once its
-/// hand-over is anchored, so the anchored heights order an account's changes across shards.
+use super::reading::Ages;
+
+/// What was done to accounts after a backup, by bucket and slot.
 #[derive(Default)]
-pub(super) struct Restrictions(BTreeMap<BucketId, BTreeMap<u32, Vec<(MainHeight, Alteration)>>>);
+pub(super) struct Restrictions(BTreeMap<BucketId, BTreeMap<u32, Vec<Change>>>);
+
+/// What some block did to an account.
+#[derive(Clone, Copy)]
+pub(super) struct Change {
+    /// A bucket is adopted only once its hand-over is anchored, so this orders changes across shards.
+    pub(super) anchored: MainHeight,
+    pub(super) shard: ShardId,
+    pub(super) height: Height,
+    pub(super) alteration: Alteration,
+}
+
+/// Another backup, which has a later block of some shard.
+pub(super) struct Newer<R> {
+    /// By shard.
+    pub(super) heights: Vec<Height>,
+    pub(super) ages: Ages,
+    /// Gives a bucket's accounts.
+    pub(super) read: R,
+}
 
 impl Restrictions {
     /// Takes each shard's changes in order.
-    pub(super) fn take(&mut self, id: AccountId, anchored: MainHeight, alteration: Alteration) {
-        let of_bucket = self.0.entry(id.bucket()).or_default();
-        of_bucket.entry(id.slot()).or_default().push((anchored, alteration));
+    pub(super) fn take(&mut self, id: AccountId, change: Change) {
+        self.0.entry(id.bucket()).or_default().entry(id.slot()).or_default().push(change);
     }
 
-    /// Restricts the accounts of `backup` by those changes, and by the `newer` backups, newest
-    /// first. It puts them among the `changed` ones, and lists them as CSV if there are any.
+    /// Restricts the accounts of `backup` by those changes, and by any later state that the `newer`
+    /// backups have. It puts them among the `changed` ones, and lists them as CSV if there are any.
     pub(super) fn impose(
         mut self,
-        backup: impl Fn(BucketId) -> Result<Residents>,
-        newer: &[impl Fn(BucketId) -> Result<Residents>],
+        (backup, ages): (impl Fn(BucketId) -> Result<Residents>, &Ages),
+        newer: &[Newer<impl Fn(BucketId) -> Result<Residents>>],
         changed: &mut BTreeMap<AccountId, Account>,
     ) -> Result<Option<String>> {
         let mut lines = String::new();
         for bucket in BucketId::first(BUCKETS) {
-            let mut alterations = self.0.remove(&bucket).unwrap_or_default();
-            if alterations.is_empty() && newer.is_empty() {
+            let mut changes = self.0.remove(&bucket).unwrap_or_default();
+            let mut later =
+                Vec::from_iter(newer.iter().filter(|it| it.ages.get(&bucket) > ages.get(&bucket)));
+            if changes.is_empty() && later.is_empty() {
                 continue;
             }
-            let newer: Vec<_> = newer.iter().map(|read| read(bucket)).collect::<Result<_>>()?;
+            later.sort_by_key(|it| Reverse(it.ages.get(&bucket)));
+            let heights = later.first().map_or(&[][..], |it| &it.heights);
+            let copies: Vec<_> = later.iter().map(|it| (it.read)(bucket)).collect::<Result<_>>()?;
             for (id, old) in backup(bucket)?.of(bucket).filter(|(_, it)| !it.terms.role.is_hold()) {
-                let altered = alterations.remove(&id.slot()).map(|all| Altered::of(old, all));
-                let mut between = newer.iter().filter_map(|it| it.get(id.slot()));
-                let newest = between.next();
+                let mut copies = copies.iter().filter_map(|it| it.get(id.slot())).peekable();
+                let newest = copies.peek().map_or((old, &[][..]), |it| (*it, heights));
+                let changes = changes.remove(&id.slot()).unwrap_or_default();
+                let Altered { last, least } = Altered::of(old, newest, changes);
                 let mut listed = Vec::new();
-                let mut impose = |later: Account, owner, name: fn(&str) -> &str| {
+                let mut impose = |later: Account, name: fn(&str) -> &str| {
                     let mut account = changed.get(&id).copied().unwrap_or(old);
                     for change in restrict(&mut account, old.owner, &later) {
                         if !listed.contains(&change) {
-                            writeln!(lines, "{id},{},{owner}", name(change))?;
+                            writeln!(lines, "{id},{},{}", name(change), last.owner)?;
                         }
                         listed.push(change);
                         changed.insert(id, account);
                     }
                     anyhow::Ok(())
                 };
-                for later in altered.iter().map(|it| it.last).chain(newest) {
-                    impose(later, later.owner, |change| change)?;
-                }
-                if let Some(Altered { last, least }) = altered {
-                    impose(least, last.owner, as_lifted)?;
-                }
-                let last = altered.map(|it| it.last).or(newest).unwrap_or(old);
-                between.try_for_each(|it| impose(it, last.owner, as_lifted))?;
+                impose(last, |change| change)?;
+                [least].into_iter().chain(copies).try_for_each(|it| impose(it, as_lifted))?;
                 for change in lifted(&old, &last).filter(|it| !listed.contains(it)) {
                     writeln!(lines, "{id},{},{}", as_lifted(change), last.owner)?;
                 }
@@ -80,13 +99,17 @@ struct Altered {
 }
 
 impl Altered {
-    fn of(old: Account, mut alterations: Vec<(MainHeight, Alteration)>) -> Self {
-        alterations.sort_by_key(|(anchored, _)| *anchored);
+    /// `newest` is the account in the latest backup, which has each shard up to its `heights`.
+    fn of(old: Account, (newest, heights): (Account, &[Height]), mut changes: Vec<Change>) -> Self {
+        changes.sort_by_key(|it| it.anchored);
         let givings =
             [Alteration::Frozen(false), Alteration::Closed(false), Alteration::Owner(old.owner)];
-        let all = alterations.into_iter().map(|(_, it)| it);
-        let takings = all.clone().filter(|it| !givings.contains(it));
-        Self { last: all.fold(old, alter), least: takings.fold(old, alter) }
+        let takings = changes.iter().map(|it| it.alteration).filter(|it| !givings.contains(it));
+        let since = changes.iter().filter(|it| heights.get(it.shard.index()) < Some(&it.height));
+        Self {
+            last: since.map(|it| it.alteration).fold(newest, alter),
+            least: takings.fold(old, alter),
+        }
     }
 }
 
@@ -145,16 +168,52 @@ fn restrict(account: &mut Account, old_owner: PublicKey, later: &Account) -> Vec
 
 #[cfg(test)]
 mod tests {
-    use kedge_ledger::Amount;
+    use kedge_ledger::{Amount, Epoch, testing::shard};
 
     use super::*;
+
+    fn change(at: u64, alteration: Alteration) -> Change {
+        Change { anchored: MainHeight(at), shard: shard(0), height: Height(at), alteration }
+    }
+
+    /// The lines for account 0, which the backup has at block 2, and other backups at other blocks.
+    fn listed(old: Account, changes: &[Change], others: &[(u64, Account)]) -> Vec<String> {
+        let id = AccountId::TREASURY;
+        let ages = |height| Ages::from([(id.bucket(), (Epoch(0), Height(height)))]);
+        let having = |account: Account| move |_| Ok(Residents::from_iter([(id.slot(), account)]));
+        let newer = Vec::from_iter(others.iter().map(|&(height, account)| Newer {
+            heights: vec![Height(height)],
+            ages: ages(height),
+            read: having(account),
+        }));
+        let mut restrictions = Restrictions::default();
+        changes.iter().for_each(|it| restrictions.take(id, *it));
+        let list = restrictions.impose((having(old), &ages(2)), &newer, &mut BTreeMap::new());
+        list.unwrap().unwrap_or_default().lines().skip(1).map(String::from).collect()
+    }
+
+    #[test]
+    fn the_last_word_is_that_of_the_latest_block_whether_a_store_or_a_backup_has_it() {
+        let [first, thief, right] = [1, 2, 3].map(|it| PublicKey([it; 32]));
+        let (old, stolen) = (Account::new(first, Amount(5)), Alteration::Owner(thief));
+        let recovered = Account { owner: right, ..old };
+        let rekeyed = |owner| [format!("0,rekeyed,{owner}")];
+        assert_eq!(listed(old, &[change(5, stolen)], &[(5, recovered)]), rekeyed(right));
+        assert_eq!(listed(old, &[change(6, stolen)], &[(5, recovered)]), rekeyed(thief));
+        assert_eq!(listed(old, &[], &[(6, recovered), (5, alter(old, stolen))]), rekeyed(right));
+        assert_eq!(listed(old, &[], &[(1, recovered)]), [""; 0]);
+
+        let (frozen, thaw) = (alter(old, Alteration::Frozen(true)), Alteration::Frozen(false));
+        assert_eq!(listed(frozen, &[change(4, thaw)], &[(5, frozen)]), [""; 0]);
+        assert_eq!(listed(old, &[change(6, thaw)], &[(5, frozen)]), [format!("0,thawed,{first}")]);
+    }
 
     #[test]
     fn the_last_change_counts_whichever_shard_is_read_first() {
         let account = Account::new(PublicKey([1; 32]), Amount(5));
-        let frozen = |at, is_frozen| (MainHeight(at), Alteration::Frozen(is_frozen));
+        let frozen = |at, is_frozen| change(at, Alteration::Frozen(is_frozen));
         let changes = vec![frozen(9, false), frozen(9, true), frozen(4, false)];
-        assert!(Altered::of(account, changes).last.terms.is_frozen);
+        assert!(Altered::of(account, (account, &[]), changes).last.terms.is_frozen);
     }
 
     #[test]
@@ -167,7 +226,8 @@ mod tests {
                 Alteration::Owner(PublicKey([owner; 32])),
             ]
         });
-        let altered = Altered::of(account, changes.map(|it| (MainHeight(1), it)).collect());
+        let altered =
+            Altered::of(account, (account, &[]), changes.map(|it| change(1, it)).collect());
         assert_eq!(altered.last, account);
         let taken = restrict(&mut account, altered.last.owner, &altered.least);
         assert_eq!(taken, ["rekeyed", "frozen", "closed"]);

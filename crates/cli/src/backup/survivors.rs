@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::Result;
 use kedge_ledger::{
-    Anchor, Block, Currency, Genesis, Height, MainBlock, MainHeight, NodeId, Roster,
+    Anchor, Block, Currency, Genesis, Height, Issue, MainBlock, MainHeight, NodeId, Roster,
     RosterEvidence, Seat, ShardId, Summary,
 };
 use kedge_node::{
@@ -108,6 +108,16 @@ impl<'a> Survivors<'a> {
             .cloned()
             .chain(last.and_then(|it| relics.stored_roster(it)))
             .collect()
+    }
+
+    /// The currencies of the newest roster in the operator's folder or in any backup.
+    pub(super) fn currencies(&self) -> Vec<Issue> {
+        let filed = self.ledger.as_ref().and_then(Ledger::kept_roster);
+        let backed_up = self.backups.iter().filter_map(|it| it.folder.read(Part::Roster).ok());
+        let rosters =
+            backed_up.chain(filed).filter(|it: &RosterEvidence| it.check(&self.genesis).is_ok());
+        let newest = rosters.max_by_key(|it| it.roster.edition());
+        newest.iter().flat_map(|it| it.roster.currencies()).copied().collect()
     }
 
     /// The roster of the genesis. It needs no evidence, so any main block stands in for that.

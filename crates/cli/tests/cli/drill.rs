@@ -260,9 +260,10 @@ fn follow_the_operators_steps(dev: &Dev) {
         }
     }
     for line in list("lost.csv").lines().filter(|_| RESTORING.has_rule("start-from-lost-csv")) {
-        if let [payer, _, payee, amount, _, "paid"] = Vec::from_iter(line.split(','))[..] {
+        if let [payer, _, payee, amount, _, "paid", currency] = Vec::from_iter(line.split(','))[..]
+        {
             let key = if payer == "17" { " --key new.key" } else { "" };
-            dev.ask(&format!("pay {payer} {payee} {amount}{key}"));
+            dev.ask(&format!("pay {payer} {payee} {amount} --currency {currency}{key}"));
         }
     }
 }

@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 use serde_json::json;
 
 use crate::{
-    common::{BALANCE, Dev, eventually, kedge, refuse, succeed},
+    common::{BALANCE, Dev, eventually, kedge, money, refuse, succeed},
     old_keys::SMALL_FILES,
     partial_backups::await_store,
     restores::{balance, restored_with, send, teller_of},
@@ -176,6 +176,27 @@ fn the_restore_lists_how_each_lost_payment_by_nonce_ended() {
 }
 
 #[test]
+fn the_restore_lists_each_lost_payments_currency_though_that_was_added_after_the_backup() {
+    let old = Dev::with_teller(&["--shards", "1"]);
+    old.ask("backup backup");
+    old.ask("currency add CHF --decimals 2 --issuer 5000");
+    let payee = money(&old.ask("account open francs --currency CHF --config teller")["id"]);
+    old.ask("pay 1 2 5");
+    old.ask(&format!("pay 5000 {payee} 5 --currency CHF --wait final"));
+    await_store(&old);
+    let old = old.into_folder();
+    let codes = |dir: &str| {
+        let line = "restore backup operator/topology.toml --genesis operator/genesis.bin --dir";
+        succeed(kedge(line.split(' ')).arg(dir).current_dir(old.path()));
+        let list = fs::read_to_string(old.path().join(dir).join("lost.csv")).unwrap();
+        Vec::from_iter(list.lines().map(|it| it.rsplit(',').next().unwrap().to_owned()))
+    };
+    assert_eq!(codes("first"), ["currency", "USD", "CHF"]);
+    fs::remove_file(old.path().join("operator/roster.bin")).unwrap();
+    assert_eq!(codes("second"), ["currency", "USD", "#2"]);
+}
+
+#[test]
 fn the_restore_lists_every_line_of_a_lost_payout_file_and_says_how_far_it_has_read() {
     let old = Dev::start(&["--shards", "1"]);
     old.ask("backup backup");
@@ -190,5 +211,5 @@ fn the_restore_lists_every_line_of_a_lost_payout_file_and_says_how_far_it_has_re
     let said = String::from_utf8(said).unwrap();
     assert!(said.contains(" of shard 0. For what came later"), "{said}");
     let list = fs::read_to_string(old.path().join("new/lost.csv")).unwrap();
-    assert_eq!(list.lines().filter(|it| it.ends_with(",paid")).count(), 40);
+    assert_eq!(list.lines().filter(|it| it.ends_with(",paid,XXX")).count(), 40);
 }

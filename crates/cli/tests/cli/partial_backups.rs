@@ -116,6 +116,35 @@ fn the_loss_of_a_shard_undoes_only_its_own_payments_and_their_resends_give_the_o
     assert_eq!(books(&dev), before);
 }
 
+/// Shard 0 goes on, so that the first attempt has more blocks in all than the backup that is fetched.
+#[test]
+fn backups_that_are_each_ahead_on_another_shard_both_count_in_a_backup_and_in_a_restore() {
+    let old = without_a_store();
+    old.ask("backup monday");
+    old.ask("pay 1 3 700");
+    old.ask("backup offsite/tuesday");
+    (0..6).for_each(|_| drop(old.ask("pay 2 6 1 --wait final")));
+    old.ask("account freeze 4 --config teller");
+    old.ask("pay 2 6 1 --wait final");
+    salvage(&old, &["shard-1"]);
+    let folder = old.path().to_owned();
+    let rename = |from, to| fs::rename(folder.join(from), folder.join(to)).unwrap();
+    rename("backup", "last.partial");
+    rename("offsite/tuesday", "tuesday");
+    back_up_partly(&old, "15");
+    let old = old.into_folder();
+    fs::remove_dir_all(folder.join("data")).unwrap();
+    let assert_both_count = |flags| {
+        let dev = restored_with(old.path(), flags);
+        assert_eq!(balance(&dev, "3"), BALANCE + 700);
+        assert_eq!(dev.ask("account show 4 --config teller")["frozen"], true);
+    };
+    assert_both_count("--partial");
+    rename("backup", "offsite/last");
+    rename("tuesday", "backup");
+    assert_both_count("");
+}
+
 #[test]
 fn a_lost_payment_that_was_spent_is_advanced_by_its_payer_if_the_treasury_is_empty() {
     let old = without_a_store();

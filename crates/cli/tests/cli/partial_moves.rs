@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::json;
 
 use crate::{
-    common::{BALANCE, Dev, succeed},
+    common::{BALANCE, Dev, kedge, succeed},
     partial_backups::{await_store, lose, refuse_to_restore, salvage, without_a_store},
     restores::{balance, restored_with, send, teller_of},
 };
@@ -16,7 +16,7 @@ fn move_to(dev: &Dev, bucket: u64, shard: u64) {
 
 /// Kills shard 0 and leaves its disks, whose logs then have the anchors of all earlier payments.
 fn stop_shard_0(dev: &Dev) {
-    (0..2).for_each(|_| drop(dev.ask("pay 100 112 1 --wait final")));
+    (0..2).for_each(|_| drop(dev.ask("pay 40 44 1 --wait final")));
     dev.nodes().iter().filter(|it| it.name.starts_with("shard-0")).for_each(|it| it.kill());
 }
 
@@ -72,7 +72,7 @@ fn a_bucket_that_has_left_a_lost_shard_sets_back_only_what_came_after_it_and_res
     move_to(&old, 1, 2);
     pay(6, 1, 32);
     pay(3, 1, 64);
-    old.ask("pay 103 107 1 --wait final");
+    old.ask("pay 43 47 1 --wait final");
     let books = |dev: &Dev| ["0", "1", "3", "4", "5", "6"].map(|it| balance(dev, it));
     let before = books(&old);
     stop_shard_0(&old);
@@ -85,6 +85,16 @@ fn a_bucket_that_has_left_a_lost_shard_sets_back_only_what_came_after_it_and_res
         payments.iter().map(|(key, body)| send(&teller, key, body)["status"] == "credited");
     assert_eq!(Vec::from_iter(is_paid), [false, false, true, true, true, true, false]);
     assert_eq!(books(&dev), before);
+}
+
+#[test]
+fn a_lost_shard_that_was_added_since_the_last_backup_is_saved_as_it_began() {
+    let old = Dev::start(&["--shards=1", "--set=objects.url=\"\""]);
+    succeed(kedge(["dev-grow", "--shards=2", "--dir"]).arg(old.path()));
+    old.ask("pay 2 1 7");
+    salvage(&old, &["shard-1"]);
+    let dev = restored_with(old.into_folder().path(), "--partial");
+    assert_eq!(["1", "2"].map(|it| balance(&dev, it)), [BALANCE + 7, BALANCE - 7]);
 }
 
 #[test]
