@@ -1,19 +1,44 @@
-# UG3. A late follower from now needs every shard
+# UG3. A start from now skipped events, needed every shard, or was refused
 
 ## How it showed
 
-**Found by** an independent test of the fix of [UB1](ub1-a-follower-from-now-starts-late.md), with which it came. **It is open.**
+**Found by** an independent test of the fix of [UB1](ub1-a-follower-from-now-starts-late.md). The first case came with that fix. The others were that test's leads, and were then reproduced.
 
-While an idle shard was down, a `follow("now")` whose first page took half a second failed as unavailable.
+- While an idle shard was down, a `follow("now")` whose first page took half a second failed as unavailable.
+- `/v1/events/stream?from=now` never gave a payment that became final while it opened, in 3 of 3 streams.
+- `kedge events --from now --follow` skipped a payment after a stall of under a second, or one of any length in its first question.
+- A `follow("now")` whose first call began before a restore got 400.
 
 ## Cause
 
-A late follower starts from a time, and finding a time's height asks every shard.
+`now` was the newest cut whenever the main shard answered. Four callers each made up for that in their own way, two with a threshold, by turning it into a plain time. A plain time asks every shard, waits for what is acknowledged, and is refused before a restore.
 
-## Why it stays
+## Fix
 
-No fix was built. Falling back to the late cursor would skip events in silence, as UB1 did, which is worse than this loud stop.
+`Client::cut_as_of` is the one rule: the newest final cut with no record from the moment on. Every start from `now` passes it, with no threshold. A caller that had to ask again names the moment as `now@TIME`.
+
+Main blocks have no times. So each main member's status now says how long it has known each shard's newest final block. If two knew it before the moment, that shard is not asked. Otherwise the shard gives its first record from then on.
+
+Falling back to the late cursor when a shard is silent was rejected, since it skips in silence. So was having tellers remember the cuts that they saw, since a command has seen none.
+
+The relay keeps its own `now`, which is the time of its file.
+
+## Cost
+
+A start from `now` reads a second cut and five statuses, and asks each busy shard once. The clients' `follow("now")` always makes one more call. A teller of 249b0461 refuses `now@`, but gives no `time` either, so only a caller that goes between tellers of both releases can meet that.
+
+## What is left
+
+An idle shard is still needed if four main members have restarted since the moment, or run 249b0461. Nobody that runs then knows when its last block became final. That is a loud stop. The moment is as exact as clocks are compared, which is to 100 ms.
 
 ## Tests
 
-`a_follower_that_counts_back_from_now_needs_no_idle_shard` is expected to fail.
+`a_follower_whose_first_question_stalls_misses_nothing_and_needs_no_idle_shard`
+
+`a_stream_whose_opening_is_slow_misses_nothing_and_needs_no_idle_shard`
+
+`balances_statements_and_events_of_a_time_before_the_restore_are_refused`
+
+`a_shard_counts_as_idle_only_if_two_members_had_its_block_before_the_moment`
+
+`a_follower_needs_no_idle_shard_though_the_main_shard_has_restarted_since` is expected to fail.

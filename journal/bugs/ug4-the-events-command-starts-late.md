@@ -12,11 +12,11 @@ It counted back to its own start only after a failed attempt.
 
 ## Fix
 
-It also does so after one that took over a second.
+It also did so after one that took over a second. The fix of [UG3](ug3-a-late-follower-needs-every-shard.md) replaced that: it now always starts from when it began.
 
 ## Cost
 
-Such a start waits for every shard, as in [UG3](ug3-a-late-follower-needs-every-shard.md). A quicker one can still be up to a second late.
+See UG3.
 
 ## Tests
 

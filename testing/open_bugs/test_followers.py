@@ -6,11 +6,14 @@ from .verdict import open_bug, promise
 
 
 @open_bug("UG3")
-def test_a_follower_that_counts_back_from_now_needs_no_idle_shard(site, trigger):
+def test_a_follower_needs_no_idle_shard_though_the_main_shard_has_restarted_since(site, trigger):
     ledger = Dev(site, shards=2)
+    for payer in (1, 2, 2):
+        ledger.pay(payer, payer + 2, 5)
     time = ledger.teller.get("events?from=now").ok()["time"]
-    ledger.pay(2, 4, 5)
     if trigger:
-        ledger.kill(*members(1))
-    answer = ledger.teller.trying_for(5).get(f"events?from={time}")
+        ledger.restart(*members("main"))
+    ledger.pay(2, 4, 5)
+    ledger.kill(*members(1))
+    answer = ledger.teller.trying_for(5).get(f"events?from=now@{time}")
     promise(answer.code == 200, answer)

@@ -53,7 +53,8 @@ def test_an_event_source_starts_at_the_ledgers_time_while_no_node_answers(ledger
     assert wrong.call("POST", "/v1/holds", {"Idempotency-Key": wrong.url}, json=body).ok
     with ledger.paused(*ledger.nodes):
         _, start = messages(follow(wrong, "now", EVENT_SOURCE))
-    assert abs(datetime.fromisoformat(start["id"]) - before) < timedelta(minutes=10)
+    began = datetime.fromisoformat(start["id"].removeprefix("now@"))
+    assert abs(began - before) < timedelta(minutes=10)
     assert teller.pay(6, 8, 1).ok
 
 

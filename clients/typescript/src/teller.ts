@@ -17,8 +17,6 @@ const MAX_BATCH = 1000;
 const POLL_MS = 100;
 /** A follower gets an empty page after so long, so that its saved cursor outruns pruning. */
 const MAX_SILENCE_MS = 5000;
-/** A page from `"now"` that takes longer may stand for a later moment than the follower meant. */
-const MAX_DELAY_MS = 250;
 
 export type WaitFor = "acknowledged" | "final" | "credited" | "settled";
 
@@ -215,8 +213,9 @@ export class Teller {
         return;
       }
       const waitedMs = performance.now() - began;
-      if (cursor === "now" && page.time && waitedMs > MAX_DELAY_MS) {
-        cursor = new Date(page.time.getTime() - waitedMs);
+      if (cursor === "now" && page.time) {
+        // The teller may have had the call late.
+        cursor = `now@${timestamp(new Date(page.time.getTime() - waitedMs))}`;
         continue;
       }
       cursor = page.next;

@@ -6,17 +6,14 @@ use std::{
 };
 
 use anyhow::Result;
-use kedge_client::Client;
 use kedge_events::{Buckets, Error, Filter, Start, Stream};
-use kedge_ledger::{AccountId, Timestamp};
+use kedge_ledger::AccountId;
 
 use crate::{output, target::Target};
 
 const CHUNK_EVENTS: usize = 1024;
 /// The rest after the ledger has failed a read.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// A start from `now` that takes longer stands for a later moment than was meant.
-const MAX_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -37,21 +34,17 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(Args { from, follow, buckets, account, target }: Args) -> Result<()> {
+    let began = Instant::now();
     let accounts = account.map(|accounts| accounts.into_iter().map(|it| it..=it).collect());
     target.run(async |connection| {
         let start = Start::parse(&from, connection.cluster.genesis.id())?;
         let (stream, filter) =
             (Stream::of(connection.client.clone()), Filter { buckets, accounts });
-        let (began, mut opened) = (Instant::now(), stream.open(start, filter.clone()).await);
-        let again = async || {
-            stream.open(as_of(began, start, &connection.client).await?, filter.clone()).await
-        };
-        if follow && start == Start::Now && opened.is_ok() && began.elapsed() > MAX_DELAY {
-            opened = again().await;
-        }
+        let open = || stream.open_since(began, start, filter.clone());
+        let mut opened = open().await;
         while let Some(error) = opened.as_ref().err().filter(|it| follow && it.is_transient()) {
             wait_out(error).await;
-            opened = again().await;
+            opened = open().await;
         }
         let mut reader = opened?;
         let mut lines = Vec::new();
@@ -91,13 +84,4 @@ pub(crate) fn run(Args { from, follow, buckets, account, target }: Args) -> Resu
 async fn wait_out(error: &Error) {
     output::remark!("Waiting: {error}");
     tokio::time::sleep(RETRY_PAUSE).await;
-}
-
-/// What `start` meant when the command `began`. A later `now` would skip events.
-async fn as_of(began: Instant, start: Start, client: &Client) -> Result<Start, Error> {
-    if start != Start::Now {
-        return Ok(start);
-    }
-    let now = client.time().await?;
-    Ok(Start::Time(Timestamp(now.0.saturating_sub(began.elapsed().as_micros() as u64))))
 }

@@ -8,6 +8,8 @@ use crate::Error;
 
 /// It names the version too. A webhook's id may have no full stop.
 const PREFIX: &str = "ev1_";
+/// Comes before the ledger's time in the text of [`Start::NowAt`].
+const NOW_AT: &str = "now@";
 /// The ledger, the five numbers of a position, and a checksum.
 const BYTES: usize = 8 + (6 + 2 + 6 + 4 + 1) + 2;
 /// Stands for a shard after all others.
@@ -28,8 +30,10 @@ pub struct Position {
 pub enum Start {
     /// At the ledger's first event.
     Beginning,
-    /// After the newest anchored height.
+    /// After the newest anchored height that has nothing from after the reader asked.
     Now,
+    /// Where `Now` would have begun at this time, for a reader that has had to ask again.
+    NowAt(Timestamp),
     /// After the last anchored height that has nothing from this time on.
     Time(Timestamp),
     /// After a cursor.
@@ -106,14 +110,23 @@ fn checksum(bytes: &[u8]) -> [u8; 2] {
 }
 
 impl Start {
-    /// Reads `beginning`, `now`, a time, or a cursor of `ledger`.
+    /// Reads `beginning`, `now`, `now@` and a time, a time, or a cursor of `ledger`.
     pub fn parse(text: &str, ledger: LedgerId) -> Result<Self, Error> {
+        let time = |text| kedge_client::parse_time(text).or(Err(Error::Unreadable));
+        if let Some(text) = text.strip_prefix(NOW_AT) {
+            return time(text).map(Self::NowAt);
+        }
         match text {
             "beginning" => Ok(Self::Beginning),
             "now" => Ok(Self::Now),
             _ if text.starts_with(PREFIX) => Position::parse(text, ledger).map(Self::After),
-            _ => kedge_client::parse_time(text).map(Self::Time).or(Err(Error::Unreadable)),
+            _ => time(text).map(Self::Time),
         }
+    }
+
+    /// The text of [`NowAt`](Self::NowAt).
+    pub fn text_of_now_at(time: Timestamp) -> String {
+        format!("{NOW_AT}{}", kedge_client::format_time(time))
     }
 }
 

@@ -107,6 +107,7 @@ impl Rhythm {
             build: None,
             time: None,
             certificate_expiry: None,
+            tips: Vec::new(),
             refusing: None,
             linked: Vec::new(),
             zone: None,

@@ -39,6 +39,7 @@ mod shard_role;
 mod stopping;
 mod stored;
 mod suspension_note;
+mod tips;
 mod trial;
 mod verifying;
 

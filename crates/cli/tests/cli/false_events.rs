@@ -1,6 +1,9 @@
 //! One member that lies about its blocks cannot change an event.
 
-use std::{process::Stdio, sync::OnceLock};
+use std::{
+    process::Stdio,
+    sync::{Arc, OnceLock},
+};
 
 use kedge_ledger::{Amount, NodeId};
 use kedge_service::{Entry, Fact, Query, Refusal, Reply, Request, Sections};
@@ -99,4 +102,31 @@ fn a_follower_whose_start_is_slow_misses_nothing() {
     dev.ask("pay 1 2 5 --wait final");
     proxy.fail(|_, _| None);
     Lines::of(follower.0.stdout.take().unwrap()).expect("transfer.debited");
+}
+
+#[test]
+fn a_follower_whose_first_question_stalls_misses_nothing_and_needs_no_idle_shard() {
+    let dev = Dev::start(&["--shards", "2"]);
+    dev.ask("pay 1 3 5 --wait final");
+    // A majority of the main members has shard 1's block by the time that two later ones are final.
+    dev.ask("pay 2 4 5 --wait final");
+    dev.ask("pay 2 4 5 --wait final");
+    let proxy = Proxy::start(&dev);
+    proxy.fail(|node, _| {
+        matches!(node, NodeId::Shard(shard, _) if shard.index() == 1)
+            .then_some(Refusal::NoMajority.into())
+    });
+    let (paid, (asked, has_asked)) = (Arc::new(OnceLock::new()), std::sync::mpsc::channel());
+    let is_paid = paid.clone();
+    proxy.edit(move |_, _| {
+        _ = asked.send(());
+        is_paid.wait();
+    });
+    let mut command = proxy.kedge("events --from now --follow --timeout 100");
+    let mut follower = Process(command.stdout(Stdio::piped()).spawn().unwrap());
+    has_asked.recv().unwrap();
+    let payment = dev.command_line("pay 2 4 5 --reference sale --wait final").output();
+    paid.set(()).unwrap();
+    assert!(payment.unwrap().status.success());
+    Lines::of(follower.0.stdout.take().unwrap()).expect("sale");
 }

@@ -1,5 +1,7 @@
 //! Tellers as processes. `testing/web/test_teller.py` covers their API.
 
+mod events;
+
 use std::{
     fs,
     io::{Read, Write},

@@ -77,6 +77,10 @@ impl Source for Replay {
         unreachable!("no reader here starts from a time")
     }
 
+    async fn height_as_of(&self, _: kedge_client::Moment) -> Result<MainHeight, Error> {
+        Ok(self.1.lock().reached)
+    }
+
     async fn sections(&self, shard: ShardId, from: Place) -> Result<Vec<Section>, Error> {
         let further = self.call(Some(shard)).await?;
         let Weather { reached, lost, .. } = *self.1.lock();

@@ -198,7 +198,7 @@ impl Caller {
         let from = self.parameters().ok()?.from?;
         let reading = if matches!(Start::parse(&from, client.genesis().id()), Ok(Start::Now)) {
             if let Some(time) = self.ledger_time().await {
-                return Some(kedge_client::format_time(earlier_by(time, self.began.elapsed())));
+                return Some(Start::text_of_now_at(earlier_by(time, self.began.elapsed())));
             }
             Reading::of(self.began)
         } else {
@@ -215,8 +215,12 @@ pub(super) async fn page(caller: Caller) -> Result<Response, Problem> {
         return Err(Problem::malformed(format!("`limit` must be from 1 to {MAX_EVENTS}")));
     }
     let (place, stream) = (events.places.take(caller.permit.id)?, events.stream.clone());
-    let mut bytes =
-        events.run(async move { fill_page(&stream, start, filter, limit).await }).await?;
+    let began = caller.began;
+    let fill = async move {
+        let reader = stream.open_since(began, start, filter).await?;
+        fill_page(&stream, reader, limit).await
+    };
+    let mut bytes = events.run(fill).await?;
     // A caller whose answer came late can count back from this to when it first asked.
     if start == Start::Now
         && let Some(time) = caller.ledger_time().await
@@ -230,12 +234,10 @@ pub(super) async fn page(caller: Caller) -> Result<Response, Problem> {
 
 /// A page's JSON, but for its last brace. What comes before an error is given, and the next page meets the error.
 async fn fill_page(
-    stream: &Arc<Stream<Ledger>>,
-    start: Start,
-    filter: Filter,
+    stream: &Stream<Ledger>,
+    mut reader: Reader<Ledger>,
     mut room: usize,
 ) -> Result<Vec<u8>, Error> {
-    let mut reader = stream.open(start, filter).await?;
     let (wording, first, end) = (stream.wording(), reader.position(), Instant::now() + PAGE_TIME);
     let mut bytes = br#"{"events":["#.to_vec();
     let more = loop {
@@ -285,9 +287,10 @@ async fn open_stream(caller: &Caller) -> Result<Response, Problem> {
     };
     let (place, stream) = (events.places.take(caller.permit.id)?, events.stream.clone());
     let needs_starting_point = start == Start::Now && caller.is_event_source();
+    let began = caller.began;
     // Missing history gets its status, which stops a browser from connecting again and again.
     let begin = async move {
-        let mut reader = stream.open(start, filter).await?;
+        let mut reader = stream.open_since(began, start, filter).await?;
         let mut first = heartbeat(&stream.wording(), &reader, "open");
         if needs_starting_point {
             first.extend(starting_point(stream.wording().cursor(reader.position())).bytes());

@@ -12,8 +12,6 @@ from .requests import digits, timestamp
 POLL_SECONDS = 0.1
 # A follower gets an empty page after so long, so that its saved cursor outruns pruning.
 MAX_SILENCE_SECONDS = 5.0
-# A page from "now" that takes longer may stand for a later moment than the follower meant.
-MAX_DELAY_SECONDS = 0.25
 
 Start = str | datetime | None
 """A cursor, a time, `"now"`, or None for the beginning."""
@@ -44,8 +42,9 @@ def wait_for_events(
     while True:
         page = yield from events(caller, cursor, buckets=buckets, limit=limit)
         waited = time.monotonic() - began
-        if cursor == "now" and page.time and waited > MAX_DELAY_SECONDS:
-            cursor = page.time - timedelta(seconds=waited)
+        if cursor == "now" and page.time:
+            # The teller may have had the call late.
+            cursor = f"now@{timestamp(page.time - timedelta(seconds=waited))}"
             continue
         if page.events or waited >= MAX_SILENCE_SECONDS:
             return page
