@@ -16,6 +16,8 @@ const LONELY_LOOKS: u32 = 4;
 pub(super) struct Sharing {
     /// Three members, and so an honest one, say that the slots up to here are stored.
     claimed: u64,
+    /// Whether the last look found three members' words.
+    has_company: bool,
     lonely_looks: u32,
 }
 
@@ -30,7 +32,8 @@ impl Sharing {
     ) -> Option<Range<u64>> {
         let (before, claimed) = (self.claimed, words.reached_by(MAJORITY, |it| it.stored));
         self.claimed = before.max(claimed.min(top));
-        let is_lonely = !words.are_shared() || (claimed < stored && claimed <= before);
+        self.has_company = words.are_shared();
+        let is_lonely = !self.has_company || (claimed < stored && claimed <= before);
         self.lonely_looks = if is_lonely { self.lonely_looks.saturating_add(1) } else { 0 };
         (self.claimed > before).then(|| before.saturating_add(1)..self.claimed.saturating_add(1))
     }
@@ -38,6 +41,13 @@ impl Sharing {
     /// The store has turned out to be another.
     pub(super) fn forget_claims(&mut self) {
         self.claimed = 0;
+    }
+
+    /// How much of what this member has read back, up to `through`, is in its committee's store. An
+    /// empty mount point gives back what it was given too, so without company only claims count.
+    pub(super) fn shared_of(&self, through: u64) -> u64 {
+        let is_shared = self.has_company && self.last_shared().is_none();
+        if is_shared { through } else { through.min(self.claimed) }
     }
 
     /// If the store is not shared, the last slot that the committee is known to have stored.

@@ -11,8 +11,7 @@ impl Keeper {
     pub(crate) fn report(&self, now: Moment, status: &mut Status) {
         self.report_depot(status);
         let is_old = |since: Moment| now.since(since) >= self.settings.sync() * 2;
-        let shared = self.sharing.last_shared().unwrap_or(u64::MAX);
-        let unstored = self.top.saturating_sub(self.through().min(shared));
+        let unstored = self.top.saturating_sub(self.sharing.shared_of(self.through()));
         status.counters.add(Counter::BlocksNotStored, unstored);
         if unstored > 0 && self.overdue.is_some_and(|(_, since)| is_old(since)) {
             status
