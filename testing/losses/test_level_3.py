@@ -36,3 +36,9 @@ def test_the_level_does_not_rise_while_the_store_lacks_a_final_block(site):
     away.rename(store)
     ledger.ask("wait")
     assert "from level 3 to level 4" in ledger.ask("upgrade")
+    # A run that is repeated cannot know that the first one found every block stored.
+    store.rename(away)
+    store.touch()
+    for _ in range(3):
+        teller.post("transfers", terms(issuer, payee, 1, wait_for="settled")).ok()
+    assert "the object store lacks the final block" in ledger.attempt("upgrade", seconds=5).stderr

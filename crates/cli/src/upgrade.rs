@@ -54,10 +54,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
             true => format!("the ledger has gone from level {before} to level {level}"),
             false => format!("the ledger is at level {level} already, the highest of this build"),
         })?;
-        if before < level {
-            let stored = backlog::await_stored(client, connection.timeout).await;
-            stored.context("the object store fell behind during the switch")?;
-        }
+        // An earlier run may have switched, and then have failed here or been interrupted.
+        backlog::await_stored(client, connection.timeout).await.context(
+            "the ledger has switched, but blocks from before that may be only on their shard's \
+             disks; run this again to check",
+        )?;
         let names = Vec::from_iter(unaware.iter().map(NodeId::to_string)).join(", ");
         ensure!(unaware.is_empty(), "{names} did not confirm it; run this again to check");
         Ok(())
