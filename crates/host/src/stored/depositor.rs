@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const FIRST_REPEAT: Duration = Duration::from_millis(500);
 const LONGEST_REPEAT: Duration = Duration::from_secs(4);
 /// The most blocks that are on their way at once.
-const MAX_UNDER_WAY: usize = 8;
+pub(super) const MAX_UNDER_WAY: usize = 8;
 const MAX_OBJECT_BYTES: usize = Traffic::Bulk.max_message_bytes() - 1024;
 
 pub(super) struct Depositor {
@@ -67,6 +67,11 @@ impl Depositor {
 
     pub(super) fn through(&self) -> u64 {
         self.through
+    }
+
+    /// How many blocks are on their way.
+    pub(super) fn count(&self) -> usize {
+        self.under_way.len()
     }
 
     pub(super) fn deadline(&self) -> Option<Moment> {
@@ -129,7 +134,7 @@ impl Depositor {
     }
 
     /// Sends the object that a job has made. Main members take turns, so that their disks fill evenly.
-    pub(super) fn handle_packed(&mut self, outlet: &mut Outlet, header: Hash, object: Vec<u8>) {
+    pub(super) fn handle_packed(&mut self, outlet: &mut Outlet, header: Hash, object: &Bytes) {
         let Some(parcel) = self.under_way.iter_mut().find(|it| it.header == header) else { return };
         if object.len() > MAX_OBJECT_BYTES {
             return parcel.answers.extend(Seat::ALL.map(|seat| (seat, false)));
@@ -137,11 +142,17 @@ impl Depositor {
         let mut seats = Seat::ALL;
         seats.rotate_left(parcel.height.0 as usize % SEATS);
         seats.sort_by_key(|it| self.unhelpful.contains(it));
-        parcel.sent = Some((object.into(), outlet.now.moment));
+        parcel.sent = Some((object.clone(), outlet.now.moment));
         parcel.send(outlet, &seats[..MAJORITY]);
     }
 
-    pub(super) fn handle_answer(&mut self, from: Seat, header: Hash, is_kept: bool) {
+    pub(super) fn handle_answer(&mut self, from: NodeId, answer: &Deposit) {
+        let (NodeId::Main(from), &(Deposit::Kept(_, header) | Deposit::Refused(_, header))) =
+            (from, answer)
+        else {
+            return;
+        };
+        let is_kept = matches!(answer, Deposit::Kept(..));
         if let Some(parcel) = self.under_way.iter_mut().find(|it| it.header == header) {
             *parcel.answers.entry(from).or_default() |= is_kept;
         }
@@ -152,13 +163,14 @@ impl Depositor {
         }
     }
 
-    fn begin(&mut self, outlet: &mut Outlet, block: Arc<Block>) {
+    /// Deposits `block`.
+    pub(super) fn begin(&mut self, outlet: &mut Outlet, block: Arc<Block>) {
         let (height, header) = (block.header.height(), block.header.hash());
         let (sent, repeat_at, answers) = Default::default();
         self.under_way.push_back(Parcel { height, header, sent, repeat_at, answers });
         let kind = self.kind.clone();
         outlet.run(Lane::Seal, move |_| {
-            DepositOutcome::Packed(header, body_of(&kind, &block).1).into()
+            DepositOutcome::Packed(header, body_of(&kind, &block).1.into()).into()
         });
     }
 }

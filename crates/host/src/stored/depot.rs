@@ -40,7 +40,7 @@ pub(super) struct Depot {
     pub(super) handover: Handover,
     /// The disk's free space beyond its reserve. The spool never grows larger than that, and so
     /// leaves half of the room to the main shard's own work.
-    pub(super) spare_bytes: Option<u64>,
+    spare_bytes: Option<u64>,
     /// The objects that wait for the disk.
     queued: Vec<(String, Bytes)>,
     /// Whom to answer for those, and for the ones that are being written.

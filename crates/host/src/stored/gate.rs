@@ -62,11 +62,7 @@ impl Gate {
 
     /// Takes a main member's answer to a deposit.
     pub(crate) fn handle_answer(&mut self, from: NodeId, answer: &Deposit) {
-        if let (NodeId::Main(seat), Deposit::Kept(_, header) | Deposit::Refused(_, header)) =
-            (from, answer)
-        {
-            self.depositor.handle_answer(seat, *header, matches!(answer, Deposit::Kept(..)));
-        }
+        self.depositor.handle_answer(from, answer);
     }
 
     /// Takes the object that a job has made for a deposit.
@@ -74,7 +70,7 @@ impl Gate {
         let StoreOutcome::Deposit(DepositOutcome::Packed(header, object)) = outcome else {
             unreachable!("a gate hands out no such job")
         };
-        self.depositor.handle_packed(outlet, header, object);
+        self.depositor.handle_packed(outlet, header, &object);
     }
 
     /// Sends `message`, now or soon.

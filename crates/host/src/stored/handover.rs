@@ -29,25 +29,37 @@ pub(super) struct Handover {
     sources: [Source; SEATS],
     /// The hashes of the records that have been copied, since several colleagues have each.
     copied: BTreeSet<Hash>,
+    /// The hashes of those that are being written. There is one write at a time, so that nothing
+    /// counts as copied before it is on the disk.
+    writing: Option<BTreeSet<Hash>>,
+    has_found_any: bool,
     /// How many colleagues have given all that they had.
     exhausted: usize,
     is_serving: [bool; SEATS],
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Source {
     /// There is none once all has been copied.
     next: Option<Place>,
     ask_at: Moment,
     unanswered: u32,
-    is_writing: bool,
+    /// Its last answer, until the disk has that.
+    answer: Option<Answer>,
+}
+
+struct Answer {
+    records: Vec<(Hash, Vec<u8>)>,
+    next: Option<Place>,
+    write_at: Moment,
 }
 
 impl Handover {
     pub(super) fn new(spool: Arc<Spool>, seat: Seat) -> Self {
         let next = |it| (it != seat && spool.is_new()).then(Place::default);
         let sources = Seat::ALL.map(|it| Source { next: next(it), ..Source::default() });
-        Self { spool, sources, copied: BTreeSet::new(), exhausted: 0, is_serving: [false; SEATS] }
+        let (copied, writing, has_found_any, exhausted, is_serving) = Default::default();
+        Self { spool, sources, copied, writing, has_found_any, exhausted, is_serving }
     }
 
     /// Whether a colleague that still answers has more to give.
@@ -57,19 +69,22 @@ impl Handover {
 
     /// Whether the copy that is under way has met any deposit.
     pub(super) fn has_found_any(&self) -> bool {
-        !self.copied.is_empty()
+        self.has_found_any
     }
 
-    pub(super) fn advance(&mut self, outlet: &mut Outlet) {
+    /// What would take the spool beyond its `spare_bytes` waits until there is room.
+    pub(super) fn advance(&mut self, outlet: &mut Outlet, spare_bytes: u64) {
         let now = outlet.now.moment;
         for (seat, source) in Seat::ALL.into_iter().zip(&mut self.sources) {
-            if let Some(place) = source.next.filter(|_| !source.is_writing && now >= source.ask_at)
+            if let Some(place) = source.next.filter(|_| source.answer.is_none())
+                && now >= source.ask_at
             {
                 (source.ask_at, source.unanswered) =
                     (now + PATIENCE, source.unanswered.saturating_add(1));
                 outlet.tell(seat, Deposit::WantCopies(place));
             }
         }
+        Seat::ALL.into_iter().for_each(|seat| self.write(outlet, seat, spare_bytes));
     }
 
     pub(super) fn serve(&mut self, outlet: &mut Outlet, seat: Seat, from: Place) {
@@ -97,46 +112,63 @@ impl Handover {
         answer.into_iter().for_each(|it| outlet.tell(seat, it));
     }
 
-    /// It gives up on a colleague once the spool has taken all its `spare_bytes`.
     pub(super) fn handle_copies(
         &mut self,
-        outlet: &mut Outlet,
         seat: Seat,
-        (from, mut next, objects): (Place, Option<Place>, Vec<(String, Bytes)>),
-        spare_bytes: u64,
+        (from, next, objects): (Place, Option<Place>, Vec<(String, Bytes)>),
     ) {
         let source = &mut self.sources[seat.index()];
-        if source.next != Some(from) || std::mem::replace(&mut source.is_writing, true) {
+        if source.next != Some(from) || source.answer.is_some() {
             return;
         }
         let encode = |it| borsh::to_vec(&it).expect("it is in memory");
-        let mut records = Vec::from_iter(objects.into_iter().map(encode));
-        records.retain(|it| self.copied.insert(const { Tag::new("kedge/deposit") }.hash(it)));
-        let added_bytes: u64 = records.iter().map(|it| it.len() as u64).sum();
-        if self.spool.size_bytes().saturating_add(added_bytes) > spare_bytes {
-            (records, next) = (Vec::new(), None);
-        }
-        // Any three colleagues have every deposit between them.
-        self.exhausted += usize::from(next.is_none());
-        let is_enough = next.is_none() && self.exhausted == MAJORITY;
-        let spool = self.spool.clone();
-        outlet.run(Lane::StoreSealed, move |_| {
-            let written = if records.is_empty() { Ok(()) } else { spool.append(&records) };
-            let noted = written.and_then(|()| if is_enough { spool.end_newness() } else { Ok(()) });
-            DepositOutcome::Copied(seat, noted.map(|()| next)).into()
-        });
+        let hash = |it: Vec<u8>| (const { Tag::new("kedge/deposit") }.hash(&it), it);
+        let records = Vec::from_iter(objects.into_iter().map(encode).map(hash));
+        self.has_found_any |= !records.is_empty();
+        source.answer = Some(Answer { records, next, write_at: Moment::default() });
+        source.unanswered = 0;
     }
 
     pub(super) fn handle_copied(
         &mut self,
         outlet: &mut Outlet,
         seat: Seat,
-        next: kedge_store::Result<Option<Place>>,
+        result: kedge_store::Result<()>,
     ) {
-        let next = outlet.unless_full(next).flatten();
-        self.sources[seat.index()] = Source { next, ..Source::default() };
-        if !self.is_under_way() {
-            self.copied.clear();
+        let (source, written) = (&mut self.sources[seat.index()], self.writing.take());
+        if outlet.unless_full(result).is_none() {
+            source.answer.iter_mut().for_each(|it| it.write_at = outlet.now.moment + PATIENCE);
+            return;
         }
+        let next = source.answer.take().and_then(|it| it.next);
+        *source = Source { next, ..Source::default() };
+        self.exhausted += usize::from(next.is_none());
+        self.copied.extend(written.into_iter().flatten());
+        if !self.is_under_way() {
+            (self.copied, self.has_found_any) = Default::default();
+        }
+    }
+
+    /// Writes what is new in the answer from `seat`, if the disk is idle and has room.
+    fn write(&mut self, outlet: &mut Outlet, seat: Seat, spare_bytes: u64) {
+        let Some(answer) = &mut self.sources[seat.index()].answer else { return };
+        if self.writing.is_some() || outlet.now.moment < answer.write_at {
+            return;
+        }
+        answer.records.retain(|(hash, _)| !self.copied.contains(hash));
+        let added_bytes: u64 = answer.records.iter().map(|(_, it)| it.len() as u64).sum();
+        if added_bytes > spare_bytes.saturating_sub(self.spool.size_bytes()) {
+            return;
+        }
+        let (hashes, records): (_, Vec<_>) = answer.records.iter().cloned().unzip();
+        self.writing = Some(hashes);
+        // Any three colleagues have every deposit between them.
+        let is_enough = answer.next.is_none() && self.exhausted == MAJORITY - 1;
+        let spool = self.spool.clone();
+        outlet.run(Lane::StoreSealed, move |_| {
+            let written = if records.is_empty() { Ok(()) } else { spool.append(&records) };
+            let noted = written.and_then(|()| if is_enough { spool.end_newness() } else { Ok(()) });
+            DepositOutcome::Copied(seat, noted).into()
+        });
     }
 }

@@ -25,6 +25,7 @@ use kedge_wire::{CatchUp, StoreProgress};
 pub(super) use self::deposits::DepositOutcome;
 use super::{
     Gate, Shelf,
+    arrears::Arrears,
     chore::{Chore, PAUSE},
     depot::Depot,
     inspector::{Inspector, Verdict},
@@ -84,6 +85,8 @@ pub(crate) struct Keeper {
     key: SecretKey,
     keys: [Option<PublicKey>; SEATS],
     pub(crate) gate: Gate,
+    /// Present from the switch to level 4 until the blocks before that are safe.
+    arrears: Option<Arrears>,
     /// Only a main member has one.
     depot: Option<Depot>,
     pub(crate) horizons: Horizons,
@@ -141,6 +144,7 @@ impl Keeper {
             key_window_hours: settings.block.key_window_hours,
             inherited: history.evicted(),
             gate: Gate::new(shelf.kind.clone(), settings.objects.wait()),
+            arrears: None,
             depot: spool.map(|it| Depot::new(shelf.clone(), it, seat)),
             shelf,
             history,
@@ -179,6 +183,11 @@ impl Keeper {
     }
 
     pub(crate) fn set_roster(&mut self, roster: &Roster) {
+        // A member that has just started passes through the levels too, but before it looks at the store.
+        let is_switch = self.level < Level::STRICT && roster.level() >= Level::STRICT;
+        if is_switch && self.own_word.is_some() && self.shelf.kind.shard.is_some() {
+            self.arrears = Some(Arrears::new(self.shelf.kind.clone(), self.settings.wait()));
+        }
         (self.keys, self.level) = (self.shelf.keys(roster), roster.level());
         if self.level >= Level::STRICT {
             self.gate.never_give_up();

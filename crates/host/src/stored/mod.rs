@@ -4,6 +4,7 @@
 //! no store has none of this.
 
 mod adoptions;
+mod arrears;
 mod bases;
 mod chore;
 mod depositor;

@@ -1,6 +1,9 @@
 //! Joins the keeper to the two ends of a deposit: a shard's leader, and a main member.
 
-use kedge_ledger::{Hash, Level, NodeId, Seat};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kedge_ledger::{Block, Hash, Level, NodeId, Seat};
 use kedge_service::{Readiness, Status};
 use kedge_shard::Chain;
 use kedge_store::objects;
@@ -12,12 +15,14 @@ use crate::{effect::Outlet, job::Outcome};
 /// The result of a job for a deposit.
 pub(crate) enum DepositOutcome {
     /// The object for the block with this header.
-    Packed(Hash, Vec<u8>),
+    Packed(Hash, Bytes),
+    /// A final block from before level 4, if the archive could give it.
+    Owed(Option<Arc<Block>>),
     Spooled(kedge_store::Result<()>),
     /// The answer for a colleague with a new disk.
     Served(Seat, Option<Deposit>),
-    /// Some of a colleague's deposits have been copied, with where its next are.
-    Copied(Seat, kedge_store::Result<Option<(u64, u64)>>),
+    /// Some of a colleague's deposits have been copied.
+    Copied(Seat, kedge_store::Result<()>),
     /// With whether it got further.
     PassedOn(objects::Result<bool>),
 }
@@ -28,13 +33,15 @@ impl Keeper {
             (NodeId::Shard(..), Deposit::Keep(height, header, object), Some(depot)) => {
                 depot.handle_block(outlet, (from, height, header), object);
             }
-            (_, answer, None) => self.gate.handle_answer(from, &answer),
+            (_, answer, None) => {
+                self.gate.handle_answer(from, &answer);
+                self.arrears.iter_mut().for_each(|it| it.depositor.handle_answer(from, &answer));
+            }
             (NodeId::Main(seat), Deposit::WantCopies(from), Some(depot)) => {
                 depot.handover.serve(outlet, seat, from);
             }
             (NodeId::Main(seat), Deposit::Copies { from, next, objects }, Some(depot)) => {
-                let spare_bytes = depot.spare_bytes.unwrap_or(0);
-                depot.handover.handle_copies(outlet, seat, (from, next, objects), spare_bytes);
+                depot.handover.handle_copies(seat, (from, next, objects));
             }
             _ => {}
         }
@@ -54,6 +61,11 @@ impl Keeper {
         }
         let may_deposit = is_leading && self.level >= Level::STRICT;
         self.gate.advance(outlet, chain, may_deposit.then_some(self.last_body));
+        let stored = self.sharing.shared_of(self.through());
+        if let Some(arrears) = &mut self.arrears {
+            arrears.advance(outlet, (&self.history, chain), (stored, self.top));
+        }
+        self.arrears.take_if(|it| it.is_settled());
     }
 
     pub(super) fn advance_depot(&mut self, outlet: &mut Outlet, spare_bytes: Option<u64>) {
@@ -62,8 +74,8 @@ impl Keeper {
         let inspector = is_due.then(|| (self.inspector(), self.keys));
         if let Some(depot) = &mut self.depot {
             depot.advance(outlet, spare_bytes, inspector);
-            if self.level >= Level::STRICT && spare_bytes.is_some() {
-                depot.handover.advance(outlet);
+            if let Some(spare_bytes) = spare_bytes.filter(|_| self.level >= Level::STRICT) {
+                depot.handover.advance(outlet, spare_bytes);
             }
         }
     }
@@ -85,8 +97,17 @@ impl Keeper {
 
     pub(super) fn handle_deposit_outcome(&mut self, outlet: &mut Outlet, outcome: DepositOutcome) {
         match (outcome, &mut self.depot) {
-            (packed @ DepositOutcome::Packed(..), _) => {
+            (DepositOutcome::Packed(header, object), _) => {
+                if let Some(arrears) = &mut self.arrears {
+                    arrears.depositor.handle_packed(outlet, header, &object);
+                }
+                let packed = DepositOutcome::Packed(header, object);
                 self.gate.handle_packed(outlet, StoreOutcome::Deposit(packed))
+            }
+            (DepositOutcome::Owed(block), _) => {
+                if let Some(arrears) = &mut self.arrears {
+                    arrears.handle_block(outlet, block);
+                }
             }
             (DepositOutcome::Spooled(it), Some(depot)) => depot.handle_spooled(outlet, it),
             (DepositOutcome::PassedOn(it), Some(depot)) => depot.handle_passed_on(outlet, it),

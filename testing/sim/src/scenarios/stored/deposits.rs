@@ -3,7 +3,11 @@
 use kedge_service::Gauges;
 
 use super::*;
-use crate::agenda::Time;
+use crate::{
+    agenda::Time,
+    plan::{Growth, RESERVE_BYTES},
+    scenarios::disks::leave_room,
+};
 
 /// A shard at level 4, all of whose blocks are stored.
 fn settled(plan: Plan) -> Check<Run> {
@@ -101,6 +105,66 @@ fn deposits_outlast_new_disks_for_all_main_members_in_turn() -> Check {
         run.calm()?;
     }
     run.assert_outlasts_its_shard()
+}
+
+#[test]
+fn deposits_outlast_new_main_disks_that_are_short_of_room_for_a_while() -> Check {
+    let mut plan = plan(2);
+    plan.settings.objects.local_blocks = 10_000;
+    let mut run = settled(plan)?;
+    run.objects().set_weather(Weather::Down);
+    run.write_lines(5)?;
+    run.await_all_final()?;
+    for node in Committee::Main.members() {
+        run.restart_empty(node)?;
+        leave_room(&mut run, &[node], RESERVE_BYTES - 1);
+        run.run_for(seconds(10))?;
+        run.world.machine(node).disk.set_capacity(None);
+        run.calm()?;
+    }
+    run.assert_outlasts_its_shard()
+}
+
+/// UC1. `kedge upgrade` has found every block stored, and the store goes before the level rises.
+#[test]
+fn blocks_that_become_final_during_the_switch_to_level_4_are_deposited() -> Check {
+    for is_unmounted in [false, true] {
+        let mut plan = plan(2);
+        plan.settings.objects.local_blocks = 10_000;
+        let mut run = Run::started(plan)?;
+        run.pay(0, 1)?;
+        run.finalise_all()?;
+        run.run_for(seconds(3))?;
+        if is_unmounted {
+            run.unmount(committee(0))?;
+        } else {
+            run.objects().set_weather(Weather::Down);
+        }
+        run.write_lines(2)?;
+        run.await_all_final()?;
+        run.make(Growth::Level)?;
+        run.write_lines(3)?;
+        run.assert_outlasts_its_shard()?;
+    }
+    Ok(())
+}
+
+/// UF5. `kedge upgrade` goes by this counter.
+#[test]
+fn a_block_in_an_empty_mount_point_never_counts_as_stored() -> Check {
+    let mut plan = plan(2);
+    plan.settings.objects.sync_ms = 5000;
+    let mut run = Run::started(plan)?;
+    run.unmount(committee(0))?;
+    run.write_lines(1)?;
+    run.await_all_final()?;
+    for _ in 0..30 {
+        run.run_for(seconds(1))?;
+        for node in committee(0).members() {
+            assert_ne!(run.counter(node, Counter::BlocksNotStored), 0, "{node}");
+        }
+    }
+    Ok(())
 }
 
 /// A full store still shows every member's word.
