@@ -12,13 +12,13 @@ The check listed the forms that spreadsheets were known to write.
 
 With the same payee and amount, a line is held back unless something shows that its reference is new. After an edit of the payee or the amount, a reference is found by its value. That covers a short date with no century, in any language of the Unicode CLDR, such as `sty-11` for `4711-01`. Lost zeros and garbled text are found after an edit of both.
 
-A line is also held back after one edit if it is what a spreadsheet shows for the paid reference: a date with its century cut or a year added, a time with `PM`, a number that lost or gained an exponent, or text with `?` for its letters. That goes one way only, so one series does not meet itself.
+A line is also held back after one edit if it is what a spreadsheet shows for the paid reference: a date with its century cut or a year added, a time that gained or lost its `PM`, a percentage or time with two decimals, a number that lost or gained an exponent, or text with `?` for its letters. That goes one way only, so one series does not meet itself.
 
 ## What is left of K14
 
 A line is paid if its reference became a date and both its terms were edited, or if one was edited and the respelling is unknown.
 
-After round trips through LibreOffice in three languages, each with the amount edited, 25 of 262 changed references are paid again. Without the rule for what is shown, 89 were. Those left are formulas, percentages, times typed with `PM` or decimals, `0 1/3` and `5e-324`. Rules for the percentages and times could be added, and have not been. A formula can give any text, and a date's serial number, such as `46418`, can be the payee's next invoice. To hold those back would refuse ordinary files.
+After round trips through LibreOffice in three languages, each with the amount edited, 9 of 262 changed references are paid again. Without the rule for what is shown, 89 were, and 25 without its percentages, fractions and times typed with `PM` or decimals. Those left are formulas, which can give any text. A date's serial number, such as `46418`, can be the payee's next invoice. A reduced fraction, such as `1 1/2` for `1 2/4`, can be a number and another day. To hold those back would refuse ordinary files.
 
 A build that compared values whatever the terms held back `Jan-27` after `2027-01`. It also refused right files in two tests, such as `2027.10` after another payee's `2027.1`. It was not committed.
 
@@ -26,6 +26,6 @@ Take `1,11,1,2027-01` as paid, and a file with `1,12,2,Jan-27`. That is the old 
 
 ## Tests
 
-`a_respelled_reference_is_held_back_in_any_form_and_after_an_edit_of_one_term` and `a_reference_that_became_a_date_is_held_back_after_an_edit_of_its_amount`. Also `a_reference_that_is_shown_in_another_way_is_held_back_after_an_edit_of_one_term`.
+`a_respelled_reference_is_held_back_in_any_form_and_after_an_edit_of_one_term` and `a_reference_that_became_a_date_is_held_back_after_an_edit_of_its_amount`. Also `a_reference_that_is_shown_in_another_way_is_held_back_after_an_edit_of_one_term` and `a_reference_is_known_by_what_a_spreadsheet_shows_for_it_and_not_the_other_way`.
 
 `a_reference_that_became_a_date_is_held_back_after_an_edit_of_both_its_terms` and `a_date_that_became_its_serial_number_is_held_back_after_an_edit_of_its_amount` are expected to fail.

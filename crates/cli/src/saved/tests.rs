@@ -116,6 +116,16 @@ fn a_reference_is_known_by_what_a_spreadsheet_shows_for_it_and_not_the_other_way
         ("Jan-27", "01/27/27"),
         ("14:30", "02:30:00 PM"),
         ("0:30", "12:30:00 AM"),
+        ("9:30 PM", "09:30:00 PM"),
+        ("3am", "03:00:00 AM"),
+        ("12 AM", "00:00:00"),
+        ("9:30:15 pm", "21:30:15"),
+        ("1:30.5", "01:30.50"),
+        ("5 %", "5.00%"),
+        ("5,5%", "5,50\u{a0}%"),
+        ("1.005%", "1.01%"),
+        ("0 1/3", "1/3"),
+        ("5e-324", "0"),
         ("1e-5", "0,00001"),
         ("12345678e9", "1,23E+16"),
         ("9999999999999999", "1E+016"),
@@ -192,6 +202,29 @@ fn the_references_of_one_series_are_never_taken_for_each_other() {
         assert_apart(traces, series);
         let typed: HashSet<_> = series.iter().flat_map(|it| as_typed(it)).collect();
         assert_eq!(series.iter().flat_map(|it| as_shown(it)).find(|it| typed.contains(it)), None);
+    }
+}
+
+#[test]
+fn no_time_percentage_or_fraction_is_taken_for_what_is_shown_of_another_in_its_series() {
+    let forms: [fn(u32) -> String; _] = [
+        |it| format!("{it}pm"),
+        |it| format!("{}:{:02} AM", 1 + it / 60, it % 60),
+        |it| format!("{:02}:{:02}:00 PM", 1 + it / 60, it % 60),
+        |it| format!("01:{:02}:{:02}", it / 100, it % 100),
+        |it| format!("01:{:02}.{:02}", it / 100, it % 100),
+        |it| format!("{}%", f64::from(it) / 100.0),
+        |it| format!("{} {}/12", it / 12, 1 + it % 12),
+    ];
+    for form in forms {
+        let series = Vec::from_iter((0..720).map(form));
+        let typed = Vec::from_iter(series.iter().map(|it| as_typed(it)));
+        for line in &series {
+            for shown in as_shown(line) {
+                let mut paid = series.iter().zip(&typed).filter(|it| it.1.contains(&shown));
+                assert_eq!(paid.find(|it| it.0 != line), None, "{line}");
+            }
+        }
     }
 }
 
