@@ -201,6 +201,7 @@ def test_a_keys_debit_is_shown_while_its_payees_shard_is_down(ledger, teller):
     with ledger.paused(*SHARD_1):
         read = teller.key(38, "debited")
     assert (read.status_code, read.json().get("transfer", {}).get("id")) == (503, paid)
+    assert read.json()["transfer"]["replayed"] is False
 
 
 def test_a_cancellation_that_times_out_does_not_show_a_strangers_key_as_cancelled(ledger, teller):

@@ -103,7 +103,10 @@ impl Client {
         let present = self.account(account).await?.ok_or(Refusal::NoSuchAccount(account))?;
         loop {
             let page = match remaining().statement(account, from, 1).await {
-                Err(Error::Refused(Refusal::Pruned(_))) => return Ok(None),
+                Err(Error::Refused(Refusal::Pruned(_))) => {
+                    let Some(since) = selection.since else { return Ok(None) };
+                    return Box::pin(remaining().balance_of_last_line(account, since)).await;
+                }
                 page => page?,
             };
             match page.items.first() {
@@ -111,6 +114,26 @@ impl Client {
                 None if page.more => from = page.next,
                 None => return Ok(Some(present.balance)),
             }
+        }
+    }
+
+    /// The balance on the newest line from `before` that time, if there is one and it is kept.
+    async fn balance_of_last_line(
+        &self,
+        account: AccountId,
+        before: Timestamp,
+    ) -> Result<Option<Amount>, Error> {
+        let selection = Selection { newest_first: true, since: None, before: Some(before) };
+        let (remaining, mut from) = (self.countdown(), selection.start());
+        loop {
+            let page = match remaining().selected_statement(account, selection, from, 1).await {
+                Err(Error::Refused(Refusal::Pruned(_))) => return Ok(None),
+                page => page?,
+            };
+            if !page.items.is_empty() || !page.more {
+                return Ok(page.items.first().map(|line| line.balance));
+            }
+            from = page.next;
         }
     }
 

@@ -257,3 +257,23 @@ fn a_pruned_stay_refuses_only_a_period_that_may_reach_into_it() {
     assert_eq!(page["lines"][0]["change"], "-1");
     assert!(!read(after_move).output().unwrap().status.success());
 }
+
+#[test]
+fn an_empty_period_has_its_balance_though_the_next_line_is_pruned() {
+    let dev = Dev::start(&["--shards", "2"]);
+    dev.ask("pay 2 4 1 --wait final");
+    let since = jiff::Timestamp::now();
+    let before = since + jiff::SignedDuration::from_micros(1);
+    dev.ask("pay 6 4 1 --wait final");
+    dev.ask("move 2 --to 1");
+    let proxy = Proxy::start(&dev);
+    proxy.fail(|node, request| {
+        let is_gone = matches!(node, NodeId::Shard(it, _) if it == shard(1))
+            && matches!(request, Request::Query(Query::Statement { .. }));
+        is_gone.then(|| Refusal::Pruned(Cursor::at(Epoch(1), Height(0))).into())
+    });
+    let line = format!("statement 2 --since {since} --before {before} --json");
+    let page: Value = serde_json::from_str(&succeed(&mut proxy.kedge(&line))).unwrap();
+    assert_eq!(page["lines"], Value::Array(Vec::new()));
+    assert_eq!(money(&page["brought_forward"]), BALANCE - 1);
+}

@@ -41,6 +41,7 @@ async fn with_debit(
     };
     match (debit.next(), read.await) {
         (Some(Answer::Transfer(mut debit)), Err(problem)) if problem.reason.is_transient() => {
+            debit.replayed = false;
             // Its claim cannot be checked without that shard.
             let claim = debit.content.as_mut().filter(|it| it.refund_of().is_some());
             claim.into_iter().for_each(Content::deny_refund);
