@@ -7,12 +7,17 @@ use kedge_api::{
 use kedge_service::{Query, Request};
 
 use super::*;
+use crate::{common::eventually, retention::block_of};
 
 #[test]
 fn an_earlier_build_is_told_that_it_cannot_read_the_books() {
     let dev = Dev::start(&["--shards", "1"]);
     succeed(&mut dev.kedge(&["pay", "1", "2", "5", "--wait", "final"]));
-    let height = status(&dev, "shard-0-0").unwrap().anchored;
+    // A follower hears late that a block is final, and any build can read the books of block 0.
+    let paid = block_of(&dev, "1 0", "record");
+    let height = eventually("the member has the payment's anchor", || {
+        status(&dev, "shard-0-0").ok().map(|it| it.anchored).filter(|it| it.0 >= paid)
+    });
     let question = |request| authorized(&dev, Question::try_from(&request).unwrap());
     Runtime::new().unwrap().block_on(async {
         let mut node = NodeClient::new(channel(&dev, "shard-0-0"));
