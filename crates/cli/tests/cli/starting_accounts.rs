@@ -19,6 +19,16 @@ fn status(dev: &Dev) -> String {
     String::from_utf8(dev.kedge(&["status", "--json"]).output().unwrap().stdout).unwrap()
 }
 
+/// `kedge status` waits only a second for each node, so this asks until shard-0-2 has answered.
+fn mentions_of_the_file(dev: &Dev) -> usize {
+    eventually("the member answers", || {
+        let text = status(dev);
+        let all: serde_json::Value = serde_json::from_str(&text).ok()?;
+        let has_answered = all["shards"][0]["members"][2]["status"].is_object();
+        has_answered.then(|| text.matches("accounts.bin").count())
+    })
+}
+
 #[test]
 fn a_shard_starts_by_itself_once_the_file_that_all_its_members_lacked_is_back() {
     let dev = Dev::start(&["--shards", "1"]);
@@ -49,7 +59,7 @@ fn a_damaged_file_fails_the_check_and_has_an_alarm_until_it_is_put_back() {
 
     let restarted = node.restart();
     succeed(&mut dev.command_line("wait shard-0-2"));
-    assert_eq!(status(&dev).matches("accounts.bin").count(), 1);
+    assert_eq!(mentions_of_the_file(&dev), 1);
     drop(restarted);
     refuse(node.command().arg("--check"), "accounts.bin");
 
@@ -57,5 +67,5 @@ fn a_damaged_file_fails_the_check_and_has_an_alarm_until_it_is_put_back() {
     succeed(node.command().arg("--check"));
     let _restarted = node.restart();
     succeed(&mut dev.command_line("wait shard-0-2"));
-    assert!(!status(&dev).contains("accounts.bin"));
+    assert_eq!(mentions_of_the_file(&dev), 0);
 }
