@@ -362,7 +362,7 @@ fn imports_that_are_killed_or_race_fund_each_account_once_while_a_leader_dies() 
     });
     drop(killed);
     let mut racing = [start(), start()];
-    let leader = dev.ask("status")["shards"][1]["leader"].as_str().unwrap().to_owned();
+    let leader = dev.status_with_leaders()["shards"][1]["leader"].as_str().unwrap().to_owned();
     dev.node(&leader).kill();
     racing.iter_mut().for_each(|it| _ = it.wait());
     assert_eq!(dev.ask("import many.csv")["differing"], 0);

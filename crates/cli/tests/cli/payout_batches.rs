@@ -101,7 +101,7 @@ fn runs_that_are_killed_or_overlap_pay_nobody_twice_while_the_payer_moves_and_it
             scope.spawn(move || succeed(&mut command));
         }
         let leader = eventually("there is a leader", || {
-            dev.ask("status")["shards"][1]["leader"].as_str().map(|name| dev.node(name))
+            dev.status_with_leaders()["shards"][1]["leader"].as_str().map(|name| dev.node(name))
         });
         eventually("they are paying", || (balance(&dev, 1) < before).then_some(()));
         leader.kill();

@@ -37,7 +37,7 @@ fn readyz(address: &str) -> String {
 }
 
 fn leader(dev: &Dev, committee: &str) -> Node {
-    let status = dev.ask("status");
+    let status = dev.status_with_leaders();
     dev.node(status.pointer(committee).unwrap()["leader"].as_str().unwrap())
 }
 
@@ -55,7 +55,7 @@ fn a_leader_that_is_paused_and_replaced_under_load_wakes_and_does_no_harm() {
 
         let line = "bench --workload peak --rate 200 --seconds 15 --check --json";
         let mut bench = Process(dev.command_line(line).stdout(Stdio::piped()).spawn().unwrap());
-        let sealed = || dev.ask("status")["shards"][0]["sealed"].as_u64().unwrap();
+        let sealed = || dev.status_with_leaders()["shards"][0]["sealed"].as_u64().unwrap();
         eventually("payments flow", || (sealed() > 5).then_some(()));
         old.signal(Signal::STOP);
         let is_replaced = || replace(&dev, &old, &fence).output().unwrap().status.success();

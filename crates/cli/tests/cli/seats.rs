@@ -34,7 +34,9 @@ fn with_two_members_dead_a_survivor_may_be_killed_and_started() {
     let _back = dead.map(|node| node.restart());
     succeed(&mut dev.kedge(&["wait"]));
     eventually("all are active again", || {
-        let status = succeed(&mut dev.kedge(&["status"]));
+        // It fails during an election, and then no leader says who is excused.
+        let output = dev.kedge(&["status"]).output().ok().filter(|it| it.status.success())?;
+        let status = String::from_utf8(output.stdout).unwrap();
         (!status.contains("excused") && !status.contains("not safe")).then_some(())
     });
 }

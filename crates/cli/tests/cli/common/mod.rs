@@ -340,6 +340,15 @@ impl Dev {
     pub(crate) fn ask(&self, line: &str) -> serde_json::Value {
         serde_json::from_str(&succeed(self.command_line(line).arg("--json"))).unwrap()
     }
+
+    /// The status, once every committee has a leader. The command fails during an election.
+    pub(crate) fn status_with_leaders(&self) -> serde_json::Value {
+        let output = eventually("every committee has a leader", || {
+            Some(self.command_line("status --json").output().unwrap())
+                .filter(|it| it.status.success())
+        });
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
 }
 
 impl Drop for Dev {
