@@ -212,10 +212,17 @@ fn a_payee_that_uses_a_position_twice_has_one_refund_in_reads_and_in_events() {
         ledger.get_from_teller(&format!("transfers/{id}"))["refund_of"] == "1-0"
     };
     assert_eq!([0, 1, 2, 3].map(is_refund), [true, false, false, true]);
-    let page = ledger.get_from_teller("events?from=beginning&buckets=2-2");
-    let events = page["events"].as_array().unwrap().iter().map(|it| &it["data"]);
-    let refunds = events.filter(|it| it["refund_of"] == "1-0").map(|it| it["amount"].clone());
-    assert_eq!(Vec::from_iter(refunds), ["60", "40"], "{page}");
+    // A page ends after a second, however little it has.
+    let (mut from, mut events) = ("beginning".to_owned(), Vec::new());
+    eventually("the last page has come", || {
+        let page = ledger.get_from_teller(&format!("events?from={from}&buckets=2-2"));
+        events.extend(page["events"].as_array().unwrap().iter().map(|it| it["data"].clone()));
+        from = page["next"].as_str().unwrap().to_owned();
+        (page["more"] == false).then_some(())
+    });
+    let refunds = events.iter().filter(|it| it["refund_of"] == "1-0");
+    let amounts = Vec::from_iter(refunds.map(|it| it["amount"].clone()));
+    assert_eq!(amounts, ["60", "40"], "{events:?}");
 }
 
 #[test]
