@@ -215,11 +215,11 @@ fn status_answers_when_a_shard_is_down_and_the_operator_has_a_last_resort() {
     ask(&dev, "pay 2 4 5");
 
     let _running: Vec<_> = members[..3].iter().map(common::Node::restart).collect();
-    let shown = common::glance(&mut dev.command_line("status"));
-    assert!(
-        shown.contains("down: shard-1-3, shard-1-4") && shown.contains("shard-1-0 is waiting"),
-        "{shown}"
-    );
+    let shown = common::eventually("the three answer", || {
+        let shown = common::glance(&mut dev.command_line("status"));
+        shown.contains("down: shard-1-3, shard-1-4").then_some(shown)
+    });
+    assert!(shown.contains("shard-1-0 is waiting"), "{shown}");
     refuse(&mut command(&dev, "last-resort start shard-1-0"), "--accept-data-loss");
     ask(&dev, "last-resort start shard-1-0 --accept-data-loss");
     assert_eq!(ask(&dev, "pay 1 2 5")["nonce"], 0);

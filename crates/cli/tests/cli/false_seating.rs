@@ -76,7 +76,7 @@ fn stand_ins_beside_the_best_log_bring_back_a_committee_with_every_acknowledged_
         fs::remove_dir_all(&node.data_dir).unwrap();
     }
     let _stand_ins: Vec<Process> = others.iter().map(|node| node.restart()).collect();
-    dev.ask(&format!("last-resort start {} --accept-data-loss", best.name));
+    dev.start_by_force(&best.name);
 
     assert_eq!(dev.ask("pay 1 2 900 --wait final")["nonce"], 2);
     succeed(&mut dev.command_line("wait"));
@@ -152,7 +152,7 @@ fn the_recovery_keeps_an_acknowledged_payment_that_a_padded_log_lacks() {
         fs::remove_dir_all(&node.data_dir).unwrap();
     }
     let _stand_ins: Vec<Process> = others.iter().map(|node| node.restart()).collect();
-    dev.ask(&format!("last-resort start {best} --accept-data-loss"));
+    dev.start_by_force(best);
 
     assert_eq!(dev.ask("pay 1 2 900 --wait final")["nonce"], 2);
     succeed(&mut dev.command_line("wait"));

@@ -181,7 +181,7 @@ fn committees_that_each_lost_two_machines_come_back_one_by_one_and_only_by_the_l
     refuse(&mut dev.command_line(&format!("switched-off {}", dead.join(" "))), "too many seats");
 
     for member in ["shard-0-1", "main-1", "shard-1-0"] {
-        dev.ask(&format!("last-resort start {member} --accept-data-loss"));
+        dev.start_by_force(member);
     }
     assert_eq!(dev.ask("pay 1 2 5 --wait final")["nonce"], 1);
     let _woken = dead.map(|name| dev.node(name).restart());

@@ -114,6 +114,17 @@ impl Node {
         kill_process(Pid::from_raw(self.pid).unwrap(), signal).unwrap();
     }
 
+    /// Waits until SIGSTOP has reached every thread, so that none changes the folder any more.
+    pub(crate) fn await_standstill(&self) {
+        let has_stopped = |thread: fs::DirEntry| {
+            fs::read_to_string(thread.path().join("stat")).is_ok_and(|it| it.contains(") T "))
+        };
+        eventually("every thread has stopped", || {
+            let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).unwrap();
+            threads.flatten().all(has_stopped).then_some(())
+        });
+    }
+
     /// Whether that process is still there. An orphan that waits to be reaped is not, once its last
     /// thread has ended. The first is a zombie while the others still hold the folder and the ports.
     pub(crate) fn is_alive(&self) -> bool {
@@ -339,6 +350,17 @@ impl Dev {
     /// What such a command prints with `--json`.
     pub(crate) fn ask(&self, line: &str) -> serde_json::Value {
         serde_json::from_str(&succeed(self.command_line(line).arg("--json"))).unwrap()
+    }
+
+    /// Runs `last-resort start`, which waits only briefly for members that have just been started.
+    pub(crate) fn start_by_force(&self, member: &str) {
+        let line = format!("last-resort start {member} --accept-data-loss");
+        eventually("three members run", || {
+            let output = self.command_line(&line).output().unwrap();
+            let said = String::from_utf8_lossy(&output.stderr);
+            assert!(output.status.success() || said.contains("three running members"), "{said}");
+            output.status.success().then_some(())
+        });
     }
 
     /// The status, once every committee has a leader. The command fails during an election.
