@@ -86,7 +86,8 @@ pub(crate) struct Unfinal {
 impl Teller {
     /// A lookup has found the key used.
     pub(crate) fn handle_used_key(&mut self, id: ItemId, found: Lookalike) {
-        let Lookalike { is_odd, seen: Seen { shard, rebuilds, .. }, row, is_final } = found;
+        let later = found.later_debits();
+        let Lookalike { is_odd, seen: Seen { shard, rebuilds, .. }, row, is_final, .. } = found;
         let Some(item) = self.calls.get(id) else { return };
         let is_told_by_row = is_told_by(row) && !is_odd;
         let lacks_content = match &item.work {
@@ -100,13 +101,14 @@ impl Teller {
             work => !matches!(work, Work::Write(_) | Work::ReadKey { with_content: false, .. }),
         };
         let key = item.work.key().expect("its key was looked up");
-        let (replayed, is_whole) = (item.work.is_write(), is_told_by_row && !lacks_content);
+        let has_legs = is_told_by_row || (later.is_some() && !is_odd);
+        let (replayed, is_whole) = (item.work.is_write(), has_legs && !lacks_content);
         item.used = Some(Used {
             is_final,
             rebuilds,
             replayed,
             is_whole,
-            ..Used::new(key, shard, row, &[])
+            ..Used::new(key, shard, row, &later.unwrap_or_default())
         });
         self.counters.add(Event::Replays, replayed.into());
         self.calls.leave_backlog(id);

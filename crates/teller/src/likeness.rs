@@ -2,21 +2,22 @@
 //!
 //! A digest is so short that a caller can find two requests with one. So a replay is also held against
 //! the request in the block, and against its [`Fingerprint`] for the terms that no step shows.
+//! While the block cannot be read, a transfer is held against its debits, which members have in their indexes.
 
 use std::{sync::Arc, time::Duration};
 
 use kedge_ledger::{
-    AccountId, Amount, Digest, Key, KeyUse, KeyedRequest, Leg, OrderId, Reference, Seen, Step,
-    Timestamp,
+    AccountId, Amount, Debit, Digest, Key, KeyUse, KeyedRequest, Leg, Nonce, Order, OrderId,
+    Outcome, Place, Reference, Seen, Step, Timestamp,
 };
-use kedge_service::Executed;
+use kedge_service::{Executed, Recorded};
 
 use crate::{
     Capture, Change, Failure, Keyed, Kind, Teller,
-    calls::ItemId,
+    calls::{Item, ItemId},
     fingerprint::Fingerprint,
     follow::{CANCELLED, is_told_by},
-    inquiry::Topic,
+    inquiry::{Entry, Topic},
     refunded_leg,
     task::{Work, legs_of},
 };
@@ -38,6 +39,10 @@ pub(crate) struct Likeness {
 pub(crate) struct Lookalike {
     /// Whether its block has shown that it is neither a plain payment nor a cancellation.
     pub(crate) is_odd: bool,
+    /// How many of its debits are being read in place of its block.
+    pub(crate) unread_legs: u8,
+    /// Those that have been read and are the resend's own, by leg.
+    pub(crate) debits: Vec<Option<Debit>>,
     pub(crate) seen: Seen,
     pub(crate) row: KeyUse,
     pub(crate) is_final: bool,
@@ -157,6 +162,44 @@ impl Likeness {
     }
 }
 
+impl Item {
+    /// The id of a leg of the payment that has used this task's key.
+    pub(crate) fn lookalike_leg(&self, leg: u8) -> Option<OrderId> {
+        let first = self.lookalike.as_ref()?.row.first?.nonce;
+        let nonce = Nonce(first.0.saturating_add(leg.into()));
+        Some(OrderId { payer: self.work.key()?.scope, nonce })
+    }
+
+    /// Whether `debit` pays what this task's `leg` asks for, if it is the record at that position of
+    /// the key's request.
+    fn agrees_with(&self, leg: u8, debit: &Recorded) -> Option<bool> {
+        let (found, ours) = (self.lookalike.as_ref()?, self.work.request()?);
+        let (Step::Pay(asked), Order::Pay(paid)) =
+            (ours.steps.get(usize::from(leg))?, debit.record.order()?)
+        else {
+            return None;
+        };
+        let (end, legs_left) = (found.row.place, ours.steps.len() as u32 - u32::from(leg));
+        let place = Place { index: end.index.checked_sub(legs_left)?, ..end };
+        (debit.place == place).then_some(
+            (asked.payee, asked.amount, asked.reference)
+                == (paid.payee, paid.amount, paid.reference),
+        )
+    }
+}
+
+impl Lookalike {
+    pub(crate) fn new(seen: Seen, row: KeyUse, is_final: bool) -> Self {
+        Self { is_odd: false, unread_legs: 0, debits: Vec::new(), seen, row, is_final }
+    }
+
+    /// The debits of a resend's legs after the first, if all have been read.
+    pub(crate) fn later_debits(&self) -> Option<Vec<Debit>> {
+        let all: Vec<Debit> = self.debits.iter().copied().collect::<Option<_>>()?;
+        Some(all.get(1..)?.to_vec())
+    }
+}
+
 impl Teller {
     /// Goes on with a key that is used. The other kinds of write have their request read anyway.
     pub(crate) fn handle_lookalike(&mut self, id: ItemId, found: Lookalike) {
@@ -169,10 +212,40 @@ impl Teller {
         let is_doubtful = is_plain_replay || (goes_by_row && is_told_by(found.row));
         item.lookalike = Some(Box::new(found));
         if is_doubtful && self.calls.parent_of(id).is_none() {
-            self.limit_comparison(id);
+            self.limit_comparison(Topic::Likeness, id);
             return self.enqueue(Topic::Likeness, id.into());
         }
         self.accept_lookalike(id);
+    }
+
+    /// Goes on without the key's block. A request that left no record for each leg has only its digest.
+    pub(crate) fn compare_debits(&mut self, id: ItemId) {
+        let Some(item) = self.calls.get(id) else { return };
+        let Some(found) = item.lookalike.as_mut().filter(|it| it.unread_legs == 0) else { return };
+        let legs = item.work.request().map_or(0, |it| it.steps.len() as u8);
+        let has_debits =
+            found.row.first.is_some() && found.row.outcome == Outcome::Done { records: legs };
+        if legs == 0 || !has_debits {
+            return self.accept_lookalike(id);
+        }
+        (found.unread_legs, found.debits) = (legs, vec![None; legs.into()]);
+        self.limit_comparison(Topic::Debit, id);
+        (0..legs).for_each(|leg| self.enqueue(Topic::Debit, Entry { item: id, leg }));
+    }
+
+    /// Takes two members' word for a leg's `debit`, or goes on without it.
+    pub(crate) fn handle_debit(&mut self, Entry { item: id, leg }: Entry, debit: Option<Recorded>) {
+        let Some(item) = self.calls.get(id).filter(|it| it.awaits(Topic::Debit)) else { return };
+        let agrees = debit.and_then(|it| item.agrees_with(leg, &it));
+        if agrees == Some(false) {
+            return self.calls.fail(id, Failure::KeyReused);
+        }
+        let found = item.lookalike.as_mut().expect("it awaits debits");
+        found.debits[usize::from(leg)] = agrees.and(debit).and_then(|it| Debit::of(&it.record));
+        found.unread_legs -= 1;
+        if found.unread_legs == 0 {
+            self.accept_lookalike(id);
+        }
     }
 
     /// Takes the digest's word. A resend needs no block, since that may be in a store that is down.

@@ -93,7 +93,7 @@ impl Teller {
             KeyStatus::Used(_) if is_second => self.calls.fail(id, Failure::Overtaken),
             KeyStatus::Used(row) => {
                 let is_final = row.place.height <= final_height;
-                self.handle_lookalike(id, Lookalike { is_odd: false, seen, row, is_final });
+                self.handle_lookalike(id, Lookalike::new(seen, row, is_final));
             }
             KeyStatus::Unused { epoch, earlier } => {
                 if topic == Topic::Lookup {

@@ -145,7 +145,9 @@ fn member(node: NodeId, request: &Request, height: u64, status: KeyStatus) -> Re
             let arrivals = vec![Arrival::Credited; tickets.len()];
             Reply::Bulk(BulkReply::Progress { final_height: Height(9), rebuilds: 0, arrivals })
         }
-        Request::Query(Query::Requests { .. }) => return Some(Err(Refusal::HistoryIncomplete)),
+        Request::Query(Query::Requests { .. } | Query::Taken(_)) => {
+            return Some(Err(Refusal::HistoryIncomplete));
+        }
         _ => return None,
     }))
 }

@@ -58,6 +58,8 @@ pub(crate) enum Topic {
     Deliveries,
     /// What became of a receipt whose record is on the disk.
     Recall,
+    /// The record of a used key's leg, to tell a resend by while the key's block cannot be read.
+    Debit,
 }
 
 /// A task, or one of its legs, steps or keys.
@@ -131,7 +133,7 @@ impl Topic {
             | Self::Deliveries => (MAX_BULK, 4),
             Self::Content => (MAX_PLACES, 4),
             Self::Likeness => (MAX_PLACES, 32),
-            Self::Recall | Self::Single => (1, 32),
+            Self::Recall | Self::Single | Self::Debit => (1, 32),
         }
     }
 }
@@ -139,7 +141,11 @@ impl Topic {
 impl Item {
     /// Whether it has not gone on without an answer.
     pub(crate) fn awaits(&self, topic: Topic) -> bool {
-        topic != Topic::Likeness || self.lookalike.is_some()
+        match topic {
+            Topic::Likeness => self.lookalike.is_some(),
+            Topic::Debit => self.lookalike.as_ref().is_some_and(|it| it.unread_legs > 0),
+            _ => true,
+        }
     }
 }
 
@@ -156,7 +162,7 @@ impl Teller {
                 item.account(entry.leg).map(|it| home(it.bucket()))
             }
             Topic::Holds | Topic::Single => Some(item.work.shard(&self.homes)),
-            Topic::Likeness => item.lookalike.as_ref().map(|it| it.seen.shard),
+            Topic::Likeness | Topic::Debit => item.lookalike.as_ref().map(|it| it.seen.shard),
             Topic::Content => item.place().map(|(shard, _)| shard),
             Topic::Arrivals | Topic::Deliveries | Topic::Recall => {
                 item.ticket(entry.leg).map(|ticket| ticket.destination)
@@ -285,6 +291,9 @@ impl Teller {
             }
             Topic::Arrivals => Request::Bulk(Bulk::Arrivals(self.gather(&entries, Item::ticket))),
             Topic::Recall => Request::Delivery(self.gather(&entries, Item::ticket)[0]),
+            Topic::Debit => {
+                Request::Query(Query::Taken(self.gather(&entries, Item::lookalike_leg)[0]))
+            }
             Topic::Deliveries => return self.watch_deliveries(shard, entries),
             Topic::Content | Topic::Likeness => {
                 return self.ask_for_contents(shard, topic, entries);

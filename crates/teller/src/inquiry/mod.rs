@@ -33,7 +33,7 @@ const MAP_INTERVAL: Duration = Duration::from_millis(500);
 /// or has failed so many times in a row, which takes about as long. A read never does.
 const ARRIVAL_PATIENCE: (Duration, u8) = (Duration::from_secs(1), 16);
 
-/// The longest that the resend of a plain transfer waits for its key's block.
+/// The longest that the resend of a plain transfer waits for its key's block, and then for its records.
 const COMPARISON_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -48,7 +48,7 @@ pub(crate) struct Inquiries {
     resting: BTreeMap<Time, Vec<(Topic, Entry)>>,
     open: BTreeMap<InquiryId, Inquiry>,
     /// When each task that is being compared with its key's request goes on without that.
-    comparisons: BTreeMap<Time, Vec<ItemId>>,
+    comparisons: BTreeMap<Time, Vec<(Topic, ItemId)>>,
     count: u64,
     next_map: Time,
 }
@@ -178,7 +178,7 @@ impl Teller {
         // A member that is slow or silent may keep what the others have pruned.
         let possible_keepers = inquiry.has_pruned.iter().filter(|&&has| !has).count();
         let is_gone = possible_keepers < topic.members() + usize::from(inquiry.needs_witness);
-        if is_gone && topic == Topic::Likeness {
+        if is_gone && matches!(topic, Topic::Likeness | Topic::Debit) {
             self.give_up(id);
         } else if is_gone {
             self.end_as_not_kept(id);
@@ -197,10 +197,10 @@ impl Teller {
     }
 
     /// A comparison leaves most of the call's time for following the outcome.
-    pub(crate) fn limit_comparison(&mut self, id: ItemId) {
+    pub(crate) fn limit_comparison(&mut self, topic: Topic, id: ItemId) {
         let time_left = self.calls.expiry_of(id).saturating_sub(self.now);
         let end = self.now + COMPARISON_PATIENCE.min(time_left / 4);
-        self.inquiries.comparisons.entry(end).or_default().push(id);
+        self.inquiries.comparisons.entry(end).or_default().push((topic, id));
     }
 
     /// Asks one more member wherever those that were asked are slow.
@@ -209,7 +209,12 @@ impl Teller {
         let now = self.now;
         while let Some(due) = self.inquiries.comparisons.first_entry().filter(|it| *it.key() <= now)
         {
-            due.remove().into_iter().for_each(|id| self.accept_lookalike(id));
+            for (topic, id) in due.remove() {
+                match topic {
+                    Topic::Likeness => self.compare_debits(id),
+                    _ => self.accept_lookalike(id),
+                }
+            }
         }
         let slow = self.inquiries.open.iter().filter(|(_, inquiry)| inquiry.hedge_at <= now);
         for id in Vec::from_iter(slow.map(|(&id, _)| id)) {
@@ -273,7 +278,10 @@ impl Teller {
     fn give_up(&mut self, id: InquiryId) {
         let Inquiry { shard, topic, entries, began, .. } = self.close_inquiry(id);
         if topic == Topic::Likeness {
-            return entries.into_iter().for_each(|entry| self.accept_lookalike(entry.item));
+            return entries.into_iter().for_each(|entry| self.compare_debits(entry.item));
+        }
+        if topic == Topic::Debit {
+            return self.handle_debit(entries[0], None);
         }
         let is_silent = self.now >= began + ARRIVAL_PATIENCE.0;
         for entry in entries {
@@ -345,6 +353,9 @@ impl Teller {
                     .into_iter()
                     .zip(arrivals)
                     .for_each(|(it, how)| self.handle_arrival(it, how));
+            }
+            ((_, Reply::Record(found)), _) if topic == Topic::Debit => {
+                self.handle_debit(entries[0], found);
             }
             ((_, Reply::Record(found)), _) => self.handle_recalled(entries[0], found),
             ((_, Reply::Requests(found)), _) => {

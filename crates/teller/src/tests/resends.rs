@@ -224,6 +224,89 @@ fn a_short_resend_is_followed_to_its_credit_though_its_block_never_comes() {
     assert_eq!(rig.outcome(call), Ok((Status::Credited, true)));
 }
 
+#[test]
+fn another_payment_with_the_same_digest_is_told_by_its_debits_while_its_block_cannot_be_read() {
+    let (amount, reference) = (Amount(5), Reference::default());
+    let legs = [4, 6].map(|to| Payout { to: account(to), amount, reference });
+    let (from, key, (currency, deadline, metadata)) =
+        (account(2), Key([1; 16]), Default::default());
+    let split = Task::pay(Payment { from, key, currency, legs, deadline, metadata }).unwrap();
+    let resend = |task: &Task, block: &Reaction, deniers: usize| {
+        let ours = task.0.request().unwrap();
+        let (count, height) = (ours.steps.len() as u32, Height(3));
+        let row = KeyUse {
+            digest: ours.digest,
+            outcome: Outcome::Done { records: count as u8 },
+            place: Place { height, index: count },
+            first: Some(kedge_ledger::Debit { nonce: Nonce(7), sent: None }),
+        };
+        let read = |node: NodeId, question: &Request| match question {
+            Request::Query(Query::Requests { .. }) => block.clone(),
+            Request::Query(Query::Taken(id)) => {
+                let index = id.nonce.0 as u32 - 7;
+                let is_other = index == count - 1 && node.seat()?.index() < deniers;
+                let leg = testing::leg(2, [4, 6][index as usize], 5 + u64::from(is_other));
+                let (record, place) = (Record::Paid(leg.with(id.nonce)), Place { height, index });
+                let (shard, time, anchored) = (shard(0), Timestamp(0), None);
+                Some(Ok(Reply::Record(Some(Recorded { record, shard, place, time, anchored }))))
+            }
+            _ => member(node, question, 5, KeyStatus::Used(row)),
+        };
+        let mut rig = Rig::new();
+        let call = rig.call([task.clone()], WaitFor::Acknowledged);
+        rig.run(2100, read, execute);
+        rig.outcome(call)
+    };
+    let plain = pay(2, 1, 4, 5);
+    for block in [None, Some(Err(Refusal::HistoryIncomplete))] {
+        for task in [&plain, &split] {
+            for deniers in [0, 1] {
+                assert_eq!(resend(task, &block, deniers), Ok((Status::Credited, true)));
+            }
+            assert_eq!(resend(task, &block, SEATS), Err(Failure::KeyReused));
+        }
+    }
+}
+
+#[test]
+fn a_resent_split_is_followed_to_each_legs_end_while_its_block_cannot_be_read() {
+    let (amount, reference, height) = (Amount(5), Reference::default(), Height(3));
+    let legs = [4, 1].map(|to| Payout { to: account(to), amount, reference });
+    let (from, key, (currency, deadline, metadata)) =
+        (account(2), Key([1; 16]), Default::default());
+    let split = Task::pay(Payment { from, key, currency, legs, deadline, metadata }).unwrap();
+    let row = KeyUse {
+        digest: split.0.request().unwrap().digest,
+        outcome: Outcome::Done { records: 2 },
+        place: Place { height, index: 2 },
+        first: Some(Debit { nonce: Nonce(0), sent: None }),
+    };
+    let ticket = Ticket { source: shard(0), destination: shard(1), sequence: Sequence(9) };
+    let records = [
+        Record::Paid(testing::leg(2, 4, 5).with(Nonce(0))),
+        Record::Sent(testing::leg(2, 1, 5).with(Nonce(1)), ticket),
+    ];
+    let read = |node, question: &Request| match question {
+        Request::Query(Query::Taken(id)) => {
+            let (record, index) = (records[id.nonce.0 as usize], id.nonce.0 as u32);
+            let (shard, place, time) = (shard(0), Place { height, index }, Timestamp(0));
+            Some(Ok(Reply::Record(Some(Recorded { record, shard, place, time, anchored: None }))))
+        }
+        Request::Bulk(Bulk::Arrivals(tickets) | Bulk::Watch { tickets, .. }) => {
+            assert!(tickets.iter().all(|&it| it == ticket));
+            let (final_height, arrivals) = (Height(9), vec![Arrival::Returned; tickets.len()]);
+            Some(Ok(Reply::Bulk(BulkReply::Progress { final_height, rebuilds: 0, arrivals })))
+        }
+        _ => member(node, question, 5, KeyStatus::Used(row)),
+    };
+    let mut rig = Rig::new();
+    let call = rig.call([split], WaitFor::Settled);
+    rig.run(2100, read, execute);
+    let Answer::Transfer(transfer) = &rig.answers[&call][0] else { panic!("it has no outcome") };
+    assert_eq!(transfer.legs[..], [crate::LegStatus::Credited, crate::LegStatus::Returned]);
+    assert_eq!(transfer.content.as_ref().unwrap().legs().count(), 2);
+}
+
 /// U27. The members know every key that the first request was signed with. No record has metadata.
 #[test]
 #[should_panic(expected = "another request is replayed")]

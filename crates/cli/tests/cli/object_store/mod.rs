@@ -3,6 +3,7 @@
 mod lost_ids;
 mod lost_places;
 pub(crate) mod rebuilding;
+mod resends;
 mod s3;
 mod unfinal;
 

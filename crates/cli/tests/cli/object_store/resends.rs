@@ -34,6 +34,12 @@ fn a_resend_is_held_against_its_debits_while_the_store_is_down() {
     };
     let first = send();
     assert_eq!(first["status"], "credited", "{first}");
+    let split = || -> Value {
+        let legs = r#"[{"to": "2", "amount": "1"}, {"to": "4", "amount": "2"}]"#;
+        let body = format!(r#"{{"from": "1", "legs": {legs}, "timeout_ms": 5000}}"#);
+        serde_json::from_str(&teller.call("POST /v1/transfers", "split", &body).unwrap()).unwrap()
+    };
+    let legs = eventually("a split is paid", || split().get("legs").cloned());
     for node in dev.nodes().into_iter().filter(|it| it.name.starts_with("shard-0")) {
         eventually("the first block is evicted", || {
             let is_first =
@@ -52,6 +58,7 @@ fn a_resend_is_held_against_its_debits_while_the_store_is_down() {
             .then(|| Refusal::HistoryIncomplete.into())
     });
     assert_eq!(send()["id"], first["id"]);
+    assert_eq!(eventually("the split is replayed", || split().get("legs").cloned()), legs);
 
     proxy.edit_replies(|_, reply| {
         if let Reply::Record(Some(it)) = reply
