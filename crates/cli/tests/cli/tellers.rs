@@ -1,6 +1,7 @@
 //! Tellers as processes. `testing/web/test_teller.py` covers their API.
 
 mod events;
+mod refunds;
 
 use std::{
     fs,

@@ -3,13 +3,17 @@
 use std::{collections::BTreeSet, pin::pin};
 
 use axum::{http::StatusCode, response::Response};
-use futures_util::future::{Either, select};
+use futures_util::{
+    StreamExt,
+    future::{Either, select},
+    stream::{self, FuturesUnordered},
+};
 use kedge_client::Error;
-use kedge_ledger::{AccountId, Amount, MAX_STEPS, OrderId, Record, Reference, ScopedKey};
+use kedge_ledger::{AccountId, Amount, Key, MAX_STEPS, OrderId, Record, Reference, ScopedKey};
 use kedge_service::{Cursor, Refusal, Selection};
 use kedge_teller::{
-    Answer, Call, Failure, FoundLeg, FullId, LegId, Marked, Refund, Status, Task, TransferId,
-    WaitFor,
+    Answer, Call, Failure, FoundLeg, FullId, LegId, Marked, Refund, Status, Task, Transfer,
+    TransferId, WaitFor,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -24,6 +28,8 @@ use super::{
 
 /// The size of the pages of a payer's statement that are searched for a refund whose leg is pruned.
 const PAGE_LINES: u32 = 1024;
+/// That search reads no further page while so many accounts have yet to answer for the key.
+const MAX_LOOKUPS: usize = 4096;
 
 write_request! {
     struct RefundRequest {
@@ -50,13 +56,23 @@ struct RefundList<'a> {
     currency: Option<&'a str>,
 }
 
+/// What a key gives under the account that has last claimed to refund a leg.
+enum Earlier {
+    /// There is no such account, or it has not used the key.
+    None,
+    /// It has used the key for a refund of that leg.
+    Sure(Result<Answer, Problem>),
+    /// Anybody can make such a claim, so this is the answer only if no true refund is ever found.
+    Presumed(Result<Answer, Problem>),
+}
+
 pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     let (RefundRequest { leg, amount, reference, .. }, keyed) =
         RefundRequest::read(&mut caller).await?;
     let (transfer, position) = (caller.transfer_in_path(leg).await?, leg);
     let (amount, reference) = (amount.map(|it| it.0), reference.unwrap_or_default().0);
     let replay_of = |refunded| Task::replay_refund(refunded, (amount, reference), &keyed);
-    let replay = Box::pin(caller.earlier_refund(transfer, position, replay_of));
+    let replay = Box::pin(caller.earlier_refund((transfer, position), keyed.key, replay_of));
     let mut search = pin!(
         caller.leg((transfer, position), Task::find_leg_to_refund, |leg| [leg.payment.payee; 2])
     );
@@ -65,26 +81,26 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
         Ok(found) => Either::Left((found, replay)),
         Err(_) => select(search, replay).await,
     };
-    let found = match found {
+    let (found, earlier) = match found {
         Either::Left((Err(problem), replay))
             if problem.reason == Reason::NotKept || problem.reason.is_transient() =>
         {
-            match replay.await? {
-                Some(outcome) => return caller.show_outcome(outcome?).await,
-                None => Err(problem),
-            }
+            (Err(problem), replay.await)
         }
-        Either::Left((found, _)) => found,
-        Either::Right((Ok(Some(outcome)), _)) => return caller.show_outcome(outcome?).await,
-        Either::Right((Ok(None), search)) => search.await,
-        Either::Right((Err(doubt), search)) => {
-            search.await.map_err(|it| if it.reason == Reason::NotKept { doubt } else { it })
-        }
+        Either::Left((found, _)) => (found, Earlier::None),
+        Either::Right((Earlier::Sure(outcome), _)) => return caller.show_outcome(outcome?).await,
+        Either::Right((earlier, search)) => (search.await, earlier),
     };
-    if found.as_ref().is_err_and(|problem| problem.reason == Reason::NotKept)
-        && let Some(task) = caller.unindexed_refund(transfer, position, replay_of).await?
-    {
-        return caller.show_outcome(caller.run(task).await?).await;
+    if let Earlier::Sure(outcome) = earlier {
+        return caller.show_outcome(outcome?).await;
+    }
+    if found.as_ref().is_err_and(|problem| problem.reason == Reason::NotKept) {
+        if let Some(task) = caller.unindexed_refund(transfer, position, replay_of).await? {
+            return caller.show_outcome(caller.run(task).await?).await;
+        }
+        if let Earlier::Presumed(outcome) = earlier {
+            return caller.show_outcome(outcome?).await;
+        }
     }
     let leg = found.map_err(|problem| caller.conceal(problem))?;
     let id = ScopedKey { scope: leg.payment.payee, key: keyed.key };
@@ -126,22 +142,32 @@ impl Caller {
         Ok(id.on(self.app.mark())?)
     }
 
-    /// What the key's `replay` gives, if the leg has been refunded lately and the key is used.
+    /// What the `key`'s `replay` gives, if the leg has been refunded lately.
     async fn earlier_refund(
         &self,
-        id: FullId,
-        position: Option<u8>,
+        (id, position): (FullId, Option<u8>),
+        key: Key,
         replay: impl Fn((OrderId, AccountId)) -> Task,
-    ) -> Result<Option<Result<Answer, Problem>>, Problem> {
-        let TransferId::Nonce(transfer) = id.id else { return Ok(None) };
+    ) -> Earlier {
+        let TransferId::Nonce(transfer) = id.id else { return Earlier::None };
         let (leg, refunds) = LegId { transfer, position }.presumed();
-        let payee = timeout(self.time_left(), self.app.client.scope_of(refunds)).await;
-        let payee = payee.or(Err(Failure::Unavailable(None)))??;
-        let Some(payee) = payee.filter(|&it| self.permit.covers(it)) else { return Ok(None) };
-        Ok(match self.run(replay((leg, payee))).await {
-            Err(unused) if unused.reason == Reason::NotFound => None,
-            outcome => Some(outcome),
-        })
+        let scope = match self.in_time(self.app.client.scope_of(refunds)).await {
+            Ok(Some(scope)) if self.permit.covers(scope) => scope,
+            Ok(_) => return Earlier::None,
+            Err(problem) => return Earlier::Presumed(Err(problem)),
+        };
+        let outcome = self.run(replay((leg, scope))).await;
+        let is_sure = match &outcome {
+            Ok(answer) => !is_cancelled(answer),
+            Err(problem) if problem.reason == Reason::NotFound => return Earlier::None,
+            Err(problem) if problem.reason == Reason::KeyReused => {
+                let used = self.peek(Task::recall_content(ScopedKey { scope, key })).await;
+                let claim = |it: &Transfer| it.content.as_ref()?.refund_of();
+                matches!(used, Answer::Transfer(it) if claim(&it) == Some(leg))
+            }
+            Err(problem) => matches!(problem.reason, Reason::WaitTimedOut | Reason::Unknown),
+        };
+        if is_sure { Earlier::Sure(outcome) } else { Earlier::Presumed(outcome) }
     }
 
     /// The key's `replay` under whichever account has used it to pay the leg's payer back. Members
@@ -157,36 +183,45 @@ impl Caller {
         let TransferId::Nonce(transfer) = id.id else { return Ok(None) };
         let (leg, _) = LegId { transfer, position }.presumed();
         let selection = Selection { newest_first: true, ..Selection::default() };
-        let (mut from, mut tried) = (selection.start(), BTreeSet::from([leg.payer]));
-        let (mut own, mut doubt) = (self.permit.few_accounts(PAGE_LINES as usize), None);
+        let statement = stream::try_unfold(Some(selection.start()), async |from| match from {
+            Some(from) => self.payers_of(leg.payer, selection, from).await.map(Some),
+            None => Ok(None),
+        });
+        let pages = match self.permit.few_accounts(PAGE_LINES as usize) {
+            Some(own) => stream::iter([Ok(own)]).left_stream(),
+            None => statement.right_stream(),
+        };
+        let (mut pages, mut lookups) = (Box::pin(pages.fuse()), FuturesUnordered::new());
+        let (mut tried, mut doubt) = (BTreeSet::from([leg.payer]), None);
+        // Each account has a call of its own, so that one on a silent shard holds up no other.
+        let look_up = async |task: Task| (task.clone(), self.peek(task).await);
         loop {
-            // A search that is cut short does not show that the key is free.
-            if self.time_left().is_zero() {
-                return Err(Failure::Unavailable(None).into());
-            }
-            let (payees, next) = match own.take() {
-                Some(all) => (all, None),
-                None => self.payers_of(leg.payer, selection, from).await?,
-            };
-            let untried =
-                payees.into_iter().filter(|&it| self.permit.covers(it) && tried.insert(it));
-            let tasks = Vec::from_iter(untried.map(|payee| replay((leg, payee))));
-            let (wait_for, timeout) = (WaitFor::Acknowledged, self.time_left());
-            let answers = self.app.teller.call(Call { tasks: tasks.clone(), wait_for, timeout });
-            for (task, answer) in tasks.into_iter().zip(answers.await) {
-                match answer {
-                    Answer::Failed(failure) => {
-                        doubt = doubt.or(failure.is_transient().then_some(failure))
+            tokio::select! {
+                Some(page) = pages.next(), if lookups.len() < MAX_LOOKUPS => match page {
+                    Ok(payees) => {
+                        let is_new = |&it: &AccountId| self.permit.covers(it) && tried.insert(it);
+                        let untried = payees.into_iter().filter(is_new);
+                        lookups.extend(untried.map(|payee| look_up(replay((leg, payee)))));
                     }
+                    Err(problem) => doubt = Some(problem),
+                },
+                Some((task, answer)) = lookups.next() => match answer {
+                    Answer::Failed(failure) if failure.is_transient() => doubt = Some(failure.into()),
+                    Answer::Failed(_) => {}
                     // Any account may have cancelled this key.
-                    Answer::Transfer(it) if it.status == Status::Cancelled => {}
+                    answer if is_cancelled(&answer) => {}
                     _ => return Ok(Some(task)),
-                }
+                },
+                else => return doubt.map_or(Ok(None), Err),
             }
-            let Some(next) = next else { break };
-            from = next;
         }
-        doubt.map_or(Ok(None), |failure| Err(failure.into()))
+    }
+
+    /// What a key gives, with no wait for its block or its credit.
+    async fn peek(&self, task: Task) -> Answer {
+        let (wait_for, timeout) = (WaitFor::Acknowledged, self.time_left());
+        let call = Call { tasks: vec![task], wait_for, timeout };
+        self.app.teller.call(call).await.next().expect("it has one task")
     }
 
     /// The payers on a page of `account`'s statement, and where the next page starts, if any is kept.
@@ -196,6 +231,10 @@ impl Caller {
         selection: Selection,
         from: Cursor,
     ) -> Result<(Vec<AccountId>, Option<Cursor>), Problem> {
+        // A search that is cut short does not show that the key is free.
+        if self.time_left().is_zero() {
+            return Err(Failure::Unavailable(None).into());
+        }
         let client = self.app.client.with_timeout(self.time_left());
         let page = match client.selected_statement(account, selection, from, PAGE_LINES).await {
             Err(Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) => {
@@ -231,4 +270,8 @@ impl Caller {
             Err(problem) => Err(problem),
         }
     }
+}
+
+fn is_cancelled(answer: &Answer) -> bool {
+    matches!(answer, Answer::Transfer(it) if it.status == Status::Cancelled)
 }
