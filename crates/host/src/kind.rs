@@ -80,7 +80,7 @@ impl Checkpoint {
     /// The checkpoint that it shares files with.
     pub(crate) fn parent(&self) -> Option<Position> {
         match self {
-            Self::Shard(checkpoint) => checkpoint.parent(),
+            Self::Shard(checkpoint) => checkpoint.parent().map(|(position, _)| position),
             Self::Main(_) => None,
         }
     }

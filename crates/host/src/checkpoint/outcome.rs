@@ -32,7 +32,7 @@ pub(crate) enum Written {
     },
     /// There was no room to begin.
     NoRoom,
-    /// The checkpoint that it builds on has gone, or does not load.
+    /// The checkpoint that it builds on has gone, has been replaced, or does not load.
     Orphaned,
 }
 

@@ -80,8 +80,8 @@ impl Checkpoint {
         self.anchor.header.height()
     }
 
-    /// The checkpoint that it shares layers with.
-    pub fn parent(&self) -> Option<Position> {
+    /// The checkpoint that it shares layers with, and how far those must have [swept](Layer::swept).
+    pub fn parent(&self) -> Option<(Position, u64)> {
         self.image.parent
     }
 

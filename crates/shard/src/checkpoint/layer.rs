@@ -133,8 +133,8 @@ impl Layer {
 /// All that a checkpoint needs of the state at its seal.
 #[derive(Clone, Debug)]
 pub(crate) struct Image {
-    /// The checkpoint whose layers come first.
-    pub(super) parent: Option<Position>,
+    /// The checkpoint whose layers come first, and how far they must have swept.
+    pub(super) parent: Option<(Position, u64)>,
     pub(super) layers: Vec<Layer>,
     /// The books, and the accounts too if there are no layers.
     pub(super) head: Snapshot,
@@ -166,7 +166,7 @@ impl Image {
         if swept == 0 {
             return Self { parent: None, layers: vec![Layer::default(), layer], head };
         }
-        Self { parent: Some(plan.parent.position), layers: vec![layer], head }
+        Self { parent: Some((plan.parent.position, swept)), layers: vec![layer], head }
     }
 
     pub(crate) fn height(&self) -> Height {

@@ -92,7 +92,8 @@ impl Story {
         let image = Image::new(self.executor.closed(), plan, std::mem::take(&mut self.deltas));
         let (outbox, departed) = (self.outbox.clone(), self.departed.clone());
         let checkpoint = Checkpoint { seal, anchor, outbox, departed, image };
-        assert!(checkpoint.parent().is_none_or(|it| it == self.parent.position));
+        let parent = self.parent.swept.map(|swept| (self.parent.position, swept));
+        assert!(checkpoint.parent().is_none() || checkpoint.parent() == parent);
         self.layers.retain(|it| checkpoint.parent().is_some() && checkpoint.needs_layer(it.0));
         let mut written = 0;
         for layer in checkpoint.layers() {

@@ -7,7 +7,7 @@ use crate::testing::{at, contents, each_flip, lose_power_at_every_operation, noi
 fn extend(store: &Checkpoints, nth: u64) -> Result<()> {
     let mut draft = store.draft(at(1, nth));
     if nth > 1 {
-        draft.inherit(at(1, nth - 1), |mark| mark + 2 >= nth)?;
+        draft.inherit((at(1, nth - 1), nth - 1), |mark| mark + 2 >= nth)?;
     }
     draft.add_layer(nth, |out| out.write_all(&layer(nth)))?;
     draft.finish(|out| out.write_all(&noise(100 + nth, 20))).map(drop)
@@ -124,6 +124,20 @@ fn a_missing_layer_is_damage_and_is_not_inherited() {
 }
 
 #[test]
+fn a_checkpoint_that_has_taken_the_parents_place_with_other_layers_is_not_inherited() {
+    for marks in [&[][..], &[2, 3], &[4, 5]] {
+        let store = open(&two_checkpoints());
+        let mut other = store.draft(at(1, 4));
+        for &mark in marks {
+            other.add_layer(mark, |out| out.write_all(&layer(mark))).unwrap();
+        }
+        other.finish(|out| out.write_all(&noise(104, 20))).unwrap();
+        assert!(matches!(extend(&store, 5), Err(StoreError::Missing { .. })), "{marks:?}");
+        assert_eq!(store.list()[0], at(1, 4));
+    }
+}
+
+#[test]
 fn a_sound_layer_of_another_disk_is_damage() {
     let (disk, other, name) = (MemoryDisk::new(), MemoryDisk::new(), Name::Layer(0).text());
     extend(&open(&disk), 1).unwrap();
@@ -140,7 +154,7 @@ fn a_sound_layer_of_another_disk_is_damage() {
 fn a_draft_keeps_the_layers_of_a_parent_that_is_removed_meanwhile() {
     let store = open(&two_checkpoints());
     let mut draft = store.draft(at(1, 5));
-    draft.inherit(at(1, 4), |mark| mark >= 3).unwrap();
+    draft.inherit((at(1, 4), 4), |mark| mark >= 3).unwrap();
     draft.add_layer(5, |out| out.write_all(&layer(5))).unwrap();
     store.keep_newest(0).unwrap();
     draft.finish(|out| out.write_all(&noise(105, 20))).unwrap();

@@ -226,8 +226,18 @@ impl CheckpointDraft<'_> {
 
     /// Shares those layers of the checkpoint at `parent` whose marks pass `is_needed`. It fails with
     /// [`StoreError::Missing`] or [`StoreError::Damaged`] if they are not all there.
-    pub fn inherit(&mut self, parent: Position, is_needed: impl Fn(u64) -> bool) -> Result<()> {
+    ///
+    /// A position alone does not name layers, since one checkpoint can take another's place. So the
+    /// parent counts as missing unless its layers end at `last_mark`.
+    pub fn inherit(
+        &mut self,
+        (parent, last_mark): (Position, u64),
+        is_needed: impl Fn(u64) -> bool,
+    ) -> Result<()> {
         let mut layers = self.store.manifest(parent)?;
+        if layers.last().map(|layer| layer.mark) != Some(last_mark) {
+            return Err(StoreError::Missing { file: Name::Checkpoint(parent).text() });
+        }
         layers.retain(|layer| is_needed(layer.mark));
         let present = Listing::of(&*self.store.disk).about(FOLDER)?.layers;
         if let Some(gone) = layers.iter().find(|layer| !present.contains(&layer.number)) {

@@ -1,7 +1,8 @@
 //! Shards with so many accounts that each checkpoint adds a layer to those of the last.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use kedge_committee::Position;
 use kedge_ledger::{
     Amount, NodeId, ThisThread,
     testing::{Setup, account, shard},
@@ -51,6 +52,14 @@ impl Run {
 
     fn counted_by(&self, node: NodeId, counter: Counter) -> u64 {
         self.world.status(node).expect("it is up").counters.get(counter)
+    }
+
+    /// Where `node`'s newest checkpoint is, and how far its layers have swept.
+    fn newest_sweep(&mut self, node: NodeId) -> Option<(Position, Option<u64>)> {
+        let disk = self.world.machine(node).disk.fork().shared();
+        let checkpoints = Checkpoints::open(disk, &self.world.settings.store).unwrap();
+        let newest = *checkpoints.list().first()?;
+        Some((newest, checkpoints.last_mark(newest).unwrap()))
     }
 
     /// Each member must start from its own layers, with no colleague's checkpoint.
@@ -188,6 +197,57 @@ fn a_member_that_lagged_or_has_an_old_disk_builds_on_the_checkpoint_that_it_fetc
     for node in [lagging, old] {
         assert_eq!(run.counted_by(node, Counter::CheckpointsInstalled), 1);
     }
+    run.finish_after_a_blackout()
+}
+
+/// An empty member that is slow to wake may learn at once that it needs a checkpoint and that it has
+/// installed one. It then fetches another, and meanwhile writes its own at the same place in the log.
+/// Gives the run and the member, if the fetched one has then replaced its own.
+fn fetch_twice(chunk_bytes: u64) -> Check<Option<(Run, NodeId)>> {
+    let (mut run, leader, [node, ..]) =
+        layered(|plan| plan.settings.store.checkpoint_chunk_bytes = chunk_bytes)?;
+    run.calm()?;
+    run.restart_empty(node)?;
+    run.world.machine(node).disk_delay = millis(300);
+    let (nap, instant) = (millis(600), Duration::from_micros(1));
+    while run.newest_sweep(node).is_none() {
+        assert!(run.world.now < seconds(60), "{node} fetches nothing");
+        run.run_for(2 * instant)?;
+        run.world.pause(node, run.world.now + nap);
+        run.run_for(nap - instant)?;
+    }
+    run.world.machine(node).disk_delay = Duration::ZERO;
+
+    let resumption = run.world.now + seconds(8);
+    run.world.pause(node, resumption);
+    run.pay_around(4)?;
+    while run.world.newest_slot(leader)? < Some(run.world.oracle.final_height(shard(0)).0) {
+        run.pay_around(1)?;
+    }
+    run.run_for(resumption - run.world.now)?;
+    run.world.machine(leader).disk_delay = millis(200);
+
+    let mut sweeps = Vec::new();
+    for _ in 0..400 {
+        run.run_for(millis(50))?;
+        sweeps.extend(run.newest_sweep(node));
+    }
+    run.world.machine(leader).disk_delay = Duration::ZERO;
+    let is_replaced = sweeps.windows(2).any(|it| it[0].0 == it[1].0 && it[0].1 > it[1].1);
+    Ok(is_replaced.then_some((run, node)))
+}
+
+/// The chunks' size sets how often the member wakes. It heeds a need only every third time.
+#[test]
+fn checkpoints_load_though_a_fetched_one_has_taken_the_place_of_their_parent() -> Check {
+    let mut tries = [4096, 2048, 1024, 512, 256].into_iter().map(fetch_twice);
+    let (mut run, node) = tries.find_map(Result::transpose).expect("none was replaced")?;
+    let replaced = run.world.newest_slot(node)?;
+    for _ in 0..12 {
+        run.pay_around(1)?;
+        assert!(run.world.newest_slot(node)? >= replaced);
+    }
+    assert!(run.world.newest_slot(node)? > replaced);
     run.finish_after_a_blackout()
 }
 
