@@ -14,7 +14,7 @@ use super::{
     unfinal::{lose_shard, stall},
 };
 use crate::{
-    common::{Dev, Node, eventually, refuse, succeed},
+    common::{Dev, Node, Process, eventually, refuse, succeed},
     proxy::run,
     tellers::Teller,
 };
@@ -168,7 +168,7 @@ fn nothing_that_the_last_resort_has_lost_is_called_final_or_lends_its_id_to_anot
     }
     emptied.iter().for_each(Node::kill);
     emptied.iter().for_each(|it| fs::remove_dir_all(&it.data_dir).unwrap());
-    let _back = Vec::from_iter(members.iter().map(Node::restart));
+    let back = Vec::from_iter(members.iter().map(Node::restart));
     eventually("the start", || {
         let started = run(&mut dev.command_line("last-resort start shard-0-0 --accept-data-loss"));
         (started.code == 0).then_some(())
@@ -180,6 +180,24 @@ fn nothing_that_the_last_resort_has_lost_is_called_final_or_lends_its_id_to_anot
     assert_ne!(number_of_ada(), lost_number);
     assert_eq!(waiting.map(|it| it.join().unwrap().code), [6; 2]);
     dev.ask("audit");
+    assert_the_suspension_does_not_come_back(&dev, &members, back);
+}
+
+/// A member that restarts alone cannot learn from its log that the suspension is over.
+fn assert_the_suspension_does_not_come_back(dev: &Dev, members: &[Node], running: Vec<Process>) {
+    let has_no_signature = |member: &&Node| {
+        fs::metadata(member.data_dir.join("suspension")).is_ok_and(|it| it.len() < 64)
+    };
+    let member = eventually("a note is emptied", || members.iter().find(has_no_signature));
+    drop(running);
+    let _again = member.restart();
+    let runtime = Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
+    let member = client.node(member.name.parse().unwrap());
+    eventually("it is not suspended", || {
+        let counters = runtime.block_on(member.status()).ok()?.counters;
+        (counters.get(kedge_service::Counter::SuspendedUntilEdition) == 0).then_some(())
+    });
 }
 
 /// Waits until `member` itself shows that account 4 has used so many nonces.
