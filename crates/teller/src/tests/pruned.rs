@@ -1,6 +1,7 @@
 //! Reads of pruned history while members are down.
 
 use super::*;
+use crate::task::Work;
 
 fn status_of(node: NodeId, keeps_longest: bool) -> Reply {
     let mut status = kedge_service::Status {
@@ -67,4 +68,26 @@ fn silent_members_are_done_without_only_if_a_majority_has_pruned_and_none_keeps_
         let is_not_kept = rig.outcome(call) == Err(Failure::Refused(Refusal::NotKept));
         assert_eq!(is_not_kept, is_gone, "{pruners} {others_say:?} {keeps_longest}");
     }
+}
+
+/// TF1. The silent members' indexes may have a key that the others have lost, and a refusal is the
+/// same for a loss as for a retention.
+#[test]
+#[should_panic(expected = "it waits for the silent members")]
+fn a_search_for_a_pruned_key_ends_while_two_members_are_down() {
+    let is_not_kept = |answering: usize| {
+        let (id, since) = (pay(2, 1, 4, 5).0.key().unwrap(), (shard(0), Height(1)));
+        let mut rig = Rig::new();
+        let call = rig.call([Task(Work::ReadOldKey { id, since })], WaitFor::Acknowledged);
+        let read = |node: NodeId, question: &Request| match question {
+            _ if node.seat()?.index() >= answering => None,
+            Request::DeepKeys(_) => Some(Err(Refusal::NotKept)),
+            Request::Status => Some(Ok(status_of(node, true))),
+            _ => honest(node, question),
+        };
+        rig.run(2100, read, execute);
+        rig.outcome(call) == Err(Failure::Refused(Refusal::NotKept))
+    };
+    assert!(is_not_kept(SEATS - 1));
+    assert!(is_not_kept(MAJORITY), "it waits for the silent members");
 }

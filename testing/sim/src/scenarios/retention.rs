@@ -90,6 +90,19 @@ fn members_know_whether_a_dead_colleague_keeps_more_at_any_level_and_after_a_res
     Ok(())
 }
 
+/// TF1. Below level 4 a member tells only what it has pruned, and not its retention.
+#[test]
+#[should_panic(expected = "it is waited for")]
+fn below_level_4_members_know_whether_a_colleague_that_died_before_any_pruning_keeps_more() {
+    let mut run = Run::pruning(1, 0).unwrap();
+    let [dead, node, ..] = committee(0).members();
+    run.world.stop(dead, Stop::Crash).unwrap();
+    run.age(0, 20).unwrap();
+    assert!(run.pruned(node) > 0);
+    let counters = run.world.status(node).unwrap().counters;
+    assert!(counters.get(Counter::KeepsLongest) > 0, "it is waited for");
+}
+
 #[test]
 fn old_files_and_rows_go_and_a_pruned_nonce_is_not_applied_again() -> Check {
     let mut run = Run::pruning(1, MAJORITY)?;
