@@ -80,13 +80,28 @@ impl Relics {
         Ok((Some(reached) >= written).then_some(start))
     }
 
-    /// The state that the member would start from.
+    /// The state that the member would start from. All members have the same starting accounts, so
+    /// any file of them will do.
     fn checkpoint(
         &self,
         shard: ShardId,
-        MemberDisk { disk, settings, source }: &MemberDisk,
+        member: &MemberDisk,
     ) -> Result<(Chain, StateSource), OpenError> {
-        let source = source.copy_on(&**disk).unwrap_or_else(|| source.clone());
+        let load = |source| self.checkpoint_with(shard, member, source);
+        load(member.source.clone()).or_else(|error| {
+            let copies = self.disks.iter().filter_map(|it| it.source.copy_on(&*it.disk));
+            let others = self.disks.iter().filter(|it| !Arc::ptr_eq(&it.disk, &member.disk));
+            let mut sources = copies.chain(others.map(|it| it.source.clone()));
+            sources.find_map(|it| load(it).ok()).ok_or(error)
+        })
+    }
+
+    fn checkpoint_with(
+        &self,
+        shard: ShardId,
+        MemberDisk { disk, settings, .. }: &MemberDisk,
+        source: StateSource,
+    ) -> Result<(Chain, StateSource), OpenError> {
         let source = source.of(&self.kind.genesis, shard);
         let loader = Loader { kind: self.kind.clone(), source: Some(source.clone()) };
         let chain = match loader.load_newest(&Checkpoints::open(disk.clone(), settings)?)? {

@@ -4,6 +4,7 @@ mod deposits;
 mod faults;
 mod parity;
 mod rebuilds;
+mod relics;
 mod retention;
 mod sharing;
 
