@@ -41,20 +41,20 @@ fn tell(story: Story, node: NodeId, request: &Request) -> Reaction {
         |record| Reply::Record(Some(Recorded { record, shard: home, place, time, anchored }));
     let second_key = refund_key(transfers[0].id(), 0);
     let (kind, own) = match story {
-        _ if home == shard(1) => (Kind::Refund, 2..3),
-        Story::Exchange { .. } => (Kind::Exchange, 0..2),
-        _ => (Kind::Update, 0..1),
+        _ if home == shard(1) => (Some(Kind::Refund), 2..3),
+        Story::Exchange { .. } => (Some(Kind::Exchange), 0..2),
+        _ => (None, 0..1),
     };
     let id = ScopedKey { scope: legs[own.start].payer, key: Key([7; 16]) };
-    let mut made =
-        KeyedRequest::new(id, kind.digest(&0), own.clone().map(|at| Step::Pay(legs[at])));
-    made.second_key = (kind == Kind::Refund).then_some(second_key);
+    let digest = kind.map_or(Digest::of(b"a plain payment"), |it| it.digest(&0));
+    let mut made = KeyedRequest::new(id, digest, own.clone().map(|at| Step::Pay(legs[at])));
+    made.second_key = (kind == Some(Kind::Refund)).then_some(second_key);
     Some(Ok(match request {
         Request::Order(_) => found(debit(0)),
         Request::Delivery(ticket) => found(arrival(*ticket)),
         Request::Query(Query::Requests { .. }) => {
             let (outcome, records) = match (story, kind) {
-                (Story::DeclinedRefund, Kind::Refund) => {
+                (Story::DeclinedRefund, Some(Kind::Refund)) => {
                     (Outcome::Declined { step: 0, why: Decline::InsufficientFunds }, Vec::new())
                 }
                 _ => (Outcome::Done { records: own.len() as u8 }, own.map(debit).collect()),
