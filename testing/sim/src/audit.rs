@@ -1,4 +1,7 @@
 //! The end of a run: every member is asked for its past, and every anchored height is added up.
+//!
+//! A long run leaves tens of thousands of questions. Every node ticks through each round trip, so
+//! questions that do not depend on each other are asked together.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +9,7 @@ use kedge_ledger::{
     Account, AccountId, Amount, Bundle, Currency, Epoch, Evidence, Height, MainHeight, NodeId,
     Place, Seat, ShardId, Snapshot,
 };
-use kedge_service::{Cursor, Query, Recorded, Reply, Request};
+use kedge_service::{Cursor, Failure, Query, Recorded, Refusal, Reply, Request};
 
 use super::{
     agenda::millis,
@@ -18,6 +21,8 @@ use super::{
 
 /// More than any storm has.
 const RETRACED_ACCOUNTS: usize = 64;
+/// Well below the number of queries that a member lets wait.
+const CALLS_AT_ONCE: usize = 64;
 
 type Money = (Currency, Amount);
 
@@ -69,7 +74,7 @@ impl Run {
 
     /// Reads the statement of each account that has moved through all its homes, and asks each of
     /// those how it stood after every block.
-    fn retrace_moves(&mut self) -> Check {
+    pub(super) fn retrace_moves(&mut self) -> Check {
         for account in self.clients.wallets.accounts().into_iter().take(RETRACED_ACCOUNTS) {
             let (bucket, last) = (account.bucket(), self.clients.home_of(account.bucket()).epoch);
             let mut home = self.world.fixture.genesis.map().shard_of(account);
@@ -85,13 +90,30 @@ impl Run {
                         selection: Default::default(),
                     }),
                 )?;
-                for height in (0..=self.world.oracle.final_height(home).0).map(Height) {
-                    let query = Query::AccountsAt { height, accounts: vec![account] };
-                    self.call(member, Request::Query(query))?;
-                }
+                self.ask_for_every_standing(member, home, account)?;
                 match self.insist(member, Request::Query(Query::Departure(bucket, epoch)))? {
                     Reply::Departure(Some((_, next))) => home = next,
                     reply => require!(epoch == last, "P3", "{member} denies a move: {reply:?}"),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn ask_for_every_standing(
+        &mut self,
+        member: NodeId,
+        home: ShardId,
+        account: AccountId,
+    ) -> Check {
+        let heights = (0..=self.world.oracle.final_height(home).0).map(Height);
+        let queries = heights.map(|height| Query::AccountsAt { height, accounts: vec![account] });
+        let all = Vec::from_iter(queries.map(|query| (member, Request::Query(query))));
+        for calls in all.chunks(CALLS_AT_ONCE) {
+            for (response, (_, request)) in self.call_all(calls)?.into_iter().zip(calls) {
+                // Any other failure may be owed to the crowd, so that question is asked again alone.
+                if !matches!(response, Some(Ok(_) | Err(Failure::Refused(Refusal::Elsewhere(_))))) {
+                    self.call(member, request.clone())?;
                 }
             }
         }
@@ -139,6 +161,16 @@ impl Run {
         }
     }
 
+    /// Asks all at once, and then [insists](Self::insist) wherever there was no answer.
+    fn insist_on_all(&mut self, calls: Vec<(NodeId, Request)>) -> Check<Vec<Reply>> {
+        let responses = self.call_all(&calls)?;
+        let reply = |(response, (node, request))| match response {
+            Some(Ok(reply)) => Ok(reply),
+            _ => self.insist(node, request),
+        };
+        responses.into_iter().zip(calls).map(reply).collect()
+    }
+
     pub(super) fn feed(&mut self, member: NodeId) -> Check<Vec<Recorded>> {
         let (mut feed, mut from) = (Vec::new(), Place::default());
         loop {
@@ -153,18 +185,37 @@ impl Run {
         }
     }
 
-    /// The money in the buckets that `bundle` hands over, by their accounts just before.
-    fn handed_over(&mut self, member: NodeId, bundle: &Evidence<Bundle>) -> Check<Vec<Money>> {
-        if bundle.claim.hand_overs.is_empty() {
-            return Ok(Vec::new());
+    /// Asks for each of these states at the `seat` of its shard.
+    fn snapshots_at(&mut self, seat: Seat, blocks: &[(ShardId, Height)]) -> Check<Vec<Snapshot>> {
+        let call = |&(shard, block): &(ShardId, Height)| {
+            (NodeId::Shard(shard, seat), Request::Query(Query::SnapshotAt(block)))
+        };
+        let snapshot = |reply| match reply {
+            Reply::Snapshot(it) => Ok(it),
+            reply => broken!("contract", "{reply:?} is no state"),
+        };
+        self.insist_on_all(blocks.iter().map(call).collect())?.into_iter().map(snapshot).collect()
+    }
+
+    /// The money in the buckets that these bundles hand over, by their accounts just before.
+    fn handed_over(
+        &mut self,
+        seat: Seat,
+        bundles: &[(ShardId, Evidence<Bundle>)],
+    ) -> Check<Vec<Money>> {
+        let moving = Vec::from_iter(bundles.iter().filter(|it| !it.1.claim.hand_overs.is_empty()));
+        let block_before = |(shard, bundle): &&(ShardId, Evidence<Bundle>)| {
+            (*shard, Height(bundle.anchor.header.height().0 - 1))
+        };
+        let states = self.snapshots_at(seat, &Vec::from_iter(moving.iter().map(block_before)))?;
+        let mut found = Vec::new();
+        for ((_, bundle), before) in moving.into_iter().zip(states) {
+            self.world.paths.count(Path::HeightsAuditedWithABucketInFlight);
+            let has_left =
+                |id: AccountId| bundle.claim.hand_overs.iter().any(|it| it.bucket == id.bucket());
+            found.extend(before.accounts().filter(|it| has_left(it.0)).map(money_in));
         }
-        self.world.paths.count(Path::HeightsAuditedWithABucketInFlight);
-        let query = Query::SnapshotAt(Height(bundle.anchor.header.height().0 - 1));
-        let reply = self.insist(member, Request::Query(query))?;
-        let Reply::Snapshot(before) = reply else { broken!("contract", "{reply:?} is no state") };
-        let has_left =
-            |id: AccountId| bundle.claim.hand_overs.iter().any(|it| it.bucket == id.bucket());
-        Ok(before.accounts().filter(|it| has_left(it.0)).map(money_in).collect())
+        Ok(found)
     }
 
     /// Adds up the accounts and bundles that members hand out, and trusts no total.
@@ -174,33 +225,31 @@ impl Run {
         let Reply::Cut(cut) = reply else { broken!("contract", "{reply:?} is no cut") };
         let cut: Vec<(ShardId, Height)> =
             cut.iter().map(|it| (it.header.shard(), it.header.height())).collect();
-        for &(shard, block) in &cut {
-            if snapshots.get(&shard).is_none_or(|it| it.books().height != block) {
-                let reply = self
-                    .insist(NodeId::Shard(shard, seat), Request::Query(Query::SnapshotAt(block)))?;
-                let Reply::Snapshot(it) = reply else {
-                    broken!("contract", "{reply:?} is no state")
-                };
-                snapshots.insert(shard, it);
-            }
-        }
+        let mut changed = cut.clone();
+        changed.retain(|(shard, block)| {
+            snapshots.get(shard).is_none_or(|it| it.books().height != *block)
+        });
+        snapshots.extend(changed.iter().map(|it| it.0).zip(self.snapshots_at(seat, &changed)?));
         let accounts = snapshots.values().flat_map(Snapshot::accounts);
         let mut found = Vec::from_iter(accounts.map(money_in));
-        for (shard, block) in cut {
+        let in_flight = |&(shard, block): &(ShardId, Height)| {
             let received = snapshots
                 .iter()
                 .map(|(&peer, it)| (peer, it.books().channel(shard).received.count));
             let query = Query::InFlightAt { height: block, received: received.collect() };
-            let reply = self.insist(NodeId::Shard(shard, seat), Request::Query(query))?;
-            let Reply::Bundles(bundles) = reply else {
+            (NodeId::Shard(shard, seat), Request::Query(query))
+        };
+        let replies = self.insist_on_all(cut.iter().map(in_flight).collect())?;
+        let mut bundles = Vec::new();
+        for (reply, (shard, _)) in replies.into_iter().zip(cut) {
+            let Reply::Bundles(sent) = reply else {
                 broken!("contract", "{reply:?} is no bundles")
             };
-            for bundle in bundles {
-                let receipts = bundle.claim.receipts.iter();
-                found.extend(receipts.map(|it| (it.transfer().currency, it.transfer().amount)));
-                found.extend(self.handed_over(NodeId::Shard(shard, seat), &bundle)?);
-            }
+            bundles.extend(sent.into_iter().map(|bundle| (shard, bundle)));
         }
+        let receipts = bundles.iter().flat_map(|(_, bundle)| bundle.claim.receipts.iter());
+        found.extend(receipts.map(|it| (it.transfer().currency, it.transfer().amount)));
+        found.extend(self.handed_over(seat, &bundles)?);
         let mut sums = BTreeMap::from([(Currency::FIRST, 0)]);
         for (currency, amount) in found.into_iter().filter(|it| it.1 != Amount::ZERO) {
             *sums.entry(currency).or_default() += u128::from(amount);

@@ -8,7 +8,10 @@
 //! 5. Sometimes a **divergence**: one member is fed a false entry, and must rebuild itself.
 //! 6. An **audit**, after which the oracle judges the whole history.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kedge_ledger::{MAJORITY, NodeId, Record, SEATS, ShardId, Ticket, testing::account};
 use kedge_service::{Counter, Failure, Outlook, Readiness, Request, RequestId};
@@ -170,6 +173,24 @@ impl Run {
             Some(Notice::Response(_, response)) => Ok(response),
             _ => broken!("liveness", "{node} does not answer {asked:?}"),
         }
+    }
+
+    /// Asks all at once, and runs until each has its response.
+    pub(super) fn call_all(&mut self, calls: &[(NodeId, Request)]) -> Check<Vec<Response>> {
+        let ask = |(node, request): &(NodeId, Request)| self.world.ask(*node, request.clone());
+        let asked = Vec::from_iter(calls.iter().map(ask));
+        let is_response =
+            |notice: &Notice| matches!(notice, Notice::Response(id, _) if asked.contains(id));
+        let (mut responses, end) = (BTreeMap::new(), self.world.now + PATIENCE);
+        for (id, (node, _)) in asked.iter().zip(calls) {
+            while !responses.contains_key(id) {
+                match self.run_until(end, is_response)? {
+                    Some(Notice::Response(id, response)) => responses.insert(id, response),
+                    _ => broken!("liveness", "{node} does not answer {id:?}"),
+                };
+            }
+        }
+        Ok(asked.iter().map(|id| responses.remove(id).expect("it has come")).collect())
     }
 
     /// Something that is left to do, or some member that is not healthy.

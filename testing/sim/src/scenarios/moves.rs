@@ -80,6 +80,32 @@ fn a_move_finishes_though_either_leader_dies_at_any_step(mode: Mode) -> Check {
     Ok(())
 }
 
+/// With a round trip for each, the audit of a long run among far regions would pass for a livelock.
+#[test]
+fn retracing_a_move_does_not_take_a_round_trip_for_each_block() -> Check {
+    let mut plan = Plan::quiet(2);
+    plan.latency = millis(20);
+    let mut run = Run::started(plan)?;
+    run.begin_move(1);
+    run.await_epoch(1, 1)?;
+    for _ in 0..60 {
+        run.pay(1, 3)?;
+        run.run_for(millis(500))?;
+    }
+    run.calm()?;
+
+    let (began, member) = (run.world.now, committee(1).members()[0]);
+    for height in (0..=run.world.oracle.final_height(shard(1)).0).map(Height) {
+        let query = Query::AccountsAt { height, accounts: vec![account(0)] };
+        run.call(member, Request::Query(query))?;
+    }
+    let (in_turn, began) = (run.world.now - began, run.world.now);
+    run.retrace_moves()?;
+    let took = run.world.now - began;
+    assert!(took < in_turn / 2, "it took {took:?}, and one home's blocks in turn {in_turn:?}");
+    run.finish()
+}
+
 #[test]
 fn a_move_finishes_though_every_parcel_takes_a_second_to_come() -> Check {
     let mut run = Run::started(Plan::quiet(2))?;
