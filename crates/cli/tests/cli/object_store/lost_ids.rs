@@ -296,6 +296,7 @@ fn a_shard_that_is_told_to_serve_from_old_disks_gives_no_lost_id_to_another() {
     let snapshot = |member: &Node| member.data_dir.with_extension("old");
     main.iter().for_each(Node::kill);
     members.iter().for_each(|it| it.signal(Signal::STOP));
+    members.iter().for_each(Node::await_standstill);
     for member in &members {
         succeed(Command::new("cp").arg("-a").arg(&member.data_dir).arg(snapshot(member)));
     }
@@ -342,7 +343,9 @@ fn a_suspension_outlasts_a_restart_before_it_is_logged() {
     let word = kedge_ledger::Signed::new(cluster.genesis.id(), word, operator);
     let member = client.node(members[0].name.parse().unwrap());
     let status = || runtime.block_on(member.status()).ok();
-    eventually("it has no leader", || status().filter(|it| it.leader.is_none()));
+    eventually("it has the edition, and no leader", || {
+        status().filter(|it| it.leader.is_none() && it.edition >= edition)
+    });
     runtime.block_on(member.ask(kedge_service::Request::Suspend(word.into()))).unwrap();
     eventually("it is written", || members[0].data_dir.join("suspension").exists().then_some(()));
 
@@ -360,6 +363,11 @@ fn a_shard_is_not_started_by_force_unless_its_loss_will_be_noted() {
         let client = kedge_client::Client::connect(&dev.cluster()).unwrap();
         let member =
             client.with_timeout(crate::common::PATIENCE).node("shard-0-0".parse().unwrap());
+        let is_strict = |it: kedge_service::Build| it.level >= kedge_ledger::Level::STRICT;
+        let began = std::time::Instant::now();
+        while !member.status().await.unwrap().build.is_some_and(is_strict) {
+            assert!(began.elapsed() < crate::common::PATIENCE, "it does not reach level 4");
+        }
         for answer in [member.force_start(Vec::new()).await, member.stop_waiting().await] {
             assert!(answer.unwrap_err().to_string().contains("is not suspended"));
         }
