@@ -16,6 +16,7 @@ use super::{
     coverage::Path,
     oracle::{Check, broken, require},
     run::{PATIENCE, Run},
+    watch::pass_milestone,
     world::Committee,
 };
 
@@ -55,6 +56,7 @@ impl Run {
         self.retrace_moves()?;
         let mut snapshots = BTreeMap::new();
         for height in 0..=self.world.oracle.main_height().0 {
+            pass_milestone();
             self.add_up(MainHeight(height), &mut snapshots)?;
         }
         let records = Vec::from_iter(feeds.iter().flatten().map(|recorded| recorded.record));
@@ -76,6 +78,7 @@ impl Run {
     /// those how it stood after every block.
     pub(super) fn retrace_moves(&mut self) -> Check {
         for account in self.clients.wallets.accounts().into_iter().take(RETRACED_ACCOUNTS) {
+            pass_milestone();
             let (bucket, last) = (account.bucket(), self.clients.home_of(account.bucket()).epoch);
             let mut home = self.world.fixture.genesis.map().shard_of(account);
             for epoch in (0..=last.0).map(Epoch).take_while(|_| last > Epoch(0)) {
