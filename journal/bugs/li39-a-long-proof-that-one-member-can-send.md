@@ -27,6 +27,8 @@ While three followers seem fit, it does not help that a drained member has a lin
 | it hits | every verifier and main member, with 640 MiB for each stolen member. Where that kills them, no shard's blocks become final | one shard's finality |
 | it ends | when the member is found and shut out | by itself, when a second prover has its links |
 
+The first of these was later built, by reading a proof at its sender's second try. The expected failure then passed, and `a_long_proof_is_borne_out_neither_by_its_own_sender_nor_by_another_shard` failed, as foreseen. It was taken out.
+
 An honest payer can make such a block, but cannot cut the links. Neither bug loses a payment or gives a wrong answer.
 
 ## Cost

@@ -17,7 +17,12 @@ A leader takes new work only if it has room itself, and hears two followers that
 
 ## What was tried
 
-Nothing was built. A short member would have to lead new work, or to relay the log between its colleagues. Either is a change of protocol. Mend a link, or make room.
+A short member would have to lead new work, or to relay the log between its colleagues. The relay is a change of protocol, and was not built.
+
+The first was built: a short leader took work while three followers had room. The expected failure then passed, but three other tests failed.
+Among them was `a_leader_whose_disk_fills_under_load_transfers_and_leaves_no_payment_unknown`, a far more common fault. A short leader also spends the reserve that is kept for acknowledged work. So it was taken out.
+
+Mend a link, or make room.
 
 ## Cost
 
