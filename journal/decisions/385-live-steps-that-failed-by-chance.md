@@ -11,6 +11,7 @@ One failure of any step loses a whole submission. So CI's live steps were run in
 | `keyed` | [A lie changed the wrong payment](../bugs/vf1-a-lie-that-changed-the-wrong-payment.md), for four exchanges of nine. It needs no load. | Fixed. |
 | `open-bugs` | [`kedge dev` gave its switch of level 10 s.](../bugs/vf2-dev-gave-up-on-a-slow-switch.md) | Fixed in the product. |
 | `losses` | `last-resort start` gives members 3 s to show up, and the test had only just started one. | Five calls repeat the command after the two refusals that come of being early. Any other failure still fails. |
+| `losses` | After a rebuild at level 3, a payee lacked the balance that it had been funded with. The likely cause is that the test stalled its shard before that credit was final. The balance that it saw was not printed. | The set-up waits until the funds are final and stored. TK2's expected failure shares it. |
 | `python` | A test wanted the words of a refused certificate, but the error is the last attempt's, whose handshake the deadline had cut short. | It and one like it call again until they get those words. No call may succeed or show a token. |
 | `review` | A gRPC call's deadline overtook an answer whose details had just come, and the library raised `ValueError`. | The outcome is unknown, as after any deadline. |
 | `review` | A `kedge wait` failed and printed nothing. The kernel logged no crash. | **Not traced.** An unrelated test's node got a stray SIGKILL in the same hour, and process ids wrapped within a minute. The Python steps' kills were then logged, and none was of a stale id. The check now prints the exit code, and kills only its own processes when it closes. |

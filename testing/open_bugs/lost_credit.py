@@ -32,6 +32,15 @@ class LostCredit:
         issuer = teller.get("currencies").ok()["currencies"][0]["issuer"]
         for account in accounts:
             teller.post("transfers", terms(issuer, account, 400, wait_for="settled")).ok()
+
+        def is_funding_safe() -> bool:
+            """`settled` waits for a final debit, but the credit could still be lost with its shard."""
+            final = ledger.node().post("balances", {"accounts": [int(self.payee)]}).ok()
+            counters = (ledger.status_of(it)["counters"] for it in members(1))
+            is_final = final["standings"][0]["balance"] == "400"
+            return is_final and not any(it["blocks_not_stored"] for it in counters)
+
+        eventually("the payee's funds are final and stored", is_funding_safe)
         stall(ledger, 1)
 
     def report(self) -> None:
