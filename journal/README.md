@@ -224,4 +224,5 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 382 [Promises that were weakened, or that contradict each other](decisions/382-weakened-promises.md)
 - 383 [A second reading of changed tests](decisions/383-a-second-reading-of-changed-tests.md)
 - 384 [The checks that were left](decisions/384-the-checks-that-were-left.md)
+- 385 [Live steps that failed by chance](decisions/385-live-steps-that-failed-by-chance.md)
 - 390 [What the fixes cost](decisions/390-what-the-fixes-cost.md)

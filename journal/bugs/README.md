@@ -429,6 +429,8 @@ Those that are not fixed come first. Each of them is in the [known issues](../..
 
 Each file says how far its bug is fixed. The open ones are in [the README](../../README.md#known-issues).
 
+- [A last backup preferred a damaged copy of the starting accounts to a sound file](a-last-backup-preferred-a-damaged-origin.md)
+- [A new main disk that was short of room gave up its colleagues' deposits for good](a-new-main-disk-that-was-short-of-room-gave-up-deposits.md)
 - [A new main disk was healthy before it had copied the deposits](a-new-main-disk-was-healthy-without-its-deposits.md)
 - [A refused bootstrap had started another committee (narrowed)](a-refused-bootstrap-started-another-committee.md)
 - [C11. Slow bodies with no length held up every other write](c11-bodies-with-no-length.md)
@@ -617,6 +619,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [TH1, TH2, TH3. A start at `now` went by one machine's clock](th1-a-start-by-the-wrong-clock.md)
 - [TH7, U44, OP3. Commands of earlier builds blamed the node](th7-old-commands-blame-the-node.md)
 - [TH8. Calls that 249b0461 had paid were refused when they were resent](th8-keys-of-the-release-are-refused.md)
+- [TH8b. Other accounts spoilt the resend of a refund whose leg could not be read](th8b-other-accounts-spoilt-a-resent-refund.md)
 - [TH9, TH11. A move or a refill still flooded a slower link](th9-a-slower-link-is-still-flooded.md)
 - [TI1. A teller of 249b0461 paid a listed key again after a restore](ti1-an-old-teller-after-a-restore.md)
 - [TI2. A partial backup passed its audit, and could not be restored](ti2-a-partial-backup-could-not-be-restored.md)
@@ -671,6 +674,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [TW5. A relative path to the store led nowhere](tw5-a-relative-store-was-not-found.md)
 - [TW6. A hung store held up a restore](tw6-a-hung-store-held-up-a-restore.md)
 - [TW7. A damaged backup hid the freezes in the one before it](tw7-a-damaged-backup-hid-a-freeze.md)
+- [TW8. The list of lost payments had no currency](tw8-the-list-of-lost-payments-had-no-currency.md)
 - [TY2. A rebalance fetched each bucket twice](ty2-a-rebalance-fetched-each-bucket-twice.md)
 - [TY3, TX1. Two stops that fixes brought in](ty3-starting-accounts-are-read-once.md)
 - [TZ1. A silent main shard let a second bootstrap through](tz1-a-silent-main-shard-vouched.md)
@@ -722,7 +726,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [UB4. An edited line of an import passed for a used account](ub4-an-edited-line-passed-for-a-used-account.md)
 - [UB5. A currency's code needed the main shard](ub5-a-currencys-code-needed-the-main-shard.md)
 - [UC1. An upgrade during an outage of the store left later payments at risk](uc1-an-upgrade-in-an-outage-of-the-store.md)
-- [UC2. One member without `objects.url` let blocks become final with no copy (narrowed)](uc2-a-member-without-the-store-opened-the-gate.md)
+- [UC2. One member without `objects.url` let blocks become final with no copy](uc2-a-member-without-the-store-opened-the-gate.md)
 - [UC3. Parity mended nothing while the store took no write](uc3-parity-needed-a-store-that-takes-writes.md)
 - [UC4. A lost keyed payment was never made again if its account had a new owner since](uc4-a-keyed-payment-before-a-new-owner.md)
 - [UC5. A thief's thaw cancelled a freeze at a restore](uc5-a-thaw-cancelled-a-freeze-at-a-restore.md)
@@ -731,11 +735,29 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [UD1, UE7. A rebuild undid an appointment or a dismissal that had exited 0](ud1-a-dismissal-that-a-rebuild-undid.md)
 - [UE1 to UE5. A last backup or a restore passed over what had survived](ue4-a-restore-passed-over-sound-disks.md)
 - [UF1, UF3. Two new guards took silence for a good answer](uf1-silence-passed-for-an-answer.md)
-- [UF2. A last backup stops at a move whose source still runs (open)](uf2-a-last-backup-stops-at-an-arrival.md)
+- [UF2. A last backup stopped at a move whose source still ran](uf2-a-last-backup-stops-at-an-arrival.md)
 - [UF4. A backup after a thief's thaw hid the freeze in the one before](uf4-a-later-backup-hid-a-freeze.md)
+- [UF5. `kedge upgrade` took an empty mount point for a store with every block](uf5-an-empty-mount-point-passed-for-a-store.md)
 - [UG1. A line that a capture had paid was paid again once its reference was respelled](ug1-captured-line-paid-again-when-respelled.md)
 - [UG2. A capture with a reference of its own got the file of its hold's line refused](ug2-capture-with-a-reference-refused-its-file.md)
-- [UG3. A late follower from now needs every shard](ug3-a-late-follower-needs-every-shard.md)
+- [UG3. A start from now skipped events, needed every shard, or was refused](ug3-a-late-follower-needs-every-shard.md)
 - [UG4. `kedge events --from now --follow` skipped events after a slow start](ug4-the-events-command-starts-late.md)
-- [US1, US2. Two fresh seeds fail (open)](us1-two-seeds-that-fail.md)
+- [UH1. A write from a bucket that had moved answered 5 s after its timeout](uh1-a-write-after-a-move-outlasted-its-timeout.md)
+- [UH2. A plain transfer from a till was credited to a closed account](uh2-a-closed-account-was-paid-from-a-till.md)
+- [UH3. A dealer's payment into a till could be refunded](uh3-a-dealers-payment-into-a-till-was-refunded.md)
+- [UH4. A read of a key said `replayed: true`](uh4-a-read-said-replayed.md)
+- [UH5. A kept period with no lines came without `brought_forward`](uh5-an-empty-period-lacked-its-balance.md)
+- [UI1. A relay that was killed while it saved forgot how far its other accounts were](ui1-a-killed-relay-forgot-how-far-it-was.md)
+- [UI2. A respelled line was paid while its hold was open](ui2-respelled-line-paid-while-its-hold-was-open.md)
+- [UI3. One capture was reported as the payment of two lines](ui3-one-capture-counted-for-two-lines.md)
+- [UJ1, UJ2, UJ3. Backups were compared as wholes](uj1-backups-were-compared-as-wholes.md)
+- [UJ4. A suspension that was over came back at a restart](uj4-a-suspension-that-was-over.md)
+- [UJ5. No last backup could be made once a new shard was lost](uj5-no-last-backup-after-a-new-shard-was-lost.md)
+- [UJ6. One damaged checkpoint hid four sound disks from a last backup](uj6-one-damaged-checkpoint-hid-four-sound-disks.md)
+- [UL1. A test read a member's status too soon after its restart](ul1-a-status-read-too-soon-after-a-restart.md)
+- [UN3. Two lines that were both paid were refused as one payment](un3-two-paid-lines-were-refused-as-one-payment.md)
+- [US1. A checkpoint was built on a parent that had been replaced](us1-a-checkpoint-built-on-a-replaced-parent.md)
+- [US2. A long audit passed for a livelock](us2-an-audit-passed-for-a-livelock.md)
+- [VF1. A lie in the keyed check changed the wrong payment](vf1-a-lie-that-changed-the-wrong-payment.md)
+- [VF2. `kedge dev` gave up on a slow first switch of level](vf2-dev-gave-up-on-a-slow-switch.md)
 - [W33 and TN1. Refunds that a payee signed added up to more than their leg](w33-refunds-beyond-their-leg.md)
