@@ -425,6 +425,9 @@ fn one_capture_is_not_the_payment_of_two_lines() {
     capture(&dev, &dev.ask("hold place 1 12 50 --reference jan/rent"), 50, Some("feb/rent"));
     let text = format!("{HEADER}\n1,12,50,jan/rent\n1,12,50,feb/rent\n");
     refuse(&mut pay(&dev, "payouts.csv", &text), "take one of the two lines out");
+    dev.ask("pay 1 12 50 --reference jan/rent");
+    succeed(&mut pay(&dev, "payouts.csv", &text));
+    assert_eq!(balance(&dev, 12), BALANCE + 100);
 }
 
 #[test]

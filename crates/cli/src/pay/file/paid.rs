@@ -106,13 +106,19 @@ impl<'a> Paid<'a> {
                 it.leg()
                     == Request { reference: it.reference, ..request }.with_nonce(it.nonce).leg()
             };
+            // A leg of a capture belongs to the line that has its own reference, if there is one.
+            let is_free = |it: Transfer| {
+                [payout.strict_reference, request.reference].contains(&it.reference)
+                    || !self.exact.contains_key(&it.reference.0)
+            };
             // A hold and its capture can both have the reference.
-            if let Some(&(paid, recorded)) = all.iter().find(|it| is_same(it.0)).or(all.first()) {
+            let best =
+                all.iter().min_by_key(|it| (!is_same(it.0), is_same(it.0) && !is_free(it.0)));
+            if let Some(&(paid, recorded)) = best {
                 let (id, amount, payee) = (paid.id(), paid.amount, paid.payee);
                 ensure!(is_same(paid), "{id} has paid this reference, as {amount} to {payee}");
-                let is_own = [payout.strict_reference, request.reference].contains(&paid.reference);
                 ensure!(
-                    is_own || !self.exact.contains_key(&paid.reference.0),
+                    is_free(paid),
                     "{id} has captured the hold with this reference, and has another line's. It is \
                      one payment, so take one of the two lines out"
                 );
