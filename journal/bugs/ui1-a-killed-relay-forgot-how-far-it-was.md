@@ -10,7 +10,7 @@ Each save wrote the cursor, even with the same line, and that voids `NAME.ahead`
 
 ## Fix
 
-A cursor that has not moved is left alone, so such a save is one rename. The gap remains when the hindmost account moves on. A crash in it repeats events, and stops the endpoint only if a second account has also waited until its events were pruned.
+While some account is behind, a cursor that has not moved is left alone, so such a save is one rename. Every save still writes a file, so a start finds a folder that cannot be written. The gap remains when the hindmost account moves on. A crash in it repeats events, and stops the endpoint only if a second account has also waited until its events were pruned.
 
 ## Test
 

@@ -78,7 +78,8 @@ impl CursorFile {
             };
             let line = progress.cursor().text(ledger) + "\n";
             // Writing the cursor voids the other file until that is written too.
-            if fs::read(&path).ok().as_deref() != Some(line.as_bytes()) {
+            let is_unmoved = || fs::read(&path).is_ok_and(|it| it == line.as_bytes());
+            if progress.behind.is_empty() || !is_unmoved() {
                 kedge_files::write_file(&path, line, kedge_files::PUBLIC)?;
             }
             let ahead = path.with_extension(AHEAD);
