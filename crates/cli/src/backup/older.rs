@@ -1,6 +1,6 @@
 //! An earlier backup of the same ledger, which a new one can build on.
 
-use std::{cmp::Reverse, fs, path::Path};
+use std::{cmp::Reverse, fs, path::Path, sync::Arc};
 
 use anyhow::{Result, ensure};
 use kedge_ledger::{Anchor, Bundle, Evidence, Genesis, Height, Residents, Scan, Sequence, ShardId};
@@ -10,8 +10,12 @@ use super::{
     folder::{Folder, Part},
     keys::KeysWriter,
     notes::Notes,
+    reading,
+    survivors::Survivors,
 };
+use crate::output;
 
+#[derive(Clone)]
 pub(super) struct Older {
     pub(super) folder: Folder,
     pub(super) anchors: Vec<Anchor>,
@@ -38,6 +42,33 @@ impl Older {
         let mut backups = Vec::from_iter(backups);
         backups.sort_by_key(|it| it.anchors.iter().map(|it| it.header.height().0).sum::<u64>());
         backups
+    }
+
+    /// Leaves out those that fail their audit. None is audited that a sound one has overtaken on
+    /// every shard.
+    pub(super) async fn without_damaged(
+        all: &[Self],
+        genesis: &Arc<Genesis>,
+        survivors: &Survivors<'_>,
+    ) -> Vec<Self> {
+        let mut kept = Vec::<Self>::new();
+        for older in all.iter().rev() {
+            if !kept.iter().any(|it| it.has_reached(older))
+                && let Err(error) =
+                    reading::check(genesis, older.folder.clone(), &[], Some(survivors)).await
+            {
+                output::remark!("WARNING: {} is left out: {error:#}.", older.folder.0.display());
+            } else {
+                kept.insert(0, older.clone());
+            }
+        }
+        kept
+    }
+
+    fn has_reached(&self, other: &Self) -> bool {
+        let mut pairs = self.anchors.iter().zip(&other.anchors);
+        self.anchors.len() >= other.anchors.len()
+            && pairs.all(|(own, other)| own.header.height() >= other.header.height())
     }
 
     /// Those of `all` that have `shard`, each with its block. The latest block comes first.

@@ -163,7 +163,7 @@ impl<'a> Search<'a> {
                     })
                 }
             };
-            let best = self.or_older(shard, newest, roster)?;
+            let best = self.or_older((shard, None), newest, roster)?;
             let saved = best.0.header.height().0;
             if saved < last {
                 output::remark!(
@@ -200,16 +200,16 @@ impl<'a> Search<'a> {
         });
         let origin = || origin_anchor(self.client.genesis(), shard, roster);
         self.or_older(
-            shard,
+            (shard, Some(end)),
             found.ok().map(|(anchor, it)| (anchor.unwrap_or_else(origin), it)),
             roster,
         )
     }
 
-    /// What was `found` of a shard, unless an older backup has a later block.
+    /// What was `found` of a shard, unless an older backup has a later block that is before any `end`.
     fn or_older(
         &self,
-        shard: ShardId,
+        (shard, end): (ShardId, Option<Height>),
         found: Option<(Anchor, Remains<'a>)>,
         roster: &RosterEvidence,
     ) -> Result<(Anchor, Remains<'a>)> {
@@ -217,6 +217,9 @@ impl<'a> Search<'a> {
         for (anchor, older) in Older::by_block_of(self.older, shard) {
             if Some(anchor.header.height()) <= reached {
                 break;
+            }
+            if end.is_some_and(|end| anchor.header.height() >= end) {
+                continue;
             }
             match older.check_accounts(anchor) {
                 Ok(()) => return Ok((anchor.clone(), Remains::Older(older))),

@@ -145,6 +145,31 @@ fn backups_that_are_each_ahead_on_another_shard_both_count_in_a_backup_and_in_a_
     assert_both_count("");
 }
 
+/// Cuts one `file` of the newer of two backups short, and loses nodes. Gives the restored ledger.
+fn salvage_beside_a_damaged_backup(file: &str, lost: &str) -> Dev {
+    let old = without_a_store();
+    old.ask("backup monday");
+    old.ask("pay 1 2 700");
+    old.ask("pay 6 8 1 --wait final");
+    old.ask("backup tuesday");
+    fs::write(old.path().join("tuesday").join(file), "").unwrap();
+    old.ask("pay 6 4 7 --wait final");
+    salvage(&old, &[lost]);
+    restored_with(old.into_folder().path(), "--partial")
+}
+
+#[test]
+fn a_backup_whose_receipts_are_damaged_does_not_stop_a_last_backup() {
+    let dev = salvage_beside_a_damaged_backup("receipts-1.bin", "shard-1");
+    assert_eq!(["1", "2", "4"].map(|it| balance(&dev, it)), [BALANCE, BALANCE, BALANCE + 7]);
+}
+
+#[test]
+fn a_backup_whose_sound_shard_fits_no_other_backup_does_not_stop_a_last_backup() {
+    let dev = salvage_beside_a_damaged_backup("accounts-1.bin", "shard");
+    assert_eq!(["1", "2"].map(|it| balance(&dev, it)), [BALANCE, BALANCE]);
+}
+
 #[test]
 fn a_lost_payment_that_was_spent_is_advanced_by_its_payer_if_the_treasury_is_empty() {
     let old = without_a_store();

@@ -88,6 +88,18 @@ fn a_bucket_that_has_left_a_lost_shard_sets_back_only_what_came_after_it_and_res
 }
 
 #[test]
+fn a_shard_is_set_back_past_a_damaged_backup_that_has_it_after_the_arrival() {
+    let old = without_a_store();
+    old.ask("backup monday");
+    old.ask("pay 2 4 7 --wait final");
+    move_to(&old, 1, 0);
+    old.ask("backup tuesday");
+    fs::write(old.path().join("tuesday/accounts-1.bin"), "").unwrap();
+    salvage(&old, &["shard-1"]);
+    assert_eq!(balance(&restored_with(old.into_folder().path(), "--partial"), "4"), BALANCE + 7);
+}
+
+#[test]
 fn a_lost_shard_that_was_added_since_the_last_backup_is_saved_as_it_began() {
     let old = Dev::start(&["--shards=1", "--set=objects.url=\"\""]);
     succeed(kedge(["dev-grow", "--shards=2", "--dir"]).arg(old.path()));
