@@ -149,6 +149,48 @@ fn blocks_that_become_final_during_the_switch_to_level_4_are_deposited() -> Chec
     Ok(())
 }
 
+/// The store goes before the level rises, and `blocks` become final meanwhile.
+fn switched_in_an_outage(blocks: usize) -> Check<Run> {
+    let mut plan = plan(2);
+    plan.settings.objects.local_blocks = 10_000;
+    let mut run = Run::started(plan)?;
+    run.pay(0, 1)?;
+    run.finalise_all()?;
+    run.run_for(seconds(3))?;
+    run.objects().set_weather(Weather::Down);
+    for _ in 0..blocks {
+        run.write_lines(1)?;
+        run.await_all_final()?;
+    }
+    run.make(Growth::Level)?;
+    Ok(run)
+}
+
+/// UM2. Only its memory tells a member that it owes the blocks from before the switch.
+#[test]
+#[should_panic(expected = "the object store cannot give it")]
+fn blocks_of_the_switch_to_level_4_are_deposited_though_their_members_restart_just_after_it() {
+    let story = || {
+        let mut run = switched_in_an_outage(2)?;
+        run.restart_all(committee(0))?;
+        run.write_lines(3)?;
+        run.assert_outlasts_its_shard()
+    };
+    story().unwrap();
+}
+
+/// UM2. The main shard has forgotten the anchors of the first of them.
+#[test]
+#[should_panic(expected = "the object store cannot give it")]
+fn blocks_of_the_switch_to_level_4_are_deposited_though_there_are_forty() {
+    let story = || {
+        let mut run = switched_in_an_outage(40)?;
+        run.write_lines(3)?;
+        run.assert_outlasts_its_shard()
+    };
+    story().unwrap();
+}
+
 /// UF5. `kedge upgrade` goes by this counter.
 #[test]
 fn a_block_in_an_empty_mount_point_never_counts_as_stored() -> Check {
