@@ -12,11 +12,11 @@ With the first of two tellers paused, Python and TypeScript never gave the first
 
 ## Fix
 
-A page from `now` has the ledger's `time`. The follower counts back by its own stopwatch, and starts there, as [UG3](ug3-a-late-follower-needs-every-shard.md) describes. Sending the wait with each retry would not do, since a paused teller can also answer the first attempt late.
+A page from `now` has the ledger's `time`. If it took over 250 ms, the follower counts back by its own stopwatch, and starts there, as [UG3](ug3-a-late-follower-needs-every-shard.md) describes. Sending the wait with each retry would not do, since a paused teller can also answer the first attempt late.
 
 ## Cost
 
-A follower makes one more call, and can get a few earlier events. It still starts late at a teller of an earlier release, or one that has never had any shard's time.
+A late follower makes one more call, and can get a few earlier events. It still starts late at a teller of an earlier release, or one that has never had any shard's time.
 
 ## Tests
 

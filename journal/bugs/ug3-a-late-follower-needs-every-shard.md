@@ -15,7 +15,7 @@
 
 ## Fix
 
-`Client::cut_as_of` is the one rule: the newest final cut with no record from the moment on. Every start from `now` passes it, with no threshold. A caller that had to ask again names the moment as `now@TIME`.
+`Client::cut_as_of` is the one rule: the newest final cut with no record from the moment on. Every start from `now` that takes over 250 ms passes it. At first prompt ones did too, which caused [UN1](un1-a-follower-threw-its-first-page-away.md) and [UN4](un4-a-wrong-clock-moved-now.md). A caller that had to ask again names the moment as `now@TIME`.
 
 Main blocks have no times. So each main member's status now says how long it has known each shard's newest final block. If two knew it before the moment, that shard is not asked. Otherwise the shard gives its first record from then on.
 
@@ -25,11 +25,11 @@ The relay keeps its own `now`, which is the time of its file.
 
 ## Cost
 
-A start from `now` reads a second cut and five statuses, and asks each busy shard once. The clients' `follow("now")` always makes one more call. A teller of 249b0461 refuses `now@`, but gives no `time` either, so only a caller that goes between tellers of both releases can meet that.
+A late start from `now` reads a second cut and five statuses, and asks each busy shard once. A late `follow("now")` makes one more call. A teller of 249b0461 refuses `now@`, but gives no `time` either, so only a caller that goes between tellers of both releases can meet that.
 
 ## What is left
 
-An idle shard is still needed if four main members have restarted since the moment, or run 249b0461. Nobody that runs then knows when its last block became final. That is a loud stop. The moment is as exact as clocks are compared, which is to 100 ms.
+An idle shard is still needed if four main members have restarted since the moment, or run 249b0461. Nobody that runs then knows when its last block became final. That is a loud stop. A start can be up to 250 ms late without counting back. What counting back still gets wrong is in UN1 and UN4.
 
 ## Tests
 

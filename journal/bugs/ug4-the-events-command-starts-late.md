@@ -12,7 +12,7 @@ It counted back to its own start only after a failed attempt.
 
 ## Fix
 
-It also did so after one that took over a second. The fix of [UG3](ug3-a-late-follower-needs-every-shard.md) replaced that: it now always starts from when it began.
+It also did so after one that took over a second. The fix of [UG3](ug3-a-late-follower-needs-every-shard.md) replaced that: it now counts back after 250 ms.
 
 ## Cost
 

@@ -8,7 +8,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 from ledger import ROOT, eventually
-from test_events import EVENT_SOURCE, follow, messages, read
+from test_events import EVENT_SOURCE, follow, messages, page, read
 from test_resends import MAIN, second_teller
 from test_webhooks import configure, receiver
 
@@ -44,6 +44,24 @@ def test_an_event_source_that_is_told_to_come_back_starts_at_the_ledgers_time(
         _, start = messages(follow(wrong, "now", EVENT_SOURCE))
     paid = teller.pay(6, 8, 1).json()["id"]
     assert [it["data"]["transfer"] for it in read(teller, start["id"])] == [paid] * 2
+
+
+def test_counting_back_needs_no_shard_for_the_time_once_the_teller_has_had_it(
+    ledger, teller, tmp_path
+):
+    with second_teller(ledger, teller.token, tmp_path / "log") as fresh:
+        # A hold gives it the time before anyone reads events.
+        body = {"from": "2", "to": "4", "amount": "1", "timeout_ms": 60_000}
+        assert fresh.call("POST", "/v1/holds", {"Idempotency-Key": fresh.url}, json=body).ok
+
+        def is_served():
+            # A first read gets the roster, which needs a shard.
+            page(fresh, "beginning", limit=1)
+            with ledger.paused(*(it for it in ledger.nodes if it.startswith("shard-"))):
+                # Whenever the last block becomes final, it is before this moment.
+                return page(fresh, "now@2100-01-01").ok
+
+        eventually(is_served)
 
 
 def test_an_event_source_starts_at_the_ledgers_time_while_no_node_answers(ledger, teller, wrong):

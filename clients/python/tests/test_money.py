@@ -158,6 +158,28 @@ def test_a_follower_from_now_misses_nothing_that_is_paid_while_its_teller_hangs(
         assert next(it.data.transfer for it in events if it.data.transfer in paid) == paid[0]
 
 
+def test_a_follower_keeps_its_first_page_if_counting_back_starts_later(ledger, monkeypatch):
+    teller, send, paid = kedge.Teller(*ledger.access, timeout=PATIENCE), httpx.Client.send, []
+
+    def pass_over(client, request, **options):
+        if request.url.params.get("from") == "now":
+            time.sleep(0.5)
+            return send(client, request, **options)
+        monkeypatch.undo()
+        # As if this payment were from before the moment, and had only now become final.
+        paid.append(teller.pay(6, 8, 1).id)
+        if request.url.params["from"].startswith("now@"):
+            request.url = request.url.copy_set_param("from", "now")
+        response = send(client, request, **options)
+        paid.append(teller.pay(6, 8, 1).id)
+        return response
+
+    monkeypatch.setattr(httpx.Client, "send", pass_over)
+    with teller:
+        events = (it for page in teller.follow("now") for it in page.events)
+        assert next(it.data.transfer for it in events if it.data.transfer in paid) == paid[0]
+
+
 def test_currencies_are_exchanged_swept_and_followed_from_a_cursor(teller):
     cursor = teller.events("now").next
     euros, dealer_euros = open_account(teller, 100), open_account(teller)

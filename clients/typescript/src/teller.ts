@@ -17,6 +17,8 @@ const MAX_BATCH = 1000;
 const POLL_MS = 100;
 /** A follower gets an empty page after so long, so that its saved cursor outruns pruning. */
 const MAX_SILENCE_MS = 5000;
+/** A page from `"now"` that takes longer may stand for a later moment than the follower meant. */
+const MAX_DELAY_MS = 250;
 
 export type WaitFor = "acknowledged" | "final" | "credited" | "settled";
 
@@ -203,20 +205,24 @@ export class Teller {
     let { cursor } = options;
     const began = performance.now();
     let silenceEnd = began + MAX_SILENCE_MS;
+    const nextPage = async (): Promise<EventPage> => {
+      const page = await this.events({ ...options, cursor });
+      const waitedMs = performance.now() - began;
+      if (cursor !== "now" || !page.time || waitedMs <= MAX_DELAY_MS) {
+        return page;
+      }
+      const asked = `now@${timestamp(new Date(page.time.getTime() - waitedMs))}`;
+      // Counting back passes over older records that have become final since the first page.
+      return earlier(page, await this.events({ ...options, cursor: asked }));
+    };
     while (!options.signal?.aborted) {
-      const page = await this.events({ ...options, cursor }).catch((error: unknown) => {
+      const page = await nextPage().catch((error: unknown) => {
         if (!options.signal?.aborted) {
           throw error;
         }
       });
       if (!page) {
         return;
-      }
-      const waitedMs = performance.now() - began;
-      if (cursor === "now" && page.time) {
-        // The teller may have had the call late.
-        cursor = `now@${timestamp(new Date(page.time.getTime() - waitedMs))}`;
-        continue;
       }
       cursor = page.next;
       if (page.events.length > 0 || performance.now() >= silenceEnd) {
@@ -339,4 +345,10 @@ function isUrl(text: string): boolean {
   const url = new URL(text);
   const hasExtras = url.href !== url.origin + url.pathname || url.pathname.split("/").includes("v1");
   return ["http:", "https:"].includes(url.protocol) && !hasExtras;
+}
+
+/** The page that starts earlier. Cursors sort as their events do, and `next` comes after the event that has it as its id. */
+function earlier(first: EventPage, second: EventPage): EventPage {
+  const start = (page: EventPage) => page.events[0]?.id ?? `${page.next}+`;
+  return start(second) < start(first) ? second : first;
 }

@@ -342,3 +342,23 @@ test("a follower from now misses nothing that is paid while its teller hangs", a
   }
   assert.ok(seen.includes(missed.id));
 });
+
+test("a follower keeps its first page if counting back starts later", async () => {
+  let missed, later;
+  const answerLate = (...request) => sleep(500).then(() => fetch(...request));
+  const client = faulty(answerLate, async (url, options) => {
+    // As if this payment were from before the moment, and had only now become final.
+    missed = await teller.pay({ from: 96, to: 98, amount: 1n });
+    const response = await fetch(String(url).replace(/from=now[^&]*/, "from=now"), options);
+    later = await teller.pay({ from: 96, to: 98, amount: 1n });
+    return response;
+  });
+  const seen = [];
+  for await (const page of client.follow({ cursor: "now" })) {
+    seen.push(...page.events.map((it) => it.data.transfer));
+    if (later && seen.includes(later.id)) {
+      break;
+    }
+  }
+  assert.ok(seen.includes(missed.id));
+});

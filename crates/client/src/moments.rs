@@ -1,5 +1,5 @@
-//! The one rule for a start from "now": nothing that is recorded after that moment is skipped, however
-//! late the ledger answers.
+//! The one rule for a late start from "now": nothing that is recorded after that moment is skipped,
+//! however late the ledger answers.
 //!
 //! Main blocks have no times, so each shard must say where its records from then on begin. But a
 //! shard whose newest final block is older than the moment has none, and the main members can tell

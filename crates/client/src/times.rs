@@ -69,6 +69,13 @@ impl Client {
         Some(Timestamp(time_us.try_into().unwrap_or(0)))
     }
 
+    /// Takes what `other` knows of the ledger's time, unless this client has had it itself.
+    pub fn learn_time_from(&self, other: &Self) {
+        let theirs = *other.access.network.skew.lock();
+        let mut own = self.access.network.skew.lock();
+        *own = own.or(theirs);
+    }
+
     async fn compare_clocks(&self) -> i64 {
         let shards = || self.access.network.shards();
         let members =

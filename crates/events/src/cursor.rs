@@ -30,9 +30,10 @@ pub struct Position {
 pub enum Start {
     /// At the ledger's first event.
     Beginning,
-    /// After the newest anchored height that has nothing from after the reader asked.
+    /// After the newest anchored height. If that is slow to come, after the newest that has nothing
+    /// from after the reader asked.
     Now,
-    /// Where `Now` would have begun at this time, for a reader that has had to ask again.
+    /// A late `Now`, for a reader that first asked at this time.
     NowAt(Timestamp),
     /// After the last anchored height that has nothing from this time on.
     Time(Timestamp),

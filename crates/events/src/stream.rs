@@ -23,6 +23,8 @@ use crate::{
 
 /// How often the main shard is asked for its newest cut, while readers wait for one.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A cut that comes within this time is `now`. Counting back from a later one rests on shards' clocks.
+const MAX_DELAY: Duration = Duration::from_millis(250);
 
 type Answer<T> = Result<T, Error>;
 type Fetch = Shared<BoxFuture<'static, Answer<Arc<Checked>>>>;
@@ -84,7 +86,7 @@ impl<S: Source> Stream<S> {
 
     /// A reader that has before it every event which was final when this was called.
     pub async fn open(self: &Arc<Self>, start: Start, filter: Filter) -> Answer<Reader<S>> {
-        self.open_since(std::time::Instant::now(), start, filter).await
+        self.open_since(Instant::now().into_std(), start, filter).await
     }
 
     /// The same, for a reader that first `asked` earlier. That instant is its [`Start::Now`].
@@ -94,14 +96,15 @@ impl<S: Source> Stream<S> {
         start: Start,
         filter: Filter,
     ) -> Answer<Reader<S>> {
-        let newest = self.newest(Duration::ZERO).await?;
+        let (asked, newest) = (Instant::from_std(asked), self.newest(Duration::ZERO).await?);
         let as_of = async |moment| {
             let height = self.source.height_as_of(moment).await?;
             Answer::Ok(Position::end_of(height.min(newest.anchored)))
         };
         let after = match start {
             Start::Beginning => Position::end_of(MainHeight(0)),
-            Start::Now => as_of(Moment::Instant(asked.into())).await?,
+            Start::Now if asked.elapsed() <= MAX_DELAY => Position::end_of(newest.anchored),
+            Start::Now => as_of(Moment::Instant(asked)).await?,
             Start::NowAt(time) => as_of(Moment::Time(time)).await?,
             Start::Time(time) => Position::end_of(self.source.height_before(time).await?),
             Start::After(position) if position.anchored() <= newest.anchored => position,

@@ -125,6 +125,8 @@ fn a_follower_whose_first_question_stalls_misses_nothing_and_needs_no_idle_shard
     let mut command = proxy.kedge("events --from now --follow --timeout 100");
     let mut follower = Process(command.stdout(Stdio::piped()).spawn().unwrap());
     has_asked.recv().unwrap();
+    // The start is late, however quick the payment is.
+    std::thread::sleep(std::time::Duration::from_millis(300));
     let payment = dev.command_line("pay 2 4 5 --reference sale --wait final").output();
     paid.set(()).unwrap();
     assert!(payment.unwrap().status.success());

@@ -56,6 +56,7 @@ const STREAM_HEADERS: [(&str, &str); 3] = [
 /// What a teller's readers of events share.
 pub(crate) struct Events {
     runtime: Option<Runtime>,
+    client: Client,
     stream: Arc<Stream<Ledger>>,
     places: Places,
     own_clock: OwnClock,
@@ -94,7 +95,8 @@ impl Events {
         };
         Ok(Self {
             runtime: Some(runtime),
-            stream: Stream::of(client),
+            stream: Stream::of(client.clone()),
+            client,
             places: Places::default(),
             own_clock: OwnClock::start(),
             is_stopping: watch::Sender::new(false),
@@ -155,6 +157,8 @@ impl Caller {
         let buckets = buckets.map(|text| text.parse()).transpose().map_err(Problem::malformed)?;
         let filter = Filter { buckets, accounts: self.permit.accounts.clone() };
         let from = from.as_deref().unwrap_or("beginning");
+        // Counting back needs the time, and every shard may be down by now.
+        self.app.events.client.learn_time_from(&self.app.client);
         let start = match self.app.events.own_clock.read(from, self.began) {
             Some(reading) => self.start_for(&reading, &filter).await?,
             None => Start::parse(from, self.app.client.genesis().id())?,

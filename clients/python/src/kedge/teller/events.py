@@ -12,6 +12,8 @@ from .requests import digits, timestamp
 POLL_SECONDS = 0.1
 # A follower gets an empty page after so long, so that its saved cursor outruns pruning.
 MAX_SILENCE_SECONDS = 5.0
+# A page from "now" that takes longer may stand for a later moment than the follower meant.
+MAX_DELAY_SECONDS = 0.25
 
 Start = str | datetime | None
 """A cursor, a time, `"now"`, or None for the beginning."""
@@ -42,12 +44,18 @@ def wait_for_events(
     while True:
         page = yield from events(caller, cursor, buckets=buckets, limit=limit)
         waited = time.monotonic() - began
-        if cursor == "now" and page.time:
-            # The teller may have had the call late.
-            cursor = f"now@{timestamp(page.time - timedelta(seconds=waited))}"
-            continue
+        if cursor == "now" and page.time and waited > MAX_DELAY_SECONDS:
+            asked = f"now@{timestamp(page.time - timedelta(seconds=waited))}"
+            again = yield from events(caller, asked, buckets=buckets, limit=limit)
+            # Counting back passes over older records that have become final since the first page.
+            page = min(page, again, key=_start_of)
         if page.events or waited >= MAX_SILENCE_SECONDS:
             return page
         if not page.more:
             yield POLL_SECONDS
         cursor = page.next
+
+
+def _start_of(page: EventPage) -> tuple[str, bool]:
+    """Cursors sort as their events do, and `next` comes after the event that has it as its id."""
+    return (page.events[0].id, False) if page.events else (page.next, True)

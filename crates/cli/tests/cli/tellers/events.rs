@@ -43,6 +43,8 @@ fn a_stream_whose_opening_is_slow_misses_nothing_and_needs_no_idle_shard() {
     });
     let mut lines = open("now");
     has_asked.recv().unwrap();
+    // The start is late, however quick the payment is.
+    std::thread::sleep(std::time::Duration::from_millis(300));
     let pay = |reference| {
         let line = format!("pay 2 4 5 --reference {reference} --wait final --cluster direct.toml");
         kedge(line.split(' ')).args(["--timeout", "100"]).current_dir(dev.path()).output()
