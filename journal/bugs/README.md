@@ -755,7 +755,13 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [UJ5. No last backup could be made once a new shard was lost](uj5-no-last-backup-after-a-new-shard-was-lost.md)
 - [UJ6. One damaged checkpoint hid four sound disks from a last backup](uj6-one-damaged-checkpoint-hid-four-sound-disks.md)
 - [UL1. A test read a member's status too soon after its restart](ul1-a-status-read-too-soon-after-a-restart.md)
+- [UL2. A test killed the processes of other tests](ul2-a-test-killed-other-tests-processes.md)
+- [UM1. A damaged backup stopped the last backup](um1-a-damaged-backup-stopped-the-last-one.md)
+- [UM2. An outage within the switch to level 4 can still leave a gap](um2-a-gap-from-an-outage-within-the-switch.md)
+- [UN1. A follower threw its first page away, and skipped events](un1-a-follower-threw-its-first-page-away.md)
+- [UN2. A late reader needed a shard for the time](un2-a-late-reader-needed-a-shard-for-the-time.md)
 - [UN3. Two lines that were both paid were refused as one payment](un3-two-paid-lines-were-refused-as-one-payment.md)
+- [UN4. A shard's wrong clock moved `now`](un4-a-wrong-clock-moved-now.md)
 - [US1. A checkpoint was built on a parent that had been replaced](us1-a-checkpoint-built-on-a-replaced-parent.md)
 - [US2. A long audit passed for a livelock](us2-an-audit-passed-for-a-livelock.md)
 - [VF1. A lie in the keyed check changed the wrong payment](vf1-a-lie-that-changed-the-wrong-payment.md)

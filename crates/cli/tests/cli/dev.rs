@@ -277,3 +277,11 @@ fn a_command_that_nobody_listens_to_goes_on_without_remarks_and_fails_without_re
     assert_eq!(code(&["dev-grow", "--shards", "1"]), Some(1));
     assert_eq!(code(&["seed", "--shard", "0"]), Some(1));
 }
+
+#[test]
+fn a_node_whose_id_has_gone_to_another_process_is_not_alive() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (node, other) = (dev.node("main-0"), dev.node("main-1"));
+    assert!(node.is_alive());
+    assert!(!crate::common::Node { pid: other.pid, ..node }.is_alive());
+}

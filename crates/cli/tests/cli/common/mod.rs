@@ -111,7 +111,21 @@ pub(crate) struct Node {
 impl Node {
     /// Signals the process that `kedge dev` started.
     pub(crate) fn signal(&self, signal: Signal) {
+        assert!(!self.has_lost_its_id(), "{} has ended", self.name);
         kill_process(Pid::from_raw(self.pid).unwrap(), signal).unwrap();
+    }
+
+    /// Whether that process has ended, and another process or thread has been given its id. Tests
+    /// use up all ids within a minute. A process that is ending has a name, but no arguments.
+    fn has_lost_its_id(&self) -> bool {
+        let read = |file| fs::read(format!("/proc/{}/{file}", self.pid)).unwrap_or_default();
+        let (name, arguments) = (read("comm"), read("cmdline"));
+        // They are read in pieces, and so are cut short if it ends meanwhile.
+        if arguments.is_empty() || arguments != read("cmdline") {
+            return !name.is_empty() && name != b"kedge\n";
+        }
+        let folder = self.data_dir.as_os_str().as_encoded_bytes();
+        !arguments.split(|&byte| byte == 0).any(|it| it == folder)
     }
 
     /// Waits until SIGSTOP has reached every thread, so that none changes the folder any more.
@@ -131,14 +145,18 @@ impl Node {
         let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).unwrap_or_default();
         let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).map_or(0, Iterator::count);
         let has_ended = stat.contains(") Z ") && threads <= 1;
-        test_kill_process(Pid::from_raw(self.pid).unwrap()).is_ok() && !has_ended
+        test_kill_process(Pid::from_raw(self.pid).unwrap()).is_ok()
+            && !has_ended
+            && !self.has_lost_its_id()
     }
 
     /// Kills that process, and waits until it is quite gone.
     pub(crate) fn kill(&self) {
         self.signal(Signal::KILL);
         let pid = Pid::from_raw(self.pid).unwrap();
-        eventually("a killed node is reaped", || test_kill_process(pid).err());
+        eventually("a killed node is reaped", || {
+            (test_kill_process(pid).is_err() || self.has_lost_its_id()).then_some(())
+        });
     }
 
     pub(crate) fn command(&self) -> Command {
