@@ -742,7 +742,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [UG2. A capture with a reference of its own got the file of its hold's line refused](ug2-capture-with-a-reference-refused-its-file.md)
 - [UG3. A start from now skipped events, needed every shard, or was refused](ug3-a-late-follower-needs-every-shard.md)
 - [UG4. `kedge events --from now --follow` skipped events after a slow start](ug4-the-events-command-starts-late.md)
-- [UH1. A write from a bucket that had moved answered 5 s after its timeout](uh1-a-write-after-a-move-outlasted-its-timeout.md)
+- [UH1. A write from a bucket that has moved answers 5 s after its timeout (open)](uh1-a-write-after-a-move-outlasts-its-timeout.md)
 - [UH2. A plain transfer from a till was credited to a closed account](uh2-a-closed-account-was-paid-from-a-till.md)
 - [UH3. A dealer's payment into a till could be refunded](uh3-a-dealers-payment-into-a-till-was-refunded.md)
 - [UH4. A read of a key said `replayed: true`](uh4-a-read-said-replayed.md)
@@ -762,6 +762,8 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [UN2. A late reader needed a shard for the time](un2-a-late-reader-needed-a-shard-for-the-time.md)
 - [UN3. Two lines that were both paid were refused as one payment](un3-two-paid-lines-were-refused-as-one-payment.md)
 - [UN4. A shard's wrong clock moved `now`](un4-a-wrong-clock-moved-now.md)
+- [UO1. With one member paused after a move, a write and all its resends got `unknown`](uo1-one-paused-member-after-a-move-gave-unknown.md)
+- [UO2. A refund's cancelled or reused key gets 503 while the leg's shard is down (open)](uo2-a-refunds-cancelled-key-needs-the-legs-shard.md)
 - [US1. A checkpoint was built on a parent that had been replaced](us1-a-checkpoint-built-on-a-replaced-parent.md)
 - [US2. A long audit passed for a livelock](us2-an-audit-passed-for-a-livelock.md)
 - [VF1. A lie in the keyed check changed the wrong payment](vf1-a-lie-that-changed-the-wrong-payment.md)

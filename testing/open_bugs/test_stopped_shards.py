@@ -86,3 +86,17 @@ def test_an_empty_page_needs_no_shard_that_its_account_has_moved_to(site, trigge
         ledger.kill(*members(1))
     answer = ledger.node().trying_for(5).get(f"accounts/2/statement?from={cursor}")
     promise(answer.code == 200, answer)
+
+
+@open_bug("UO2")
+def test_a_refunds_cancelled_key_gives_its_outcome_while_the_legs_shard_is_stopped(site, trigger):
+    ledger = Dev(site, shards=2)
+    payer, payee = ledger.open(100, shard=0), ledger.open(shard=1)
+    sale = ledger.teller.post("transfers", terms(payer, payee, 100, wait_for="settled")).ok()
+    path, refund = f"transfers/{sale['id']}/refunds", {"amount": "10", "timeout_ms": 3000}
+    ledger.teller.post(path, refund, "first").ok()
+    ledger.teller.post(f"accounts/{payee}/keys/second/cancel", {}).ok()
+    if trigger:
+        ledger.kill(*members(0))
+    answer = ledger.teller.trying_for(5).post(path, refund, "second")
+    promise(answer.code == 200, answer)

@@ -41,7 +41,7 @@ impl Caller {
         homes: Vec<(ShardId, BucketId)>,
     ) -> Result<(), Problem> {
         for home in homes {
-            if self.in_time(self.app.directory.follow(home)).await.is_err() {
+            if self.app.directory.follow(home).await.is_err() {
                 let is_read = self.head.method.is_safe();
                 return Err(
                     if is_read { Failure::Unavailable(None) } else { Failure::Unknown }.into()
@@ -53,7 +53,7 @@ impl Caller {
 
     /// Fails if `id` is that of a lost transfer, whose nonce `found` has taken.
     pub(super) async fn ensure_names(&self, id: FullId, found: &Recorded) -> Result<(), Problem> {
-        let is_same = self.in_time(self.rebuild_behind(found)).await? == id.rebuild;
+        let is_same = self.rebuild_behind(found).await? == id.rebuild;
         if is_same { Ok(()) } else { Err(Failure::NotFound.into()) }
     }
 

@@ -195,7 +195,7 @@ impl Caller {
         self.follow_buckets(Vec::from_iter(transfers.iter().map(home))).await?;
         // A currency that the newest roster lacks does not exist, so it is not waited for.
         let can_show = |known: &Currencies| shown.clone().all(|it| known.can_show(it));
-        let is_read = self.in_time(self.app.directory.currencies(can_show)).await.is_ok();
+        let is_read = self.app.directory.currencies(can_show).await.is_ok();
         self.known_with(|known| {
             (is_read || can_show(known)) && transfers.iter().all(|it| known.can_name(it.block))
         })
