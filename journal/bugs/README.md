@@ -764,6 +764,8 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [UN4. A shard's wrong clock moved `now`](un4-a-wrong-clock-moved-now.md)
 - [UO1. With one member paused after a move, a write and all its resends got `unknown`](uo1-one-paused-member-after-a-move-gave-unknown.md)
 - [UO2. A refund's cancelled or reused key gets 503 while the leg's shard is down (open)](uo2-a-refunds-cancelled-key-needs-the-legs-shard.md)
+- [UQ1. Some damage to an earlier backup is not named, or not passed over (open)](uq1-some-damage-to-an-earlier-backup-is-not-named.md)
+- [UQ2. Two lines that are both paid can still be refused as one payment (open)](uq2-two-paid-lines-are-still-refused.md)
 - [US1. A checkpoint was built on a parent that had been replaced](us1-a-checkpoint-built-on-a-replaced-parent.md)
 - [US2. A long audit passed for a livelock](us2-an-audit-passed-for-a-livelock.md)
 - [VF1. A lie in the keyed check changed the wrong payment](vf1-a-lie-that-changed-the-wrong-payment.md)
