@@ -14,7 +14,8 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 KEDGE = Path(os.environ.get("KEDGE", ROOT / "target/debug/kedge")).resolve()
 MIGRATED = ["9ce1192c/whole", "9ce1192c/pruned", "9ce1192c/holed", "9ce1192c/killed"]
-FROZEN = [*MIGRATED, "249b0461/used"]
+USED = ["249b0461/used", "1858dafc/used"]
+FROZEN = [*MIGRATED, *USED]
 
 
 class Thawed(Ledger):

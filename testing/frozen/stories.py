@@ -5,14 +5,23 @@ import shutil
 import signal
 import struct
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .ledger import Json, Ledger, eventually
 from .questions import audit, history, settle
 from .record import Record
-from .used import pay_on_each_shard, record_the_teller, use_the_teller
+from .used import (
+    close_a_payee_under_a_split,
+    cut_an_exchange_short,
+    open_a_distant_dealer,
+    pay_on_each_shard,
+    record_the_teller,
+    terms,
+    use_the_teller,
+)
 
 SMALL = (
     "--accounts 24 --proof-ms 5 --proof-segments 4 --set block.interval_ms=50"
@@ -122,7 +131,11 @@ def killed(ledger: Ledger, record: Record) -> None:
 
 
 def used(ledger: Ledger, record: Record) -> None:
-    """Has been used through a teller. Then shard 0 was lost, and rebuilt from the object store."""
+    """Has been used through a teller. Then shard 0 was lost, and rebuilt from the object store.
+
+    It stops during an outage of the store, with an exchange cut short.
+    """
+    store, away = ledger.folder / "ledger/objects", ledger.folder / "unmounted"
     with ledger.running(f"{SMALL} {SMALL_FILES} --custodial {LASTING_KEYS}"):
         everyday_use(ledger, record)
         use_the_teller(ledger, record)
@@ -132,13 +145,31 @@ def used(ledger: Ledger, record: Record) -> None:
         rebuild_a_shard(ledger)
     with ledger.running():
         pay_on_each_shard(record, "after-the-rebuild")
+        record.send("POST transfers", terms("17", "18", 23), "before-the-move")
+        ledger.ask("move 17 --to 0")
+        with slow_proofs(ledger):
+            close_a_payee_under_a_split(ledger, record)
+        dealer = open_a_distant_dealer(ledger, record)
         record.backup(settle(ledger))
         renew_certificates(ledger)
+        await_the_store(ledger)
+        store.rename(away)
+        pay_on_each_shard(record, "during-the-outage")
         record_the_teller(ledger, record)
+        with slow_proofs(ledger):
+            cut_an_exchange_short(ledger, record, dealer)
         record.ledger_at_rest()
+    away.rename(store)
 
 
 STORIES: list[Callable[[Ledger, Record], None]] = [whole, pruned, holed, killed, used]
+
+
+@contextmanager
+def slow_proofs(ledger: Ledger) -> Iterator[None]:
+    ledger.kedge(f"proof-cost {SLOW_PROOF_MS}")
+    yield
+    ledger.kedge("proof-cost 5")
 
 
 def everyday_use(ledger: Ledger, record: Record) -> None:
@@ -233,9 +264,14 @@ def replace_a_member(ledger: Ledger) -> None:
 
 
 def await_the_store(ledger: Ledger) -> None:
-    newest = f"{ledger.ask('status')['shards'][0]['sealed']:012}"
-    pattern = f"ledger/objects/**/shard-0/blocks/**/{newest}*"
-    eventually("the store has the newest block", lambda: list(ledger.folder.glob(pattern)))
+    patterns = [
+        f"ledger/objects/**/shard-{it['shard']}/blocks/**/{it['sealed']:012}*"
+        for it in ledger.ask("status")["shards"]
+    ]
+    eventually(
+        "the store has the newest blocks",
+        lambda: all(list(ledger.folder.glob(it)) for it in patterns),
+    )
 
 
 def rebuild_a_shard(ledger: Ledger) -> None:

@@ -6,7 +6,7 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
-from .conftest import FROZEN, ROOT
+from .conftest import FROZEN, ROOT, Thawed
 from .ledger import eventually
 from .questions import MAY_QUOTE, answer, customers, differences, export, history, settle
 
@@ -28,7 +28,7 @@ def crosses_the_hole(question):
     return is_even and int(question[2].split(".")[0]) <= 32
 
 
-def changes(ledger, *topics):
+def changes(ledger: Thawed, *topics: str) -> list[str]:
     """Asks the recorded questions again, and lists the values that differ."""
     found = []
     for topic in topics:

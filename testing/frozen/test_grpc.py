@@ -5,7 +5,7 @@ import lzma
 
 import pytest
 
-from .conftest import HERE
+from .conftest import HERE, USED
 from .grpc_calls import call, declarations, served_schema
 from .questions import omit
 
@@ -15,7 +15,7 @@ def frozen(ledger):
     return json.loads(lzma.decompress((HERE / ledger.release / "grpc.json.xz").read_bytes()))
 
 
-@pytest.mark.parametrize("ledger", ["9ce1192c/whole", "249b0461/used"], indirect=True)
+@pytest.mark.parametrize("ledger", ["9ce1192c/whole", *USED], indirect=True)
 class TestGrpc:
     def test_the_schema_has_only_grown(self, ledger, frozen):
         released = declarations(frozen["schema"])
@@ -23,7 +23,7 @@ class TestGrpc:
         assert released - declarations(served_schema(ledger)) == set()
 
     def test_the_answers_are_those_of_the_release(self, ledger, frozen):
-        assert len(frozen["calls"]) > {"9ce1192c": 40, "249b0461": 28}[ledger.release]
+        assert len(frozen["calls"]) > (40 if ledger.release == "9ce1192c" else 28)
         for it in frozen["calls"]:
             answer = call(ledger, frozen["schema"], it["method"], it["request"])
             # A cursor may be spelled in another way. The next call shows that the old one works.

@@ -13,9 +13,9 @@ from threading import Event
 import requests
 
 from .ledger import eventually
+from .machines import unswitched
 from .questions import settle
 from .teller import call, pages
-from .unswitched import unswitched
 from .used import terms
 
 CALLERS = 4
@@ -70,15 +70,17 @@ def test_a_used_ledger_rolls_and_goes_to_level_4_while_exchanges_and_refunds_go_
 
         eventually("more calls are answered", has_gone_on)
 
-    with unswitched(ledger) as restart, ThreadPoolExecutor(CALLERS) as pool:
+    with unswitched(ledger) as machines, ThreadPoolExecutor(CALLERS) as pool:
         before, start = balances(), call(ledger, "GET events?from=now")["next"]
         callers = [pool.submit(market.trade, it) for it in range(CALLERS)]
         try:
             go_on()
             ledger.binary = new
-            for name in [*sorted(os.listdir(ledger.folder / "ledger/data")), "teller"]:
-                restart(name)
+            for node in machines.nodes:
+                machines.restart(node)
                 go_on()
+            machines.stop("teller")
+            machines.start_teller()
             switch = ledger.ask("upgrade")
             assert (switch["level_before"], switch["level"]) == (3, 4)
             for _ in range(5):

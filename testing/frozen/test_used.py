@@ -6,20 +6,16 @@ from datetime import UTC, datetime
 
 import pytest
 
-from .questions import answer, differences, omit, settle
+from .conftest import USED
+from .questions import answer, differences, omit
 from .teller import call
 from .test_frozen import changes
-from .unswitched import unswitched
 from .used import terms
 
 
-@pytest.fixture(scope="class", params=["at its own level", "upgraded"])
+@pytest.fixture(scope="class", params=USED)
 def used(request, thaw):
-    ledger = thaw("249b0461/used")
-    is_upgraded = request.param == "upgraded"
-    with ledger.resumed(teller=True) if is_upgraded else unswitched(ledger):
-        settle(ledger)
-        assert f"at level {4 if is_upgraded else 3}" in ledger.kedge("status")
+    with thaw(request.param).resumed(teller=True) as ledger:
         yield ledger
 
 
@@ -80,17 +76,17 @@ class TestTheTeller:
         assert [available(used, name) for name in ("cust-1", "cust-2")] == [12050, 4700]
 
 
-def test_a_ledger_with_exchanges_goes_to_level_4_and_makes_more(thaw):
+@pytest.mark.parametrize("name", USED)
+def test_a_ledger_with_exchanges_is_upgraded_and_makes_more(thaw, name):
     sell, buy = terms("@alice-eur", "@dealer-eur", 10, "EUR"), terms("@dealer", "@alice", 11)
     names = ["alice-eur", "dealer-eur", "dealer", "alice"]
-    frozen = thaw("249b0461/used")
+    frozen = thaw(name)
     [old] = [it for it in frozen.record["sent"] if it["call"][0] == "POST exchanges"]
 
     def exchange(number):
         return call(frozen, "POST exchanges", {"sell": sell, "buy": buy}, f"deal-{number}")
 
     with frozen.resumed(teller=True) as ledger, ThreadPoolExecutor(8) as pool:
-        assert ledger.ask("upgrade")["level"] == 4
         before = [available(ledger, name) for name in names]
         made = list(pool.map(exchange, range(24)))
         assert {it["status"] for it in made} == {"credited"}
@@ -103,8 +99,9 @@ def test_a_ledger_with_exchanges_goes_to_level_4_and_makes_more(thaw):
         assert ledger.ask("audit")["ok"]
 
 
-def test_an_old_backup_keeps_currencies_names_limits_and_controls(thaw):
-    ledger = thaw("249b0461/used")
+@pytest.mark.parametrize("name", USED)
+def test_an_old_backup_keeps_currencies_names_limits_and_controls(thaw, name):
+    ledger = thaw(name)
     asked = [it for it in ledger.record["answers"]["teller"] if it["question"][0] == "teller_get"]
     kept = [it for it in asked if {"currencies", "available"} & it["answer"].keys()]
     assert len(kept) > 10

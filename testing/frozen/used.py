@@ -1,6 +1,12 @@
 """What a custodian's callers do to a ledger before it is frozen, and what they are told."""
 
-from .ledger import Json, Ledger
+import json
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
+
+from .ledger import Json, Ledger, eventually
 from .questions import settle
 from .record import Record
 from .teller import call, pages
@@ -68,6 +74,44 @@ def pay_on_each_shard(record: Record, key: str) -> None:
         record.send("POST transfers", terms(payer, payee, 19), key)
 
 
+def close_a_payee_under_a_split(ledger: Ledger, record: Record) -> None:
+    """Closes one payee while its leg is on the way from the other shard. Proofs must be slow."""
+    split = {"from": "20", "legs": [{"to": payee, "amount": "8"} for payee in ("21", "22")]}
+    call(ledger, "POST transfers", split | {"wait_for": "acknowledged"}, "partly-returned")
+    record.send("PATCH accounts/21", {"closed": True}, "close-under-a-split")
+    settle(ledger)
+    assert record.send("POST transfers", split, "partly-returned")["status"] == "partly_returned"
+
+
+def open_a_distant_dealer(ledger: Ledger, record: Record) -> int:
+    """Opens `@tourist`, and returns a dealer on the other shard, whose money takes a while to come."""
+    issuers = {it["code"]: it["issuer"] for it in call(ledger, "GET currencies")["currencies"]}
+    shards = ledger.http("/v1/ledger")["bucket_shards"]
+
+    def open_account(name: str, currency: str) -> int:
+        number = int(record.send("POST accounts", {"name": name, "currency": currency})["id"])
+        deposit = terms(issuers[currency], str(number), 1000, currency)
+        record.send("POST transfers", deposit, f"deposit-{name}")
+        return number
+
+    home = shards[open_account("tourist", "EUR") % len(shards)]
+    dealers = (open_account(f"dealer-{nth}", "USD") for nth in count())
+    return next(it for it in dealers if shards[it % len(shards)] != home)
+
+
+def cut_an_exchange_short(ledger: Ledger, record: Record, dealer: int) -> None:
+    """Kills the teller while the dealer's money is on its way to the till. Proofs must be slow."""
+    sell, buy = terms("@tourist", "@dealer-eur", 100, "EUR"), terms(str(dealer), "19", 108)
+    exchange: Json = ["POST exchanges", {"sell": sell, "buy": buy}, "cut-short"]
+    teller = json.loads((ledger.folder / "ledger/teller.json").read_text())
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(call, ledger, *exchange)
+        eventually("the dealer has paid its till", lambda: ledger.balance(dealer) == 1000 - 108)
+        os.kill(teller["pid"], signal.SIGKILL)
+        assert answer.exception(), "the exchange has ended"
+    record.saved["cut_short"] = {"call": exchange, "dealer": dealer}
+
+
 def record_the_teller(ledger: Ledger, record: Record) -> None:
     settle(ledger)
     names = [*NAMES["USD"], *NAMES["EUR"], "cust-1", "cust-2"]
@@ -86,6 +130,7 @@ def record_the_teller(ledger: Ledger, record: Record) -> None:
         record.ask("teller", "teller_statement", f"@{name}", "")
     cursor = call(ledger, "GET accounts/@alice/statement?limit=2")["next"]
     record.ask("teller", "teller_statement", "@alice", cursor)
+    record.saved["cursor_from_now"] = call(ledger, "GET events?from=now")["next"]
     # The thousands of events before the first payment are the openings of lanes.
     events = pages(ledger, "events", "events")
     first = next(nth for nth, it in enumerate(events) if it["type"] == "transfer.debited")

@@ -15,6 +15,11 @@ fn every_encoding_of_249b0461_keeps_its_bytes() {
     assert_eq!(check_corpus("249b0461", &[]), 4980);
 }
 
+#[test]
+fn every_encoding_of_1858dafc_keeps_its_bytes() {
+    assert_eq!(check_corpus("1858dafc", &[]), 5428);
+}
+
 /// Gives the number of files. It passes over the formats that a later build has `replaced`, named as
 /// in the corpus's files.
 ///
