@@ -1,6 +1,6 @@
 //! One encoding for everything that is stored, sent, hashed or signed.
 
-use std::borrow::Borrow;
+use std::{borrow::Borrow, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_locality::Room;
@@ -10,13 +10,13 @@ use kedge_merkle::{Hash, Leaf, Leaves, Tag};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
     /// They were written by a version of Kedge that this one does not understand.
-    #[error("{name} is of version {found}, and this build reads only version {known}")]
+    #[error("{name} is of version {found}, which this build cannot read; its newest is {known}")]
     Version {
         /// What was being read.
         name: &'static str,
         /// The version in the bytes.
         found: u8,
-        /// The version that this build reads.
+        /// The newest version that this build reads.
         known: u8,
     },
     /// They are cut short, run on, or hold a value that is out of range.
@@ -32,11 +32,26 @@ pub enum DecodeError {
 /// A value with exactly one encoding: a version byte, then its fields in Borsh.
 ///
 /// Hashes and signatures cover the name as well, so no value can stand in for one of another kind.
+///
+/// A format gains a field by gaining a version. A value keeps the version that it was made in, since
+/// its hash covers that. So Borsh writes the fields of the value's own [`version`](Self::version),
+/// and reads those of the newest, and [`Versions`] reads the others.
+/// Such a value can be nested in another only as its whole encoding.
 pub trait Format: BorshSerialize + BorshDeserialize {
     /// Unique among formats, and at most 32 bytes.
     const NAME: &'static str;
-    /// Goes up whenever the encoding changes, also that of a field.
+    /// The newest version. It goes up whenever the encoding changes, also that of a field.
     const VERSION: u8 = 1;
+
+    /// The version that this value is written in.
+    fn version(&self) -> u8 {
+        Self::VERSION
+    }
+
+    /// Reads the fields of a version before the newest, unless no stored value can have it.
+    fn decode_earlier(_version: u8, _fields: &[u8]) -> Option<io::Result<Self>> {
+        None
+    }
 
     /// The encoding.
     fn encode(&self) -> Vec<u8> {
@@ -46,14 +61,16 @@ pub trait Format: BorshSerialize + BorshDeserialize {
     /// Reads an encoding, all of it.
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let name = Self::NAME;
-        match bytes {
-            [] => Err(DecodeError::Malformed { name, reason: "it is empty".into() }),
-            [found, ..] if *found != Self::VERSION => {
-                Err(DecodeError::Version { name, found: *found, known: Self::VERSION })
-            }
-            [_, fields @ ..] => borsh::from_slice(fields)
-                .map_err(|error| DecodeError::Malformed { name, reason: error.to_string() }),
-        }
+        let Some((&found, fields)) = bytes.split_first() else {
+            return Err(DecodeError::Malformed { name, reason: "it is empty".into() });
+        };
+        let decoded = if found == Self::VERSION {
+            borsh::from_slice(fields)
+        } else {
+            let unknown = DecodeError::Version { name, found, known: Self::VERSION };
+            Self::decode_earlier(found, fields).ok_or(unknown)?
+        };
+        decoded.map_err(|error| DecodeError::Malformed { name, reason: error.to_string() })
     }
 
     /// The hash of the encoding, tagged with the name.
@@ -73,7 +90,7 @@ pub trait Format: BorshSerialize + BorshDeserialize {
             match value {
                 Some(value) => {
                     let value = value.borrow();
-                    if !leaves.push_short(|room| (Self::VERSION, value).serialize(room)) {
+                    if !leaves.push_short(|room| (value.version(), value).serialize(room)) {
                         with_encoding(value, |bytes| leaves.push(bytes));
                     }
                 }
@@ -88,18 +105,18 @@ pub trait Format: BorshSerialize + BorshDeserialize {
 fn with_encoding<T: Format, R>(value: &T, then: impl FnOnce(&[u8]) -> R) -> R {
     const SHORT_BYTES: usize = 128;
     let mut short = [0; SHORT_BYTES];
-    match Room::fill(&mut short, |room| (T::VERSION, value).serialize(room)) {
+    match Room::fill(&mut short, |room| (value.version(), value).serialize(room)) {
         Some(length) => then(&short[..length]),
         None => {
-            let length = encoded_length(&(T::VERSION, value)) as usize;
+            let length = encoded_length(&(value.version(), value)) as usize;
             then(&write(Vec::with_capacity(length), value))
         }
     }
 }
 
 /// Appends the encoding of `value` to a buffer in memory.
-pub(crate) fn write<W: std::io::Write, T: Format>(mut buffer: W, value: &T) -> W {
-    (T::VERSION, value).serialize(&mut buffer).expect("writing to memory cannot fail");
+pub(crate) fn write<W: io::Write, T: Format>(mut buffer: W, value: &T) -> W {
+    (value.version(), value).serialize(&mut buffer).expect("writing to memory cannot fail");
     buffer
 }
 
@@ -125,13 +142,34 @@ pub fn encoded_length(value: &impl BorshSerialize) -> u64 {
     borsh::object_length(value).expect("no list has 2^32 items") as u64
 }
 
+/// A format of which stored values can have an earlier version than the newest.
+pub trait Versions: Sized {
+    /// The version that this value was made in.
+    fn own_version(&self) -> u8;
+
+    /// Reads the fields of an earlier `version`, if there is such a version.
+    fn read_earlier(version: u8, fields: &[u8]) -> Option<io::Result<Self>>;
+}
+
 /// Gives types their [`Format`] names: `formats!(Header = "header", Proof = "proof" version 2)`.
+/// One that implements [`Versions`] is written `Charter = "genesis" versions 2`.
 #[macro_export]
 macro_rules! formats {
-    ($($type:ty = $name:literal $(version $version:literal)?),+ $(,)?) => {
+    ($($type:ty = $name:literal $(version $version:literal)? $(versions $newest:literal)?),+ $(,)?) => {
         $(impl $crate::Format for $type {
             const NAME: &'static str = concat!("kedge/", $name);
             $(const VERSION: u8 = $version;)?
+            $(
+                const VERSION: u8 = $newest;
+
+                fn version(&self) -> u8 {
+                    $crate::Versions::own_version(self)
+                }
+
+                fn decode_earlier(version: u8, fields: &[u8]) -> Option<std::io::Result<Self>> {
+                    $crate::Versions::read_earlier(version, fields)
+                }
+            )?
         })+
     };
 }

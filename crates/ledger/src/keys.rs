@@ -125,7 +125,7 @@ pub(crate) fn write_name(mut bytes: Vec<u8>, name: &str) -> Vec<u8> {
 
 /// How much [`write_message`] appends.
 pub(crate) fn message_bytes<T: Format>(value: &T) -> usize {
-    size_of::<LedgerId>().saturating_add(format::encoded_length(&(T::VERSION, value)) as usize)
+    size_of::<LedgerId>().saturating_add(format::encoded_length(&(value.version(), value)) as usize)
 }
 
 /// Appends the rest of the [`signing_bytes`].
