@@ -1,6 +1,6 @@
 //! What is fixed when a ledger begins. It is all that anyone needs in order to check evidence.
 
-use std::ops::Range;
+use std::{io, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Deref, Display};
@@ -8,8 +8,9 @@ use kedge_merkle::{Hash, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, BucketMap, CommitteeKeys, Format, Header, Height, MAX_BUNDLE, MAX_SHARDS, PublicKey,
-    Registry, ShardId, State, Summary, Timestamp, at_most, formats,
+    Amount, BucketMap, Clause, CommitteeKeys, Format, Header, Height, Level, MAX_BUNDLE,
+    MAX_SHARDS, Policy, PublicKey, Registry, ShardId, State, Summary, Timestamp, Versions, at_most,
+    formats,
 };
 
 /// The hash of a ledger's [`Charter`]. Every signature covers it.
@@ -78,6 +79,65 @@ pub struct Charter {
     /// The state that each of those shards starts from.
     #[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")]
     pub origins: Vec<Summary>,
+    /// Version 1 has none. Such a ledger begins at [`Level::BASE`], with no policy.
+    #[borsh(serialize_with = "write_founding", deserialize_with = "read_founding")]
+    pub founding: Option<Founding>,
+}
+
+/// The level and the policy that a ledger has from its first block on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Founding {
+    /// No build without this level can run a node of the ledger.
+    pub level: Level,
+    /// It holds until an amendment gives another.
+    pub policy: Policy,
+}
+
+impl Founding {
+    /// That of a new ledger, which has the highest level.
+    pub fn new(policy: Policy) -> Self {
+        Self { level: Level::highest(), policy }
+    }
+
+    /// What makes the roster's first editions.
+    pub(crate) fn clauses(&self) -> [Clause; 2] {
+        [Clause::Level(self.level), Clause::Policy(self.policy)]
+    }
+}
+
+fn write_founding(founding: &Option<Founding>, writer: &mut impl io::Write) -> io::Result<()> {
+    founding.map_or(Ok(()), |founding| founding.serialize(writer))
+}
+
+fn read_founding(reader: &mut impl io::Read) -> io::Result<Option<Founding>> {
+    Founding::deserialize_reader(reader).map(Some)
+}
+
+/// The fields of version 1.
+#[derive(BorshDeserialize)]
+struct FirstCharter {
+    salt: [u8; 32],
+    operator: PublicKey,
+    main: CommitteeKeys,
+    supply: Amount,
+    limits: Limits,
+    registry: Registry,
+    #[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")]
+    origins: Vec<Summary>,
+}
+
+impl Versions for Charter {
+    fn own_version(&self) -> u8 {
+        if self.founding.is_some() { Self::VERSION } else { 1 }
+    }
+
+    fn read_earlier(version: u8, fields: &[u8]) -> Option<io::Result<Self>> {
+        (version == 1).then(|| {
+            let FirstCharter { salt, operator, main, supply, limits, registry, origins } =
+                borsh::from_slice(fields)?;
+            Ok(Self { salt, operator, main, supply, limits, registry, origins, founding: None })
+        })
+    }
 }
 
 impl Charter {
@@ -145,6 +205,9 @@ pub enum CharterError {
     /// A bundle that fits no block would stop its channel for good.
     #[error("a block must have room for two full bundles, and no limit may exceed its default")]
     Limits,
+    /// A later build made the ledger, or the level has no policies.
+    #[error("the ledger was founded at level {0}, which this build cannot start from")]
+    Level(Level),
 }
 
 /// A charter that makes sense, and its id.
@@ -184,12 +247,22 @@ impl Genesis {
         if !charter.limits.are_workable() {
             return Err(CharterError::Limits);
         }
+        if let Some(Founding { level, .. }) = charter.founding
+            && !(Level::VERSIONED..=Level::highest()).contains(&level)
+        {
+            return Err(CharterError::Level(level));
+        }
         Ok(Self { id: LedgerId(charter.hash()), charter })
     }
 
     /// The ledger's id.
     pub fn id(&self) -> LedgerId {
         self.id
+    }
+
+    /// The level that the ledger starts at.
+    pub fn level(&self) -> Level {
+        self.founding.map_or(Level::BASE, |founding| founding.level)
     }
 
     /// Where the buckets are at the start.
@@ -223,4 +296,4 @@ impl Genesis {
     }
 }
 
-formats!(Charter = "genesis");
+formats!(Charter = "genesis" versions 2);

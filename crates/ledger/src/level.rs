@@ -24,18 +24,26 @@ use serde::{Deserialize, Serialize};
 )]
 pub struct Level(pub u8);
 
+impl Default for Level {
+    fn default() -> Self {
+        Self::BASE
+    }
+}
+
 impl Level {
-    /// The level of a ledger that no amendment has raised. The first release is level 1, and a
-    /// migration takes its ledgers to this.
+    /// The level of a ledger whose genesis names none, until an amendment raises it. The first
+    /// release is level 1, and a migration takes its ledgers to this.
     pub const BASE: Self = Self(2);
     /// A node's key can be replaced.
     pub const NEW_KEYS: Self = Self(3);
     /// The rules are stricter, and the roster, files and messages hold what it takes to keep them.
     pub const STRICT: Self = Self(4);
+    /// The roster has the ledger's [`Policy`](crate::Policy), and formats have later versions.
+    pub const VERSIONED: Self = Self(5);
 
     /// The highest level that this build has.
     pub const fn highest() -> Self {
-        Self::STRICT
+        Self::VERSIONED
     }
 
     /// How far it is above [`BASE`](Self::BASE). The versions of a data folder and of the messages

@@ -21,9 +21,9 @@ use kedge_merkle::{Hash, Tag};
 use crate::{
     Account, AccountId, Amendment, Amount, Anchor, Block, BucketId, BucketMap, Bundle, Certified,
     Charter, Checked, Clause, CommitteeKeys, Currency, Digest, Edition, Enrolment, Evidence,
-    Finding, Format, Genesis, Header, Input, Key, KeyedRequest, Leg, Limits, Listing, Location,
-    MAJORITY, MainBlock, MainHeight, Mandate, Move, MoveOrder, NodeId, Nonce, Opening, Openings,
-    Order, OrderId, Orders, Parcel, Piece, Quorum, Reference, Registry, Requests, Roster,
+    Finding, Format, Founding, Genesis, Header, Input, Key, KeyedRequest, Leg, Limits, Listing,
+    Location, MAJORITY, MainBlock, MainHeight, Mandate, Move, MoveOrder, NodeId, Nonce, Opening,
+    Openings, Order, OrderId, Orders, Parcel, Piece, Quorum, Reference, Registry, Requests, Roster,
     RosterEvidence, SEATS, ScopedKey, Sealed, Seat, SecretKey, Seen, ShardId, Signed, State, Step,
     Succession, Timestamp, Transfer, Verdict, VerifierId, check_inputs,
 };
@@ -95,13 +95,22 @@ pub struct Setup {
     pub extra_verifiers: usize,
     /// The accounts at genesis. The supply is their sum.
     pub balances: Vec<(AccountId, Amount)>,
+    /// Without it, the genesis is of version 1.
+    pub founding: Option<Founding>,
 }
 
 impl Setup {
     /// Accounts 0, 1, 2 and so on with these balances, and defaults for the rest.
     pub fn new(shards: usize, balances: impl IntoIterator<Item = u64>) -> Self {
         let balances = (0..).map(account).zip(balances.into_iter().map(Amount)).collect();
-        Self { seed: 0, shards, limits: Limits::default(), extra_verifiers: 0, balances }
+        Self {
+            seed: 0,
+            shards,
+            limits: Limits::default(),
+            extra_verifiers: 0,
+            balances,
+            founding: None,
+        }
     }
 
     /// Makes the ledger, and panics if its charter makes no sense.
@@ -127,6 +136,7 @@ impl Setup {
             limits: self.limits,
             registry,
             origins: origins.iter().map(|state| *state.summary()).collect(),
+            founding: self.founding,
         };
         let genesis = Genesis::new(charter).expect("the setup makes sense");
         let roster = Roster::origin(&genesis);

@@ -144,7 +144,8 @@ impl Opener {
             try_start(&config, folder.clone()).map_err(|it| NodeError::NotMigrated(it.into()))?;
             tracing::info!("migrating the data folder from format {found} to {FORMAT_VERSION}");
         }
-        let level = migrate(&*folder, &owner)?;
+        let level = migrate(&*folder, &owner)?.max(config.genesis.level());
+        kedge_store::raise(&*folder, &owner, level)?;
         let level = NodeLevel::new(level, Some((folder.clone(), owner)));
         drop(fs::remove_file(folder.path().join(NEVER_STARTED)));
         let old_index = folder.path().join(OLD_INDEX_FOLDER);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use kedge_host::Event;
-use kedge_ledger::{Generation, Genesis, Level, NodeId};
+use kedge_ledger::{Generation, Genesis, NodeId};
 use kedge_wire::Message;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch};
 
@@ -43,7 +43,7 @@ impl Switchboard {
         let (genesis, tls) = (self.genesis.clone(), Tls::new(node, credentials)?);
         let (addresses, inbox) = (self.peers.subscribe(), self.inbox.clone());
         let settings = LinkSettings::default();
-        let level = NodeLevel::new(Level::BASE, None);
+        let level = NodeLevel::new(genesis.level(), None);
         let endpoint =
             Endpoint::new((node, Generation(0)), level, genesis, tls, addresses, settings, inbox);
         self.links.insert(node, Links::start(endpoint, listener, Handle::current()));

@@ -6,8 +6,9 @@ use std::sync::LazyLock;
 
 use kedge_ledger::{
     Accounts, Amount, Block, BucketSummary, Busy, Candidate, Charter, Clause, Decline, Delivery,
-    Dispatch, Format, Guide, Header, Input, NodeId, Order, Piece, Receipt, Record, Reference, Run,
-    Sealed, Seat, Sequence, State, Ticket, Timestamp, Transfer, VerifierId,
+    Dispatch, Format, Founding, Guide, Header, Input, Level, NodeId, Order, Piece, Policy, Receipt,
+    Record, Reference, Run, Sealed, Seat, Sequence, State, StoreId, Ticket, Timestamp, Transfer,
+    VerifierId,
     testing::{Fixture, Setup, account, location, shard, stage, transfer},
 };
 use kedge_proof::{Proof, Segment, Span};
@@ -158,6 +159,9 @@ impl Story {
     fn keep_the_rest(&mut self, state: &State) {
         let charter = Charter::clone(&self.ledger.genesis);
         self.keep(&charter);
+        let policy = Policy { store: Some(StoreId([7; 16])), ..Policy::default() };
+        let founding = Some(Founding { level: Level::VERSIONED, policy });
+        self.keep(&Charter { founding, ..charter.clone() });
         self.keep(&charter.registry);
         self.keep(&charter.main);
         self.keep(&charter.operator);

@@ -1,6 +1,9 @@
 //! No ledger starts from a charter that could never work.
 
-use kedge_ledger::{Charter, CharterError, Genesis, Height, Limits, PublicKey, testing::Setup};
+use kedge_ledger::{
+    Charter, CharterError, Edition, Format, Founding, Genesis, Height, Level, Limits, Policy,
+    PublicKey, Roster, testing::Setup,
+};
 
 fn altered(change: impl FnOnce(&mut Charter)) -> Result<Genesis, CharterError> {
     let mut charter = Charter::clone(&Setup::new(2, [5, 7]).build().genesis);
@@ -52,5 +55,35 @@ fn a_block_has_room_for_two_full_bundles() {
         Limits { bundle_receipts: u64::MAX, ..Limits::MAX },
     ] {
         assert_eq!(refusal(|it| it.limits = limits), CharterError::Limits, "{limits:?}");
+    }
+}
+
+#[test]
+fn a_founded_ledger_has_its_level_and_policy_before_any_amendment() {
+    let policy = Policy { key_window_hours: 5, ..Policy::default() };
+    let genesis = altered(|it| it.founding = Some(Founding::new(policy))).unwrap();
+    let roster = Roster::origin(&genesis);
+    assert_eq!((roster.level(), roster.policy()), (Level::highest(), Some(policy)));
+    assert_eq!(roster.edition(), Edition(2));
+    assert_eq!(borsh::from_slice::<Roster>(&borsh::to_vec(&roster).unwrap()).unwrap(), roster);
+}
+
+#[test]
+fn a_charter_keeps_the_version_that_it_was_made_in() {
+    for (founding, version) in [(None, 1), (Some(Founding::new(Policy::default())), 2)] {
+        let genesis = altered(|it| it.founding = founding).unwrap();
+        let mut bytes = Charter::encode(&genesis);
+        assert_eq!(bytes[0], version);
+        assert_eq!(Genesis::new(Charter::decode(&bytes).unwrap()).unwrap(), genesis);
+        bytes[0] = 3 - version;
+        assert!(Charter::decode(&bytes).is_err());
+    }
+}
+
+#[test]
+fn no_ledger_is_founded_at_a_level_that_this_build_cannot_start_from() {
+    for level in [Level::STRICT, Level(Level::highest().0 + 1)] {
+        let founding = Some(Founding { level, policy: Policy::default() });
+        assert_eq!(refusal(|it| it.founding = founding), CharterError::Level(level));
     }
 }

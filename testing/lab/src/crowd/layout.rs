@@ -12,8 +12,8 @@ use kedge_client::{
     Client, Grant, Network, Scope, Token, TokenKey, read_genesis, read_seed, write_seed,
 };
 use kedge_ledger::{
-    Amount, BUCKETS, Charter, CommitteeKeys, Format, Genesis, Limits, NodeId, Registry, SEATS,
-    Seat, SecretKey, ShardId, VerifierId,
+    Amount, BUCKETS, Charter, CommitteeKeys, Format, Founding, Genesis, Limits, NodeId, Policy,
+    Registry, SEATS, Seat, SecretKey, ShardId, VerifierId,
 };
 use kedge_merkle::Tag;
 use kedge_node::{Addresses, Authority, Directory, Listen, NodeFile, file};
@@ -243,5 +243,6 @@ fn genesis(plan: &Plan, secrets: Secrets) -> Result<Genesis> {
             verifiers: plan.real_nodes().map(key).collect(),
         },
         origins: shards.par_iter().map(|&shard| *owners.origin(shard).summary()).collect(),
+        founding: Some(Founding::new(Policy::default())),
     })?)
 }

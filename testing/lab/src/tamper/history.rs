@@ -280,6 +280,7 @@ fn setup(random: &mut Random) -> Setup {
     // Large enough to matter, and small enough that a forger's sums do not overflow.
     let richest = 1 << random.random_range(8..=52);
     Setup {
+        founding: None,
         seed: random.random(),
         shards,
         limits: Limits {

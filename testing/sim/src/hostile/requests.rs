@@ -380,6 +380,7 @@ impl<'a> Attacker<'a> {
             | Clause::Retention(_)
             | Clause::Loss(_)
             | Clause::LostKeys(_)
+            | Clause::Policy(_)
             | Clause::Level(_) => true,
         };
         let made = world.nodes().into_iter().filter_map(|it| Some(world.status(it)?.edition)).max();

@@ -112,6 +112,7 @@ impl Rosters {
                     | Clause::Retention(_)
                     | Clause::Loss(_)
                     | Clause::LostKeys(_)
+                    | Clause::Policy(_)
                     | Clause::Truncation(_)
                     | Clause::Currency(_)
                     | Clause::Level(_),
