@@ -30,11 +30,8 @@ func main() {
 	if err != nil {
 		log.Fatalf("key %q: %v", key, err)
 	}
-	if paid.Status != kedge.TRANSFERSTATUS_CREDITED {
-		log.Fatalf("key %q is %s", key, paid.Status)
-	}
 
-	found, _, err := api.GetKey(ctx, request.From, key).Execute()
+	found, _, err := api.GetKeyByBody(ctx).KeyRequest(kedge.KeyRequest{Account: request.From, Key: key}).Execute()
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -47,6 +44,7 @@ func main() {
 }
 
 // pay sends the same request with the same key for as long as that may help.
+// With the default wait, no error means that the payee has the money.
 func pay(ctx context.Context, api *kedge.DefaultAPIService, key string, request kedge.TransferRequest) (*kedge.Transfer, error) {
 	for {
 		transfer, response, err := api.CreateTransfer(ctx).IdempotencyKey(key).TransferRequest(request).Execute()

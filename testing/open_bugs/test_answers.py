@@ -31,16 +31,6 @@ def test_an_order_with_a_reference_is_not_told_of_an_equal_payment_by_key(site, 
     promise(heard in ("conflict", "lookalike"), heard)
 
 
-@open_bug("U18")
-def test_a_payment_that_came_back_is_no_success(site, trigger):
-    ledger = Dev(site, shards=2)
-    payer, payee = ledger.open(100, shard=0), ledger.open(shard=1)
-    if trigger:
-        ledger.teller.update(payee, closed=True).ok()
-    answer = ledger.teller.post("transfers", terms(payer, payee, 5))
-    promise((answer.code == 200) == (ledger.teller.balance(payee) == 5), answer)
-
-
 @open_bug("U43")
 def test_a_relay_that_loses_its_cursor_and_has_its_file_rewritten_skips_nothing(site, trigger):
     ledger = Dev(site)

@@ -112,8 +112,8 @@ def test_a_payment_in_flight_that_came_back_unseen_is_not_credited(site, trigger
     old.start(*members(1))
     teller.update(payee, closed=True).ok()
     old.start(*members(0))
-    ending = teller.post("transfers", terms(payer, payee, 400), "invoice").ok()
-    assert ending["status"] == "returned"
+    ending = teller.post("transfers", terms(payer, payee, 400), "invoice")
+    assert (ending.code, ending["status"]) == (402, "returned")
     old.ask("backup", "backup", "--at", height)
     old.kill_all()
     if trigger:

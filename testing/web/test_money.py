@@ -226,7 +226,7 @@ def test_refunds_that_race_never_add_up_to_more_than_their_leg(bank: Bank) -> No
     assert summary(bank.write(f"transfers/{first['id']}/refunds")) == (409, "not_refundable")
 
     assert summary(bank.key(seller, "late", "/cancel")) == (200, "cancelled")
-    assert summary(bank.write(path, "late", leg=0)) == (200, "cancelled")
+    assert summary(bank.write(path, "late", leg=0)) == (409, "key_cancelled")
     rest = bank.write(path, "rest", leg=0).json()
     assert bank.write(path, "rest", leg=0).json() == rest | {"replayed": True}
     listed = bank.get(f"{path}?leg=0")
@@ -345,5 +345,5 @@ def test_a_name_that_was_given_away_does_not_open_again(bank: Bank) -> None:
 def test_a_hold_whose_capture_came_back_does_not_read_as_captured(bank: Bank) -> None:
     hold = bank.write("holds", from_="90", to="91", amount="400").json()["id"]
     assert bank.update("91", closed=True).ok
-    assert summary(bank.write(f"holds/{hold}/capture")) == (200, "returned")
+    assert summary(bank.write(f"holds/{hold}/capture")) == (402, "returned")
     assert bank.get(f"holds/{hold}")["status"] == "released"

@@ -87,7 +87,7 @@ def test_a_decline_a_deadline_and_a_cancellation_are_each_a_definite_no(teller):
     assert summary(teller.pay(3, 4, 5, deadline="2020-01-01T00:00:00+01:00")) == (402, "expired")
     assert summary(teller.key(3, "late")) == (404, "not_found")
     assert summary(teller.key(3, "late", "/cancel")) == (200, "cancelled")
-    assert summary(teller.pay(3, 4, 5, "late")) == (200, "cancelled")
+    assert summary(teller.pay(3, 4, 5, "late")) == (409, "key_cancelled")
     assert (teller.gain(3), teller.gain(4)) == (1, 0)
 
 
@@ -112,7 +112,7 @@ def test_a_statement_takes_no_cursor_that_could_be_another_accounts(teller):
     def read(account, **query):
         return teller.call("GET", f"/v1/accounts/{account}/statement", params=query)
 
-    assert teller.pay(9, 900, 5).ok
+    assert summary(teller.pay(9, 900, 5)) == (402, "returned")
     cursor = read(9).json()["next"]
     assert read(9, **{"from": cursor}).ok and read(11, **{"from": "0.0"}).ok
     for foreign in (cursor, cursor.split("@")[0]):
@@ -120,7 +120,7 @@ def test_a_statement_takes_no_cursor_that_could_be_another_accounts(teller):
 
 
 def test_the_default_wait_follows_money_that_comes_back(teller):
-    assert summary(teller.pay(9, 900, 5)) == (200, "returned")
+    assert summary(teller.pay(9, 900, 5)) == (402, "returned")
     assert teller.gain(9) == 0
     assert summary(teller.pay(9, 10, 5, "quick", wait_for="acknowledged")) == (200, "in_flight")
     eventually(lambda: summary(teller.key(9, "quick")) == (200, "credited"))

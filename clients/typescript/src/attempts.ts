@@ -107,8 +107,9 @@ export class Attempts {
       response = await fetch(url + path, { method, headers, body, signal, redirect: "manual" });
       const json = parseJson(await textOf(response, awaitMore));
       if (response.status === 402) {
-        // Whatever a write gives when it succeeds, it is declined as a transfer.
-        return new Problem("declined", "declined", "acknowledged", undefined, readTransfer(json));
+        // Whatever a write gives when it succeeds, it is declined or returned as a transfer.
+        const transfer = readTransfer(json);
+        return new Problem(transfer.status, transfer.status, "acknowledged", undefined, transfer);
       }
       return response.status === 200 ? read(json) : readProblem(json);
     } catch (error) {

@@ -146,7 +146,7 @@ function encodeField(name: string, value: unknown): [string, unknown] {
 }
 
 /** Digits in a string may be a customer's name, and as a number they would pay a stranger. */
-function accountText(account: unknown): string {
+export function accountText(account: unknown): string {
   const isName = typeof account === "string" && account.startsWith("@");
   if (!isName && typeof account !== "bigint" && !Number.isSafeInteger(account)) {
     throw new InvalidArgument(`an account is an integer, or "@" and a name, not the ${typeof account} ${String(account)}`);

@@ -11,7 +11,7 @@ import type { Reader } from "./json.js";
 import { Outcome } from "./outcome.js";
 import type { AccountRef, AccountRequest, AccountUpdate, CaptureRequest, ExchangeRequest } from "./requests.js";
 import type { HoldRequest, RefundRequest, SweepRequest, Terms, TransferRequest } from "./requests.js";
-import { accountPath, checkName, encode, keyHeader, plain, segment, timestamp, withoutAll } from "./requests.js";
+import { accountPath, accountText, checkName, encode, keyHeader, plain, segment, timestamp, withoutAll } from "./requests.js";
 
 const MAX_BATCH = 1000;
 const POLL_MS = 100;
@@ -140,14 +140,14 @@ export class Teller {
   /** Returns once it is certain that `key` pays nobody. It throws `TooLate` if the key has paid. */
   async cancel(from: AccountRef, key: string, options: WriteOptions = {}): Promise<Transfer> {
     const outcome = new Outcome<Transfer>(key);
-    await this.#attempt(outcome, readTransfer, `${keyPath(from, key)}/cancel`, { body: "{}" }, options);
+    await this.#attempt(outcome, readTransfer, "/v1/keys/cancel", aboutKey(from, key), options);
     return orThrow(outcome.ofCancellation());
   }
 
   /** The key's outcome, whatever its status. After `undefined`, an attempt may still arrive. */
   async find(from: AccountRef, key: string, options: CallOptions = {}): Promise<Transfer | undefined> {
     try {
-      return await this.#read(readTransfer, keyPath(from, key), options);
+      return await this.#read(readTransfer, "/v1/keys/read", options, aboutKey(from, key));
     } catch (error) {
       if (error instanceof ReadFailed && error.reason === "not_found") {
         return undefined;
@@ -272,10 +272,10 @@ export class Teller {
     return new Attempts(this.#tellers, options);
   }
 
-  async #read<T>(read: Reader<T>, path: string, options: CallOptions): Promise<T> {
+  async #read<T>(read: Reader<T>, path: string, options: CallOptions, sending?: Sending): Promise<T> {
     const attempts = new Attempts(this.#tellers, options);
     for (;;) {
-      const answer = await attempts.send(read, path);
+      const answer = await attempts.send(read, path, sending);
       if (!(answer instanceof Problem)) {
         return answer;
       }
@@ -327,8 +327,9 @@ function toQuery(parameters: Record<string, string | number | Date | undefined>)
   return query.toString();
 }
 
-function keyPath(from: AccountRef, key: string): string {
-  return `${accountPath(from)}/keys/${segment(key)}`;
+/** The key and its account go in the body, since a proxy may change a path. */
+function aboutKey(from: AccountRef, key: string): Sending {
+  return { body: JSON.stringify({ account: accountText(from), key: checkName(key) }) };
 }
 
 function orThrow<T>(result: T | KedgeError): T {

@@ -17,6 +17,7 @@ use rustls::{
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
 use serde::{Deserialize, Serialize};
+use x509_parser::{certificate::Validity, time::ASN1Time};
 
 use crate::{Acceptance, OldKeys, TokenSecret};
 
@@ -112,6 +113,13 @@ pub struct Config {
     folder: PathBuf,
 }
 
+/// A certificate and its key, ready to be served.
+pub(crate) struct Identity {
+    pub(crate) tls: Arc<ServerConfig>,
+    /// Why callers would refuse it just now, if they would.
+    pub(crate) lapse: Option<FileError>,
+}
+
 impl ConfigFile {
     /// How `accepted_restore` ends, once the operator has given up the old keys that are not listed.
     pub const UNLISTED_TOO: &str = " that are listed";
@@ -179,7 +187,7 @@ impl Config {
         names.filter_map(|name| std::fs::read(self.folder.join(name)).ok()).collect()
     }
 
-    pub(crate) fn tls(&self) -> Result<Option<Arc<ServerConfig>>, ConfigError> {
+    pub(crate) fn tls(&self) -> Result<Option<Identity>, ConfigError> {
         let ConfigFile { listen, allow_plain_http, tls, .. } = &self.file;
         let Some(TlsFile { certificate, key }) = tls else {
             let is_safe = listen.ip().is_loopback() || *allow_plain_http;
@@ -188,8 +196,10 @@ impl Config {
         let (certificate, key) = (self.folder.join(certificate), self.folder.join(key));
         let read = |path: &Path| kedge_text::read_to_string(path).map_err(in_file(path));
         let (chain_pem, key_pem) = (read(&certificate)?, read(&key)?);
-        let chain: Result<_, _> = CertificateDer::pem_slice_iter(chain_pem.as_bytes()).collect();
+        let chain: Result<Vec<_>, _> =
+            CertificateDer::pem_slice_iter(chain_pem.as_bytes()).collect();
         let chain = chain.map_err(io::Error::other).map_err(in_file(&certificate))?;
+        let lapse = check_dates(&chain).map_err(in_file(&certificate)).err();
         let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes())
             .map_err(io::Error::other)
             .map_err(in_file(&key))?;
@@ -204,8 +214,25 @@ impl Config {
             .map_err(io::Error::other)
             .map_err(in_file(&certificate))?;
         tls.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-        Ok(Some(Arc::new(tls)))
+        Ok(Some(Identity { tls: Arc::new(tls), lapse }))
     }
+}
+
+/// Callers need the first certificate and its issuer. They may find a way round any later one.
+fn check_dates(chain: &[CertificateDer]) -> io::Result<()> {
+    for (certificate, which) in chain.iter().zip(["the certificate", "its issuer's certificate"]) {
+        let (_, parsed) =
+            x509_parser::parse_x509_certificate(certificate).map_err(io::Error::other)?;
+        let Validity { not_before, not_after } = parsed.validity();
+        let now = ASN1Time::now();
+        if now > *not_after {
+            return Err(io::Error::other(format!("{which} expired on {not_after}")));
+        }
+        if now < *not_before {
+            return Err(io::Error::other(format!("{which} is not valid until {not_before}")));
+        }
+    }
+    Ok(())
 }
 
 fn in_file(path: &Path) -> impl FnOnce(io::Error) -> FileError {

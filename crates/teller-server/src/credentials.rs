@@ -1,7 +1,8 @@
 //! The revoked tokens and the certificate, which are read again while the teller runs.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, error::Error, iter::successors, sync::Arc, time::Duration};
 
+use kedge_client::FileError;
 use parking_lot::RwLock;
 use tokio::{sync::watch, task::spawn_blocking, time::sleep};
 use tokio_rustls::TlsAcceptor;
@@ -28,7 +29,11 @@ struct Tls {
 impl Credentials {
     pub(crate) fn new(config: &Config) -> Result<Self, ConfigError> {
         let revoked = watch::Sender::new(config.file.revoked_tokens.clone());
-        Ok(Self { revoked, tls: Tls::read(config)?.into() })
+        let (tls, lapse) = Tls::read(config)?;
+        if let Some(lapse) = lapse {
+            tracing::warn!("callers will refuse this teller: {}", with_causes(&lapse));
+        }
+        Ok(Self { revoked, tls: tls.into() })
     }
 
     pub(crate) fn is_revoked(&self, token: u32) -> bool {
@@ -52,7 +57,7 @@ impl Credentials {
             let results =
                 spawn_blocking(move || [own.read_revoked(&config), own.read_tls(&config)]).await;
             let errors = results.into_iter().flatten().filter_map(Result::err);
-            let errors = Vec::from_iter(errors.map(|error| error.to_string()));
+            let errors = Vec::from_iter(errors.map(|error| with_causes(&error)));
             for error in errors.iter().filter(|&it| !reported.contains(it)) {
                 tracing::warn!(
                     "keeping the revoked tokens or the certificate as they were: {error}"
@@ -72,15 +77,25 @@ impl Credentials {
 
     fn read_tls(&self, config: &Config) -> Result<(), ConfigError> {
         if config.tls_files() != self.tls.read().files {
-            let renewed = Tls::read(config)?;
-            *self.tls.write() = renewed;
+            match Tls::read(config)? {
+                (_, Some(lapse)) => return Err(lapse.into()),
+                (renewed, None) => *self.tls.write() = renewed,
+            }
         }
         Ok(())
     }
 }
 
 impl Tls {
-    fn read(config: &Config) -> Result<Self, ConfigError> {
-        Ok(Self { files: config.tls_files(), acceptor: config.tls()?.map(TlsAcceptor::from) })
+    /// Also says why callers would refuse it just now, if they would.
+    fn read(config: &Config) -> Result<(Self, Option<FileError>), ConfigError> {
+        let files = config.tls_files();
+        let (tls, lapse) = config.tls()?.map(|it| (it.tls, it.lapse)).unzip();
+        Ok((Self { files, acceptor: tls.map(TlsAcceptor::from) }, lapse.flatten()))
     }
+}
+
+fn with_causes(error: &dyn Error) -> String {
+    let chain = successors(Some(error), |&error| error.source());
+    Vec::from_iter(chain.map(ToString::to_string)).join(": ")
 }

@@ -38,6 +38,9 @@ const MAX_CONNECTIONS: usize = 65_536;
 const LISTEN_BACKLOG: u32 = 4096;
 /// The most calls at once on one connection of HTTP/2.
 const MAX_STREAMS: u32 = 4096;
+/// How far a caller may send ahead on one such connection. The library ends a connection whose unread
+/// frames take over half of this, at up to 256 bytes each, so every call can send its body in eight.
+const CONNECTION_WINDOW_BYTES: u32 = MAX_STREAMS * 8 * 256 * 2;
 /// The most bytes of a request's headers.
 const MAX_HEADER_BYTES: usize = 64 << 10;
 /// A connection that has shown no good token by then is closed. A handshake gets as long.
@@ -193,6 +196,9 @@ impl Door {
             .max_buf_size(MAX_HEADER_BYTES);
         (builder.http2().timer(TokioTimer::new()))
             .keep_alive_interval(PING_INTERVAL)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            // After a pause, it finds many calls that their callers have dropped since.
+            .max_pending_accept_reset_streams(MAX_STREAMS as usize)
             .max_concurrent_streams(MAX_STREAMS);
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
         let is_stranger = async {

@@ -111,7 +111,7 @@ pub enum InvalidPayment {
     #[error("an amount must be above zero")]
     ZeroAmount,
     /// A leg pays the payer.
-    #[error("account {0} cannot pay itself")]
+    #[error("an account cannot pay itself")]
     ToPayer(AccountId),
     /// The metadata is too long.
     #[error("the metadata has {0} bytes, and the limit is {MAX_METADATA_BYTES}")]
@@ -138,7 +138,8 @@ impl InvalidPayment {
         }
     }
 
-    pub(crate) fn check_leg(leg: &Leg) -> Result<(), Self> {
+    /// Whether `leg` pays something, to another account than its payer.
+    pub fn check_leg(leg: &Leg) -> Result<(), Self> {
         if leg.amount == Amount::ZERO {
             return Err(Self::ZeroAmount);
         }

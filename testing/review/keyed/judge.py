@@ -12,6 +12,9 @@ from .case import Case
 from .cast import ACCOUNTS, STRANGERS
 from .tellers import Json, is_transient
 
+#: The outcomes that a single write gets as a problem, each with its reason.
+CONFLICTS = {"cancelled": "key_cancelled", "partly_returned": "partly_returned"}
+
 
 def judge(entries: list[Json]) -> Case:
     case = Case(entries)
@@ -116,7 +119,7 @@ class KeyJudge:
         for it, outcome in self.shown:
             self.check_outcome(it, outcome)
         for it in self.attempts:
-            if it.code and "id" not in it.reply:
+            if it.code and "id" not in it.reply and it.problem not in CONFLICTS.values():
                 self.check_problem(it)
 
     def was_turned_away(self) -> bool:
@@ -153,14 +156,22 @@ class KeyJudge:
             is_whole = legs_of(outcome) == legs_of(self.content)
             is_whole &= outcome.get("metadata") == self.content.get("metadata")
             self.need("B33", is_whole, "the legs or the metadata changed", attempt)
-        if attempt.is_write and outcome is attempt.reply:
+        is_last_word = outcome is attempt.reply or attempt.problem in CONFLICTS.values()
+        if attempt.is_write and is_last_word:
             stage = attempt.entry["body"].get("wait_for", "settled")
             is_early = stage in ("final", "settled") and not outcome["is_final"]
             is_early |= stage in ("credited", "settled") and outcome["status"] == "in_flight"
             self.need("D96", not is_early, "answered before what it waited for", attempt)
-        if attempt.entry["call"] == "transfer" and outcome is attempt.reply:
-            code = 402 if outcome["status"] == "declined" else 200
-            self.need("D95", attempt.code == code, "the wrong HTTP status", attempt)
+        if attempt.content and is_last_word:
+            self.check_code(attempt, outcome["status"])
+
+    def check_code(self, attempt: Attempt, status: str) -> None:
+        due = 409 if status in CONFLICTS else 402 if status in ("declined", "returned") else 200
+        if attempt.entry["call"] == "batch":
+            holds = attempt.reply.get("http_status", 200) == due
+        else:
+            holds = (attempt.code, attempt.problem) == (due, CONFLICTS.get(status))
+        self.need("D95", holds, "the wrong HTTP status", attempt)
 
     def check_progress(self, attempt: Attempt, outcome: Json) -> None:
         """Also notes what the answer made known, which later reads must show."""

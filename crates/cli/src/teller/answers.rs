@@ -26,6 +26,8 @@ pub(super) fn show(json: bool, answer: &Value, is_write: bool) -> Result<()> {
 /// Only the outcomes that are listed here are a success.
 fn ensure_done(answer: &Value) -> Result<()> {
     let unpaid = |unpaid, advice| Error::new(Explained(unpaid, advice));
+    let is_outcome = matches!(answer["reason"].as_str(), Some("key_cancelled" | "partly_returned"));
+    let answer = answer.get("transfer").filter(|_| is_outcome).unwrap_or(answer);
     let Some(detail) = answer["detail"].as_str() else {
         return Err(match answer["status"].as_str() {
             Some("credited" | "held" | "released") => return Ok(()),
@@ -81,9 +83,12 @@ mod tests {
     #[test]
     fn only_a_listed_outcome_exits_0_and_only_a_lasting_refusal_exits_1() {
         let late = |status| json!({ "detail": "", "outcome": "acknowledged", "transfer": { "status": status } });
+        let conflict = |reason, status| json!({ "detail": "", "reason": reason, "transfer": { "status": status } });
         for (answer, wanted) in [
             (json!({ "status": "credited" }), 0),
             (json!({ "status": "cancelled" }), 3),
+            (conflict("key_cancelled", "cancelled"), 3),
+            (conflict("partly_returned", "partly_returned"), 3),
             (json!({ "status": "a later teller's" }), 6),
             (json!({ "detail": "", "outcome": "refused" }), 1),
             (json!({ "detail": "", "outcome": "refused", "retry_after_ms": 100 }), 6),

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{
     body::{Body, Bytes, HttpBody},
-    http::StatusCode,
+    http::{HeaderMap, StatusCode, header},
 };
 use http_body_util::BodyExt;
 use kedge_teller::{Failure, limits::Limit};
@@ -115,6 +115,24 @@ impl Drop for Held {
             room.bytes_by_token.insert(self.token, own_bytes);
         }
     }
+}
+
+/// Refuses a body that is compressed, or has any other coding that the server has not undone.
+pub(super) fn check_encoding(headers: &HeaderMap) -> Result<(), Problem> {
+    for name in [header::CONTENT_ENCODING, header::TRANSFER_ENCODING] {
+        let codings =
+            headers.get_all(&name).iter().flat_map(|it| it.as_bytes().split(|&it| it == b','));
+        let is_plain = |coding: &[u8]| {
+            ["", "identity", "chunked"].iter().any(|it| coding.eq_ignore_ascii_case(it.as_bytes()))
+        };
+        if let Some(coding) = codings.map(<[u8]>::trim_ascii).find(|it| !is_plain(it)) {
+            let coding = coding.escape_ascii();
+            let detail =
+                format!("the {name} `{coding}` is not supported; send the body as plain JSON");
+            return Err(Problem::new(Reason::UnsupportedEncoding, detail));
+        }
+    }
+    Ok(())
 }
 
 /// Lets a refused caller finish sending. Many clients show a reset, and not the answer, if it comes sooner.

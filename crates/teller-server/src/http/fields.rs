@@ -8,7 +8,7 @@ use kedge_service::Naming;
 use kedge_teller::{FullId, HoldId, Marked, OtherLedger, WaitFor, account_name};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use super::{DEFAULT_TIMEOUT, MAX_TIMEOUT, Problem, Reason};
+use super::{DEFAULT_TIMEOUT, MAX_TIMEOUT, Problem, Reason, flaws::Flaw};
 use crate::Handle;
 
 /// The longest idempotency key.
@@ -270,6 +270,16 @@ pub(super) fn key(text: &str, teller: &Handle) -> Result<Key, Problem> {
     }
     check_newness(text, teller)?;
     Ok(Key::of(text.as_bytes()))
+}
+
+/// Whether `text` stays the same in a path whose slashes are merged and whose dots are resolved.
+pub(super) fn survives_tidying(text: &str) -> bool {
+    text.split('/').all(|segment| !matches!(segment, "" | "." | ".."))
+}
+
+/// The key of a write, and its flaw if a proxy could turn a call about it into one about another key.
+pub(super) fn key_of_write(text: &str, teller: &Handle) -> Result<(Key, Option<Flaw>), Problem> {
+    Ok((key(text, teller)?, (!survives_tidying(text)).then_some(Flaw::UntidyKey)))
 }
 
 /// Has a struct note in its `flaw` that serde has filled it from an array, by position.

@@ -16,6 +16,11 @@ pub(super) enum Flaw {
     Array,
     #[error("an account named `float:CODE` needs CODE as its `currency`")]
     ForeignFloat,
+    #[error(
+        "a key cannot begin or end with `/`, or have `//`, `.` or `..` between slashes, since proxies \
+         change those in a path; for random keys use a UUID, hexadecimal digits or URL-safe Base64"
+    )]
+    UntidyKey,
 }
 
 impl Flaw {

@@ -139,8 +139,7 @@ pub(super) async fn capture(mut caller: Caller) -> Result<Response, Problem> {
             let payees = Vec::from_iter(legs.iter().map(|leg| leg.to.0));
             let names = caller.names(payees.clone()).await;
             let make = |names: &Names| {
-                let payouts = legs.iter().map(|leg| leg.payout(names));
-                task(Capture::Split(payouts.collect::<Result<_, _>>()?))
+                task(Capture::Split(LegRequest::payouts(&legs, hold.payer, |to| names.payee(to))?))
             };
             caller.write_to(id, (&names, &payees), make).await?
         }

@@ -1,13 +1,13 @@
-//! Resends to a name whose opening a shard has lost since the first attempt.
+//! Resends to a name that no longer gives the number that it gave the first attempt.
 //!
-//! A key's request has its payees' numbers. Such a name now has another number or none, so the
-//! unchanged call would pass for another request.
+//! The name's shard may be down, or may have lost the name's opening. A key's request has its payees'
+//! numbers, and notes how its caller spelled them. A call that is spelled alike takes those numbers.
 
 use std::{slice, time::Duration};
 
-use kedge_ledger::{AccountId, Rebuilds, ScopedKey};
-use kedge_service::{Cursor, Naming};
-use kedge_teller::{Answer, Call, Failure, Task, WaitFor};
+use kedge_ledger::{AccountId, ScopedKey};
+use kedge_service::Naming;
+use kedge_teller::{Answer, Call, Content, Failure, Kind, Task, WaitFor};
 use tokio::time::timeout;
 
 use super::{
@@ -19,21 +19,21 @@ use super::{
 const ROSTER_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Caller {
-    /// Makes the write that `make` builds with the `names` of its `payees`. An exchange's dealer comes
-    /// after those.
+    /// Makes the write that `make` builds with the `names` of its `parties`. Those are its payees, and
+    /// then an exchange's dealer.
     pub(super) async fn write_to(
         &self,
         id: ScopedKey,
-        (names, payees): (&Names, &[Naming]),
+        (names, parties): (&Names, &[Naming]),
         make: impl Fn(&Names) -> Result<Task, Problem>,
     ) -> Result<Answer, Problem> {
-        let recalled = self.recalled_numbers(id, (names, payees)).await;
-        let task = make(recalled.as_ref().unwrap_or(names)).map(|task| task.spelling(payees));
+        let recalled = self.recalled_numbers(id, (names, parties)).await;
+        let task = make(recalled.as_ref().unwrap_or(names)).map(|task| task.spelling(parties));
         let result = self.write(id, task).await;
-        if !is_reuse(&result) || !has_name(payees) || !self.has_lost_blocks().await {
-            return result;
+        if !is_reuse(&result) || !has_name(parties) || !self.has_lost_blocks().await {
+            return result.map_err(|problem| problem.among_payees(names, parties));
         }
-        Box::pin(self.reconsider_reuse(id, (names, payees), make)).await
+        Box::pin(self.reconsider_reuse(id, (names, parties), make)).await
     }
 
     /// Whether any shard ever has, by the newest roster that can be had at once.
@@ -47,72 +47,77 @@ impl Caller {
     pub(super) async fn reconsider_reuse(
         &self,
         id: ScopedKey,
-        (names, payees): (&Names, &[Naming]),
+        (names, parties): (&Names, &[Naming]),
         make: impl Fn(&Names) -> Result<Task, Problem>,
     ) -> Result<Answer, Problem> {
-        let former = self.former_numbers(id, names, payees).await?.ok_or(Failure::KeyReused)?;
-        let task =
-            make(&former).map_err(|it| if it.reason.is_transient() { it } else { reuse() })?;
-        let transfer = transfer_in(self.run(task).await?);
+        let former = self.former_numbers(id, (names, parties)).await?.ok_or(Failure::KeyReused)?;
+        let reuse =
+            |it: Problem| if it.reason.is_transient() { it } else { Failure::KeyReused.into() };
+        let transfer = transfer_in(self.run(make(&former).map_err(reuse)?).await?);
         self.known_for(currencies_of(&transfer), slice::from_ref(&transfer)).await?;
         Ok(Answer::Transfer(transfer))
     }
 
-    /// The `names` as the key's request may have had them, if any differ. Nothing records a lost account's
-    /// name, but its number is in the name's bucket, and is nobody's.
+    /// The `names` with the numbers that they had when the key was used, if any cannot be read now.
+    pub(super) async fn recalled_numbers(
+        &self,
+        id: ScopedKey,
+        (names, parties): (&Names, &[Naming]),
+    ) -> Option<Names> {
+        let is_unread = |&it: &Naming| names.payee(it).is_err_and(|it| it.reason.is_transient());
+        if !parties.iter().any(is_unread) {
+            return None;
+        }
+        Box::pin(self.former_numbers(id, (names, parties))).await.ok()?
+    }
+
+    /// The `names` as the key's request had them, if its caller spelled its `parties` in the same way.
     async fn former_numbers(
         &self,
         id: ScopedKey,
-        names: &Names,
-        payees: &[Naming],
-    ) -> Result<Option<Names>, Problem> {
-        if !has_name(payees) {
+        (names, parties): (&Names, &[Naming]),
+    ) -> Result<Option<Names>, Failure> {
+        if !has_name(parties) {
             return Ok(None);
         }
-        let content = transfer_in(self.run(Task::read_key(id, true)).await?).content;
-        let paid = Vec::from_iter(content.iter().flat_map(|it| it.payees()));
-        let mut former = None;
-        for (&payee, number) in payees.iter().zip(paid) {
-            let Naming::Name(name) = payee else { continue };
-            if number.bucket() != name.bucket() || names.payee(payee).is_ok_and(|it| it == number) {
-                continue;
-            }
-            if let Ok(present) = names.payee(payee)
-                && self.has_survived(present).await
-            {
-                return Ok(None);
-            }
-            let (tasks, timeout) = (vec![Task::read_account(number)], self.time_left());
-            let call = Call { tasks, wait_for: WaitFor::Acknowledged, timeout };
-            match self.app.teller.call(call).await.next().expect("it has one task") {
-                Answer::Failed(Failure::NoSuchAccount(_)) => {
-                    former.get_or_insert_with(|| names.clone()).set(name, number);
-                }
-                Answer::Failed(failure) => return Err(failure.into()),
-                _ => return Ok(None),
+        let content = transfer_in(self.at_once(Task::recall_content(id)).await?).content;
+        let Some(content) = content.filter(|it| it.has_spelling(id.key, parties)) else {
+            return Ok(None);
+        };
+        let dealer = self.dealer_of(&content).await?;
+        let mut names = names.clone();
+        for (&party, number) in parties.iter().zip(content.payees().chain(dealer)) {
+            if let Naming::Name(name) = party {
+                names.set(name, number);
             }
         }
-        Ok(former)
+        Ok(Some(names))
     }
 
-    /// Whether `account` is seen to be older than its shard's losses. Its name then never had another number.
-    async fn has_survived(&self, account: AccountId) -> bool {
-        let client = self.app.client.with_timeout(self.time_left() / 2);
-        let Ok(page) = client.statement(account, Cursor::default(), 1).await else { return false };
-        let Some(first) = page.items.first().map(|it| it.recorded) else { return false };
-        let losses = Rebuilds::of(&client.known_roster());
-        losses.last_of(first.shard).is_some() && losses.behind(first.block(), account).is_none()
+    async fn dealer_of(&self, content: &Content) -> Result<Option<AccountId>, Failure> {
+        let bought = content.legs().nth(1).filter(|_| content.kind() == Some(Kind::Exchange));
+        let Some(bought) = bought else { return Ok(None) };
+        let Answer::Account(till) = self.at_once(Task::read_account(bought.payer)).await? else {
+            unreachable!("an account was asked for")
+        };
+        Ok(till.account.till().map(|till| till.source))
+    }
+
+    async fn at_once(&self, task: Task) -> Result<Answer, Failure> {
+        let (tasks, timeout) = (vec![task], self.time_left() / 2);
+        let call = Call { tasks, wait_for: WaitFor::Acknowledged, timeout };
+        match self.app.teller.call(call).await.next().expect("it has one task") {
+            Answer::Failed(failure) => Err(failure),
+            Answer::Unfinished(transfer) => Ok(Answer::Transfer(transfer)),
+            answer => Ok(answer),
+        }
     }
 }
 
-fn has_name(payees: &[Naming]) -> bool {
-    payees.iter().any(|it| matches!(it, Naming::Name(_)))
+fn has_name(parties: &[Naming]) -> bool {
+    parties.iter().any(|it| matches!(it, Naming::Name(_)))
 }
 
 pub(super) fn is_reuse(result: &Result<Answer, Problem>) -> bool {
     result.as_ref().is_err_and(|it| it.reason == Reason::KeyReused)
-}
-
-fn reuse() -> Problem {
-    Failure::KeyReused.into()
 }

@@ -8,6 +8,7 @@ mod fields;
 mod flaws;
 mod holds;
 mod ids;
+mod keys;
 mod lost_names;
 mod own_clock;
 mod places;
@@ -16,7 +17,7 @@ mod reads;
 mod refunds;
 mod statements;
 mod transfers;
-mod unread_names;
+mod verdict;
 mod views;
 mod writes;
 
@@ -89,7 +90,12 @@ struct Caller {
 
 pub(crate) fn routes(app: Arc<App>) -> Router {
     use Action::{Cancel, Freeze, Hold, Lend, Metrics, Open, Pay, Read, Refund, Rekey};
-    let update = guarded_by_any("updateAccount", [Freeze, Rekey, Lend], accounts::update);
+    let changes = [Freeze, Rekey, Lend];
+    let update = guarded_by_any("updateAccount", (MethodFilter::PATCH, changes), accounts::update);
+    let read_key = guarded_by_any("getKeyByBody", (MethodFilter::POST, [Read]), keys::read_by_body);
+    let key_in_path = guarded("getKey", Read, keys::read_by_path)
+        .merge(guarded("cancelKey", Cancel, keys::cancel_by_path))
+        .fallback(async |uri| keys::wrong_method(&uri));
     Router::new()
         .route("/v1/transfers", guarded("createTransfer", Pay, transfers::create))
         .route("/v1/transfers/batch", guarded("createTransfers", Pay, transfers::create_many))
@@ -107,11 +113,9 @@ pub(crate) fn routes(app: Arc<App>) -> Router {
         .route("/v1/accounts/{id}", guarded("getAccount", Read, accounts::read).merge(update))
         .route("/v1/accounts/{id}/holds", guarded("listHolds", Read, holds::list))
         .route("/v1/accounts/{id}/statement", guarded("getStatement", Read, statements::read))
-        .route("/v1/accounts/{id}/keys/{key}", guarded("getKey", Read, reads::key))
-        .route(
-            "/v1/accounts/{id}/keys/{key}/cancel",
-            guarded("cancelKey", Cancel, transfers::cancel),
-        )
+        .route("/v1/accounts/{id}/keys/{*key}", key_in_path)
+        .route("/v1/keys/read", read_key)
+        .route("/v1/keys/cancel", guarded("cancelKeyByBody", Cancel, keys::cancel_by_body))
         .route("/v1/events", guarded("listEvents", Action::Events, events::page))
         .route("/v1/events/stream", guarded("streamEvents", Action::Events, events::follow))
         .route("/metrics", guarded("metrics", Metrics, scrape))
@@ -129,24 +133,23 @@ fn guarded<F: Future<Output = Result<Response, Problem>> + Send + 'static>(
     action: Action,
     handler: fn(Caller) -> F,
 ) -> MethodRouter<Arc<App>> {
-    guarded_by_any(operation, [action], handler)
+    use Action::{Cancel, Hold, Open, Pay, Refund};
+    let method = match action {
+        Pay | Cancel | Open | Hold | Refund => MethodFilter::POST,
+        _ => MethodFilter::GET,
+    };
+    guarded_by_any(operation, (method, [action]), handler)
 }
 
-/// A route that needs one of `actions`, which go with one method. Its handler checks which.
+/// A route that needs one of `actions`. Its handler checks which.
 fn guarded_by_any<
     const N: usize,
     F: Future<Output = Result<Response, Problem>> + Send + 'static,
 >(
     operation: &'static str,
-    actions: [Action; N],
+    (method, actions): (MethodFilter, [Action; N]),
     handler: fn(Caller) -> F,
 ) -> MethodRouter<Arc<App>> {
-    use Action::{Cancel, Freeze, Hold, Lend, Open, Pay, Refund, Rekey};
-    let method = match actions[0] {
-        Pay | Cancel | Open | Hold | Refund => MethodFilter::POST,
-        Freeze | Rekey | Lend => MethodFilter::PATCH,
-        _ => MethodFilter::GET,
-    };
     on(method, async move |State(app): State<Arc<App>>, request: Request| {
         let began = Instant::now();
         let (head, body) = request.into_parts();
@@ -255,6 +258,9 @@ impl Caller {
     async fn body(&mut self) -> Result<Bytes, Problem> {
         let body = std::mem::take(self.body.get_mut());
         let body = self.app.bodies.read(self.permit.id, body).await?;
+        if !body.is_empty() {
+            bodies::check_encoding(&self.head.headers)?;
+        }
         self.began = Instant::now();
         Ok(body)
     }
@@ -287,7 +293,7 @@ mod tests {
         fn bytes<F>(_handler: fn(Caller) -> F) -> usize {
             size_of::<F>()
         }
-        let sizes = [bytes(transfers::create), bytes(accounts::read), bytes(reads::key)];
+        let sizes = [bytes(transfers::create), bytes(accounts::read), bytes(keys::read_by_path)];
         assert!(sizes.iter().all(|&it| it < 5 << 10), "{sizes:?}: box what is seldom awaited");
     }
 }

@@ -8,32 +8,36 @@ use axum::{
 };
 use kedge_client::Error;
 use kedge_ledger::AccountName;
-use kedge_service::{Cursor, Refusal};
+use kedge_service::{Cursor, Naming, Refusal};
 use kedge_teller::{Failure, InvalidPayment, Transfer};
 use serde::{Serialize, Serializer};
 
-use super::{respond, views::TransferView};
+use super::{respond, views::TransferView, writes::Names};
 use crate::{Action, TokenError, directory::Currencies};
 
 /// The most characters of an explanation. A parser's may quote the request.
 const MAX_DETAIL_CHARACTERS: usize = 512;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
+#[derive(Clone)]
 pub(super) struct Problem {
-    status: StatusCode,
+    pub(super) status: StatusCode,
     pub(super) reason: Reason,
+    /// The position of the leg that is at fault.
+    leg: Option<u8>,
     detail: String,
     extra: Option<Box<Extra>>,
 }
 
+#[derive(Clone)]
 #[expect(clippy::large_enum_variant, reason = "it is always boxed")]
 enum Extra {
     /// The outcome so far.
     Transfer(Transfer, Arc<Currencies>),
     /// Where what is left of a statement begins.
     Kept(Cursor),
-    /// The name that no account had.
-    Name(AccountName),
+    /// The payee that cannot be paid.
+    Payee(Naming),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, strum::IntoStaticStr, strum::VariantNames)]
@@ -66,13 +70,16 @@ pub(super) enum Reason {
     NotCredited,
     NotRefundable,
     CannotFund,
+    PartlyReturned,
+    UnsupportedEncoding,
 }
 
 impl Reason {
-    fn status(self) -> StatusCode {
+    pub(super) fn status(self) -> StatusCode {
         match self {
             Self::Malformed => StatusCode::BAD_REQUEST,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            Self::UnsupportedEncoding => StatusCode::UNSUPPORTED_MEDIA_TYPE,
             Self::TokenMissing | Self::TokenInvalid | Self::TokenExpired | Self::TokenRevoked => {
                 StatusCode::UNAUTHORIZED
             }
@@ -87,7 +94,8 @@ impl Reason {
             | Self::ExceedsRefundable
             | Self::NotCredited
             | Self::NotRefundable
-            | Self::CannotFund => StatusCode::CONFLICT,
+            | Self::CannotFund
+            | Self::PartlyReturned => StatusCode::CONFLICT,
             Self::Overloaded | Self::DestinationBusy => StatusCode::TOO_MANY_REQUESTS,
             Self::Unavailable | Self::NeedsOperator => StatusCode::SERVICE_UNAVAILABLE,
             Self::Unknown | Self::WaitTimedOut => StatusCode::GATEWAY_TIMEOUT,
@@ -102,7 +110,7 @@ impl Reason {
 impl Problem {
     pub(super) fn new(reason: Reason, detail: impl Display) -> Self {
         let detail = format!("{:.MAX_DETAIL_CHARACTERS$}", detail.to_string());
-        Self { status: reason.status(), reason, detail, extra: None }
+        Self { status: reason.status(), reason, leg: None, detail, extra: None }
     }
 
     pub(super) fn malformed(detail: impl Display) -> Self {
@@ -131,12 +139,39 @@ impl Problem {
     }
 
     pub(super) fn unknown_payee(name: AccountName) -> Self {
-        let extra = Some(Box::new(Extra::Name(name)));
-        Self { extra, ..Self::new(Reason::NoSuchPayee, "no account has a payee's name") }
+        Self::about_payee(name.into(), "no account has the payee's name")
+    }
+
+    fn about_payee(payee: Naming, detail: impl Display) -> Self {
+        let extra = Some(Box::new(Extra::Payee(payee)));
+        Self { extra, ..Self::new(Reason::NoSuchPayee, detail) }
+    }
+
+    /// Says which leg it is about, if it is about one of several `payees`.
+    pub(super) fn among_payees(self, names: &Names, payees: &[Naming]) -> Self {
+        let (Some(&Extra::Payee(payee)), [_, _, ..]) = (self.extra.as_deref(), payees) else {
+            return self;
+        };
+        let is_meant =
+            |&it: &Naming| it == payee || names.payee(it).is_ok_and(|it| payee == it.into());
+        match payees.iter().position(is_meant) {
+            Some(position) => self.in_leg(position),
+            None => self,
+        }
+    }
+
+    /// Says which leg it is about, counting from 0.
+    pub(super) fn in_leg(self, position: usize) -> Self {
+        if self.leg.is_some() || self.reason.is_transient() {
+            return self;
+        }
+        let detail = format!("in leg {position}: {}", self.detail);
+        Self { leg: position.try_into().ok(), detail, ..self }
     }
 
     pub(super) fn unknown_name(&self) -> Option<AccountName> {
-        if let Extra::Name(name) = self.extra.as_deref()? { Some(*name) } else { None }
+        let &Extra::Payee(Naming::Name(name)) = self.extra.as_deref()? else { return None };
+        Some(name)
     }
 
     /// It is no success, because the key's `transfer` may be another request's.
@@ -180,7 +215,7 @@ impl From<Failure> for Problem {
             Failure::KeyReused => Reason::KeyReused,
             Failure::NotFound | Failure::NoSuchHold | Failure::NoSuchLeg => Reason::NotFound,
             Failure::NoSuchAccount(_) | Failure::NoSuchName => Reason::NoSuchAccount,
-            Failure::NoSuchPayee(_) => Reason::NoSuchPayee,
+            Failure::NoSuchPayee(payee) => return Self::about_payee(payee.into(), failure),
             Failure::NotOwner(_)
             | Failure::KeyLeftFree(_)
             | Failure::NotAllowed(_)
@@ -245,6 +280,8 @@ impl Serialize for Problem {
             #[serde(skip_serializing_if = "Option::is_none")]
             retry_after_ms: Option<u128>,
             #[serde(skip_serializing_if = "Option::is_none")]
+            leg: Option<u8>,
+            #[serde(skip_serializing_if = "Option::is_none")]
             transfer: Option<TransferView<'a>>,
             #[serde(skip_serializing_if = "Option::is_none")]
             from: Option<String>,
@@ -254,7 +291,7 @@ impl Serialize for Problem {
         let (transfer, from) = match self.extra.as_deref() {
             Some(Extra::Transfer(it, known)) => (Some(TransferView::new(it, known)), None),
             Some(Extra::Kept(cursor)) => (None, Some(cursor.to_string())),
-            Some(Extra::Name(_)) | None => (None, None),
+            Some(Extra::Payee(_)) | None => (None, None),
         };
         let view = View {
             r#type: format!("urn:kedge:problem:{reason}"),
@@ -264,10 +301,11 @@ impl Serialize for Problem {
             reason,
             outcome: match self.reason {
                 Reason::Unknown => "unknown",
-                Reason::WaitTimedOut => "acknowledged",
+                Reason::WaitTimedOut | Reason::PartlyReturned => "acknowledged",
                 _ => "refused",
             },
             retry_after_ms: self.reason.is_transient().then_some(RETRY_AFTER.as_millis()),
+            leg: self.leg,
             transfer,
             from,
         };
@@ -283,6 +321,9 @@ impl IntoResponse for Problem {
         set(header::CONTENT_TYPE, "application/problem+json");
         if self.reason.is_transient() {
             set(header::RETRY_AFTER, "1");
+        }
+        if self.reason == Reason::UnsupportedEncoding {
+            set(header::ACCEPT_ENCODING, "identity");
         }
         if self.status == StatusCode::UNAUTHORIZED {
             set(header::WWW_AUTHENTICATE, "Bearer");

@@ -1,4 +1,4 @@
-//! The calls that pay: a transfer, a batch of them, a sweep and an exchange. Also a key's cancellation.
+//! The calls that pay: a transfer, a batch of them, a sweep and an exchange.
 
 use std::{
     borrow::Cow,
@@ -10,9 +10,11 @@ use futures_util::{
     TryFutureExt,
     future::{join_all, try_join_all},
 };
-use kedge_ledger::{AccountId, Amount, Key, Leg, Reference, ScopedKey, Timestamp};
+use kedge_ledger::{AccountId, Amount, Currency, Key, Leg, Reference, ScopedKey, Timestamp};
 use kedge_service::Naming;
-use kedge_teller::{Answer, Call, Failure, Payment, Payout, Task, WaitFor, limits::Limit};
+use kedge_teller::{
+    Answer, Call, Failure, InvalidPayment, Payment, Payout, Task, WaitFor, limits::Limit,
+};
 use serde::{Deserialize, Serialize, Serializer};
 
 use super::{
@@ -22,6 +24,7 @@ use super::{
     flaws::Flaw,
     lost_names::is_reuse,
     parse, respond,
+    verdict::Verdict,
     views::{TRANSFER_BYTES, TransferView},
     writes::{Names, currency_in, result_word, write_request},
 };
@@ -106,13 +109,6 @@ fields::note_arrays!(TransferRequest<'de>);
 fields::note_arrays!(LegRequest);
 fields::note_arrays!(Side);
 
-#[derive(Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-struct Wait {
-    wait_for: Text<WaitFor>,
-    timeout_ms: Timeout,
-}
-
 #[derive(Serialize)]
 struct BatchResponse<'a> {
     transfers: Vec<BatchResult<'a>>,
@@ -122,7 +118,7 @@ struct BatchResult<'a>(Cow<'a, str>, Result<Answer, Problem>, &'a Currencies);
 
 pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     let body = caller.body().await?;
-    let (key, request) = (caller.idempotency_key()?, parse::<TransferRequest>(&body)?);
+    let ((key, flaw), request) = (caller.idempotency_key()?, parse::<TransferRequest>(&body)?);
     if request.key.is_some() {
         return Err(Problem::malformed(
             "a single transfer's key goes only in the header `Idempotency-Key`",
@@ -130,7 +126,7 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     }
     caller.wait_for = request.wait_for.unwrap_or_default().0;
     caller.timeout = request.timeout_ms.unwrap_or_default().0;
-    caller.flaw = request.flaw();
+    caller.flaw = flaw.or(request.flaw());
     let currencies = caller.currencies_with([request.currency].into_iter()).await?;
     request.check_before_names(&currencies)?;
     let names = caller.names(request.accounts()).await;
@@ -139,14 +135,15 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     if task.is_err() {
         task = Box::pin(request.resent(&caller, id, (&names, &currencies))).await.map_or(task, Ok);
     }
-    let kept = (!names.is_empty()).then_some(request).map(TransferRequest::keep);
+    let kept = request.is_needed_later(&names).then_some(request).map(TransferRequest::keep);
     // These hold on to the connection's buffer, and the wait can be long.
     drop((body, std::mem::take(&mut caller.head.headers), std::mem::take(&mut caller.head.uri)));
     let mut result = caller.write(id, task).await;
-    if let Some(request) = kept.filter(|_| is_reuse(&result))
-        && caller.has_lost_blocks().await
-    {
-        result = Box::pin(request.reconsider(&caller, id, (&names, &currencies))).await;
+    if let Some(request) = kept {
+        if is_reuse(&result) && !names.is_empty() && caller.has_lost_blocks().await {
+            result = Box::pin(request.reconsider(&caller, id, (&names, &currencies))).await;
+        }
+        result = result.map_err(|problem| problem.among_payees(&names, &request.payees()));
     }
     caller.show_outcome(result?).await
 }
@@ -172,24 +169,16 @@ pub(super) async fn exchange(mut caller: Caller) -> Result<Response, Problem> {
     let leg = |Side { from, to, amount, currency, reference, flaw }, names: &Names| {
         let (payer, currency) =
             (names.subject(&caller, from.0)?, currency_in(&currencies, currency)?);
-        Ok::<Leg, Problem>(
-            LegRequest { to, amount, reference, flaw }.payout(names)?.paid_by(payer, currency),
-        )
+        let leg = LegRequest { to, amount, reference, flaw };
+        Ok::<Leg, Problem>(leg.payout_by(payer, |to| names.payee(to))?.paid_by(payer, currency))
     };
     let make = |names: &Names| {
-        let buy = leg(buy, names)?;
-        Ok(Task::exchange(leg(sell, names)?, buy, keyed.clone())?)
+        let buy = leg(buy, names).map_err(|problem| problem.in_leg(1))?;
+        let sell = leg(sell, names).map_err(|problem| problem.in_leg(0))?;
+        Ok(Task::exchange(sell, buy, keyed.clone())?)
     };
     let parties = [sell.to.0, buy.to.0, buy.from.0];
     caller.show_outcome(caller.write_to(id, (&names, &parties), make).await?).await
-}
-
-pub(super) async fn cancel(mut caller: Caller) -> Result<Response, Problem> {
-    let body = caller.body().await?;
-    let wait = if body.is_empty() { Wait::default() } else { parse(&body)? };
-    (caller.wait_for, caller.timeout) = (wait.wait_for.0, wait.timeout_ms.0);
-    let id = caller.scoped_key().await?;
-    caller.show(caller.write(id, Ok(Task::cancel_as_owner(id))).await?).await
 }
 
 /// One malformed or forbidden transfer has the whole batch refused. Past that, each has its own result.
@@ -231,7 +220,7 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
             }
             (Err(problem), id) => setbacks.push((index, id, problem)),
         }
-        if let Some(id) = known.filter(|_| !names.is_empty()) {
+        if let Some(id) = known.filter(|_| request.is_needed_later(&names)) {
             kept.push((index, id, request.keep()));
         }
     }
@@ -292,15 +281,21 @@ fn show_batch(caller: &Caller, transfers: Vec<BatchResult>) -> Response {
     respond(StatusCode::OK, &BatchResponse { transfers }, length_bytes)
 }
 
-/// Looks again at each of the `kept` transfers that seems to reuse its key. Gives what shows the results.
+/// Has each problem of a `kept` transfer name its leg, and looks again at those that seem to reuse
+/// their keys. Gives what shows the results.
 async fn reconsider_all(
     caller: &Caller,
     mut kept: Vec<(usize, ScopedKey, Box<TransferRequest<'static>>)>,
     (names, known): (&Names, Arc<Currencies>),
     results: &mut [Result<Answer, Problem>],
 ) -> Result<Arc<Currencies>, Problem> {
+    for (index, _, request) in &kept {
+        if let Err(problem) = &mut results[*index] {
+            *problem = problem.clone().among_payees(names, &request.payees());
+        }
+    }
     kept.retain(|it| is_reuse(&results[it.0]));
-    if kept.is_empty() || !caller.has_lost_blocks().await {
+    if kept.is_empty() || names.is_empty() || !caller.has_lost_blocks().await {
         return Ok(known);
     }
     let mut pending = Vec::new();
@@ -314,16 +309,27 @@ async fn reconsider_all(
 }
 
 impl LegRequest {
-    pub(super) fn payout(self, names: &Names) -> Result<Payout, Problem> {
-        self.payout_by(|to| names.payee(to))
+    /// A problem says which of the `legs` it is about.
+    pub(super) fn payouts(
+        legs: &[Self],
+        payer: AccountId,
+        number_of: impl Fn(Naming) -> Result<AccountId, Problem>,
+    ) -> Result<Vec<Payout>, Problem> {
+        let payout = |(position, leg): (usize, &Self)| {
+            leg.payout_by(payer, &number_of).map_err(|problem| problem.in_leg(position))
+        };
+        legs.iter().enumerate().map(payout).collect()
     }
 
     fn payout_by(
         self,
+        payer: AccountId,
         number_of: impl Fn(Naming) -> Result<AccountId, Problem>,
     ) -> Result<Payout, Problem> {
         let (to, reference) = (number_of(self.to.0)?, self.reference.unwrap_or_default().0);
-        Ok(Payout { to, amount: self.amount.0, reference })
+        let payout = Payout { to, amount: self.amount.0, reference };
+        InvalidPayment::check_leg(&payout.paid_by(payer, Currency::FIRST))?;
+        Ok(payout)
     }
 }
 
@@ -334,7 +340,9 @@ impl<'a> TransferRequest<'a> {
         }
         let KeyText(text) =
             self.key.take().ok_or_else(|| Problem::malformed("`key` is missing"))?;
-        fields::key(&text, &caller.app.teller).map(|key| (text, key))
+        let (key, flaw) = fields::key_of_write(&text, &caller.app.teller)?;
+        self.flaw = flaw.or(self.flaw);
+        Ok((text, key))
     }
 
     fn flaw(&self) -> Option<Flaw> {
@@ -345,6 +353,15 @@ impl<'a> TransferRequest<'a> {
     fn accounts(&self) -> impl Iterator<Item = Naming> {
         let payees = self.to.into_iter().chain(self.legs.iter().flatten().map(|leg| leg.to));
         [self.from].into_iter().chain(payees).map(|it| it.0)
+    }
+
+    fn payees(&self) -> Vec<Naming> {
+        self.accounts().skip(1).collect()
+    }
+
+    /// Whether an error may have to be reconsidered for its names, or to say which leg is at fault.
+    fn is_needed_later(&self, names: &Names) -> bool {
+        !names.is_empty() || self.legs.is_some()
     }
 
     /// The same without its key, which borrows from the body.
@@ -390,9 +407,8 @@ impl<'a> TransferRequest<'a> {
         id: ScopedKey,
         (names, known): (&Names, &Currencies),
     ) -> Result<Answer, Problem> {
-        let payees = Vec::from_iter(self.accounts().skip(1));
         let make = |names: &Names| self.task(id, |to| names.payee(to), known);
-        caller.reconsider_reuse(id, (names, &payees), make).await
+        caller.reconsider_reuse(id, (names, &self.payees()), make).await
     }
 
     /// Checks a transfer that has names with stand-ins for its accounts, so that a name which is not
@@ -423,12 +439,9 @@ impl<'a> TransferRequest<'a> {
         };
         match (to, amount, reference, legs) {
             (Some(to), Some(amount), _, None) => {
-                pay(&[LegRequest { to, amount, reference, flaw: None }.payout_by(number_of)?])
+                pay(&[LegRequest { to, amount, reference, flaw: None }.payout_by(from, number_of)?])
             }
-            (None, None, None, Some(legs)) => pay(&legs
-                .iter()
-                .map(|leg| leg.payout_by(&number_of))
-                .collect::<Result<Vec<_>, _>>()?),
+            (None, None, None, Some(legs)) => pay(&LegRequest::payouts(legs, from, number_of)?),
             _ => Err(Problem::malformed("give `to`, `amount` and any `reference`, or else `legs`")),
         }
     }
@@ -439,16 +452,19 @@ impl Serialize for BatchResult<'_> {
         #[derive(Serialize)]
         struct Failed<'a> {
             key: &'a str,
+            http_status: u16,
             status: &'a str,
             error: &'a Problem,
         }
 
         match self {
             Self(key, Ok(Answer::Transfer(transfer)), currencies) => {
-                TransferView::new(transfer, currencies).with_key(key).serialize(serializer)
+                let view = TransferView::new(transfer, currencies);
+                view.in_batch(key, Verdict::of(transfer.status)).serialize(serializer)
             }
             Self(key, Err(error), _) => {
-                Failed { key, status: "error", error }.serialize(serializer)
+                let http_status = error.status.as_u16();
+                Failed { key, http_status, status: "error", error }.serialize(serializer)
             }
             _ => unreachable!("a transfer was asked for"),
         }

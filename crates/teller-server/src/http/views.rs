@@ -6,7 +6,7 @@ use kedge_teller::{Content, FullId, HoldId, LegStatus, Marked, Status, Transfer,
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
-use super::fields::Text;
+use super::{fields::Text, verdict::Verdict};
 use crate::directory::Currencies;
 
 /// Room for a transfer with one leg, a key and a reference.
@@ -17,6 +17,9 @@ pub(super) struct TransferView<'a> {
     /// Only in a batch.
     #[serde(skip_serializing_if = "Option::is_none")]
     key: Option<&'a str>,
+    /// Only in a batch, and only if it is no success.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    http_status: Option<u16>,
     id: Text<Marked<FullId>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     kind: Option<&'static str>,
@@ -60,8 +63,9 @@ struct LegView<'a> {
 }
 
 impl<'a> TransferView<'a> {
-    pub(super) fn with_key(self, key: &'a str) -> Self {
-        Self { key: Some(key), ..self }
+    pub(super) fn in_batch(self, key: &'a str, verdict: Verdict) -> Self {
+        let http_status = (verdict != Verdict::Success).then(|| verdict.http_status().as_u16());
+        Self { key: Some(key), http_status, ..self }
     }
 
     pub(super) fn new(transfer: &'a Transfer, known: &'a Currencies) -> Self {
@@ -85,6 +89,7 @@ impl<'a> TransferView<'a> {
         });
         Self {
             key: None,
+            http_status: None,
             id: Text(Marked(FullId::new(id, known.rebuilds.behind_seen(block, id.payer())), mark)),
             kind: kind.map(Into::into),
             status: status_word(status),

@@ -15,7 +15,9 @@ use tokio::time::timeout;
 use super::{
     Caller, Problem, Reason,
     fields::{self, Code, Text},
+    flaws::Flaw,
     respond,
+    verdict::Verdict,
     views::{TRANSFER_BYTES, TransferView, status_word},
 };
 use crate::{Action, directory::Currencies};
@@ -43,11 +45,11 @@ macro_rules! write_request {
             /// Reads the body, which may be empty, and the key. The caller takes on the body's wait.
             async fn read(caller: &mut Caller) -> Result<(Self, kedge_teller::Keyed), Problem> {
                 let body = caller.body().await?;
-                let key = caller.idempotency_key()?;
+                let (key, flaw) = caller.idempotency_key()?;
                 let mut this: Self = super::parse(if body.is_empty() { b"{}" } else { &body })?;
                 (caller.wait_for, caller.timeout) = (this.wait_for.0, this.timeout_ms.0);
                 let metadata = this.metadata.take().unwrap_or_default();
-                caller.flaw = metadata.flaw;
+                caller.flaw = flaw.or(metadata.flaw);
                 let deadline = this.deadline.map(|it| it.0);
                 Ok((this, kedge_teller::Keyed { key, deadline, metadata: metadata.bytes }))
             }
@@ -146,21 +148,15 @@ impl Caller {
         self.subject(account).await
     }
 
-    /// The account and the key in the path.
-    pub(super) async fn scoped_key(&mut self) -> Result<ScopedKey, Problem> {
-        let (Text(scope), text) = self.path::<(Text<Naming>, String)>().await?;
-        let key = fields::key(&text, &self.app.teller)?;
-        Ok(ScopedKey { scope: self.subject(scope).await?, key })
-    }
-
-    pub(super) fn idempotency_key(&self) -> Result<Key, Problem> {
+    pub(super) fn idempotency_key(&self) -> Result<(Key, Option<Flaw>), Problem> {
         let mut values = self.head.headers.get_all("idempotency-key").iter();
         let (Some(value), None) = (values.next(), values.next()) else {
             let detail = "send one header `Idempotency-Key`, with a value that names this request";
             return Err(Problem::malformed(detail));
         };
         let text = str::from_utf8(value.as_bytes());
-        fields::key(text.map_err(|_| Problem::malformed("a key must be UTF-8"))?, &self.app.teller)
+        let text = text.map_err(|_| Problem::malformed("a key must be UTF-8"))?;
+        fields::key_of_write(text, &self.app.teller)
     }
 
     /// The currencies, with those that have these `codes` if the ledger has them.
@@ -354,20 +350,21 @@ impl Caller {
     /// Shows the outcome of a write.
     pub(super) async fn show_outcome(&self, answer: Answer) -> Result<Response, Problem> {
         let transfer = transfer_in(answer);
-        let is_declined = matches!(transfer.status, Status::Declined { .. });
-        let status = if is_declined { StatusCode::PAYMENT_REQUIRED } else { StatusCode::OK };
-        self.show_with(status, &transfer).await
+        let verdict = Verdict::of(transfer.status);
+        let Verdict::Conflict(reason, detail) = verdict else {
+            return self.show_with(verdict.http_status(), &transfer).await;
+        };
+        let known = self.known_for(currencies_of(&transfer), slice::from_ref(&transfer)).await?;
+        Err(Problem::new(reason, detail).with_transfer(transfer, known))
     }
 
     /// Shows a write whose success is no transfer, and which has had none.
     pub(super) async fn show_undone(&self, transfer: Transfer) -> Result<Response, Problem> {
-        if transfer.status == Status::Cancelled {
-            return Err(Problem::new(
-                Reason::KeyCancelled,
-                "this key was cancelled, so nothing was done",
-            ));
+        if Verdict::of(transfer.status) == Verdict::Success {
+            // The key's request did something, and not what this call asks for.
+            return Err(Failure::KeyReused.into());
         }
-        self.show_with(StatusCode::PAYMENT_REQUIRED, &transfer).await
+        self.show_outcome(Answer::Transfer(transfer)).await
     }
 
     async fn show_with(

@@ -48,7 +48,9 @@ def verdict(entry: Json) -> str | None:
     """What an answer says became of its key, if it says."""
     reply = entry["reply"] or {}
     if entry["code"] not in (200, 402):
-        return "cancelled" if reply.get("reason") == "key_cancelled" else None
+        return {"key_cancelled": "cancelled", "partly_returned": "done"}.get(
+            reply.get("reason", "")
+        )
     if reply.get("status") == "declined":
         return str(reply["reason"])
     return "cancelled" if reply.get("status") == "cancelled" else "done"
@@ -123,7 +125,8 @@ class Deal:
             made = [it.type for it in self.events if it.type.startswith("account.")]
             self.need(ids, made == due, what)
             return
-        told = [it["reply"] for it in self.told if it["reply"].get("legs") is not None]
+        shown = [it["reply"].get("transfer", it["reply"]) for it in self.told]
+        told = [it for it in shown if it.get("legs") is not None]
         legs = self.legs if self.is_done and (self.kind != "sweep" or told[-1]["legs"]) else []
         got = [it.record["transfer"] for it in self.debits]
         holds = [it["reference"] for it in got] == [it["reference"] for it in legs]

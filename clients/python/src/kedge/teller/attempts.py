@@ -104,7 +104,7 @@ class Attempts:
             if response.status_code == httpx.codes.OK:
                 return model.model_validate_json(response.content)
             if response.status_code == httpx.codes.PAYMENT_REQUIRED:
-                return _decline(Transfer.model_validate_json(response.content))
+                return _unpaid(Transfer.model_validate_json(response.content))
             return Problem.model_validate_json(response.content)
         except ValidationError:
             return no_answer(f"{url} gave HTTP {response.status_code}, but no teller's answer")
@@ -128,9 +128,10 @@ def no_answer(detail: str) -> Problem:
     return Problem(reason="no_answer", detail=detail, outcome="unknown", retry_after_ms=0)
 
 
-def _decline(transfer: Transfer) -> Problem:
-    """Whatever a write gives when it succeeds, it is declined as a transfer."""
-    return Problem(reason="declined", detail="declined", outcome="acknowledged", transfer=transfer)
+def _unpaid(transfer: Transfer) -> Problem:
+    """Whatever a write gives when it succeeds, it is declined or returned as a transfer."""
+    status = transfer.status
+    return Problem(reason=status, detail=status, outcome="acknowledged", transfer=transfer)
 
 
 def _is_untrusted(error: Exception) -> bool:

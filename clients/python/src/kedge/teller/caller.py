@@ -42,10 +42,12 @@ class Caller:
     def attempts(self, timeout: float | None) -> Attempts:
         return Attempts(self._tellers, self._timeout if timeout is None else timeout)
 
-    def read(self, model: type[M], path: str, timeout: float | None) -> Steps[M]:
+    def read(
+        self, model: type[M], path: str, timeout: float | None, body: bytes | None = None
+    ) -> Steps[M]:
         attempts = self.attempts(timeout)
         while True:
-            answer = yield from attempts.send(model, path)
+            answer = yield from attempts.send(model, path, body)
             if not isinstance(answer, Problem):
                 return answer
             pause_ms = answer.retry_after_ms

@@ -16,8 +16,8 @@ from .requests import (
     Side,
     TransferRequest,
     WaitFor,
-    account_path,
     account_text,
+    check_name,
     digits,
     encode,
     new_key,
@@ -26,6 +26,7 @@ from .requests import (
     segment,
     side_fields,
     terms,
+    to_json,
 )
 
 MAX_BATCH = 1000
@@ -173,9 +174,9 @@ def cancel(
     timeout: float | None = None,
 ) -> Steps[Transfer]:
     """Returns once it is certain that `key` pays nobody. It raises `TooLate` if it has paid."""
-    path = _key_path(payer, key) + "/cancel"
+    write = Write("/v1/keys/cancel", _key_fields(payer, key), wait_for, timeout)
     outcome = Outcome[Transfer](key)
-    yield from caller.attempt_write(outcome, Transfer, Write(path, {}, wait_for, timeout))
+    yield from caller.attempt_write(outcome, Transfer, write)
     return or_raise(outcome.of_cancellation())
 
 
@@ -183,8 +184,9 @@ def find(
     caller: Caller, payer: AccountRef, key: str, *, timeout: float | None = None
 ) -> Steps[Transfer | None]:
     """The key's outcome, whatever its status. After None, an attempt may still arrive."""
+    body = to_json(_key_fields(payer, key))
     try:
-        return (yield from caller.read(Transfer, _key_path(payer, key), timeout))
+        return (yield from caller.read(Transfer, "/v1/keys/read", timeout, body))
     except ReadFailed as error:
         if error.reason == "not_found":
             return None
@@ -229,5 +231,6 @@ def _send_batch(
     return [it.error if isinstance(it, BatchError) else it for it in answer.transfers]
 
 
-def _key_path(payer: AccountRef, key: str) -> str:
-    return f"{account_path(payer)}/keys/{segment(key)}"
+def _key_fields(payer: AccountRef, key: str) -> dict[str, object]:
+    """They go in the body, since a proxy may change a path."""
+    return {"account": account_text(payer), "key": check_name(key)}

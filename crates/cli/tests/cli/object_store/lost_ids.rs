@@ -408,9 +408,7 @@ fn a_name_that_has_survived_a_loss_does_not_pass_for_a_lost_one() {
     reuse_a_key_with_a_neighbours_name(true);
 }
 
-/// What is left of TM3. Nothing records which name a lost number had.
 #[test]
-#[should_panic(expected = "another request passes for a resend")]
 fn a_name_that_is_opened_after_a_loss_does_not_pass_for_a_lost_one() {
     reuse_a_key_with_a_neighbours_name(false);
 }
