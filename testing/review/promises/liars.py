@@ -146,16 +146,16 @@ class Liars(Rollbacks):
         for node in victims:
             for what, roster in forgeries.items():
                 self.gossip(node, main[0] if node in shard else shard[0], roster)
-                if not self.expect("", self.own_status(node)["edition"] == 1,
+                if not self.expect("", self.own_status(node)["edition"] == 2,
                                    f"a node took a roster with {what}", node):  # fmt: skip
                     break
             self.gossip(node, main[0] if node in shard else shard[0], true)
-            has_heard = self.within(10, lambda: self.own_status(node)["edition"] == 2)
+            has_heard = self.within(10, lambda: self.own_status(node)["edition"] == 3)
             self.tried(has_heard, "true roster was taken by the same way")
         self.mend(self.ledger.argv)
         with self.stopped(*main):
             self.start(sleeper)
-            has_heard = self.within(25, lambda: self.own_status(sleeper)["edition"] == 2)
+            has_heard = self.within(25, lambda: self.own_status(sleeper)["edition"] == 3)
             self.expect("", has_heard, "a node that was down did not learn the roster", sleeper)
 
     def make_a_past(self):

@@ -120,7 +120,7 @@ class Rollbacks(Apart):
 
         def have_heard():
             said = {name: it for each in SHARDS for name, it in self.said(each).items()}
-            return sum(it["edition"] == 2 for it in said.values()) == 15 - len(hermits)
+            return sum(it["edition"] == 3 for it in said.values()) == 15 - len(hermits)
 
         self.tried(int(self.within(25, have_heard)), "amendment was heard of")
         time.sleep(5)

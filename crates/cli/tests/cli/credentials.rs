@@ -142,7 +142,7 @@ fn a_revocation_ends_open_streams_and_holds_at_every_node_also_after_a_restart()
         };
         assert_eq!(
             (statuses(&leaked), statuses(&other)),
-            (vec![Err(REVOKED); 16], vec![Ok(2); 16])
+            (vec![Err(REVOKED); 16], vec![Ok(3); 16])
         );
         dev.stop(Signal::TERM);
         dev.resume(&[]);

@@ -60,7 +60,7 @@ fn a_verifier_is_admitted_only_once_it_runs_and_is_then_given_proofs() {
     let _verifier = Process(kedge(["node", "--config"]).arg(config).spawn().unwrap());
     succeed(&mut operate(&dev, &["admit"]));
     succeed(&mut operate(&dev, &["admit"]));
-    assert_eq!(dev.cluster().edition.0, 2);
+    assert_eq!(dev.cluster().edition.0, 3);
 
     eventually("the verifier has judged a proof", || {
         pay(&mut dev.kedge(&["pay"]));
@@ -92,7 +92,7 @@ fn main_members_move_and_are_found_even_by_a_node_that_was_down_and_wiped() {
     let _returned = absent.restart();
     eventually("the wiped node has heard", || {
         let status = status(&dev.cluster_file());
-        (status["shards"][0]["members"][0]["status"]["edition"] == 4).then_some(())
+        (status["shards"][0]["members"][0]["status"]["edition"] == 5).then_some(())
     });
 
     pay(kedge(["pay", "--cluster"]).arg(&old));
@@ -182,7 +182,7 @@ fn a_node_that_only_its_colleagues_can_find_is_not_replaced() {
     let replace = "replace --node shard-0-3 --old-machine-is-off";
     refuse(&mut from_copy(&stale, replace), "is still connected to shard-0-3");
     succeed(&mut operate(&dev, &relocate));
-    assert_eq!(dev.cluster().edition.0, 2);
+    assert_eq!(dev.cluster().edition.0, 3);
 }
 
 /// Peers go by their files for every amendment that those have seen, so only a new one overrules them.
@@ -200,7 +200,7 @@ fn a_node_that_was_moved_by_files_is_found_again_at_the_address_that_the_roster_
     }
 
     succeed(&mut relocate(&home));
-    assert_eq!(dev.cluster().edition.0, 3, "nobody was told");
+    assert_eq!(dev.cluster().edition.0, 4, "nobody was told");
     let _running = node.restart();
     succeed(&mut dev.command_line("wait"));
 }

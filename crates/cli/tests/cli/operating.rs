@@ -325,7 +325,7 @@ fn a_node_that_runs_is_not_relocated_to_where_something_else_listens() {
     let _other = TcpListener::bind(&address).unwrap();
     let line = format!("relocate --dir . --node shard-0-1 --address {address}");
     let ending = run(&mut kedge_in(dev.path(), &line));
-    assert!(ending.code != 0 && dev.cluster().edition.0 == 0, "it is still running: {ending}");
+    assert!(ending.code != 0 && dev.cluster().edition.0 == 2, "it is still running: {ending}");
 }
 
 #[test]
