@@ -6,6 +6,10 @@ use clap::{Parser, Subcommand};
 use kedge_lab::{chaos, check, crowd, old_keys, progress_bar, publish, record, scenario, tamper};
 use kedge_sim as sim;
 
+/// A tenth of a simulation's time would go to the system's allocator.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Tries to break Kedge, and exits with failure if it does.
 #[derive(Parser)]
 #[command(version)]
