@@ -1,6 +1,6 @@
 //! Every encoding that a release wrote still decodes, and is written back with the same bytes.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, io::BufReader, path::Path};
 
 use kedge_formats::DECODERS;
 use tempfile::TempDir;
@@ -52,8 +52,9 @@ fn round_trips(format: &str, bytes: &[u8]) -> bool {
 fn unpack(release: &str) -> TempDir {
     let frozen = Path::new(env!("CARGO_MANIFEST_DIR")).join("../frozen");
     let folder = TempDir::new().unwrap();
-    let mut tar = Command::new("tar");
-    tar.arg("-xf").arg(frozen.join(release).join("corpus.tar.xz")).arg("-C").arg(folder.path());
-    assert!(tar.status().expect("tar and xz are installed").success());
+    let packed = fs::File::open(frozen.join(release).join("corpus.tar.xz")).unwrap();
+    let mut archive = Vec::new();
+    lzma_rs::xz_decompress(&mut BufReader::new(packed), &mut archive).unwrap();
+    tar::Archive::new(&archive[..]).unpack(&folder).unwrap();
     folder
 }

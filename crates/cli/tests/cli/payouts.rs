@@ -11,7 +11,7 @@ use std::{
 use serde_json::Value;
 
 use crate::{
-    common::{BALANCE, Dev, Lines, Process, refuse, succeed},
+    common::{BALANCE, Call, Dev, Lines, Process, refuse, succeed},
     proxy::balance,
 };
 
@@ -387,10 +387,9 @@ fn capture(dev: &Dev, hold: &Value, amount: u64, reference: Option<&str>) {
     if let Some(reference) = reference {
         body["reference"] = reference.into();
     }
-    let mut curl = Command::new("curl");
-    curl.arg(format!("{url}/v1/holds/{}/capture", hold["id"].as_str().unwrap()));
-    curl.args(["-s", "--oauth2-bearer", token, "-H", "Idempotency-Key: capture", "--json"]);
-    let answer: Value = serde_json::from_str(&succeed(curl.arg(body.to_string()))).unwrap();
+    let url = format!("{url}/v1/holds/{}/capture", hold["id"].as_str().unwrap());
+    let answer = Call::new(url, token).keyed("capture").posting(body).text();
+    let answer: Value = serde_json::from_str(&answer).unwrap();
     assert_eq!(answer["status"], "credited", "{answer}");
 }
 

@@ -86,11 +86,7 @@ fn a_node_that_knows_one_currency_asks_an_accounts_shard_for_its_own() {
     let client = client.with_timeout(PATIENCE);
     runtime.block_on(client.appoint(cluster.operator.as_ref().unwrap(), &lines)).unwrap();
 
-    let node = NodeId::Main(Seat::ALL[0]);
-    let mut curl = Command::new("curl");
-    curl.args(["-sk", "-H", &format!("Authorization: Bearer {}", cluster.token)]);
-    let address = client.node(node).address().unwrap();
-    let said = succeed(curl.arg(format!("https://{address}/v1/accounts/5000/statement")));
+    let said = dev.call_node("accounts/5000/statement").text();
     assert!(said.contains("is in currency 1"), "{said}");
 }
 

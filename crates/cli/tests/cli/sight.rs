@@ -1,8 +1,8 @@
 //! What readers that know one currency are shown of a ledger that has more, and what others are.
 
-use std::{fs, process::Command};
+use std::fs;
 
-use kedge_client::{Client, ClusterFile, Fate, Stage};
+use kedge_client::{Client, Fate, Stage};
 use kedge_ledger::{
     Amount, Appointment, Currency, Digest, Key, KeyedRequest, Leg, NodeId, Opening, Order, OrderId,
     Orders, Outcome, Requests, Rights, ScopedKey, Seat, SecretKey, Signed, Step, Timestamp,
@@ -13,7 +13,7 @@ use kedge_service::{HoldState, KeyLookup, Opened, Reply, Request};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use crate::common::{ACCOUNTS, BALANCE, Dev, PATIENCE, eventually, succeed};
+use crate::common::{ACCOUNTS, BALANCE, Call, Dev, PATIENCE, eventually, succeed};
 
 /// All three live on shard 0.
 const ISSUER: u64 = 2 * ACCOUNTS;
@@ -68,10 +68,9 @@ impl Ledger {
         let listing = fs::read(self.dev.path().join("teller.json")).unwrap();
         let listing: Value = serde_json::from_slice(&listing).unwrap();
         let [url, token] = ["url", "token"].map(|it| listing[it].as_str().unwrap());
-        let mut curl = Command::new("curl");
-        curl.args(["-sf", "--oauth2-bearer", token, &format!("{url}/v1/{path}")]);
         eventually("the teller answers", || {
-            serde_json::from_slice(&curl.output().ok()?.stdout).ok()
+            let (is_success, text) = Call::new(format!("{url}/v1/{path}"), token).send().ok()?;
+            is_success.then(|| serde_json::from_str(&text).unwrap())
         })
     }
 
@@ -98,16 +97,8 @@ impl Ledger {
     }
 
     fn text(&self, path: &str, body: Option<Value>) -> String {
-        let file = fs::read_to_string(self.dev.cluster_file()).unwrap();
-        let file: ClusterFile = toml::from_str(&file).unwrap();
-        let node = NodeId::Main(Seat::ALL[0]);
-        let address = self.client.node(node).address().unwrap();
-        let mut curl = Command::new("curl");
-        curl.args(["-s", "--connect-to", &format!("::{address}"), "--cacert"])
-            .arg(self.dev.path().join(file.authority));
-        curl.args(["-H", &format!("Authorization: Bearer {}", self.dev.cluster().token)]);
-        curl.args(body.iter().flat_map(|body| ["--json".into(), body.to_string()]));
-        succeed(curl.arg(format!("https://{node}/v1/{path}")))
+        let call = self.dev.call_node(path);
+        body.into_iter().fold(call, Call::posting).text()
     }
 
     fn get(&self, path: &str) -> Value {

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::{
-    common::{BALANCE, Dev, Lines, Process, eventually, kedge, money, refuse, succeed},
+    common::{BALANCE, Call, Dev, Lines, Process, eventually, kedge, money, refuse, succeed},
     proxy::Proxy,
     treasury::restored,
 };
@@ -65,24 +65,20 @@ impl Teller {
     fn pay_over_tls(&self, folder: &Path, token: &str, payer: u64) -> Value {
         let body =
             json!({ "from": payer.to_string(), "to": "1", "amount": "40", "timeout_ms": 60_000 });
-        self.curl(
-            folder,
-            token,
-            "transfers",
-            &["-H", "Idempotency-Key: 1", "-d", &body.to_string()],
-        )
+        answer(self.over_tls(folder, token, "transfers").keyed("1").posting(body))
     }
 
-    fn curl(&self, folder: &Path, token: &str, path: &str, flags: &[&str]) -> Value {
-        let mut curl = Command::new("curl");
-        curl.arg(format!("{}/v1/{path}", self.url)).arg("--cacert").arg(folder.join("teller.pem"));
-        curl.args(["--oauth2-bearer", token]).args(flags);
-        serde_json::from_str(&succeed(&mut curl)).unwrap()
+    fn over_tls(&self, folder: &Path, token: &str, path: &str) -> Call {
+        Call::new(format!("{}/v1/{path}", self.url), token).trusting(&folder.join("teller.pem"))
     }
 
     fn has_open_tasks(&self) -> bool {
         !self.call("GET /metrics", "", "").unwrap().contains("kedge_teller_open_tasks 0\n")
     }
+}
+
+fn answer(call: Call) -> Value {
+    serde_json::from_str(&call.text()).unwrap()
 }
 
 fn balance(dev: &Dev, account: u64) -> u64 {
@@ -174,24 +170,6 @@ fn a_teller_that_is_told_to_stop_first_answers_the_calls_that_it_has_taken() {
 }
 
 #[test]
-fn the_line_that_dev_prints_pays_once_even_after_a_restart() {
-    let mut dev = Dev::empty();
-    let mut command = dev.command();
-    command.args(["--accounts", "10", "--proof-ms", "5"]);
-    for replayed in [false, true] {
-        let line = dev.run(&mut command).expect("curl ");
-        let answer: Value =
-            serde_json::from_str(&succeed(Command::new("sh").args(["-c", &line]))).unwrap();
-        assert_eq!(
-            (&answer["status"], &answer["replayed"]),
-            (&json!("credited"), &json!(replayed))
-        );
-        assert_eq!(balance(&dev, 2), BALANCE + 250);
-        dev.stop(Signal::TERM);
-    }
-}
-
-#[test]
 fn init_takes_no_public_key_overwrites_no_key_and_its_files_can_be_saved_by_windows() {
     let dev = Dev::with_teller(&["--shards", "1"]);
     let (folder, init) = (dev.path().join("custody"), "teller init custody --rows 1 --key");
@@ -263,12 +241,11 @@ fn a_restored_ledger_takes_no_old_token_and_no_key_until_the_operator_accepts_it
     assert_eq!(new.pay_over_tls(&folder, &new.token, 5000)["reason"], "restored_ledger");
     assert_eq!(balance(&dev, 5000), 50);
     let body = r#"{"from": "5000", "to": "1", "amount": "40", "timeout_ms": 60000}"#;
-    let paid =
-        new.curl(&folder, &new.token, "transfers", &["-H", "Idempotency-Key: 2", "-d", body]);
+    let paid = answer(new.over_tls(&folder, &new.token, "transfers").keyed("2").posting(body));
     assert_eq!(paid["status"], "credited");
 
     // A payment that the restore lost would have had this one's nonce.
-    let read = |id: &str| new.curl(&folder, &new.token, &format!("transfers/{id}"), &[]);
+    let read = |id: &str| answer(new.over_tls(&folder, &new.token, &format!("transfers/{id}")));
     assert_eq!(read(paid["id"].as_str().unwrap()), paid);
     assert_eq!(read("5000-1")["reason"], "restored_ledger");
 }

@@ -1,5 +1,7 @@
 //! Runs the real `kedge` binary, and whole ledgers with cheap proofs.
 
+mod http;
+
 use std::{
     ffi::OsStr,
     fs,
@@ -21,6 +23,8 @@ use rustls::{
 };
 use serde::Deserialize;
 use tempfile::TempDir;
+
+pub(crate) use self::http::Call;
 
 /// Only a failing test waits this long.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
@@ -318,6 +322,15 @@ impl Dev {
 
     pub(crate) fn node(&self, name: &str) -> Node {
         self.nodes().into_iter().find(|node| node.name == name).expect("there is such a node")
+    }
+
+    /// A call of `path` at a main member.
+    pub(crate) fn call_node(&self, path: &str) -> Call {
+        let (cluster, node) = (self.cluster(), "main-0");
+        let address = cluster.nodes[&node.parse().unwrap()].parse().unwrap();
+        Call::new(format!("https://{node}/v1/{path}"), &cluster.token)
+            .finding(node, address)
+            .trusting(&self.path().join("operator/authority.pem"))
     }
 
     /// The calling end of TLS from one node to another.
