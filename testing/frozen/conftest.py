@@ -13,9 +13,10 @@ from .questions import settle
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 KEDGE = Path(os.environ.get("KEDGE", ROOT / "target/debug/kedge")).resolve()
-MIGRATED = ["9ce1192c/whole", "9ce1192c/pruned", "9ce1192c/holed", "9ce1192c/killed"]
+FIRST = ["9ce1192c/whole", "9ce1192c/pruned", "9ce1192c/holed", "9ce1192c/killed"]
 USED = ["249b0461/used", "1858dafc/used"]
-FROZEN = [*MIGRATED, *USED]
+BELOW_LEVEL_4 = [*FIRST, "249b0461/used"]
+FROZEN = [*FIRST, *USED]
 
 
 class Thawed(Ledger):
@@ -31,10 +32,9 @@ class Thawed(Ledger):
     @contextmanager
     def resumed(self, teller=False):
         """Runs the ledger, once it has finished by itself whatever was in flight."""
-        # A teller opens accounts of its own. The first release has neither tellers nor this flag.
-        is_left_out = not teller and "--no-teller" in self.kedge("dev --help")
-        with self.running("--no-teller" if is_left_out else ""):
-            if self.has_hole and "accept-loss" in self.kedge("--help"):
+        # A teller opens accounts of its own.
+        with self.running("" if teller else "--no-teller"):
+            if self.has_hole:
                 # The upgrade has the operator sign the gaps that a ledger already has.
                 self.ask("accept-loss shard-0 17 32")
             settle(self)

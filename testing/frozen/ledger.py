@@ -87,14 +87,11 @@ class Ledger:
 
     def kedge(self, line: str, exit_code: int | set[int] = 0) -> str:
         """Runs a command in the folder, checks its exit code, and returns its stdout."""
-        with self._spawn(line, stderr=subprocess.PIPE) as process:
-            try:
-                printed, said = process.communicate(timeout=2 * TIMEOUT_S)
-            finally:
-                process.kill()
-        allowed = exit_code if isinstance(exit_code, set) else {exit_code}
-        assert process.returncode in allowed, f"kedge {line}: exit {process.returncode}: {said}"
-        return printed.strip()
+        return self._run(line, exit_code if isinstance(exit_code, set) else {exit_code})[0].strip()
+
+    def refusal(self, line: str) -> str:
+        """Runs a command that must fail, and returns all that it said."""
+        return "".join(self._run(line, set(range(1, 6))))
 
     def ask(self, line: str, exit_code: int = 0) -> Json:
         """Runs a command that talks to the ledger, and returns its JSON."""
@@ -142,6 +139,15 @@ class Ledger:
         for node in json.loads((self.folder / "ledger/nodes.json").read_text()):
             if node["name"].startswith(prefix):
                 os.kill(node["pid"], signal.SIGKILL)
+
+    def _run(self, line: str, exit_codes: set[int]) -> tuple[str, str]:
+        with self._spawn(line, stderr=subprocess.PIPE) as process:
+            try:
+                printed, said = process.communicate(timeout=2 * TIMEOUT_S)
+            finally:
+                process.kill()
+        assert process.returncode in exit_codes, f"kedge {line}: exit {process.returncode}: {said}"
+        return printed, said
 
     def _spawn(self, line: str, stderr: int | None) -> "subprocess.Popen[str]":
         return subprocess.Popen(

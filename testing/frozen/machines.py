@@ -25,10 +25,23 @@ class Machines:
         host = ".".join(map(str, [127, *random.sample(range(1, 255), 3)]))
         for file in self.home.rglob("*.toml"):
             file.write_text(file.read_text().replace("127.0.0.1:", f"{host}:"))
+        self._list_addresses()
 
     def start(self, *nodes: str) -> None:
         for node in nodes:
             self._spawn(node, f"node --config nodes/{node}/node.toml --data data/{node}")
+
+    def migrate(self) -> None:
+        for node in self.nodes:
+            self.ledger.kedge(f"migrate --config ledger/nodes/{node} --data ledger/data/{node}")
+
+    def folder_version(self, node: str) -> int:
+        return int((self.home / "data" / node / "identity").read_text().split()[1])
+
+    def kill(self, *names: str) -> None:
+        for name in names:
+            self.running[name].kill()
+        self.stop(*names)
 
     def start_teller(self) -> None:
         url = "http://" + tomllib.loads((self.home / "teller/teller.toml").read_text())["listen"]
@@ -57,6 +70,16 @@ class Machines:
 
     def wait(self) -> None:
         self.ledger.kedge(f"wait --timeout {TIMEOUT_S}")
+
+    def _list_addresses(self) -> None:
+        """Gives every node the operator's addresses, which overrule those in the roster."""
+        cluster = self.ledger.cluster()
+        lines = [f"edition = {cluster.get('edition', 0)}"]
+        for node, clients in cluster["nodes"].items():
+            host, port = clients.split(":")
+            lines += [f'peers.{node} = "{host}:{int(port) - 1}"', f'clients.{node} = "{clients}"']
+        for node in self.nodes:
+            (self.home / "nodes" / node / "peers.toml").write_text("\n".join(lines))
 
     def _spawn(self, name: str, line: str) -> None:
         log = self.stack.enter_context((self.home / f"{name}.log").open("a"))

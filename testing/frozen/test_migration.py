@@ -1,32 +1,34 @@
-"""A node tries a start on a released build's folder before it migrates it, and then has keys."""
+"""Only `kedge migrate` migrates a folder from below level 4, and only after a trial start."""
 
+import fcntl
 import json
 import os
 import re
 import shutil
-import socket
-import ssl
 import subprocess
-from contextlib import suppress
 
 import pytest
 import requests
 
-from .conftest import HERE, KEDGE, MIGRATED
-from .ledger import TIMEOUT_S, eventually
+from .conftest import BELOW_LEVEL_4, FIRST, HERE, KEDGE
+from .ledger import eventually
 
 
-def node_command(name, *flags):
+def run(ledger, command, name, *flags):
     paths = ["--config", f"ledger/nodes/{name}", "--data", f"ledger/data/{name}"]
     ports = [f"--set=listen.{side}=127.0.0.1:0" for side in ("peers", "clients")]
-    return [KEDGE, "node", *paths, *ports, *flags]
+    words = [KEDGE, command, *paths, *ports, *flags]
+    return subprocess.run(
+        words, cwd=ledger.folder, capture_output=True, text=True, timeout=120, check=False
+    )
 
 
 def node(ledger, name, *flags):
-    command = node_command(name, *flags)
-    return subprocess.run(
-        command, cwd=ledger.folder, capture_output=True, text=True, timeout=120, check=False
-    )
+    return run(ledger, "node", name, *flags)
+
+
+def migrate(ledger, name, *flags):
+    return run(ledger, "migrate", name, *flags)
 
 
 def files(ledger):
@@ -35,16 +37,19 @@ def files(ledger):
     return {path: (it.st_ino, it.st_size, it.st_mtime_ns) for path, it in found.items()}
 
 
-@pytest.mark.parametrize("name", MIGRATED)
-def test_the_check_passes_on_every_node_and_changes_nothing(thaw, name):
+@pytest.mark.parametrize("name", BELOW_LEVEL_4)
+def test_the_check_passes_on_every_node_and_neither_it_nor_a_start_changes_anything(thaw, name):
     ledger = thaw(name)
     before = files(ledger)
     for member in ledger.cluster()["nodes"]:
         checked = node(ledger, member, "--check")
         assert checked.returncode == 0, checked.stderr
-        assert "A start will migrate it" in checked.stdout
+        assert "It needs `kedge migrate`" in checked.stdout
         entries = int(re.search(r"(\d+) entries", checked.stdout)[1])
         assert (entries == 0) == member.startswith("verifier")
+        started = node(ledger, member)
+        assert started.returncode == 1
+        assert f"`kedge migrate --config ledger/nodes/{member} --data" in started.stderr
     assert files(ledger) == before
 
 
@@ -66,11 +71,15 @@ def test_a_folder_that_this_build_cannot_start_from_is_not_migrated(thaw):
     shutil.copy(max((data / "shard-1-0").glob("checkpoint-*")), data / "shard-0-0")
     before = files(ledger)
 
-    checked, started = node(ledger, "shard-0-0", "--check"), node(ledger, "shard-0-0")
-    assert (checked.returncode, started.returncode) == (1, 1)
+    checked, migrated = node(ledger, "shard-0-0", "--check"), migrate(ledger, "shard-0-0")
+    assert (checked.returncode, migrated.returncode) == (1, 1)
     assert re.search("has failed the check.*checkpoint", checked.stderr)
-    assert re.search("was not migrated.*checkpoint", started.stderr)
+    assert re.search("was not migrated.*checkpoint", migrated.stderr)
     assert files(ledger) == before
+
+    identities = {it: it.read_bytes() for it in data.glob("*/identity")}
+    assert "shard-0-0 was not migrated" in ledger.refusal("dev --dir ledger")
+    assert {it: it.read_bytes() for it in identities} == identities
 
 
 def test_a_disk_without_room_for_the_new_index_is_not_migrated(thaw):
@@ -81,55 +90,31 @@ def test_a_disk_without_room_for_the_new_index_is_not_migrated(thaw):
 
     shutil.rmtree(old_index)
     before = files(ledger)
-    for flags in (["--check"], []):
-        refused = node(ledger, "shard-0-0", no_room, *flags)
+    checked = node(ledger, "shard-0-0", no_room, "--check")
+    for refused in (checked, migrate(ledger, "shard-0-0", no_room)):
         assert refused.returncode == 1
         assert "enlarge the disk" in refused.stderr
     assert files(ledger) == before
 
 
-def greet_as_the_first_release(listener, folder):
-    """Answers one call as the node whose folder that is. Its hello begins with its version."""
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(folder / "certificate.pem", folder / "tls.key")
-    with context.wrap_socket(listener.accept()[0], server_side=True) as caller:
-        caller.sendall(bytes([8, 2]))
-        with suppress(OSError):
-            caller.recv(1)
+def test_a_folder_is_migrated_once_and_not_while_its_node_runs(thaw):
+    ledger = thaw("249b0461/used")
+    lock = os.open(ledger.folder / "ledger/data/main-0", os.O_RDONLY)
+    fcntl.flock(lock, fcntl.LOCK_EX)
+    assert "in use by another process" in migrate(ledger, "main-0").stderr
+    os.close(lock)
+    assert "has been migrated from format 8" in migrate(ledger, "main-0").stdout
+    before = files(ledger)
+    again = migrate(ledger, "main-0")
+    assert (again.returncode, "needs no migration" in again.stdout) == (0, True)
+    assert files(ledger) == before
 
 
-@pytest.mark.parametrize("peer", ["shard-0-3", "main-1"])
-def test_a_node_migrates_only_once_its_peers_of_the_first_release_have_stopped(thaw, peer):
-    ledger = thaw("9ce1192c/whole")
-    nodes = ledger.folder / "ledger/nodes"
-    identity = ledger.folder / "ledger/data/shard-0-0/identity"
-    before = identity.read_bytes()
-    command = node_command("shard-0-0", f"--set=links.stall_ms={TIMEOUT_S * 1000}")
-    with socket.create_server(("127.0.0.1", 0)) as listener, socket.socket() as stopped:
-        listener.settimeout(TIMEOUT_S)
-        stopped.bind(("127.0.0.1", 0))
-        file = nodes / "shard-0-0/peers.toml"
-        listed = re.sub(r":\d+", f":{stopped.getsockname()[1]}", file.read_text())
-        port = listener.getsockname()[1]
-        file.write_text(re.sub(f"{peer} = .*", f'{peer} = "127.0.0.1:{port}"', listed, count=1))
-
-        with subprocess.Popen(command, cwd=ledger.folder) as started:
-            try:
-                for _ in range(3):
-                    greet_as_the_first_release(listener, nodes / peer)
-                    assert identity.read_bytes() == before
-                    # A call that breaks off does not show that the peer has stopped.
-                    listener.accept()[0].close()
-                listener.close()
-                eventually("it has migrated", lambda: identity.read_bytes() != before)
-            finally:
-                started.kill()
-
-
-def test_the_check_fails_on_a_data_folder_that_is_not_there(thaw):
+def test_the_check_and_a_migration_fail_on_a_data_folder_that_is_not_there(thaw):
     ledger = thaw("9ce1192c/whole")
     shutil.rmtree(ledger.folder / "ledger/data/main-0")
     assert node(ledger, "main-0", "--check").returncode == 1
+    assert migrate(ledger, "main-0").returncode == 1
     assert not (ledger.folder / "ledger/data/main-0").exists()
 
 
@@ -157,7 +142,7 @@ def pay_by_key(ledger, payer):
     return paid["status"], paid["replayed"]
 
 
-@pytest.mark.parametrize("name", MIGRATED)
+@pytest.mark.parametrize("name", FIRST)
 def test_a_key_pays_once_on_a_migrated_ledger_whatever_history_it_lacks(thaw, name):
     # Account 6 has moved to another shard in some of the ledgers.
     ledger, payers = thaw(name), [2, 3, 6]

@@ -1,10 +1,11 @@
-"""A used ledger of 249b0461 rolls to this build under load, and then to level 4.
+"""The used ledger of 1858dafc rolls to this build under load, and switches through crashes.
 
-`$KEDGE_249B0461` names the released program. Without it, this build runs the old folders at their
+`$KEDGE_1858DAFC` names the released program. Without it, this build runs the old folders at their
 own level from the start.
 """
 
 import os
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -12,13 +13,16 @@ from threading import Event
 
 import requests
 
-from .ledger import eventually
+from .ledger import TIMEOUT_S, eventually
 from .machines import unswitched
 from .questions import settle
 from .teller import call, pages
 from .used import terms
 
 CALLERS = 4
+# These sleep through the switch.
+LATE = ["main-4", "shard-0-4", "shard-1-4"]
+WITHOUT_LATE = " ".join(f"--without {it}" for it in LATE)
 NAMES = ["alice-eur", "dealer-eur", "dealer", "alice", "shop"]
 
 
@@ -52,10 +56,24 @@ class Market:
                 self.write(f"POST transfers/{sale}/refunds", {"amount": "1"}, f"{key}-{part}")
 
 
-def test_a_used_ledger_rolls_and_goes_to_level_4_while_exchanges_and_refunds_go_on(thaw):
-    ledger = thaw("249b0461/used")
+def switch_through_crashes(machines):
+    """The command and a member of each committee crash as soon as a main member is raised."""
+    ledger, deadline = machines.ledger, time.monotonic() + TIMEOUT_S
+    with ledger.start(f"upgrade {WITHOUT_LATE}") as upgrade:
+        while not (raised := [it for it in range(4) if machines.folder_version(f"main-{it}") > 9]):
+            assert time.monotonic() < deadline, "the switch did not begin"
+        upgrade.kill()
+        victims = [f"{committee}-{raised[0]}" for committee in ("main", "shard-0", "shard-1")]
+        machines.kill(*victims)
+    machines.start(*victims)
+    ledger.kedge(f"wait {' '.join(victims)} --timeout {TIMEOUT_S}")
+    assert ledger.ask(f"upgrade {WITHOUT_LATE}")["level"] == 5
+
+
+def test_a_used_ledger_rolls_and_switches_while_exchanges_and_refunds_go_on(thaw):
+    ledger = thaw("1858dafc/used")
     new, market = ledger.binary, Market(ledger)
-    ledger.binary = Path(os.environ.get("KEDGE_249B0461", new))
+    old = ledger.binary = Path(os.environ.get("KEDGE_1858DAFC", new))
 
     def balances():
         settle(ledger)
@@ -75,14 +93,21 @@ def test_a_used_ledger_rolls_and_goes_to_level_4_while_exchanges_and_refunds_go_
         callers = [pool.submit(market.trade, it) for it in range(CALLERS)]
         try:
             go_on()
-            ledger.binary = new
-            for node in machines.nodes:
-                machines.restart(node)
-                go_on()
+            for ledger.binary in [new] if old == new else [new, old, new]:
+                for node in machines.nodes:
+                    machines.restart(node)
+                    go_on()
             machines.stop("teller")
             machines.start_teller()
-            switch = ledger.ask("upgrade")
-            assert (switch["level_before"], switch["level"]) == (3, 4)
+            assert "at level 4, ready for level 5" in ledger.kedge("status")
+            assert {machines.folder_version(it) for it in machines.nodes} == {9}
+
+            machines.stop(*LATE)
+            switch_through_crashes(machines)
+            assert {machines.folder_version(it) for it in LATE} == {9}
+            machines.start(*LATE)
+            machines.wait()
+            assert {machines.folder_version(it) for it in machines.nodes} == {10}
             for _ in range(5):
                 go_on()
         finally:

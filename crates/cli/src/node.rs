@@ -7,8 +7,9 @@ use kedge_node::{Assignment, Config, Trial};
 
 use crate::{dev::tether, logging::Logging, output};
 
+/// Where a node's settings and data are.
 #[derive(clap::Args)]
-pub(crate) struct Args {
+pub(crate) struct Machine {
     /// The folder that `kedge init` made for the node, or the node.toml in it
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
@@ -18,6 +19,26 @@ pub(crate) struct Args {
     /// Override a setting, as in --set proof.cpu_ms=250
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<Assignment>,
+}
+
+impl Machine {
+    pub(crate) fn load(&self) -> Result<Config> {
+        let file =
+            if self.config.is_dir() { self.config.join("node.toml") } else { self.config.clone() };
+        let mut config = Config::load(&file, &self.set)?;
+        if let Some(data) = &self.data {
+            kedge_node::check_data_override(&config, data)?;
+            config.data.clone_from(data);
+        }
+        config.version = crate::VERSION.clone();
+        Ok(config)
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    machine: Machine,
     /// Only try whether this build can start the node, and change nothing. The node may be running
     #[arg(long)]
     check: bool,
@@ -34,14 +55,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
 }
 
 fn start(args: &Args) -> Result<()> {
-    let file =
-        if args.config.is_dir() { args.config.join("node.toml") } else { args.config.clone() };
-    let mut config = Config::load(&file, &args.set)?;
-    if let Some(data) = &args.data {
-        kedge_node::check_data_override(&config, data)?;
-        config.data.clone_from(data);
-    }
-    config.version = crate::VERSION.clone();
+    let config = args.machine.load()?;
     if args.check {
         return check(config);
     }
@@ -51,10 +65,10 @@ fn start(args: &Args) -> Result<()> {
 
 fn check(config: Config) -> Result<()> {
     let node = config.node;
-    let Trial { format_version, would_migrate, log_entries, index_bytes } =
+    let Trial { format_version, needs_migration, log_entries, index_bytes } =
         kedge_node::check(config).with_context(|| format!("{node} has failed the check"))?;
-    let migration = if would_migrate {
-        "A start will migrate it, and the earlier build will then refuse it."
+    let migration = if needs_migration {
+        "It needs `kedge migrate`, after which the earlier build refuses it."
     } else {
         "It needs no migration."
     };

@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::join_all;
 use kedge_client::Client;
-use kedge_ledger::{MAJORITY, NodeId, Seat};
+use kedge_ledger::{Level, MAJORITY, NodeId, Seat};
 use kedge_service::{Build, Readiness};
 use serde_json::json;
 
@@ -79,10 +79,10 @@ fn pending(args: &Args, statuses: &Statuses) -> Result<Vec<NodeId>> {
                 let wanted = args.build.as_deref().unwrap_or_default();
                 ensure_unambiguous(wanted, &crate::VERSION, (node, &build.version))?;
             }
-            Ok(Some(_)) => pending.push(node),
-            Ok(None) => bail!(
-                "{node} runs the first release, from which an upgrade cannot roll; stop every \
-                 node, and start the new build on the same folders"
+            Ok(Some(build)) if build.level >= Level::STRICT => pending.push(node),
+            Ok(_) => bail!(
+                "{node} is below level 4, from which an upgrade cannot roll; stop every node, and \
+                 run `kedge migrate` for each. See docs/operating/upgrading.md"
             ),
             Err(error) => {
                 bail!("{node} does not answer ({error}); start it, or go on with --without {node}")

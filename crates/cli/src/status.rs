@@ -215,7 +215,7 @@ impl Overview {
                     format!("build {version} at level {level}, ready for level {highest_level}")
                 }
                 Some(Build { version, level, .. }) => format!("build {version} at level {level}"),
-                None => "the first release".into(),
+                None => "an unknown build".into(),
             };
             builds.entry(build).or_default().push(status.node.to_string());
         }

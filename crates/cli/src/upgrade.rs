@@ -2,11 +2,11 @@
 
 mod backlog;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_client::{Client, Cluster};
-use kedge_ledger::{Amendment, Clause, Level, MainHeight, NodeId, Roster, RosterEvidence, Signed};
+use kedge_ledger::{Amendment, Clause, Level, NodeId, Roster, RosterEvidence, Signed};
 use kedge_service::Status;
 use serde_json::json;
 
@@ -19,10 +19,8 @@ use crate::{
 };
 
 #[derive(clap::Args)]
-#[command(
-    after_help = "Run it with the new build, after `kedge roll` has put that on every node. \
-Until then a node can go back to its earlier build, and afterwards it cannot. It is safe to run again."
-)]
+#[command(after_help = "Run it with the new build, once every node runs that. \
+Until then a node can go back to its earlier build, and afterwards it cannot. It is safe to run again.")]
 pub(crate) struct Args {
     /// Go on without a node that is down. It must get the new build before it returns
     #[arg(long, value_name = "NODE")]
@@ -34,17 +32,11 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> Result<()> {
     args.target.run(async |connection| {
         let (cluster, client) = (&connection.cluster, &connection.client);
-        let mut evidence = client.roster().await?;
-        let (before, level) = (evidence.roster.level(), Level::highest());
+        let (before, level) = (client.roster().await?.roster.level(), Level::highest());
         let statuses = admitted_statuses(client, &args.without).await?;
         ensure_all_have(level, &statuses, &args.without)?;
 
-        if before < level {
-            backlog::await_stored(client, connection.timeout)
-                .await
-                .context("nothing was switched")?;
-            evidence = switch(cluster, client, &evidence.roster).await?;
-        }
+        let evidence = switch(cluster, client, connection.timeout).await?;
         Ledger::keep_roster_beside(&args.target.cluster, &evidence);
         let edition = evidence.roster.edition();
         let unaware =
@@ -54,41 +46,51 @@ pub(crate) fn run(args: Args) -> Result<()> {
             true => format!("the ledger has gone from level {before} to level {level}"),
             false => format!("the ledger is at level {level} already, the highest of this build"),
         })?;
-        // An earlier run may have switched, and then have failed here or been interrupted.
-        backlog::await_stored(client, connection.timeout).await.context(
-            "the ledger has switched, but blocks from before that may be only on their shard's \
-             disks; run this again to check",
-        )?;
         let names = Vec::from_iter(unaware.iter().map(NodeId::to_string)).join(", ");
         ensure!(unaware.is_empty(), "{names} did not confirm it; run this again to check");
         Ok(())
     })
 }
 
-/// Takes a new ledger to this build's level, if its running nodes have that. One that has done
-/// nothing yet is new too, since the command that started it may have been interrupted.
-pub(crate) async fn raise_new(cluster: &Cluster, client: &Client, is_new: bool) -> Result<()> {
-    let (roster, level) = (client.roster().await?.roster.clone(), Level::highest());
-    if roster.level() >= level || !is_new && client.cut(None).await?.height > MainHeight(0) {
-        return Ok(());
-    }
-    let statuses = admitted_statuses(client, &[]).await?;
-    match ensure_all_have(level, &statuses, &Vec::from_iter(roster.nodes())) {
-        Ok(()) => drop(switch(cluster, client, &roster).await?),
-        Err(why) => {
-            output::remark!("WARNING: the ledger stays at level {}: {why}.", roster.level())
-        }
+/// Upgrades a ledger all of whose nodes this program has started, if it is not up to date.
+pub(crate) async fn switch_own(
+    cluster: &Cluster,
+    client: &Client,
+    timeout: Duration,
+) -> Result<()> {
+    if !is_switched(&client.roster().await?.roster) {
+        output::remark!("Switching the ledger to level {}", Level::highest());
+        let evidence = switch(cluster, client, timeout).await?;
+        inform_nodes(client, &evidence, evidence.roster.edition(), &[], timeout).await;
     }
     Ok(())
 }
 
+fn is_switched(roster: &Roster) -> bool {
+    roster.level() >= Level::highest()
+}
+
+/// Signs whatever the roster lacks, so it also finishes the work of a run that was interrupted.
 async fn switch(
     cluster: &Cluster,
     client: &Client,
-    roster: &Roster,
+    timeout: Duration,
 ) -> Result<Arc<RosterEvidence>> {
-    let amendment =
-        Amendment { edition: roster.edition().next(), clause: Clause::Level(Level::highest()) };
+    let mut evidence = client.roster().await?;
+    if evidence.roster.level() < Level::highest() {
+        backlog::await_stored(client, timeout).await.context("nothing was switched")?;
+        evidence = sign(cluster, client, &evidence.roster, Clause::Level(Level::highest())).await?;
+    }
+    Ok(evidence)
+}
+
+async fn sign(
+    cluster: &Cluster,
+    client: &Client,
+    roster: &Roster,
+    clause: Clause,
+) -> Result<Arc<RosterEvidence>> {
+    let amendment = Amendment { edition: roster.edition().next(), clause };
     let signed = Signed::new(cluster.genesis.id(), amendment, operator_key(cluster)?);
     let made = client.amend(&signed).await;
     made.context("the switch may have begun, so put no earlier build back; run this again")
@@ -96,12 +98,9 @@ async fn switch(
 
 /// Fails unless the node's build has `level`, and gives the highest that it has.
 pub(crate) fn ensure_has(level: Level, Status { node, build, .. }: &Status) -> Result<Level> {
-    let Some(build) = build else {
-        bail!(
-            "{node} runs the first release, which cannot switch levels; stop every node, and start \
-             the new build on the same folders"
-        )
-    };
+    let build = build.as_ref().with_context(|| {
+        format!("{node} runs a build that has no levels; see docs/operating/upgrading.md")
+    })?;
     ensure!(
         build.highest_level >= level,
         "{node} runs {}, which has no level {level}; put the new build on it",

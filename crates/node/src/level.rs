@@ -9,7 +9,9 @@
 //!
 //! So an old build is like a node behind a partition, and catches up once it is upgraded.
 //!
-//! There is no way back, so from level 4 a peer's word is not enough. It sends a [`Switch`] first.
+//! No node is below level 4, even while the roster of a migrated ledger still is.
+//!
+//! There is no way back, so a peer's word is not enough. It sends a [`Switch`] first.
 
 use std::sync::{
     Arc,
@@ -82,6 +84,7 @@ pub(crate) struct NodeLevel {
 
 impl NodeLevel {
     pub(crate) fn new(level: Level, folder: Option<(Arc<dyn Disk>, String)>) -> Arc<Self> {
+        let level = level.max(Level::STRICT);
         let kept = folder.as_ref().and_then(|(disk, _)| read_note(&**disk, FILE).ok()?);
         let kept = kept.and_then(|bytes| Switch::try_from_slice(&bytes).ok());
         let switch = Mutex::new(kept.filter(|it| it.level() <= level));
@@ -138,8 +141,7 @@ impl NodeLevel {
 
     /// Takes the switch from a peer's roster, if every node's own file of it has been lost.
     pub(crate) fn note_roster(&self, genesis: &Genesis, evidence: &RosterEvidence) {
-        if self.get() >= Level::STRICT
-            && self.shown() < self.get()
+        if self.shown() < self.get().min(evidence.roster.level())
             && let Some(switch) = Switch::of(evidence).filter(|it| it.is_genuine(genesis))
         {
             self.remember(switch);
@@ -151,7 +153,8 @@ impl NodeLevel {
         self.switch.lock().clone()
     }
 
-    fn shown(&self) -> Level {
+    /// The level that its switch proves.
+    pub(crate) fn shown(&self) -> Level {
         self.switch().map_or(Level::BASE, |it| it.level())
     }
 

@@ -1,13 +1,7 @@
-//! Opening a node's data folder and its host, for real or as a trial.
-//!
-//! A trial is a whole start, migration included, on a copy-on-write view of the folder. A folder of
-//! an earlier release is migrated only once a trial has passed. So if this build cannot start from
-//! it, the earlier build still can.
+//! Opening a node's data folder and its host.
 
 use std::{
     fs, io,
-    os::unix::fs::MetadataExt,
-    path::Path,
     sync::Arc,
     thread,
     time::{Instant, SystemTime},
@@ -17,83 +11,15 @@ use kedge_committee::{BootId, Moment};
 use kedge_host::{Host, Identity, Now, ObjectSettings, StateSource, Storage, has_stored_blocks};
 use kedge_ledger::{Generation, NodeId, Timestamp};
 use kedge_objects::Location;
-use kedge_store::{Disk, FORMAT_VERSION, FolderDisk, OverlayDisk, migrate, objects::Objects};
+use kedge_store::{Disk, FORMAT_VERSION, FolderDisk, objects::Objects, raise};
 
 use crate::{
     Config, NodeError, cgroup::Limits, checkers::Checkers, file, level::NodeLevel, mark::Mark,
-    origin::read_holdings, pki::Tls, process, rebuild::NEVER_STARTED,
+    origin::read_holdings, rebuild::NEVER_STARTED,
 };
 
 /// Where folders of version 6 had their index, which nothing reads any more.
-const OLD_INDEX_FOLDER: &str = "index";
-
-/// What a trial start has found.
-#[derive(Clone, Copy, Debug)]
-pub struct Trial {
-    /// The version of the data folder.
-    pub format_version: u32,
-    /// Whether a start would migrate it, after which the build that wrote it refuses it.
-    pub would_migrate: bool,
-    /// How many entries of the log were read.
-    pub log_entries: usize,
-    /// About how large the index is that a migration would build.
-    pub index_bytes: u64,
-}
-
-/// Tries whether this build can start the node, and changes nothing. The node may be running, on
-/// any build. The trial takes as much memory as the node's accounts do.
-pub fn check(config: Config) -> Result<Trial, NodeError> {
-    process::allow_many_files();
-    Tls::new(config.node, &config.credentials)?;
-    let folder = FolderDisk::open_read_only(&config.data, &owner(&config))?;
-    let config = Arc::new(config);
-    let trial = try_start(&config, Arc::new(folder))?;
-    // A member without its starting accounts opens too, but serves only if a colleague gives them.
-    if let NodeId::Shard(shard, _) = config.node {
-        let threads = Arc::new(Checkers::new(config.settings.runtime.signature_threads.get()));
-        source(&config, threads).check(&config.genesis, shard)?;
-    }
-    Ok(trial)
-}
-
-fn try_start(config: &Arc<Config>, folder: Arc<FolderDisk>) -> Result<Trial, NodeError> {
-    let format_version = folder.found_version();
-    let disk = Arc::new(OverlayDisk::over(folder.clone())?);
-    migrate(&*disk, &owner(config))?;
-    let log_entries = kedge_host::check_log(config.node, &*disk)?;
-    Opener::on(config.clone(), disk.clone())?.open()?;
-    let would_migrate = format_version < FORMAT_VERSION;
-    let mut index_bytes = 0;
-    if would_migrate && matches!(config.node, NodeId::Shard(..)) {
-        index_bytes = kedge_host::estimate_index_bytes(disk, &config.settings.host)?;
-        ensure_room(&folder, config.settings.host.disk.reserve_bytes, index_bytes)?;
-    }
-    Ok(Trial { format_version, would_migrate, log_entries, index_bytes })
-}
-
-/// All five members build the index at once. If it filled their disks, the shard would refuse orders.
-fn ensure_room(
-    folder: &FolderDisk,
-    reserve_bytes: u64,
-    needed_bytes: u64,
-) -> Result<(), NodeError> {
-    let free_bytes = folder.free_bytes().map_err(NodeError::System)?;
-    let freed_bytes = used_bytes(&folder.path().join(OLD_INDEX_FOLDER));
-    match needed_bytes.saturating_sub(free_bytes.saturating_sub(reserve_bytes) + freed_bytes) {
-        0 => Ok(()),
-        missing_bytes => Err(NodeError::NoRoomForIndex { needed_bytes, missing_bytes }),
-    }
-}
-
-/// The disk that the files under `folder` take, as far as they can be seen.
-fn used_bytes(folder: &Path) -> u64 {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    let size = |entry: fs::DirEntry| match entry.metadata() {
-        Ok(found) if found.is_dir() => used_bytes(&entry.path()),
-        found => found.map_or(0, |it| it.blocks() * 512),
-    };
-    entries.map(size).sum()
-}
+pub(crate) const OLD_INDEX_FOLDER: &str = "index";
 
 /// An old machine that is given its successor's folder must not start as that one's twin.
 pub(crate) fn owner(config: &Config) -> String {
@@ -135,17 +61,16 @@ pub(crate) struct Opener {
 }
 
 impl Opener {
-    /// Locks the data folder, and migrates it if an earlier release wrote it. Gives its level too.
+    /// Locks the data folder, and gives its level too. A node never migrates a folder unasked.
     pub(crate) fn new(config: Arc<Config>) -> Result<(Self, Arc<NodeLevel>), NodeError> {
         let owner = owner(&config);
         let folder = Arc::new(FolderDisk::open(&config.data, &owner)?);
         let found = folder.found_version();
         if found < FORMAT_VERSION {
-            try_start(&config, folder.clone()).map_err(|it| NodeError::NotMigrated(it.into()))?;
-            tracing::info!("migrating the data folder from format {found} to {FORMAT_VERSION}");
+            let (config, data) = (config.folder.clone(), config.data.clone());
+            return Err(NodeError::NeedsMigration { config, data, found });
         }
-        let level = migrate(&*folder, &owner)?.max(config.genesis.level());
-        kedge_store::raise(&*folder, &owner, level)?;
+        let level = raise(&*folder, &owner, config.genesis.level())?;
         let level = NodeLevel::new(level, Some((folder.clone(), owner)));
         drop(fs::remove_file(folder.path().join(NEVER_STARTED)));
         let old_index = folder.path().join(OLD_INDEX_FOLDER);
@@ -156,7 +81,7 @@ impl Opener {
         Ok((Self::on(config, folder)?, level))
     }
 
-    fn on(config: Arc<Config>, disk: Arc<dyn Disk>) -> Result<Self, NodeError> {
+    pub(crate) fn on(config: Arc<Config>, disk: Arc<dyn Disk>) -> Result<Self, NodeError> {
         let checkers = Arc::new(Checkers::new(config.settings.runtime.signature_threads.get()));
         let storage = Storage { disk, objects: objects(&config)? };
         Ok(Self { config, storage, checkers, epoch: Instant::now(), limits: Limits::read() })

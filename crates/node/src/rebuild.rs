@@ -4,7 +4,7 @@ use std::{fs, path::Path, sync::Arc};
 
 use kedge_host::{RebuildError, Rebuilder};
 use kedge_ledger::{Roster, SEATS, SecretKey, ShardId};
-use kedge_store::{Disk, FolderDisk, migrate, write_note};
+use kedge_store::{Disk, FolderDisk, raise, write_note};
 
 use crate::{
     Config, NodeError,
@@ -43,7 +43,7 @@ pub fn finish_rebuild(
     let mut disks = Vec::<Arc<dyn Disk>>::new();
     for config in configs {
         let folder = FolderDisk::open(&config.data, &owner(config))?;
-        migrate(&folder, &owner(config))?;
+        raise(&folder, &owner(config), roster.level())?;
         write_note(&folder, NEVER_STARTED, &[])?;
         disks.push(Arc::new(folder));
     }

@@ -42,7 +42,7 @@ pub use disk::MemoryDisk;
 pub use disk::{Disk, DiskFile, FileId, FolderDisk, OverlayDisk};
 pub use error::{Result, StoreError};
 pub use log::{Damage, Log, Recovery, Spares, StoppedLog};
-pub use migration::{FORMAT_VERSION, OLDEST_FORMAT_VERSION, migrate, raise};
+pub use migration::{FORMAT_VERSION, OLDEST_FORMAT_VERSION, raise};
 pub use note::{KeptNotes, mend_notes, read_note, write_note};
 pub use settings::Settings;
 pub use spool::{Spool, Spooled};

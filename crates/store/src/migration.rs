@@ -1,49 +1,42 @@
-//! Bringing a data folder of an earlier release to this build's format.
+//! The version of a data folder, which keeps a build from opening what it cannot read.
 //!
 //! | Version | What is new |
 //! |---|---|
-//! | 6 | It is the first release's. |
-//! | 7 | Files and log entries that version 6 cannot read may appear. |
-//! | 8 and up | The node has been [raised](raise) by a level for each. |
+//! | 6 | It is the oldest that can be migrated. |
+//! | 7 and 8 | The node is at level 2 or 3. These must be migrated too. |
+//! | 9 and up | The node is at level 4, and at one more for each later version. |
 //!
-//! The identity is raised first. From then on the earlier build refuses the folder, so it never sees
-//! one that is half migrated. Nothing records that a migration has ended: every step runs at every
-//! start, and does nothing if the files that it replaces are gone. So a start that is cut short at
-//! any write is finished by the next.
+//! A migration only [raises](raise) the identity. From then on the earlier build refuses the folder,
+//! so it never sees one that is half changed. Every later step runs at every start, and does nothing
+//! if the files that it replaces are gone. So a start that is cut short is finished by the next.
 
 use kedge_ledger::Level;
 
 use crate::{Disk, Result, disk::Identity, error::About};
 
-/// The version of a migrated or new data folder, until its node is [raised](raise).
-pub const FORMAT_VERSION: u32 = 7;
-/// The oldest version that it can migrate.
+/// The version of a new or migrated data folder, and the lowest that a node runs on.
+pub const FORMAT_VERSION: u32 = version_of(Level::STRICT);
+/// The oldest version that can be migrated.
 pub const OLDEST_FORMAT_VERSION: u32 = 6;
+/// How far a folder's version is above its node's level.
+const VERSIONS_ABOVE_LEVEL: u32 = 5;
 
 /// The newest version that this build can open.
 pub(crate) fn newest_format_version() -> u32 {
     version_of(Level::highest())
 }
 
-/// Migrates the folder of `owner`, before any store is opened on it, and gives the level that it
-/// has. There is no way back.
-///
-/// Payments wait for this, so no step may take longer for a longer history.
-pub fn migrate(disk: &dyn Disk, owner: &str) -> Result<Level> {
+/// Durably marks the folder of `owner`, so that every build without `level` refuses it. Gives the
+/// folder's level, which is higher if it was raised further before. There is no way back.
+pub fn raise(disk: &dyn Disk, owner: &str, level: Level) -> Result<Level> {
     let found = Identity::read(disk, owner).about("the data folder")?;
-    let steps = found.map_or(0, |it| it.version.saturating_sub(FORMAT_VERSION));
-    let level = Level::after(steps.try_into().unwrap_or(u8::MAX));
-    raise(disk, owner, level)?;
-    Ok(level)
+    let version = found.map_or(0, |it| it.version).max(version_of(level));
+    Identity { version, owner: owner.to_owned() }.write(disk)?;
+    Ok(Level(version.saturating_sub(VERSIONS_ABOVE_LEVEL).try_into().unwrap_or(u8::MAX)))
 }
 
-/// Durably marks the folder of `owner`, so that every build without `level` refuses it.
-pub fn raise(disk: &dyn Disk, owner: &str, level: Level) -> Result<()> {
-    Identity { version: version_of(level), owner: owner.to_owned() }.write(disk)
-}
-
-fn version_of(level: Level) -> u32 {
-    FORMAT_VERSION + u32::from(level.steps())
+const fn version_of(level: Level) -> u32 {
+    VERSIONS_ABOVE_LEVEL + level.0 as u32
 }
 
 #[cfg(test)]
@@ -65,6 +58,10 @@ mod tests {
         disk
     }
 
+    fn migrate(disk: &dyn Disk, owner: &str) -> Result<Level> {
+        raise(disk, owner, Level::STRICT)
+    }
+
     fn version(disk: &dyn Disk) -> u32 {
         Identity::read(disk, OWNER).unwrap().unwrap().version
     }
@@ -73,21 +70,21 @@ mod tests {
     fn a_loss_of_power_at_any_write_leaves_a_legible_identity_and_the_next_start_finishes() {
         let story = |disk: &MemoryDisk| migrate(disk, OWNER).is_ok();
         lose_power_at_every_operation(&old_disk(), story, |disk, has_ended| {
-            assert!(version(disk) == 7 || (version(disk) == 6 && !has_ended));
+            assert!(version(disk) == 9 || (version(disk) == 6 && !has_ended));
             migrate(disk, OWNER).unwrap();
-            assert_eq!(version(&disk.fork()), 7);
+            assert_eq!(version(&disk.fork()), 9);
         });
     }
 
     #[test]
     fn a_start_never_lowers_a_level_that_was_raised() {
-        let (disk, next) = (old_disk(), Level::after(1));
-        assert_eq!(migrate(&disk, OWNER).unwrap(), Level::BASE);
+        let (disk, next) = (old_disk(), Level::VERSIONED);
+        assert_eq!(migrate(&disk, OWNER).unwrap(), Level::STRICT);
         let story = |disk: &MemoryDisk| raise(disk, OWNER, next).is_ok();
         lose_power_at_every_operation(&disk, story, |disk, is_raised| {
             let level = migrate(disk, OWNER).unwrap();
-            assert!(level == next || (level == Level::BASE && !is_raised));
-            assert_eq!(version(&disk.fork()), if level == next { 8 } else { 7 });
+            assert!(level == next || (level == Level::STRICT && !is_raised));
+            assert_eq!(version(&disk.fork()), if level == next { 10 } else { 9 });
         });
     }
 
@@ -99,7 +96,7 @@ mod tests {
             _ = migrate(&disk, OWNER);
             disk.crash();
             migrate(&disk, OWNER).unwrap();
-            assert_eq!(version(&disk.fork()), 7);
+            assert_eq!(version(&disk.fork()), 9);
         }
     }
 
@@ -127,6 +124,6 @@ mod tests {
         assert_eq!(mend_notes(&disk).unwrap(), [""; 0]);
         fs::write(&path, OLD_IDENTITY).unwrap();
         assert_eq!(mend_notes(&disk).unwrap(), ["identity"]);
-        assert_eq!(version(&disk), 7);
+        assert_eq!(version(&disk), 9);
     }
 }

@@ -24,15 +24,15 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use kedge_client::{Client, Cluster};
 use kedge_ledger::{Amount, Edition, Limits, MAX_SHARDS, Registry, SEATS};
-use kedge_node::{Assignment, StopSignals};
+use kedge_node::{Assignment, Config, Migration, StopSignals, file};
 use kedge_service::Readiness;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::{fleet::Fleet, ports::Claim, regions::RoundTrips, share::Sharing, teller::Teller};
 use crate::{
-    bootstrap, output,
+    bootstrap, migrate, output,
     provision::{Address, Committee, Ledger, Topology, TrialAccounts},
-    wait,
+    upgrade, wait,
 };
 
 const DEFAULT_FOLDER: &str = ".kedge/dev";
@@ -179,7 +179,27 @@ fn resume(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
         ledger.write_addresses()?;
     }
     ledger.end_moves()?;
+    migrate_data(folder, &ledger)?;
     Ok((ledger, ports, fleet))
+}
+
+/// Does what `kedge migrate` would for each node whose data is from below level 4.
+fn migrate_data(folder: &Path, ledger: &Ledger) -> Result<()> {
+    let mut configs = Vec::new();
+    for (node, _) in ledger.topology.nodes() {
+        // A node says best by itself what else is wrong with its settings or its folder.
+        if let Ok(mut config) = Config::load(&ledger.node_folder(node).join(file::SETTINGS), &[]) {
+            config.data = folder.join(DATA).join(node.to_string());
+            configs.extend(Migration::is_due(&config).unwrap_or(false).then_some(config));
+        }
+    }
+    if !configs.is_empty() {
+        output::remark!(
+            "Migrating {} data folders, which the earlier build will refuse",
+            configs.len()
+        );
+    }
+    migrate::all(configs)
 }
 
 fn claim_all(topology: &mut Topology) -> Result<Claim> {
@@ -235,7 +255,7 @@ async fn supervise(
         }
     }
     let patient = client.with_timeout(ROSTER_TIMEOUT);
-    crate::upgrade::raise_new(&cluster, &patient, true).await?;
+    upgrade::switch_own(&cluster, &patient, ROSTER_TIMEOUT).await?;
     ledger.inherit(&client, ROSTER_TIMEOUT).await?;
     ledger.keep_roster(&*patient.roster().await?)?;
     crate::retention::sign_first(&cluster, &patient, &ledger.topology.settings).await?;

@@ -1,7 +1,7 @@
 //! Waiting for the object store before a switch.
 //!
-//! Below level 4, a block can be final and only on its shard's disks. Nothing deposits it later, and a
-//! rebuild cannot get past it, so it would put every payment after the switch at risk too.
+//! A migrated ledger can have final blocks that are only on their shard's disks. Nothing deposits
+//! those later, and a rebuild cannot get past one, so it would put every later payment at risk too.
 
 use std::{collections::BTreeMap, time::Duration};
 

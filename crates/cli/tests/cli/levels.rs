@@ -1,4 +1,4 @@
-//! Rolling a ledger, and switching it to the next level. `testing/review/keyed/rolling.py` does that with two builds.
+//! A new ledger's level, and rolling a ledger. `testing/frozen` switches old ledgers to this level.
 
 use std::{
     collections::BTreeMap,
@@ -15,9 +15,7 @@ use kedge_ledger::{Amendment, Clause, Level, Signed};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::common::{
-    BALANCE, Dev, PATIENCE, Process, eventually, glance, kedge, money, refuse, succeed,
-};
+use crate::common::{BALANCE, Dev, PATIENCE, Process, eventually, money, refuse, succeed};
 
 /// Does for a ledger's nodes what systemd would.
 struct Fleet<'a> {
@@ -30,8 +28,8 @@ impl<'a> Fleet<'a> {
         Self { dev, restarted: BTreeMap::new() }
     }
 
-    /// Begins the ledger again on empty disks, with no command to take it past level 2.
-    fn at_level_two(dev: &'a Dev) -> Self {
+    /// Begins the ledger again on empty disks, as if `kedge bootstrap` were killed after its word.
+    fn barely_bootstrapped(dev: &'a Dev) -> Self {
         let (mut fleet, nodes) = (Self::of(dev), dev.nodes());
         nodes.iter().for_each(|node| fleet.stop(&node.name, Signal::KILL));
         for node in &nodes {
@@ -132,56 +130,25 @@ fn under_load(dev: &Dev, work: impl FnOnce()) {
 }
 
 #[test]
-fn a_ledger_rolls_and_switches_through_crashes_and_only_then_gives_new_keys() {
-    let dev = Dev::start(&["--verifiers", "1"]);
-    let mut fleet = Fleet::at_level_two(&dev);
-    let upgrade = || dev.command_line("upgrade");
-    let mut replace = kedge(["replace", "--node", "verifier-5", "--old-machine-is-off", "--dir"]);
-    replace.arg(dev.path());
-    under_load(&dev, || {
-        assert_eq!(fleet.roll("").unwrap().len(), 16);
-        assert!(glance(&mut dev.command_line("status")).contains("ready for level 4"));
-        succeed(kedge(["bootstrap", "--dir"]).arg(dev.path()));
-        fleet.stop("verifier-5", Signal::TERM);
-        refuse(&mut replace, "needs level 3, and the ledger is at level 2");
-        refuse(&mut upgrade(), "--without verifier-5");
-        fleet.start("verifier-5");
-        dev.ask("wait");
-        assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "7"));
-
-        // Two members of each committee crash as soon as the first main member has raised itself.
-        let switch = Process(upgrade().spawn().unwrap());
-        let is_raised = |seat: &u8| fleet.folder_version(&format!("main-{seat}")) == "9";
-        let first = eventually("the switch begins", || (0..5).find(is_raised));
-        let victims = ["main", "shard-0", "shard-1"]
-            .map(|committee| [first, (first + 1) % 5].map(|seat| format!("{committee}-{seat}")));
-        victims.iter().flatten().for_each(|name| fleet.stop(name, Signal::KILL));
-        drop(switch);
-        victims.iter().flatten().for_each(|name| fleet.start(name));
-        dev.ask("wait");
-        assert!(succeed(&mut upgrade()).contains("level 4"));
-    });
-    assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "9"));
-
-    fleet.stop("verifier-5", Signal::TERM);
-    succeed(&mut replace);
+fn a_ledger_whose_bootstrap_was_cut_short_is_at_the_highest_level() {
+    let dev = Dev::start(&[]);
+    let fleet = Fleet::barely_bootstrapped(&dev);
+    let upgrade = dev.ask("upgrade");
+    assert_eq!(upgrade["level_before"], Level::highest().0);
+    assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "10"));
+    succeed(&mut dev.command_line("pay 1 2 5"));
 }
 
 #[test]
-fn nodes_that_slept_through_the_switch_raise_themselves_and_none_takes_a_level_that_it_lacks() {
-    let dev = Dev::start(&[]);
-    let mut fleet = Fleet::at_level_two(&dev);
-    let (late, without) = (["main-4", "shard-0-4"], "--without main-4 --without shard-0-4");
+fn a_ledger_rolls_under_load_and_no_node_takes_a_level_that_it_lacks() {
+    let dev = Dev::start(&["--verifiers", "1"]);
+    let mut fleet = Fleet::of(&dev);
     under_load(&dev, || {
-        late.iter().for_each(|name| fleet.stop(name, Signal::TERM));
+        fleet.stop("main-4", Signal::TERM);
         assert!(fleet.roll("").unwrap_err().contains("--without main-4"));
-        assert_eq!(fleet.roll(without).unwrap().len(), 13);
-        refuse(&mut dev.command_line("upgrade"), "--without main-4");
-        succeed(&mut dev.command_line(&format!("upgrade {without}")));
-        assert_eq!(late.map(|name| fleet.folder_version(name)), ["7"; 2]);
-        late.iter().for_each(|name| fleet.start(name));
+        assert_eq!(fleet.roll("--without main-4").unwrap().len(), 15);
+        fleet.start("main-4");
         dev.ask("wait");
-        assert_eq!(late.map(|name| fleet.folder_version(name)), ["9"; 2]);
 
         // To the next level, this build is the old one.
         let cluster = dev.cluster();
@@ -194,9 +161,9 @@ fn nodes_that_slept_through_the_switch_raise_themselves_and_none_takes_a_level_t
             let signed = Signed::new(cluster.genesis.id(), amendment, operator);
             assert!(client.amend(&signed).await.is_err());
         });
-        assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 4 already"));
+        assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 5 already"));
     });
-    assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "9"));
+    assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "10"));
 }
 
 #[test]
@@ -212,7 +179,7 @@ fn a_roll_ends_at_the_first_failure_and_stops_nothing_that_is_needed() {
     assert_eq!(Vec::from_iter(fleet.restarted.keys()), ["main-0"]);
     let own = format!("--build {}", env!("CARGO_PKG_VERSION"));
     assert_eq!(fleet.roll(&own), Ok(Vec::new()));
-    assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 4 already"));
+    assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 5 already"));
 
     ["main-3", "main-4"].iter().for_each(|name| fleet.stop(name, Signal::KILL));
     let said = fleet.roll("--without main-3 --without main-4 --timeout 3").unwrap_err();

@@ -354,10 +354,7 @@ impl Link {
 
 /// TCP repeats its first packet only after a second, which is how long a partition would outlast its
 /// end. So further attempts begin meanwhile, and the first to end decides.
-pub(super) async fn connect(
-    addresses: &[SocketAddr],
-    patience: Duration,
-) -> Result<TcpStream, LinkError> {
+async fn connect(addresses: &[SocketAddr], patience: Duration) -> Result<TcpStream, LinkError> {
     let attempt = |nth| async move {
         if nth > 0 {
             sleep(patience * nth / ATTEMPTS).await;

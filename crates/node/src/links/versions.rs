@@ -37,6 +37,15 @@ enum Age {
 pub(super) struct OtherBuilds(Mutex<BTreeMap<NodeId, (Age, Instant)>>);
 
 impl OtherBuilds {
+    /// Notes that a message of `peer` has been understood.
+    pub(super) fn forget(&self, peer: NodeId) {
+        self.0.lock().remove(&peer);
+    }
+
+    fn note(&self, peer: NodeId, age: Age) {
+        self.0.lock().insert(peer, (age, Instant::now()));
+    }
+
     pub(super) fn alarms(&self) -> impl Iterator<Item = String> {
         let older = self
             .name(Age::Older)
@@ -69,42 +78,41 @@ impl Endpoint {
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     ) -> Result<Hello, LinkError> {
         let heard = Hello::of(self, peer, traffic).exchange(stream).await;
-        let mut peers = self.other_builds.0.lock();
         if let Err(LinkError::Version { theirs, .. }) = heard {
-            let age = if theirs < VERSION { Age::Older } else { Age::Newer };
-            peers.insert(peer, (age, Instant::now()));
-        } else if heard.is_ok() && matches!(peers.get(&peer), Some((Age::Older, _))) {
-            peers.remove(&peer);
+            self.other_builds.note(peer, if theirs < VERSION { Age::Older } else { Age::Newer });
         }
         heard
     }
 
     /// Raises this node to the `level` of a frame from `peer`, before the host may have any message of
-    /// that level. From level 4, the first such frame must be a `switch`.
+    /// that level. The first such frame must be a `switch`.
     pub(super) async fn follow_level(
         &self,
         peer: NodeId,
         level: Level,
         switch: Option<Switch>,
     ) -> Result<(), LinkError> {
-        if level <= self.level.get() && (switch.is_none() || self.level.switch().is_some()) {
-            return Ok(());
-        }
-        let (own, genesis) = (self.level.clone(), self.genesis.clone());
-        let raise = move || {
-            if !(Level::STRICT..=Level::highest()).contains(&level) {
-                return own.raise(level);
-            }
-            switch.map_or(Ok(()), |switch| own.follow(&genesis, switch))?;
-            if own.get() < level { Err(RaiseError::Unsigned(level)) } else { Ok(()) }
+        let followed = if level < Level::STRICT {
+            self.other_builds.note(peer, Age::Older);
+            Err(LinkError::Unmigrated)
+        } else if level > Level::highest() {
+            self.other_builds.note(peer, Age::Newer);
+            Err(RaiseError::TooHigh(level).into())
+        } else {
+            self.follow_switch(level, switch).await
         };
-        let raised = task::spawn_blocking(raise).await.map_err(io::Error::from)?;
-        if let Err(error) = &raised {
-            if matches!(error, RaiseError::TooHigh(_)) {
-                self.other_builds.0.lock().insert(peer, (Age::Newer, Instant::now()));
-            }
+        if followed.is_err() {
             sleep(REFUSAL_PAUSE).await;
         }
-        Ok(raised?)
+        followed
+    }
+
+    async fn follow_switch(&self, level: Level, switch: Option<Switch>) -> Result<(), LinkError> {
+        if let Some(switch) = switch.filter(|it| it.level() > self.level.shown()) {
+            let (own, genesis) = (self.level.clone(), self.genesis.clone());
+            let follow = task::spawn_blocking(move || own.follow(&genesis, switch));
+            follow.await.map_err(io::Error::from)??;
+        }
+        if self.level.get() < level { Err(RaiseError::Unsigned(level).into()) } else { Ok(()) }
     }
 }

@@ -38,7 +38,7 @@ pub struct FolderDisk {
 impl FolderDisk {
     /// Opens the folder, making it if need be, for `owner`: one line that names a node and its
     /// ledger. A folder that is in use, another's, or in an unknown format is refused and left
-    /// exactly as it was. One of an earlier release stays so until it is [migrated](crate::migrate).
+    /// exactly as it was. One of an earlier release stays so until it is [raised](crate::raise).
     pub fn open(path: impl AsRef<Path>, owner: &str) -> Result<Self> {
         if owner.len() > MAX_OWNER_BYTES || owner.contains('\n') {
             return Err(StoreError::Refused { what: "an owner that is not one short line" });

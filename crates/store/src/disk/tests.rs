@@ -119,7 +119,7 @@ fn the_identity_has_its_pinned_bytes_and_outlives_a_flipped_bit() {
     plant(&FolderDisk::open(&folder, "node 1").unwrap(), "log-000001", b"data");
     let path = folder.path().join("identity");
     let sound = fs::read(&path).unwrap();
-    assert_eq!(str::from_utf8(&sound).unwrap(), "32097f20 7 node 1\n".repeat(2));
+    assert_eq!(str::from_utf8(&sound).unwrap(), "27836d12 9 node 1\n".repeat(2));
 
     for offset in 0..sound.len() {
         let mut flipped = sound.clone();

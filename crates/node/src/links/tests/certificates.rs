@@ -18,11 +18,11 @@ impl Process {
     /// Dials this process as `node`, and tells whether a message of that gets through.
     fn accepts(&mut self, network: &Network, node: &str) -> bool {
         let (caller, _) = network.endpoint(node, &network.authority);
-        let message = control(rand::random()).encode();
+        let message = control(rand::random());
         // The empty frame ends the connection, once the message before it has been taken in.
-        let frames = [frame(&message), frame(&[])].concat();
+        let frames = [framed(&message), frame(&[])].concat();
         self.expect_to_hang_up(&caller, &greeting(&caller, &frames));
-        let is_it = |it| matches!(it, Event::Message { message: it, .. } if it.encode() == message);
+        let is_it = |it| matches!(it, Event::Message { message: it, .. } if it.encode() == message.encode());
         std::iter::from_fn(|| self.poll()).any(is_it)
     }
 
@@ -211,7 +211,7 @@ fn a_node_that_is_decades_behind_and_hears_no_colleague_turns_an_expired_peer_aw
     network.with(0, 0);
     let (thief, _) = network.endpoint("main-0", &network.authority);
     std::thread::sleep(Duration::from_millis(2100));
-    let frames = [frame(&control(1).encode()), frame(&[])].concat();
+    let frames = [framed(&control(1)), frame(&[])].concat();
     judge.expect_to_hang_up(&thief, &greeting(&thief, &frames));
     let mut events = std::iter::from_fn(|| judge.poll());
     assert!(!events.any(|it| matches!(it, Event::Message { .. })), "it is accepted");

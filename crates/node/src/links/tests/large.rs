@@ -13,6 +13,14 @@ fn send_in_vain(network: &mut Network, receiver: &mut Process, node: &str, lengt
     receiver.expect_message(node, &bulk(1));
 }
 
+/// Has `node` tell `main-0` that a block can need a long proof.
+fn vouch(network: &mut Network, receiver: &mut Process, node: &str) {
+    let word = Message::from(Gossip::ProofLength(MAX_COLLEAGUE_BYTES as u32));
+    let mut sender = network.start(node);
+    sender.send("main-0", word.clone());
+    receiver.expect_message(node, &word);
+}
+
 #[test]
 fn a_long_proof_is_borne_out_neither_by_its_own_sender_nor_by_another_shard() {
     let mut network = Network::new();
@@ -23,32 +31,14 @@ fn a_long_proof_is_borne_out_neither_by_its_own_sender_nor_by_another_shard() {
 }
 
 #[test]
-fn at_level_4_a_long_proof_of_two_members_is_read_once_a_third_has_vouched_for_it() {
-    let (ledger, mut network) = (Setup::new(2, [1]).build(), Network::new());
-    let switch =
-        ledger.amendment(&ledger.roster().roster, kedge_ledger::Clause::Level(Level::STRICT));
+fn a_long_proof_of_two_members_is_read_once_a_third_has_vouched_for_it() {
+    let mut network = Network::new();
     let mut receiver = network.start("main-0");
-    let request = kedge_service::Request::Amend(switch.into());
-    receiver.links.endpoint.level.raise_for(&ledger.genesis, &request).unwrap();
     for node in ["shard-0-0", "shard-0-1"] {
         send_in_vain(&mut network, &mut receiver, node, MAX_COLLEAGUE_BYTES);
     }
-    let word = Message::from(Gossip::ProofLength(MAX_COLLEAGUE_BYTES as u32));
-    for (node, message) in [("shard-0-2", word), ("shard-0-0", bulk(MAX_COLLEAGUE_BYTES))] {
-        let mut sender = network.start(node);
-        sender.send("main-0", message.clone());
-        receiver.expect_message(node, &message);
-    }
-}
-
-/// K36.
-#[test]
-#[should_panic(expected = "two members' word was enough")]
-fn below_level_4_two_members_cannot_make_a_verifier_hold_a_long_proof() {
-    let mut network = Network::new();
-    let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("main-0"));
-    send_in_vain(&mut network, &mut receiver, "shard-0-1", MAX_COLLEAGUE_BYTES);
-    assert!(!is_long_proof_read(&mut sender, &mut receiver), "two members' word was enough");
+    vouch(&mut network, &mut receiver, "shard-0-2");
+    assert!(is_long_proof_read(&mut network.start("shard-0-0"), &mut receiver));
 }
 
 /// A short proof follows the long one, and is the first to arrive if that is passed over.
@@ -90,6 +80,8 @@ fn a_long_proof_that_is_passed_over_twice_raises_an_alarm() {
 fn a_proof_is_not_borne_out_by_one_of_less_than_half_its_length() {
     let mut network = Network::new();
     let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("main-0"));
+    vouch(&mut network, &mut receiver, "shard-0-2");
+    vouch(&mut network, &mut receiver, "shard-0-3");
     let proof = bulk(MAX_COLLEAGUE_BYTES / 2 - 100);
     sender.send("main-0", proof.clone());
     receiver.expect_message("shard-0-0", &proof);
@@ -101,6 +93,7 @@ fn a_verifier_gets_one_proof_after_another_that_is_too_long_for_a_colleague() {
     let mut network = Network::new();
     let (mut sender, mut receiver) = (network.start("shard-0-0"), network.start("main-0"));
     send_in_vain(&mut network, &mut receiver, "shard-0-1", MAX_COLLEAGUE_BYTES);
+    vouch(&mut network, &mut receiver, "shard-0-2");
     let proof = bulk(MAX_COLLEAGUE_BYTES + 1);
     for _ in 0..2 {
         eventually(|| sender.links.send(name("main-0"), proof.clone()).then_some(()));

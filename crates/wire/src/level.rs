@@ -1,0 +1,25 @@
+//! The level that a node must have before it sends each message.
+
+use kedge_ledger::Level;
+
+use crate::{Gossip, Message};
+
+impl Message {
+    /// The lowest level at which every peer can read it. A node's links check this on sending.
+    pub fn level(&self) -> Level {
+        match self {
+            Self::Gossip(Gossip::Roster(evidence)) => evidence.roster.level().max(Level::STRICT),
+            Self::Committee(_)
+            | Self::CatchUp(_)
+            | Self::Shard(_)
+            | Self::Main(_)
+            | Self::Verifier(_)
+            | Self::Gossip(_)
+            | Self::Reach(_)
+            | Self::NewestAnchor(_)
+            | Self::Probe(_)
+            | Self::Relayed(_)
+            | Self::Deposit(_) => Level::STRICT,
+        }
+    }
+}

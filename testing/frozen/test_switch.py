@@ -1,0 +1,74 @@
+"""A stopped ledger from below level 4 is migrated, serves reads, and pays once it has switched."""
+
+import shutil
+from collections.abc import Callable
+
+import pytest
+
+from .conftest import BELOW_LEVEL_4, Thawed
+from .machines import machines_of
+from .questions import settle
+from .test_frozen import TOPICS, changes
+
+Thaw = Callable[[str], Thawed]
+
+
+@pytest.mark.parametrize("name", BELOW_LEVEL_4)
+def test_a_migrated_ledger_finishes_its_work_and_pays_after_the_switch(
+    thaw: Thaw, name: str
+) -> None:
+    ledger = thaw(name)
+    with machines_of(ledger) as machines:
+        machines.migrate()
+        machines.start(*machines.nodes)
+        if ledger.has_hole:
+            ledger.ask("accept-loss shard-0 17 32")
+        if name.endswith("pruned"):
+            ledger.ask("retention 64")
+        machines.wait()
+        settle(ledger)
+        assert changes(ledger, *TOPICS) == []
+
+        switch = ledger.ask("upgrade")
+        assert switch["level_before"] < 4 < switch["level"]
+        before = ledger.balance(2)
+        ledger.ask("pay 1 2 5")
+        assert ledger.balance(2) == before + 5
+        assert ledger.ask("audit")["ok"]
+
+
+def test_the_level_does_not_rise_while_the_store_lacks_a_final_block(thaw: Thaw) -> None:
+    ledger = thaw("1858dafc/used")
+    store, away = ledger.folder / "ledger/objects", ledger.folder / "away"
+    with machines_of(ledger) as machines:
+        store.rename(away)
+        store.touch()
+        machines.start(*machines.nodes)
+        ledger.ask("pay 1 2 5")
+        lacking = "nothing was switched: the object store lacks the final block"
+        assert lacking in ledger.refusal("upgrade --timeout 3")
+
+        shards = [it for it in machines.nodes if it.startswith("shard")]
+        machines.stop(*shards)
+        without = " ".join(f"--without {it}" for it in shards)
+        assert "nothing was switched" in ledger.refusal(f"upgrade --timeout 3 {without}")
+        assert {machines.folder_version(it) for it in machines.nodes} == {9}
+
+        store.unlink()
+        shutil.move(away, store)
+        machines.start(*shards)
+        machines.wait()
+        assert ledger.ask("upgrade")["level_before"] == 4
+
+
+def test_a_ledger_switches_while_two_members_of_each_committee_are_dead(thaw: Thaw) -> None:
+    ledger = thaw("1858dafc/used")
+    with machines_of(ledger) as machines:
+        machines.start(*machines.nodes)
+        machines.wait()
+        dead = [it for it in machines.nodes if it[-1] in "01"]
+        machines.kill(*dead)
+        assert "--without main-0" in ledger.refusal("upgrade")
+        switch = ledger.ask("upgrade " + " ".join(f"--without {it}" for it in dead))
+        assert switch["level_before"] < switch["level"]
+        ledger.ask("pay 1 2 5")
