@@ -1,9 +1,10 @@
 //! The only source of chance in a run.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeMap, fmt::Debug, ops::Range, time::Duration};
 
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub(super) struct Dice(ChaCha8Rng);
 
@@ -60,5 +61,38 @@ impl Dice {
 
     pub(super) fn up_to(&mut self, most: Duration) -> Duration {
         Duration::from_micros(self.within(0..most.as_micros() as u64 + 1))
+    }
+}
+
+/// Dice for each of many parts, such as links. A part's draws follow from the seed and its name alone, so
+/// a change that sends one more message, or runs one more job, redraws no other part.
+pub(super) struct Streams<Part> {
+    seed: u64,
+    dice: BTreeMap<Part, Dice>,
+}
+
+impl<Part: Debug + Ord> Streams<Part> {
+    pub(super) fn new(dice: &mut Dice) -> Self {
+        Self { seed: dice.any(), dice: BTreeMap::new() }
+    }
+
+    pub(super) fn of(&mut self, part: Part) -> &mut Dice {
+        self.dice.entry(part).or_insert_with_key(|part| {
+            Dice::new(xxh3_64_with_seed(format!("{part:?}").as_bytes(), self.seed))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_parts_draws_shift_no_others() {
+        let [mut busy, mut idle] = [(); 2].map(|()| Streams::new(&mut Dice::new(7)));
+        let first = busy.of("log").any();
+        assert_eq!(busy.of("link").any(), idle.of("link").any());
+        assert_eq!(idle.of("log").any(), first);
+        assert_ne!(busy.of("log").any(), busy.of("link").any());
     }
 }

@@ -44,7 +44,7 @@ pub(super) use self::{
 use super::{
     agenda::{Agenda, Time},
     coverage::{Injected, Path},
-    dice::Dice,
+    dice::{Dice, Streams},
     hostile::{Kind, Overheard},
     liars::{self, Liars},
     oracle::{Check, Oracle, require},
@@ -90,6 +90,19 @@ enum Due {
     Restart(NodeId),
 }
 
+/// What a node takes a random time for.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Delay {
+    /// Noticing a message of this kind from that node.
+    Message(NodeId, Kind),
+    /// Noticing any other event.
+    Event,
+    /// Getting a processor again.
+    Scheduling,
+    /// Running a job, and noticing its end.
+    Job(Lane),
+}
+
 pub(super) struct World {
     pub(super) now: Time,
     pub(super) fixture: Fixture,
@@ -118,6 +131,7 @@ pub(super) struct World {
     archives: Option<BTreeMap<Committee, archives::Archives>>,
     disk_time: Duration,
     agenda: Agenda<Due>,
+    delays: Streams<(NodeId, Delay)>,
     dice: Dice,
     is_traced: bool,
 }
@@ -158,6 +172,7 @@ impl World {
             store: plan.has_store.then(|| store::Store::new(plan)),
             disk_time: plan.disk_time,
             agenda,
+            delays: Streams::new(&mut dice),
             dice,
             is_traced,
         }
@@ -183,7 +198,7 @@ impl World {
                     // Nothing waits for the index, so its result waits for the next event.
                     self.machine(node).running().inbox.push(Event::Done(done));
                 } else {
-                    self.tell(node, Event::Done(done));
+                    self.tell_after(node, Delay::Job(lane), Event::Done(done));
                 }
                 if self.machine(node).finish_job(lane) {
                     self.begin_job(node, lane);
@@ -210,9 +225,17 @@ impl World {
 
     /// Gives `node` an event, unless it is down.
     pub(super) fn tell(&mut self, node: NodeId, event: Event) {
+        let delay = match &event {
+            Event::Message { from, message } => Delay::Message(*from, Kind::of(message)),
+            _ => Delay::Event,
+        };
+        self.tell_after(node, delay, event);
+    }
+
+    fn tell_after(&mut self, node: NodeId, delay: Delay, event: Event) {
         if let Some(process) = &mut self.machine(node).process {
             process.inbox.push(event);
-            let at = self.now + self.dice.up_to(REACTION);
+            let at = self.now + self.delays.of((node, delay)).up_to(REACTION);
             self.wake_by(node, at);
         }
     }
@@ -297,7 +320,8 @@ impl World {
             done.show_progress((now - start).div_duration_f64(end.at - start));
         }
         if !scheduling_delay.is_zero() {
-            process.paused_until = now + self.dice.up_to(*scheduling_delay);
+            process.paused_until =
+                now + self.delays.of((node, Delay::Scheduling)).up_to(*scheduling_delay);
         }
         process.inbox.drain(..).for_each(|event| process.host.handle(local, event));
         process.host.advance(local);
@@ -463,16 +487,12 @@ impl World {
     fn begin_job(&mut self, node: NodeId, lane: Lane) {
         let longest = self.machines[&node].job_time(lane);
         let start = self.machines[&node].job_start(self.now, lane);
-        let at = start + self.job_delay(lane, longest);
+        let at = start + self.job_delay(node, lane, longest);
         self.agenda.add(at, Due::Work(node, lane));
     }
 
-    /// The index takes no draw from the dice, so how often it writes changes no seed's story.
-    fn job_delay(&mut self, lane: Lane, longest: Duration) -> Duration {
-        if lane == Lane::Index {
-            return longest * (self.digest % 100) as u32 / 100;
-        }
-        self.dice.up_to(longest)
+    fn job_delay(&mut self, node: NodeId, lane: Lane, longest: Duration) -> Duration {
+        self.delays.of((node, Delay::Job(lane))).up_to(longest)
     }
 
     fn work(&mut self, node: NodeId, lane: Lane) -> Check {
@@ -493,11 +513,10 @@ impl World {
         }
         if let Some(segment) = done.segment() {
             self.oracle.burns.began(self.now, node, segment, burnt)?;
-            // The digest is as good as chance, and takes no draw from the dice.
-            self.agenda
-                .add(self.now + took * (self.digest % 100) as u32 / 100, Due::MidProof(node));
+            let at = self.now + self.job_delay(node, lane, took);
+            self.agenda.add(at, Due::MidProof(node));
         }
-        let at = self.now + took + self.job_delay(lane, longest);
+        let at = self.now + took + self.job_delay(node, lane, longest);
         let end = self.agenda.add(at, Due::Finish(node, lane, done));
         if lane == Lane::Prove {
             let (now, process) = (self.now, self.machine(node).running());

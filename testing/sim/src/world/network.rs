@@ -8,7 +8,13 @@ use kedge_service::Counters;
 use kedge_wire::{Message, Traffic};
 
 use super::regions::WideLinks;
-use crate::{agenda::Time, coverage::Injected, dice::Dice, plan::Plan};
+use crate::{
+    agenda::Time,
+    coverage::Injected,
+    dice::{Dice, Streams},
+    hostile::Kind,
+    plan::Plan,
+};
 
 /// From whom, and to whom.
 type Link = (NodeId, NodeId);
@@ -30,7 +36,8 @@ pub(crate) struct Network {
     connections: BTreeMap<(Link, Traffic), Connection>,
     latency: Duration,
     hint_percent: u64,
-    dice: Dice,
+    /// For each kind of message on each link, and for its hints.
+    dice: Streams<(Link, Option<Kind>)>,
 }
 
 #[derive(Default)]
@@ -53,7 +60,7 @@ pub(crate) struct Weather {
 }
 
 impl Network {
-    pub(super) fn new(plan: &Plan, dice: Dice) -> Self {
+    pub(super) fn new(plan: &Plan, mut dice: Dice) -> Self {
         Self {
             weather: Weather::default(),
             wide: WideLinks::new(plan.round_trips),
@@ -64,7 +71,7 @@ impl Network {
             connections: BTreeMap::new(),
             latency: plan.latency,
             hint_percent: plan.hint_percent,
-            dice,
+            dice: Streams::new(&mut dice),
         }
     }
 
@@ -108,26 +115,30 @@ impl Network {
         if self.is_cut(now, link) {
             return Vec::new();
         }
-        if self.dice.percent(self.weather.loss_percent) {
+        let stream = (link, Some(Kind::of(message)));
+        if self.dice.of(stream).percent(self.weather.loss_percent) {
             faults.count(Injected::MessageLost);
             return Vec::new();
         }
-        let transit = self.transit() + self.distances.get(&link).copied().unwrap_or_default();
-        let transit = transit + self.sending_time(now, link, message);
+        let sending_time = self.sending_time(now, link, message);
+        let dice = self.dice.of(stream);
+        let transit =
+            transit(dice, self.latency) + self.distances.get(&link).copied().unwrap_or_default();
+        let transit = transit + sending_time;
         let transit = transit + self.wide.carry(now, link, message);
         let loss = self.packet_loss.get(&link.0).copied().or(self.wide.loss_percent(link));
-        let is_lost = loss.is_some_and(|it| self.dice.percent(it));
+        let is_lost = loss.is_some_and(|it| dice.percent(it));
         let mut at = now + transit;
-        if self.dice.percent(self.weather.delay_percent) {
+        if dice.percent(self.weather.delay_percent) {
             faults.count(Injected::MessageDelayed);
-            at += self.delay();
+            at += delay(dice);
         } else {
             let connection = self.connections.entry((link, message.traffic())).or_default();
             at = connection.send(now, transit, is_lost);
         }
-        if self.dice.percent(self.weather.duplicate_percent) {
+        if dice.percent(self.weather.duplicate_percent) {
             faults.count(Injected::MessageDuplicated);
-            return vec![at, at + self.delay()];
+            return vec![at, at + delay(dice)];
         }
         vec![at]
     }
@@ -138,11 +149,13 @@ impl Network {
         link: Link,
         faults: &mut Counters<Injected>,
     ) -> Option<Time> {
-        if self.is_cut(now, link) || !self.dice.percent(self.hint_percent) {
+        let is_cut = self.is_cut(now, link);
+        let dice = self.dice.of((link, None));
+        if is_cut || !dice.percent(self.hint_percent) {
             faults.count(Injected::HintMissing);
             return None;
         }
-        Some(now + self.latency + self.transit())
+        Some(now + self.latency + transit(dice, self.latency))
     }
 
     /// How long `message` takes to leave, behind those that were sent before it.
@@ -160,15 +173,15 @@ impl Network {
     fn is_cut(&self, now: Time, link: Link) -> bool {
         self.cut_until.get(&link).is_some_and(|&until| now < until)
     }
+}
 
-    fn transit(&mut self) -> Duration {
-        self.latency / 2 + self.dice.up_to(self.latency / 2)
-    }
+fn transit(dice: &mut Dice, latency: Duration) -> Duration {
+    latency / 2 + dice.up_to(latency / 2)
+}
 
-    fn delay(&mut self) -> Duration {
-        let most = self.dice.pick(&[5, 50, 500, 3000]);
-        self.dice.millis(0..most)
-    }
+fn delay(dice: &mut Dice) -> Duration {
+    let most = dice.pick(&[5, 50, 500, 3000]);
+    dice.millis(0..most)
 }
 
 impl Connection {
