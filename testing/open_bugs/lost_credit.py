@@ -1,4 +1,4 @@
-"""A credit that its shard reports and then loses, on a ledger at level 3."""
+"""A credit that its shard reports and then loses."""
 
 import os
 import signal
@@ -24,17 +24,16 @@ class LostCredit:
     """The payer is on shard 0, and the payee on shard 1."""
 
     def __init__(self, ledger: Ledger) -> None:
-        teller = ledger.serve("ledger/teller", "teller")
+        teller = ledger.custodian()
         self.ledger, self.teller = ledger, teller
         opened = (teller.open(f"customer-{it}") for it in range(100))
         accounts = [next(it for it in opened if ledger.shard_of(it) == at) for at in (0, 1)]
         self.payer, self.payee = accounts
-        issuer = teller.get("currencies").ok()["currencies"][0]["issuer"]
         for account in accounts:
-            teller.post("transfers", terms(issuer, account, 400, wait_for="settled")).ok()
+            ledger.pay(0, account, 400)
 
         def is_funding_safe() -> bool:
-            """`settled` waits for a final debit, but the credit could still be lost with its shard."""
+            """The debit is final, but the credit could still be lost with its shard."""
             final = ledger.node().post("balances", {"accounts": [int(self.payee)]}).ok()
             counters = (ledger.status_of(it)["counters"] for it in members(1))
             is_final = final["standings"][0]["balance"] == "400"
@@ -47,17 +46,15 @@ class LostCredit:
         paid = self._send()
         assert (paid["status"], paid["is_final"]) == ("credited", True)
 
-    def close_payee(self, bring_back: Callable[[], object], is_source_paused: bool) -> Json:
-        """Closes the payee as soon as that can be done, and gives the payment as it then ends."""
-        paused = members(0) if is_source_paused else []
-        self._signal(paused, signal.SIGSTOP)
+    def close_payee(self, bring_back: Callable[[], object]) -> Json:
+        """Closes the payee while the source is paused, and gives the payment as it then ends."""
+        self._signal(members(0), signal.SIGSTOP)
         bring_back()
         self.ledger.ask("wait", *members(1))
-        close = ["account", "close", self.payee, "--config", "ledger/teller"]
-        if is_source_paused:
-            assert self.teller.balance(self.payee) == 400
-            self.ledger.attempt(*close, seconds=20)
-        self._signal(paused, signal.SIGCONT)
+        close = ["account", "close", self.payee, "--config", "teller"]
+        assert self.teller.balance(self.payee) == 400
+        self.ledger.attempt(*close, seconds=20)
+        self._signal(members(0), signal.SIGCONT)
         eventually("the payment has ended", lambda: self._send()["status"] != "in_flight")
         self.ledger.ask(*close)
         return self._send()

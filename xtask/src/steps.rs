@@ -46,7 +46,6 @@ pub(crate) const STEPS: &[Step] = &[
     busy("hostile", |shell| simulate(shell, "--hostile --seeds 0..1000")).after("build-lab"),
     busy("regions", |shell| simulate(shell, "--regions --seeds 0..200")).after("build-lab"),
     busy("mixed", |shell| simulate(shell, "--mixed --seeds 0..300")).after("build-lab"),
-    busy("strict", strict).after("build-lab"),
     live("reference", |shell| shell.run_with(WRITE_REFERENCE, ["--check"])).after("build"),
     live("open-bugs", open_bugs).after("build"),
     live("frozen", |shell| pytest(shell, "testing/frozen")).after("build"),
@@ -139,18 +138,6 @@ fn test(shell: &Shell) -> Result<()> {
 /// Each sweep has a thread for every core, so together they would outweigh provers at a lesser niceness.
 fn simulate(shell: &Shell, flags: &str) -> Result<()> {
     shell.run(&format!("nice -n 19 target/release/kedge-lab sim {flags}"))
-}
-
-/// The other sweeps leave their ledgers at the lowest level. These take them to the highest.
-fn strict(shell: &Shell) -> Result<()> {
-    [
-        "--seeds 0..600",
-        "--harsh --seeds 0..120",
-        "--hostile --seeds 0..300",
-        "--regions --seeds 0..60",
-    ]
-    .iter()
-    .try_for_each(|flags| simulate(shell, &format!("--strict {flags}")))
 }
 
 fn pytest(shell: &Shell, arguments: &str) -> Result<()> {

@@ -100,6 +100,7 @@ impl Error {
                 | Refusal::NoMajority
                 | Refusal::CatchingUp
                 | Refusal::NeedsOperator
+                | Refusal::NeedsUpgrade
                 | Refusal::Moving
                 | Refusal::HistoryIncomplete,
             ) => Code::Unavailable,
@@ -198,6 +199,7 @@ fn reason_for(refusal: Refusal) -> (Reason, u64) {
         Refusal::NoMajority => (Reason::NoMajority, 0),
         Refusal::CatchingUp => (Reason::CatchingUp, 0),
         Refusal::NeedsOperator => (Reason::CatchingUp, 1),
+        Refusal::NeedsUpgrade => (Reason::CatchingUp, 2),
         Refusal::HistoryIncomplete => (Reason::HistoryIncomplete, 0),
         Refusal::Overloaded { cause: Overload::Queue, .. } => (Reason::QueueFull, 0),
         Refusal::Overloaded { cause: Overload::BlockFull, .. } => (Reason::BlockFull, 0),
@@ -258,6 +260,7 @@ fn understand(failure: proto::Failure) -> Result<Error, Malformed> {
         Reason::NotLeader => Refusal::NotLeader(number(subject)?).into(),
         Reason::NoMajority => Refusal::NoMajority.into(),
         Reason::CatchingUp if subject == 1 => Refusal::NeedsOperator.into(),
+        Reason::CatchingUp if subject == 2 => Refusal::NeedsUpgrade.into(),
         Reason::CatchingUp => Refusal::CatchingUp.into(),
         Reason::HistoryIncomplete => Refusal::HistoryIncomplete.into(),
         Reason::QueueFull => overloaded(Overload::Queue),

@@ -96,14 +96,7 @@ pub(crate) fn accept_loss(args: LossArgs) -> Result<()> {
         };
         ensure!(last <= newest, "that committee has made only {newest} records so far");
         let loss = Loss { shard, first, last };
-        if args.with_keys {
-            let needed = Clause::LostKeys(loss).level();
-            ensure!(shard.is_some(), "the main shard has no idempotency keys");
-            ensure!(
-                client.roster().await?.roster.level() >= needed,
-                "--with-keys needs level {needed}; see `kedge upgrade`"
-            );
-        }
+        ensure!(!args.with_keys || shard.is_some(), "the main shard has no idempotency keys");
         if !client.roster().await?.roster.losses().any(|it| it == loss) {
             enact(cluster, client, Clause::Loss(loss)).await?;
         }

@@ -16,8 +16,6 @@ pub(crate) struct Losses {
     /// The last block that was kept each time, oldest first.
     kept: Vec<Height>,
     final_height: Height,
-    /// Whether every node and teller can read a stamp.
-    may_stamp: bool,
 }
 
 impl Losses {
@@ -28,12 +26,7 @@ impl Losses {
         }
         let rebuilds = Rebuilds::of(roster);
         let own = rebuilds.of_shard(shard).filter(|(_, it)| it.0 <= finality.rebuilds.into());
-        let may_stamp = roster.level() >= kedge_ledger::Level::STRICT;
-        Ok(Self {
-            kept: own.map(|(kept, _)| kept).collect(),
-            final_height: finality.height,
-            may_stamp,
-        })
+        Ok(Self { kept: own.map(|(kept, _)| kept).collect(), final_height: finality.height })
     }
 }
 
@@ -71,7 +64,7 @@ pub(crate) fn mark_page(reply: &mut proto::Reply, genesis: &Genesis, list: List,
         _ => return,
     };
     let cursor = Cursor::from(next.unwrap_or_default());
-    let cursor = if losses.may_stamp && cursor.place > after(losses.final_height) {
+    let cursor = if cursor.place > after(losses.final_height) {
         cursor.stamped(genesis, list, losses.kept.len())
     } else {
         cursor.marked(genesis, list)

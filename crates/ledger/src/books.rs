@@ -104,7 +104,7 @@ pub struct Books {
     pub balances: Amount,
     /// An input is void if a main key that these have struck helped to certify it.
     pub struck: Strikes,
-    /// When the shard took up the rules of [`Level::STRICT`](crate::Level::STRICT), if it has.
+    /// When the shard took up the strict [rules](crate::Rules), if it began without them and has done so.
     pub strict: Option<StrictSince>,
 }
 
@@ -149,11 +149,6 @@ impl BorshDeserialize for Books {
 }
 
 impl Books {
-    /// Whether the shard runs by the rules of [`Level::STRICT`](crate::Level::STRICT).
-    pub fn is_strict(&self) -> bool {
-        self.strict.is_some()
-    }
-
     /// Whether `bucket` lives here.
     pub fn holds(&self, bucket: BucketId) -> bool {
         self.map.home(bucket).shard == self.shard

@@ -23,9 +23,9 @@ use crate::{
     Charter, Checked, Clause, CommitteeKeys, Currency, Digest, Edition, Enrolment, Evidence,
     Finding, Format, Founding, Genesis, Header, Input, Key, KeyedRequest, Leg, Limits, Listing,
     Location, MAJORITY, MainBlock, MainHeight, Mandate, Move, MoveOrder, NodeId, Nonce, Opening,
-    Openings, Order, OrderId, Orders, Parcel, Piece, Quorum, Reference, Registry, Requests, Roster,
-    RosterEvidence, SEATS, ScopedKey, Sealed, Seat, SecretKey, Seen, ShardId, Signed, State, Step,
-    Succession, Timestamp, Transfer, Verdict, VerifierId, check_inputs,
+    Openings, Order, OrderId, Orders, Parcel, Piece, Policy, Quorum, Reference, Registry, Requests,
+    Roster, RosterEvidence, SEATS, ScopedKey, Sealed, Seat, SecretKey, Seen, ShardId, Signed,
+    State, Step, Succession, Timestamp, Transfer, Verdict, VerifierId, check_inputs,
 };
 
 /// The account with this number.
@@ -109,7 +109,7 @@ impl Setup {
             limits: Limits::default(),
             extra_verifiers: 0,
             balances,
-            founding: None,
+            founding: Some(Founding::new(Policy::default())),
         }
     }
 

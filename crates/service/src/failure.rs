@@ -38,6 +38,9 @@ pub enum Refusal {
          the machines to start, and whether `kedge switched-off` can do without them"
     )]
     NeedsOperator,
+    /// As far as the leader has heard, the ledger's level is too low for this submission.
+    #[error("the ledger takes this only at a higher level; its operator must run `kedge upgrade`")]
+    NeedsUpgrade,
     /// The answer lies in a part of the archive that this member is still fetching.
     #[error("this member is still filling in its history; ask another")]
     HistoryIncomplete,
@@ -117,7 +120,7 @@ impl Refusal {
     /// `None` means that trying again will not help.
     pub fn retry_after(&self) -> Option<Duration> {
         match self {
-            Self::Moving => Some(Duration::from_millis(100)),
+            Self::Moving | Self::NeedsUpgrade => Some(Duration::from_millis(100)),
             Self::NotLeader(_) | Self::Elsewhere(_) | Self::Earlier => Some(Duration::ZERO),
             Self::Overloaded { retry_after, .. } => Some(*retry_after),
             Self::NoMajority

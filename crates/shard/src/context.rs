@@ -7,13 +7,13 @@ use std::{
 
 use kedge_committee::Moment;
 use kedge_ledger::{
-    EditionEvidence, Enrolment, Genesis, MainBlock, NodeId, Roster, RosterEvidence, Seat,
-    SecretKey, ShardId,
+    EditionEvidence, Enrolment, Genesis, Level, MainBlock, NodeId, Roster, RosterEvidence, Rules,
+    Seat, SecretKey, ShardId,
 };
 use kedge_service::{Counters, Failure, Reply, RequestId};
 use kedge_wire::{Detour, Errand, Message, Moving, ToMain, ToShard};
 
-use crate::{Action, Distances, Settings};
+use crate::{Action, Chain, Distances, Settings};
 
 /// Who this member is, what time it is, and the way out.
 pub(crate) struct Context {
@@ -58,6 +58,17 @@ pub(crate) struct Bypass {
 impl Context {
     pub(crate) fn act(&mut self, action: Action) {
         self.actions.push_back(action);
+    }
+
+    /// The ledger's level, as far as this member knows. Its books can show more than its roster does.
+    pub(crate) fn level(&self, chain: &Chain) -> Level {
+        let shown = if self.rules(chain).are_strict() { Level::STRICT } else { Level::BASE };
+        self.roster.level().max(shown)
+    }
+
+    /// The rules by which `chain` would execute one more input.
+    pub(crate) fn rules(&self, chain: &Chain) -> Rules {
+        Rules::of(&self.genesis, chain.books())
     }
 
     /// Whether its roster is that of `main`, or a later one.

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kedge_ledger::{
-    Anchor, Certified, Channel, Checked, EditionEvidence, Evidence, Format, Genesis, Input, Parcel,
-    Piece, Signed, Suspension, at_most, check_pieces, encoded_length, formats,
+    Anchor, Certified, Channel, Checked, EditionEvidence, Evidence, Format, Genesis, Input, Level,
+    Parcel, Piece, Signed, Suspension, at_most, check_pieces, encoded_length, formats,
 };
 use kedge_wire::MAX_ITEMS;
 
@@ -40,6 +40,28 @@ pub enum Entry<I = Input> {
 }
 
 formats!(Entry = "shard-entry");
+
+impl<I: AsRef<Input>> Entry<I> {
+    /// The level that its leader must have heard of, to propose it. No member runs below level 4.
+    pub fn level(&self) -> Level {
+        match self {
+            Self::Piece(piece) => {
+                piece.inputs.iter().map(|it| it.as_ref().level()).fold(Level::STRICT, Level::max)
+            }
+            Self::Edition(evidence) | Self::Resume(evidence) => {
+                evidence.amendment.clause.level().max(Level::STRICT)
+            }
+            Self::Seal
+            | Self::Anchors(_)
+            | Self::Settled(_)
+            | Self::Parcels(_)
+            | Self::Unstage
+            | Self::Main(_)
+            | Self::Warranted(..)
+            | Self::Suspend(_) => Level::STRICT,
+        }
+    }
+}
 
 impl Entry {
     /// The main blocks that a shard logs with `payload`. None of them is checked.

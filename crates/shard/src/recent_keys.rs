@@ -8,8 +8,8 @@ use std::{collections::VecDeque, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Checked, Edition, Hash, Height, MAX_RECORDS, Piece, ScopedKey, Screened, Seen, ShardId, Tag,
-    at_most,
+    Checked, Edition, Hash, Height, MAX_RECORDS, Piece, Rules, ScopedKey, Screened, Seen, ShardId,
+    Tag, at_most,
 };
 use kedge_locality::{WINDOW, prefetch};
 
@@ -53,7 +53,7 @@ impl RecentKeys {
         &self,
         closed: Seen,
         open: &BlockKeys,
-        is_strict: bool,
+        rules: Rules,
         piece: &mut Piece<Checked>,
     ) {
         let mut in_piece = BlockKeys::default();
@@ -79,7 +79,7 @@ impl RecentKeys {
                 unseen.iter().for_each(|keys| firsts.iter().for_each(|key| keys.prefetch(key)));
                 windows.peek().inspect(|(next, _)| prefetch(*next));
                 for ((request, first), verdict) in requests.iter().zip(&firsts).zip(verdicts) {
-                    if *verdict == Screened::Repeated && is_strict {
+                    if *verdict == Screened::Repeated && rules.are_strict() {
                         // The leader has put it off.
                         continue;
                     }

@@ -2,7 +2,7 @@
 //!
 //! A lying leader can log a true anchor with such a signature. Once the key is struck, no destination
 //! takes that block's receipts, or any after them. The main shard keeps its own certificate for a few
-//! more blocks, so every member asks for that at once, whoever leads. From level 4 it also asks for the
+//! more blocks, so every member asks for that at once, whoever leads. It also asks for the
 //! one in the archive, since a liar can log its anchor just before the main shard drops that.
 //!
 //! Any certificate of a main block shows the same, so the members need not agree on which they have.
@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use kedge_committee::Moment;
-use kedge_ledger::{Certified, Height, Level, MainKeys};
+use kedge_ledger::{Certified, Height, MainKeys};
 use kedge_wire::ToMain;
 
 use crate::{context::Context, outbox::Outbox, settings::millis};
@@ -32,9 +32,7 @@ impl Recertifying {
         let spoiled = outbox.bundles().filter(|bundle| !keys.admit(&bundle.main));
         if let Some(first) = spoiled.min_by_key(|bundle| bundle.height) {
             context.tell_main(&ToMain::WantAnchors(Height(first.height.0.saturating_sub(1))));
-            if context.roster.level() >= Level::STRICT {
-                context.tell_main(&ToMain::WantCertificate(first.main.block.height));
-            }
+            context.tell_main(&ToMain::WantCertificate(first.main.block.height));
         }
     }
 

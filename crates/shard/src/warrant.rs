@@ -1,8 +1,8 @@
 //! What shows that a bucket is really meant to come to this shard.
 //!
 //! Accounts are known to be false only once the last has come, and a leader can invent a whole
-//! hand-over. So it may stage many only with something that it cannot forge. From level 4, that
-//! must also say how large the bucket is.
+//! hand-over. So it may stage many only with something that it cannot forge, and that also says
+//! how large the bucket is.
 
 use std::{io, sync::Arc};
 

@@ -36,7 +36,7 @@ impl Story {
     /// Account 0 pays a neighbour, an account on shard 1, and one there that does not exist.
     /// Then the neighbour's bucket moves to shard 1, with a payment behind it.
     fn tell() -> Self {
-        let ledger = Setup::new(2, [900, 80, 7]).build();
+        let ledger = Setup { founding: None, ..Setup::new(2, [900, 80, 7]) }.build();
         let [mut near, mut far] = [0, 1].map(|number| ledger.origin(shard(number)));
         let mut story = Self { ledger, state: near.clone(), headers: vec![], samples: vec![] };
 

@@ -112,8 +112,7 @@ async fn storm(options: &Options, kedge: &Path, folder: &Path) -> Result<()> {
         zoned: false,
     };
     let (mut fleet, direct) = Fleet::create(kedge, folder, &shape)?;
-    // The admission follows the amendment that gives a new ledger its level.
-    let edition = if options.no_growth { direct.edition } else { fleet.prepare()?.edition.plus(2) };
+    let edition = if options.no_growth { direct.edition } else { fleet.prepare()?.edition.next() };
     let (network, nodes) = Network::interpose(&fleet)?;
     direct.nodes.keys().try_for_each(|&node| fleet.start(node))?;
     fleet.bootstrap().await?;

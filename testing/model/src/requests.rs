@@ -34,7 +34,7 @@ enum Stop {
 
 /// The change that goes with each of the scene's records, if `request` explains those.
 pub(crate) fn explain(request: &Request, scene: &Scene) -> Result<Vec<Option<Change>>, String> {
-    let rights = rights_of(scene.lane, request.is_strict);
+    let rights = rights_of(scene.lane);
     let mut run = Run { request, scene, rights, copies: BTreeMap::new(), records: Vec::new() };
     let declined = run.all_steps().map_err(|why| format!("it should be void, since {why}"))?;
     if declined != request.declined {
@@ -43,7 +43,7 @@ pub(crate) fn explain(request: &Request, scene: &Scene) -> Result<Vec<Option<Cha
     let is_till = |id| (scene.find)(id).is_some_and(|it| it.source_of_till().is_some());
     let is_binding = match request.steps[..] {
         [Step::Pay(leg)] => run.source_behind(leg) == Some(leg.payee),
-        [Step::Pay(one), Step::Pay(other)] if request.is_strict && one.payer != other.payer => {
+        [Step::Pay(one), Step::Pay(other)] if one.payer != other.payer => {
             (run.rights.freeze || one.currency != other.currency)
                 && (is_till(one.payer) || is_till(other.payer))
         }
@@ -62,11 +62,11 @@ pub(crate) fn explain(request: &Request, scene: &Scene) -> Result<Vec<Option<Cha
     Ok(due.into_iter().map(|(_, change)| change).collect())
 }
 
-/// An account that is only kept for a currency's issuer looks like an officer, and at level 4 is none.
-fn rights_of(lane: Terms, is_strict: bool) -> Rights {
+/// An account that is only kept for a currency's issuer looks like an officer, and is none.
+fn rights_of(lane: Terms) -> Rights {
     let Role::Officer(rights) = lane.role else { return Rights::default() };
     let is_reserved = lane.currency != 0 && rights == Rights { open: true, ..Rights::default() };
-    if is_strict && is_reserved { Rights::default() } else { rights }
+    if is_reserved { Rights::default() } else { rights }
 }
 
 struct Run<'a> {
@@ -100,9 +100,6 @@ impl Run<'_> {
     /// Whether the lane may use a key of somebody else's account for this request.
     fn may_use_key(&self) -> bool {
         let (request, rights) = (self.request, self.rights);
-        if !request.is_strict {
-            return rights != Rights::default();
-        }
         if request.steps.is_empty() {
             return (rights.freeze || rights.recover) && request.has_signers_keys;
         }
@@ -113,9 +110,9 @@ impl Run<'_> {
         })
     }
 
-    /// At level 4, the state of a till uses up no key.
+    /// The state of a till uses up no key.
     fn decline_for(&self, culprit: &State, why: Option<Decline>) -> Result<(), Stop> {
-        let is_spared = self.request.is_strict && culprit.source_of_till().is_some();
+        let is_spared = culprit.source_of_till().is_some();
         void_unless(why.is_none() || !is_spared, "a till cannot do its part")?;
         decline(why)
     }
@@ -179,8 +176,7 @@ impl Run<'_> {
 
     /// The source of the till that pays `leg`, if the request may pass over a closing.
     fn source_behind(&self, leg: Leg) -> Option<Account> {
-        let may = self.request.is_strict && self.rights.freeze;
-        (self.scene.find)(leg.payer)?.source_of_till().filter(|_| may)
+        (self.scene.find)(leg.payer)?.source_of_till().filter(|_| self.rights.freeze)
     }
 
     fn hold(&mut self, leg: Leg, expires: u64) -> Result<(), Stop> {
@@ -224,15 +220,13 @@ impl Run<'_> {
         self.decline_for(&lender, (!lender.takes(currency)).then_some(Decline::NoSuchPayee))?;
         let leg = |payer, payee, amount| Leg { payer, payee, currency, amount, reference: 0 };
         let repaid = before.saturating_sub(limit).min(borrower.standing.balance);
-        if self.request.is_strict {
-            let at_start = (self.scene.find)(account);
-            let is_free = at_start.is_none_or(|it| !it.terms.is_frozen && it.credit_line().0 == 0);
-            void_unless(is_free || self.rights.freeze, "its lane may not change that line")?;
-            let is_reopened = account == self.request.scope
-                && self.request.steps.contains(&Step::Close(account, false));
-            let is_closed = borrower.terms.is_closed && !is_reopened;
-            decline((limit > before && is_closed).then_some(Decline::NoSuchPayee))?;
-        }
+        let at_start = (self.scene.find)(account);
+        let is_free = at_start.is_none_or(|it| !it.terms.is_frozen && it.credit_line().0 == 0);
+        void_unless(is_free || self.rights.freeze, "its lane may not change that line")?;
+        let is_reopened = account == self.request.scope
+            && self.request.steps.contains(&Step::Close(account, false));
+        let is_closed = borrower.terms.is_closed && !is_reopened;
+        decline((limit > before && is_closed).then_some(Decline::NoSuchPayee))?;
         if limit > before {
             self.decline_for(&lender, lender.obstacle(currency, limit - before))?;
             self.transfer(leg(till, account, limit - before), None);

@@ -79,8 +79,6 @@ plain_data! {
         pub deadline: Option<u64>,
         pub steps: Vec<Step>,
         pub declined: Option<(u8, Decline)>,
-        /// Whether it ran by the rules of level 4.
-        pub is_strict: bool,
         /// Whether each of its keys begins as its signer's public key does.
         pub has_signers_keys: bool,
     }

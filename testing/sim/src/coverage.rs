@@ -131,7 +131,6 @@ pub(crate) enum Path {
     RecordsRequested,
     RecordsReturned,
     RecordsSent,
-    ShardsStrict,
     SimulatedSeconds,
     SplitsPaid,
     SplitsUndone,

@@ -96,35 +96,17 @@ pub struct Options {
     // any change to keys or to the store. See journal/decisions/261-the-last-sweeps.md.
     #[arg(long, conflicts_with_all = ["hostile", "harsh", "regions"])]
     pub mixed: bool,
-    /// Take each ledger to the highest level, before its storms or during one. It goes with any other flag.
-    // Off by default, because it changes what each seed plays, and ledgers below that level must be
-    // tested too. CI runs sweeps both ways. See journal/decisions/380-sweeps-at-level-4.md.
-    #[arg(long)]
-    pub strict: bool,
     /// How many seeds to run at once [default: one for each core].
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
-}
-
-/// What can be asked of any kind of seed.
-#[derive(Clone, Copy, Default)]
-struct Manner {
-    is_traced: bool,
-    is_strict: bool,
-}
-
-impl Manner {
-    fn play(self, plan: Plan) -> Outcome {
-        Run::new(if self.is_strict { plan.with_upgrade() } else { plan }, self.is_traced).play()
-    }
 }
 
 /// Runs every seed, each in a thread of its own, and advances `progress` by one for each.
 pub fn run(options: &Options, progress: &ProgressBar) -> Report {
     let threads = options.threads.or(thread::available_parallelism().ok()).map_or(1, usize::from);
     let threads = if options.trace { 1 } else { threads };
-    let manner = Manner { is_traced: options.trace, is_strict: options.strict };
-    let (play, flag): (fn(u64, Manner) -> Outcome, _) = match options {
+    let is_traced = options.trace;
+    let (play, flag): (fn(u64, bool) -> Outcome, _) = match options {
         Options { hostile: true, .. } => (play_hostile, " --hostile"),
         Options { harsh: true, .. } => (play_harsh, " --harsh"),
         Options { regions: true, .. } => (play_in_regions, " --regions"),
@@ -133,12 +115,11 @@ pub fn run(options: &Options, progress: &ProgressBar) -> Report {
     };
     let (sender, outcomes) = mpsc::channel();
     let (mut seeds, mut running) = (options.seeds.clone(), BTreeMap::new());
-    let flag = [flag, if options.strict { " --strict" } else { "" }].concat();
-    let mut report = Report { flag, ..Report::default() };
+    let mut report = Report { flag: flag.into(), ..Report::default() };
     loop {
         for seed in seeds.by_ref().take(threads - running.len()) {
             let sender = sender.clone();
-            let work = move || drop(sender.send((seed, run_seed(play, seed, manner))));
+            let work = move || drop(sender.send((seed, run_seed(play, seed, is_traced))));
             running.insert(seed, Watch::spawn(work));
         }
         if running.is_empty() {
@@ -163,24 +144,24 @@ pub fn run(options: &Options, progress: &ProgressBar) -> Report {
 /// Sends a ledger the hostile requests that `script` stands for, and panics if that breaks anything.
 /// It is the body of a fuzz target.
 pub fn fuzz(script: &[u8]) {
-    if let Some(failure) = hostile::play(script, Manner::default()).failure {
+    if let Some(failure) = hostile::play(script, false).failure {
         panic!("{failure}");
     }
 }
 
-fn play_storm(seed: u64, manner: Manner) -> Outcome {
-    manner.play(Plan::draw(seed).with_tellers(20).with_bank(15).with_market(15))
+fn play_storm(seed: u64, is_traced: bool) -> Outcome {
+    Run::new(Plan::draw(seed).with_tellers(20).with_bank(15).with_market(15), is_traced).play()
 }
 
-fn play_in_regions(seed: u64, manner: Manner) -> Outcome {
-    manner.play(Plan::draw(seed).in_regions())
+fn play_in_regions(seed: u64, is_traced: bool) -> Outcome {
+    Run::new(Plan::draw(seed).in_regions(), is_traced).play()
 }
 
-fn play_harsh(seed: u64, manner: Manner) -> Outcome {
-    manner.play(harsh::plan(seed))
+fn play_harsh(seed: u64, is_traced: bool) -> Outcome {
+    Run::new(harsh::plan(seed), is_traced).play()
 }
 
-fn play_mixed(seed: u64, manner: Manner) -> Outcome {
+fn play_mixed(seed: u64, is_traced: bool) -> Outcome {
     let mut plan = harsh::plan(seed);
     // A ledger that prunes within seconds takes no keys.
     if plan.keepers == kedge_ledger::SEATS {
@@ -189,18 +170,18 @@ fn play_mixed(seed: u64, manner: Manner) -> Outcome {
     if seed.is_multiple_of(2) {
         plan = plan.with_store(seed % 3);
     }
-    manner.play(plan)
+    Run::new(plan, is_traced).play()
 }
 
-fn play_hostile(seed: u64, manner: Manner) -> Outcome {
+fn play_hostile(seed: u64, is_traced: bool) -> Outcome {
     /// A traitor's run is a whole storm's worth of load, so only one seed in so many has one.
     const SEEDS_PER_TRAITOR: u64 = 4;
-    let mut outcome = hostile::play(&hostile::script(seed), manner);
+    let mut outcome = hostile::play(&hostile::script(seed), is_traced);
     if !seed.is_multiple_of(SEEDS_PER_TRAITOR) {
         return outcome;
     }
     let own = seed / SEEDS_PER_TRAITOR;
-    let second = hostile::betray(own, &hostile::script(own), manner);
+    let second = hostile::betray(own, &hostile::script(own), is_traced);
     outcome.failure =
         outcome.failure.or(second.failure.map(|it| format!("beside a traitor, {it}")));
     outcome.digest ^= second.digest;
@@ -209,8 +190,8 @@ fn play_hostile(seed: u64, manner: Manner) -> Outcome {
     outcome
 }
 
-fn run_seed(play: fn(u64, Manner) -> Outcome, seed: u64, manner: Manner) -> Outcome {
-    let run = AssertUnwindSafe(|| play(seed, manner));
+fn run_seed(play: fn(u64, bool) -> Outcome, seed: u64, is_traced: bool) -> Outcome {
+    let run = AssertUnwindSafe(|| play(seed, is_traced));
     panic::catch_unwind(run).unwrap_or_else(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str);
         let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or_default();

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use kedge_ledger::{
-    Amendment, AmendmentError, Clause, NodeId, Roster, RosterEvidence, Seat, Signed,
+    Amendment, AmendmentError, Clause, NodeId, Policy, Roster, RosterEvidence, Seat, Signed,
     testing::location,
 };
 use kedge_service::{Failure, Refusal, Reply, Request, RequestId};
@@ -30,6 +30,7 @@ pub(super) struct Operator {
     asked: Option<RequestId>,
     leader: Seat,
     next_at: Time,
+    policy: Policy,
     dice: Dice,
 }
 
@@ -49,6 +50,7 @@ impl Operator {
             asked: None,
             leader: Seat::ALL[0],
             next_at,
+            policy: plan.policy(),
             dice,
         }
     }
@@ -59,6 +61,7 @@ impl Operator {
     }
 
     /// Puts `growth` ahead of all that is planned, none of which may be under way.
+    #[cfg(test)]
     pub(super) fn begin_with(&mut self, now: Time, growth: Growth) {
         self.todo.push_front(growth);
         self.next_at = now;
@@ -129,7 +132,8 @@ impl Operator {
             Growth::Relocation => self.relocation(&roster),
             Growth::Currency => Clause::Currency(bank::euros()),
             Growth::Retention(blocks) => Clause::Retention(blocks),
-            Growth::Level => Clause::Level(kedge_ledger::Level::highest()),
+            Growth::Level(level) => Clause::Level(level),
+            Growth::Policy => Clause::Policy(self.policy),
             #[cfg(test)]
             Growth::Key(node) => world.fixture.new_key(node, roster.edition().next()),
             #[cfg(test)]
@@ -154,7 +158,7 @@ impl Operator {
             Growth::Relocation => world.faults.count(Injected::NodeRelocated),
             #[cfg(test)]
             Growth::Key(_) | Growth::Strike => {}
-            Growth::Retention(_) | Growth::Currency | Growth::Level => {}
+            Growth::Retention(_) | Growth::Currency | Growth::Level(_) | Growth::Policy => {}
         }
         if let Clause::Relocation(node, _) = made.body.clause {
             world.machine(node).relocated_in = made.body.edition;

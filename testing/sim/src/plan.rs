@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kedge_committee::Timing;
 use kedge_host::{DiskSettings, LeadershipSettings, Settings, VerifierSettings};
-use kedge_ledger::{Limits, SEATS, testing::Setup};
+use kedge_ledger::{Level, Limits, Policy, SEATS, StoreId, testing::Setup};
 use kedge_proof::Cost;
 use kedge_shard::{BlockSettings, LimitSettings};
 use strum::VariantArray;
@@ -16,6 +16,7 @@ use super::{agenda::millis, dice::Dice, harsh::Harshness, nemesis::Fault, world:
 
 /// Room for a checkpoint and its draft, most of which is the bucket map.
 pub(super) const RESERVE_BYTES: u64 = 100 << 10;
+pub(super) const STORE_ID: StoreId = StoreId([1; 16]);
 
 #[derive(Debug)]
 pub(super) struct Plan {
@@ -58,16 +59,8 @@ pub(super) struct Plan {
     pub(super) harshness: Option<Harshness>,
     /// Whether the nodes share an object store. It is slow, down and corrupt by turns during the storm.
     pub(super) has_store: bool,
-    /// When the ledger goes to the highest level, if it does.
-    pub(super) upgrade: Option<Upgrade>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Upgrade {
-    BeforeStorms,
-    InFirstStorm,
-    /// That is the storm with keyed requests, if there is one. They then run on both sides of the switch.
-    InLastStorm,
+    /// The storm, counted from 1, in which a ledger that began lower goes to the highest level.
+    pub(super) upgrade_storm: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,8 +70,9 @@ pub(super) enum Growth {
     Relocation,
     /// The operator signs a retention of so many blocks.
     Retention(u64),
-    /// The ledger goes to the highest level.
-    Level,
+    Level(Level),
+    /// A ledger that began without a policy gets its plan's.
+    Policy,
     #[cfg(test)]
     Key(kedge_ledger::NodeId),
     /// Every retired main key is struck.
@@ -139,7 +133,7 @@ impl Plan {
             steering_gap: None,
             harshness: None,
             has_store: false,
-            upgrade: None,
+            upgrade_storm: None,
         }
     }
 
@@ -196,7 +190,7 @@ impl Plan {
             steering_gap: None,
             harshness: None,
             has_store: false,
-            upgrade: None,
+            upgrade_storm: None,
         };
         plan.with_placement(&mut Dice::new(seed.rotate_right(7)))
     }
@@ -217,15 +211,17 @@ impl Plan {
         Self { has_store: true, ..self }
     }
 
-    pub(super) fn with_upgrade(self) -> Self {
-        use Upgrade::{BeforeStorms, InFirstStorm, InLastStorm};
-        let last =
-            if self.tellers || self.bank || self.market { InLastStorm } else { BeforeStorms };
-        let times = [BeforeStorms, BeforeStorms, InFirstStorm, last];
-        Self { upgrade: Some(Dice::new(self.setup.seed.rotate_right(37)).pick(&times)), ..self }
+    /// What the operator would put in the roster, given these settings.
+    pub(super) fn policy(&self) -> Policy {
+        Policy {
+            store: self.has_store.then_some(STORE_ID),
+            key_window_hours: key_window_hours(&self.settings),
+            first_dealt: self.settings.accounts.first_dealt,
+        }
     }
 
     /// How many storms it has.
+    #[cfg(test)]
     pub(super) fn storms(&self) -> usize {
         1 + usize::from(self.tellers) + usize::from(self.bank) + usize::from(self.market)
     }
@@ -254,6 +250,13 @@ impl Plan {
         self.steering_gap = dice.percent(25).then(|| millis(dice.pick(&[30, 150, 600])));
         self
     }
+}
+
+/// No run outlasts a window of keys, and nothing is pruned within one. So a ledger that prunes has no
+/// window, unless its scenario asks for an hour.
+pub(super) fn key_window_hours(settings: &Settings) -> u32 {
+    let hours = settings.block.key_window_hours;
+    if settings.disk.retention_blocks > 0 && hours > 1 { 0 } else { hours }
 }
 
 fn growth(dice: &mut Dice) -> Vec<Growth> {

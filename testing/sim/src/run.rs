@@ -13,7 +13,9 @@ use std::{
     time::Duration,
 };
 
-use kedge_ledger::{MAJORITY, NodeId, Record, SEATS, ShardId, Ticket, testing::account};
+use kedge_ledger::{
+    Founding, Level, MAJORITY, NodeId, Record, SEATS, ShardId, Ticket, testing::account,
+};
 use kedge_service::{Counter, Failure, Outlook, Readiness, Request, RequestId};
 
 use super::{
@@ -25,7 +27,7 @@ use super::{
     nemesis::Nemesis,
     operator::Operator,
     oracle::{Check, broken, require},
-    plan::{Growth, Plan, Upgrade},
+    plan::{Growth, Plan},
     report::Outcome,
     tellers::Tellers,
     world::{Committee, Cue, Notice, Response, Soundness, Stop, World},
@@ -51,8 +53,11 @@ pub(super) struct Run {
 }
 
 impl Run {
-    pub(super) fn new(plan: Plan, is_traced: bool) -> Self {
-        let mut dice = Dice::new(!plan.setup.seed);
+    pub(super) fn new(mut plan: Plan, is_traced: bool) -> Self {
+        plan.setup.founding = plan.setup.founding.map(|_| Founding::new(plan.policy()));
+        let (other_dice, is_traced) =
+            (from_environment("KEDGE_DICE"), is_traced || from_environment("KEDGE_TRACE") > 0);
+        let mut dice = Dice::new(!plan.setup.seed ^ other_dice.rotate_right(16));
         let world = World::new(&plan, dice.split(), is_traced);
         if is_traced {
             eprintln!("{plan:?}");
@@ -95,13 +100,10 @@ impl Run {
     /// The plan's faults strike for this long, under load.
     pub(super) fn storm(&mut self, length: Duration) -> Check {
         self.storms_begun += 1;
-        let is_upgrade_due = match self.plan.upgrade {
-            Some(Upgrade::InFirstStorm) => self.storms_begun == 1,
-            Some(Upgrade::InLastStorm) => self.storms_begun == self.plan.storms(),
-            Some(Upgrade::BeforeStorms) | None => false,
-        };
-        if is_upgrade_due {
-            self.operator.begin(self.world.now + self.dice.up_to(length / 2), Growth::Level);
+        if self.plan.upgrade_storm == Some(self.storms_begun) {
+            let at = self.world.now + self.dice.up_to(length / 2);
+            self.operator.begin(at, Growth::Level(Level::highest()));
+            self.operator.begin(at, Growth::Policy);
         }
         self.nemesis.begin(self.world.now);
         match self.plan.harshness.clone() {
@@ -234,19 +236,7 @@ impl Run {
         None
     }
 
-    /// Takes the ledger to the highest level, if the plan has that come first.
-    pub(super) fn upgrade_early(&mut self) -> Check {
-        if self.plan.upgrade != Some(Upgrade::BeforeStorms) {
-            return Ok(());
-        }
-        self.operator.begin_with(self.world.now, Growth::Level);
-        self.wait_for(|run| {
-            (run.operator.unfinished() == Some(Growth::Level)).then(|| "no level is set".into())
-        })
-    }
-
     fn play_phases(&mut self) -> Check {
-        self.upgrade_early()?;
         let lull = self.dice.millis(0..600);
         self.run_for(lull)?;
         self.storm(self.plan.storm)?;
@@ -467,4 +457,12 @@ impl Run {
         let payment = self.clients.wallets.pay(account(payer), account(0), 1);
         self.clients.submit(self.world.now, payment);
     }
+}
+
+/// In tests, `KEDGE_DICE=N` plays every scenario with other dice, which shows one that passes only by
+/// chance, and `KEDGE_TRACE=1` prints every event. Both are off by default, so that a test has one
+/// outcome. Set them to study a failure. See journal/decisions/421-dice-for-each-part.md.
+fn from_environment(name: &str) -> u64 {
+    let text = std::env::var(name).ok().filter(|_| cfg!(test));
+    text.map_or(0, |it| it.parse().unwrap_or_else(|_| panic!("{name} must be a number")))
 }

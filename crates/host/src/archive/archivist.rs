@@ -7,7 +7,7 @@ mod upkeep;
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use kedge_committee::{BootId, Moment};
-use kedge_ledger::{Hash, Level, MAJORITY, MainBlock, RosterEvidence, SEATS, Seat};
+use kedge_ledger::{Hash, MAJORITY, MainBlock, RosterEvidence, SEATS, Seat};
 use kedge_service::{Counter, Status};
 use kedge_store::{Disk, Result, Spares, Spot};
 use kedge_wire::{CatchUp, MAX_ANSWER_BYTES};
@@ -91,8 +91,7 @@ pub(crate) struct Archivist {
     gone: u64,
     retention: Retention,
     keepers: Keepers,
-    /// There is none below level 4.
-    key_copier: Option<KeyCopier>,
+    key_copier: KeyCopier,
     /// How far each colleague has said that it has pruned.
     pruned_by: [u64; SEATS],
     /// How far each has said that it has left records to the object store.
@@ -134,7 +133,7 @@ impl Archivist {
             history,
             disk,
             spares,
-            key_copier: None,
+            key_copier: KeyCopier::default(),
             was_upkeep: false,
             upkeep_interval: Duration::from_millis(settings.upkeep_ms.max(1).into()),
             reserve_bytes: settings.reserve_bytes,
@@ -168,9 +167,6 @@ impl Archivist {
     pub(crate) fn set_roster(&mut self, RosterEvidence { roster, main }: &RosterEvidence) {
         self.signed_retention = roster.retention().map(|blocks| (blocks, main.block.registry));
         self.history.accept_losses(roster);
-        if roster.level() >= Level::STRICT {
-            self.key_copier.get_or_insert_default();
-        }
     }
 
     /// How many blocks this member keeps, unless it keeps all. `logged` is the newest main block in its
@@ -243,18 +239,11 @@ impl Archivist {
                 outlet.counters.add(Counter::RecordsContinued, u64::from(skipped > 0));
                 self.handle_parts(now, from, Spot { height: first, part: skipped }, parts);
             }
-            CatchUp::Keys { first, blocks } => {
-                if let Some(copier) = &mut self.key_copier {
-                    copier.handle_keys(from, first, blocks);
-                }
-            }
+            CatchUp::Keys { first, blocks } => self.key_copier.handle_keys(from, first, blocks),
             CatchUp::Pruned(through) => self.handle_pruned(now, from, through),
             CatchUp::Evicted(through) => self.handle_evicted(now, from, through),
             CatchUp::Lacks { first, last } => self.handle_lack(now, from, first..=last),
-            CatchUp::Kept(asker, kept) => {
-                self.retention.handle_kept(from, asker, kept);
-                self.keepers.handle_given_up(from, kept.expired, self.history.pruned().0);
-            }
+            CatchUp::Kept(asker, kept) => self.retention.handle_kept(from, asker, kept),
             _ => outlet.counters.count(Counter::MessagesOutOfRole),
         }
     }
@@ -304,7 +293,7 @@ impl Archivist {
         if !self.history.has_stored_rows() {
             return Some("old blocks to be indexed from the object store".to_owned());
         }
-        if self.key_copier.as_ref().is_some_and(|it| !it.has_tried(&self.history, self.top)) {
+        if !self.key_copier.has_tried(&self.history, self.top) {
             return Some("its colleagues' keys of lost blocks".to_owned());
         }
         (!self.is_settled()).then(|| "its archive to be checked and indexed".to_owned())

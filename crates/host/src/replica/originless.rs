@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_committee::{LogIndex, Moment};
-use kedge_ledger::{Genesis, Height, Level, NodeId, RosterEvidence, Seat, ShardId};
+use kedge_ledger::{Genesis, Height, NodeId, Seat, ShardId};
 use kedge_service::{Readiness, Refusal, Request, RequestId, Status};
 use kedge_shard::CheckpointError;
 use kedge_store::{Checkpoints, Disk, StoreError};
@@ -31,8 +31,6 @@ const REREAD_PAUSE_FACTOR: u32 = 10;
 pub(crate) struct Originless {
     own: OwnFile,
     copy: OriginFetch,
-    /// Whether the level is known to be one at which colleagues can read its requests.
-    may_ask: bool,
     fetch: Fetch,
     seat: Seat,
     /// Where its own newest checkpoint is. A start would not look at an older one.
@@ -79,8 +77,7 @@ impl Originless {
         let at_least = checkpoints.list().first().map(|it| it.index).unwrap_or_default();
         let loader = Loader { kind: Kind { genesis, shard: Some(shard) }, source: Some(source) };
         let fetch = Fetch::new(loader, checkpoints, settings.disk.layer_accounts());
-        let (may_ask, ask_at) = Default::default();
-        Ok(Self { own, copy, may_ask, fetch, seat, at_least, ask_at, alarm })
+        Ok(Self { own, copy, fetch, seat, at_least, ask_at: Moment::default(), alarm })
     }
 }
 
@@ -120,10 +117,6 @@ impl Role for Originless {
             }
             _ => {}
         }
-    }
-
-    fn set_roster(&mut self, evidence: &RosterEvidence) {
-        self.may_ask = evidence.roster.level() >= Level::STRICT;
     }
 
     fn handle_link_down(&mut self, _: &mut Outlet, _: NodeId) {}
@@ -169,11 +162,9 @@ impl Role for Originless {
         }
         self.ask_at = now + TICK;
         self.own.advance(outlet);
-        if self.may_ask {
-            self.copy.advance(outlet);
-            self.seat.others().for_each(|seat| outlet.tell(seat, CatchUp::WantWhole));
-            self.fetch.need(outlet, self.seat.next(), self.at_least);
-        }
+        self.copy.advance(outlet);
+        self.seat.others().for_each(|seat| outlet.tell(seat, CatchUp::WantWhole));
+        self.fetch.need(outlet, self.seat.next(), self.at_least);
         false
     }
 
@@ -187,8 +178,7 @@ impl Role for Originless {
 
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {
         status.readiness = Readiness::CatchingUp;
-        status.waiting_for =
-            Some("a colleague's accounts, which it can ask for from level 4".into());
+        status.waiting_for = Some("a colleague's accounts".into());
         status.alarms.push(self.alarm.clone());
         None
     }

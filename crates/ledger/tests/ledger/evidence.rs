@@ -10,7 +10,8 @@ use kedge_ledger::{
 /// Shard 0 of three, after an anchored block that paid each shard.
 fn paid() -> (Fixture, State, Block, Anchor) {
     let balances = [0, 1, 2, 3, 3 * 4096].map(|number| (account(number), Amount(50)));
-    let mut ledger = Setup { balances: balances.into(), ..Setup::new(3, []) }.build();
+    let mut ledger =
+        Setup { balances: balances.into(), founding: None, ..Setup::new(3, []) }.build();
     let mut state = ledger.origin(shard(0));
     let inputs = (0..3).map(|nonce| ledger.pay(transfer(0, nonce, nonce + 1, 10)));
     let block = ledger.block(&mut state, inputs).block;

@@ -9,7 +9,7 @@ use kedge_ledger::{
 const MAIN: NodeId = NodeId::Main(Seat::ALL[1]);
 
 fn at_level_three() -> Fixture {
-    let mut ledger = Setup::new(2, [100; 4]).build();
+    let mut ledger = Setup { founding: None, ..Setup::new(2, [100; 4]) }.build();
     ledger.amend(Clause::Level(Level::NEW_KEYS));
     ledger
 }
@@ -29,7 +29,7 @@ fn voids(ledger: &Fixture, state: &mut State, input: Input) -> Vec<Void> {
 
 #[test]
 fn a_key_needs_the_level_and_the_operators_mandate_for_that_node_and_edition() {
-    let early = Setup::new(2, [100; 4]).build();
+    let early = Setup { founding: None, ..Setup::new(2, [100; 4]) }.build();
     assert_eq!(refusal(&early, next_key(&early, MAIN)), Some(AmendmentError::Level));
 
     let ledger = at_level_three();

@@ -1,7 +1,7 @@
 //! Only the operator amends the roster, once for each edition, and with sound keys.
 
 use kedge_ledger::{
-    Amendment, AmendmentError, Clause, Edition, EvidenceError, HostPort, NodeId, PublicKey, Roster,
+    Amendment, AmendmentError, Clause, EvidenceError, HostPort, NodeId, PublicKey, Roster,
     RosterEvidence, Seat, Signed, VerifierId,
     testing::{Fixture, Setup, location, shard},
 };
@@ -48,7 +48,7 @@ fn amendments_are_neither_replayed_nor_reordered() {
         assert_eq!(twice.amended(genesis, again), Err(AmendmentError::Taken));
     }
     assert!(twice.includes(&first.body) && !twice.includes(&rival.body));
-    assert!(twice.locations_since(Edition(1)).eq([(node, &location(node, 2000))]));
+    assert!(twice.locations_since(once.edition()).eq([(node, &location(node, 2000))]));
 }
 
 #[test]

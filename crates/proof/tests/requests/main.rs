@@ -44,14 +44,23 @@ struct Made {
 
 impl World {
     fn new() -> Self {
-        let ledger = Setup::new(SHARDS as usize, [BALANCE; SHARDS as usize]).build();
+        Self::of(Self::setup())
+    }
+
+    fn setup() -> Setup {
+        Setup::new(SHARDS as usize, [BALANCE; SHARDS as usize])
+    }
+
+    fn of(setup: Setup) -> Self {
+        let ledger = setup.build();
         let states = (0..SHARDS).map(|number| ledger.origin(shard(number))).collect();
         let (in_flight, inputs, busy) = Default::default();
         let mut world = Self { ledger, states, in_flight, inputs, busy };
 
         world.ledger.amend(Clause::Currency(world.dollars()));
+        let edition = world.ledger.roster().roster.edition();
         world.ledger.amend(Clause::Revocation(7));
-        let evidence = world.ledger.roster().of_amendment(Edition(1)).unwrap();
+        let evidence = world.ledger.roster().of_amendment(edition).unwrap();
         let issue = Input::Amended(Arc::new(evidence));
         for bucket in 0..SHARDS {
             let rights = Rights { open: true, freeze: true, recover: true };

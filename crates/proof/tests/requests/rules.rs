@@ -35,10 +35,18 @@ fn steps(scope: u64, steps: impl IntoIterator<Item = Step>) -> KeyedRequest {
 
 impl World {
     fn with_accounts() -> Self {
-        let mut world = Self::new();
-        let open = |number| world.appointment(number, Currency::FIRST, Rights::default());
-        world.block(0, vec![open(NEIGHBOUR), open(STRANGER)]);
-        world
+        Self::new().and_accounts()
+    }
+
+    /// Its genesis has no level, and its shards have not switched.
+    fn lenient() -> Self {
+        Self::of(Setup { founding: None, ..Self::setup() }).and_accounts()
+    }
+
+    fn and_accounts(mut self) -> Self {
+        let open = |number| self.appointment(number, Currency::FIRST, Rights::default());
+        self.block(0, vec![open(NEIGHBOUR), open(STRANGER)]);
+        self
     }
 
     /// Runs one request on shard 0.
@@ -246,7 +254,7 @@ fn a_credit_line_is_never_swept_and_what_is_over_its_limit_cannot_be_spent() {
     let sweep = Step::Sweep { payer: borrower, payee: account(STRANGER), currency, reference };
     assert_eq!(world.as_owner([limit(100), sweep]), done(2));
     assert_eq!(world.as_owner([pay(0, NEIGHBOUR, 5), sweep]), done(2));
-    assert_eq!(world.as_owner([pay(NEIGHBOUR, STRANGER, 70), limit(20)]), done(3));
+    assert_eq!(world.as_officer([pay(NEIGHBOUR, STRANGER, 70), limit(20)]), done(3));
     assert_eq!(world.balances([0, NEIGHBOUR, STRANGER]), [925, 0, 75]);
 
     assert_eq!(world.as_owner([pay(0, NEIGHBOUR, 60)]), done(1));
@@ -255,9 +263,9 @@ fn a_credit_line_is_never_swept_and_what_is_over_its_limit_cannot_be_spent() {
 }
 
 impl World {
-    /// Shard 0 has switched to level 4.
-    fn strict() -> Self {
-        let mut world = Self::with_accounts();
+    /// Shard 0 began with the lenient rules, and has switched.
+    fn switched() -> Self {
+        let mut world = Self::lenient();
         world.ledger.amend(Clause::Level(Level::STRICT));
         let switch = Input::Amended(world.ledger.roster().of_edition().unwrap().into());
         assert_eq!(world.block(0, vec![switch.clone(), switch]).voids, [Void::NotForShards]);
@@ -271,7 +279,9 @@ fn lend(till: u64, limit: u64) -> Step {
 
 #[test]
 fn an_owner_takes_nothing_out_of_a_frozen_account_once_the_rules_are_strict() {
-    for (mut world, kept) in [(World::with_accounts(), 0), (World::strict(), 100)] {
+    for (mut world, kept) in
+        [(World::lenient(), 0), (World::switched(), 100), (World::with_accounts(), 100)]
+    {
         world.as_owner([lend(0, 100)]).unwrap();
         world.as_officer([Step::Freeze(account(NEIGHBOUR), true)]).unwrap();
         assert_eq!(world.as_owner([lend(0, 0)]).is_ok(), kept == 0);
@@ -283,21 +293,21 @@ fn an_owner_takes_nothing_out_of_a_frozen_account_once_the_rules_are_strict() {
 
 #[test]
 fn an_owner_cannot_repay_its_debt_to_itself() {
-    let mut world = World::strict();
+    let mut world = World::with_accounts();
     assert_eq!(world.as_officer([lend(0, 100)]), done(2));
     assert_eq!(world.as_owner([lend(0, 0)]), not_allowed(NEIGHBOUR));
 }
 
 #[test]
 fn an_owner_can_set_up_an_overdue_line_and_cannot_lift_its_limit_later() {
-    let mut world = World::strict();
+    let mut world = World::with_accounts();
     assert_eq!(world.as_owner([lend(0, 100), pay(NEIGHBOUR, 0, 100), lend(0, 40)]), done(4));
     assert_eq!(world.as_owner([lend(0, 100)]), not_allowed(NEIGHBOUR));
 }
 
 #[test]
 fn a_closed_account_is_lent_nothing_and_still_repays() {
-    let mut world = World::strict();
+    let mut world = World::with_accounts();
     assert_eq!(world.as_officer([lend(0, 100), Step::Close(account(NEIGHBOUR), true)]), done(3));
     assert_eq!(world.as_officer([lend(0, 101)]), declined(0, Decline::NoSuchPayee));
     assert_eq!(world.as_officer([lend(0, 0)]), done(2));
@@ -307,17 +317,7 @@ fn a_closed_account_is_lent_nothing_and_still_repays() {
 
 #[test]
 fn an_officer_uses_a_strangers_key_only_for_its_rights_over_that_account() {
-    use_a_strangers_key(World::strict());
-}
-
-/// R8.
-#[test]
-#[should_panic(expected = "the stranger's key is used")]
-fn below_level_4_an_officer_uses_up_no_strangers_key() {
-    use_a_strangers_key(World::with_accounts());
-}
-
-fn use_a_strangers_key(mut world: World) {
+    let mut world = World::with_accounts();
     let freeze = |number| Step::Freeze(account(number), true);
     for all in [vec![], vec![freeze(NEIGHBOUR)], vec![freeze(STRANGER), pay(0, 1, 1)]] {
         assert_eq!(
@@ -338,32 +338,15 @@ fn with_an_empty_till(mut world: World) -> World {
 
 #[test]
 fn a_request_whose_till_is_short_keeps_its_key() {
-    let mut world = with_an_empty_till(World::strict());
+    let mut world = with_an_empty_till(World::with_accounts());
     assert_eq!(world.as_officer([pay(0, 1, 5), pay(DEALT, 1, 5)]), not_allowed(DEALT));
     assert_eq!(world.as_officer([lend(DEALT, 5)]), not_allowed(DEALT));
     assert_eq!(world.balances([0]), [1000]);
 }
 
-/// R4.
-#[test]
-#[should_panic(expected = "it is declined for good")]
-fn below_level_4_an_exchange_whose_till_is_short_keeps_its_key() {
-    let mut world = with_an_empty_till(World::with_accounts());
-    let ended = world.as_officer([pay(0, 1, 5), pay(DEALT, 1, 5)]);
-    assert_ne!(ended, declined(1, Decline::InsufficientFunds), "it is declined for good");
-}
-
-/// K19.
-#[test]
-#[should_panic(expected = "it is declined for good")]
-fn below_level_4_a_change_of_limit_whose_till_is_short_keeps_its_key() {
-    let ended = with_an_empty_till(World::with_accounts()).as_officer([lend(DEALT, 5)]);
-    assert_ne!(ended, declined(0, Decline::InsufficientFunds), "it is declined for good");
-}
-
 #[test]
 fn a_reserved_issuer_opens_no_account() {
-    let mut world = World::strict();
+    let mut world = World::with_accounts();
     let (lane, owner) = (8 * STRIDE, world.owner(0).public());
     let issuer = Opening { account: account(lane), owner };
     let issue = Issue { currency: Currency(2), issuer, ..world.dollars() };
@@ -374,17 +357,22 @@ fn a_reserved_issuer_opens_no_account() {
 
 #[test]
 fn a_payee_that_is_closed_while_an_exchange_is_on_its_way_takes_its_side_and_nothing_else() {
-    close_an_exchanges_payee(World::strict());
+    assert_eq!(close_an_exchanges_payee(World::with_accounts()), 1100);
 }
 
-/// K16.
 #[test]
-#[should_panic(expected = "the exchange paid one side")]
-fn below_level_4_a_payee_that_is_closed_while_an_exchange_is_on_its_way_takes_its_side() {
-    close_an_exchanges_payee(World::with_accounts());
+fn blocks_from_before_the_switch_replay_by_the_lenient_rules() {
+    assert_eq!(World::lenient().run(OFFICER, steps(STRANGER, [])), done(0));
+    assert_eq!(close_an_exchanges_payee(World::lenient()), 1000);
+
+    let mut world = with_an_empty_till(World::lenient());
+    let short = |step| declined(step, Decline::InsufficientFunds);
+    assert_eq!(world.as_officer([pay(0, 1, 5), pay(DEALT, 1, 5)]), short(1));
+    assert_eq!(world.as_officer([lend(DEALT, 5)]), short(0));
 }
 
-fn close_an_exchanges_payee(mut world: World) {
+/// Gives the payee's balance in the end.
+fn close_an_exchanges_payee(mut world: World) -> u64 {
     let till = Till { source: account(2), is_for_credit: false };
     let (owner, name) = (world.owner(0).public(), Some(till.name_in(account(0).bucket())));
     let open = Step::Open { owner, currency: Currency::FIRST, name };
@@ -396,13 +384,12 @@ fn close_an_exchanges_payee(mut world: World) {
     let closing = world.batch(STRIDE + 1, 0, vec![steps(1, [Step::Close(account(1), true)])]);
     world.block(1, vec![Input::Requests(closing)]);
     while world.deliver() {}
-    assert_ne!(world.balances([1]), [1000], "the exchange paid one side");
-    assert_eq!(world.balances([1]), [1100]);
+    world.balances([1])[0]
 }
 
 #[test]
 fn a_plain_payment_from_a_till_comes_back_from_a_closed_account() {
-    let mut world = World::strict();
+    let mut world = World::with_accounts();
     let till = Till { source: account(2), is_for_credit: false };
     let (owner, name) = (world.owner(0).public(), Some(till.name_in(account(0).bucket())));
     let open = Step::Open { owner, currency: Currency::FIRST, name };
@@ -418,7 +405,7 @@ fn a_plain_payment_from_a_till_comes_back_from_a_closed_account() {
 
 #[test]
 fn a_dismissed_custodians_exchange_pays_both_sides_too() {
-    let mut world = World::strict();
+    let mut world = World::with_accounts();
     let till = Till { source: account(2), is_for_credit: false };
     let (owner, name) = (world.owner(0).public(), Some(till.name_in(account(0).bucket())));
     let open = Step::Open { owner, currency: Currency::FIRST, name };

@@ -1,4 +1,4 @@
-//! Random requests that owners, officers and two custodians sign for themselves, at level 4.
+//! Random requests that owners, officers and two custodians sign for themselves.
 //!
 //! Each is judged by the accounts before and after it. Nothing here knows what any step does.
 
@@ -55,9 +55,7 @@ fn own(signer: usize, nth: u64) -> AccountId {
 impl Run {
     fn new(seed: u64, seen: BTreeSet<&'static str>) -> Self {
         let mut run = Self { world: World::new(), random: ChaCha8Rng::seed_from_u64(seed), seen };
-        run.world.ledger.amend(Clause::Level(Level::STRICT));
-        let mut inputs =
-            vec![Input::Amended(run.world.ledger.roster().of_edition().unwrap().into())];
+        let mut inputs = Vec::new();
         for (nonce, (signer, nth)) in
             (0..).zip((0..SIGNERS.len()).flat_map(|it| [0, 1, 2, 3].map(|nth| (it, nth))))
         {

@@ -140,8 +140,8 @@ impl Chain {
             self.close(context, self.applied, None);
         }
         // Only now, because a member that starts from a checkpoint of that seal screens here too.
-        let is_strict = self.books().is_strict();
-        self.recent_keys.screen(self.seen(), &self.open_directory.keys, is_strict, &mut piece);
+        let rules = context.rules(self);
+        self.recent_keys.screen(self.seen(), &self.open_directory.keys, rules, &mut piece);
         self.screen_names(&mut piece);
         let indexed = catalog::indexed_accounts(&piece);
         let known = self.executor.open().records().len();

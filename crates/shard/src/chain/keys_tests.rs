@@ -65,7 +65,8 @@ fn one_piece_uses_a_key_once_whatever_its_leader_wrote() {
     let mut first = rig.batch(0, seen, &[payment("a"), payment("a"), payment("b")]);
     let second = rig.batch(1, seen, &[payment("b"), payment("c")]);
     let Input::Requests(batch) = &mut first else { unreachable!() };
-    batch.screened[0] = Screened::Repeated;
+    // A leader can put a request off by calling it repeated, but members decide for themselves what is stale.
+    batch.screened[0] = Screened::Stale;
     rig.execute([first.clone(), second.clone()]);
     assert_eq!(rig.unused(&first), [None, Some(Unused::Repeated), None]);
     assert_eq!(rig.unused(&second), [Some(Unused::Repeated), None]);

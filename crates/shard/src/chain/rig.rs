@@ -118,12 +118,18 @@ pub(crate) fn made(fate: &Fate) -> Option<OrderId> {
 
 impl Rig {
     pub(crate) fn new(number: u64) -> Self {
-        Self::with_lanes(number, Role::Plain)
+        Self::with_lanes(number, Role::Plain, Self::setup())
+    }
+
+    /// One whose genesis has no level, so that its shard begins with the lenient rules.
+    pub(crate) fn without_a_level(number: u64) -> Self {
+        Self::with_lanes(number, Role::Plain, Setup { founding: None, ..Self::setup() })
     }
 
     /// One whose lane has every right.
     pub(crate) fn with_officers(number: u64) -> Self {
-        Self::with_lanes(number, Role::Officer(Rights { open: true, freeze: true, recover: true }))
+        let rights = Rights { open: true, freeze: true, recover: true };
+        Self::with_lanes(number, Role::Officer(rights), Self::setup())
     }
 
     pub(crate) fn opening(&self, text: &str, name: Option<AccountName>) -> KeyedRequest {
@@ -131,9 +137,13 @@ impl Rig {
         doing(text, [Step::Open { owner, currency: Currency::FIRST, name }])
     }
 
-    fn with_lanes(number: u64, role: Role) -> Self {
+    fn setup() -> Setup {
         let limits = Limits { block_operations: 16, bundle_receipts: 2, ..Limits::MAX };
-        let ledger = Setup { limits, ..Setup::new(3, [100; 7]) }.build();
+        Setup { limits, ..Setup::new(3, [100; 7]) }
+    }
+
+    fn with_lanes(number: u64, role: Role, setup: Setup) -> Self {
+        let ledger = setup.build();
         let (shard, seat) = (shard(number), Seat::ALL[0]);
         let context = Context {
             genesis: Arc::new(ledger.genesis.clone()),

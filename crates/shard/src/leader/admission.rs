@@ -94,7 +94,8 @@ pub(crate) struct Admission {
     dealer: Dealer,
     /// The last entry that adopts a bucket.
     last_adoption: LogIndex,
-    /// What waits for that entry because it has strangers, or for a keyed request of its payer.
+    /// What waits for that entry because it has strangers, for a keyed request of its payer, or for the
+    /// shard to take up the strict rules.
     held: Vec<Submission>,
     /// Whether closings must wait for [lost credits](arrears).
     pub(super) is_in_arrears: bool,
@@ -141,6 +142,11 @@ impl Admission {
     /// Whether any of those are in the log.
     pub(crate) fn has_proposed(&self) -> bool {
         !self.proposed.is_empty()
+    }
+
+    /// Whether any submission waits until more has been applied.
+    pub(crate) fn has_held(&self) -> bool {
+        !self.held.is_empty()
     }
 
     /// How many wait for an earlier nonce.
@@ -241,8 +247,9 @@ impl Admission {
                 context.act(Action::Confirm(id, submission.input));
             }
             Err(refusal) => context.fail(id, refusal),
-            Ok((Novelty::Early(gap), _)) => self.early.hold(context, submission, gap),
             Ok((Novelty::Applied, asked)) => Waiter::new(id, asked).answer(context, chain),
+            Ok(_) if !context.rules(chain).are_strict() => self.hold(submission),
+            Ok((Novelty::Early(gap), _)) => self.early.hold(context, submission, gap),
             Ok((_, asked))
                 if asked.has_strangers() && self.last_adoption > chain.applied().index =>
             {
@@ -396,9 +403,6 @@ impl Admission {
             return Err(Refusal::NotOwner(payer));
         }
         let next = self.next_nonces.get(&payer).map_or(lane.nonce, |&next| next.max(lane.nonce));
-        if nonce == next && batches::evades_controls(chain, &lane, &batch.signed) {
-            return Err(Refusal::Unsupported);
-        }
         Ok(if nonce == next {
             Novelty::New(NextNonces::from_iter([(payer, next.next())]))
         } else if (lane.nonce..next).contains(&nonce) {

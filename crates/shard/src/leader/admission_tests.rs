@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use kedge_ledger::{
-    Amount, Appointments, Clause, Currency, Digest, Issue, KeyedRequest, Level, NodeId, Openings,
-    Rights, Seat, Step, Unused,
+    Appointments, Clause, Currency, Digest, Issue, KeyedRequest, Level, NodeId, Openings, Rights,
+    Seat, Step, Unused,
     testing::{account, key, leg, request, shard, transfer},
 };
 use kedge_service::{Answer, BatchAnswer, Fate, Opened};
@@ -114,17 +114,19 @@ fn a_batch_is_not_told_of_another_that_took_its_nonce_and_a_resent_one_gets_its_
 }
 
 #[test]
-fn an_owner_cannot_change_a_standing_credit_line_even_before_the_rules_are_strict() {
-    let mut leader = Leader::new();
-    let (ledger, till) = (&leader.rig.ledger, account(PAYER));
-    let (account, owner) = (till.bucket().account(9).unwrap(), ledger.keys.owner(till).public());
-    let openings = ledger.sign(Openings(vec![Opening { account, owner }]), &ledger.keys.operator());
-    leader.submit(Input::Openings(openings));
-    let lend = |key, limit| [doing(key, [Step::Limit { account, till, limit: Amount(limit) }])];
-    leader.submit_batch(0, &lend("lend", 5));
-    leader.commit();
-    let repayment = leader.submit_batch(0, &lend("repay", 0));
-    assert_eq!(leader.answer(repayment).and_then(Result::err), Some(Refusal::Unsupported.into()));
+fn a_submission_waits_until_its_shard_has_taken_up_the_strict_rules() {
+    let mut leader = Leader { rig: Rig::without_a_level(0), ..Leader::new() };
+    let id = leader.submit_batch(0, &[payment("a")]);
+    assert!(leader.admission.has_held() && leader.admission.drafts.is_empty());
+
+    let Rig { ledger, .. } = &mut leader.rig;
+    ledger.amend(Clause::Level(Level::highest()));
+    let switch = Input::Amended(ledger.roster().of_edition().unwrap().into());
+    leader.rig.execute([switch]);
+    let Rig { chain, context, .. } = &mut leader.rig;
+    leader.admission.acknowledge(context, chain, &Room::new(chain));
+    assert_eq!(leader.commit(), 1);
+    assert!(leader.batch_answer(id).ran.is_some());
 }
 
 #[test]
@@ -286,7 +288,6 @@ fn no_account_or_hold_gets_the_id_of_one_that_a_rebuild_has_lost() {
             leader.make(&[&[doing("end", [Step::Release(OrderId { payer, nonce: Nonce(0) })])]]);
 
             let Rig { ledger, context, .. } = &mut leader.rig;
-            ledger.amend(Clause::Level(Level::NEW_KEYS));
             for seat in Seat::ALL.repeat(rebuilds) {
                 let edition = ledger.roster().roster.edition().next();
                 ledger.amend(ledger.new_key(NodeId::Shard(rebuilt, seat), edition));
@@ -379,7 +380,6 @@ fn a_custodian_controls_neither_the_accounts_of_another_nor_their_common_issuer(
     let opening = Opening { account: issuer, owner: ledger.keys.owner(account(14)).public() };
     let (currency, code) = (Currency(1), *b"EUR\0\0\0\0\0");
     ledger.amend(Clause::Currency(Issue { currency, code, decimals: 2, issuer: opening }));
-    ledger.amend(Clause::Level(Level::STRICT));
     context.roster = ledger.roster().roster;
 
     let controls = |leader: &mut Leader, who| {
@@ -403,10 +403,6 @@ fn a_custodian_controls_neither_the_accounts_of_another_nor_their_common_issuer(
 #[test]
 fn a_closing_waits_for_lost_credits_and_holds_up_nothing_else() {
     let mut leader = Leader { rig: Rig::with_officers(0), ..Leader::new() };
-    leader.rig.ledger.amend(Clause::Level(Level::STRICT));
-    let evidence = leader.rig.ledger.roster();
-    let level = evidence.of_amendment(evidence.roster.edition()).unwrap();
-    leader.rig.execute([Input::Amended(level.into())]);
     for (is_in_arrears, key) in [(true, "a"), (false, "b")] {
         leader.admission.is_in_arrears = is_in_arrears;
         let closing = doing("close", [Step::Close(account(PAYER), true)]);

@@ -1,7 +1,7 @@
 //! A shard knows when it has taken again every credit that it may have lost.
 
 use kedge_ledger::{
-    Clause, Height, Input, Level, Seat, Truncation,
+    Clause, Height, Input, Seat, Truncation,
     testing::{shard, transfer},
 };
 use kedge_wire::Receipts;
@@ -15,7 +15,6 @@ fn after_a_loss(sent: Option<Sequence>) -> (Rig, Input) {
     source.execute([source.ledger.pay(transfer(4, 0, PAYER, 5))]);
     let tips = vec![FinalTip::ORIGIN, FinalTip { height: Height(1), sent }];
     let loss = Truncation::new((shard(0), Height(0)), false, home.chain.map(), tips);
-    home.ledger.amend(Clause::Level(Level::STRICT));
     home.ledger.amend(Clause::Truncation(loss.into()));
     let evidence = home.ledger.roster();
     home.apply(Entry::Resume(evidence.of_amendment(evidence.roster.edition()).unwrap().into()));

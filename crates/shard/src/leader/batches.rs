@@ -12,7 +12,7 @@ use std::{
 };
 
 use kedge_ledger::{
-    Account, AccountId, Batch, Input, Order, Orders, PublicKey, Requests, Signed, Size, Step,
+    AccountId, Batch, Input, Order, Orders, PublicKey, Requests, Signed, Size, Step,
 };
 use kedge_service::{BatchAnswer, Ran, Refusal};
 
@@ -116,20 +116,6 @@ fn payers(requests: &Requests) -> impl Iterator<Item = AccountId> {
 
 fn rekeyed(step: &Step) -> Option<AccountId> {
     if let Step::Rekey(account, _) = *step { Some(account) } else { None }
-}
-
-/// Whether a batch is a reserved issuer's, or changes a credit line that its `lane` may not, on a shard
-/// whose rules are not yet strict enough to stop it.
-pub(super) fn evades_controls(chain: &Chain, lane: &Account, signed: &Signed<Requests>) -> bool {
-    if chain.books().is_strict() || lane.terms.role.rights().freeze {
-        return false;
-    }
-    lane.is_reserved()
-        || signed.body.steps().any(|step| {
-            let Step::Limit { account, .. } = *step else { return false };
-            let borrower = chain.account(account).ok().flatten();
-            borrower.is_some_and(|it| it.obeys(signed.signer) && it.guards_its_credit())
-        })
 }
 
 /// The most that `input` takes up, once its requests have their slots.

@@ -6,7 +6,7 @@
 
 use std::{cell::LazyCell, collections::BTreeSet};
 
-use kedge_ledger::{AccountId, KeyedRequest, Level, Requests, Screened, Signed, Step};
+use kedge_ledger::{AccountId, KeyedRequest, Requests, Screened, Signed, Step};
 
 use super::dealer::Dealer;
 use crate::{Chain, context::Context};
@@ -23,8 +23,7 @@ pub(super) fn bar(
     let account = |id| chain.account(id).ok().flatten();
     let is_confined = LazyCell::new(|| {
         let lane = account(signed.body.lane.payer);
-        context.roster.level() >= Level::STRICT
-            && lane.is_some_and(|it| !it.terms.role.rights().recover)
+        lane.is_some_and(|it| !it.terms.role.rights().recover)
     });
     let issuers = LazyCell::new(|| {
         let named = context.roster.currencies().map(|it| it.issuer.account);

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
-use kedge_ledger::{BucketSize, HandOver, Level, MAJORITY, Seat, ShardId, Signed};
+use kedge_ledger::{BucketSize, HandOver, MAJORITY, Seat, ShardId, Signed};
 use kedge_wire::Moving;
 
 use crate::{Measured, Warrant, context::Context};
@@ -29,9 +29,6 @@ impl Sizes {
         source: ShardId,
         hand_over: HandOver,
     ) -> Option<Warrant> {
-        if context.roster.level() < Level::STRICT {
-            return Some(due);
-        }
         context.tell_shard(source, &Moving::WantSize(hand_over));
         let sizes = self.measure(context, source, hand_over)?;
         let enrolment = context.roster_evidence.as_ref()?.enrolment(source);

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kedge_committee::Moment;
 use kedge_ledger::{
-    Amendment, Checked, Clause, Edition, Input, Level, RosterEvidence, Size, check_inputs,
+    Amendment, Checked, Clause, Edition, Input, Level, RosterEvidence, Rules, check_inputs,
 };
 
 use crate::{Chain, context::Context, settings::millis};
@@ -23,11 +23,11 @@ impl Strikes {
         &mut self,
         context: &Context,
         chain: &Chain,
-        drafted: Size,
+        are_submissions_held: bool,
     ) -> Option<Checked> {
         let evidence = context.roster_evidence.as_ref().filter(|_| context.now >= self.retry_at)?;
-        let edition =
-            strike_due(evidence, chain).or_else(|| level_due(evidence, chain, drafted))?;
+        let level = level_due(evidence, context.rules(chain), are_submissions_held);
+        let edition = level.or_else(|| strike_due(evidence, chain))?;
         self.retry_at = context.now + RETRY;
         let amendment = evidence.of_amendment(edition)?;
         check_inputs(&context.genesis, [Input::Amended(Arc::new(amendment))]).pop()
@@ -45,9 +45,9 @@ fn strike_due(evidence: &RosterEvidence, chain: &Chain) -> Option<Edition> {
     evidence.roster.last_strike().filter(|_| has_old_anchors)
 }
 
-/// The rules matter only to submissions, so the switch goes just ahead of one, and makes no block of its own.
-fn level_due(evidence: &RosterEvidence, chain: &Chain, drafted: Size) -> Option<Edition> {
-    if chain.books().is_strict() || drafted.operations == 0 {
+/// The rules matter only to submissions, so the switch waits for one, and makes no block of its own.
+fn level_due(evidence: &RosterEvidence, rules: Rules, is_awaited: bool) -> Option<Edition> {
+    if rules.are_strict() || !is_awaited {
         return None;
     }
     let is_strict =

@@ -5,7 +5,7 @@
 //! roster notes that. It then logs the amendment, and goes on as a rebuilt committee would.
 
 use kedge_committee::{Committee, Position};
-use kedge_ledger::{Checked, Edition, Flaw, Level, Rebuilds, Signed, Suspension};
+use kedge_ledger::{Checked, Edition, Flaw, Rebuilds, Signed, Suspension};
 use kedge_service::{Counter, Refusal, Status};
 
 use super::Member;
@@ -24,9 +24,6 @@ impl Member {
     pub fn suspend(&mut self, word: &Signed<Suspension>) -> Result<bool, Refusal> {
         if word.body.shard != self.context.shard || !word.is_genuine(&self.context.genesis) {
             return Err(Flaw::Signature.into());
-        }
-        if self.context.roster.level() < Level::STRICT {
-            return Err(Refusal::CatchingUp);
         }
         let known = &mut self.suspending.word;
         let is_new = known.as_ref().is_none_or(|it| it.body.edition < word.body.edition);

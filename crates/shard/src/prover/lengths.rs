@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use kedge_committee::Moment;
-use kedge_ledger::{Height, Level, Piece};
+use kedge_ledger::{Height, Piece};
 use kedge_wire::Gossip;
 
 use super::{LONG_BYTES, OPERATION_BYTES, TRUSTED_BYTES};
@@ -34,7 +34,7 @@ impl Lengths {
         let operations = provable.block.pieces.iter().map(Piece::operations).sum::<u64>() as usize;
         let most_bytes = TRUSTED_BYTES + operations * OPERATION_BYTES;
         let roster = context.roster.clone();
-        if most_bytes > LONG_BYTES && roster.level() >= Level::STRICT {
+        if most_bytes > LONG_BYTES {
             let word = Gossip::ProofLength(u32::try_from(most_bytes).unwrap_or(u32::MAX));
             let verifiers = roster.nodes().filter(|node| node.verifier().is_some());
             verifiers.for_each(|node| context.send(node, word.clone()));

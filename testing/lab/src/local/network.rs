@@ -91,8 +91,7 @@ impl Network {
             toml::from_str(&fs::read_to_string(file(nodes[nodes.len() - 1]))?)?;
         if !fleet.prepared.is_empty() {
             // The admission names the committee's own addresses, which must not displace the relays.
-            // It follows the amendment that gives a new ledger its level.
-            direct.edition = direct.edition.plus(2);
+            direct.edition = direct.edition.next();
         }
         let (mut links, mut for_clients) = (BTreeMap::new(), BTreeMap::new());
         let diallers = nodes.iter().copied().map(Dialler::Node).chain([Dialler::Clients]);

@@ -30,12 +30,11 @@ pub(super) use self::requests::NAMES;
 use self::{choices::Choices, requests::Attacker, traitor::Traitor};
 pub(super) use self::{kinds::Kind, traitor::Overheard};
 use super::{
-    Manner,
     agenda::{millis, seconds},
     coverage::Injected,
     dice::Dice,
     oracle::{Check, require},
-    plan::{Growth, Plan, Upgrade},
+    plan::{Growth, Plan},
     report::Outcome,
     run::{PATIENCE, Run},
     world::{Committee, Notice, Response, Soundness, Stop},
@@ -61,30 +60,26 @@ pub(super) fn script(seed: u64) -> Vec<u8> {
 }
 
 /// Any bytes are a script. The first two choose the ledger's shape and its limits.
-pub(super) fn play(script: &[u8], manner: Manner) -> Outcome {
+pub(super) fn play(script: &[u8], is_traced: bool) -> Outcome {
     let mut choices = Choices::new(script);
-    let plan = Plan { upgrade: upgrade(manner), ..plan(&mut choices) };
+    let plan = plan(&mut choices);
     let mut attacker = Attacker::new(&plan.setup, choices);
-    let mut run = Run::new(plan, manner.is_traced);
+    let mut run = Run::new(plan, is_traced);
     run.world.oracle.has_stray_moves = true;
     run.world.watch_archives();
-    let result = run.upgrade_early().and_then(|()| run.attack(&mut attacker));
+    let result = run.attack(&mut attacker);
     run.conclude(result)
 }
 
 /// The storm of `seed` has its load, its moves and its growth, and a traitor in place of its faults.
-pub(super) fn betray(seed: u64, script: &[u8], manner: Manner) -> Outcome {
-    let plan = Plan { faults: Vec::new(), upgrade: upgrade(manner), ..Plan::draw(seed) };
-    let mut run = Run::new(plan, manner.is_traced);
+pub(super) fn betray(seed: u64, script: &[u8], is_traced: bool) -> Outcome {
+    let plan = Plan { faults: Vec::new(), ..Plan::draw(seed) };
+    let mut run = Run::new(plan, is_traced);
     run.world.watch_archives();
     let mut traitor = Traitor::new(&run.world, Choices::new(script));
     run.world.traitor = Some(traitor.node);
-    let result = run.upgrade_early().and_then(|()| run.harbour(&mut traitor));
+    let result = run.harbour(&mut traitor);
     run.conclude(result)
-}
-
-fn upgrade(manner: Manner) -> Option<Upgrade> {
-    manner.is_strict.then_some(Upgrade::BeforeStorms)
 }
 
 /// A storm's plan, without the storm.

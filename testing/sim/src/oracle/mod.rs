@@ -15,7 +15,7 @@
 //!
 //! - `model`: the feeds obey the rules, as `kedge-model` restates them (P4, P5, P6).
 //! - `wishes`: they hold only what was signed and not refused. Each key is used once, by a request
-//!   that is done whole and in time, or is declined for the right reason. `levels` tells by which rules.
+//!   that is done whole and in time, or is declined for the right reason.
 //! - `answers`: every answer that any client ever got is true of those feeds, at an instant between
 //!   its question and itself (P3, P7, P8). `moves` has those about buckets that move.
 
@@ -25,7 +25,6 @@ mod bulk;
 mod burns;
 mod catalog;
 mod events;
-mod levels;
 mod logs;
 mod model;
 mod moves;
@@ -130,7 +129,7 @@ impl Oracle {
             may_hold_moves: false,
             logs: Logs::default(),
             anchors: Anchors::new(fixture.genesis.clone()),
-            rosters: Rosters::default(),
+            rosters: Rosters::new(&fixture.genesis),
             waiting: BTreeMap::new(),
             asked: 0,
             exchanges: Vec::new(),
@@ -269,7 +268,6 @@ impl Oracle {
     pub(super) fn forget_after(&mut self, shard: ShardId, last: Height) -> Check {
         let reported = self.final_height(shard).max(self.anchored_height(shard));
         require!(reported <= last, "P2", "block {reported} of {shard} was final, and is lost");
-        self.wishes.levels.forget_after(shard, last);
         for (_, answer) in self.exchanges.iter_mut().filter(|it| shard_of(it.0.node) == Some(shard))
         {
             let shown = answer.as_ref().map(records_in).unwrap_or_default();
@@ -291,9 +289,9 @@ impl Oracle {
 
     /// Takes a message as its sender's honest code made it.
     pub(super) fn sent(&mut self, from: NodeId, to: NodeId, message: &Message) -> Check {
+        self.rosters.check_level(from, message)?;
         if let Some(proof) = self.burns.sent(from, to, message)? {
             self.anchors.proved(&proof);
-            self.wishes.levels.proved(&proof);
         }
         self.anchors.sent(from, message, &self.logs)
     }
@@ -318,7 +316,6 @@ impl Oracle {
         let (origin, signatures) =
             ((&self.anchors.genesis, &self.origins[..]), self.wishes.signatures(&feeds)?);
         let model = Model::replay(origin, feeds, &signatures, paths)?;
-        paths.add(Path::ShardsStrict, self.wishes.levels.strict_shards());
         let used_keys = self.wishes.judge(&model)?;
         model.check_channels(&self.logs)?;
         self.rosters.judge(&self.anchors.genesis)?;

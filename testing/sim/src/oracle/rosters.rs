@@ -3,11 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use kedge_ledger::{
-    Amendment, AmendmentError, Anchor, Clause, Edition, Format, Genesis, Hash, NodeId, Roster,
-    ShardId,
+    Amendment, AmendmentError, Anchor, Clause, Edition, Format, Genesis, Hash, Level, NodeId,
+    Roster, ShardId,
 };
 use kedge_merkle::Tree;
 use kedge_service::{Failure, Refusal, Reply, Request};
+use kedge_wire::Message;
 
 use super::{Check, Question, broken, require};
 
@@ -25,6 +26,20 @@ pub(super) struct Rosters {
 }
 
 impl Rosters {
+    pub(super) fn new(genesis: &Genesis) -> Self {
+        let founding = Roster::origin(genesis).since(Edition(0)).to_vec();
+        Self { signed: founding.clone(), made: founding, ..Self::default() }
+    }
+
+    /// Until the operator signs a higher level, a node of the build before must be able to read all that is sent.
+    pub(super) fn check_level(&self, from: NodeId, message: &Message) -> Check {
+        let level = message.level();
+        let is_signed = |it: &Amendment| matches!(it.clause, Clause::Level(to) if to >= level);
+        let is_due = level <= Level::STRICT || self.signed.iter().any(is_signed);
+        require!(is_due, "contract", "{from} sends {message:?} before level {level}");
+        Ok(())
+    }
+
     pub(super) fn signed(&mut self, amendment: Amendment) {
         self.signed.push(amendment);
     }

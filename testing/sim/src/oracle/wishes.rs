@@ -16,15 +16,11 @@ use kedge_ledger::{
     Appointment, Input, Issue, KeyedRequest, Order, OrderId, Outcome, PublicKey, Record, Requested,
     Requests, ScopedKey, Signed,
 };
-use kedge_model::{
-    terms::{Request, Signatures},
-    translate,
-};
+use kedge_model::{terms::Signatures, translate};
 use kedge_service::{Answer, Failure, Recorded, Reply};
 
 use super::{
     Check, broken,
-    levels::Levels,
     model::{Instant, Model, Shard},
     require,
 };
@@ -40,7 +36,6 @@ pub(super) struct Wishes {
     /// By the nonce of their lane.
     batches: BTreeMap<OrderId, Vec<Arc<Signed<Requests>>>>,
     appointments: Vec<Appointment>,
-    pub(super) levels: Levels,
 }
 
 impl Wishes {
@@ -91,11 +86,7 @@ impl Wishes {
                 let Record::Requested(left) = recorded.record else { continue };
                 let signed = self.requests_behind(feed, at, left)?;
                 let plain = signed.map(|(signer, it)| translate::request(signer, it, left.outcome));
-                let strictness = self.levels.strictness(lane_of(feed, at)?, recorded);
-                let by_its_rules = plain.flat_map(|it| {
-                    strictness.iter().map(move |&is_strict| Request { is_strict, ..it.clone() })
-                });
-                all.requests.insert((shard, at), by_its_rules.collect());
+                all.requests.insert((shard, at), plain.collect());
             }
         }
         Ok(all)

@@ -16,7 +16,6 @@ use crate::{
     agenda::{Time, millis, seconds},
     dice::Dice,
     harsh,
-    plan::Growth,
 };
 
 const ACCOUNTS: u64 = 120;
@@ -278,7 +277,6 @@ fn a_member_that_has_lost_its_starting_accounts_fetches_them_all_from_a_colleagu
     };
     for ledger in [layered(|_| {}), young()] {
         let (mut run, _, [node, ..]) = ledger?;
-        run.make(Growth::Level)?;
         run.run_for(seconds(3))?;
         run.cut_power(&[node])?;
         run.world.machine(node).lacks_origin = true;
@@ -288,19 +286,6 @@ fn a_member_that_has_lost_its_starting_accounts_fetches_them_all_from_a_colleagu
         run.finish_after_a_blackout()?;
     }
     Ok(())
-}
-
-/// K40. A colleague may run a build that cannot give them.
-#[test]
-#[should_panic(expected = "cannot read the shard's starting accounts")]
-fn below_level_4_a_member_starts_without_its_starting_accounts() {
-    let mut run = Run::started(Plan::quiet(1)).unwrap();
-    run.make(Growth::Retention(1000)).unwrap();
-    run.run_for(seconds(3)).unwrap();
-    let node = committee(0).members()[4];
-    run.cut_power(&[node]).unwrap();
-    run.world.machine(node).lacks_origin = true;
-    run.world.start(node).unwrap_or_else(|failure| panic!("{failure}"));
 }
 
 #[test]
@@ -322,7 +307,6 @@ fn damage_to_a_layer_that_both_checkpoints_share_is_mended_before_a_start_needs_
 fn members_copy_the_starting_accounts_from_one_colleague_with_no_leader() -> Check {
     for (lacking, is_emptied) in [(1, false), (4, false), (1, true)] {
         let mut run = Run::started(Plan::quiet(1))?;
-        run.make(Growth::Level)?;
         run.pay(0, 1)?;
         run.run_for(seconds(3))?;
         let (nodes, members) = (run.world.nodes(), committee(0).members());

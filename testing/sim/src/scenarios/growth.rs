@@ -16,17 +16,22 @@ use crate::{
     plan::Growth,
 };
 
+/// The edition after so many amendments. The genesis makes the first two editions.
+fn after(amendments: u64) -> Edition {
+    Edition(2 + amendments)
+}
+
 impl Run {
     fn grow(&mut self, growth: Growth) -> Check {
         self.operator.begin(self.world.now, growth);
         self.wait_for(|run| run.operator.unfinished().map(|it| format!("{it:?} is not made")))
     }
 
-    fn await_edition(&mut self, node: NodeId, edition: u64) -> Check {
+    fn await_edition(&mut self, node: NodeId, amendments: u64) -> Check {
         self.wait_for(|run| {
             let status = run.world.status(node)?;
             let is_there =
-                status.edition >= Edition(edition) && status.readiness == Readiness::Healthy;
+                status.edition >= after(amendments) && status.readiness == Readiness::Healthy;
             (!is_there).then(|| format!("{node} is behind: {status:?}"))
         })
     }
@@ -198,7 +203,7 @@ fn with_the_main_shard_down_a_node_learns_from_its_colleagues_or_its_disk() -> C
     // It has taken its place from its disks, and lacks only the main shard's word that they are not old.
     run.assert_waits(committee(1), "the main shard")?;
     for node in committee(1).members() {
-        assert_eq!(run.world.status(node).map(|it| it.edition), Some(Edition(1)));
+        assert_eq!(run.world.status(node).map(|it| it.edition), Some(after(1)));
     }
     for other in [Committee::Main, committee(0)] {
         other.members().into_iter().try_for_each(|node| run.world.start(node))?;
@@ -215,7 +220,7 @@ fn a_node_that_missed_the_news_and_can_call_nobody_is_called_on() -> Check {
     run.grow(Growth::Verifier)?;
     // To it, every other node has now moved.
     for node in everybody.into_iter().filter(|&node| node != hermit) {
-        run.world.machine(node).relocated_in = Edition(1);
+        run.world.machine(node).relocated_in = after(1);
     }
     run.await_edition(hermit, 1)?;
     run.finish()
@@ -236,7 +241,7 @@ fn a_revocation_reaches(deaf: impl Fn(&Run) -> Vec<NodeId>, bridge: Committee) -
     run.insist(leader, Request::Amend(signed.into()))?;
     let began = run.world.now;
     run.wait_for(|run| {
-        let is_behind = |it: &&NodeId| run.world.status(**it).unwrap().edition < Edition(2);
+        let is_behind = |it: &&NodeId| run.world.status(**it).unwrap().edition < after(2);
         deaf.iter().find(is_behind).map(|node| format!("{node} has not heard"))
     })?;
     Ok(run.world.now - began)
@@ -278,7 +283,7 @@ fn a_member_that_was_cut_off_answers_no_read_until_it_has_heard_of_a_revocation(
         run.insist(main, Request::Amend(signed.into()))?;
         run.insist(away, Request::Account(account(0)))?;
         assert!(run.world.now >= back, "it answered while it was cut off");
-        assert_eq!(run.world.status(away).unwrap().edition, Edition(1), "after {away_s} s");
+        assert_eq!(run.world.status(away).unwrap().edition, after(1), "after {away_s} s");
     }
     Ok(())
 }
@@ -309,7 +314,7 @@ fn money_flows_both_ways_with_a_shard_whose_admission_a_leader_slept_through() -
     run.world.network.separate(&sleepers, &committee(2).members(), Time::MAX);
     run.clients.move_buckets(&run.world, &[account(0).bucket()], shard(2));
     run.run_for(seconds(3))?;
-    assert_eq!(run.world.status(leader).map(|it| it.edition), Some(Edition(0)));
+    assert_eq!(run.world.status(leader).map(|it| it.edition), Some(after(0)));
 
     // This goes to the old home, and is forwarded.
     run.pay(1, 0)?;

@@ -13,7 +13,6 @@ use kedge_store::Disk;
 use super::{Check, Plan, Run, committee, refusal};
 use crate::{
     agenda::{millis, seconds},
-    plan::Growth,
     world::Stop,
 };
 
@@ -117,24 +116,10 @@ fn a_retention_that_is_shorter_than_the_window_costs_no_member_a_key() -> Check 
     run.finish()
 }
 
+/// All restart two hours on, and with an interval by which few blocks are an hour.
 #[test]
 fn two_members_with_a_window_of_an_hour_find_an_older_key() -> Check {
-    outlast_two_windows(true)
-}
-
-/// U8.
-#[test]
-#[should_panic(expected = "a used key is not found")]
-fn below_level_4_two_members_with_a_window_of_an_hour_find_an_older_key() {
-    outlast_two_windows(false).unwrap();
-}
-
-/// All restart two hours on, and with an interval by which few blocks are an hour.
-fn outlast_two_windows(is_strict: bool) -> Check {
     let mut run = Run::started(Plan::quiet(1))?;
-    if is_strict {
-        run.make(Growth::Level)?;
-    }
     let (leader, [one, other, ..]) = run.leader_and_followers(committee(0))?;
     let batch = run.sign_rent(leader)?;
     let Fate::Used { row, .. } = run.fate_of(leader, batch)? else { panic!("it is not paid") };
@@ -170,7 +155,6 @@ fn two_members_with_a_shorter_window_keep_and_search_their_committees() -> Check
     plan.settings.disk.retention_blocks = 3;
     plan.settings.disk.checkpoint_log_bytes = 1000;
     let mut run = Run::started(plan)?;
-    run.make(Growth::Level)?;
     let (leader, [one, other, ..]) = run.leader_and_followers(committee(0))?;
     let batch = run.sign_rent(leader)?;
     let Fate::Used { row, .. } = run.fate_of(leader, batch)? else { panic!("it is not paid") };
@@ -220,7 +204,6 @@ fn lost_keys_raise_an_alarm_until_they_are_given_up_and_older_keys_still_count()
     let mut plan = Plan { keepers: 0, ..Plan::quiet(1) };
     plan.settings.disk.checkpoint_log_bytes = 1000;
     let mut run = Run::started(plan)?;
-    run.make(Growth::Level)?;
     let leader = run.leader(committee(0))?;
     let batch = run.sign_rent(leader)?;
     let Fate::Used { row, .. } = run.fate_of(leader, batch)? else { panic!("it is not paid") };
@@ -258,50 +241,9 @@ fn lost_keys_raise_an_alarm_until_they_are_given_up_and_older_keys_still_count()
 
 #[test]
 fn new_disks_copy_the_keys_of_lost_blocks_from_their_colleagues_indexes() -> Check {
-    replace_all_disks_after_a_loss(true)
-}
-
-/// RV16. A colleague may run a build that cannot give them.
-#[test]
-#[should_panic(expected = "fresh: false }) with Some(Err(Refused(HistoryIncomplete)))")]
-fn below_level_4_new_disks_copy_the_keys_of_lost_blocks() {
-    replace_all_disks_after_a_loss(false).unwrap();
-}
-
-/// K67. Its colleagues have the rows, but it makes them again from every block of the window.
-#[test]
-#[should_panic(expected = "it waits for the blocks")]
-fn a_new_disk_answers_for_keys_before_it_has_every_block_of_the_window() {
-    let story = || -> Check<_> {
-        let mut plan = Plan::quiet(1);
-        plan.settings.disk.checkpoint_log_bytes = 1000;
-        let mut run = Run::started(plan)?;
-        run.make(Growth::Level)?;
-        let (leader, [node, ..]) = run.leader_and_followers(committee(0))?;
-        let batch = run.sign_rent(leader)?;
-        run.fate_of(leader, batch)?;
-        for _ in 0..30 {
-            run.pay(1, 2)?;
-            run.run_for(millis(500))?;
-        }
-        run.restart_empty(node)?;
-        run.world.machine(node).archive_delay = seconds(8);
-        run.run_for(seconds(15))?;
-        let early = refusal(&run.call(node, lookup())?);
-        run.world.machine(node).archive_delay = millis(0);
-        run.insist(node, lookup()).map(|_| early)
-    };
-    assert_ne!(story().unwrap(), Some(Refusal::HistoryIncomplete), "it waits for the blocks");
-}
-
-/// Fails unless every member can then answer for a key of a lost block.
-fn replace_all_disks_after_a_loss(is_strict: bool) -> Check {
     let mut plan = Plan { keepers: 0, ..Plan::quiet(1) };
     plan.settings.disk.checkpoint_log_bytes = 1000;
     let mut run = Run::started(plan)?;
-    if is_strict {
-        run.make(Growth::Level)?;
-    }
     let leader = run.leader(committee(0))?;
     let batch = run.sign_rent(leader)?;
     let Fate::Used { row, .. } = run.fate_of(leader, batch)? else { panic!("it is not paid") };
@@ -334,6 +276,31 @@ fn replace_all_disks_after_a_loss(is_strict: bool) -> Check {
     Ok(())
 }
 
+/// K67. Its colleagues have the rows, but it makes them again from every block of the window.
+#[test]
+#[should_panic(expected = "it waits for the blocks")]
+fn a_new_disk_answers_for_keys_before_it_has_every_block_of_the_window() {
+    let story = || -> Check<_> {
+        let mut plan = Plan::quiet(1);
+        plan.settings.disk.checkpoint_log_bytes = 1000;
+        let mut run = Run::started(plan)?;
+        let (leader, [node, ..]) = run.leader_and_followers(committee(0))?;
+        let batch = run.sign_rent(leader)?;
+        run.fate_of(leader, batch)?;
+        for _ in 0..30 {
+            run.pay(1, 2)?;
+            run.run_for(millis(500))?;
+        }
+        run.restart_empty(node)?;
+        run.world.machine(node).archive_delay = seconds(8);
+        run.run_for(seconds(15))?;
+        let early = refusal(&run.call(node, lookup())?);
+        run.world.machine(node).archive_delay = millis(0);
+        run.insist(node, lookup()).map(|_| early)
+    };
+    assert_ne!(story().unwrap(), Some(Refusal::HistoryIncomplete), "it waits for the blocks");
+}
+
 /// Account 0 leaves shard 0 and comes back. Four blocks are then lost with their keys, either those of
 /// its return or later ones. Fails unless it can still pay by key.
 fn pay_by_key_after_two_moves_and_a_loss(is_return_lost: bool) -> Check {
@@ -341,7 +308,6 @@ fn pay_by_key_after_two_moves_and_a_loss(is_return_lost: bool) -> Check {
     let mut plan = Plan { keepers: 0, ..Plan::quiet(2) };
     plan.settings.disk.checkpoint_log_bytes = 1000;
     let mut run = Run::started(plan)?;
-    run.make(Growth::Level)?;
     let mut returned = 0..=0;
     for home in [1, 0] {
         let before = run.world.oracle.final_height(shard(0)).0;

@@ -15,6 +15,7 @@ mod growth;
 mod keys;
 mod lasting_faults;
 mod leaders;
+mod levels;
 mod lies;
 mod links;
 mod liveness;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kedge_host::{Effect, Event};
 use kedge_ledger::{
-    Books, Certified, Clause, Edition, Generation, NodeId, Quorum, Seat, Sequence, Shipment,
+    Books, Certified, Clause, Generation, NodeId, Quorum, Seat, Sequence, Shipment,
     testing::{shard, transfer},
 };
 use kedge_service::{Counter, Query, Reply, Request};
@@ -112,7 +112,6 @@ fn keys_are_replaced_and_struck_in_the_middle_of_storms() {
         plan.growth.clear();
         let mut run = Run::new(plan, false);
         let mut play = || -> Check {
-            run.make(Growth::Level)?;
             for _ in 0..3 {
                 run.nemesis.relent(&mut run.world)?;
                 run.nemesis.begin(run.world.now);
@@ -134,7 +133,6 @@ fn keys_are_replaced_and_struck_in_the_middle_of_storms() {
 /// Only the main shard's followers have the candidate, and they have checked it, when the key goes.
 fn a_block_that_an_old_key_has_endorsed_is_proved_again(mode: Mode) -> Check {
     let mut run = mode.primed(2)?;
-    run.make(Growth::Level)?;
     let (main, _) = run.leader_and_followers(Committee::Main)?;
     let (leader, [.., x, y]) = run.leader_and_followers(committee(0))?;
     let signer =
@@ -159,7 +157,6 @@ fn with_three_retired_main_keys() -> Check<Run> {
     let mut plan = Plan::quiet(2);
     plan.settings.disk.checkpoint_log_bytes = 1500;
     let mut run = Run::started(plan)?;
-    run.make(Growth::Level)?;
     for node in Seat::first(3).map(NodeId::Main) {
         run.run_loaded(seconds(1))?;
         run.make(Growth::Key(node))?;
@@ -177,7 +174,6 @@ fn with_three_retired_main_keys() -> Check<Run> {
 #[test]
 fn a_main_member_gives_a_shard_an_old_main_block_from_its_archive() -> Check {
     let mut run = Run::started(Plan::quiet(2))?;
-    run.make(Growth::Level)?;
     run.run_loaded(seconds(10))?;
     let (main, from) = (NodeId::Main(Seat::ALL[0]), NodeId::Shard(shard(0), Seat::ALL[0]));
     for height in [1, 2].map(kedge_ledger::MainHeight) {
@@ -201,7 +197,6 @@ fn a_main_member_gives_a_shard_an_old_main_block_from_its_archive() -> Check {
 fn a_stolen_operators_key_forges_no_evidence_once_the_main_keys_are_replaced() {
     let run = with_three_retired_main_keys().unwrap();
     let mut thief = run.world.fixture.clone();
-    thief.amend(Clause::Level(kedge_ledger::Level::STRICT));
     while thief.roster().roster.edition() < run.world.roster.edition() {
         thief.amend(Clause::Revocation(1));
     }
@@ -256,7 +251,7 @@ fn three_retired_main_keys_forge_no_receipt_and_no_roster() -> Check {
     let mut roster = ledger.roster();
     roster.main = run.sign_as_retired(&roster.main);
     assert_eq!(
-        (roster.check(&ledger.genesis), roster.roster.edition() > Edition(7)),
+        (roster.check(&ledger.genesis), roster.roster.edition() > run.world.roster.edition()),
         (Ok(()), true)
     );
     let (from, message) = (committee(1).members()[0], Gossip::Roster(roster.into()).into());

@@ -16,7 +16,6 @@ use super::{Check, Cue, Plan, Run, committee, refusal, ticket};
 use crate::{
     agenda::{millis, seconds},
     coverage::Path,
-    plan::Growth,
     world::Stop,
 };
 
@@ -66,12 +65,9 @@ fn members_that_prune_give_no_wrong_or_shortened_answer_in_a_few_dozen_storms() 
 }
 
 #[test]
-fn members_know_whether_a_dead_colleague_keeps_more_at_any_level_and_after_a_restart() -> Check {
-    for (keepers, is_strict) in [(0, false), (0, true), (1, false), (1, true)] {
+fn members_know_whether_a_dead_colleague_keeps_more_after_a_restart() -> Check {
+    for keepers in [0, 1] {
         let mut run = Run::pruning(1, keepers)?;
-        if is_strict {
-            run.make(Growth::Level)?;
-        }
         let [dead, others @ ..] = committee(0).members();
         run.age(0, 10)?;
         run.world.stop(dead, Stop::Crash)?;
@@ -84,16 +80,14 @@ fn members_know_whether_a_dead_colleague_keeps_more_at_any_level_and_after_a_res
         for node in others {
             let counters = run.world.status(node).unwrap().counters;
             assert!(run.pruned(node) > 0);
-            assert_eq!(counters.get(Counter::KeepsLongest) > 0, keepers == 0, "{is_strict}");
+            assert_eq!(counters.get(Counter::KeepsLongest) > 0, keepers == 0);
         }
     }
     Ok(())
 }
 
-/// TF1. Below level 4 a member tells only what it has pruned, and not its retention.
 #[test]
-#[should_panic(expected = "it is waited for")]
-fn below_level_4_members_know_whether_a_colleague_that_died_before_any_pruning_keeps_more() {
+fn members_know_whether_a_colleague_that_died_before_any_pruning_keeps_more() {
     let mut run = Run::pruning(1, 0).unwrap();
     let [dead, node, ..] = committee(0).members();
     run.world.stop(dead, Stop::Crash).unwrap();

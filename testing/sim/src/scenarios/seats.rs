@@ -171,7 +171,6 @@ fn a_member_is_safe_to_stop_only_while_three_others_would_carry_on() -> Check {
 #[test]
 fn no_member_is_safe_to_stop_if_keys_could_not_be_looked_up_without_it() -> Check {
     let mut run = Run::started(Plan::quiet(1))?;
-    run.make(crate::plan::Growth::Level)?;
     let (leader, [a, b, c, d]) = run.leader_and_followers(committee(0))?;
     run.pay(0, 1)?;
     run.calm()?;

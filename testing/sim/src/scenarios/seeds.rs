@@ -6,12 +6,10 @@ use strum::VariantArray;
 
 use super::{Check, Plan, Run, committee};
 use crate::{
-    Manner, Options,
+    Options,
     agenda::{Time, seconds},
     coverage::Path,
-    hostile,
-    plan::Upgrade,
-    play_harsh, play_hostile, play_mixed, play_storm, run,
+    hostile, play_harsh, play_hostile, play_mixed, play_storm, run,
 };
 
 #[test]
@@ -23,7 +21,6 @@ fn every_promise_holds_in_a_few_dozen_storms() {
         harsh: false,
         regions: false,
         mixed: false,
-        strict: false,
         threads: None,
     };
     let report = run(&options, &ProgressBar::hidden());
@@ -35,13 +32,13 @@ fn every_promise_holds_in_a_few_dozen_storms() {
 /// The storm that first showed K92. `stored.rs` has its story.
 #[test]
 fn a_read_of_evicted_history_is_answered_in_time_while_the_store_is_slow() {
-    assert_eq!(play_mixed(168, Manner::default()).failure, None);
+    assert_eq!(play_mixed(168, false).failure, None);
 }
 
 /// The storm that first showed TS1. `keys.rs` has its story.
 #[test]
 fn every_lookup_of_keys_is_answered_in_a_mixed_storm() {
-    assert_eq!(play_mixed(135, Manner::default()).failure, None);
+    assert_eq!(play_mixed(135, false).failure, None);
 }
 
 #[test]
@@ -70,11 +67,12 @@ fn tellers_pay_each_key_once_in_a_dozen_storms() {
     assert_eq!(outcomes[0], play(0));
 }
 
+/// The clocks stand still, so resends alone must empty the tills.
 #[test]
 fn a_marketplaces_calls_each_happen_once_in_a_dozen_storms() {
     let play = |seed| {
         let mut run = Run::new(Plan::draw(seed).with_market(100), false);
-        (run.tellers.are_clocks_still, run.tellers.cancels_refused_keys) = (true, true);
+        run.tellers.are_clocks_still = true;
         run.play()
     };
     let outcomes = Vec::from_iter((0..12).map(play));
@@ -85,16 +83,6 @@ fn a_marketplaces_calls_each_happen_once_in_a_dozen_storms() {
     let others = [Path::HoldsExpired, Path::HoldsNotEndedTwice, Path::RefundsCapped];
     for path in deals.map(Path::Deal).into_iter().chain(others) {
         assert!(outcomes.iter().any(|it| it.paths.get(path) > 0), "nothing leads to {path}");
-    }
-}
-
-#[test]
-fn resends_alone_empty_a_marketplaces_tills_in_a_dozen_storms() {
-    for seed in 0..12 {
-        let upgrade = Some(Upgrade::BeforeStorms);
-        let mut run = Run::new(Plan { upgrade, ..Plan::draw(seed).with_market(100) }, false);
-        run.tellers.are_clocks_still = true;
-        assert_eq!(run.play().failure, None, "seed {seed}");
     }
 }
 
@@ -119,20 +107,9 @@ fn every_step_of_a_request_keeps_the_rules_in_a_dozen_storms() {
 }
 
 #[test]
-fn every_promise_holds_at_the_highest_level_in_a_dozen_storms() {
-    for seed in 0..12 {
-        let plan = Plan::draw(seed).with_bank(50).with_market(50).with_upgrade();
-        let is_early = plan.upgrade == Some(Upgrade::BeforeStorms);
-        let outcome = Run::new(plan, false).play();
-        assert_eq!(outcome.failure, None, "seed {seed}");
-        assert!(!is_early || outcome.paths.get(Path::ShardsStrict) > 0, "seed {seed}");
-    }
-}
-
-#[test]
 fn a_seed_replays_exactly() {
-    let outcomes = [100, 101, 102, 103].map(|seed| play_storm(seed, Manner::default()));
-    assert_eq!(outcomes, [100, 101, 102, 103].map(|seed| play_storm(seed, Manner::default())));
+    let outcomes = [100, 101, 102, 103].map(|seed| play_storm(seed, false));
+    assert_eq!(outcomes, [100, 101, 102, 103].map(|seed| play_storm(seed, false)));
     assert_ne!(outcomes[0].digest, outcomes[1].digest);
 }
 
@@ -145,30 +122,29 @@ fn every_promise_holds_in_a_dozen_harsh_storms() {
         harsh: true,
         regions: false,
         mixed: false,
-        strict: false,
         threads: None,
     };
     let report = run(&options, &ProgressBar::hidden());
     assert_eq!((report.seeds, &report.failed[..]), (12, &[][..]), "{report}");
     assert!(report.faults.keys().any(|it| it.starts_with("decay_")), "{report}");
-    assert_eq!(play_harsh(100, Manner::default()), play_harsh(100, Manner::default()));
+    assert_eq!(play_harsh(100, false), play_harsh(100, false));
 }
 
 /// The storm that first showed ST41. `retention/copies.rs` has its story.
 #[test]
 fn a_member_finds_all_of_its_history_after_a_harsh_storm() {
-    assert_eq!(play_harsh(63391, Manner::default()).failure, None);
+    assert_eq!(play_harsh(63391, false).failure, None);
 }
 
 /// The storm that first showed SI15: a clock jumps, and its member reads back a log with a flipped bit.
 #[test]
 fn no_member_stops_on_a_disk_that_a_harsh_storm_counts_as_good() {
-    assert_eq!(play_harsh(62440, Manner::default()).failure, None);
+    assert_eq!(play_harsh(62440, false).failure, None);
 }
 
 #[test]
 fn a_stopped_shard_stops_no_other_after_a_storm_that_repeats_old_messages() {
-    assert_eq!(play_harsh(72408, Manner::default()).failure, None);
+    assert_eq!(play_harsh(72408, false).failure, None);
 }
 
 #[test]
@@ -180,7 +156,6 @@ fn no_hostile_request_breaks_anything_in_a_few_dozen_scripts() {
         harsh: false,
         regions: false,
         mixed: false,
-        strict: false,
         threads: None,
     };
     let report = run(&options, &ProgressBar::hidden());
@@ -199,7 +174,7 @@ fn no_hostile_request_breaks_anything_in_a_few_dozen_scripts() {
 
 #[test]
 fn a_hostile_script_replays_exactly() {
-    assert_eq!(play_hostile(100, Manner::default()), play_hostile(100, Manner::default()));
+    assert_eq!(play_hostile(100, false), play_hostile(100, false));
 }
 
 /// One dead and two empty disks are outside the fault model, and the last resort then loses a payment.

@@ -7,7 +7,6 @@ use kedge_store::Disk;
 use super::{Check, Plan, Run, committee, refusal};
 use crate::{
     agenda::{millis, seconds},
-    plan::Growth,
     world::Stop,
 };
 
@@ -80,21 +79,7 @@ fn adjacent_periods_have_each_line_once_at_every_member_however_wrong_the_clocks
 
 #[test]
 fn a_leader_with_a_wrong_clock_gives_records_its_committees_time() -> Check {
-    set_a_leaders_clock(true)
-}
-
-/// U11.
-#[test]
-#[should_panic(expected = "a record has its leader's time")]
-fn below_level_4_a_leader_with_a_wrong_clock_gives_records_its_committees_time() {
-    set_a_leaders_clock(false).unwrap();
-}
-
-fn set_a_leaders_clock(is_strict: bool) -> Check {
     let mut run = Run::started(Plan::quiet(1))?;
-    if is_strict {
-        run.make(Growth::Level)?;
-    }
     run.run_for(seconds(3))?;
     let (leader, [other, ..]) = run.leader_and_followers(committee(0))?;
     let true_time = |run: &mut Run| {

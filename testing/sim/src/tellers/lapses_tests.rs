@@ -19,7 +19,7 @@ use crate::{
     agenda::{Time, millis, seconds},
     nemesis::Fault,
     oracle::{Check, broken, require},
-    plan::{Growth, Plan},
+    plan::Plan,
     run::{PATIENCE, Run},
     world::{Committee, Stop},
 };
@@ -83,7 +83,6 @@ impl Story {
         (plan.settings.disk.retention_blocks, plan.settings.disk.checkpoint_log_bytes) =
             (3, 20_000);
         let mut run = Run::new(plan, false);
-        run.operator.begin(run.world.now, Growth::Level);
         run.calm()?;
         run.open_tellers_accounts(8)?;
         (0..TELLERS).for_each(|_| run.tellers.start(&run.world));

@@ -76,9 +76,6 @@ pub(super) struct Tellers {
     chore: Option<Answer>,
     /// Whether their wall clocks stand still. No resend is late then, so resends alone must empty the tills.
     pub(super) are_clocks_still: bool,
-    /// Whether the market ends by cancelling each key that was only refused, and sending it once more.
-    /// Below level 4, a refused call leaves its money in the till while its key is free.
-    pub(super) cancels_refused_keys: bool,
     dice: Dice,
 }
 
@@ -114,7 +111,6 @@ impl Tellers {
             calls: BTreeMap::new(),
             chore: None,
             are_clocks_still: false,
-            cancels_refused_keys: false,
             dice,
         }
     }
@@ -357,8 +353,7 @@ impl Run {
         self.storm(length)?;
         self.calm()?;
         // An outcome that is heard only now can lead to further deals.
-        while self.tellers.market.settle_every_deal(self.world.now) || self.cancels_refused_deals()
-        {
+        while self.tellers.market.settle_every_deal(self.world.now) {
             self.tellers.schedule_errands();
             self.calm()?;
         }
@@ -369,11 +364,6 @@ impl Run {
         self.tellers.market.read_every_hold(self.world.now);
         self.tellers.schedule_errands();
         self.await_all_final()
-    }
-
-    fn cancels_refused_deals(&mut self) -> bool {
-        self.tellers.cancels_refused_keys
-            && self.tellers.market.cancel_refused_deals(self.world.now)
     }
 
     fn fund(&mut self, first: usize, payers: &[AccountId]) -> Check {

@@ -39,14 +39,6 @@ impl Run {
         Ok(run)
     }
 
-    fn strict_market() -> Check<Self> {
-        let mut run = Self::quiet_market()?;
-        run.operator.begin(run.world.now, Growth::Level);
-        run.run_for(Duration::from_secs(5))?;
-        assert_eq!(run.world.roster.level(), kedge_ledger::Level::STRICT);
-        Ok(run)
-    }
-
     fn cut_short(&mut self, task: Task) -> Check {
         assert_eq!(self.chore(task, millis(200))?, Answer::Failed(Failure::Unknown));
         self.await_all_final()
@@ -70,10 +62,7 @@ impl Run {
 
 #[test]
 fn money_comes_back_from_tills_with_no_resend_and_a_late_resend_pays_once() -> Check {
-    [Run::quiet_market()?, Run::strict_market()?].into_iter().try_for_each(abandon_and_resend)
-}
-
-fn abandon_and_resend(mut run: Run) -> Check {
+    let mut run = Run::quiet_market()?;
     let before = [run.funds_of(issuer())?, run.funds_of(id(LENDER))?];
     let limit = Some(CreditLine { amount: Amount(20), lender: Some(id(LENDER)) });
     let lend = update(3, BORROWER, Change { limit, ..Change::default() });
@@ -88,9 +77,7 @@ fn abandon_and_resend(mut run: Run) -> Check {
         totals.push(run.look_at_tills(&mut watch)?);
         run.run_for(Leftovers::INTERVAL)?;
     }
-    // Below level 4, the closed lender cannot be given its money.
-    let stranded = if run.world.roster.level() < kedge_ledger::Level::STRICT { 20 } else { 0 };
-    assert_eq!([totals[0], totals[24], totals[29]], [590, 590, stranded]);
+    assert_eq!([totals[0], totals[24], totals[29]], [590, 590, 0]);
     run.status_of(close(5, false))?;
     run.empty_tills()?;
     assert_eq!([run.funds_of(issuer())?, run.funds_of(id(LENDER))?], before);
@@ -151,46 +138,19 @@ fn limit(key: u8, amount: u64) -> Task {
 }
 
 #[test]
-fn below_level_4_a_refused_resend_leaves_the_first_attempts_money_in_the_till() -> Check {
-    assert_eq!(left_by_a_refused_resend(Run::quiet_market()?)?, 500);
-    Ok(())
-}
-
-#[test]
 fn a_refused_resend_empties_its_till() -> Check {
-    assert_eq!(left_by_a_refused_resend(Run::strict_market()?)?, 0);
-    Ok(())
-}
-
-/// The price of RC1's fix. The money waits for the sweep of leftovers, or for a cancellation.
-#[test]
-#[should_panic(expected = "the dealer's money stays in the till")]
-fn below_level_4_a_refused_resend_empties_its_till() {
-    let left = Run::quiet_market().and_then(left_by_a_refused_resend).unwrap();
-    assert_eq!(left, 0, "the dealer's money stays in the till");
-}
-
-fn left_by_a_refused_resend(mut run: Run) -> Check<u64> {
+    let mut run = Run::quiet_market()?;
     run.cut_short(exchange(1, 500))?;
     run.status_of(update(2, IN_EUROS, Change { is_closed: Some(true), ..Change::default() }))?;
     let refused = Answer::Failed(Failure::NoSuchPayee(id(IN_EUROS)));
     assert_eq!(run.chore(exchange(1, 500), MAX_TIMEOUT)?, refused);
-    run.look_at_tills(&mut Watch::new())
+    assert_eq!(run.look_at_tills(&mut Watch::new())?, 0);
+    Ok(())
 }
 
 #[test]
 fn a_late_resend_spends_what_it_brought() -> Check {
-    lend_everything_late(Run::strict_market()?)
-}
-
-/// U22.
-#[test]
-#[should_panic(expected = "its own money lies in the till")]
-fn below_level_4_a_late_resend_spends_what_it_brought() {
-    lend_everything_late(Run::quiet_market().unwrap()).unwrap();
-}
-
-fn lend_everything_late(mut run: Run) -> Check {
+    let mut run = Run::quiet_market()?;
     let all = run.funds_of(id(LENDER))?;
     run.cut_short(limit(1, all))?;
     run.run_for(Duration::from_secs(100))?;
@@ -204,17 +164,7 @@ fn lend_everything_late(mut run: Run) -> Check {
 
 #[test]
 fn a_late_resend_debits_its_dealer_no_second_time() -> Check {
-    exchange_late(Run::strict_market()?)
-}
-
-/// MO6.
-#[test]
-#[should_panic(expected = "the dealer was debited again")]
-fn below_level_4_a_late_resend_debits_its_dealer_no_second_time() {
-    exchange_late(Run::quiet_market().unwrap()).unwrap();
-}
-
-fn exchange_late(mut run: Run) -> Check {
+    let mut run = Run::quiet_market()?;
     let before = run.funds_of(issuer())?;
     run.cut_short(exchange(1, 110))?;
     assert_eq!(run.funds_of(issuer())?, before - 110);
@@ -226,17 +176,7 @@ fn exchange_late(mut run: Run) -> Check {
 
 #[test]
 fn a_closed_lender_gets_back_what_was_left_in_its_till() -> Check {
-    close_a_lender(Run::strict_market()?)
-}
-
-/// K66.
-#[test]
-#[should_panic(expected = "money stays in tills")]
-fn below_level_4_a_closed_lender_gets_back_what_was_left_in_its_till() {
-    close_a_lender(Run::quiet_market().unwrap()).unwrap();
-}
-
-fn close_a_lender(mut run: Run) -> Check {
+    let mut run = Run::quiet_market()?;
     run.cut_short(limit(1, 20))?;
     run.status_of(update(2, LENDER, Change { is_closed: Some(true), ..Change::default() }))?;
     assert_eq!(run.look_at_tills(&mut Watch::new())?, 20);
@@ -245,7 +185,7 @@ fn close_a_lender(mut run: Run) -> Check {
 
 #[test]
 fn a_frozen_dealer_pays_no_resend_and_the_key_outlasts_any_number_of_refusals() -> Check {
-    let mut run = Run::strict_market()?;
+    let mut run = Run::quiet_market()?;
     let before = run.funds_of(issuer())?;
     let freeze = |key, to| {
         let change = Change { is_frozen: Some(to), ..Change::default() };
@@ -273,17 +213,7 @@ fn a_frozen_dealer_pays_no_resend_and_the_key_outlasts_any_number_of_refusals() 
 
 #[test]
 fn a_change_of_limit_takes_only_the_difference_from_the_float() -> Check {
-    raise_a_limit(Run::strict_market()?)
-}
-
-/// MO3.
-#[test]
-#[should_panic(expected = "the float gave more than the difference")]
-fn below_level_4_a_change_of_limit_takes_only_the_difference_from_the_float() {
-    raise_a_limit(Run::quiet_market().unwrap()).unwrap();
-}
-
-fn raise_a_limit(mut run: Run) -> Check {
+    let mut run = Run::quiet_market()?;
     run.status_of(limit(1, 15))?;
     run.cut_short(limit(2, 18))?;
     assert_eq!(run.look_at_tills(&mut Watch::new())?, 3, "the float gave more than the difference");
@@ -329,14 +259,11 @@ fn a_teller_opens_no_till_for_a_source_that_it_cannot_pay_from() -> Check {
     Ok(())
 }
 
-/// Every outcome is judged as in any other market. Here the shards void a request whose till is short.
 #[test]
-fn a_markets_calls_each_happen_once_and_leave_no_money_in_tills_at_level_4() -> Check {
+fn a_markets_calls_each_happen_once_and_leave_no_money_in_tills() -> Check {
     for seed in 0..6 {
         let mut run = Run::new(Plan { storm: Plan::draw(seed).storm, ..Plan::quiet(2) }, false);
         run.dice = crate::dice::Dice::new(seed);
-        run.operator.begin(run.world.now, Growth::Level);
-        run.run_for(Duration::from_secs(10))?;
         run.operator.begin(run.world.now, Growth::Currency);
         run.market_storm(8, Duration::from_secs(10))?;
         run.audit()?;
@@ -346,28 +273,27 @@ fn a_markets_calls_each_happen_once_and_leave_no_money_in_tills_at_level_4() -> 
 
 #[test]
 fn a_teller_calls_off_its_freeze_of_a_stranger_and_leaves_the_strangers_key_free() -> Check {
-    for mut run in [Run::quiet_market()?, Run::strict_market()?] {
-        for (scope, is_free) in [(kedge_ledger::testing::account(1), true), (id(CUSTOMER), false)] {
-            let change = Change { is_frozen: Some(true), ..Change::default() };
-            let [cancelled, done] = [1, 2].map(|key| ScopedKey { scope, key: Key([key; 16]) });
-            let freeze = |id: ScopedKey| Task::update(scope, change, id.key.into()).unwrap();
-            let cancel = Task::cancel_as_owner(cancelled);
-            if is_free {
-                let refused = Answer::Failed(Failure::KeyLeftFree(scope));
-                assert_eq!(run.chore(cancel, MAX_TIMEOUT)?, refused);
-                assert_eq!(run.chore(freeze(cancelled), MAX_TIMEOUT)?, refused);
-            } else {
-                assert_eq!(run.status_of(cancel)?, Status::Cancelled);
-                assert_eq!(run.status_of(freeze(cancelled))?, Status::Cancelled);
-            }
-            let found = run.chore(Task::read_key(cancelled, false), MAX_TIMEOUT)?;
-            assert_eq!(found == Answer::Failed(Failure::NotFound), is_free);
-
-            assert_eq!(run.status_of(freeze(done))?, Status::Done);
-            let late = run.chore(Task::cancel_as_owner(done), MAX_TIMEOUT)?;
-            let Answer::Transfer(late) = late else { panic!("{late:?}") };
-            assert_eq!((late.status, late.replayed), (Status::Done, true));
+    let mut run = Run::quiet_market()?;
+    for (scope, is_free) in [(kedge_ledger::testing::account(1), true), (id(CUSTOMER), false)] {
+        let change = Change { is_frozen: Some(true), ..Change::default() };
+        let [cancelled, done] = [1, 2].map(|key| ScopedKey { scope, key: Key([key; 16]) });
+        let freeze = |id: ScopedKey| Task::update(scope, change, id.key.into()).unwrap();
+        let cancel = Task::cancel_as_owner(cancelled);
+        if is_free {
+            let refused = Answer::Failed(Failure::KeyLeftFree(scope));
+            assert_eq!(run.chore(cancel, MAX_TIMEOUT)?, refused);
+            assert_eq!(run.chore(freeze(cancelled), MAX_TIMEOUT)?, refused);
+        } else {
+            assert_eq!(run.status_of(cancel)?, Status::Cancelled);
+            assert_eq!(run.status_of(freeze(cancelled))?, Status::Cancelled);
         }
+        let found = run.chore(Task::read_key(cancelled, false), MAX_TIMEOUT)?;
+        assert_eq!(found == Answer::Failed(Failure::NotFound), is_free);
+
+        assert_eq!(run.status_of(freeze(done))?, Status::Done);
+        let late = run.chore(Task::cancel_as_owner(done), MAX_TIMEOUT)?;
+        let Answer::Transfer(late) = late else { panic!("{late:?}") };
+        assert_eq!((late.status, late.replayed), (Status::Done, true));
     }
     Ok(())
 }
@@ -375,7 +301,7 @@ fn a_teller_calls_off_its_freeze_of_a_stranger_and_leaves_the_strangers_key_free
 /// One of these orders has the raise lend part of what the other change is about to pay back.
 #[test]
 fn limits_that_race_leave_nothing_in_the_till_whichever_comes_when() -> Check {
-    let mut run = Run::strict_market()?;
+    let mut run = Run::quiet_market()?;
     for round in 0..40 {
         run.status_of(limit(3 * round, 20))?;
         let (lower, higher) = (limit(3 * round + 1, 2), limit(3 * round + 2, 18));
@@ -393,17 +319,7 @@ fn limits_that_race_leave_nothing_in_the_till_whichever_comes_when() -> Check {
 
 #[test]
 fn limits_that_race_for_all_of_a_float_leave_nothing_in_the_till() -> Check {
-    race_for_a_float(Run::strict_market()?)
-}
-
-/// AN1.
-#[test]
-#[should_panic(expected = "the float's money stays in the till")]
-fn below_level_4_limits_that_race_for_all_of_a_float_leave_nothing_in_the_till() {
-    race_for_a_float(Run::quiet_market().unwrap()).unwrap();
-}
-
-fn race_for_a_float(mut run: Run) -> Check {
+    let mut run = Run::quiet_market()?;
     let all = run.funds_of(id(LENDER))?;
     for round in 0..20 {
         assert_eq!(run.status_of(limit(3 * round, all))?, Status::Done);

@@ -206,11 +206,7 @@ impl World {
         let (boot, now) = (BootId(self.dice.any().into()), machine.clock.read(self.now));
         let mut settings = self.settings.clone();
         settings.leadership.priority = self.machines[&node].priority;
-        // No run outlasts a window of keys, and nothing is pruned within one. The scenario that
-        // shows that asks for an hour.
-        if settings.disk.retention_blocks > 0 && settings.block.key_window_hours > 1 {
-            settings.block.key_window_hours = 0;
-        }
+        settings.block.key_window_hours = crate::plan::key_window_hours(&settings);
         if node.seat().is_some_and(|seat| seat.index() < self.keepers) {
             settings.disk.retention_blocks = 0;
         }

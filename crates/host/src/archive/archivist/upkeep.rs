@@ -15,9 +15,9 @@ impl Archivist {
         let (cursor, due) = (self.scrub.cursor, self.scrub.overdue());
         let (given_up, released) = (self.pruned_everywhere(), self.released);
         let (cleared, reserve_bytes) = (self.retention.cleared(&history), self.reserve_bytes);
-        let keys = self.key_copier.as_mut().map(|it| it.poll(outlet, &history, self.top));
+        let keys = self.key_copier.poll(outlet, &history, self.top);
         let upkeep = move || -> Result<Upkeep> {
-            keys.iter().flatten().for_each(|(height, rows)| history.import_keys(*height, rows));
+            keys.iter().for_each(|(height, rows)| history.import_keys(*height, rows));
             history.prune(given_up.max(history.file_end_through(cleared)))?;
             history.retry_holes();
             let scrub_cursor = due.map_or(Ok(cursor), |due| history.scrub(cursor, due))?;
@@ -35,10 +35,6 @@ impl Archivist {
         if let Some(question) = self.retention.expire(&self.history, prunable) {
             for seat in outlet.node.seat().into_iter().flat_map(Seat::others) {
                 outlet.tell(seat, question.clone());
-            }
-        } else {
-            for seat in self.keepers.next_to_ask(pruned) {
-                outlet.tell(seat, self.retention.question(pruned..=pruned));
             }
         }
         if self.retention_blocks > 0 || pruned > 0 {

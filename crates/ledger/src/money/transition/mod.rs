@@ -15,11 +15,12 @@ mod moving;
 mod operator;
 mod prefetch;
 mod requests;
+mod rules;
 mod steps;
 
 use std::collections::BTreeMap;
 
-pub use self::currencies::Surplus;
+pub use self::{currencies::Surplus, rules::Rules};
 use crate::{
     Account, AccountId, Amount, BatchRun, Books, BucketId, BucketMap, BucketSummary, Busy, Checked,
     Currency, Decline, Delivery, Flaw, Flaws, Genesis, Input, Invalid, Order, Overlay, Piece,
@@ -163,7 +164,8 @@ impl OpenBlock {
         let Piece { time, busy, inputs } = piece;
         self.stamps.push(Stamp { first: self.records.len() as u32, time });
 
-        let mut execution = Execution { block: self, prior, busy: &busy, supply: genesis.supply };
+        let (rules, supply) = (Rules::of(genesis, &self.books), genesis.supply);
+        let mut execution = Execution { block: self, prior, busy: &busy, rules, supply };
         let mut voids = Vec::new();
         for (index, input) in inputs.iter().enumerate() {
             execution.look_ahead(&inputs, index);
@@ -264,6 +266,7 @@ struct Execution<'a, A> {
     block: &'a mut OpenBlock,
     prior: &'a A,
     busy: &'a [Busy],
+    rules: Rules,
     supply: Amount,
 }
 

@@ -1,7 +1,7 @@
 //! The part of the transition function that does what the operator signs: new accounts, officers,
 //! currencies and the level. Each has an effect only once, so none needs a nonce.
 
-use super::{Execution, PriorState, Void};
+use super::{Execution, PriorState, Rules, Void};
 use crate::{
     Account, AccountId, Amount, Appointment, Clause, Currency, Level, Opening, Record, Rights,
     Role, StrictSince, Terms,
@@ -55,10 +55,11 @@ impl<A: PriorState> Execution<'_, A> {
         }
         if let Clause::Level(level) = *clause {
             let books = &mut self.block.books;
-            if level < Level::STRICT || books.is_strict() {
+            if level < Level::STRICT || self.rules.are_strict() {
                 return Err(Void::NotForShards);
             }
             books.strict = Some(StrictSince(books.height));
+            self.rules = Rules::Strict;
             return Ok(());
         }
         let issue = clause.issue().filter(|issue| issue.currency != Currency::FIRST);

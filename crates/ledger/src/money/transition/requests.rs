@@ -46,7 +46,7 @@ impl<A: PriorState> Execution<'_, A> {
         self.order(signer, &Order::Cancel(body.lane))?;
 
         let lane = self.slot(body.lane.payer).after().expect("it has just given an order");
-        let is_powerless = self.block.books.is_strict() && lane.is_reserved();
+        let is_powerless = self.rules.are_strict() && lane.is_reserved();
         let rights = if is_powerless { Rights::default() } else { lane.terms.role.rights() };
         let mut running = Running {
             signer,
@@ -107,7 +107,7 @@ impl<A: PriorState> Execution<'_, A> {
     /// or to call off a request of its own.
     fn may_use_key(&self, running: &Running, request: &KeyedRequest) -> bool {
         let Running { signer, rights, .. } = *running;
-        if !self.block.books.is_strict() {
+        if !self.rules.are_strict() {
             return rights != Rights::default();
         }
         if request.steps.is_empty() {
@@ -162,7 +162,7 @@ impl<A: PriorState> Execution<'_, A> {
             // A lane that may freeze could reopen the payee anyway. A custodian that has been
             // dismissed keeps its tills, and can still make exchanges with them.
             [Step::Pay(sell), Step::Pay(buy)] => {
-                self.block.books.is_strict()
+                self.rules.are_strict()
                     && sell.payer != buy.payer
                     && (running.rights.freeze || sell.currency != buy.currency)
                     && request.steps.iter().any(is_paid_by_a_till)

@@ -74,7 +74,7 @@ impl<A: PriorState> Execution<'_, A> {
     /// Whether `leg` gives a till's source its own money, which it takes even while closed.
     pub(super) fn gives_back(&self, running: &Running, leg: &Leg) -> bool {
         let till = running.at_start(leg.payer).and_then(|payer| payer.till());
-        self.block.books.is_strict()
+        self.rules.are_strict()
             && running.rights.freeze
             && till.is_some_and(|till| till.source == leg.payee)
     }
@@ -87,7 +87,7 @@ impl<A: PriorState> Execution<'_, A> {
 
     /// A till is no party to a request, so its state is no reason to use up the request's key.
     fn blame(&self, id: AccountId, account: &Account, why: Decline) -> Stop {
-        if self.block.books.is_strict() && account.till().is_some() {
+        if self.rules.are_strict() && account.till().is_some() {
             return Unused::NotAllowed(id).into();
         }
         why.into()
@@ -146,7 +146,7 @@ impl<A: PriorState> Execution<'_, A> {
         require(lender.takes(currency), self.blame(till, &lender, Decline::NoSuchPayee))?;
 
         let before = terms.role.lent();
-        if self.block.books.is_strict() {
+        if self.rules.are_strict() {
             let is_guarded = running.at_start(borrower).is_some_and(|it| it.guards_its_credit());
             require(running.rights.freeze || !is_guarded, Unused::NotAllowed(borrower))?;
             let is_open = !terms.is_closed || (running.reopens && borrower == running.scope);

@@ -12,7 +12,7 @@ const VERSION_AT_5: u8 = Message::VERSION + 3;
 
 #[test]
 fn a_peer_raises_a_node_only_by_showing_the_operators_switch() {
-    let (ledger, mut network) = (Setup::new(2, [1]).build(), Network::new());
+    let (ledger, mut network) = (old_ledger(), Network::new());
     let signed = ledger.amendment(&ledger.roster().roster, Clause::Level(Level::VERSIONED));
     let key = ledger.keys.main(Seat::ALL[0]);
     let forged = Switch::Signed(Signed::new(ledger.genesis.id(), signed.body.clone(), &key).into());
@@ -40,7 +40,7 @@ fn a_peer_raises_a_node_only_by_showing_the_operators_switch() {
 
 #[test]
 fn a_node_has_its_switch_after_a_restart() {
-    let (ledger, disk) = (Setup::new(2, [1]).build(), Arc::new(MemoryDisk::default()));
+    let (ledger, disk) = (old_ledger(), Arc::new(MemoryDisk::default()));
     let start = |level| NodeLevel::new(level, Some((disk.clone() as Arc<dyn Disk>, "it".into())));
     let signed = ledger.amendment(&ledger.roster().roster, Clause::Level(Level::VERSIONED));
     start(Level::STRICT).raise_for(&ledger.genesis, &Request::Amend(signed.into())).unwrap();
@@ -49,7 +49,7 @@ fn a_node_has_its_switch_after_a_restart() {
 
 #[test]
 fn nodes_that_have_all_lost_the_switch_take_it_from_a_roster_and_raise_a_new_one() {
-    let (mut ledger, mut network) = (Setup::new(2, [1]).build(), Network::new());
+    let (mut ledger, mut network) = (old_ledger(), Network::new());
     ledger.amend(Clause::Level(Level::VERSIONED));
     let [mut main, mut member, mut new] =
         ["main-0", "shard-0-0", "shard-1-0"].map(|it| network.start(it));
@@ -87,7 +87,7 @@ fn a_frame_of_a_level_that_this_build_lacks_is_not_heard_and_raises_an_alarm() {
 
 #[test]
 fn a_message_above_its_senders_level_is_not_sent() {
-    let (mut ledger, mut network) = (Setup::new(2, [1]).build(), Network::new());
+    let (mut ledger, mut network) = (old_ledger(), Network::new());
     ledger.amend(Clause::Level(Level::VERSIONED));
     let (mut sender, mut receiver) = (network.start("main-0"), network.start("shard-0-0"));
     let roster = Message::from(Gossip::Roster(ledger.roster().into()));

@@ -141,26 +141,16 @@ fn no_bucket_leaves_for_full_disks_just_after_the_leaders_have_lost_their_link()
 /// The source's leader hears the warning from one colleague, who may be a liar.
 #[test]
 fn no_bucket_leaves_for_full_disks_just_after_their_leader_has_lost_four_links_to_the_source() {
-    move_to_full_disks_after_losing(4, false).unwrap();
-}
-
-/// A known issue below level 4 (PR16). To the source, the destination might as well be down.
-#[test]
-#[should_panic(expected = "the bucket has left")]
-fn no_bucket_leaves_for_full_disks_just_after_their_leader_has_lost_every_link_to_the_source() {
-    move_to_full_disks_after_losing(5, false).unwrap();
+    move_to_full_disks_after_losing(4).unwrap();
 }
 
 #[test]
-fn at_level_4_followers_warn_of_full_disks_for_a_leader_that_cannot_reach_the_source() -> Check {
-    move_to_full_disks_after_losing(5, true)
+fn followers_warn_of_full_disks_for_a_leader_that_cannot_reach_the_source() -> Check {
+    move_to_full_disks_after_losing(5)
 }
 
-fn move_to_full_disks_after_losing(links: usize, is_strict: bool) -> Check {
+fn move_to_full_disks_after_losing(links: usize) -> Check {
     let mut run = Run::started(Plan::quiet(2))?;
-    if is_strict {
-        run.operator.begin(run.world.now, crate::plan::Growth::Level);
-    }
     run.run_for(seconds(15))?;
     let (source, [last, a, b, c]) = run.leader_and_followers(committee(0))?;
     let destination = run.leader(committee(1))?;

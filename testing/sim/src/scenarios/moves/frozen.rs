@@ -15,7 +15,7 @@ use super::{BUCKET, Committee, Cue};
 use crate::{
     agenda::{millis, seconds},
     oracle::{Check, broken, require},
-    plan::{Growth, Plan, RESERVE_BYTES},
+    plan::{Plan, RESERVE_BYTES},
     run::Run,
     scenarios::{committee, disks::leave_room, ticket},
 };
@@ -121,7 +121,6 @@ fn with_a_large_bucket(uncopied_accounts: u64) -> Check<Run> {
 #[test]
 fn a_parcel_that_comes_before_its_buckets_size_is_not_fetched_in_vain() -> Check {
     let mut run = with_a_large_bucket(4096)?;
-    run.operator.begin(run.world.now, Growth::Level);
     run.run_for(seconds(5))?;
     let (_, [_, unheard @ ..]) = run.leader_and_followers(committee(0))?;
     run.world.network.cut(&unheard, &committee(1).members(), run.world.now + seconds(4));
@@ -133,27 +132,6 @@ fn a_parcel_that_comes_before_its_buckets_size_is_not_fetched_in_vain() -> Check
     assert_eq!(run.await_epoch(1, 1)?, 1);
     assert_eq!(run.count(Counter::FetchesInVain), before);
     run.finish()
-}
-
-/// The switch comes before the move, or in the middle of it. Both leaders die on the way.
-#[test]
-fn at_level_4_a_bucket_that_needs_a_warrant_arrives_on_its_members_word() -> Check {
-    for (uncopied_accounts, lead_ms) in [(4096, 5000), (5000, 5000), (4096, 0), (5000, 0)] {
-        let mut run = with_a_large_bucket(uncopied_accounts)?;
-        run.operator.begin(run.world.now, Growth::Level);
-        run.run_for(millis(lead_ms))?;
-        let leaders = [run.leader(committee(0))?, run.leader(committee(1))?];
-        run.begin_move(1);
-        run.wait_for(|run| {
-            (run.count(Counter::AccountsFetched) == 0).then(|| "none has come".into())
-        })?;
-        run.cut_power(&leaders)?;
-        assert_eq!(run.await_epoch(1, 1)?, 1);
-        assert_eq!(run.world.roster.level(), kedge_ledger::Level::STRICT);
-        assert_eq!(run.count(Counter::BucketsSpoiled), 0);
-        run.finish()?;
-    }
-    Ok(())
 }
 
 #[test]
@@ -560,7 +538,6 @@ fn a_shortage_of_disk_that_is_no_longer_reported_stops_no_move() -> Check {
 #[test]
 fn parcels_start_small_and_grow_while_a_member_answers_in_time() -> Check {
     let mut run = with_a_large_bucket(5000)?;
-    run.operator.begin(run.world.now, Growth::Level);
     run.run_for(seconds(5))?;
     let (source, destination) = (run.leader(committee(0))?, run.leader(committee(1))?);
     let fetched = |run: &Run| {

@@ -1,4 +1,4 @@
-//! From level 4, a shard that cannot elect holds up no other if four of its members run.
+//! A shard that cannot elect holds up no other if four of its members run.
 
 use kedge_service::Counter;
 
@@ -8,9 +8,8 @@ use crate::{
     scenarios::{Check, Committee, Plan, Run, committee, ticket},
 };
 
-fn strict_ledger(shards: usize) -> Check<Run> {
+fn used_ledger(shards: usize) -> Check<Run> {
     let mut run = Run::started(Plan::quiet(shards))?;
-    run.make(Growth::Level)?;
     run.run_loaded(seconds(2))?;
     run.calm()?;
     Ok(run)
@@ -18,7 +17,7 @@ fn strict_ledger(shards: usize) -> Check<Run> {
 
 #[test]
 fn after_a_loss_of_all_power_one_dead_machine_stops_only_its_own_shard() -> Check {
-    let mut run = strict_ledger(3)?;
+    let mut run = used_ledger(3)?;
     let [dead, four @ ..] = committee(2).members();
     run.cut_power(&run.world.nodes())?;
     run.start_each(&run.others(committee(2)))?;
@@ -35,7 +34,7 @@ fn after_a_loss_of_all_power_one_dead_machine_stops_only_its_own_shard() -> Chec
 /// Of the four, only one has the block, in a part of its log that it cannot apply.
 #[test]
 fn a_shard_that_cannot_elect_still_shows_the_main_shard_that_its_disks_are_old() -> Check {
-    let mut run = strict_ledger(1)?;
+    let mut run = used_ledger(1)?;
     let (old_main, old_shard) = (run.copy_disks(Committee::Main), run.copy_disks(committee(0)));
     run.pay(0, 1)?;
     run.calm()?;
@@ -52,7 +51,7 @@ fn a_shard_that_cannot_elect_still_shows_the_main_shard_that_its_disks_are_old()
 
 #[test]
 fn three_disks_and_an_empty_one_do_not_speak_for_their_shard() -> Check {
-    let mut run = strict_ledger(2)?;
+    let mut run = used_ledger(2)?;
     let [_, four @ ..] = committee(1).members();
     run.cut_power(&run.world.nodes())?;
     run.world.machine(four[0]).disk = Default::default();
@@ -64,17 +63,7 @@ fn three_disks_and_an_empty_one_do_not_speak_for_their_shard() -> Check {
 
 #[test]
 fn a_shard_that_was_admitted_and_never_started_holds_up_no_other() -> Check {
-    admit_and_restart(strict_ledger(2)?)
-}
-
-/// U38.
-#[test]
-#[should_panic(expected = "never arrives")]
-fn below_level_4_a_shard_that_was_admitted_and_never_started_holds_up_no_other() {
-    admit_and_restart(Run::started(Plan::quiet(2)).unwrap()).unwrap();
-}
-
-fn admit_and_restart(mut run: Run) -> Check {
+    let mut run = used_ledger(2)?;
     // The operator takes it for started, and leaves it alone.
     run.world.bootstrapped.insert(committee(2));
     run.make(Growth::Shard)?;
@@ -90,7 +79,7 @@ fn admit_and_restart(mut run: Run) -> Check {
 
 #[test]
 fn five_empty_disks_of_an_added_shard_that_has_had_a_block_are_still_awaited() -> Check {
-    let mut run = strict_ledger(1)?;
+    let mut run = used_ledger(1)?;
     run.make(Growth::Shard)?;
     run.leader(committee(1))?;
     run.begin_move(1);

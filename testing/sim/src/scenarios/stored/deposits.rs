@@ -3,13 +3,9 @@
 use kedge_service::Gauges;
 
 use super::*;
-use crate::{
-    agenda::Time,
-    plan::{Growth, RESERVE_BYTES},
-    scenarios::disks::leave_room,
-};
+use crate::{agenda::Time, plan::RESERVE_BYTES, scenarios::disks::leave_room};
 
-/// A shard at level 4, all of whose blocks are stored.
+/// A shard, all of whose blocks are stored.
 fn settled(plan: Plan) -> Check<Run> {
     let mut run = Run::rebuildable(plan)?;
     run.pay(0, 1)?;
@@ -123,72 +119,6 @@ fn deposits_outlast_new_main_disks_that_are_short_of_room_for_a_while() -> Check
         run.calm()?;
     }
     run.assert_outlasts_its_shard()
-}
-
-/// UC1. `kedge upgrade` has found every block stored, and the store goes before the level rises.
-#[test]
-fn blocks_that_become_final_during_the_switch_to_level_4_are_deposited() -> Check {
-    for is_unmounted in [false, true] {
-        let mut plan = plan(2);
-        plan.settings.objects.local_blocks = 10_000;
-        let mut run = Run::started(plan)?;
-        run.pay(0, 1)?;
-        run.finalise_all()?;
-        run.run_for(seconds(3))?;
-        if is_unmounted {
-            run.unmount(committee(0))?;
-        } else {
-            run.objects().set_weather(Weather::Down);
-        }
-        run.write_lines(2)?;
-        run.await_all_final()?;
-        run.make(Growth::Level)?;
-        run.write_lines(3)?;
-        run.assert_outlasts_its_shard()?;
-    }
-    Ok(())
-}
-
-/// The store goes before the level rises, and `blocks` become final meanwhile.
-fn switched_in_an_outage(blocks: usize) -> Check<Run> {
-    let mut plan = plan(2);
-    plan.settings.objects.local_blocks = 10_000;
-    let mut run = Run::started(plan)?;
-    run.pay(0, 1)?;
-    run.finalise_all()?;
-    run.run_for(seconds(3))?;
-    run.objects().set_weather(Weather::Down);
-    for _ in 0..blocks {
-        run.write_lines(1)?;
-        run.await_all_final()?;
-    }
-    run.make(Growth::Level)?;
-    Ok(run)
-}
-
-/// UM2. Only its memory tells a member that it owes the blocks from before the switch.
-#[test]
-#[should_panic(expected = "the object store cannot give it")]
-fn blocks_of_the_switch_to_level_4_are_deposited_though_their_members_restart_just_after_it() {
-    let story = || {
-        let mut run = switched_in_an_outage(2)?;
-        run.restart_all(committee(0))?;
-        run.write_lines(3)?;
-        run.assert_outlasts_its_shard()
-    };
-    story().unwrap();
-}
-
-/// UM2. The main shard has forgotten the anchors of the first of them.
-#[test]
-#[should_panic(expected = "the object store cannot give it")]
-fn blocks_of_the_switch_to_level_4_are_deposited_though_there_are_forty() {
-    let story = || {
-        let mut run = switched_in_an_outage(40)?;
-        run.write_lines(3)?;
-        run.assert_outlasts_its_shard()
-    };
-    story().unwrap();
 }
 
 /// UF5. `kedge upgrade` goes by this counter.

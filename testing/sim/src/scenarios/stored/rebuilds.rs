@@ -21,9 +21,7 @@ use crate::{
 
 impl Run {
     pub(super) fn rebuildable(plan: Plan) -> Check<Self> {
-        let mut run = Self::started(plan)?;
-        run.make(Growth::Level)?;
-        Ok(run)
+        Self::started(plan)
     }
 
     /// Gives the seats of shard 0 new keys. Their old machines are left as they are.

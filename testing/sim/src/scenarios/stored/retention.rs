@@ -86,7 +86,6 @@ fn a_retention_frees_a_store_that_takes_no_write() -> Check {
     let mut plan = Plan { keepers: 0, ..plan(1) };
     plan.settings.disk.retention_blocks = 20;
     let mut run = Run::started(plan)?;
-    run.make(Growth::Level)?;
     run.make(Growth::Retention(0))?;
     run.write_lines(150)?;
     run.run_for(seconds(8))?;
@@ -112,7 +111,7 @@ fn pruned_before_the_store(keepers: usize) -> Check<Run> {
     run.cut_power(&committee(0).members()[..keepers])?;
     run.objects().set_weather(Weather::Fair);
     run.run_for(seconds(15))?;
-    // Below level 4, no deposits would have brought them.
+    // As if no deposits had brought them.
     let pruned = run.counter(committee(0).members()[4], Counter::BlocksPruned);
     assert!(pruned >= 100);
     (1..=pruned).for_each(|height| run.unstore(height));

@@ -48,8 +48,6 @@ impl Traffic {
 /// The p99 of credits while the members of their source get new keys in turn.
 fn with_new_keys(scheduling_delay: Duration, proof_percent: u32) -> Check<Duration> {
     let mut traffic = Traffic::new(4, |_| ())?;
-    traffic.run.operator.begin(traffic.now(), Growth::Level);
-    traffic.go_on_until(|it| it.run.operator.unfinished().is_none())?;
     for node in traffic.run.world.nodes() {
         let machine = traffic.run.world.machine(node);
         (machine.scheduling_delay, machine.proof_percent) = (scheduling_delay, proof_percent);

@@ -65,8 +65,6 @@ pub(super) struct Market {
     holds: Vec<(HoldId, HoldReport)>,
     /// How many of those were read while money could still be on its way.
     early_hold_reads: usize,
-    /// The keys that were cancelled because every call with them was refused.
-    given_up: std::collections::BTreeSet<ScopedKey>,
     refusals: Vec<Failure>,
     unfinished: usize,
     /// Errands that have yet to be put on the agenda.
@@ -76,13 +74,12 @@ pub(super) struct Market {
 
 impl Market {
     pub(super) fn new(dice: Dice) -> Self {
-        let (deals, opened, holds, given_up, refusals, due) = Default::default();
+        let (deals, opened, holds, refusals, due) = Default::default();
         Self {
             deals,
             opened,
             holds,
             early_hold_reads: usize::MAX,
-            given_up,
             refusals,
             unfinished: 0,
             due,
@@ -101,17 +98,6 @@ impl Market {
             if !std::mem::replace(&mut deal.is_settled, true) {
                 deal.was_told = !deal.told.is_empty() || !deal.changed.is_empty();
                 self.due.extend([0, 1].map(|content| (now, Errand::Settle(id, content))));
-            }
-        }
-        !self.due.is_empty()
-    }
-
-    /// Cancels each key that has had no outcome, has it settled again, and tells whether there is any.
-    pub(super) fn cancel_refused_deals(&mut self, now: Time) -> bool {
-        for (&id, deal) in &mut self.deals {
-            if deal.told.is_empty() && deal.changed.is_empty() && self.given_up.insert(id) {
-                deal.is_settled = false;
-                self.due.push((now, Errand::Cancel(id)));
             }
         }
         !self.due.is_empty()
