@@ -2,12 +2,35 @@
 
 use std::fmt::{self, Display};
 
+use kedge_client::Figure;
 use kedge_ledger::{Account, AccountId, Amount, Nonce, PublicKey, Rights, Role};
 use kedge_service::Holder;
 use serde::Serialize;
 use serde_with::{As, DisplayFromStr};
 
 use crate::currency::Currencies;
+
+/// An account's money on hand, as a field whose name says whether all of it is the account's own.
+#[derive(Clone, Copy, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum OnHand {
+    Balance(#[serde(with = "As::<DisplayFromStr>")] Amount),
+    Funds(#[serde(with = "As::<DisplayFromStr>")] Amount),
+}
+
+impl OnHand {
+    pub(crate) fn new(figure: Figure, amount: Amount) -> Self {
+        match figure {
+            Figure::Balance => Self::Balance(amount),
+            Figure::Funds => Self::Funds(amount),
+        }
+    }
+
+    pub(crate) fn amount(self) -> Amount {
+        let (Self::Balance(amount) | Self::Funds(amount)) = self;
+        amount
+    }
+}
 
 #[derive(Serialize)]
 pub(crate) struct Particulars<'a> {
@@ -34,11 +57,13 @@ pub(crate) struct Particulars<'a> {
     /// With what is held, and without what is lent, as a teller shows it. A hold itself owns nothing.
     #[serde(with = "As::<DisplayFromStr>")]
     own_balance: i128,
+    /// Whose money a till keeps.
+    till_of: Option<AccountId>,
 }
 
 impl<'a> Particulars<'a> {
     pub(crate) const HEADER: &'static str = "account,balance,nonce,currency,owner,name_hash,frozen,\
-        closed,role,lent,limit,hold_payer,hold_payee,hold_expires_us,own_balance";
+        closed,role,lent,limit,hold_payer,hold_payee,hold_expires_us,own_balance,till_of";
 
     pub(crate) fn new(holder: &Holder, currencies: &'a Currencies) -> Self {
         let (id, account) = (holder.id, &holder.account);
@@ -59,8 +84,10 @@ impl<'a> Particulars<'a> {
             hold_payee: None,
             hold_expires_us: None,
             own_balance: holder.own_balance(),
+            till_of: account.till().map(|till| till.source),
         };
         match terms.role {
+            Role::Plain if plain.till_of.is_some() => Self { role: "till", ..plain },
             Role::Plain => plain,
             Role::Officer(Rights { recover: true, .. }) => {
                 Self { role: "recovery_officer", ..plain }
@@ -91,6 +118,6 @@ impl Display for Particulars<'_> {
         write!(out, "{account},{balance},{nonce},{currency},{owner},{},", cell(&self.name_hash))?;
         write!(out, "{frozen},{closed},{role},{lent},{limit},")?;
         write!(out, "{},{},{},", cell(hold_payer), cell(hold_payee), cell(hold_expires_us))?;
-        write!(out, "{}", self.own_balance)
+        write!(out, "{},{}", self.own_balance, cell(&self.till_of))
     }
 }

@@ -72,7 +72,7 @@ impl Client {
     }
 
     /// Asks each item's home about it, and asks again about those that turn out to have moved.
-    async fn ask_homes<Q: Copy, A>(
+    pub(crate) async fn ask_homes<Q: Copy, A>(
         &self,
         items: &[Q],
         bucket: impl Fn(Q) -> BucketId,

@@ -3,13 +3,14 @@
 use kedge_ledger::{AccountId, Record, Reference, Transfer};
 use kedge_service::Line;
 
-use crate::format_time;
+use crate::{Figure, format_time};
 
 /// The first row of a statement in CSV.
-pub fn csv_header(has_currency: bool) -> String {
+pub fn csv_header(figure: Figure, has_currency: bool) -> String {
+    let figure = figure.name();
     let currency = if has_currency { ",currency" } else { "" };
     format!(
-        "time,shard,place,final,kind,payer,nonce,payee,reference,reference_hex,change,balance{currency}\n"
+        "time,shard,place,final,kind,payer,nonce,payee,reference,reference_hex,change,{figure}{currency}\n"
     )
 }
 

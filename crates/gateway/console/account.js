@@ -5,8 +5,8 @@ import { ask, el, link, table } from "./parts.js";
 import { account, holdStep, reference, time, words } from "./search.js";
 
 const PAGE_LINES = 25;
-const COLUMNS = ["Time", "Payment", "What", "Reference", ">Amount", ">Balance"];
-const ROLES = { hold: "keeps a hold", officer: "an officer's lane" };
+const COLUMNS = ["Time", "Payment", "What", "Reference", ">Amount"];
+const ROLES = { hold: "keeps a hold", officer: "an officer's lane", till: "a till, which keeps another account's money" };
 
 /** The newest lines that are still kept, before `from` if there is one. */
 async function kept(path, from) {
@@ -26,6 +26,9 @@ export async function accountDetail(name, from) {
   const page = await kept(`/v1/accounts/${number}`, from);
   const steps = await Promise.all(page.lines.map((each) => holdStep(each.record)));
   const rows = page.lines.map((each, index) => line(it, each, steps[index]));
+  const hasFunds = page.funds_brought_forward != null;
+  const columns = [...COLUMNS, hasFunds ? ">Funds" : ">Balance"];
+  const broughtForward = page.brought_forward ?? page.funds_brought_forward;
   const content = [
     el("h2", `Account ${number}`, name !== String(number) && ` · ${decodeURIComponent(name)}`),
     figures(it),
@@ -34,11 +37,10 @@ export async function accountDetail(name, from) {
       el("p.quiet", "It has a name, of which the ledger keeps only a hash. Search for @name."),
     it.holds.length > 0 && holds(it),
     page.isPruned && el("p.quiet", "Earlier lines are no longer kept."),
-    rows.length > 0 ? el("div.statement", table(COLUMNS, rows)) : el("p.quiet", "No lines here."),
-    page.brought_forward > 0 &&
-      el("p.quiet", `Brought forward: ${money(page.brought_forward, currency)}`),
-    (it.held > 0 || it.lent > 0) &&
-      el("p.quiet", "A line's balance leaves out what is held, and includes what is lent."),
+    rows.length > 0 ? el("div.statement", table(columns, rows)) : el("p.quiet", "No lines here."),
+    broughtForward > 0 && el("p.quiet", `Brought forward: ${money(broughtForward, currency)}`),
+    hasFunds && el("p.quiet", "Funds are the money on hand, with what the account was lent."),
+    it.held > 0 && el("p.quiet", "A line leaves out what is held."),
     page.begins_at_restore &&
       el("p.quiet", "This ledger was restored from a backup. Any earlier lines are in the old one."),
     page.more && el("p", link(`account/${name}/${page.next}`, "Earlier lines")),
@@ -48,10 +50,13 @@ export async function accountDetail(name, from) {
 
 function figures(it) {
   const figure = (name, amount) => [`${name} `, el("b", money(amount, it.currency))];
+  const isHold = it.role === "hold";
   const parts = [
-    figure("Balance", it.balance),
+    figure(isHold ? "Held" : "Balance", it.balance),
+    it.balance.startsWith("-") && figure("owes", it.balance.slice(1)),
     it.held > 0 && figure("held", it.held),
     it.limit > 0 && figure("overdraft limit", it.limit),
+    it.lent > 0 && figure("lent to it", it.lent),
     it.available !== it.balance && figure("available", it.available),
     it.frozen && el("b.bad", "frozen"),
     it.closed && el("b.bad", "closed"),
@@ -79,7 +84,7 @@ function holds({ holds, has_more_holds, currency }) {
 }
 
 /** A declined payment can be in another currency than its payer. */
-function line({ number, currency }, { record, change, balance }, step) {
+function line({ number, currency }, { record, change, balance, funds }, step) {
   const { payer, nonce, payee, amount, reference: hex } = record.transfer ?? record;
   const payment = nonce != null && link(`payment/${payer}/${nonce}`, `${payer}/${nonce}`);
   let what = record.kind === "changed" ? "terms changed" : words(record.kind);
@@ -94,5 +99,5 @@ function line({ number, currency }, { record, change, balance }, step) {
     change === "0"
       ? amount && el("span.quiet", money(amount, record.currency))
       : (change > 0 ? "+" : "") + money(change, currency);
-  return [time(record), payment, what, reference(hex), moved, money(balance, currency)];
+  return [time(record), payment, what, reference(hex), moved, money(balance ?? funds, currency)];
 }

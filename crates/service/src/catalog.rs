@@ -42,6 +42,8 @@ pub enum Catalog {
     },
     /// Like [`Accounts`](Self::Accounts), but an account is shown only once its opening is final.
     FinalAccounts(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<Naming>),
+    /// What these accounts have on credit, and who can have lent to them. Gives [`CatalogReply::Credit`].
+    Credit(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<AccountId>),
 }
 
 /// The answer to a [`Catalog`] question. A [`Home`] says that the bucket lives on another shard.
@@ -57,6 +59,23 @@ pub enum CatalogReply {
     Page(HoldPage),
     /// Part of a list of tills, which goes on if this has [`MAX_BULK`].
     Tills(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<Holder>),
+    /// One for each account, in order. One that does not exist has been lent nothing.
+    Credit(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<Result<Credit, Home>>),
+}
+
+/// What an account has on credit, and where the history of its overdrafts is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Credit {
+    /// The money that it has been given on credit.
+    pub lent: Amount,
+    /// The first tills that lend in its bucket and currency, each with its source.
+    #[borsh(deserialize_with = "at_most::<{ Credit::MAX_TILLS }, _>")]
+    pub tills: Vec<(AccountId, AccountId)>,
+}
+
+impl Credit {
+    /// The most tills that are listed. With so many, there may be more.
+    pub const MAX_TILLS: usize = 64;
 }
 
 /// How a caller refers to an account.

@@ -27,7 +27,7 @@ mod status;
 mod waits;
 
 pub use bulk::{Arrival, Bulk, BulkReply, MAX_BULK, WATCH_TIMEOUT};
-pub use catalog::{Catalog, CatalogReply, Hold, HoldPage, HoldState, Holder, Naming, Till};
+pub use catalog::{Catalog, CatalogReply, Credit, Hold, HoldPage, HoldState, Holder, Naming, Till};
 pub use counters::{Counter, Counters};
 pub use cursor::{Cursor, ForeignCursor, List, Mark};
 pub use deed::{Deed, refund_claim};

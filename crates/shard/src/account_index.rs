@@ -32,6 +32,7 @@ pub(crate) struct AccountIndex {
     buckets: BTreeMap<BucketId, Bucket>,
     by_expiry: BTreeSet<(Timestamp, AccountId)>,
     tills: BTreeSet<AccountId>,
+    credit_tills: BTreeSet<(BucketId, Slot)>,
     officers: BTreeSet<(BucketId, Slot)>,
     /// Officers choose names, so the hash function has a secret seed. Only speed depends on it.
     hasher: ahash::RandomState,
@@ -105,6 +106,7 @@ impl AccountIndex {
 
     pub(crate) fn remove_bucket(&mut self, id: BucketId) {
         self.tills.retain(|till| till.bucket() != id);
+        self.credit_tills.extract_if((id, 0)..=(id, Slot::MAX), |_| true).for_each(drop);
         self.officers.extract_if((id, 0)..=(id, Slot::MAX), |_| true).for_each(drop);
         for (slot, hold) in self.buckets.remove(&id).unwrap_or_default().live {
             self.by_expiry.remove(&(hold.expires, at(id, slot)));
@@ -187,6 +189,11 @@ impl AccountIndex {
         self.officers.range((bucket, 0)..=(bucket, Slot::MAX)).map(|&(id, slot)| at(id, slot))
     }
 
+    /// The tills of a bucket that lend to overdrafts.
+    pub(crate) fn credit_tills(&self, bucket: BucketId) -> impl Iterator<Item = AccountId> {
+        self.credit_tills.range((bucket, 0)..=(bucket, Slot::MAX)).map(|&(id, slot)| at(id, slot))
+    }
+
     /// The tills, in order.
     pub(crate) fn tills(&self, after: Option<AccountId>) -> impl Iterator<Item = AccountId> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
@@ -220,8 +227,9 @@ impl AccountIndex {
     }
 
     fn note_purpose(&mut self, id: AccountId, account: &Account) {
-        if account.terms.name.and_then(Till::named).is_some() {
+        if let Some(Till { is_for_credit, .. }) = account.till() {
             self.tills.insert(id);
+            self.credit_tills.extend(is_for_credit.then_some((id.bucket(), id.slot())));
         }
         if account.terms.role.rights().freeze {
             self.officers.insert((id.bucket(), id.slot()));

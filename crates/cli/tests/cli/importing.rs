@@ -431,7 +431,7 @@ fn the_command_line_does_all_that_a_teller_does() {
     dev.ask("transfer sweep @shop @float:EUR --currency EUR");
     assert_eq!(dev.ask("account limit @ann 100")["available"], "900");
     let shown = dev.ask("balance @ann");
-    assert_eq!([&shown["accounts"][0]["balance"], &shown["accounts"][0]["owes"]], ["900", "100"]);
+    assert_eq!([&shown["accounts"][0]["funds"], &shown["accounts"][0]["owes"]], ["900", "100"]);
     assert!(succeed(&mut dev.command_line("statement @ann")).contains(": 10.00 EUR from "));
     assert!(succeed(&mut dev.command_line("balance @ann")).contains("9.00 EUR, and owes 1.00 EUR"));
     let statement = succeed(&mut dev.command_line("statement @ann"));

@@ -1,6 +1,7 @@
 //! What callers are told. Each is the message of the same name in the gRPC schema.
 
 use kedge_api::proto::{self, record};
+use kedge_client::Figure;
 use kedge_ledger::{self as ledger, Currency, Format, Outcome, Receipt, Role};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -271,7 +272,12 @@ impl From<proto::Place> for Place {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Account {
     owner: Hex,
-    balance: Amount,
+    /// Its money on hand, if all of that is its own.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    balance: Option<Amount>,
+    /// In place of `balance` while it has an overdraft: its money on hand, with what it was lent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    funds: Option<Amount>,
     /// The nonce that its next order must have.
     nonce: u64,
     /// Absent if the account is plain.
@@ -280,10 +286,11 @@ pub(super) struct Account {
 }
 
 impl From<proto::Account> for Account {
-    fn from(proto::Account { owner, balance, nonce, encoded }: proto::Account) -> Self {
+    fn from(proto::Account { owner, balance, nonce, encoded, .. }: proto::Account) -> Self {
         let whole = encoded.and_then(|bytes| ledger::Account::decode(&bytes).ok());
-        let balance = Amount(whole.map_or(balance, |it| it.balance.0));
-        Self { owner: Hex(owner), balance, nonce, terms: whole.map(|it| it.terms.into()) }
+        let figure = whole.map_or(Figure::Balance, |it| Figure::with_lent(it.terms.role.lent()));
+        let (balance, funds) = figure.split(Some(Amount(whole.map_or(balance, |it| it.balance.0))));
+        Self { owner: Hex(owner), balance, funds, nonce, terms: whole.map(|it| it.terms.into()) }
     }
 }
 
@@ -294,15 +301,16 @@ pub(super) struct Terms {
     currency: u16,
     frozen: bool,
     closed: bool,
-    /// `plain`, `officer`, `hold` or `borrower`.
+    /// `plain`, `officer`, `hold`, `till` or `borrower`.
     role: &'static str,
-    /// The part of the balance that the account was given on credit.
+    /// The part of its funds that the account was given on credit.
     lent: Amount,
 }
 
 impl From<ledger::Terms> for Terms {
-    fn from(ledger::Terms { currency, is_frozen, is_closed, role, .. }: ledger::Terms) -> Self {
+    fn from(ledger::Terms { currency, is_frozen, is_closed, role, name }: ledger::Terms) -> Self {
         let name = match role {
+            Role::Plain if name.and_then(ledger::Till::named).is_some() => "till",
             Role::Plain => "plain",
             Role::Officer(_) => "officer",
             Role::Hold { .. } => "hold",
@@ -318,7 +326,12 @@ impl From<ledger::Terms> for Terms {
 pub(super) struct Standing {
     /// If not, the rest is zero.
     exists: bool,
-    balance: Amount,
+    /// Its money on hand, if all of that was its own.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    balance: Option<Amount>,
+    /// In place of `balance` if it has had an overdraft: its money on hand, with what it was lent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    funds: Option<Amount>,
     nonce: u64,
     /// The number of the account's currency, unless that is the first.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -326,8 +339,9 @@ pub(super) struct Standing {
 }
 
 impl From<proto::Standing> for Standing {
-    fn from(proto::Standing { exists, balance, nonce, currency }: proto::Standing) -> Self {
-        Self { exists, balance: Amount(balance), nonce, currency: unless_first(currency) }
+    fn from(proto::Standing { exists, balance, nonce, currency, funds }: proto::Standing) -> Self {
+        let (balance, funds) = (funds.is_none().then_some(Amount(balance)), funds.map(Amount));
+        Self { exists, balance, funds, nonce, currency: unless_first(currency) }
     }
 }
 
@@ -338,6 +352,9 @@ pub(super) struct StatementPage {
     /// no lines.
     #[serde(skip_serializing_if = "Option::is_none")]
     brought_forward: Option<Amount>,
+    /// In place of `brought_forward`, where lines have `funds`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    funds_brought_forward: Option<Amount>,
     /// Whether this page begins a statement in a restored ledger. Whatever lines came before the
     /// restore are in the old ledger.
     begins_at_restore: bool,
@@ -358,7 +375,13 @@ struct Line {
     /// What it added to the balance, in minor units. A debit is negative.
     #[schema(pattern = "^-?[0-9]{1,20}$", examples("-250"))]
     change: String,
-    balance: Amount,
+    /// The money on hand, if all of that was the account's own.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    balance: Option<Amount>,
+    /// In place of `balance` on a page that reaches back to an overdraft: the money on hand, with what
+    /// was lent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    funds: Option<Amount>,
 }
 
 impl From<proto::StatementPage> for StatementPage {
@@ -366,10 +389,12 @@ impl From<proto::StatementPage> for StatementPage {
         let line = |it: proto::statement_page::Line| Line {
             record: given(it.record),
             change: i128::from(it.credit).saturating_sub(it.debit.into()).to_string(),
-            balance: Amount(it.balance),
+            balance: it.funds.is_none().then_some(Amount(it.balance)),
+            funds: it.funds.map(Amount),
         };
         Self {
             brought_forward: page.brought_forward.map(Amount),
+            funds_brought_forward: page.funds_brought_forward.map(Amount),
             begins_at_restore: page.begins_at_restore,
             currency: unless_first(page.currency),
             lines: page.lines.into_iter().map(line).collect(),

@@ -15,7 +15,7 @@ use kedge_api::{
     number,
     proto::{self, ledger_server::Ledger},
 };
-use kedge_client::{csv_header, csv_rows};
+use kedge_client::{Figure, csv_header, csv_rows};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::{router::OpenApiRouter, routes};
@@ -101,13 +101,16 @@ async fn get_statement_csv(
     Query(selection): Query<Selection>,
 ) -> Result<impl IntoResponse, Problem> {
     // Once the body has begun, an error can no longer have a status of its own.
-    let (rows, next) = csv_page(&guest, selection.first_page(account, CSV_PAGE_LINES)).await?;
+    let first_page = selection.first_page(account, CSV_PAGE_LINES);
+    let (rows, figure, next) = csv_page(&guest, first_page, None).await?;
     let first =
-        stream::iter([Ok([csv_header(guest.sight == Sight::Whole).as_bytes(), &rows].concat())]);
-    let rest = stream::try_unfold((guest, next), async |(guest, request)| {
+        stream::iter([Ok(
+            [csv_header(figure, guest.sight == Sight::Whole).as_bytes(), &rows].concat()
+        )]);
+    let rest = stream::try_unfold((guest, figure, next), async |(guest, figure, request)| {
         let Some(request) = request else { return Ok(None) };
-        let (rows, next) = csv_page(&guest, request).await?;
-        Ok::<_, tonic::Status>(Some((rows, (guest, next))))
+        let (rows, _, next) = csv_page(&guest, request, Some(figure)).await?;
+        Ok::<_, tonic::Status>(Some((rows, (guest, figure, next))))
     });
     let headers = [
         (CONTENT_TYPE, "text/csv; charset=utf-8".to_owned()),
@@ -132,21 +135,24 @@ async fn gather(mut whole: Vec<u8>, rows: Vec<u8>) -> tonic::Result<Vec<u8>> {
     Ok(whole)
 }
 
-/// The rows of one page, and the request for the next if there may be one.
+/// The rows of one page, what the last column is called, and the request for the next page if there may
+/// be one. A later page must fit the `heading` that has been sent.
 async fn csv_page(
     guest: &Guest,
     request: proto::StatementRequest,
-) -> tonic::Result<(Vec<u8>, Option<proto::StatementRequest>)> {
+    heading: Option<Figure>,
+) -> tonic::Result<(Vec<u8>, Figure, Option<proto::StatementRequest>)> {
     let (caller, (), lease) = guest.ledger().admit(guest.sends(())).await?;
     let (client, account) = (caller.client_for(&lease), number(request.account)?);
     let mut page = client
         .selected_statement(account, request.selection(), request.start(), request.limit)
         .await?;
     let currency = guest.sight.statement_currency(&client, account, &page.items).await?;
+    let figure = client.csv_figure(account, request.selection(), &page.items, heading).await?;
     guest.sight.filter(&mut page.items);
     let code = client.currency_code(currency).await;
     let rows = csv_rows(account, (guest.sight == Sight::Whole).then_some(&code), &page.items);
     guest.pay_for_reply(rows.len()).await?;
     let next = proto::StatementRequest { from: Some(page.next.into()), ..request };
-    Ok((rows, page.more.then_some(next)))
+    Ok((rows, figure, page.more.then_some(next)))
 }

@@ -7,7 +7,7 @@ use kedge_ledger::{
     Piece, Record, Residents, Screened, Step,
 };
 use kedge_service::{
-    Catalog, CatalogReply, Hold, HoldPage, HoldState, Holder, MAX_BULK, Naming, Refusal,
+    Catalog, CatalogReply, Credit, Hold, HoldPage, HoldState, Holder, MAX_BULK, Naming, Refusal,
 };
 
 use super::Chain;
@@ -35,6 +35,9 @@ impl Chain {
             }
             Catalog::Due { now, after, limit } => {
                 CatalogReply::Page(self.page(self.index.due(now, after), limit))
+            }
+            Catalog::Credit(ref all) => {
+                CatalogReply::Credit(all.iter().map(|&id| self.credit(id)).collect())
             }
             Catalog::Tills { after } => {
                 let tills = self.index.tills(after).filter_map(|id| self.holder(id.into()).ok()?);
@@ -118,6 +121,22 @@ impl Chain {
             Some(Holder { id, account: self.executor.account(id)?, held: self.index.held(id) })
         };
         Ok(id.and_then(holder))
+    }
+
+    fn credit(&self, id: AccountId) -> Result<Credit, Home> {
+        let Some(Holder { account, .. }) = self.holder(id.into())? else {
+            return Ok(Credit::default());
+        };
+        let with_source = |till| {
+            let found = self.executor.account(till)?;
+            let source = found.till()?.source;
+            (till != id && found.terms.currency == account.terms.currency).then_some((till, source))
+        };
+        let tills = self.index.credit_tills(id.bucket()).filter_map(with_source);
+        Ok(Credit {
+            lent: account.terms.role.lent(),
+            tills: tills.take(Credit::MAX_TILLS).collect(),
+        })
     }
 
     fn hold(&self, id: OrderId) -> Result<HoldState, Home> {

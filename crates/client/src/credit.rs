@@ -1,0 +1,201 @@
+//! What history shows of overdrafts: who lent one, and which past figures have lent money in them.
+//!
+//! An account records neither. But each loan and each repayment passes through a till in the borrower's
+//! bucket, whose statement is short, and is kept for as long as the borrower's own.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::ControlFlow,
+    time::Duration,
+};
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kedge_api::{Error, Malformed};
+use kedge_ledger::{AccountId, Amount, Epoch, Record, Timestamp};
+use kedge_service::{Catalog, CatalogReply, Credit, Line, Refusal, Selection};
+use tokio::time::timeout;
+
+use crate::Client;
+
+/// How long a figure that a former home has given waits for the account's present home.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// The most tills whose statements are read at once.
+const TILLS_AT_ONCE: usize = 16;
+
+/// What to call the money that an account had on hand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Figure {
+    /// All of it was the account's own.
+    Balance,
+    /// Some of it may have been lent to the account.
+    Funds,
+}
+
+impl Figure {
+    /// That of an account that has `lent` on credit.
+    pub fn with_lent(lent: Amount) -> Self {
+        if lent == Amount::ZERO { Self::Balance } else { Self::Funds }
+    }
+
+    /// The name of its field or column.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Balance => "balance",
+            Self::Funds => "funds",
+        }
+    }
+
+    /// `value` as a balance and as funds, of which it is just one.
+    pub fn split<T>(self, value: Option<T>) -> (Option<T>, Option<T>) {
+        match self {
+            Self::Balance => (value, None),
+            Self::Funds => (None, value),
+        }
+    }
+}
+
+impl Client {
+    /// What to call the money on `lines` of an account's statement, which have just been read, and the
+    /// money that was brought forward to them.
+    pub async fn figure_on(
+        &self,
+        account: AccountId,
+        selection: Selection,
+        lines: &[Line],
+    ) -> Result<Figure, Error> {
+        let since = lines.iter().map(|it| it.recorded.time).min().or(selection.since);
+        self.figure_since(account, since, lines).await
+    }
+
+    /// What to call the column of money in a statement that is written out as it is read, and whose next
+    /// `lines` these are. It fails if they do not fit the `heading` that is written already.
+    pub async fn csv_figure(
+        &self,
+        account: AccountId,
+        selection: Selection,
+        lines: &[Line],
+        heading: Option<Figure>,
+    ) -> Result<Figure, Error> {
+        let may_be_lent = |line: &Line| matches!(line.recorded.record, Record::Changed(_));
+        match heading {
+            None => self.figure_since(account, selection.since, lines).await,
+            Some(Figure::Balance)
+                if lines.iter().any(may_be_lent)
+                    && self.figure_on(account, selection, lines).await? == Figure::Funds =>
+            {
+                let why = "the account has just been given an overdraft; read the statement again";
+                Err(Malformed(why.into()).into())
+            }
+            Some(heading) => Ok(heading),
+        }
+    }
+
+    /// What to call the money that each account had at some past height.
+    pub async fn past_figures(&self, accounts: &[AccountId]) -> Result<Vec<Figure>, Error> {
+        self.figures(accounts, None, |id| self.home_of(id).epoch > Epoch(0)).await
+    }
+
+    /// The accounts that kept history shows to be owed at least `amount` by `borrower`, beginning with
+    /// the one that dealt with it last.
+    pub async fn lenders_of(
+        &self,
+        borrower: AccountId,
+        amount: Amount,
+    ) -> Result<Vec<AccountId>, Error> {
+        let (careful, mut lenders) = (self.corroborating(), Vec::new());
+        for (till, source) in self.credit_of(&[borrower]).await?.remove(0).tills {
+            let (mut owed, mut last_dealing) = (0i128, None);
+            let count = |Line { recorded, .. }: &Line| {
+                if recorded.record.concerns(borrower) {
+                    last_dealing.get_or_insert((recorded.time, recorded.place));
+                    owed = owed.saturating_add(recorded.record.change_to(borrower));
+                }
+                if owed >= amount.0.into() {
+                    ControlFlow::Break(())
+                } else {
+                    ControlFlow::Continue(())
+                }
+            };
+            match careful.search_back(till, Selection::default(), count).await {
+                Ok(Some(())) => lenders.push((last_dealing, source)),
+                Ok(None) | Err(Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        lenders.sort_unstable();
+        Ok(lenders.into_iter().rev().map(|(_, source)| source).collect())
+    }
+
+    async fn figure_since(
+        &self,
+        account: AccountId,
+        since: Option<Timestamp>,
+        lines: &[Line],
+    ) -> Result<Figure, Error> {
+        let has_left = |id| lines.iter().any(|it| it.recorded.shard != self.shard_of(id));
+        Ok(self.figures(&[account], since, has_left).await?[0])
+    }
+
+    /// An account has had lent money `since` a time if it still has some, or has dealt with a till that
+    /// lends. If it `has_left` for a shard that is silent, nobody can say that it has had none.
+    async fn figures(
+        &self,
+        accounts: &[AccountId],
+        since: Option<Timestamp>,
+        has_left: impl Fn(AccountId) -> bool,
+    ) -> Result<Vec<Figure>, Error> {
+        let (asked, credits) = match timeout(PATIENCE, self.credit_of(accounts)).await {
+            Ok(credits) => (accounts.to_vec(), credits),
+            Err(_) => {
+                let at_home = Vec::from_iter(accounts.iter().copied().filter(|&it| !has_left(it)));
+                let credits = self.credit_of(&at_home).await;
+                (at_home, credits)
+            }
+        };
+        let credits = match credits {
+            // A member that cannot list tills still shows the accounts.
+            Err(Error::Malformed(_)) => self.standing_credit_of(&asked).await?,
+            credits => credits?,
+        };
+        let mut debt_free = BTreeMap::from_iter(asked.into_iter().zip(credits));
+        debt_free.retain(|_, it| it.lent == Amount::ZERO && it.tills.len() < Credit::MAX_TILLS);
+        let tills = BTreeSet::from_iter(debt_free.values().flat_map(|it| it.tills.clone()));
+        let dealings = stream::iter(tills).map(|till| self.borrowers_from(till, since));
+        let borrowers: Vec<_> = dealings.buffer_unordered(TILLS_AT_ONCE).try_collect().await?;
+        borrowers.into_iter().flatten().for_each(|borrower| _ = debt_free.remove(&borrower));
+        let figure = |id| if debt_free.contains_key(id) { Figure::Balance } else { Figure::Funds };
+        Ok(accounts.iter().map(figure).collect())
+    }
+
+    /// The accounts that `till` has lent to or been repaid by `since` a time.
+    async fn borrowers_from(
+        &self,
+        (till, source): (AccountId, AccountId),
+        since: Option<Timestamp>,
+    ) -> Result<BTreeSet<AccountId>, Error> {
+        let mut borrowers = BTreeSet::new();
+        let note = |line: &Line| {
+            if let Record::Paid(it) = line.recorded.record {
+                borrowers.extend([it.payer, it.payee].into_iter().filter(|&it| it != source));
+            }
+            ControlFlow::<()>::Continue(())
+        };
+        match self.search_back(till, Selection { since, ..Selection::default() }, note).await {
+            // The borrowers' lines of that time are gone as well.
+            Ok(_) | Err(Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) => Ok(borrowers),
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn credit_of(&self, accounts: &[AccountId]) -> Result<Vec<Credit>, Error> {
+        let unpack = |reply| if let CatalogReply::Credit(it) = reply { Some(it) } else { None };
+        self.ask_homes(accounts, AccountId::bucket, Catalog::Credit, unpack).await
+    }
+
+    async fn standing_credit_of(&self, accounts: &[AccountId]) -> Result<Vec<Credit>, Error> {
+        let namings = Vec::from_iter(accounts.iter().map(|&it| it.into()));
+        let holders = self.holders(&namings).await?.into_iter();
+        let lent = holders.map(|it| it.map(|it| it.account.terms.role.lent()).unwrap_or_default());
+        Ok(lent.map(|lent| Credit { lent, tills: Vec::new() }).collect())
+    }
+}
