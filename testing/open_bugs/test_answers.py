@@ -7,7 +7,6 @@ import kedge
 
 from .caller import terms
 from .dev import Dev
-from .ledger import members
 from .verdict import open_bug, promise
 from .waiting import TIMEOUT_S, eventually
 
@@ -56,22 +55,3 @@ def test_a_relay_that_loses_its_cursor_and_has_its_file_rewritten_skips_nothing(
         config.write_text(text)
     events = ledger.teller.get(f"events?from={first_cursor('second')}").ok()["events"]
     promise(any(it["data"].get("transfer") == paid for it in events), events)
-
-
-@open_bug("TK4")
-def test_an_account_whose_closing_is_final_is_not_paid_by_an_exchange(site, trigger):
-    ledger = Dev(site, shards=2)
-    teller, dealer = ledger.teller, ledger.open(shard=1)
-    sell = terms(ledger.open(100, shard=0), dealer, 5, currency="USD")
-    buy = terms(ledger.open(100, "EUR", shard=0), ledger.open(0, "EUR"), 4, currency="EUR")
-    path, body = ("exchanges", {"sell": sell, "buy": buy}) if trigger else ("transfers", sell)
-    teller.post(path, body).ok()
-    # No receipt leaves shard 0 until a restart has ended this proof.
-    ledger.ask("proof-cost", 600_000, "--shard", 0)
-    made = teller.post(path, body | {"wait_for": "acknowledged"}).ok()
-    assert teller.update(dealer, closed=True, wait_for="final").ok()["balance"] == "5"
-    ledger.kill(*members(0))
-    ledger.start(*members(0))
-    payment = f"transfers/{made['id']}"
-    eventually("it has arrived", lambda: teller.get(payment).ok()["status"] != "in_flight")
-    promise(teller.balance(dealer) == 5, teller.account(dealer))

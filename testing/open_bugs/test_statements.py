@@ -1,6 +1,5 @@
 """Statements and their cursors."""
 
-from .caller import terms
 from .deployed import Deployed
 from .dev import Dev
 from .ledger import BUCKETS, members
@@ -19,18 +18,6 @@ def test_a_node_refuses_another_accounts_cursor_that_has_no_mark(site, trigger):
     cursor = other.split("@")[0] if trigger else other
     answer = node.get(f"accounts/1/statement?from={cursor}")
     promise(answer.code == 400, answer)
-
-
-@open_bug("U19")
-def test_a_statements_line_shows_what_its_customer_owns(site, trigger):
-    ledger = Dev(site)
-    teller, customer = ledger.teller, ledger.open(0 if trigger else 500)
-    if trigger:
-        ledger.fund(teller.open("float:USD"), 1000)
-        teller.update(customer, limit="500").ok()
-    teller.post("transfers", terms(customer, 2, 3)).ok()
-    line = teller.get(f"accounts/{customer}/statement").ok()["lines"][-1]
-    promise(int(line.get("own_balance", line["balance"])) == teller.balance(customer), line)
 
 
 def paid_after_a_move(site, homes):

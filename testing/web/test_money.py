@@ -61,6 +61,7 @@ class Bank(Teller):
 
 
 CREDITED = (200, "credited")
+NOT_REFUNDABLE = (409, "not_refundable")
 
 
 @pytest.fixture(scope="module")
@@ -149,7 +150,7 @@ def test_no_currency_is_paid_or_shown_as_another(bank: Bank) -> None:
     assert bank.lines(bank.currencies()[1]["issuer"])[0] == ("issue", 2**63 - 1)
 
 
-def test_an_exchange_debits_both_sides_or_neither(bank: Bank) -> None:
+def test_an_exchange_debits_both_sides_or_neither(ledger: Ledger, bank: Bank) -> None:
     accounts = [bank.open(funds=100), bank.open(), bank.open("USD", 300), bank.open("USD")]
 
     def exchange(key: str, euros: int, dollars: int) -> Response:
@@ -166,12 +167,20 @@ def test_an_exchange_debits_both_sides_or_neither(bank: Bank) -> None:
     assert summary(exchange("big", 1, 213)) == (409, "cannot_fund")
     assert bank.balances(*accounts) == [20, 80, 212, 88]
     refund = bank.write(f"transfers/{answers[0]['id']}/refunds", leg=0)
-    assert summary(refund) == (409, "not_refundable")
+    assert (*summary(refund), refund.json()["condition"]) == (*NOT_REFUNDABLE, "leg_in_exchange")
+    dealer = bank.get(f"accounts/{accounts[2]}")["id"]
+    assert {it["legs"][1]["from"] for it in answers} == {dealer}
+    assert bank.key(accounts[0], "dear").json()["legs"][1]["from"] == dealer
     fills = bank.get(f"accounts/{accounts[2]}/statement")["lines"][1:]
     assert fills, "the buyer pays through a till"
     for path in (f"transfers/{it['transfer']}/refunds" for it in fills):
         assert bank.get(path)["refundable"] == "0"
-        assert summary(bank.write(path)) == (409, "not_refundable")
+        assert bank.write(path).json()["condition"] == "leg_is_internal"
+    till = fills[0]["to"]
+    assert bank.get(f"accounts/{till}")["till_of"] == dealer
+    rows = csv.DictReader(ledger.kedge("export", "--all").splitlines())
+    [row] = [it for it in rows if it["account"] == till]
+    assert (row["role"], row["till_of"]) == ("till", dealer)
     assert bank.update(accounts[2], closed=True).ok
     assert summary(exchange("closed", 21, 23)) == (409, "cannot_fund")
     assert bank.balances(*accounts) == [20, 80, 212, 88]
@@ -212,6 +221,53 @@ def test_a_hold_ends_once_and_says_how(bank: Bank) -> None:
     assert bank.figures(buyer) == (50, 0, 0, 50)
 
 
+def test_a_hold_is_read_back_as_it_was_placed_also_once_it_has_ended(bank: Bank) -> None:
+    buyer, placed = bank.open(funds=100), []
+    # A later hold may be kept where an ended one was.
+    for number, ending in enumerate(["capture", "release", "capture"]):
+        terms = {"reference": f"order-{number}", "metadata": {"order": number}}
+        hold = bank.hold(buyer, bank.open(), 10, **terms).json()
+        terms |= {name: hold[name] for name in ("to", "expires_at")}
+        path = f"holds/{hold['id']}"
+        for shown in hold, bank.get(path), *bank.get(f"accounts/{buyer}/holds")["holds"]:
+            assert shown.items() >= terms.items()
+        keeper = bank.get(f"accounts/{buyer}/statement")["lines"][-1]["to"]
+        assert summary(bank.call("GET", f"/v1/accounts/{keeper}")) == (404, "no_such_account")
+        assert bank.write(f"{path}/{ending}", metadata="another's").ok
+        placed.append((path, terms))
+    for path, terms in placed:
+        assert bank.get(path).items() >= terms.items()
+
+
+def test_an_accounts_metadata_is_read_back(bank: Bank) -> None:
+    opened = bank.write("accounts", name="noted", metadata={"tier": 2}).json()
+    assert bank.update("@noted", frozen=True, metadata="the freeze's").ok
+    assert bank.get("accounts/@noted/metadata") == {"id": opened["id"], "metadata": {"tier": 2}}
+    assert bank.get("accounts/7/metadata") == {"id": "7"}
+
+
+def test_a_refunded_leg_has_one_id_in_answers_statements_and_events(bank: Bank) -> None:
+    buyer, seller, fees = bank.open(funds=200), bank.open(), bank.open()
+    legs = [{"to": seller, "amount": "100"}, {"to": fees, "amount": "5"}]
+    sale = bank.pay(buyer, legs=legs, currency="EUR").json()
+    leg_id, number = sale["legs"][1]["leg_id"], sale["legs"][1]["to"]
+    assert leg_id != sale["id"] == sale["legs"][0]["leg_id"]
+    assert (
+        bank.write(f"transfers/{sale['id']}/refunds", leg=1, amount="2").json()["refund_of"]
+        == leg_id
+    )
+    assert bank.write(f"transfers/{leg_id}/refunds").json()["refund_of"] == leg_id
+    assert bank.get(f"accounts/{fees}/statement")["lines"][0]["leg_id"] == leg_id
+
+    def payments() -> list[Json] | None:
+        events = bank.get(f"events?from=beginning&buckets={int(number) % 4096}")["events"]
+        own = [it["data"] for it in events if it["data"]["account"] == number]
+        return own[1:] if len(own) == 4 else None
+
+    credit, *refunds = eventually(payments)
+    assert {credit["leg_id"], *(it["refund_of"] for it in refunds)} == {leg_id}
+
+
 def test_refunds_that_race_never_add_up_to_more_than_their_leg(bank: Bank) -> None:
     buyer, seller, fees = bank.open(funds=200), bank.open(funds=1000), bank.open()
     legs = [{"to": seller, "amount": "100"}, {"to": fees, "amount": "5"}]
@@ -223,7 +279,8 @@ def test_refunds_that_race_never_add_up_to_more_than_their_leg(bank: Bank) -> No
     assert bank.key(seller, key).json() == first | {"replayed": False}
     assert bank.key(seller, key, "/cancel").json() == first | {"replayed": True}
     assert summary(bank.write(path, key, leg=0, amount="1")) == (409, "key_reused")
-    assert summary(bank.write(f"transfers/{first['id']}/refunds")) == (409, "not_refundable")
+    again = bank.write(f"transfers/{first['id']}/refunds")
+    assert (*summary(again), again.json()["condition"]) == (*NOT_REFUNDABLE, "leg_is_refund")
 
     assert summary(bank.key(seller, "late", "/cancel")) == (200, "cancelled")
     assert summary(bank.write(path, "late", leg=0)) == (409, "key_cancelled")

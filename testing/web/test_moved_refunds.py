@@ -5,11 +5,15 @@ from test_money import Bank
 FLAGS = ["--shards", "3"]
 
 
-def test_a_second_refund_reads_as_one_while_its_payees_former_home_is_down(ledger, teller):
+def test_a_refund_reads_as_unknown_while_its_payees_former_home_is_down(ledger, teller):
     bank, buyer, shop = Bank(teller.url, teller.token), 3, 1
     sale = bank.pay(buyer, shop, 400).json()["id"]
     ledger.kedge("move", shop, "--to", 2)
     made = [bank.write(f"transfers/{sale}/refunds", amount="40").json() for _ in range(2)]
+    paths = [f"transfers/{it['id']}" for it in made]
+    assert [bank.get(it)["refund_of"] for it in paths] == [sale, sale]
     for seat in range(5):
         ledger.kill(f"shard-1-{seat}")
-    assert [bank.get(f"transfers/{it['id']}").get("refund_of") for it in made] == [sale, sale]
+    shown = bank.get(paths[1])
+    assert (shown["status"], shown["refund_unknown"]) == ("credited", True)
+    assert "refund_of" not in shown and "kind" not in shown

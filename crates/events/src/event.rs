@@ -35,7 +35,18 @@ pub struct Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Blocks {
     pub(crate) debit: (ShardId, Height),
-    pub(crate) refunded: Option<(ShardId, Height)>,
+    pub(crate) refunded: Refunded,
+}
+
+/// What history shows of a payment's claim to be a refund.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Refunded {
+    /// It makes none, or a false one.
+    Nothing,
+    /// It refunds a leg of this block.
+    Leg(ShardId, Height),
+    /// The leg, or one of its earlier refunds, is pruned.
+    Unknown,
 }
 
 /// An event's `type`.

@@ -10,7 +10,7 @@ use kedge_teller::{FullId, HoldId, Marked, TransferId, refunded_leg};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
-use crate::{Event, Position, decode_metadata};
+use crate::{Event, Position, decode_metadata, event::Refunded};
 
 /// What it takes to write one ledger's events.
 #[derive(Clone, Debug)]
@@ -39,6 +39,7 @@ struct Data<'a> {
     currency: Option<&'a str>,
     transfer: Option<Text<Marked<FullId>>>,
     leg: Option<u8>,
+    leg_id: Option<Text<Marked<FullId>>>,
     from: Option<Number<u64>>,
     to: Option<Number<u64>>,
     amount: Option<Number<u64>>,
@@ -46,6 +47,7 @@ struct Data<'a> {
     reason: Option<String>,
     hold: Option<Text<Marked<HoldId>>>,
     refund_of: Option<Text<Marked<FullId>>>,
+    refund_unknown: Option<bool>,
     expires_at: Option<Text<jiff::Timestamp>>,
     owner: Option<String>,
     limit: Option<Number<u64>>,
@@ -107,18 +109,21 @@ impl Wording {
         let first = cause.and_then(|cause| cause.first).map(TransferId::Nonce);
         let key = || cause.and_then(|cause| id(TransferId::Key(cause.key)));
         let refund_of = |leg| {
-            let (block, second_key) = (event.blocks.refunded?, cause?.second_key?);
-            Some(id_in(block, TransferId::Nonce(refunded_leg(second_key, &leg)?)))
+            let Refunded::Leg(shard, height) = event.blocks.refunded else { return None };
+            Some(id_in((shard, height), TransferId::Nonce(refunded_leg(cause?.second_key?, &leg)?)))
         };
+        let refund_unknown = (event.blocks.refunded == Refunded::Unknown).then_some(true);
         let reason = |why: kedge_ledger::Decline| Some(why.to_string().replace(' ', "_"));
         match event.fact {
             Fact::Paid(it) | Fact::Sent(it) | Fact::Credited(it) | Fact::Returned(it) => Data {
                 transfer: id(first.unwrap_or(TransferId::Nonce(it.id()))),
                 leg: Some(event.leg),
+                leg_id: id(TransferId::Nonce(it.id())),
                 hold: cause
                     .and_then(|cause| cause.released)
                     .map(|(payer, it)| self.hold(payer, it)),
                 refund_of: refund_of(leg_of(it)),
+                refund_unknown,
                 ..self.payment(leg_of(it))
             },
             Fact::Declined(it, why) => Data {
@@ -132,6 +137,7 @@ impl Wording {
                 leg: Some(event.leg),
                 reason: reason(why),
                 refund_of: leg.and_then(refund_of),
+                refund_unknown,
                 ..leg.map(|leg| self.payment(leg)).unwrap_or_default()
             },
             Fact::Cancelled(it) => Data { transfer: id(TransferId::Nonce(it)), ..Data::default() },

@@ -10,13 +10,18 @@ use futures_util::{
     future::{BoxFuture, Shared},
     stream,
 };
-use kedge_ledger::{Height, Leg, OrderId, ShardId, Transfer};
+use kedge_ledger::{Leg, OrderId, ShardId, Transfer};
 use kedge_service::{Entry, Fact, Recorded, Refusal, Section};
 use kedge_teller::{pays_back, refund_position, refunded_leg};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use crate::{Error, Source, Tally, event::Blocks, json::leg_of, tally};
+use crate::{
+    Error, Source, Tally,
+    event::{Blocks, Refunded},
+    json::leg_of,
+    tally,
+};
 
 /// The most legs that are looked up at once for one section.
 const LOOKUPS_AT_ONCE: usize = 16;
@@ -40,8 +45,7 @@ struct Claim {
     payment: Leg,
     /// The payment and the position that it claims, unless it was declined.
     made: Option<(Transfer, u16)>,
-    /// Once it is settled, the block of the leg, or `None` if the claim is false.
-    verdict: OnceLock<Option<(ShardId, Height)>>,
+    verdict: OnceLock<Refunded>,
 }
 
 impl Checked {
@@ -74,7 +78,7 @@ impl Checked {
     pub(crate) fn blocks_of(&self, entry: &Entry) -> Option<Blocks> {
         let refunded = match self.claims.get(&entry.index) {
             Some(claim) => *claim.verdict.get()?,
-            None => None,
+            None => Refunded::Nothing,
         };
         Some(Blocks { debit: (self.shard, self.start.height), refunded })
     }
@@ -88,12 +92,26 @@ impl Checked {
     /// Finds out whether the entry at `index` is the refund that it claims to be.
     pub(crate) async fn settle(
         &self,
-        (source, tally): (&impl Source, &Tally),
+        source: (&impl Source, &Tally),
         index: u32,
     ) -> Result<(), Error> {
-        let (Claim { leg, payment, made, verdict }, anchored) =
-            (&self.claims[&index], self.anchored);
-        let leg = claimed_leg(source.order(*leg).await)?;
+        let claim = &self.claims[&index];
+        let verdict = match self.leg_refunded_by(source, claim).await {
+            Ok(Some(leg)) => Refunded::Leg(leg.shard, leg.place.height),
+            Ok(None) => Refunded::Nothing,
+            Err(Error::NotKept) => Refunded::Unknown,
+            Err(error) => return Err(error),
+        };
+        claim.verdict.get_or_init(|| verdict);
+        Ok(())
+    }
+
+    async fn leg_refunded_by(
+        &self,
+        (source, tally): (&impl Source, &Tally),
+        Claim { leg, payment, made, .. }: &Claim,
+    ) -> Result<Option<Recorded>, Error> {
+        let (leg, anchored) = (claimed_leg(source.order(*leg).await)?, self.anchored);
         let mut leg = leg.filter(|leg| pays_back(payment, &leg.record));
         // A leg that is made later must not change an event that has been read. Members hear of
         // anchors at different times, so it takes a cut to show that.
@@ -106,8 +124,7 @@ impl Checked {
             let claim = tally::Claim { leg: debit, payment, shard: self.shard, position };
             leg = tally.counts(source.past(), &claim).await?.then_some(debit);
         }
-        verdict.get_or_init(|| leg.map(|it| it.block()));
-        Ok(())
+        Ok(leg)
     }
 }
 
@@ -120,11 +137,11 @@ impl Deref for Checked {
 }
 
 /// What a search for the leg that a payment claims to refund has `found`. A signer can name any leg,
-/// so one that can never be read is no error.
+/// so one of an account that does not exist is no error.
 pub fn claimed_leg(found: Result<Option<Recorded>, Error>) -> Result<Option<Recorded>, Error> {
     use kedge_client::Error::Refused;
     match found {
-        Err(Error::NotKept | Error::Ledger(Refused(Refusal::NoSuchAccount(_)))) => Ok(None),
+        Err(Error::Ledger(Refused(Refusal::NoSuchAccount(_)))) => Ok(None),
         found => found,
     }
 }

@@ -7,7 +7,8 @@
 //! - the first uses of all lower positions came before it, in their order;
 //! - it is no more than the leg, less those of them that count and had not come back by then.
 //!
-//! All of that lies before the payment, so its verdict never changes while that history is kept.
+//! All of that lies before the payment, so its verdict never changes while that history is kept. Once
+//! any of it is pruned, there is no verdict.
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
@@ -15,7 +16,7 @@ use kedge_client::Client;
 use kedge_ledger::{
     AccountId, Epoch, Height, Home, MainHeight, OrderId, Place, Record, ShardId, Ticket, Transfer,
 };
-use kedge_service::{Arrival, Executed, FirstUses, Recorded, Refusal, refund_claim};
+use kedge_service::{Arrival, Executed, FirstUses, Recorded, refund_claim};
 use kedge_teller::{MAX_REFUNDS, pays_back, refund_key};
 use parking_lot::Mutex;
 
@@ -55,12 +56,7 @@ impl Past for Client {
     }
 
     async fn first_uses(&self, shard: ShardId, asked: FirstUses) -> Answer<Vec<Option<Executed>>> {
-        use kedge_client::Error::{Malformed, Refused};
-        match Self::first_uses(&self.wary(), shard, asked).await {
-            // The members are of an earlier release.
-            Err(Malformed(_) | Refused(Refusal::Unsupported)) => Err(Error::NotKept),
-            found => Ok(found?),
-        }
+        Ok(Self::first_uses(&self.wary(), shard, asked).await?)
     }
 
     async fn home_before(
@@ -105,57 +101,34 @@ struct Use {
     debit: Option<Record>,
 }
 
-/// Where a leg's payee has lived between the credit and a claim.
-struct Homes {
-    /// Each has the first block to search.
-    stays: Vec<(ShardId, Height)>,
-    /// Whether all their history is kept. If not, a position that is not found may have been used.
-    is_whole: bool,
-}
+/// Where a leg's payee has lived between the credit and a claim, each with the first block to search.
+type Stays = Vec<(ShardId, Height)>;
 
 impl Tally {
-    /// Whether `claim` counts as a refund. What is pruned is not held against it.
+    /// Whether `claim` counts as a refund. It fails with [`Error::NotKept`] if that depends on history
+    /// which is pruned.
     pub async fn counts(&self, past: &impl Past, claim: &Claim) -> Answer<bool> {
-        match claim.homes(past).await? {
-            Some(homes) => self.counts_in(past, claim, &homes).await,
-            None => Ok(false),
-        }
-    }
-
-    /// Whether its own shard has the whole list up to `claim`, and it counts by that. Only a position
-    /// that was used before a move, and again after it, could change that.
-    pub async fn counts_at_home(&self, past: &impl Past, claim: &Claim) -> Answer<bool> {
-        let homes = Homes { stays: vec![(claim.shard, Height(0))], is_whole: true };
-        self.counts_in(past, claim, &homes).await
-    }
-
-    async fn counts_in(&self, past: &impl Past, claim: &Claim, homes: &Homes) -> Answer<bool> {
+        let Some(stays) = claim.stays(past).await? else { return Ok(false) };
         let (leg, count) = (claim.leg_id(), usize::from(claim.position) + 1);
         if count > MAX_REFUNDS {
             return Ok(false);
         }
-        let known = self.lists.lock().get(&leg).filter(|_| homes.is_whole).cloned();
+        let known = self.lists.lock().get(&leg).cloned();
         let mut uses = known.unwrap_or_default();
         uses.truncate(count);
         for positions in Vec::from_iter(uses.len() as u16..count as u16).chunks(FirstUses::MAX_KEYS)
         {
-            for found in claim.first_uses(past, &homes.stays, positions).await? {
-                match found {
-                    Found::Use(first) => uses.push(first),
-                    Found::Unused if homes.is_whole => return Ok(false),
-                    Found::Unused | Found::Unknown => {}
-                }
+            for found in claim.first_uses(past, &stays, positions).await? {
+                let Some(first) = found else { return Ok(false) };
+                uses.push(first);
             }
         }
-        if uses.len() == count && count > FirstUses::MAX_KEYS {
+        if count > FirstUses::MAX_KEYS {
             self.remember(leg, &uses);
         }
-        match uses.last() {
-            Some(last) if last.is(claim) => {}
-            // Its own record is pruned by now, or another request had used its position.
-            last => return Ok(last.is_none()),
-        }
-        Ok(uses.is_sorted_by_key(|it| (it.epoch, it.place))
+        // Another request may have used its position first.
+        Ok(uses.last().is_some_and(|last| last.is(claim))
+            && uses.is_sorted_by_key(|it| (it.epoch, it.place))
             && self.last_fits(past, claim, &uses).await?)
     }
 
@@ -173,11 +146,7 @@ impl Tally {
                     Entry::Occupied(known) => known.into_mut(),
                     Entry::Vacant(room) => room.insert(self.arrival(past, counted[unasked]).await),
                 };
-                let has_come_back = match arrival.clone() {
-                    Err(Error::NotKept) => true,
-                    arrival => arrival?.is_some_and(|it| is_return(&it) && next.follows(&it)),
-                };
-                if has_come_back {
+                if arrival.clone()?.is_some_and(|it| is_return(&it) && next.follows(&it)) {
                     left += payment_of(counted.remove(unasked)).amount.0;
                 }
             }
@@ -215,64 +184,47 @@ impl Tally {
     }
 }
 
-/// What a search has shown of a position.
-#[derive(Clone, Copy)]
-enum Found {
-    Use(Use),
-    Unused,
-    Unknown,
-}
-
 impl Claim {
     fn leg_id(&self) -> OrderId {
         payment_of(self.leg.record).id()
     }
 
     /// There are none if the leg has not been credited.
-    async fn homes(&self, past: &impl Past) -> Answer<Option<Homes>> {
-        let mut stays = vec![(self.shard, Height(0))];
-        let credit = match arrival_of(past, self.leg.record).await {
-            Ok(_) if self.leg.record.departure().is_none() => self.leg.block(),
-            Ok(Some(arrival)) if !is_return(&arrival) => arrival.block(),
-            Ok(_) => return Ok(None),
-            Err(Error::NotKept) => return Ok(Some(Homes { stays, is_whole: false })),
-            Err(error) => return Err(error),
+    async fn stays(&self, past: &impl Past) -> Answer<Option<Stays>> {
+        let credit = match arrival_of(past, self.leg.record).await? {
+            _ if self.leg.record.departure().is_none() => self.leg.block(),
+            Some(arrival) if !is_return(&arrival) => arrival.block(),
+            _ => return Ok(None),
         };
         let stay_at = |shard| if shard == credit.0 { credit } else { (shard, Height(0)) };
-        stays[0] = stay_at(self.shard);
-        let mut home = match self.first_uses(past, &stays, &[self.position]).await?[0] {
-            Found::Use(own) => Home { shard: self.shard, epoch: own.epoch },
-            Found::Unused => return Ok(None),
-            Found::Unknown => return Ok(Some(Homes { stays, is_whole: false })),
+        let mut stays = vec![stay_at(self.shard)];
+        let Some(own) = self.first_uses(past, &stays, &[self.position]).await?[0] else {
+            return Ok(None);
         };
-        while home.epoch > Epoch(0) {
-            home = match past.home_before(self.payment.payer, home, credit).await {
-                Ok(Some(earlier)) => earlier,
-                Ok(None) => break,
-                Err(Error::NotKept) => return Ok(Some(Homes { stays, is_whole: false })),
-                Err(error) => return Err(error),
-            };
+        let mut home = Home { shard: self.shard, epoch: own.epoch };
+        while home.epoch > Epoch(0)
+            && let Some(earlier) = past.home_before(self.payment.payer, home, credit).await?
+        {
+            home = earlier;
             if !stays.contains(&stay_at(home.shard)) {
                 stays.push(stay_at(home.shard));
             }
         }
-        Ok(Some(Homes { stays, is_whole: true }))
+        Ok(Some(stays))
     }
 
+    /// The first use of each of these `positions`, if it has one.
     async fn first_uses(
         &self,
         past: &impl Past,
         stays: &[(ShardId, Height)],
         positions: &[u16],
-    ) -> Answer<Vec<Found>> {
+    ) -> Answer<Vec<Option<Use>>> {
         let keys = Vec::from_iter(positions.iter().map(|&it| refund_key(self.leg_id(), it)));
-        let mut all = vec![Found::Unused; keys.len()];
+        let mut all = vec![None::<Use>; keys.len()];
         for &(shard, since) in stays {
             let asked = FirstUses { scope: self.payment.payer, keys: keys.clone(), since };
-            let requests = match past.first_uses(shard, asked).await {
-                Err(Error::NotKept) => return Ok(vec![Found::Unknown; keys.len()]),
-                requests => requests?,
-            };
+            let requests = past.first_uses(shard, asked).await?;
             for ((found, &key), executed) in all.iter_mut().zip(&keys).zip(requests) {
                 let Some(Executed { request, place, records, anchored, .. }) = executed else {
                     continue;
@@ -283,8 +235,8 @@ impl Claim {
                 let is_debit =
                     |it: &Record| pays && matches!(it, Record::Paid(_) | Record::Sent(..));
                 let (epoch, debit) = (request.epoch, records.first().copied().filter(is_debit));
-                if !matches!(found, Found::Use(other) if other.epoch < epoch) {
-                    *found = Found::Use(Use { epoch, shard, place, anchored, debit });
+                if found.is_none_or(|other| other.epoch >= epoch) {
+                    *found = Some(Use { epoch, shard, place, anchored, debit });
                 }
             }
         }

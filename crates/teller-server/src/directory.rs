@@ -1,6 +1,5 @@
 //! What a teller remembers so that a call need not ask: the roster, and which account has a name.
 
-mod arrears;
 mod names;
 
 use std::{
@@ -17,7 +16,8 @@ use kedge_ledger::{
 use kedge_service::Recorded;
 use parking_lot::RwLock;
 
-use self::{arrears::Arrears, names::FinalNames};
+use self::names::FinalNames;
+use crate::closings::Closings;
 
 /// How often the roster is read, and how long that may take.
 const ROSTER_INTERVAL: Duration = Duration::from_secs(5);
@@ -39,7 +39,7 @@ pub(crate) struct Directory {
     asked_at: Vec<tokio::sync::Mutex<Instant>>,
     /// Only one member has called each opening final, so all are forgotten when blocks are lost.
     pub(crate) names: FinalNames,
-    arrears: tokio::sync::Mutex<Arrears>,
+    pub(crate) closings: Arc<Closings>,
 }
 
 /// The currencies of one edition of the roster, and the rebuilds that ids go by.
@@ -53,10 +53,11 @@ pub(crate) struct Currencies {
 impl Directory {
     pub(crate) fn new(client: &Client) -> Self {
         let client = client.with_timeout(ROSTER_INTERVAL);
-        let (currencies, read_at, has_roster, arrears) = Default::default();
+        let (currencies, read_at, has_roster) = Default::default();
         let homes = RwLock::new(client.genesis().map().lines().map(|(_, it)| it.shard).collect());
         let asked_at = (0..MAX_SHARDS).map(|_| Instant::now().into()).collect();
         Self {
+            closings: Closings::new(&client),
             client,
             currencies,
             read_at,
@@ -64,7 +65,6 @@ impl Directory {
             homes,
             asked_at,
             names: FinalNames::new(),
-            arrears,
         }
     }
 

@@ -86,6 +86,7 @@ impl Handle {
         let (genesis, map) = (client.genesis().clone(), client.refresh_map().await);
         let setup = Setup { genesis, map, keyring, accepts_restore, seed: rand::random() };
         let mut teller = Teller::new(setup);
+        teller.handle_level(client.known_roster().level());
         if let Some(old_keys) = old_keys {
             teller.refuse_old_keys(move |key| old_keys.refusal(key));
         }
@@ -134,7 +135,8 @@ impl Driver {
                 () = &mut timer, if deadline.is_some() => {}
             }
             let now = Instant::now();
-            self.teller.handle_wall_clock(crate::expiry::now());
+            let wall_clock = self.client.presumed_time().unwrap_or_else(crate::expiry::now);
+            self.teller.handle_wall_clock(wall_clock);
             messages.drain(..).for_each(|message| self.handle(now, message));
             self.teller.advance(now - self.start);
             while let Some(output) = self.teller.poll() {

@@ -18,6 +18,7 @@
 //! # Ok(()) }
 //! ```
 
+mod closings;
 mod config;
 mod counter;
 mod credentials;
@@ -26,6 +27,7 @@ mod driver;
 mod expiry;
 mod http;
 mod intake;
+mod lending;
 mod metrics;
 mod old_keys;
 mod server;

@@ -8,7 +8,7 @@ use kedge_ledger::{
 use kedge_service::{HoldPage, Holder, Mark, Refusal};
 use smallvec::SmallVec;
 
-use crate::{Content, FoundLeg, HoldReport, Refunds, limits::Limit};
+use crate::{Content, FoundLeg, HoldReport, Refunds, Unrefundable, limits::Limit};
 
 /// What came of one task.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -205,10 +205,8 @@ pub enum Failure {
     #[error("that leg has not been credited yet")]
     NotCredited,
     /// The leg can never be refunded.
-    #[error(
-        "that leg was not paid, is part of a refund or of a complete exchange, or has 1,000 refunds"
-    )]
-    NotRefundable,
+    #[error(transparent)]
+    NotRefundable(Unrefundable),
     /// Another request has used a write's second key. Only a procedure is told this.
     #[error("another request came first")]
     Overtaken,

@@ -17,6 +17,8 @@ pub struct Content {
     pub(crate) steps: Steps,
     /// The caller's own bytes.
     pub metadata: Vec<u8>,
+    /// Whether it claims to be a refund, and history can show neither that it is nor that it is not.
+    pub is_refund_unknown: bool,
     /// A plain transfer has none.
     detail: Option<Box<Detail>>,
     /// It has one only if it was read from its block.
@@ -43,7 +45,7 @@ impl PartialEq for Content {
 
 impl Content {
     pub(crate) fn plain(steps: Steps, metadata: Vec<u8>) -> Self {
-        Self { steps, metadata, detail: None, fingerprint: None }
+        Self { steps, metadata, is_refund_unknown: false, detail: None, fingerprint: None }
     }
 
     /// Also gives the records of its legs.
@@ -67,7 +69,8 @@ impl Content {
         let is_about_a_hold = payments.is_empty() || deed.capture().is_some();
         let kind = if kind == Kind::Capture && !is_about_a_hold { Kind::Update } else { kind };
         let detail = Detail { kind, refund_of, is_about_a_hold, effects };
-        (Self { steps, metadata, detail: Some(Box::new(detail)), fingerprint }, payments)
+        let detail = Some(Box::new(detail));
+        (Self { detail, fingerprint, ..Self::plain(steps, metadata) }, payments)
     }
 
     /// The call that it came from, unless that was a plain transfer.
@@ -101,6 +104,21 @@ impl Content {
     /// Takes it for a plain transfer, since it does not [pay back](crate::pays_back) what it claims to.
     pub fn deny_refund(&mut self) {
         self.detail = None;
+    }
+
+    /// Shows it as a plain transfer that may be a refund.
+    pub fn doubt_refund(&mut self) {
+        self.deny_refund();
+        self.is_refund_unknown = true;
+    }
+
+    /// The payer of its second leg, if it is an exchange.
+    pub fn second_payer(&mut self) -> Option<&mut AccountId> {
+        let is_exchange = self.kind() == Some(Kind::Exchange);
+        match &mut self.steps[..] {
+            [_, Step::Pay(buy)] if is_exchange => Some(&mut buy.payer),
+            _ => None,
+        }
     }
 
     /// The leg that it claims to refund.

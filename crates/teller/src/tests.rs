@@ -1,5 +1,6 @@
 //! The loop against scripted members. The simulator runs it against real ones.
 
+mod exchanges;
 mod liars;
 mod pruned;
 mod reach;

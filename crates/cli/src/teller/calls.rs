@@ -128,6 +128,9 @@ pub(crate) enum AccountAction {
         subject: Subject,
         /// In minor units; 0 ends the overdraft
         amount: Amount,
+        /// The account that lends or is repaid [default: the float, or whoever history shows to be owed]
+        #[arg(long, value_name = "ACCOUNT")]
+        lender: Option<AccountRef>,
     },
 }
 
@@ -244,8 +247,9 @@ pub(crate) fn account(Args { action }: Args<AccountAction>) -> Result<()> {
         AccountAction::Close(subject) => change(subject, json!({ "closed": true })),
         AccountAction::Reopen(subject) => change(subject, json!({ "closed": false })),
         AccountAction::Rekey { subject, owner } => change(subject, json!({ "owner": owner })),
-        AccountAction::Limit { subject, amount } => {
-            change(subject, json!({ "limit": amount.to_string() }))
+        AccountAction::Limit { subject, amount, lender } => {
+            let lender = lender.map(|it| it.to_string());
+            change(subject, json!({ "limit": amount.to_string(), "lender": lender }))
         }
     }
 }

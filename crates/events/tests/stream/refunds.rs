@@ -159,8 +159,8 @@ async fn refunds_from_a_former_home_count_towards_their_leg() {
     assert_eq!(sale.shown().await, [60, 40]);
 }
 
-/// Whether a second refund of 60 is shown as one, once the first, of `amount`, is pruned.
-async fn is_shown_after_a_pruned(amount: u64) -> bool {
+/// The event of a second refund of 60, once the first, of `amount`, is pruned.
+async fn shown_after_a_pruned(amount: u64) -> String {
     let mut sale = Sale::new();
     sale.refund(0, amount);
     sale.0.settle();
@@ -171,17 +171,15 @@ async fn is_shown_after_a_pruned(amount: u64) -> bool {
     source.prune(shard(1), last);
     let (events, _) = read_on(&Stream::new(source, ROOMY), Start::After(start)).await;
     Wording::new(&history.ledger.genesis, []).write(&events[0], &mut text);
-    String::from_utf8(text).unwrap().contains("refund_of")
+    String::from_utf8(text).unwrap()
 }
 
+/// Nothing that is kept tells the refund that fits from the one that does not.
 #[tokio::test(start_paused = true)]
-async fn a_true_refund_is_shown_as_one_although_an_earlier_is_pruned() {
-    assert!(is_shown_after_a_pruned(40).await);
-}
-
-/// W33. Nothing that is kept tells this history from the one above.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "120 of 100 are refunded")]
-async fn a_pruned_refund_counts_towards_its_leg() {
-    assert!(!is_shown_after_a_pruned(60).await, "120 of 100 are refunded");
+async fn a_refund_after_a_pruned_one_is_shown_as_unknown() {
+    for pruned in [40, 60] {
+        let event = shown_after_a_pruned(pruned).await;
+        assert!(!event.contains("refund_of"), "{event}");
+        assert!(event.contains(r#""refund_unknown":true"#), "{event}");
+    }
 }

@@ -49,6 +49,7 @@ async fn a_credit_on_another_shard_has_its_transfers_id_leg_currency_and_metadat
     let credit = json!({
         "account": "81921", "change": "9", "currency": "USD", "transfer": "8192-0", "leg": 1,
         "from": "8192", "to": "81921", "amount": "9", "metadata": {"order": 41},
+        "leg_id": "8192-1",
     });
     assert_eq!(events[3].1, credit);
 }

@@ -1,12 +1,14 @@
 //! Opening, changing and reading accounts, and listing the currencies.
 
-use std::{pin::pin, time::Duration};
-
 use axum::{http::StatusCode, response::Response};
-use kedge_ledger::{AccountId, AccountName, Amount, Currency, PublicKey, ScopedKey, Terms, Till};
-use kedge_service::{Holder, Selection};
-use kedge_teller::{Answer, Change, CreditLine, Failure, NewAccount, Task, WaitFor};
+use kedge_events::decode_metadata;
+use kedge_ledger::{AccountId, AccountName, Amount, Currency, PublicKey, ScopedKey};
+use kedge_service::{Holder, Naming};
+use kedge_teller::{
+    Answer, Call, Change, CreditLine, Failure, NewAccount, Task, Transfer, WaitFor,
+};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tokio::time::timeout;
 
 use super::{
@@ -15,15 +17,16 @@ use super::{
     fields::{self, Code, Field, Text, Timeout},
     flaws::Flaw,
     parse, respond,
-    writes::{result_word, write_request},
+    writes::{GRACE, result_word, write_request},
 };
-use crate::{Action, directory::NO_CODE};
+use crate::{
+    Action,
+    directory::NO_CODE,
+    lending::{Lender, Unpayable, choose_lender},
+};
 
 /// How the name of a currency's lender begins.
 const FLOAT: &str = "float:";
-/// How long the name of a float that has probably lent nothing is waited for.
-const NAME_PATIENCE: Duration = Duration::from_millis(250);
-const PAGE_LINES: u32 = 256;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -64,6 +67,8 @@ write_request! {
         owner: Option<Text<PublicKey>>,
         #[serde(default, deserialize_with = "fields::not_null")]
         limit: Option<Text<Amount>>,
+        #[serde(default, deserialize_with = "fields::not_null")]
+        lender: Option<Text<Naming>>,
     }
 }
 
@@ -78,9 +83,21 @@ struct AccountView<'a> {
     available: Text<Amount>,
     frozen: bool,
     closed: bool,
+    /// Whether it is closed, and an exchange's leg may still arrive.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    closing: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    till_of: Option<Text<AccountId>>,
     owner: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     replayed: Option<bool>,
+}
+
+#[derive(Serialize)]
+struct MetadataView {
+    id: Text<AccountId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    metadata: Option<Value>,
 }
 
 #[derive(Serialize)]
@@ -136,12 +153,15 @@ pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
     if awaits_finality {
         caller.app.directory.names.insert_final(name, holder.id);
     }
-    caller.show_account(&holder, Some(replayed)).await
+    caller.show_account(*holder, Some(replayed)).await
 }
 
 pub(super) async fn update(mut caller: Caller) -> Result<Response, Problem> {
     let (request, keyed) = UpdateRequest::read(&mut caller).await?;
-    let UpdateRequest { frozen: is_frozen, closed: is_closed, owner, limit, .. } = request;
+    let UpdateRequest { frozen: is_frozen, closed: is_closed, owner, limit, lender, .. } = request;
+    if lender.is_some() && limit.is_none() {
+        return Err(Problem::malformed("`lender` goes only with `limit`"));
+    }
     let needs = [
         // The answer shows the account.
         (Action::Read, true),
@@ -151,31 +171,61 @@ pub(super) async fn update(mut caller: Caller) -> Result<Response, Problem> {
     ];
     needs.into_iter().filter(|it| it.1).try_for_each(|(action, _)| caller.may(action))?;
     let id = ScopedKey { scope: caller.account_in_path().await?, key: keyed.key };
+    let named = match lender {
+        Some(Text(lender)) => Some(caller.subject(lender).await?),
+        None => None,
+    };
     let lender = match limit {
-        Some(_) => timeout(caller.time_left() * 3 / 4, caller.lender_of(id.scope)).await,
+        Some(Text(limit)) => {
+            timeout(caller.time_left() * 3 / 4, Box::pin(caller.lender_for(id.scope, limit, named)))
+                .await
+        }
         None => Ok(Ok(None)),
     };
-    // A resend needs no lender, so the key's outcome comes before one that cannot be read.
+    // A resend needs no lender, so the key's outcome comes before the reason why there is none.
     let (lender, setback) = match lender.unwrap_or(Err(Failure::Unavailable(None).into())) {
-        Err(problem) if problem.reason.is_transient() => (None, Some(problem)),
+        Err(problem) if problem.reason.is_transient() || is_about_lender(&problem) => {
+            (None, Some(problem))
+        }
         found => (found?, None),
     };
-    if is_closed == Some(true) {
-        Box::pin(caller.await_closing(id)).await?;
-    }
-    let limit = limit.map(|Text(amount)| CreditLine { amount, lender });
+    let limit = limit.map(|Text(amount)| CreditLine { amount, lender, named });
     let change = Change { is_frozen, is_closed, owner: owner.map(|it| it.0), limit };
     let result = caller.write(id, Ok(Task::update(id.scope, change, keyed)?)).await;
+    let awaits_finality = matches!(caller.wait_for, WaitFor::Final | WaitFor::Settled);
     match result.map_err(|it| setback.filter(|_| it.reason == Reason::CannotFund).unwrap_or(it))? {
-        Answer::Changed { holder, replayed } => caller.show_account(&holder, Some(replayed)).await,
+        Answer::Changed { holder, replayed }
+            if is_closed == Some(true) && awaits_finality && holder.account.terms.is_closed =>
+        {
+            let holder = Box::pin(caller.await_closing(id.scope)).await?;
+            caller.show_as(&holder, false, Some(replayed)).await
+        }
+        Answer::Changed { holder, replayed } => caller.show_account(*holder, Some(replayed)).await,
         Answer::Transfer(transfer) => caller.show_undone(transfer).await,
         _ => unreachable!("it changes an account"),
     }
 }
 
+fn is_about_lender(problem: &Problem) -> bool {
+    matches!(problem.reason, Reason::LenderUnknown | Reason::WrongLender)
+}
+
 pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     let id = caller.account_in_path().await?;
-    caller.show_account(&caller.holder(id).await?, None).await
+    caller.show_account(caller.customer(id).await?, None).await
+}
+
+/// The metadata is in the block that opened the account, so a read of the balance does not wait for it.
+pub(super) async fn metadata(mut caller: Caller) -> Result<Response, Problem> {
+    let id = caller.account_in_path().await?;
+    caller.customer(id).await?;
+    let client = caller.app.client.corroborating().wary();
+    let opening = caller.in_time(Box::pin(client.opening_of(id))).await.map_err(|problem| {
+        let why = "the block that opened this account is no longer kept";
+        if problem.reason == Reason::NotKept { Problem::new(Reason::NotKept, why) } else { problem }
+    })?;
+    let metadata = opening.and_then(|it| decode_metadata(&it.request.metadata));
+    Ok(respond(StatusCode::OK, &MetadataView { id: Text(id), metadata }, 256))
 }
 
 pub(super) async fn currencies(caller: Caller) -> Result<Response, Problem> {
@@ -196,16 +246,49 @@ pub(super) async fn currencies(caller: Caller) -> Result<Response, Problem> {
 }
 
 impl Caller {
-    /// Waits until a closing with this key can turn back no payment that was reported as credited.
-    async fn await_closing(&self, id: ScopedKey) -> Result<(), Problem> {
-        let credits = self.app.directory.await_lost_credits(id.scope);
-        if let Ok(Ok(())) = timeout(self.time_left() * 3 / 4, credits).await {
-            return Ok(());
+    /// The closed account `id`, once no exchange can pay it any more.
+    async fn await_closing(&self, id: AccountId) -> Result<Holder, Problem> {
+        let complete = async {
+            self.app.directory.closings.await_complete(id).await;
+            self.holder(id).await.ok()
+        };
+        let why = "the account is closed, but the leg of an exchange that had begun may still arrive; \
+                   send the same request with the same key to go on waiting";
+        let holder = timeout(self.time_left(), complete).await.ok().flatten();
+        holder.ok_or_else(|| Problem::new(Reason::WaitTimedOut, why))
+    }
+
+    /// An account that is no hold. A hold's money is its payer's, and can be spent by nobody.
+    pub(super) async fn customer(&self, id: AccountId) -> Result<Holder, Problem> {
+        let holder = self.holder(id).await?;
+        if holder.account.terms.role.is_hold() {
+            let why =
+                format!("{id} is where holds are kept, and is no account; see /v1/holds/{{id}}");
+            return Err(Problem::new(Reason::NoSuchAccount, why));
         }
-        // A resend closes nothing.
-        let why = "a closing waits for the credits that a rebuild may have lost";
-        let used = self.run(Task::read_key(id, false)).await;
-        used.map(drop).map_err(|_| Problem::new(Reason::Unavailable, why))
+        Ok(holder)
+    }
+
+    /// Shows the dealer as the payer of an exchange's second leg, which its till has paid.
+    pub(super) async fn name_dealer(&self, transfer: &mut Transfer) -> Result<(), Problem> {
+        let Some(payer) = transfer.content.as_mut().and_then(|it| it.second_payer()) else {
+            return Ok(());
+        };
+        let read = Call {
+            tasks: vec![Task::read_account(*payer)],
+            wait_for: self.wait_for,
+            timeout: self.time_left().max(GRACE),
+        };
+        match self.app.teller.call(read).await.next().expect("it has one task") {
+            Answer::Account(till) => *payer = till.account.till().map_or(*payer, |it| it.source),
+            Answer::Failed(why) if why.is_transient() => {
+                let is_read = self.head.method.is_safe();
+                return Err(if is_read { why } else { Failure::Unknown }.into());
+            }
+            // A request that was declined can name any account.
+            _ => {}
+        }
+        Ok(())
     }
 
     pub(super) async fn holder(&self, id: AccountId) -> Result<Holder, Problem> {
@@ -215,75 +298,34 @@ impl Caller {
         Ok(*holder)
     }
 
-    /// The account that lends in `borrower`'s currency, if it exists. The token must cover it.
-    async fn lender_of(&self, borrower: AccountId) -> Result<Option<AccountId>, Problem> {
-        let Terms { currency, role, .. } = self.holder(borrower).await?.account.terms;
-        // A teller that has yet to hear the currency's code would name another lender.
-        let known = self.app.directory.currencies(|known| known.has_code_of(currency)).await?;
-        let mut lender = known.lender(currency).ok_or(Failure::Unavailable(None))?;
-        // A line from before the first currency had its code is repaid to the float that lent it.
-        let unnamed = AccountName::of(format!("{FLOAT}{NO_CODE}").as_bytes());
-        if currency == Currency::FIRST
-            && lender != unnamed
-            && role.lent() != Amount::ZERO
-            && Box::pin(self.owes_the_older(borrower, unnamed, lender)).await?
-        {
-            lender = unnamed;
-        }
-        match self.subject(lender.into()).await {
+    /// The account that lends or is repaid when `borrower` gets this `limit`, if it exists. The token
+    /// must cover it.
+    async fn lender_for(
+        &self,
+        borrower: AccountId,
+        limit: Amount,
+        named: Option<AccountId>,
+    ) -> Result<Option<AccountId>, Problem> {
+        let borrower = self.holder(borrower).await?;
+        let chosen = choose_lender(&self.app.client, &borrower, limit, named).await;
+        let lender = match chosen.or(Err(Failure::Unavailable(None)))? {
+            Ok(Lender::Account(id)) => id.into(),
+            Ok(Lender::Float) => {
+                // A teller that has yet to hear the currency's code would name another float.
+                let currency = borrower.account.terms.currency;
+                let known = self.app.directory.currencies(|it| it.has_code_of(currency)).await?;
+                known.lender(currency).ok_or(Failure::Unavailable(None))?.into()
+            }
+            Err(why @ Unpayable::LenderUnknown) => {
+                return Err(Problem::new(Reason::LenderUnknown, why));
+            }
+            Err(why @ Unpayable::WrongLender) => {
+                return Err(Problem::new(Reason::WrongLender, why));
+            }
+        };
+        match self.subject(lender).await {
             Err(problem) if problem.reason == Reason::NoSuchAccount => Ok(None),
             lender => lender.map(Some),
-        }
-    }
-
-    /// Whether the `older` of two floats has lent the standing line of `borrower`.
-    async fn owes_the_older(
-        &self,
-        borrower: AccountId,
-        older: AccountName,
-        newer: AccountName,
-    ) -> Result<bool, Problem> {
-        let mut old_till = pin!(self.till_beside(older, borrower));
-        let Some(new_till) = self.till_beside(newer, borrower).await? else {
-            return Ok(old_till.await?.is_some());
-        };
-        // The older name may be on a shard that is down, and the newer till's history may be evicted.
-        // Either can show alone that the newer has lent.
-        let found = timeout(NAME_PATIENCE.min(self.time_left() / 4), &mut old_till).await;
-        if matches!(found, Ok(Ok(None)))
-            || self.in_time(self.may_have_paid(new_till, borrower)).await?
-        {
-            return Ok(false);
-        }
-        Ok(if let Ok(found) = found { found? } else { old_till.await? }.is_some())
-    }
-
-    /// The till of `float` in the bucket of `borrower`.
-    async fn till_beside(
-        &self,
-        float: AccountName,
-        borrower: AccountId,
-    ) -> Result<Option<AccountId>, Problem> {
-        let Some(Holder { id: source, .. }) = self.named(float).await? else { return Ok(None) };
-        let till = Till { source, is_for_credit: true }.name_in(borrower.bucket());
-        Ok(self.named(till).await?.map(|it| it.id))
-    }
-
-    /// It is false only if the whole statement of `till` is kept, and has no line with `borrower`.
-    async fn may_have_paid(&self, till: AccountId, borrower: AccountId) -> Result<bool, Problem> {
-        let selection = Selection { newest_first: true, ..Selection::default() };
-        let mut from = selection.start();
-        loop {
-            let read = self.app.client.selected_statement(till, selection, from, PAGE_LINES).await;
-            let page = match read.map_err(Problem::from) {
-                Err(problem) if problem.reason == Reason::NotKept => return Ok(true),
-                page => page?,
-            };
-            let has_paid = page.items.iter().any(|line| line.recorded.record.concerns(borrower));
-            if has_paid || !page.more {
-                return Ok(has_paid);
-            }
-            from = page.next;
         }
     }
 
@@ -295,9 +337,29 @@ impl Caller {
         }
     }
 
+    /// A closed account is shown as closing, unless its closing is soon known to be complete.
     async fn show_account(
         &self,
+        holder: Holder,
+        replayed: Option<bool>,
+    ) -> Result<Response, Problem> {
+        if !holder.account.terms.is_closed {
+            return self.show_as(&holder, false, replayed).await;
+        }
+        let completes = Box::pin(self.app.directory.closings.completes(holder.id));
+        if timeout(self.time_left() * 3 / 4, completes).await == Ok(true)
+            // A leg may have arrived meanwhile.
+            && let Ok(holder) = self.holder(holder.id).await
+        {
+            return self.show_as(&holder, false, replayed).await;
+        }
+        self.show_as(&holder, true, replayed).await
+    }
+
+    async fn show_as(
+        &self,
         holder @ &Holder { id, account, held }: &Holder,
+        closing: bool,
         replayed: Option<bool>,
     ) -> Result<Response, Problem> {
         let terms = account.terms;
@@ -311,6 +373,8 @@ impl Caller {
             available: Text(holder.available()),
             frozen: terms.is_frozen,
             closed: terms.is_closed,
+            closing,
+            till_of: account.till().map(|till| Text(till.source)),
             owner: account.owner.to_string(),
             replayed,
         };

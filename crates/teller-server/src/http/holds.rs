@@ -3,16 +3,23 @@
 use std::{pin::pin, time::Duration};
 
 use axum::{http::StatusCode, response::Response};
-use futures_util::future::{Either, select};
+use futures_util::{
+    StreamExt,
+    future::{Either, select},
+    stream,
+};
 use kedge_events::decode_metadata;
-use kedge_ledger::{AccountId, Amount, Currency, Leg, MAX_STEPS, Reference, ScopedKey};
+use kedge_ledger::{
+    AccountId, Amount, Currency, KeyedRequest, Leg, MAX_STEPS, OrderId, Reference, ScopedKey, Step,
+    Timestamp,
+};
 use kedge_service::{Arrival, Hold, Mark, Naming, Selection};
 use kedge_teller::{
     Answer, Capture, Ending, FullId, HoldId, HoldReport, Marked, Status, Task, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{
     Caller, Problem,
@@ -29,6 +36,8 @@ const MAX_LIFETIME_S: u64 = 366 * 24 * 3600;
 /// How long a read waits for a capture's payees before it also searches the payer's statement.
 const PAYEE_PATIENCE: Duration = Duration::from_secs(1);
 const PAGE_LINES: u32 = 1024;
+/// The most holds of a list whose requests are read at once.
+const PLACINGS_AT_ONCE: usize = 16;
 
 write_request! {
     struct HoldRequest {
@@ -81,16 +90,28 @@ struct HoldView<'a> {
     captured: Option<Text<Amount>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     capture: Option<Text<Marked<FullId>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reference: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    metadata: Option<Value>,
+    /// Whether the request that placed it could not be read.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_partial: bool,
     #[serde(flatten)]
     written: Option<Written>,
 }
 
 #[derive(Serialize)]
 struct Written {
-    #[serde(skip_serializing_if = "Option::is_none")]
-    metadata: Option<Value>,
     is_final: bool,
     replayed: bool,
+}
+
+/// What the request that placed a hold said.
+struct Placing {
+    leg: Leg,
+    expires: Timestamp,
+    metadata: Vec<u8>,
 }
 
 #[derive(Serialize)]
@@ -119,7 +140,8 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
         let leg = Leg { payer: id.scope, payee, currency, amount, reference };
         Ok(Task::hold(leg, (now, Duration::from_secs(lifetime_s)), keyed.clone())?)
     };
-    caller.show_written(transfer_in(caller.write_to(id, (&names, &[to]), make).await?)).await
+    let transfer = transfer_in(caller.write_to(id, (&names, &[to]), make).await?);
+    caller.show_written(transfer, request.reference.unwrap_or_default().0).await
 }
 
 pub(super) async fn capture(mut caller: Caller) -> Result<Response, Problem> {
@@ -153,7 +175,7 @@ pub(super) async fn release(mut caller: Caller) -> Result<Response, Problem> {
     let hold = caller.hold_in_path().await?;
     let id = ScopedKey { scope: hold.payer, key: keyed.key };
     let answer = caller.write(id, Ok(Task::release(hold, keyed)?)).await?;
-    caller.show_written(transfer_in(answer)).await
+    caller.show_written(transfer_in(answer), Reference::default()).await
 }
 
 pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
@@ -171,11 +193,15 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     };
     let (HoldReport::Live(Hold { currency, .. }) | HoldReport::Ended { currency, .. }) = *report;
     let known = caller.currencies_for([currency].into_iter()).await?;
+    let deadline = caller.deadline_for_placings();
     let view = match *report {
-        HoldReport::Live(hold) => HoldView::live(&hold, mark, &known),
+        HoldReport::Live(hold) => {
+            HoldView::live(&hold, mark, &known).with(caller.live_placing(hold, deadline).await)
+        }
         HoldReport::Ended { amount, currency, recorded, ending } => {
             let view = HoldView::released(Marked(id, mark), (amount, currency), &known);
-            let view = HoldView { ended_at: Some(rfc_3339(recorded.time)), ..view };
+            let placing = caller.placing(id.hold, Some(recorded.time), deadline).await;
+            let view = HoldView { ended_at: Some(rfc_3339(recorded.time)), ..view.with(placing) };
             match ending {
                 Ending::Released => view,
                 Ending::Expired => HoldView { status: "expired", ..view },
@@ -204,7 +230,11 @@ pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
     };
     let known = caller.currencies_for(page.holds.iter().map(|hold| hold.currency)).await?;
     let mark = caller.app.mark();
-    let holds = page.holds.iter().map(|hold| HoldView::live(hold, mark, &known)).collect();
+    let deadline = caller.deadline_for_placings();
+    let placings = stream::iter(page.holds.clone()).map(|hold| caller.live_placing(hold, deadline));
+    let placings: Vec<_> = placings.buffered(PLACINGS_AT_ONCE).collect().await;
+    let view = |(hold, placing)| HoldView::live(hold, mark, &known).with(placing);
+    let holds = page.holds.iter().zip(placings).map(view).collect();
     let next = page.holds.last().filter(|_| page.more).map(|hold| Text(hold.id.payer));
     let bytes = page.holds.len() * TRANSFER_BYTES;
     Ok(respond(StatusCode::OK, &HoldList { holds, next, more: page.more }, bytes))
@@ -215,6 +245,42 @@ impl Caller {
         let Text(id) = self.path::<Text<Marked<HoldId>>>().await?;
         self.subject(id.0.payer.into()).await?;
         Ok(id.on(self.app.mark())?)
+    }
+
+    /// A hold's state is worth more than what its request said, which may be in a store that is down.
+    fn deadline_for_placings(&self) -> Instant {
+        Instant::now() + self.time_left() / 2
+    }
+
+    /// What the request that placed a hold said, if that can be read by the `deadline`.
+    async fn placing(
+        &self,
+        id: OrderId,
+        ended: Option<Timestamp>,
+        deadline: Instant,
+    ) -> Option<Placing> {
+        if Instant::now() >= deadline {
+            return None;
+        }
+        let client = self.app.client.corroborating().wary();
+        let found = timeout_at(deadline, Box::pin(client.placing_of(id, ended))).await;
+        let KeyedRequest { steps, metadata, .. } = found.ok()?.ok()?.request;
+        steps
+            .into_iter()
+            .find_map(|step| match step {
+                Step::Hold { leg, expires } => Some((leg, expires)),
+                _ => None,
+            })
+            .map(|(leg, expires)| Placing { leg, expires, metadata })
+    }
+
+    /// The hold may have ended since it was read, and another may have been placed where it was.
+    async fn live_placing(&self, hold: Hold, deadline: Instant) -> Option<Placing> {
+        let is_its_own = |Placing { leg, expires, .. }: &Placing| {
+            (leg.payer, leg.payee, leg.amount, *expires)
+                == (hold.payer, hold.payee, hold.amount, hold.expires)
+        };
+        self.placing(hold.id, None, deadline).await.filter(is_its_own)
     }
 
     async fn report(&self, read: Task) -> Result<Box<HoldReport>, Problem> {
@@ -249,8 +315,12 @@ impl Caller {
         }
     }
 
-    /// Shows the hold that a write made or released.
-    async fn show_written(&self, transfer: Transfer) -> Result<Response, Problem> {
+    /// Shows the hold that a write with this `reference` made or released.
+    async fn show_written(
+        &self,
+        transfer: Transfer,
+        reference: Reference,
+    ) -> Result<Response, Problem> {
         let (Status::Done, Some(content)) = (transfer.status, &transfer.content) else {
             return self.show_undone(transfer).await;
         };
@@ -264,13 +334,30 @@ impl Caller {
             (None, None) => return Err(kedge_teller::Failure::KeyReused.into()),
         };
         let Transfer { is_final, replayed, .. } = transfer;
-        let written =
-            Some(Written { metadata: decode_metadata(&content.metadata), is_final, replayed });
-        Ok(respond(StatusCode::OK, &HoldView { written, ..view }, TRANSFER_BYTES))
+        let (reference, metadata) = (reference.note(), decode_metadata(&content.metadata));
+        let written = Some(Written { is_final, replayed });
+        Ok(respond(
+            StatusCode::OK,
+            &HoldView { reference, metadata, written, ..view },
+            TRANSFER_BYTES,
+        ))
     }
 }
 
 impl<'a> HoldView<'a> {
+    fn with(self, placing: Option<Placing>) -> Self {
+        let Some(Placing { leg, expires, metadata }) = placing else {
+            return Self { is_partial: true, ..self };
+        };
+        Self {
+            to: Some(Text(leg.payee)),
+            expires_at: Some(rfc_3339(expires)),
+            reference: leg.reference.note(),
+            metadata: decode_metadata(&metadata),
+            ..self
+        }
+    }
+
     fn live(hold: &Hold, mark: Option<Mark>, known: &'a Currencies) -> Self {
         let id = Marked(HoldId { payer: hold.payer, hold: hold.id }, mark);
         Self {
@@ -297,6 +384,9 @@ impl<'a> HoldView<'a> {
             ended_at: None,
             captured: None,
             capture: None,
+            reference: None,
+            metadata: None,
+            is_partial: false,
             written: None,
         }
     }

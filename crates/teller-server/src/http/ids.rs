@@ -205,8 +205,11 @@ impl Caller {
     }
 
     /// The record that took a nonce, if it is still kept.
-    pub(super) async fn debit(&self, order: OrderId) -> Result<Option<Recorded>, Problem> {
-        Ok(claimed_leg(Box::pin(self.app.client.order(order)).await.map_err(Into::into))?)
+    async fn debit(&self, order: OrderId) -> Result<Option<Recorded>, Problem> {
+        match claimed_leg(Box::pin(self.app.client.order(order)).await.map_err(Into::into)) {
+            Err(kedge_events::Error::NotKept) => Ok(None),
+            found => Ok(found?),
+        }
     }
 
     pub(super) async fn known_as_of(&self, it: &Recorded) -> Result<Arc<Currencies>, Problem> {

@@ -142,7 +142,8 @@ async fn with_debit(
             debit.replayed = false;
             // Its claim cannot be checked without that shard.
             let claim = debit.content.as_mut().filter(|it| it.refund_of().is_some());
-            claim.into_iter().for_each(Content::deny_refund);
+            claim.into_iter().for_each(Content::doubt_refund);
+            caller.name_dealer(&mut debit).await?;
             let known = caller.known_for(currencies_of(&debit), slice::from_ref(&debit)).await?;
             Err(problem.with_transfer(debit, known))
         }

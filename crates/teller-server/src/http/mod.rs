@@ -14,6 +14,7 @@ mod own_clock;
 mod places;
 mod problem;
 mod reads;
+mod refund_claims;
 mod refunds;
 mod statements;
 mod transfers;
@@ -111,6 +112,10 @@ pub(crate) fn routes(app: Arc<App>) -> Router {
         .route("/v1/currencies", guarded("listCurrencies", Read, accounts::currencies))
         .route("/v1/accounts", guarded("createAccount", Open, accounts::open))
         .route("/v1/accounts/{id}", guarded("getAccount", Read, accounts::read).merge(update))
+        .route(
+            "/v1/accounts/{id}/metadata",
+            guarded("getAccountMetadata", Read, accounts::metadata),
+        )
         .route("/v1/accounts/{id}/holds", guarded("listHolds", Read, holds::list))
         .route("/v1/accounts/{id}/statement", guarded("getStatement", Read, statements::read))
         .route("/v1/accounts/{id}/keys/{*key}", key_in_path)

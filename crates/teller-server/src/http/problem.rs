@@ -9,7 +9,7 @@ use axum::{
 use kedge_client::Error;
 use kedge_ledger::AccountName;
 use kedge_service::{Cursor, Naming, Refusal};
-use kedge_teller::{Failure, InvalidPayment, Transfer};
+use kedge_teller::{Failure, InvalidPayment, Transfer, Unrefundable};
 use serde::{Serialize, Serializer};
 
 use super::{respond, views::TransferView, writes::Names};
@@ -38,6 +38,8 @@ enum Extra {
     Kept(Cursor),
     /// The payee that cannot be paid.
     Payee(Naming),
+    /// Why a leg cannot be refunded.
+    Condition(Unrefundable),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, strum::IntoStaticStr, strum::VariantNames)]
@@ -72,6 +74,8 @@ pub(super) enum Reason {
     CannotFund,
     PartlyReturned,
     UnsupportedEncoding,
+    LenderUnknown,
+    WrongLender,
 }
 
 impl Reason {
@@ -94,6 +98,8 @@ impl Reason {
             | Self::ExceedsRefundable
             | Self::NotCredited
             | Self::NotRefundable
+            | Self::LenderUnknown
+            | Self::WrongLender
             | Self::CannotFund
             | Self::PartlyReturned => StatusCode::CONFLICT,
             Self::Overloaded | Self::DestinationBusy => StatusCode::TOO_MANY_REQUESTS,
@@ -225,7 +231,10 @@ impl From<Failure> for Problem {
             Failure::ExceedsHold(_) => Reason::ExceedsHold,
             Failure::ExceedsRefundable(_) => Reason::ExceedsRefundable,
             Failure::NotCredited => Reason::NotCredited,
-            Failure::NotRefundable => Reason::NotRefundable,
+            Failure::NotRefundable(why) => {
+                let extra = Some(Box::new(Extra::Condition(why)));
+                return Self { extra, ..Self::new(Reason::NotRefundable, why) };
+            }
             Failure::CannotFund(_) | Failure::NoLender => Reason::CannotFund,
             Failure::Unavailable(Some(refusal @ Refusal::NeedsOperator)) => {
                 return Error::Refused(refusal).into();
@@ -285,13 +294,15 @@ impl Serialize for Problem {
             transfer: Option<TransferView<'a>>,
             #[serde(skip_serializing_if = "Option::is_none")]
             from: Option<String>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            condition: Option<&'static str>,
         }
 
         let reason: &str = self.reason.into();
         let (transfer, from) = match self.extra.as_deref() {
             Some(Extra::Transfer(it, known)) => (Some(TransferView::new(it, known)), None),
             Some(Extra::Kept(cursor)) => (None, Some(cursor.to_string())),
-            Some(Extra::Payee(_)) | None => (None, None),
+            Some(Extra::Payee(_) | Extra::Condition(_)) | None => (None, None),
         };
         let view = View {
             r#type: format!("urn:kedge:problem:{reason}"),
@@ -308,6 +319,10 @@ impl Serialize for Problem {
             leg: self.leg,
             transfer,
             from,
+            condition: match self.extra.as_deref() {
+                Some(Extra::Condition(why)) => Some(why.into()),
+                _ => None,
+            },
         };
         view.serialize(serializer)
     }

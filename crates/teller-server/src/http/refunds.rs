@@ -13,7 +13,7 @@ use kedge_ledger::{AccountId, Amount, Key, MAX_STEPS, OrderId, Record, Reference
 use kedge_service::{Cursor, Refusal, Selection};
 use kedge_teller::{
     Answer, Call, Failure, FoundLeg, FullId, LegId, Marked, Refund, Status, Task, Transfer,
-    TransferId, WaitFor,
+    TransferId, Unrefundable, WaitFor,
 };
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -259,7 +259,7 @@ impl Caller {
     ) -> Result<FoundLeg, Problem> {
         let found = match id.id {
             TransferId::Nonce(transfer) => self.run(find(LegId { transfer, position })).await,
-            TransferId::Key(_) => Err(Failure::NotRefundable.into()),
+            TransferId::Key(_) => Err(Failure::from(Unrefundable::LegNotPaid).into()),
         };
         match found {
             Ok(Answer::Leg(leg)) if parties(&leg).iter().any(|&it| self.permit.covers(it)) => {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use axum::{http::StatusCode, response::Response};
+use kedge_client::Figure;
 use kedge_ledger::{AccountId, Amount, Currency, Delivery, Receipt, Record, Transfer};
 use kedge_service::{Cursor, Line, List, Page, Selection};
 use kedge_teller::{Answer, Call, FullId, Marked, Task, Till};
@@ -44,6 +45,8 @@ struct StatementView<'a> {
     currency: Option<&'a str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     brought_forward: Option<Text<Amount>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    funds_brought_forward: Option<Text<Amount>>,
     begins_at_restore: bool,
     lines: Vec<LineView>,
     next: String,
@@ -55,12 +58,17 @@ struct LineView {
     kind: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     transfer: Option<Text<Marked<FullId>>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    leg_id: Option<Text<Marked<FullId>>>,
     from: Text<AccountId>,
     to: Text<AccountId>,
     amount: Text<Amount>,
     #[serde(skip_serializing_if = "Option::is_none")]
     reference: Option<String>,
-    balance: Text<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    balance: Option<Text<Amount>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    funds: Option<Text<Amount>>,
     time: String,
     is_final: bool,
 }
@@ -81,8 +89,8 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     let client = &caller.app.client;
     // An account keeps its currency, so the two are read at once.
     let (holder, first) =
-        tokio::join!(caller.holder(account), read_part(&caller, account, selection, from, limit));
-    let (currency, Part { mut page, mut brought_forward }) =
+        tokio::join!(caller.customer(account), read_part(&caller, account, selection, from, limit));
+    let (currency, Part { mut page, mut brought_forward, mut figure }) =
         (holder?.account.terms.currency, first?);
     let known = caller.currencies_for([currency].into_iter()).await?;
     for _ in 1..MAX_PAGES {
@@ -100,15 +108,30 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
             true => part.brought_forward.or(brought_forward),
             false => brought_forward.or(part.brought_forward),
         };
+        if part.figure == Figure::Funds {
+            figure = Figure::Funds;
+        }
         page.items.extend(part.page.items);
         (page.next, page.more) = (part.page.next, part.page.more);
     }
-    let (lines, brought_forward) = (page.items, brought_forward.map(Text));
+    let (mut lines, (brought_forward, funds_brought_forward)) =
+        (page.items, figure.split(brought_forward.map(Text)));
+    for line in &mut lines {
+        (line.balance, line.funds) = figure.split(line.balance);
+    }
     let begins_at_restore =
         selection.has_beginning(from, page.more) && client.genesis().is_restored();
     let (next, more, bytes) = (page.next.to_string(), page.more, lines.len() * TRANSFER_BYTES);
     let currency = known.code(currency);
-    let view = StatementView { currency, brought_forward, begins_at_restore, lines, next, more };
+    let view = StatementView {
+        currency,
+        brought_forward,
+        funds_brought_forward,
+        begins_at_restore,
+        lines,
+        next,
+        more,
+    };
     Ok(respond(StatusCode::OK, &view, bytes))
 }
 
@@ -126,6 +149,8 @@ fn own_cursor(caller: &Caller, account: AccountId, text: &str) -> Result<Cursor,
 struct Part {
     page: Page<LineView, Cursor>,
     brought_forward: Option<Amount>,
+    /// What its amounts are to be called.
+    figure: Figure,
 }
 
 async fn read_part(
@@ -138,12 +163,16 @@ async fn read_part(
     let client = &caller.app.client;
     let page = client.corroborating().selected_statement(account, selection, from, limit).await?;
     let brought_forward = client.brought_forward(account, selection, from, &page).await?;
-    let (helpers, mark) = (helpers_in(caller, account, &page.items).await?, caller.app.mark());
+    let (helpers, figure) = tokio::join!(
+        helpers_in(caller, account, &page.items),
+        Box::pin(client.figure_on(account, selection, &page.items)),
+    );
+    let (helpers, figure, mark) = (helpers?, figure?, caller.app.mark());
     let mut items = Vec::new();
     for (line, id) in page.items.iter().zip(caller.ids_of(account, &page.items).await?) {
         items.extend(LineView::new(account, id.map(|id| Marked(id, mark)), &helpers, line));
     }
-    Ok(Part { page: Page { items, next: page.next, more: page.more }, brought_forward })
+    Ok(Part { page: Page { items, next: page.next, more: page.more }, brought_forward, figure })
 }
 
 /// Holds and tills are accounts in their customer's bucket, and keep their role for good.
@@ -207,11 +236,13 @@ impl LineView {
         Some(Self {
             kind,
             transfer: id.map(Text),
+            leg_id: id.map(Text),
             from: Text(transfer.payer),
             to: Text(transfer.payee),
             amount: Text(transfer.amount),
             reference: transfer.reference.note(),
-            balance: Text(balance),
+            balance: Some(Text(balance)),
+            funds: None,
             time: rfc_3339(recorded.time),
             is_final: recorded.anchored.is_some(),
         })

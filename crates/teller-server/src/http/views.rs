@@ -1,8 +1,10 @@
 //! A transfer as callers see it.
 
 use kedge_events::decode_metadata;
-use kedge_ledger::{AccountId, Amount, Decline};
-use kedge_teller::{Content, FullId, HoldId, LegStatus, Marked, Status, Transfer, TransferId};
+use kedge_ledger::{AccountId, Amount, Decline, OrderId};
+use kedge_teller::{
+    Content, FullId, HoldId, Kind, LegStatus, Marked, Status, Transfer, TransferId,
+};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
 
@@ -37,6 +39,8 @@ pub(super) struct TransferView<'a> {
     hold: Option<Text<Marked<HoldId>>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     refund_of: Option<Text<Marked<FullId>>>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    refund_unknown: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     legs: Option<Legs<'a>>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -47,10 +51,14 @@ struct Legs<'a> {
     transfer: &'a Transfer,
     known: &'a Currencies,
     is_mixed: bool,
+    /// The id of the first leg, if later ones follow it with the next nonces.
+    first: Option<FullId>,
 }
 
 #[derive(Serialize)]
 struct LegView<'a> {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    leg_id: Option<Text<Marked<FullId>>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     from: Option<Text<AccountId>>,
     to: Text<AccountId>,
@@ -87,10 +95,13 @@ impl<'a> TransferView<'a> {
         let refund_of = refunded.map(|(leg, block)| {
             FullId::new(TransferId::Nonce(leg), known.rebuilds.behind(block, leg.payer))
         });
+        let id = FullId::new(id, known.rebuilds.behind_seen(block, id.payer()));
+        let is_split = !is_mixed && kind != Some(Kind::Update) && transfer.legs.len() > 1;
+        let first = is_split.then_some(id);
         Self {
             key: None,
             http_status: None,
-            id: Text(Marked(FullId::new(id, known.rebuilds.behind_seen(block, id.payer())), mark)),
+            id: Text(Marked(id, mark)),
             kind: kind.map(Into::into),
             status: status_word(status),
             reason,
@@ -103,7 +114,8 @@ impl<'a> TransferView<'a> {
                 .and_then(Content::hold)
                 .map(|hold| Text(Marked(HoldId { payer, hold }, mark))),
             refund_of: refund_of.map(|it| Text(Marked(it, mark))),
-            legs: content.is_some().then_some(Legs { transfer, known, is_mixed }),
+            refund_unknown: content.is_some_and(|it| it.is_refund_unknown),
+            legs: content.is_some().then_some(Legs { transfer, known, is_mixed, first }),
             metadata: content.and_then(|content| decode_metadata(&content.metadata)),
         }
     }
@@ -111,9 +123,16 @@ impl<'a> TransferView<'a> {
 
 impl Serialize for Legs<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { transfer, known, is_mixed } = *self;
+        let Self { transfer, known, is_mixed, first } = *self;
+        let leg_id = |index: usize| {
+            let first = first?;
+            let TransferId::Nonce(order) = first.id else { return None };
+            let id = TransferId::Nonce(OrderId { nonce: order.nonce.plus(index as u64), ..order });
+            Some(Text(Marked(FullId { id, ..first }, transfer.mark)))
+        };
         let legs = transfer.content.iter().flat_map(|content| content.legs()).enumerate();
         serializer.collect_seq(legs.map(|(index, leg)| LegView {
+            leg_id: leg_id(index),
             from: is_mixed.then_some(Text(leg.payer)),
             to: Text(leg.payee),
             amount: Text(leg.amount),

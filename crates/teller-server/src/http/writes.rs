@@ -1,14 +1,11 @@
 //! What every write shares: its key, its wait, the accounts that it names, and its answer.
 
-use std::{pin::pin, slice, sync::Arc, time::Duration};
+use std::{slice, sync::Arc, time::Duration};
 
 use axum::{http::StatusCode, response::Response};
-use kedge_events::{Claim, Tally};
-use kedge_ledger::{AccountId, AccountName, Currency, Key, ScopedKey, ShardId};
-use kedge_service::{Naming, Recorded};
-use kedge_teller::{
-    Answer, Call, Content, Failure, Kind, Status, Task, Transfer, WaitFor, pays_back,
-};
+use kedge_ledger::{AccountId, AccountName, Currency, Key, ScopedKey};
+use kedge_service::Naming;
+use kedge_teller::{Answer, Call, Failure, Status, Task, Transfer, WaitFor};
 use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
@@ -23,7 +20,7 @@ use super::{
 use crate::{Action, directory::Currencies};
 
 /// How long a call whose time is up still waits for what its answer needs.
-const GRACE: Duration = Duration::from_millis(250);
+pub(super) const GRACE: Duration = Duration::from_millis(250);
 
 /// Declares the body of a write, with the fields that they all have. Serde cannot both flatten a
 /// struct and refuse unknown fields.
@@ -233,11 +230,17 @@ impl Caller {
             Answer::Unfinished(mut transfer) => {
                 // The outcome so far is worth more than the reason why its leg cannot be read.
                 _ = self.check_refund(&mut transfer).await;
+                Box::pin(self.name_dealer(&mut transfer)).await?;
                 let currencies =
                     self.known_for(currencies_of(&transfer), slice::from_ref(&transfer)).await?;
                 Err(Problem::unfinished(transfer, currencies))
             }
             Answer::Failed(failure) => Err(failure.into()),
+            Answer::Transfer(mut it)
+                if it.content.as_ref().is_some_and(|it| it.kind().is_some()) =>
+            {
+                Box::pin(self.name_dealer(&mut it)).await.map(|()| Answer::Transfer(it))
+            }
             answer => Ok(answer),
         }
     }
@@ -294,57 +297,6 @@ impl Caller {
             checked => checked?,
         }
         self.show_with(StatusCode::OK, &transfer).await
-    }
-
-    /// Finds the leg that `transfer` claims to refund, unless that is known.
-    async fn check_refund(&self, transfer: &mut Transfer) -> Result<(), Problem> {
-        if let (Some(content), None) = (&mut transfer.content, transfer.refunded_block)
-            && (content.refund_of().is_some() || content.kind() == Some(Kind::Refund))
-        {
-            match self
-                .in_time(Box::pin(self.leg_refunded_by(content, transfer.block.shard)))
-                .await?
-            {
-                Some(leg) => transfer.refunded_block = Some(leg.block()),
-                None => content.deny_refund(),
-            }
-        }
-        Ok(())
-    }
-
-    /// A payer that signs for itself can call any payment a refund.
-    async fn leg_refunded_by(
-        &self,
-        content: &Content,
-        shard: ShardId,
-    ) -> Result<Option<Recorded>, Problem> {
-        let Some((id, payment)) = content.refund_of().zip(content.legs().next()) else {
-            return Ok(None);
-        };
-        let leg = self.debit(id).await?;
-        let Some(leg) = leg.filter(|leg| pays_back(payment, &leg.record)) else { return Ok(None) };
-        if let Some((payment, position)) = content.paid_refund()
-            && !self.counts_as_refund(&Claim { leg, payment, shard, position }).await?
-        {
-            return Ok(None);
-        }
-        self.known_as_of(&leg).await?;
-        Ok(Some(leg))
-    }
-
-    /// A former home of the payee may be down. A list that is whole without it then decides.
-    async fn counts_as_refund(&self, claim: &Claim) -> Result<bool, Problem> {
-        let client = self.app.client.with_timeout(self.time_left().max(GRACE));
-        let tallies = [Tally::default(), Tally::default()];
-        let mut verdict = pin!(tallies[0].counts(&client, claim));
-        let early = timeout(self.time_left() / 2, &mut verdict).await;
-        if let Ok(Ok(counts)) = early {
-            return Ok(counts);
-        }
-        if tallies[1].counts_at_home(&client, claim).await? {
-            return Ok(true);
-        }
-        Ok(if let Ok(failed) = early { failed? } else { verdict.await? })
     }
 
     /// Shows the outcome of a write.

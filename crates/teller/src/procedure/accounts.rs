@@ -1,5 +1,7 @@
 //! Opening accounts by name, and changing them.
 
+use std::{io, time::Duration};
+
 use borsh::BorshSerialize;
 use kedge_ledger::{
     AccountId, AccountName, Amount, Currency, Digest, KeyedRequest, PublicKey, Reference,
@@ -48,13 +50,22 @@ pub struct Change {
 }
 
 /// An overdraft limit.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CreditLine {
     /// How far the account may overdraw.
     pub amount: Amount,
-    /// The account that lends the money and gets it back, if there is one. It is no part of the digest.
-    #[borsh(skip)]
+    /// The account that lends the money or gets it back, if there is one.
     pub lender: Option<AccountId>,
+    /// The lender that the caller asked for, if it did.
+    pub named: Option<AccountId>,
+}
+
+/// A lender that the teller found is no part of what the caller asked for.
+impl BorshSerialize for CreditLine {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.amount.serialize(writer)?;
+        self.named.map_or(Ok(()), |it| it.serialize(writer))
+    }
 }
 
 /// The name for a caller's text. That is ASCII, which has only one spelling, and needs no escape in a path.
@@ -166,7 +177,7 @@ async fn update(
 async fn set_limit(
     desk: &Desk,
     (id, digest): (ScopedKey, Digest),
-    CreditLine { amount, lender }: CreditLine,
+    CreditLine { amount, lender, .. }: CreditLine,
     (reopens, metadata): (bool, &[u8]),
     with_till: impl Fn(Option<AccountId>) -> KeyedRequest,
 ) -> Result<Transfer, Halt> {
@@ -175,10 +186,10 @@ async fn set_limit(
     };
     let currency = desk.account(id.scope).await?.account.terms.currency;
     let till = Till { source, is_for_credit: true };
-    let errand = Errand { id, digest, till, currency, reference: Reference::default(), metadata };
+    let (reference, lifetime) = (Reference::default(), Duration::MAX);
+    let errand = Errand { id, digest, till, currency, reference, metadata, lifetime };
     let need = || async {
-        let [borrower, funds] = desk.accounts([id.scope, source].map(Into::into)).await?;
-        let borrower = borrower.ok_or(Failure::NoSuchAccount(id.scope))?.account;
+        let borrower = desk.account(id.scope).await?.account;
         if !desk.custodian().is_ok_and(|custodian| borrower.obeys(custodian)) {
             return Err(Failure::NotAllowed(id.scope));
         }
@@ -186,10 +197,7 @@ async fn set_limit(
         if need != Amount::ZERO && borrower.terms.is_closed && !reopens {
             return Err(Failure::NoSuchPayee(id.scope));
         }
-        // A racing change may first take back what is lent. Where a short till would use up the
-        // key, bring the whole limit if it is there.
-        let has_all = funds.is_some_and(|it| it.account.can_pay(currency, amount).is_ok());
-        Ok(if has_all && !desk.is_strict { amount } else { need })
+        Ok(need)
     };
     errand.run(desk, need, |till| with_till(Some(till))).await
 }

@@ -18,11 +18,8 @@ impl Task {
 }
 
 async fn cancel(desk: Desk, id: ScopedKey) -> Result<Answer, Halt> {
-    // Below level 4, a shard lets any officer use up any account's keys.
-    let may_try = desk.is_strict || desk.signs_for(&desk.account(id.scope).await?).await;
-    let Task(first) = if may_try { Task::cancel(id) } else { Task::recall_content(id) };
-    let outcome = match desk.transfer(first).await {
-        Err(Halt::Failed(Failure::NotFound | Failure::NotOwner(_))) => {
+    let outcome = match desk.transfer(Task::cancel(id).0).await {
+        Err(Halt::Failed(Failure::NotOwner(_))) => {
             let twin = desk.twin_of(id).ok_or(Failure::NotOwner(id.scope))?;
             outcome_by_twin(id, desk.transfer(Task::cancel(twin).0).await)
         }

@@ -46,8 +46,8 @@ pub(super) struct Desk {
     pub(super) wait_for: WaitFor,
     /// When the procedure began, by the teller's wall clock.
     pub(super) began: Timestamp,
-    /// Whether the ledger has the rules of [`Level::STRICT`].
-    pub(super) is_strict: bool,
+    /// The ledger's level when the procedure began.
+    pub(super) level: Level,
     custodian: Option<(PublicKey, Range<u64>)>,
     shards: usize,
     /// How long keys and records are waited for, if the procedure has so long.
@@ -60,6 +60,8 @@ struct Tray {
     order: Option<Order>,
     answers: Option<Answers>,
     is_late: bool,
+    /// When those answers came, by the teller's wall clock.
+    now: Timestamp,
     /// A payer whose signer the procedure wants to know, and then that signer.
     payer: Option<AccountId>,
     signer: Option<PublicKey>,
@@ -80,12 +82,11 @@ impl Desk {
         (shards, level): (usize, Level),
         began: Timestamp,
     ) -> Self {
-        let is_strict = level >= Level::STRICT;
         Self {
             tray: Arc::default(),
             wait_for,
             began,
-            is_strict,
+            level,
             custodian,
             shards,
             patience: Duration::MAX,
@@ -97,8 +98,18 @@ impl Desk {
         self.tray().order.take().expect("a procedure waits only for its desk")
     }
 
-    pub(super) fn deliver(&self, answers: Answers, is_late: bool) {
-        *self.tray() = Tray { answers: Some(answers), is_late, ..Tray::default() };
+    pub(super) fn deliver(&self, answers: Answers, now: Timestamp, is_late: bool) {
+        *self.tray() = Tray { answers: Some(answers), is_late, now, ..Tray::default() };
+    }
+
+    /// The time by the teller's wall clock.
+    pub(super) fn now(&self) -> Timestamp {
+        self.tray().now.max(self.began)
+    }
+
+    /// Whether the procedure's time is up.
+    pub(super) fn is_late(&self) -> bool {
+        self.tray().is_late
     }
 
     /// Answers [`signs_for`](Self::signs_for), if that is what the procedure waits for.
@@ -274,7 +285,7 @@ impl Desk {
                 }
             }
             match obstacle {
-                Some(Failure::Unavailable(_)) if !self.tray().is_late => patience *= 2,
+                Some(Failure::Unavailable(_)) if !self.is_late() => patience *= 2,
                 other => return Err(other.unwrap_or(Failure::Refused(Refusal::NotKept))),
             }
         }

@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_ledger::{
-    Account, AccountId, AccountName, Amount, Digest, Key, Leg, Reference, ScopedKey, ShardId, Step,
+    AccountId, AccountName, Amount, Digest, Key, Leg, Reference, ScopedKey, ShardId, Step,
     Timestamp,
 };
 use kedge_service::{Catalog, CatalogReply, Holder, MAX_BULK, Reply, Request, Till};
@@ -95,8 +95,7 @@ async fn give_back(
     if amount == Amount::ZERO || !account.obeys(desk.custodian()?) || account.terms.is_frozen {
         return Err(Failure::CannotFund(payer).into());
     }
-    let takes = if desk.is_strict { Account::could_take } else { Account::takes };
-    if !source.is_some_and(|it| takes(&it.account, currency)) {
+    if !source.is_some_and(|it| it.account.could_take(currency)) {
         return Err(Failure::NoSuchPayee(payee).into());
     }
     // Tellers that come at once meet on one key.

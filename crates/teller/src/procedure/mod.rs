@@ -27,9 +27,10 @@ use kedge_ledger::{Key, Seen, Timestamp};
 use self::desk::{Desk, Halt, Order};
 pub use self::{
     accounts::{Change, CreditLine, NewAccount, account_name},
+    exchanges::EXCHANGE_LIFETIME,
     holds::{Capture, Ending, HoldId, HoldReport},
     leftovers::Leftovers,
-    refunds::{FoundLeg, LegId, MAX_REFUNDS, Refund, Refunds},
+    refunds::{FoundLeg, LegId, MAX_REFUNDS, Refund, Refunds, Unrefundable},
 };
 use crate::{
     Answer, Answers, CallId, Failure, InvalidPayment, Task, Teller, Time, WaitFor,
@@ -149,7 +150,7 @@ impl Teller {
     fn resume(&mut self, id: ItemId, answers: Answers) {
         let mut running = self.procedures.remove(&id).expect("it waits for its call");
         running.has_written |= answers.may_have_written();
-        running.desk.deliver(answers, self.now >= running.expires);
+        running.desk.deliver(answers, self.wall_clock, self.now >= running.expires);
         self.proceed(id, running);
     }
 

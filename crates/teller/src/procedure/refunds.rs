@@ -25,12 +25,43 @@ use crate::{
 /// The most refunds of one leg, counting those that were declined.
 pub const MAX_REFUNDS: usize = 1000;
 
+/// Why a leg can never be refunded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum Unrefundable {
+    /// Its request moved no money.
+    #[error("that transfer was declined or cancelled, or paid nobody")]
+    LegNotPaid,
+    /// Its payee did not take it.
+    #[error("that leg came back to its payer")]
+    LegReturned,
+    /// It is a refund.
+    #[error("that transfer is a refund itself")]
+    LegIsRefund,
+    /// It is one side of an exchange.
+    #[error("that leg is one side of an exchange, and the other side was paid too")]
+    LegInExchange,
+    /// It is the ledger's own bookkeeping.
+    #[error("that transfer only moved money into or out of a hold, a till or a credit line")]
+    LegIsInternal,
+    /// Its list is full.
+    #[error("that leg has {MAX_REFUNDS} refunds already")]
+    TooManyRefunds,
+}
+
+impl From<Unrefundable> for Failure {
+    fn from(why: Unrefundable) -> Self {
+        Self::NotRefundable(why)
+    }
+}
+
 /// Names one leg of a transfer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LegId {
     /// Any of the transfer's legs.
     pub transfer: OrderId,
-    /// The position of the one that is meant. A transfer with one leg needs none.
+    /// The position of the one that is meant. Without it, that is the leg with this id, unless
+    /// it is the first of several.
     pub position: Option<u8>,
 }
 
@@ -41,8 +72,8 @@ pub struct FoundLeg {
     pub payment: kedge_ledger::Transfer,
     /// Its record on the payer's shard.
     pub debit: Recorded,
-    /// A refund's leg is not, nor is a teller's payment into or out of a till.
-    is_refundable: bool,
+    /// Why it cannot be refunded, wherever its money is.
+    obstacle: Option<Unrefundable>,
     /// In an exchange, the debit of the other leg, which must have come back.
     counterpart: Option<Record>,
 }
@@ -125,7 +156,7 @@ async fn list(desk: &Desk, leg: &FoundLeg) -> Result<Answer, Halt> {
     let mut refunds = Refunds::of(leg);
     match leg.credit(desk).await {
         Ok(since) => refunds.read_on(desk, leg, since).await?,
-        Err(Failure::NotRefundable | Failure::NotCredited) => refunds.refundable = Amount::ZERO,
+        Err(Failure::NotRefundable(_) | Failure::NotCredited) => refunds.refundable = Amount::ZERO,
         Err(failure) => return Err(failure.into()),
     }
     Ok(Answer::Refunds(Box::new(refunds)))
@@ -144,19 +175,28 @@ async fn find(desk: Desk, LegId { transfer, position }: LegId) -> Result<Answer,
         None => (None, vec![recorded.record]),
     };
     let record = match (position, &legs[..]) {
+        // The first leg's id is also that of the whole transfer. Each later leg has one of its own.
+        (None, [_, later @ ..]) if later.contains(&recorded.record) => Some(&recorded.record),
         (None, [_, _, ..]) => return Err(Failure::WhichLeg.into()),
         (position, legs) => legs.get(usize::from(position.unwrap_or(0))),
     };
     let Some((&record, Some(Order::Pay(payment)))) = record.map(|it| (it, it.order())) else {
         return Err(Failure::NoSuchLeg.into());
     };
-    let is_refundable = matches!(kind, None | Some(Kind::Sweep | Kind::Capture | Kind::Exchange))
-        && !matches!(record, Record::Declined(..))
-        && payment.payer != payment.payee
-        && !(may_serve_a_till && has_a_till(&desk, [payment.payer, payment.payee]).await?);
+    let parties = [payment.payer, payment.payee];
+    let obstacle = match kind {
+        _ if matches!(record, Record::Declined(..)) => Some(Unrefundable::LegNotPaid),
+        _ if payment.payer == payment.payee => Some(Unrefundable::LegNotPaid),
+        Some(Kind::Refund) => Some(Unrefundable::LegIsRefund),
+        None | Some(Kind::Sweep | Kind::Capture | Kind::Exchange) => {
+            let is_internal = may_serve_a_till && has_a_till(&desk, parties).await?;
+            is_internal.then_some(Unrefundable::LegIsInternal)
+        }
+        Some(_) => Some(Unrefundable::LegIsInternal),
+    };
     let debit = Recorded { record, ..recorded };
     let counterpart = legs.into_iter().find(|&it| it != record && kind == Some(Kind::Exchange));
-    Ok(Answer::Leg(Box::new(FoundLeg { payment, debit, is_refundable, counterpart })))
+    Ok(Answer::Leg(Box::new(FoundLeg { payment, debit, obstacle, counterpart })))
 }
 
 fn digest_of(
@@ -215,17 +255,17 @@ async fn pay_back(desk: Desk, refund: Refund, keyed: Keyed) -> Result<Transfer, 
 impl FoundLeg {
     /// The block that credited it. A leg in flight may yet come back, and would then be repaid twice.
     async fn credit(&self, desk: &Desk) -> Result<(ShardId, Height), Failure> {
-        if !self.is_refundable {
-            return Err(Failure::NotRefundable);
+        if let Some(obstacle) = self.obstacle {
+            return Err(obstacle.into());
         }
         if let Some(other) = self.counterpart
             && !has_come_back(desk, other).await?
         {
-            return Err(Failure::NotRefundable);
+            return Err(Unrefundable::LegInExchange.into());
         }
         let last = arrival_of(desk, self.debit.record).await?.unwrap_or(self.debit);
         if is_return(&last) {
-            return Err(Failure::NotRefundable);
+            return Err(Unrefundable::LegReturned.into());
         }
         Ok((last.shard, last.place.height))
     }
@@ -375,7 +415,7 @@ impl Refunds {
             return Err(Failure::ExceedsRefundable(self.refundable));
         }
         if self.all.len() >= MAX_REFUNDS {
-            return Err(Failure::NotRefundable);
+            return Err(Unrefundable::TooManyRefunds.into());
         }
         Ok(amount)
     }

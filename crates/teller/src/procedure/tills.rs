@@ -3,8 +3,7 @@
 //! A request debits only its own bucket. So the other account, the **source**, has a **till** there.
 //! The source first puts in what the request needs, and afterwards gets back what it did not use.
 //! Each request brings its own money. One that still finds its till short is void, so its key stays
-//! free, and it brings the money anew. Below level 4 it is declined instead, so a teller there brings
-//! more, and counts on it for less long.
+//! free, and it brings the money anew.
 //!
 //! All that is in a till is its source's, and whatever is left there [goes back](super::leftovers).
 
@@ -26,10 +25,8 @@ use crate::{
     limits::MAX_TIMEOUT,
 };
 
-/// Below level 4, a call spends money that it finds in a till only if that was sent so lately.
-const CLAIM: Duration = Duration::from_secs(30);
-/// No money is taken for a leftover until it has been in a till for longer.
-pub(super) const LONGEST_STAY: Duration = CLAIM.saturating_add(MAX_TIMEOUT);
+/// No money is taken for a leftover until it has been in a till for longer. Every call ends sooner.
+pub(super) const LONGEST_STAY: Duration = MAX_TIMEOUT.saturating_add(Duration::from_secs(30));
 /// How often one call finds its till short before it tells its caller to try again.
 const MAX_TRIES: u32 = 16;
 
@@ -44,6 +41,8 @@ pub(super) struct Errand<'a> {
     pub(super) reference: Reference,
     /// The caller's, which those payments carry too.
     pub(super) metadata: &'a [u8],
+    /// How long one attempt at the request can take effect. It is then made anew.
+    pub(super) lifetime: Duration,
 }
 
 /// One of an errand's payments into its till.
@@ -66,8 +65,6 @@ impl Errand<'_> {
             Some(outcome) => outcome,
             None => self.write(desk, need, with_till).await,
         };
-        // While the key is free, another attempt with it may count on the money.
-        let is_over = |why: Failure| why == Failure::KeyReused || desk.is_strict;
         match outcome {
             // The till had just what such an exchange has paid out.
             Ok(it) if it.status == Status::Credited => Ok(it),
@@ -75,7 +72,7 @@ impl Errand<'_> {
                 Err(halt) if halt.is_transient() => Err(Halt::Unfinished(Box::new(it))),
                 _ => Ok(it),
             },
-            Err(Halt::Failed(why)) if !why.is_transient() && is_over(why) => {
+            Err(Halt::Failed(why)) if !why.is_transient() => {
                 match self.give_back(desk, None).await {
                     Err(halt) if halt.is_transient() => Err(Failure::Unavailable(None).into()),
                     _ => Err(why.into()),
@@ -95,12 +92,29 @@ impl Errand<'_> {
         for _ in 0..MAX_TRIES {
             let filled = async { self.fill(desk, need().await?).await }.await;
             let till = filled.as_ref().ok().copied();
-            match desk.write_or_replay((self.id, self.digest), filled.map(&with_till)).await {
+            let (asked, made) = ((self.id, self.digest), filled.map(&with_till));
+            let has_time = || self.lifetime < Duration::MAX && !desk.is_late();
+            match desk.within(self.lifetime).write_or_replay(asked, made).await {
                 Err(halt) if till.is_some_and(|till| halt.blames(till)) => {}
+                Err(Halt::Failed(Failure::Unknown | Failure::Unavailable(_))) if has_time() => {}
+                Err(Halt::Unfinished(made)) if has_time() => return self.follow(desk, made).await,
                 outcome => return outcome,
             }
         }
         Err(Failure::Unavailable(None).into())
+    }
+
+    /// Goes on waiting for the request, which has been `made`.
+    async fn follow(self, desk: &Desk, made: Box<Transfer>) -> Result<Transfer, Halt> {
+        let replayed = made.replayed;
+        match desk.replay(self.id, self.digest).await {
+            Ok(Some(it)) => Ok(Transfer { replayed, ..it }),
+            // Its block has been lost.
+            Ok(None) => Err(Failure::Unknown.into()),
+            Err(Halt::Unfinished(it)) => Err(Halt::Unfinished(Transfer { replayed, ..*it }.into())),
+            Err(Halt::Failed(Failure::Unavailable(_))) => Err(Halt::Unfinished(made)),
+            Err(halt) => Err(halt),
+        }
     }
 
     /// Gives the till, once the money is in it or another attempt has used the caller's key.
@@ -109,9 +123,9 @@ impl Errand<'_> {
         if need == Amount::ZERO {
             return Ok(till);
         }
-        let (mut first, max_age) = (0, if desk.is_strict { LONGEST_STAY } else { CLAIM });
+        let mut first = 0;
         for _ in 0..MAX_TRIES {
-            let Fill { number, mut amount } = self.claim(desk, till, first, max_age).await?;
+            let Fill { number, mut amount } = self.claim(desk, till, first).await?;
             first = number + 1;
             if amount == Amount::ZERO {
                 let payment = self.payment(self.fill_key(number), till, need);
@@ -124,7 +138,7 @@ impl Errand<'_> {
             if amount == Amount::ZERO {
                 continue;
             }
-            if amount < need && desk.is_strict {
+            if amount < need {
                 self.pay_back(desk, till, number, amount).await.map_err(Halt::aside)?;
                 continue;
             }
@@ -166,13 +180,7 @@ impl Errand<'_> {
 
     /// The last fill from number `first` on, if its money is still the errand's, or else the next to
     /// make. It waits for one that is on its way. A fill is made only once those before it are spent.
-    async fn claim(
-        self,
-        desk: &Desk,
-        till: AccountId,
-        first: u32,
-        max_age: Duration,
-    ) -> Result<Fill, Halt> {
+    async fn claim(self, desk: &Desk, till: AccountId, first: u32) -> Result<Fill, Halt> {
         // The stride doubles, so that a key with many spent fills takes few reads.
         let (mut next, mut stride) = (first, 1);
         while stride > 0 {
@@ -183,7 +191,7 @@ impl Errand<'_> {
             }
         }
         if next > first {
-            let amount = self.left_of(desk, till, next - 1, max_age).await?;
+            let amount = self.left_of(desk, till, next - 1).await?;
             if amount != Amount::ZERO {
                 return Ok(Fill { number: next - 1, amount });
             }
@@ -192,13 +200,7 @@ impl Errand<'_> {
     }
 
     /// What the fill with this `number` brought, unless that has gone back to the source.
-    async fn left_of(
-        self,
-        desk: &Desk,
-        till: AccountId,
-        number: u32,
-        max_age: Duration,
-    ) -> Result<Amount, Halt> {
+    async fn left_of(self, desk: &Desk, till: AccountId, number: u32) -> Result<Amount, Halt> {
         let found = self.read_fill(desk, number, WaitFor::Acknowledged).await;
         if found.as_ref().is_err_and(Halt::is_for_old_key) {
             return Ok(Amount::ZERO);
@@ -208,7 +210,7 @@ impl Errand<'_> {
                 self.read_fill(desk, number, WaitFor::Credited).await?
             }
             Some(fill @ Transfer { id: TransferId::Nonce(id), .. }) => {
-                is_in(desk, till, id, max_age).await?.then_some(fill)
+                is_in(desk, till, id).await?.then_some(fill)
             }
             _ => None,
         };
@@ -231,10 +233,10 @@ impl Errand<'_> {
     async fn give_back(self, desk: &Desk, outcome: Option<&Transfer>) -> Result<(), Halt> {
         let name = self.till.name_in(self.id.scope.bucket());
         let [Some(till)] = desk.accounts([name.into()]).await? else { return Ok(()) };
-        let fill = self.claim(desk, till.id, 0, LONGEST_STAY).await?;
+        let fill = self.claim(desk, till.id, 0).await?;
         // An attempt may have passed over a fill that was too old or too small for it.
         for number in fill.number.saturating_sub(MAX_TRIES)..fill.number {
-            let left = self.left_of(desk, till.id, number, LONGEST_STAY).await?;
+            let left = self.left_of(desk, till.id, number).await?;
             if left != Amount::ZERO {
                 self.pay_back(desk, till.id, number, left).await?;
             }
@@ -245,7 +247,7 @@ impl Errand<'_> {
             && let Some(first) = content.records().iter().find_map(|it| it.order())
             && (!replayed
                 || fill.amount != Amount::ZERO
-                || is_in(desk, till.id, first.id(), LONGEST_STAY).await?)
+                || is_in(desk, till.id, first.id()).await?)
         {
             surplus += content.records().iter().map(|it| it.change_to(till.id)).sum::<i128>();
             let legs = content.legs().zip(legs).filter(|(leg, _)| leg.payer == till.id);
@@ -276,8 +278,7 @@ impl Errand<'_> {
     ) -> Result<(), Halt> {
         let (desk, id) = (desk.until(WaitFor::Settled), self.back_key(till, number));
         for _ in 0..MAX_TRIES {
-            let most = if desk.is_strict { desk.account(till).await?.account.balance } else { due };
-            let amount = due.min(most);
+            let amount = due.min(desk.account(till).await?.account.balance);
             if amount == Amount::ZERO {
                 return desk.replay(id, self.digest).await.map(drop);
             }
@@ -340,16 +341,10 @@ fn brought_by(fill: &Transfer) -> Amount {
 }
 
 /// Whether a call may take it that the money of `payment` is still in `till`.
-async fn is_in(
-    desk: &Desk,
-    till: AccountId,
-    payment: OrderId,
-    max_age: Duration,
-) -> Result<bool, Halt> {
+async fn is_in(desk: &Desk, till: AccountId, payment: OrderId) -> Result<bool, Halt> {
     let paid = desk.order(payment).await?.time;
-    let safe_until = Timestamp(paid.0.saturating_add(max_age.as_micros() as u64));
-    Ok(desk.began < safe_until
-        || (desk.is_strict && !has_gone_back(desk, till, safe_until).await?))
+    let safe_until = Timestamp(paid.0.saturating_add(LONGEST_STAY.as_micros() as u64));
+    Ok(desk.began < safe_until || !has_gone_back(desk, till, safe_until).await?)
 }
 
 impl Halt {

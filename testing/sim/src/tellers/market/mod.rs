@@ -191,7 +191,11 @@ fn is_fair(failure: Failure) -> bool {
         Failure::Refused(refusal) => refusal == Refusal::NotKept,
         _ => matches!(
             failure,
-            CannotFund(_) | ExceedsHold(_) | ExceedsRefundable(_) | NoSuchPayee(_) | NotRefundable
+            CannotFund(_)
+                | ExceedsHold(_)
+                | ExceedsRefundable(_)
+                | NoSuchPayee(_)
+                | NotRefundable(_)
         ),
     }
 }
