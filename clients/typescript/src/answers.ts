@@ -21,6 +21,8 @@ export interface Transfer {
   currency?: string;
   hold?: string;
   refundOf?: string;
+  /** Whether it claims to be a refund, and history cannot show that it is one. */
+  refundUnknown?: boolean;
   /** Why it was declined, such as `insufficient_funds`. */
   reason?: string;
   /** The position of the leg that had it declined. */
@@ -40,6 +42,8 @@ export interface LegOutcome {
   /** Only the legs of an exchange have their own payer and currency. */
   from?: number;
   currency?: string;
+  /** In a split, the id that `refundOf`, statements and events give this leg. */
+  legId?: string;
 }
 
 /** An account as it stands. `available` is what it can spend, with its overdraft `limit`. */
@@ -54,6 +58,10 @@ export interface Account {
   available: bigint;
   frozen: boolean;
   closed: boolean;
+  /** Whether it is closed, and the leg of an exchange that had begun may still arrive. */
+  closing?: boolean;
+  /** For a till, the account whose money it keeps. */
+  tillOf?: number;
   owner: string;
   replayed?: boolean;
 }
@@ -66,7 +74,7 @@ export interface Currency {
   isFirst: boolean;
 }
 
-/** Money that is set aside, or was. Only while it is `held` has it a payee and an expiry. */
+/** Money that is set aside, or was. */
 export interface Hold {
   id: string;
   status: (typeof HOLD_STATUSES)[number];
@@ -79,7 +87,10 @@ export interface Hold {
   captured?: bigint;
   /** The id of the transfer that it ended in. */
   capture?: string;
+  reference?: string;
   metadata?: unknown;
+  /** Whether the request that placed it could not be read, so that its terms may be missing. */
+  isPartial?: boolean;
   isFinal?: boolean;
   replayed?: boolean;
 }
@@ -105,11 +116,14 @@ export interface StatementLine {
   kind: string;
   /** Only an `issue` has none. */
   transfer?: string;
+  legId?: string;
   from: number;
   to: number;
   amount: bigint;
   reference?: string;
-  balance: bigint;
+  balance?: bigint;
+  /** In place of `balance` on a page that reaches back to an overdraft. It includes the loan. */
+  funds?: bigint;
   time: Date;
   isFinal: boolean;
 }
@@ -119,6 +133,7 @@ export interface StatementPage {
   lines: StatementLine[];
   currency?: string;
   broughtForward?: bigint;
+  fundsBroughtForward?: bigint;
   /** The cursor to go on from, now or at any later time. */
   next: string;
   more: boolean;
@@ -150,6 +165,7 @@ export function readTransfer(json: unknown): Transfer {
     currency: optional(text, it.currency),
     hold: optional(text, it.hold),
     refundOf: optional(text, it.refund_of),
+    refundUnknown: optional(flag, it.refund_unknown),
     reason: optional(text, it.reason),
     leg: optional(Number, it.leg),
     legs: list(readLeg, it.legs ?? []),
@@ -181,9 +197,15 @@ export function readAccount(json: unknown): Account {
     available: amount(it.available),
     frozen: flag(it.frozen),
     closed: flag(it.closed),
+    closing: optional(flag, it.closing),
+    tillOf: optional(accountId, it.till_of),
     owner: text(it.owner),
     replayed: optional(flag, it.replayed),
   };
+}
+
+export function readMetadata(json: unknown): { metadata?: unknown } {
+  return { metadata: fields(json).metadata };
 }
 
 export function readCurrencies(json: unknown): Currency[] {
@@ -208,7 +230,9 @@ export function readHold(json: unknown): Hold {
     endedAt: optional(time, it.ended_at),
     captured: optional(amount, it.captured),
     capture: optional(text, it.capture),
+    reference: optional(text, it.reference),
     metadata: it.metadata,
+    isPartial: optional(flag, it.is_partial),
     isFinal: optional(flag, it.is_final),
     replayed: optional(flag, it.replayed),
   };
@@ -235,6 +259,7 @@ export function readStatement(json: unknown): StatementPage {
     lines: list(readLine, it.lines),
     currency: optional(text, it.currency),
     broughtForward: optional(amount, it.brought_forward),
+    fundsBroughtForward: optional(amount, it.funds_brought_forward),
     next: text(it.next),
     more: flag(it.more),
     beginsAtRestore: flag(it.begins_at_restore),
@@ -249,6 +274,7 @@ function readLeg(json: unknown): LegOutcome {
     reference: optional(text, it.reference),
     status: oneOf(LEG_STATUSES, it.status),
     ...(it.from !== undefined && { from: accountId(it.from), currency: optional(text, it.currency) }),
+    ...(it.leg_id !== undefined && { legId: text(it.leg_id) }),
   };
 }
 
@@ -257,11 +283,13 @@ function readLine(json: unknown): StatementLine {
   return {
     kind: text(it.kind),
     transfer: optional(text, it.transfer),
+    legId: optional(text, it.leg_id),
     from: accountId(it.from),
     to: accountId(it.to),
     amount: amount(it.amount),
     reference: optional(text, it.reference),
-    balance: amount(it.balance),
+    balance: optional(amount, it.balance),
+    funds: optional(amount, it.funds),
     time: time(it.time),
     isFinal: flag(it.is_final),
   };

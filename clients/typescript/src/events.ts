@@ -36,7 +36,10 @@ export interface EventData {
   reference?: string;
   reason?: string;
   hold?: string;
+  /** The id that `refundOf` and statements give this leg. */
+  legId?: string;
   refundOf?: string;
+  refundUnknown?: boolean;
   expiresAt?: Date;
   owner?: string;
   limit?: bigint;
@@ -77,7 +80,9 @@ function readData(json: unknown): EventData {
     reference: optional(text, it.reference),
     reason: optional(text, it.reason),
     hold: optional(text, it.hold),
+    legId: optional(text, it.leg_id),
     refundOf: optional(text, it.refund_of),
+    refundUnknown: optional(flag, it.refund_unknown),
     expiresAt: optional(time, it.expires_at),
     owner: optional(text, it.owner),
     limit: optional(amount, it.limit),

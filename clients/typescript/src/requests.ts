@@ -68,11 +68,14 @@ export interface AccountUpdate extends Terms {
   owner?: string;
   /** How far it may overdraw. */
   limit?: bigint;
+  /** Who lends or is repaid, in place of the float or of whoever history shows to be owed. */
+  lender?: AccountRef;
 }
 
 /** Every field of the requests above. */
 const FIELDS =
-  "key metadata deadline from currency to amount reference legs sell buy expiresInS leg name owner frozen closed limit".split(" ");
+  "key metadata deadline from currency to amount reference legs sell buy expiresInS leg name owner frozen closed limit lender"
+    .split(" ");
 
 /** It is encoded once, so that every attempt has the same content. */
 export function encode(request: object): string {
@@ -129,6 +132,8 @@ function encodeField(name: string, value: unknown): [string, unknown] {
       return [name, accountText(value)];
     case "amount":
       return [name, amountText(value)];
+    case "lender":
+      return [name, value === undefined ? value : accountText(value)];
     case "limit":
       return [name, value === undefined ? value : amountText(value)];
     case "deadline":

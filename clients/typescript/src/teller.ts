@@ -3,7 +3,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Account, Currency, Hold, HoldPage, Refunds, StatementPage, Transfer } from "./answers.js";
 import { Problem, readAccount, readBatch, readCurrencies, readHold, readHolds } from "./answers.js";
-import { readRefunds, readStatement, readTransfer } from "./answers.js";
+import { readMetadata, readRefunds, readStatement, readTransfer } from "./answers.js";
 import { Attempts, type CallOptions, type Sending, type Tellers } from "./attempts.js";
 import { BatchFailed, InvalidArgument, KedgeError, ReadFailed } from "./errors.js";
 import { type EventOptions, type EventPage, readEvents } from "./events.js";
@@ -164,6 +164,11 @@ export class Teller {
   /** An account as it stands. */
   async account(id: AccountRef, options: CallOptions = {}): Promise<Account> {
     return this.#read(readAccount, accountPath(id), options);
+  }
+
+  /** The metadata that an account was opened with. */
+  async accountMetadata(id: AccountRef, options: CallOptions = {}): Promise<unknown> {
+    return (await this.#read(readMetadata, `${accountPath(id)}/metadata`, options)).metadata;
   }
 
   /** A page of the account's statement. */

@@ -1,14 +1,23 @@
 """The calls that open, change and read accounts."""
 
 from datetime import datetime
-from typing import Literal
+from typing import Any, Literal
 from urllib.parse import urlencode
 
-from .answers import Account, Currency, CurrencyList, StatementPage
+from .answers import Account, AccountMetadata, Currency, CurrencyList, StatementPage
 from .attempts import Steps
 from .caller import Caller, Write, or_raise
 from .outcomes import Outcome
-from .requests import AccountRef, WaitFor, account_path, digits, owner_text, terms, timestamp
+from .requests import (
+    AccountRef,
+    WaitFor,
+    account_path,
+    account_text,
+    digits,
+    owner_text,
+    terms,
+    timestamp,
+)
 
 
 def open_account(
@@ -36,15 +45,20 @@ def update_account(
     closed: bool | None = None,
     owner: str | bytes | None = None,
     limit: int | None = None,
+    lender: AccountRef | None = None,
     key: str | None = None,
     metadata: object = None,
     deadline: datetime | None = None,
     wait_for: WaitFor = "settled",
     timeout: float | None = None,
 ) -> Steps[Account]:
-    """Freezes, closes or rekeys an account, or sets its overdraft limit: all of these or none."""
+    """Freezes, closes or rekeys an account, or sets its overdraft limit: all of these or none.
+
+    `lender` lends or is repaid, in place of the float or of whoever history shows to be owed.
+    """
     fields = {"frozen": frozen, "closed": closed, "owner": owner_text(owner)}
     fields["limit"] = None if limit is None else digits(limit)
+    fields["lender"] = None if lender is None else account_text(lender)
     write = Write(
         account_path(account), fields | terms(metadata, deadline), wait_for, timeout, "PATCH"
     )
@@ -59,6 +73,14 @@ def currencies(caller: Caller, *, timeout: float | None = None) -> Steps[tuple[C
 def account(caller: Caller, account: AccountRef, *, timeout: float | None = None) -> Steps[Account]:
     """An account as it stands."""
     return caller.read(Account, account_path(account), timeout)
+
+
+def account_metadata(
+    caller: Caller, account: AccountRef, *, timeout: float | None = None
+) -> Steps[Any]:
+    """The metadata that an account was opened with."""
+    path = f"{account_path(account)}/metadata"
+    return (yield from caller.read(AccountMetadata, path, timeout)).metadata
 
 
 def statement(

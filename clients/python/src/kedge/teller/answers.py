@@ -26,6 +26,8 @@ class LegOutcome(Model):
     payer: MaybePayer = None
     """Only the legs of an exchange have their own payer and currency."""
     currency: str | None = None
+    leg_id: str | None = None
+    """In a split, the id that `refund_of`, statements and events give this leg."""
 
 
 class Transfer(Model):
@@ -42,6 +44,8 @@ class Transfer(Model):
     currency: str | None = None
     hold: str | None = None
     refund_of: str | None = None
+    refund_unknown: bool = False
+    """Whether it claims to be a refund, and history cannot show that it is one."""
     reason: str | None = None
     """Why it was declined, such as `insufficient_funds`."""
     leg: int | None = None
@@ -64,8 +68,16 @@ class Account(Model):
     available: Amount
     frozen: bool
     closed: bool
+    closing: bool = False
+    """Whether it is closed, and the leg of an exchange that had begun may still arrive."""
+    till_of: AccountId | None = None
+    """For a till, the account whose money it keeps."""
     owner: str
     replayed: bool = False
+
+
+class AccountMetadata(Model):
+    metadata: Any = None
 
 
 class Currency(Model):
@@ -82,7 +94,7 @@ class CurrencyList(Model):
 
 
 class Hold(Model):
-    """Money that is set aside, or was. Only while it is `held` has it a payee and an expiry."""
+    """Money that is set aside, or was."""
 
     id: str
     status: Literal["held", "captured", "released", "expired"]
@@ -95,7 +107,10 @@ class Hold(Model):
     captured: Amount | None = None
     capture: str | None = None
     """The id of the transfer that it ended in."""
+    reference: str | None = None
     metadata: Any = None
+    is_partial: bool = False
+    """Whether the request that placed it could not be read, so that its terms may be missing."""
     is_final: bool | None = None
     replayed: bool = False
 
@@ -124,11 +139,14 @@ class StatementLine(Model):
     """Such as `debit`, `credit`, `return`, `hold` or `release`. More may be added."""
     transfer: str | None = None
     """Only an `issue` has none."""
+    leg_id: str | None = None
     payer: Payer
     payee: Payee
     amount: Amount
     reference: str | None = None
-    balance: Amount
+    balance: Amount | None = None
+    funds: Amount | None = None
+    """In place of `balance` on a page that reaches back to an overdraft. It includes the loan."""
     time: datetime
     is_final: bool
 
@@ -139,6 +157,7 @@ class StatementPage(Model):
     lines: tuple[StatementLine, ...]
     currency: str | None = None
     brought_forward: Amount | None = None
+    funds_brought_forward: Amount | None = None
     next: str
     """The cursor to go on from, now or at any later time."""
     more: bool
@@ -155,6 +174,7 @@ class EventData(Model):
     currency: str | None = None
     transfer: str | None = None
     leg: int | None = None
+    leg_id: str | None = None
     payer: MaybePayer = None
     payee: MaybePayee = None
     amount: Amount | None = None
@@ -162,6 +182,7 @@ class EventData(Model):
     reason: str | None = None
     hold: str | None = None
     refund_of: str | None = None
+    refund_unknown: bool = False
     expires_at: datetime | None = None
     owner: str | None = None
     limit: Amount | None = None
