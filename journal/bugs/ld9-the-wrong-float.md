@@ -12,11 +12,11 @@ The lender is known only by a name, which nothing checked, and which follows the
 
 ## Fix
 
-A teller opens `float:CODE` only in that currency. A standing line goes back to `float:XXX` if that has a till in the borrower's bucket and the newer float's till there has never paid the borrower. That till's statement is read only if the older float has a till too, or its name cannot be read at once. So a line of the newer does not need the shard of the older name (TH6).
+A teller opens `float:CODE` only in that currency. A line is repaid only to an account that the tills of its bucket show to be owed that much, or to one that the caller names ([461](../decisions/461-lenders-and-funds-from-tills.md)).
 
 ## Cost
 
-No account records its lender. So where both floats have lent in one bucket and the newer till's history is pruned, the newer is repaid. A line that `kedge import` lent from the issuer is still repaid to the float.
+No account records its lender. So a line from an import, or from history that is pruned, cannot be lowered until its caller says whom to repay.
 
 ## Tests
 
@@ -28,4 +28,4 @@ TH6 has `test_a_limit_is_taken_away_while_only_the_shard_of_its_borrower_and_flo
 
 An account has 1,000 on credit, and both floats have a till in its bucket. In one history the older float lent it. In another the newer did, and in a third an import. Once those blocks are pruned, the account and the tills are the same in all three, and ordinary payments can make the floats' balances the same too. 249b0461 stored no lender, so no fix can reach its lines.
 
-For an import's line, the released manual says both that the issuer pays the limit and that a lower limit goes back to the float. The import thus tops the float up, and sending the money elsewhere would change documented behaviour. Recording the lender of new lines was not built. `test_a_float_is_not_repaid_what_an_import_has_lent` is expected to fail.
+For an import's line, the released manual says both that the issuer pays the limit and that a lower limit goes back to the float. The import thus tops the float up, and sending the money elsewhere would change documented behaviour. That was the reason for guessing the float. The teller now refuses, as `test_an_imported_line_is_repaid_only_to_the_account_that_is_named` shows.

@@ -31,6 +31,8 @@ After a loss, closings and moves on that shard wait for any stopped shard that m
 
 ## Below level 4
 
+This part was deleted once no ledger ran below level 4.
+
 There a leader cannot skip one request, and the roster notes a rebuild with no counts. So the teller waits. Before it closes an account that is on a rebuilt shard, or has moved, it reads every shard's final books until all that had been sent is received. It repeats that for each move, since a receipt may be forwarded.
 
 Each teller's first such closing needs the main shard and every shard, and so does each run of `kedge account close`. That lasts until level 4. An officer that signs a closing itself does not wait.

@@ -10,7 +10,7 @@ A closing was answered as final with a balance of 0, and the account then had 10
 
 It is the price of K16's fix ([351](../decisions/351-binding-receipts.md)).
 
-## Why it is not fixed
+## Why it seemed that it could not be fixed
 
 Three promises meet: an exchange pays both sides or neither, a closed account receives nothing, and a stopped shard stops no other. No protocol keeps all three.
 
@@ -21,6 +21,12 @@ Let the two payees be on shards A and B. One is credited first, say A's, and can
 
 B sees the same in both, so its closing cannot promise that nothing more will come. A cannot wait for B's consent to be safe from this: a closing after that consent is the same case. Where only one payee is on another shard, a protocol could let that shard decide, and hold the other leg until then. That would make every such exchange wait for two more anchors, leave the general case, and was not built.
 
+## Fix
+
+That argument assumes that B must report the closing as final without A. It need not: B closes the account at once, and the report waits ([460](../decisions/460-a-closing-waits-for-exchanges.md)).
+
 ## Tests
 
-`test_an_account_whose_closing_is_final_is_not_paid_by_an_exchange` is expected to fail.
+- `test_a_closing_is_final_only_once_an_exchanges_leg_is_in`
+- `no_attempt_at_an_exchange_outlasts_a_closing_by_more_than_its_lifetime`
+- `only_an_exchange_that_has_just_missed_its_deadline_is_put_off`

@@ -32,8 +32,12 @@ The expected failure then passed. But each page had to read all the history afte
 
 That was a debug build on a busy machine. A longer statement could not be read at all, and every page would need each later home. It was taken out again. Giving the field only near the present, or only on request, would avoid that, and was not built.
 
+## The fix for statements
+
+A figure that may have lent money in it is now called `funds` ([461](../decisions/461-lenders-and-funds-from-tills.md)).
+
 ## Tests
 
 `an_export_shows_what_a_customer_owns_as_a_teller_does`
 
-`a_statements_line_shows_what_its_customer_owns` is expected to fail.
+`test_no_balance_has_lent_money_in_it`

@@ -24,11 +24,11 @@ Each refund's event and read takes up to three more queries. An event also waits
 
 Take a leg of 100, and a refund of 60 at position 1.
 
-- Position 0 paid 40 in one history, and 60 in another. Once its block is pruned, the two differ in nothing that is kept but balances, which any other payment could explain. The claim stands, since a true refund must read as one (TN5).
-- The payee has moved, and its new home has both positions. In one history it had also used position 0 at its former home. While that home is down, a read cannot tell the two apart, and must not need it. The claim stands there too. The event waits.
+- Position 0 paid 40 in one history, and 60 in another. Once its block is pruned, the two differ in nothing that is kept but balances, which any other payment could explain.
+- The payee has moved, and its new home has both positions. In one history it had also used position 0 at its former home. While that home is down, a read cannot tell the two apart, and must not need it. The event waits.
 
-Members of 249b0461 lack the query, so a claim is held against the whole leg alone until they are upgraded.
+At first the claim stood in both cases, since a true refund was to read as one (TN5). Now both have `refund_unknown`, and no `refund_of` ([462](../decisions/462-say-what-history-cannot-show.md)).
 
 ## Tests
 
-`crates/events/tests/stream/refunds.rs`, `a_payee_that_uses_a_position_twice_has_one_refund_in_reads_and_in_events`, `refunds_that_the_payee_signs_do_not_add_up_to_more_than_their_leg` and `test_a_second_refund_reads_as_one_while_its_payees_former_home_is_down`. `a_pruned_refund_counts_towards_its_leg` is expected to fail.
+`crates/events/tests/stream/refunds.rs`, `a_payee_that_uses_a_position_twice_has_one_refund_in_reads_and_in_events`, `refunds_that_the_payee_signs_do_not_add_up_to_more_than_their_leg`, `test_a_refund_reads_as_unknown_while_its_payees_former_home_is_down` and `a_refund_after_a_pruned_one_is_shown_as_unknown`.
