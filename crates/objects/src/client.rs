@@ -27,6 +27,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const PATIENCE_PER_MIB: Duration = Duration::from_secs(1);
 const MAX_WORD_BYTES: usize = 64;
 const MAX_MESSAGE_CHARS: usize = 300;
+/// What the body of S3's own answer has, if the bucket exists and the object does not.
+const NO_SUCH_KEY: &str = "<Code>NoSuchKey</Code>";
 
 type Store = Arc<dyn ObjectStore>;
 
@@ -96,6 +98,7 @@ impl Backend {
         Ok(Arc::new(store.with_fsync(true).with_automatic_cleanup(true)))
     }
 
+    /// Waits for a request that carries so many `bytes`. Whatever fails, the store is unavailable.
     async fn within<T>(
         &self,
         bytes: u64,
@@ -103,18 +106,32 @@ impl Backend {
     ) -> Result<T> {
         let patience = PATIENCE + PATIENCE_PER_MIB * (bytes >> 20).min(1024) as u32;
         match tokio::time::timeout(patience, request).await {
-            Ok(Ok(done)) => Ok(done),
-            Ok(Err(object_store::Error::NotFound { path, source }))
-                if !source.to_string().contains("NoSuchBucket") =>
-            {
-                Err(ObjectError::Missing(path))
-            }
-            Ok(Err(error)) => Err(ObjectError::Unavailable(self.describe(&error))),
+            Ok(done) => done.map_err(|error| ObjectError::Unavailable(self.describe(&error))),
             Err(_) => {
                 let seconds = patience.as_secs();
                 Err(ObjectError::Unavailable(format!("it did not answer within {seconds} s")))
             }
         }
+    }
+
+    /// Waits for a request about one object, and gives `None` if the store itself says that it has no
+    /// such object. A gateway in front of S3 answers 404 too, while it has no route to the store.
+    async fn unless_absent<T>(
+        &self,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> Result<Option<T>> {
+        let is_directory = matches!(self, Self::Directory(_));
+        let sifted = async {
+            match request.await {
+                Err(object_store::Error::NotFound { source, .. })
+                    if is_directory || source.to_string().contains(NO_SUCH_KEY) =>
+                {
+                    Ok(None)
+                }
+                done => done.map(Some),
+            }
+        };
+        self.within(0, sifted).await
     }
 
     /// A server's error may quote the request, with the key's id and the session's token.
@@ -155,10 +172,7 @@ impl Backend {
             }
             found.map(Some)
         };
-        let found = match self.within(0, request).await {
-            Err(ObjectError::Missing(_)) => return Err(ObjectError::Missing(name)),
-            found => found?,
-        };
+        let found = self.unless_absent(request).await?.ok_or(ObjectError::Missing(name))?;
         let Some(found) = found else { return Ok(Vec::new()) };
         let bytes = found.range.end.saturating_sub(found.range.start);
         Ok(self.within(bytes.saturating_mul(others), found.bytes()).await?.into())
@@ -171,14 +185,9 @@ impl Backend {
         (path, content): (Path, PutPayload),
         bytes: u64,
     ) -> Result<()> {
-        let put =
-            async |store: &Store| match self.within(bytes, store.put(&path, content.clone())).await
-            {
-                Err(error @ ObjectError::Missing(_)) => {
-                    Err(ObjectError::Unavailable(error.to_string()))
-                }
-                done => done.map(drop),
-            };
+        let put = async |store: &Store| {
+            self.within(bytes, store.put(&path, content.clone())).await.map(drop)
+        };
         let Self::S3 { checksummed, needs_checksums, .. } = self else { return put(store).await };
         if !needs_checksums.load(Ordering::Relaxed) {
             match put(store).await {
@@ -244,10 +253,7 @@ impl Objects for Client {
             let names = store.list(Some(&folder)).map_ok(|it| it.location).try_collect::<Vec<_>>();
             let (backend, store) = (&backend, &store);
             let remove = |name: Path| async move {
-                match backend.within(0, store.delete(&name)).await {
-                    Err(ObjectError::Missing(_)) => Ok(()),
-                    done => done,
-                }
+                backend.unless_absent(store.delete(&name)).await.map(drop)
             };
             let names = backend.within(0, names).await?;
             stream::iter(names).map(remove).buffer_unordered(16).try_collect::<()>().await?;

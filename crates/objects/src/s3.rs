@@ -2,10 +2,13 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
+use async_trait::async_trait;
 use object_store::{
     BackoffConfig, ClientOptions, RetryConfig, StaticCredentialProvider,
     aws::{AmazonS3Builder, AwsCredential, Checksum},
-    client::{HttpClient, HttpConnector},
+    client::{
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    },
     prefix::PrefixStore,
 };
 use reqwest::{Url, redirect::Policy};
@@ -24,12 +27,33 @@ struct Credentials {
     session_token: Option<String>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Connector(reqwest::Client);
 
 impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(self.0.clone()))
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait]
+impl HttpService for Connector {
+    /// The library would read a gateway's page, or any other markup, as a listing of nothing.
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let query = request.uri().query().unwrap_or_default();
+        let is_listing = query.split('&').any(|pair| pair == "list-type=2");
+        let response = HttpService::call(&self.0, request).await?;
+        if !is_listing || !response.status().is_success() {
+            return Ok(response);
+        }
+        let (head, body) = response.into_parts();
+        let body = body.bytes().await?;
+        if !String::from_utf8_lossy(&body).contains("<ListBucketResult") {
+            let why =
+                std::io::Error::other("the answer is no listing, so the store did not give it");
+            return Err(HttpError::new(HttpErrorKind::Decode, why));
+        }
+        Ok(HttpResponse::from_parts(head, body.into()))
     }
 }
 

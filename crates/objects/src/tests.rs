@@ -219,3 +219,52 @@ fn a_server_without_bulk_deletes_has_its_objects_deleted() {
     objects.remove("old").unwrap();
     assert_eq!(deleted.try_iter().count(), 1);
 }
+
+const NO_SUCH_KEY: &str = "<Error><Code>NoSuchKey</Code></Error>";
+
+fn store_that_answers(answer: impl Fn(String) -> String + Send + 'static) -> Arc<dyn Objects> {
+    let endpoint = serve_by_head(answer);
+    s3(&endpoint, "keys").open(folder_with(CREDENTIALS).path()).unwrap().unwrap()
+}
+
+fn is_outage<T>(result: Result<T, ObjectError>) -> bool {
+    matches!(result, Err(ObjectError::Unavailable(_)))
+}
+
+#[test]
+fn an_object_is_missing_only_if_the_store_itself_says_so() {
+    let whole_and_part = [None, Some(1..2)].map(|range| Want { name: "a/1".into(), range });
+    let foreign = ["", "404 page not found", "<html>NoSuchKey</html>"];
+    for body in foreign.into_iter().chain(["<Error><Code>NoSuchBucket</Code></Error>"]) {
+        let objects = store_that_answers(move |_| answer("404 Not Found", body));
+        assert!(objects.get_all(&whole_and_part).into_iter().all(is_outage), "{body}");
+    }
+    let objects = store_that_answers(|_| answer("404 Not Found", NO_SUCH_KEY));
+    assert_eq!(objects.get_all(&whole_and_part), vec![Err(ObjectError::Missing("a/1".into())); 2]);
+}
+
+#[test]
+fn only_a_listing_shows_a_folder_to_be_empty() {
+    let pages = [("404 Not Found", "no route"), ("404 Not Found", NO_SUCH_KEY)];
+    for (status, body) in pages.into_iter().chain([("200 OK", "<html><p>Welcome</p></html>")]) {
+        let objects = store_that_answers(move |_| answer(status, body));
+        assert!(is_outage(objects.files("a")) && is_outage(objects.folders("a")), "{body}");
+        assert!(is_outage(objects.remove("a")), "{body}");
+    }
+    let objects = store_that_answers(|_| answer("200 OK", "<ListBucketResult/>"));
+    assert_eq!(objects.files("a"), Ok(vec![]));
+}
+
+#[test]
+fn a_gateways_404_is_no_write_and_no_deletion() {
+    let listing = "<ListBucketResult><Contents><Key>prefix/old/1</Key><Size>1</Size>\
+                   <LastModified>2020-01-01T00:00:00.000Z</LastModified></Contents></ListBucketResult>";
+    for (body, is_gone) in [("404 page not found", false), (NO_SUCH_KEY, true)] {
+        let objects = store_that_answers(move |head| match head.starts_with("GET ") {
+            true => answer("200 OK", listing),
+            false => answer("404 Not Found", body),
+        });
+        assert_eq!(objects.remove("old").is_ok(), is_gone);
+        assert!(is_outage(objects.put("new".into(), Vec::new())));
+    }
+}
