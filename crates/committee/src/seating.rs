@@ -20,6 +20,8 @@ pub enum Duty {
     Called,
     /// It does not count, and no roll call waits for it.
     Excused,
+    /// It is excused, and no machine with its present key counts again.
+    Vacant,
 }
 
 /// Each seat's duty and generation. The default is that of genesis: all active, in generation 0.
@@ -74,7 +76,20 @@ impl Seating {
 
     /// Whether a roll call goes on without `seat`.
     pub fn excuses(self, seat: Seat) -> bool {
-        self.duty(seat) == Duty::Excused
+        matches!(self.duty(seat), Duty::Excused | Duty::Vacant)
+    }
+
+    /// The last generation that is shut out of `seat`, if that is vacant (seat rule 9).
+    pub fn vacancy(self, seat: Seat) -> Option<Generation> {
+        (self.duty(seat) == Duty::Vacant).then_some(self.generations[seat.index()])
+    }
+
+    /// Whether a machine of this generation may take `seat` over. A vacant one needs a later key.
+    pub(crate) fn yields_to(self, seat: Seat, successor: Generation) -> bool {
+        match self.vacancy(seat) {
+            Some(last) => successor.key_edition() > last.key_edition(),
+            None => successor > self.generations[seat.index()],
+        }
     }
 
     pub(crate) fn payload(self) -> Bytes {
@@ -85,11 +100,12 @@ impl Seating {
         self.count_active() >= MAJORITY
     }
 
-    /// Moves `seat` one step towards active (seat rule 2).
+    /// Moves `seat` one step towards active, unless it is vacant (seat rules 2 and 9).
     pub(crate) fn step_up(&mut self, seat: Seat) {
         self.duties[seat.index()] = match self.duty(seat) {
             Duty::Excused => Duty::Called,
             Duty::Called | Duty::Active => Duty::Active,
+            Duty::Vacant => Duty::Vacant,
         };
     }
 
@@ -99,15 +115,24 @@ impl Seating {
             Duty::Active if self.count_active() <= MAJORITY => Duty::Active,
             Duty::Active => Duty::Called,
             Duty::Called | Duty::Excused => Duty::Excused,
+            Duty::Vacant => Duty::Vacant,
         };
     }
 
     /// Moves `seat` one step towards a machine of a later generation: down until it is excused, and
     /// only then up, under the new generation (seat rule 7).
     pub(crate) fn step_towards(&mut self, seat: Seat, successor: Generation) {
+        self.step_through_excused(seat, Duty::Called, successor);
+    }
+
+    /// Moves `seat` one step towards being vacant for the generations up to `last` (seat rule 9).
+    pub(crate) fn step_towards_vacancy(&mut self, seat: Seat, last: Generation) {
+        self.step_through_excused(seat, Duty::Vacant, last);
+    }
+
+    fn step_through_excused(&mut self, seat: Seat, duty: Duty, generation: Generation) {
         if self.excuses(seat) {
-            self.generations[seat.index()] = successor;
-            self.step_up(seat);
+            (self.duties[seat.index()], self.generations[seat.index()]) = (duty, generation);
         } else {
             self.step_down(seat);
         }
@@ -130,6 +155,15 @@ mod tests {
             &[b"\0kedge/seating\x02", &[0, 1, 0, 2, 0], &[0; 8], &7u64.to_le_bytes(), &[0; 24]];
         assert_eq!(seating.payload(), golden.concat());
         assert_eq!(Seating::in_payload(&seating.payload()), Some(seating));
+    }
+
+    #[test]
+    fn a_vacancy_is_pinned() {
+        let (mut seating, seat) = (Seating::default(), Seat::ALL[1]);
+        (0..3).for_each(|_| seating.step_towards_vacancy(seat, Generation(7)));
+        let golden: &[&[u8]] =
+            &[b"\0kedge/seating\x02", &[0, 3, 0, 0, 0], &[0; 8], &7u64.to_le_bytes(), &[0; 24]];
+        assert_eq!(seating.payload(), golden.concat());
     }
 
     #[test]
