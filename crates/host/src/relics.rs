@@ -4,7 +4,7 @@
 
 mod logs;
 
-use std::{iter, ops::RangeInclusive, sync::Arc};
+use std::{cell::Cell, iter, ops::RangeInclusive, sync::Arc};
 
 use kedge_anchor::{ArchivedRound, cut_from_archive};
 use kedge_ledger::{
@@ -123,36 +123,50 @@ impl Relics {
 
     /// The newest amended roster up to the main block at `height`, of those that the store shows. It
     /// finds each amendment by a binary search, since a main block commits to its roster.
-    pub fn stored_roster(&self, height: MainHeight) -> Option<RosterEvidence> {
-        let first = self.next_edition(&Roster::origin(&self.kind.genesis), 0..=slot_of(height));
-        let next = |it: &RosterEvidence| {
-            self.next_edition(&it.roster, slot_of(it.main.block.height)..=slot_of(height))
-        };
-        iter::successors(first, next).last()
+    pub fn stored_roster(&self, height: MainHeight) -> Result<Option<RosterEvidence>, ObjectError> {
+        let (mut roster, mut newest) = (Arc::new(Roster::origin(&self.kind.genesis)), None);
+        let mut first = 0;
+        while let Some(next) = self.next_edition(&roster, first..=slot_of(height))? {
+            (roster, first) = (next.roster.clone(), slot_of(next.main.block.height));
+            newest = Some(next);
+        }
+        Ok(newest)
     }
 
     /// The edition after `roster`, if one of the `slots` made it. The first of them did not.
-    fn next_edition(&self, roster: &Roster, slots: RangeInclusive<u64>) -> Option<RosterEvidence> {
+    fn next_edition(
+        &self,
+        roster: &Roster,
+        slots: RangeInclusive<u64>,
+    ) -> Result<Option<RosterEvidence>, ObjectError> {
         let (shelf, root) = (&self.shelf, roster.tree().root());
         let (mut unamended, mut amended) = slots.into_inner();
         while amended.abs_diff(unamended) > 1 {
             let middle = unamended.midpoint(amended);
             // The store lacks the newest records.
-            if stored_round(shelf, middle).is_some_and(|it| it.main.block.registry == root) {
+            if stored_round(shelf, middle)?.is_some_and(|it| it.main.block.registry == root) {
                 unamended = middle;
             } else {
                 amended = middle;
             }
         }
-        let ArchivedRound { main, amendment, .. } = stored_round(shelf, amended)?;
-        let roster = Arc::new(roster.amended(&self.kind.genesis, &amendment?).ok()?);
-        Some(RosterEvidence { roster, main })
+        Ok(stored_round(shelf, amended)?.and_then(|ArchivedRound { main, amendment, .. }| {
+            let roster = Arc::new(roster.amended(&self.kind.genesis, &amendment?).ok()?);
+            Some(RosterEvidence { roster, main })
+        }))
     }
 
     /// The anchors of a shard's blocks from `first` up to that of `later`, made anew from the main
     /// shard's stored records. It lacks the earlier ones if the store lacks a record.
-    pub fn anchors_before(&self, later: &Anchor, first: Height) -> Vec<Anchor> {
-        let read = |height| stored_round(&self.shelf, slot_of(height));
+    pub fn anchors_before(
+        &self,
+        later: &Anchor,
+        first: Height,
+    ) -> Result<Vec<Anchor>, ObjectError> {
+        let outage = Cell::new(None);
+        let read = |height| {
+            stored_round(&self.shelf, slot_of(height)).map_err(|it| outage.set(Some(it))).ok()?
+        };
         let (shard, mut found) = (later.header.shard(), Vec::<Anchor>::new());
         let step = |&height: &MainHeight| {
             let (round, cut) = (read(height)?, cut_from_archive(height, read)?);
@@ -167,7 +181,7 @@ impl Relics {
             before.anchored_at.get(shard.index()).copied().filter(|it| *it < height)
         };
         iter::successors(Some(later.main_height()), step).for_each(drop);
-        found
+        outage.take().map_or(Ok(found), Err)
     }
 
     fn archived(&self, height: u64) -> Option<AnchoredBlock> {
@@ -185,9 +199,14 @@ impl Relics {
     }
 }
 
-fn stored_round(shelf: &Shelf, slot: u64) -> Option<ArchivedRound> {
-    match shelf.read_or_mend(&[slot]).pop()?.ok()?.into_iter().find(|it| it.slot() == slot)? {
-        Record::Main(round) => Some(ArchivedRound::clone(&round)),
-        Record::Shard(_) => None,
-    }
+/// A record that is missing or damaged is `None`. It fails only if the store cannot be asked.
+fn stored_round(shelf: &Shelf, slot: u64) -> Result<Option<ArchivedRound>, ObjectError> {
+    let records = match shelf.read_or_mend(&[slot]).remove(0) {
+        Err(error @ ObjectError::Unavailable(_)) => return Err(error),
+        pack => pack.unwrap_or_default(),
+    };
+    Ok(match records.into_iter().find(|it| it.slot() == slot) {
+        Some(Record::Main(round)) => Some(ArchivedRound::clone(&round)),
+        Some(Record::Shard(_)) | None => None,
+    })
 }

@@ -153,7 +153,7 @@ impl KeysWriter {
         (mut first, last): (Height, Height),
         evicted: Height,
     ) -> Result<bool> {
-        // The store may be down. Members of an earlier release list no index, and are read as usual.
+        // The store may be down, so the keys of evicted blocks come from the members' indexes.
         while first <= evicted.min(last) {
             if self.take_indexed((client, shard), (first, evicted.min(last))).await? {
                 first = evicted.next();

@@ -1,16 +1,24 @@
 //! An earlier backup of the same ledger, which a new one can build on.
 
-use std::{cmp::Reverse, fs, path::Path, sync::Arc};
+use std::{
+    cmp::Reverse,
+    fs::{self, DirEntry},
+    io,
+    path::Path,
+    sync::Arc,
+};
 
-use anyhow::{Result, ensure};
-use kedge_ledger::{Anchor, Bundle, Evidence, Genesis, Height, Residents, Scan, Sequence, ShardId};
+use anyhow::{Context, Result, ensure};
+use kedge_ledger::{
+    Anchor, Bundle, Evidence, Genesis, Height, Residents, RosterEvidence, Scan, Sequence, ShardId,
+};
 
 use super::{
     DRAFT,
     folder::{Folder, Part},
     keys::KeysWriter,
     notes::Notes,
-    reading,
+    reading::{self, Contents},
     survivors::Survivors,
 };
 use crate::output;
@@ -23,6 +31,8 @@ pub(super) struct Older {
 }
 
 impl Older {
+    /// Fails unless its cut is one of this ledger's. Its accounts and receipts are checked against
+    /// that cut, so they are of use even if its notes are damaged.
     pub(super) fn open(genesis: &Genesis, path: &Path) -> Result<Self> {
         let folder = Folder(path.into());
         let anchors: Vec<Anchor> = folder.read(Part::Cut)?;
@@ -31,17 +41,50 @@ impl Older {
             "{} is damaged, or is a backup of another ledger",
             path.display()
         );
-        Ok(Self { notes: Notes::read(&folder, &anchors)?, folder, anchors })
+        let notes = Notes::read(&folder, &anchors).unwrap_or_else(|error| {
+            let path = path.display();
+            output::remark!("WARNING: {path} is used without its keys and notes: {error:#}.");
+            Notes::default()
+        });
+        Ok(Self { notes, folder, anchors })
     }
 
     /// This ledger's backups in `parent`. A partial one can be newer than another on some shards only.
-    pub(super) fn all_in(genesis: &Genesis, parent: &Path) -> Vec<Self> {
-        let entries = fs::read_dir(parent).into_iter().flatten().flatten();
-        let finished = entries.filter(|it| !it.file_name().to_string_lossy().starts_with(DRAFT));
-        let backups = finished.filter_map(|it| Self::open(genesis, &it.path()).ok());
-        let mut backups = Vec::from_iter(backups);
+    /// It names every folder that may be such a backup, and cannot be used.
+    pub(super) fn all_in(genesis: &Genesis, parent: &Path) -> Result<Vec<Self>> {
+        let list = || fs::read_dir(parent)?.collect::<io::Result<Vec<_>>>();
+        let entries = list().with_context(|| format!("cannot list {}", parent.display()))?;
+        let mut backups = Vec::new();
+        for path in entries.iter().map(DirEntry::path).filter(|it| may_be_backup_of(genesis, it)) {
+            match Self::open(genesis, &path) {
+                Ok(backup) => backups.push(backup),
+                Err(error) => {
+                    output::remark!("WARNING: {} is left out: {error:#}.", path.display())
+                }
+            }
+        }
         backups.sort_by_key(|it| it.anchors.iter().map(|it| it.header.height().0).sum::<u64>());
-        backups
+        Ok(backups)
+    }
+
+    /// Audits it, with whatever is sound of its notes.
+    pub(super) async fn check(
+        &self,
+        genesis: &Arc<Genesis>,
+        survivors: Option<&Survivors<'_>>,
+    ) -> Result<Contents> {
+        let read = (self.anchors.clone(), self.notes.clone());
+        Ok(reading::check_with(genesis, self.folder.clone(), read, &[], survivors).await?.1)
+    }
+
+    /// Its roster, unless that is damaged or the first release made it. Nothing has checked it.
+    pub(super) fn roster(&self) -> Option<RosterEvidence> {
+        match self.folder.read(Part::Roster) {
+            Ok(evidence) => return Some(evidence),
+            Err(_) if self.folder.is_of_first_format().unwrap_or(false) => {}
+            Err(error) => output::remark!("WARNING: a roster is left out: {error:#}."),
+        }
+        None
     }
 
     /// Leaves out those that fail their audit. None is audited that a sound one has overtaken on
@@ -54,8 +97,7 @@ impl Older {
         let mut kept = Vec::<Self>::new();
         for older in all.iter().rev() {
             if !kept.iter().any(|it| it.has_reached(older))
-                && let Err(error) =
-                    reading::check(genesis, older.folder.clone(), &[], Some(survivors)).await
+                && let Err(error) = older.check(genesis, Some(survivors)).await
             {
                 output::remark!("WARNING: {} is left out: {error:#}.", older.folder.0.display());
             } else {
@@ -113,7 +155,10 @@ impl Older {
         writer: &mut KeysWriter,
     ) -> Result<Option<Height>> {
         let Some(list) = self.notes.keys.get(shard.index()) else { return Ok(None) };
-        list.read((&self.folder, shard), |at, key| writer.push(at, key))?;
+        // A damaged entry could call a request that was carried out declined, so none is copied.
+        let (file, path) = ((&self.folder, shard), self.folder.0.display());
+        list.read(file, |_, _| Ok(())).with_context(|| format!("{path} cannot give them"))?;
+        list.read(file, |at, key| writer.push(at, key))?;
         Ok(list.whole_from)
     }
 
@@ -140,4 +185,21 @@ impl Older {
         )?;
         Ok(first.max(anchor.header.height().next()))
     }
+}
+
+/// Whether `path` has a finished backup's files, or cannot be looked into, and is not soundly another
+/// ledger's.
+fn may_be_backup_of(genesis: &Genesis, path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    if !path.is_dir() || name.starts_with(DRAFT) || name == "lost+found" {
+        return false;
+    }
+    let folder = Folder(path.into());
+    let parts = [Part::Cut, Part::Notes].into_iter().chain(ShardId::first(1).map(Part::Receipts));
+    let has_files = parts.map(|it| folder.path(it).try_exists()).any(|it| it.unwrap_or(true));
+    let is_foreign = |anchors: Vec<Anchor>| {
+        anchors.iter().all(|it| it.main.block.ledger != genesis.id())
+            && Notes::read(&folder, &anchors).is_ok()
+    };
+    has_files && !folder.read(Part::Cut).is_ok_and(is_foreign)
 }

@@ -55,7 +55,7 @@ struct Adoption {
 
 /// Writes every file of a partial backup. Nothing has audited them yet.
 pub(super) async fn write(copying: &Copying, search: &Search<'_>, with_keys: bool) -> Result<()> {
-    search.name_waiting_committees().await;
+    search.name_waiting_committees();
     let (folder, roster) = (&copying.folder, search.roster().await?);
     let (anchors, remains) = search.shards(&roster, folder).await?.into_iter().unzip();
     let mut salvage = Salvage { copying, search, cut: Partial::cut(anchors), remains };
@@ -249,7 +249,9 @@ impl Salvage<'_> {
             Remains::Origin => Ok(Some(Height(1))),
         };
         writer.finish(whole_from.unwrap_or_else(|error| {
-            output::remark!("Some idempotency keys of shard {shard} are left out: {error:#}.");
+            output::remark!(
+                "WARNING: some idempotency keys of shard {shard} are left out: {error:#}."
+            );
             None
         }))
     }

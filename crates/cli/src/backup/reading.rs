@@ -87,6 +87,17 @@ pub(super) async fn check(
 ) -> Result<(Audit, Contents)> {
     let anchors: Vec<_> = folder.read(Part::Cut)?;
     let notes = Notes::read(&folder, &anchors)?;
+    check_with(genesis, folder, (anchors, notes), lenders, survivors).await
+}
+
+/// The same, for a backup whose cut and notes have been read.
+pub(super) async fn check_with(
+    genesis: &Arc<Genesis>,
+    folder: Folder,
+    (anchors, notes): (Vec<Anchor>, Notes),
+    lenders: &[AccountId],
+    survivors: Option<&Survivors<'_>>,
+) -> Result<(Audit, Contents)> {
     let cut = match notes.partial {
         None => Cut::check(genesis, anchors),
         Some(_) => check_final(genesis, &anchors).ok().map(|()| Partial::cut(anchors)),
@@ -110,7 +121,7 @@ pub(super) async fn check(
     let roster = if has_roster {
         Some(read_roster(genesis, &folder, &notes)?)
     } else {
-        block_in_place(|| find_roster(genesis, &cut.anchors[0].main.block, survivors))
+        block_in_place(|| find_roster(genesis, &cut.anchors[0].main.block, survivors))?
     };
     let currencies = Vec::from_iter(roster.iter().flat_map(|it| it.currencies()).copied());
     let issuers = currencies.iter().map(|it| it.issuer.account).chain([AccountId::TREASURY]);
@@ -160,12 +171,12 @@ fn find_roster(
     genesis: &Genesis,
     main: &MainBlock,
     survivors: Option<&Survivors>,
-) -> Option<Arc<Roster>> {
+) -> Result<Option<Arc<Roster>>> {
     let origin = Roster::origin(genesis);
     if origin.tree().root() == main.registry {
-        Some(origin.into())
+        Ok(Some(origin.into()))
     } else {
-        survivors?.roster(main)
+        survivors.map_or(Ok(None), |it| it.roster(main))
     }
 }
 

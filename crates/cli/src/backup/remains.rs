@@ -13,7 +13,7 @@ use kedge_service::{Outlook, Refusal, Reply, Request, Status};
 use tokio::{task::block_in_place, time::Instant};
 
 use super::{
-    folder::{Folder, Part},
+    folder::Folder,
     keys::{KeysWriter, last_evicted, window_start},
     older::Older,
     stored::{Gap, StoredShard},
@@ -55,15 +55,16 @@ pub(super) struct Search<'a> {
 
 impl<'a> Search<'a> {
     /// Says which committees run, and tell nothing only because they wait for one that may be lost.
-    pub(super) async fn name_waiting_committees(&self) {
+    pub(super) fn name_waiting_committees(&self) {
         let is_colleague = |one: &Status, other: &Status| match (one.node, other.node) {
             (NodeId::Shard(one, _), NodeId::Shard(other, _)) => one == other,
             pair => matches!(pair, (NodeId::Main(_), NodeId::Main(_))),
         };
         for members in self.statuses.chunk_by(is_colleague) {
             let node = members[0].node;
-            if matches!(Outlook::of(members.iter()), Outlook::AwaitsOthers(_))
-                && !(matches!(node, NodeId::Main(_)) && self.main_tells().await)
+            // A main shard that waits still tells how far it has got.
+            if matches!(node, NodeId::Shard(..))
+                && matches!(Outlook::of(members.iter()), Outlook::AwaitsOthers(_))
             {
                 output::remark!(
                     "WARNING: the committee of {node} waits for another, and can have final blocks \
@@ -72,11 +73,6 @@ impl<'a> Search<'a> {
                 );
             }
         }
-    }
-
-    /// A main member of an earlier release tells nothing while it waits.
-    async fn main_tells(&self) -> bool {
-        !self.ask_main(Request::RosterSoFar).await.is_empty()
     }
 
     /// The reply of each main member that runs and gives one.
@@ -108,13 +104,13 @@ impl<'a> Search<'a> {
         let replies = replies.chain(self.ask_main(Request::RosterSoFar).await);
         let shown =
             replies.filter_map(|it| if let Reply::Roster(it) = it { Some(it) } else { None });
-        let kept =
-            self.older.iter().filter_map(|it| it.folder.read(Part::Roster).ok()).map(Arc::new);
+        let kept = self.older.iter().filter_map(Older::roster).map(Arc::new);
         let filed = Ledger::open(self.ledger_folder).ok().and_then(|it| it.kept_roster());
         let is_genuine = |it: &Arc<RosterEvidence>| it.check(client.genesis()).is_ok();
         let mut found = Vec::from_iter(shown.filter(is_genuine));
         if found.is_empty() {
-            found.extend(block_in_place(|| self.survivors.rosters()).into_iter().map(Arc::new));
+            let surviving = block_in_place(|| self.survivors.rosters());
+            found.extend(surviving.context("cannot read the roster")?.into_iter().map(Arc::new));
         }
         let genuine = found.into_iter().chain(kept).chain(filed.map(Arc::new)).filter(is_genuine);
         if let Some(newest) = genuine.max_by_key(|it| it.roster.edition()) {
@@ -296,7 +292,9 @@ impl<'a> Search<'a> {
     ) -> Result<Option<StoredShard>> {
         match StoredShard::copy(self, (shard, shown), roster, draft) {
             Err(error) if !error.is::<Gap>() => {
-                output::remark!("Shard {shard} cannot be read from an object store: {error:#}.");
+                output::remark!(
+                    "WARNING: shard {shard} cannot be read from an object store: {error:#}."
+                );
                 Ok(None)
             }
             stored => stored.map(Some),

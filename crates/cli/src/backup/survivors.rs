@@ -20,7 +20,7 @@ use kedge_node::{
 };
 use kedge_shard::{AnchoredBlock, BlockSettings};
 
-use super::{folder::Part, older::Older};
+use super::older::Older;
 use crate::{dev, last_resort::rebuild::settings_file, output, provision::Ledger};
 
 /// So many blocks are fetched at once.
@@ -61,7 +61,7 @@ impl<'a> Survivors<'a> {
     ) -> Result<Self> {
         let (genesis_file, backup) = (genesis_file.canonicalize()?, std::path::absolute(backup)?);
         let folder = genesis_file.ancestors().nth(2).unwrap_or(&genesis_file);
-        let backups = backup.parent().map(|it| Older::all_in(genesis, it)).unwrap_or_default();
+        let backups = backup.parent().map_or(Ok(Vec::new()), |it| Older::all_in(genesis, it))?;
         Ok(Self { backups, ..Self::of_folder(genesis, folder, assignments) })
     }
 
@@ -78,42 +78,41 @@ impl<'a> Survivors<'a> {
     }
 
     /// A roster that has the currencies up to the block `main`.
-    pub(super) fn roster(&self, main: &MainBlock) -> Option<Arc<Roster>> {
-        let (relics, _) = self.relics(None).ok()?;
+    pub(super) fn roster(&self, main: &MainBlock) -> Result<Option<Arc<Roster>>> {
+        let (relics, _) = self.relics(None)?;
         let filed = self.ledger.as_ref().and_then(Ledger::kept_roster);
-        let backed_up =
-            self.backups.iter().rev().filter_map(|it| it.folder.read(Part::Roster).ok());
+        let backed_up = self.backups.iter().rev().filter_map(Older::roster);
         let is_recent = |it: &RosterEvidence| {
             (it.main.block.height >= main.height || it.main.block.registry == main.registry)
                 && it.check(&self.genesis).is_ok()
         };
         let mut found = relics.rosters().iter().cloned().chain(filed).chain(backed_up);
-        found.find(is_recent).map(|it| it.roster).or_else(|| {
-            let stored = relics.stored_roster(main.height)?;
-            // The audit notices if any later currency is missing.
-            let names_the_first =
-                stored.roster.currencies().any(|it| it.currency == Currency::FIRST);
-            (names_the_first || is_recent(&stored)).then_some(stored.roster)
-        })
+        if let Some(recent) = found.find(is_recent) {
+            return Ok(Some(recent.roster));
+        }
+        // The audit notices if any later currency is missing.
+        let will_do = |it: &RosterEvidence| {
+            it.roster.currencies().any(|it| it.currency == Currency::FIRST) || is_recent(it)
+        };
+        Ok(relics.stored_roster(main.height)?.filter(will_do).map(|it| it.roster))
     }
 
-    /// The rosters that the main shard's data folders and the store have.
-    pub(super) fn rosters(&self) -> Vec<RosterEvidence> {
-        let Ok((relics, _)) = self.relics(None) else { return Vec::new() };
-        let folders = relics.stored_heights().ok().flatten();
-        let last = folders.map(|it| MainHeight(it.end().saturating_add(FOLDER_BLOCKS)));
-        relics
-            .rosters()
-            .iter()
-            .cloned()
-            .chain(last.and_then(|it| relics.stored_roster(it)))
-            .collect()
+    /// The rosters that the main shard's data folders and the store have. A store that fails partway
+    /// would give one that lacks shards, so that is an error.
+    pub(super) fn rosters(&self) -> Result<Vec<RosterEvidence>> {
+        let (relics, _) = self.relics(None)?;
+        let mut found = relics.rosters().to_vec();
+        if let Some(folders) = relics.stored_heights()? {
+            let last = MainHeight(folders.end().saturating_add(FOLDER_BLOCKS));
+            found.extend(relics.stored_roster(last)?);
+        }
+        Ok(found)
     }
 
     /// The currencies of the newest roster in the operator's folder or in any backup.
     pub(super) fn currencies(&self) -> Vec<Issue> {
         let filed = self.ledger.as_ref().and_then(Ledger::kept_roster);
-        let backed_up = self.backups.iter().filter_map(|it| it.folder.read(Part::Roster).ok());
+        let backed_up = self.backups.iter().filter_map(Older::roster);
         let rosters =
             backed_up.chain(filed).filter(|it: &RosterEvidence| it.check(&self.genesis).is_ok());
         let newest = rosters.max_by_key(|it| it.roster.edition());
@@ -130,7 +129,7 @@ impl<'a> Survivors<'a> {
 
     /// As many of the anchors from block `first` up to `later` as can be made anew.
     pub(super) fn anchors_before(&self, later: &Anchor, first: Height) -> Result<Vec<Anchor>> {
-        Ok(self.relics(None)?.0.anchors_before(later, first))
+        Ok(self.relics(None)?.0.anchors_before(later, first)?)
     }
 
     pub(super) fn blocks(&self, shard: ShardId) -> Result<Blocks> {
@@ -189,7 +188,7 @@ impl<'a> Survivors<'a> {
             anyhow::Ok(relics)
         };
         reach().unwrap_or_else(|error| {
-            output::remark!("The old ledger's object store cannot be read: {error}.");
+            output::remark!("WARNING: the old ledger's object store cannot be read: {error}.");
             if start.elapsed() >= SLOW_FAILURE {
                 silent_stores.insert(place);
             }

@@ -159,6 +159,33 @@ fn salvage_beside_a_damaged_backup(file: &str, lost: &str) -> Dev {
 }
 
 #[test]
+fn a_last_backup_names_every_damaged_backup_and_uses_what_is_sound_of_it() {
+    let old = without_a_store();
+    old.ask("backup monday");
+    old.ask("pay 1 3 700 --wait final");
+    let damaged = [("tuesday", "notes.bin"), ("wednesday", "cut.bin"), ("friday", "roster.bin")];
+    for (backup, file) in damaged {
+        old.ask(&format!("backup {backup}"));
+        let path = old.path().join(backup).join(file);
+        let bytes = fs::read(&path).unwrap();
+        fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+    }
+    // Only the backup whose notes are damaged can give the payment.
+    fs::write(old.path().join("friday/accounts-1.bin"), "").unwrap();
+    lose(&old, &["shard-1"]);
+    let mut last = old.kedge(&["backup", "last", "--timeout", "15"]);
+    let said = String::from_utf8(last.current_dir(old.path()).output().unwrap().stderr).unwrap();
+    for (backup, file) in damaged {
+        let names_it = |line: &str| line.contains(&format!("{backup}/{file}"));
+        assert!(said.lines().any(|it| it.starts_with("WARNING") && names_it(it)), "{said}");
+    }
+    assert!(!said.contains("monday") && !said.contains("operator"), "{said}");
+
+    fs::rename(old.path().join("last.partial"), old.path().join("backup")).unwrap();
+    assert_eq!(balance(&restored_with(old.into_folder().path(), "--partial"), "3"), BALANCE + 700);
+}
+
+#[test]
 fn a_backup_whose_receipts_are_damaged_does_not_stop_a_last_backup() {
     let dev = salvage_beside_a_damaged_backup("receipts-1.bin", "shard-1");
     assert_eq!(["1", "2", "4"].map(|it| balance(&dev, it)), [BALANCE, BALANCE, BALANCE + 7]);
