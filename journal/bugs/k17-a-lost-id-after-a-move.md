@@ -14,11 +14,15 @@ Only the rebuilt shard's own blocks gave ids a new ending.
 
 The amendment names the shard's buckets, and the ending follows them. A teller that sees a bucket on a new shard first gets that shard's roster. See [decision 330](../decisions/330-one-fact-for-every-loss.md).
 
+That still missed a bucket which had arrived in a lost block from a shard that was down during the rebuild. The command now reads that shard from the store, or else names all its buckets. See [decision 442](../decisions/442-the-buckets-of-a-silent-shard.md).
+
 ## Cost
 
-It takes level 4. Each loss adds about 600 bytes to the roster.
+Each loss adds about 600 bytes to the roster.
 
 ## Tests
 
 - `a_lost_id_is_not_given_out_by_the_shard_that_its_payer_moves_to`
 - `a_loss_follows_its_buckets_and_changes_no_earlier_id`
+- `a_lost_id_stays_lost_though_its_payer_came_from_a_shard_that_is_silent_during_the_rebuild`
+- `every_bucket_of_a_shard_that_stays_silent_counts_as_lost`

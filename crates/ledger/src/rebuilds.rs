@@ -186,17 +186,6 @@ mod tests {
         assert_eq!([0, 6, 13, 19].map(then), [None, Some(6), Some(13), Some(19)]);
     }
 
-    /// K17. Account 2 leaves the rebuilt shard, and pays with its lost nonce on shard 1.
-    #[test]
-    #[should_panic(expected = "the lost id is given out again")]
-    fn below_level_4_a_loss_follows_its_buckets() {
-        let clause = Clause::Loss(Loss::of_rebuild(shard(0), Height(4)));
-        let known = Rebuilds::from_iter([&Amendment { edition: Edition(6), clause }]);
-        let mark = |number| known.behind((shard(number), Height(8)), account(2));
-        assert_eq!(mark(0), Some(Edition(6)));
-        assert_eq!(mark(1), mark(0), "the lost id is given out again");
-    }
-
     #[test]
     fn a_loss_follows_its_buckets_and_changes_no_earlier_id() {
         let mut map = Setup::new(2, [1; 4]).build().genesis.map();

@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use kedge_client::Client;
-use kedge_ledger::{Anchor, Height, Level, MAJORITY, NodeId, SEATS, Seat, ShardId};
+use kedge_ledger::{Anchor, BucketMap, Height, MAJORITY, NodeId, SEATS, Seat, ShardId};
 use kedge_node::{Assignment, Config, Rebuilder, begin_rebuild, file, finish_rebuild};
 use kedge_service::{Gauges, Reply, Request};
 use tokio::time::{Instant, sleep};
@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     POLL_INTERVAL, REQUEST_TIMEOUT,
     new_disks::{self, Note, is_empty},
-    truncation::loss_after,
+    truncation::Extent,
 };
 use crate::{
     enrol::{Office, Placement, committee},
@@ -75,10 +75,9 @@ fn rebuild(
     fenced.context("the old committee may be fenced, and has no successor; run this again")?;
     let finished = args.catch_up(ledger, &mut rebuilder).and_then(|()| {
         let configs = args.configs(ledger, members)?;
+        let loss = args.extent(ledger, &rebuilder)?.into_clause(true);
         let (roster, operator) = args.office.run(ledger, async |session| {
-            let (kept, map) = ((args.shard, rebuilder.height()), rebuilder.map().clone());
-            let deadline = Instant::now() + args.office.timeout;
-            session.amend(loss_after(&session.client, kept, true, map, deadline).await?).await?;
+            session.amend(loss).await?;
             Ok((session.client.known_roster(), session.operator.clone()))
         })?;
         let note = Note::new(&args.office.dir, &configs, rebuilder.height());
@@ -108,8 +107,6 @@ fn ensure_possible(ledger: &mut Ledger, members: [NodeId; SEATS]) -> Result<Surv
     let survey = Survey::take(ledger)?;
     survey.ensure_token_is_good()?;
     ensure!(survey.can_amend(), "only the main shard can fence a committee, and it does not work");
-    let (level, needed) = (survey.roster.level(), Level::NEW_KEYS);
-    ensure!(level >= needed, "a fence needs level {needed}, and the ledger is at level {level}");
     survey.update(ledger, false)?;
     for node in members {
         survey.ensure_stopped(ledger, node)?;
@@ -217,6 +214,44 @@ impl Args {
     /// Replays all blocks that the main shard has anchored.
     fn catch_up(&self, ledger: &mut Ledger, rebuilder: &mut Rebuilder) -> Result<()> {
         let anchors = self.anchors(ledger)?;
+        self.replay(ledger, rebuilder, anchors)
+    }
+
+    /// Which buckets the loss touches. The store has the moves of a shard that does not answer.
+    fn extent(&self, ledger: &mut Ledger, rebuilder: &Rebuilder) -> Result<Extent> {
+        let (kept, map) = ((self.shard, rebuilder.height()), rebuilder.map().clone());
+        let deadline = Instant::now() + self.office.timeout;
+        let mut extent = self
+            .office
+            .run(ledger, async |it| Extent::ask(&it.client, kept, map, deadline).await)?;
+        for (shard, anchors) in extent.silent() {
+            match self.stored_map(ledger, shard, anchors) {
+                Ok(map) => extent.learn(shard, &map),
+                Err(error) => output::remark!("Nor does the store give shard {shard}: {error:#}."),
+            }
+        }
+        Ok(extent)
+    }
+
+    /// The map that another shard had at the newest of `anchors`.
+    fn stored_map(
+        &self,
+        ledger: &mut Ledger,
+        shard: ShardId,
+        anchors: Vec<Anchor>,
+    ) -> Result<BucketMap> {
+        let settings = settings_file(ledger, NodeId::Shard(shard, Seat::ALL[0]))?;
+        let mut other = begin_rebuild(&Config::load(&settings, &self.assignments)?, shard)?;
+        self.replay(ledger, &mut other, anchors)?;
+        Ok(other.map().clone())
+    }
+
+    fn replay(
+        &self,
+        ledger: &mut Ledger,
+        rebuilder: &mut Rebuilder,
+        anchors: Vec<Anchor>,
+    ) -> Result<()> {
         let (first, newest) = (rebuilder.height(), rebuilder.learn(anchors));
         let bar = output::progress("blocks", newest.since(first));
         self.with_deposits(ledger, || {

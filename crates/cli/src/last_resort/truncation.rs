@@ -1,12 +1,12 @@
 //! Noting in the roster that a shard has lost blocks. Every guard against their reuse goes by that.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::{join, join_all, try_join_all};
 use kedge_client::Client;
 use kedge_ledger::{
-    Amendment, Anchor, BucketMap, Clause, Edition, FinalTip, Header, Height, Level, Loss, MAJORITY,
+    Amendment, Anchor, BucketMap, Clause, Edition, FinalTip, Header, Height, Home, MAJORITY,
     NodeId, Rebuilds, Seat, ShardId, Signed, Suspension, Truncation,
 };
 use kedge_service::{Counter, Outlook, Status};
@@ -21,20 +21,13 @@ use crate::{
 /// How long another shard has to show its map. It may be lost too, and must not hold this one up.
 const MAP_PATIENCE: Duration = Duration::from_secs(10);
 
-/// The word that `member` must have before its committee goes on, if the ledger's level has one.
+/// The word that `member` must have before its committee goes on, if that is a shard's.
 pub(super) fn suspension_for(
     connection: &Connection,
     member: NodeId,
 ) -> Result<Option<Signed<Suspension>>> {
     let NodeId::Shard(shard, _) = member else { return Ok(None) };
     let (cluster, roster) = (&connection.cluster, connection.client.known_roster());
-    if roster.level() < Level::STRICT {
-        output::remark!(
-            "warning: below level 4, the ids of lost transfers, holds and accounts go to others. Stop \
-             every teller and client first"
-        );
-        return Ok(None);
-    }
     let word = Suspension { shard, edition: roster.edition() };
     Ok(Some(Signed::new(cluster.genesis.id(), word, operator_key(cluster)?)))
 }
@@ -87,9 +80,8 @@ pub(super) async fn note_if_due(
     if Rebuilds::of(&roster).last_of(shard) >= Some(awaited) {
         return Ok(());
     }
-    let clause =
-        loss_after(client, (shard, kept), false, client.holdings(shard).await?.map, deadline)
-            .await?;
+    let map = client.holdings(shard).await?.map;
+    let clause = Extent::ask(client, (shard, kept), map, deadline).await?.into_clause(false);
     let amendment = Amendment { edition: roster.edition().next(), clause };
     client.amend(&Signed::new(cluster.genesis.id(), amendment, operator_key(cluster)?)).await?;
     Ok(())
@@ -136,40 +128,78 @@ pub(super) fn has_started(outlook: &Outlook) -> bool {
     matches!(outlook, Outlook::Recovering { .. } | Outlook::AwaitsOthers(_))
 }
 
-/// The clause for a shard that has lost all after the block `kept`, when it had this `map`.
-pub(super) async fn loss_after(
-    client: &Client,
+/// Which buckets a loss of blocks touches. A lost block may have adopted a bucket, which only the
+/// shard that handed it over can tell now.
+pub(super) struct Extent {
+    /// The shard, and the last block that it has.
     kept: (ShardId, Height),
-    is_rebuild: bool,
-    mut map: BucketMap,
-    deadline: Instant,
-) -> Result<Clause> {
-    let roster = client.known_roster();
-    if roster.level() < Level::STRICT {
-        return Ok(Clause::Loss(Loss::of_rebuild(kept.0, kept.1)));
-    }
-    let anchors =
-        try_join_all(roster.shards().map(|it| newest_anchors(client, it, deadline))).await?;
-    let newest = |all: &Vec<Anchor>| all.iter().map(|it| it.header).max_by_key(|it| it.height());
-    let headers = Vec::from_iter(anchors.iter().map(newest));
+    /// All moves that are known.
+    map: BucketMap,
+    tips: Vec<FinalTip>,
+    /// The shards that have not shown their moves, each with its newest anchors.
+    silent: BTreeMap<ShardId, Vec<Anchor>>,
+}
 
-    // A lost block may have adopted a bucket, which only its source can tell now.
-    let others =
-        headers.iter().flatten().filter(|it| it.shard() != kept.0 && it.state.map != map.root());
-    let client = client.with_timeout(MAP_PATIENCE);
-    let maps = join_all(others.map(async |it| (it.shard(), client.map_of(it).await)));
-    let tips = join_all(headers.iter().map(|it| tip(&client, it.as_ref(), kept.0)));
-    let (maps, tips) = join(maps, tips).await;
-    for (shard, other) in maps {
-        match other {
-            Ok(other) => other.lines().for_each(|(bucket, home)| _ = map.learn(bucket, home)),
-            Err(error) => output::remark!(
-                "warning: shard {shard} has not shown its buckets: {error}. If one was moving from \
-                 there, resend its accounts' lost payments before you move it again"
-            ),
+impl Extent {
+    /// Asks the other shards, for one that has lost all after the block `kept`, when it had this `map`.
+    pub(super) async fn ask(
+        client: &Client,
+        kept: (ShardId, Height),
+        map: BucketMap,
+        deadline: Instant,
+    ) -> Result<Self> {
+        let shards = client.known_roster().shards();
+        let anchors = try_join_all(shards.map(|it| newest_anchors(client, it, deadline))).await?;
+        let newest =
+            |all: &Vec<Anchor>| all.iter().map(|it| it.header).max_by_key(|it| it.height());
+        let headers = Vec::from_iter(anchors.iter().map(newest));
+
+        let may_know_more = |it: &&Header| {
+            it.shard() != kept.0 && it.height() > Height(0) && it.state.map != map.root()
+        };
+        let others = headers.iter().flatten().filter(may_know_more);
+        let client = client.with_timeout(MAP_PATIENCE);
+        let maps = join_all(others.map(async |it| (it.shard(), client.map_of(it).await)));
+        let tips = join_all(headers.iter().map(|it| tip(&client, it.as_ref(), kept.0)));
+        let (maps, tips) = join(maps, tips).await;
+        let mut extent = Self { kept, map, tips, silent: BTreeMap::new() };
+        for (shard, shown) in maps {
+            match shown {
+                Ok(shown) => extent.learn(shard, &shown),
+                Err(error) => {
+                    output::remark!("Shard {shard} has not shown its buckets: {error}.");
+                    extent.silent.insert(shard, anchors[shard.index()].clone());
+                }
+            }
         }
+        Ok(extent)
     }
-    Ok(Clause::Truncation(Truncation::new(kept, is_rebuild, &map, tips).into()))
+
+    /// The shards whose moves are not known, each with its newest anchors.
+    pub(super) fn silent(&self) -> BTreeMap<ShardId, Vec<Anchor>> {
+        self.silent.clone()
+    }
+
+    /// Takes the map that `shard` had at the newest of its anchors.
+    pub(super) fn learn(&mut self, shard: ShardId, map: &BucketMap) {
+        map.lines().for_each(|(bucket, home)| _ = self.map.learn(bucket, home));
+        self.silent.remove(&shard);
+    }
+
+    /// Any bucket of a shard that is still silent may have been on its way, so all of them count.
+    pub(super) fn into_clause(mut self, is_rebuild: bool) -> Clause {
+        for shard in self.silent.keys() {
+            output::remark!(
+                "WARNING: the ids of shard {shard} get a new ending too, from after its last final \
+                 block. Find a payment that it had only acknowledged by its key, and not by its id."
+            );
+        }
+        let doubtful = self.map.lines().filter(|(_, home)| self.silent.contains_key(&home.shard));
+        for (bucket, home) in Vec::from_iter(doubtful) {
+            self.map.learn(bucket, Home { shard: self.kept.0, epoch: home.epoch.next() });
+        }
+        Clause::Truncation(Truncation::new(self.kept, is_rebuild, &self.map, self.tips).into())
+    }
 }
 
 /// What a shard had sent to `truncated` by its `newest` final block.
@@ -181,4 +211,29 @@ async fn tip(client: &Client, newest: Option<&Header>, truncated: ShardId) -> Fi
     }
     let books = client.books_of(header).await.ok();
     FinalTip { height, sent: books.map(|it| it.channel(truncated).sent.count) }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::testing::{Setup, account, shard};
+
+    use super::*;
+
+    #[test]
+    fn every_bucket_of_a_shard_that_stays_silent_counts_as_lost() {
+        let map = Setup::new(3, [1; 4]).build().genesis.map();
+        let marked = |is_heard: bool| {
+            let (kept, tips) = ((shard(0), Height(4)), vec![FinalTip::ORIGIN; 3]);
+            let silent = BTreeMap::from([(shard(1), Vec::new())]);
+            let mut extent = Extent { kept, map: map.clone(), tips, silent };
+            if is_heard {
+                extent.learn(shard(1), &map);
+            }
+            let amendment = Amendment { edition: Edition(1), clause: extent.into_clause(true) };
+            let losses = Rebuilds::from_iter([&amendment]);
+            [3, 1, 2].map(|payer| losses.behind((shard(2), Height(9)), account(payer)).is_some())
+        };
+        assert_eq!(marked(false), [true, true, false]);
+        assert_eq!(marked(true), [true, false, false]);
+    }
 }

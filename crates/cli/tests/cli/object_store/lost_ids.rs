@@ -131,6 +131,39 @@ fn a_lost_id_is_not_given_out_by_the_shard_that_its_payer_moves_to() {
 }
 
 #[test]
+fn a_lost_id_stays_lost_though_its_payer_came_from_a_shard_that_is_silent_during_the_rebuild() {
+    let dev = Dev::with_teller(&["--shards", "2", "--custodial"]);
+    let teller = Teller::start(&dev.path().join("teller"));
+    let pay = |from: &str, key, wait_for| {
+        let body = json!({ "from": from, "to": "7", "amount": "5", "wait_for": wait_for });
+        let answer = call(&teller, "POST /v1/transfers", key, &body.to_string());
+        answer["id"].as_str().unwrap().to_owned()
+    };
+    let dev = stall(dev);
+    // Account 3 arrives in a block that never becomes final.
+    let moving = Process(dev.command_line("move 3 --to 0").spawn().unwrap());
+    let member = dev.node("shard-0-0");
+    await_nonce(&dev, &member, (3, 0));
+    drop(moving);
+    let body = json!({ "from": "3", "to": "6", "amount": "5", "wait_for": "acknowledged" });
+    assert_eq!(call(&teller, "POST /v1/transfers", "lost", &body.to_string())["id"], "3-0");
+    // The silent shard has acknowledged a payment, and is yet to make it final.
+    succeed(&mut dev.command_line("proof-cost 600000 --shard 1"));
+    assert_eq!(pay("5", "bystander", "acknowledged"), "5-0");
+
+    named(&dev, "shard-1").iter().for_each(Node::kill);
+    let _new = lose_shard(&dev);
+    let _back = Vec::from_iter(named(&dev, "shard-1").iter().map(Node::restart));
+    succeed(&mut dev.command_line("wait"));
+    await_nonce(&dev, &member, (3, 0));
+    succeed(&mut dev.command_line("move 3 --to 1"));
+    let next = pay("3", "next", "settled");
+    assert!(next.starts_with("3-0-e"), "{next}");
+    refuse(&mut dev.command_line("transfer refund 3-0"), "no such transfer");
+    assert_eq!(call(&teller, "GET /v1/transfers/5-0", "", "")["id"], "5-0");
+}
+
+#[test]
 fn nothing_that_the_last_resort_has_lost_is_called_final_or_lends_its_id_to_another() {
     let patient = ["committee.excuse_closed_ms=3600000", "committee.excuse_silent_ms=3600000"];
     let dev = Dev::with_teller(&[
@@ -147,7 +180,7 @@ fn nothing_that_the_last_resort_has_lost_is_called_final_or_lends_its_id_to_anot
     assert_eq!(pay(&teller, "kept", "acknowledged"), "4-0");
     let members = named(&dev, "shard-0");
     let (kept, emptied) = members.split_at(2);
-    kept.iter().for_each(|member| await_nonce(&dev, member, 1));
+    kept.iter().for_each(|member| await_nonce(&dev, member, (4, 1)));
     kept.iter().for_each(Node::kill);
 
     assert_eq!(pay(&teller, "lost", "acknowledged"), "4-1");
@@ -200,13 +233,13 @@ fn assert_the_suspension_does_not_come_back(dev: &Dev, members: &[Node], running
     });
 }
 
-/// Waits until `member` itself shows that account 4 has used so many nonces.
-fn await_nonce(dev: &Dev, member: &Node, nonce: u64) {
+/// Waits until `member` itself shows that `payer` has used so many nonces.
+fn await_nonce(dev: &Dev, member: &Node, (payer, nonce): (u64, u64)) {
     let (runtime, node) = (Runtime::new().unwrap(), member.name.parse().unwrap());
     let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
     eventually("the member has the payment", || {
-        let reply =
-            runtime.block_on(async { client.node(node).ask(Request::Account(account(4))).await });
+        let reply = runtime
+            .block_on(async { client.node(node).ask(Request::Account(account(payer))).await });
         matches!(reply, Ok(Reply::Account(Some(it))) if it.nonce.0 == nonce).then_some(())
     });
 }
