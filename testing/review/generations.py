@@ -8,11 +8,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 
-from .api import BROKEN, PATIENCE_S, Api, until
+from .api import BROKEN, Api, until
 from .clients import CUSTODY, WALLETS
 from .faults import a_while
 from .rpc import Rpc
-from .runbook import last_resort, refused
 from .seats import line_up
 
 #: Only one operator at a time may write to the ledger's folder.
@@ -149,33 +148,13 @@ def see_them_retire(faults, api, olds, colleagues):
     faults.ledger.scrap(list(olds.values()))
 
 
-def leader_lost_meanwhile(faults, committee, is_named):
-    """The committee loses power between `kedge replace` and the new machine's start."""
+def leader_lost_meanwhile(faults, committee):
+    """The committee loses power between `kedge replace` and the new machine's start. The seat is
+    vacant, so no roll call waits for it, and the committee needs no command."""
     ledger, members = faults.ledger, line_up(faults, committee)
-    # An excused seat is not waited for, and on a busy machine the command outlasts the defaults.
-    flags = [f"--set=committee.excuse_{it}_ms={PATIENCE_S * 1000}" for it in ("silent", "closed")]
-    for it in members[1:]:
-        ledger.stop(it, number=signal.SIGTERM)
-        ledger.start(it, *flags)
-        ledger.wait(it)
-    line_up(faults, committee)
     faults.note("power lost before a successor started", node := members[0])
     old, host = fence(faults, node)
     ledger.stop(old, *members[1:])
-    began = time.monotonic()
     faults.start(*members[1:])
+    faults.see_progress(committee)
     ledger.place(node, host)
-    time.sleep(4)
-    faults.record.write("outage", committee=committee, began=began)
-    ledger.stop(node)
-    shutil.rmtree(ledger.data(node))
-    if is_named:
-        ledger.insist("switched-off", node)
-        ledger.start(node)
-    else:
-        flags = ["--files-only"] if committee == "main" else []
-        where = ["--dir", ledger.folder, "--node", node, "--old-machine-is-off", *flags]
-        refused(faults, "no leader", "replace", *where)
-        last_resort(faults, "stand-in", *where)
-        shutil.rmtree(ledger.folder / "machines" / host)
-        ledger.place(node, host)

@@ -2,7 +2,6 @@
 
 import random
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 
 from . import generations, power, provers, stalls
 
@@ -37,8 +36,7 @@ def torment(faults, rounds):
         in_every_committee(faults, generations.wakes)
         in_turn(faults, generations.split_in_the_change)
         in_turn(faults, generations.old_majority)
-        for is_named in (True, False):
-            in_turn(faults, partial(generations.leader_lost_meanwhile, is_named=is_named))
+        in_turn(faults, generations.leader_lost_meanwhile)
     # The seats now have later generations, and must come through the other faults as before.
     with faults.operating():
         power.some_stay_dead(faults)

@@ -130,7 +130,7 @@ def past_the_limit(faults):
     faults.start(*running)
     wait_for_roll_calls(ledger, running)
     refused(faults, f"(?s)({TOO_MANY}.*){{3}}", "switched-off", *dead, "--timeout", 10)
-    refused(faults, "with a leader", "replace", "--dir", ledger.folder, "--fence",
+    refused(faults, "no leader", "replace", "--dir", ledger.folder,
             "--node", dead[0], "--files-only")  # fmt: skip
     tell_members(faults, committees.values(), dead)
     end_outages(faults, committees, began)

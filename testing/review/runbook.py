@@ -80,11 +80,13 @@ def replace(faults, nodes, *flags, command=("replace",)):
     ledger, commands = faults.ledger, []
     for node in nodes:
         where = ["--dir", ledger.folder, "--node", node]
-        is_refused = ledger.cli(*command, *where).returncode
-        faults.record.expect(
-            is_refused, "replace", "it needs the word that the old machine is off", node
-        )
-        words = [*command, *where, "--old-machine-is-off", *flags]
+        words = [*command, *where, *flags]
+        if "stand-in" in command:
+            is_refused = ledger.cli(*command, *where).returncode
+            faults.record.expect(
+                is_refused, "replace", "it needs the word that the old machine is off", node
+            )
+            words.append("--old-machine-is-off")
         if node == nodes[0] and isinstance(ledger, NetworkedLedger):
             host = ledger.new_machine()
             commands.append(["relocate", *where, "--address", host])
@@ -102,11 +104,10 @@ def lost_majority(faults, committee):
     faults.note("two machines replaced", committee)
     ledger, stand_in = faults.ledger, ("last-resort", "stand-in", CONSENT)
     node = random.choice(ledger.members(committee))
-    for command in (["replace"], stand_in):
-        done = ledger.cli(*command, "--dir", ledger.folder, "--node", node, "--old-machine-is-off")
-        faults.record.expect(
-            done.returncode, "replace", "a node that still answers is not replaced", node
-        )
+    done = ledger.cli(*stand_in, "--dir", ledger.folder, "--node", node, "--old-machine-is-off")
+    faults.record.expect(
+        done.returncode, "replace", "a node that still answers gets no stand-in", node
+    )
     with faults.operating():
         gone, _ = lose(faults, committee, 3, lost=2)
         # The main shard cannot announce a new address until it works again.

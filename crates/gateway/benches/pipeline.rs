@@ -114,6 +114,7 @@ impl Rhythm {
             drained: false,
             generation: Default::default(),
             seated_generations: Vec::new(),
+            vacancies: Vec::new(),
             excused: Vec::new(),
             called: Vec::new(),
             awaited: Vec::new(),

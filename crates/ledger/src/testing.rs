@@ -364,10 +364,15 @@ impl Fixture {
         self.sign(Amendment { edition: roster.edition().next(), clause }, &self.keys.operator())
     }
 
-    /// The clause that gives `node` its key of `edition`.
+    /// The clause that gives `node` its key of `edition`, with no vacancy.
     pub fn new_key(&self, node: NodeId, edition: Edition) -> Clause {
+        self.roster.key_clause(node, self.mandate(node, edition), crate::Grounds::LastResort)
+    }
+
+    /// The operator's word for the key that `node` has from `edition` on.
+    pub fn mandate(&self, node: NodeId, edition: Edition) -> Mandate {
         let succession = Succession { node, edition, key: self.keys.node(node, edition).public() };
-        Clause::Key(node, Mandate::new(self.genesis.id(), succession, &self.keys.operator()))
+        Mandate::new(self.genesis.id(), succession, &self.keys.operator())
     }
 
     /// Makes an amendment, in a new main block.

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use derive_more::Display;
-use kedge_ledger::{Edition, Generation, Height, Level, MainHeight, NodeId, Seat, Timestamp};
+use kedge_ledger::{
+    Edition, Generation, Height, Level, MainHeight, NodeId, Seat, Signed, Timestamp, Vacancy,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Counters, Waits};
@@ -43,6 +45,9 @@ pub struct Status {
     /// The seats that its log excuses from roll calls.
     #[serde(default)]
     pub excused: Vec<Seat>,
+    /// Its signature for each vacancy that has committed, and that no amendment has used.
+    #[serde(skip)]
+    pub vacancies: Vec<Signed<Vacancy>>,
     /// The seats that its log neither counts nor excuses.
     #[serde(default)]
     pub called: Vec<Seat>,

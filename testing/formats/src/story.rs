@@ -6,9 +6,9 @@ use std::sync::LazyLock;
 
 use kedge_ledger::{
     Accounts, Amount, Block, BucketSummary, Busy, Candidate, Charter, Clause, Decline, Delivery,
-    Dispatch, Format, Founding, Guide, Header, Input, Level, NodeId, Order, Piece, Policy, Receipt,
-    Record, Reference, Run, Sealed, Seat, Sequence, State, StoreId, Ticket, Timestamp, Transfer,
-    VerifierId,
+    Dispatch, Format, Founding, Grounds, Guide, Header, Input, Level, NodeId, Order, Piece, Policy,
+    Receipt, Record, Reference, Run, Sealed, Seat, Sequence, State, StoreId, Ticket, Timestamp,
+    Transfer, VerifierId,
     testing::{Fixture, Setup, account, location, shard, stage, transfer},
 };
 use kedge_proof::{Proof, Segment, Span};
@@ -194,6 +194,14 @@ impl Story {
         self.keep(&ledger.roster());
         let clause = Clause::Retirement(node, kedge_ledger::Generation(8));
         self.keep(&ledger.amendment(&ledger.roster().roster, clause).body);
+        let vacancy = kedge_ledger::Vacancy { node, generation: kedge_ledger::Generation(8) };
+        let sign = |seat| (seat, keys.main(seat).sign(ledger.genesis.id(), &vacancy));
+        let quorum = kedge_ledger::Quorum(Seat::first(3).map(sign).collect());
+        let mandate = ledger.mandate(node, ledger.roster().roster.edition().next());
+        for grounds in [Grounds::Vacancy(vacancy.generation, quorum), Grounds::LastResort] {
+            let clause = Clause::Replacement(node, mandate, grounds);
+            self.keep(&ledger.amendment(&ledger.roster().roster, clause).body);
+        }
     }
 
     fn keep<T: Format>(&mut self, value: &T) {

@@ -6,8 +6,8 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use kedge_ledger::{
-    Amendment, AmendmentError, Clause, NodeId, Policy, Roster, RosterEvidence, Seat, Signed,
-    testing::location,
+    Amendment, AmendmentError, Clause, Edition, Grounds, NodeId, Policy, Roster, RosterEvidence,
+    Seat, Signed, testing::location,
 };
 use kedge_service::{Failure, Refusal, Reply, Request, RequestId};
 
@@ -109,8 +109,8 @@ impl Operator {
                 let Some(Signed { mut body, .. }) = self.pending.take() else { return Ok(()) };
                 world.paths.count(Path::AmendmentsOvertaken);
                 body.edition = body.edition.next();
-                if let Clause::Key(node, _) = body.clause {
-                    body.clause = world.fixture.new_key(node, body.edition);
+                if let Some((node, _)) = body.clause.new_key() {
+                    body.clause = new_key(world, node, body.edition);
                 }
                 self.pending = Some(self.sign(world, body));
             }
@@ -135,7 +135,7 @@ impl Operator {
             Growth::Level(level) => Clause::Level(level),
             Growth::Policy => Clause::Policy(self.policy),
             #[cfg(test)]
-            Growth::Key(node) => world.fixture.new_key(node, roster.edition().next()),
+            Growth::Key(node) => new_key(world, node, roster.edition().next()),
             #[cfg(test)]
             Growth::Strike => Clause::Strike(roster.main_keys()),
         };
@@ -194,4 +194,9 @@ impl Operator {
         self.signed.push(signed.clone());
         signed
     }
+}
+
+/// The operator of a storm gives keys as a rebuild does, whatever the old machines are doing.
+fn new_key(world: &World, node: NodeId, edition: Edition) -> Clause {
+    world.roster.key_clause(node, world.fixture.mandate(node, edition), Grounds::LastResort)
 }

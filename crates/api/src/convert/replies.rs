@@ -5,8 +5,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
     Amount, Anchor, BUCKETS, Balance, BucketMap, Edition, Evidence, Format, Generation, Height,
-    Home, Inclusion, Level, MAX_BATCH, MAX_SHARDS, MainHeight, RosterEvidence, Timestamp, at_most,
-    formats,
+    Home, Inclusion, Level, MAX_BATCH, MAX_SHARDS, MainHeight, RosterEvidence, SEATS, Signed,
+    Timestamp, at_most, formats,
 };
 use kedge_service::{
     Answer, BatchAnswer, Build, CatalogReply, Counters, Cursor, Executed, Gauge, Gauges, Histogram,
@@ -254,6 +254,7 @@ impl From<Status> for proto::NodeStatus {
             seated_generations: status.seated_generations.iter().map(|it| it.0).collect(),
             linked_seats: status.linked.iter().map(|seat| seat.get() as u32).collect(),
             excused_seats: status.excused.iter().map(|seat| seat.get() as u32).collect(),
+            vacancies: status.vacancies.iter().map(|it| it.encode().into()).collect(),
             called_seats: status.called.iter().map(|seat| seat.get() as u32).collect(),
             awaited_seats: status.awaited.iter().map(|seat| seat.get() as u32).collect(),
             awaited_committees: status.awaited_committees,
@@ -313,6 +314,7 @@ impl TryFrom<proto::NodeStatus> for Status {
             seated_generations: status.seated_generations.into_iter().map(Generation).collect(),
             linked: status.linked_seats.into_iter().map(number).collect::<Result<_, _>>()?,
             excused: status.excused_seats.into_iter().map(number).collect::<Result<_, _>>()?,
+            vacancies: list(status.vacancies, ("vacancies", SEATS), |it| Ok(Signed::decode(&it)?))?,
             called: status.called_seats.into_iter().map(number).collect::<Result<_, _>>()?,
             awaited: status.awaited_seats.into_iter().map(number).collect::<Result<_, _>>()?,
             awaited_committees: status.awaited_committees,

@@ -5,7 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use kedge_client::Client;
-use kedge_ledger::{Anchor, BucketMap, Height, MAJORITY, NodeId, SEATS, Seat, ShardId};
+use kedge_ledger::{Anchor, BucketMap, Grounds, Height, MAJORITY, NodeId, SEATS, Seat, ShardId};
 use kedge_node::{Assignment, Config, Rebuilder, begin_rebuild, file, finish_rebuild};
 use kedge_service::{Gauges, Reply, Request};
 use tokio::time::{Instant, sleep};
@@ -204,7 +204,9 @@ impl Args {
             Placement { office, node, files_only: false }.settle(ledger, address.clone())?;
         }
         for node in members {
-            self.office.run(ledger, async |session| session.replace_key(node).await)?;
+            self.office.run(ledger, async |session| {
+                session.replace_key(node, Grounds::LastResort).await
+            })?;
             write_folder(ledger, node)?;
         }
         ledger.write_peers(&members)?;

@@ -172,8 +172,7 @@ fn the_recovery_stops_and_names_the_payments_if_no_log_holds_all() {
     let _running: Vec<Process> = members[1..].iter().map(Node::restart).collect();
     refuse(&mut compare(&members[1..]), "in use by another process");
     for (line, reason) in [
-        ("replace --old-machine-is-off", "has no leader"),
-        ("replace --fence", "only a committee with a leader"),
+        ("replace", "has no leader"),
         ("last-resort stand-in --old-machine-is-off", "--accept-data-loss"),
     ] {
         refuse(&mut offline(&dev, line, &members[0]), reason);

@@ -139,7 +139,7 @@ fn from_copy(copy: &TempDir, line: &str) -> Command {
 }
 
 #[test]
-fn an_old_copy_of_the_folder_neither_replaces_nor_relocates_a_node_that_runs_elsewhere() {
+fn an_old_copy_of_the_folder_neither_stands_in_for_nor_relocates_a_node_that_runs_elsewhere() {
     let dev = Dev::start(&["--shards", "1"]);
     let (node, [stale, other]) =
         (dev.node("shard-0-3"), [(); 2].map(|()| dev.copy_of_operators_files()));
@@ -149,7 +149,7 @@ fn an_old_copy_of_the_folder_neither_replaces_nor_relocates_a_node_that_runs_els
     let running = node.restart();
     succeed(&mut dev.command_line("wait"));
 
-    let replace = "replace --node shard-0-3 --old-machine-is-off";
+    let replace = "last-resort stand-in --accept-data-loss --node shard-0-3 --old-machine-is-off";
     let answers = format!("still answers at {moved}");
     refuse(&mut from_copy(&stale, &format!("{replace} --address {third}")), &answers);
     refuse(
@@ -162,14 +162,13 @@ fn an_old_copy_of_the_folder_neither_replaces_nor_relocates_a_node_that_runs_els
     (0..5).for_each(|seat| dev.node(&format!("main-{seat}")).kill());
     refuse(&mut from_copy(&stale, &format!("{replace} --files-only")), &answers);
     drop(running);
-    let stand_in = replace.replace("replace", "last-resort stand-in --accept-data-loss");
-    assert!(succeed(&mut from_copy(&stale, &stand_in)).starts_with(&moved));
+    assert!(succeed(&mut from_copy(&stale, replace)).starts_with(&moved));
     let settings = fs::read_to_string(stale.path().join("nodes/shard-0-3/node.toml")).unwrap();
     assert!(settings.contains(&moved), "{settings}");
 }
 
 #[test]
-fn a_node_that_only_its_colleagues_can_find_is_not_replaced() {
+fn a_node_that_only_its_colleagues_can_find_gets_no_stand_in() {
     let dev = Dev::start(&["--shards", "1"]);
     let (node, stale) = (dev.node("shard-0-3"), dev.copy_of_operators_files());
     let moved = spare_address(&dev, 0);
@@ -179,7 +178,7 @@ fn a_node_that_only_its_colleagues_can_find_is_not_replaced() {
     let _running = node.restart();
     succeed(&mut dev.command_line("wait"));
 
-    let replace = "replace --node shard-0-3 --old-machine-is-off";
+    let replace = "last-resort stand-in --accept-data-loss --node shard-0-3 --old-machine-is-off";
     refuse(&mut from_copy(&stale, replace), "is still connected to shard-0-3");
     succeed(&mut operate(&dev, &relocate));
     assert_eq!(dev.cluster().edition.0, 3);

@@ -224,22 +224,21 @@ fn a_data_folder_serves_one_process_of_one_node_of_one_ledger() {
 }
 
 #[test]
-fn replacing_needs_silence_from_the_old_machine_and_the_operators_word() {
+fn a_stand_in_needs_silence_from_the_old_machine_and_the_operators_word() {
     let old = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = old.local_addr().unwrap();
     let folder = Folder::with(&TOPOLOGY.replace("127.0.0.2", &address.to_string()));
     succeed(&mut folder.kedge("init topology.toml"));
-    let replace = "replace --node shard-1-0 --address new-machine";
+    let replace = &format!("{STAND_IN} --node shard-1-0 --address new-machine");
     folder.refuse(folder.kedge(replace).arg("--old-machine-is-off"), "still answers");
 
     drop(old);
     common::eventually("the port is closed", || TcpStream::connect(address).err());
     folder.refuse(&mut folder.kedge(replace), "add --old-machine-is-off");
 
-    let flags = ["--old-machine-is-off", "--files-only"];
-    folder.refuse(folder.kedge(replace).args(flags), "nothing could fence the old machine");
+    let ordinary = "replace --node shard-1-0 --address new-machine --files-only";
+    folder.refuse(&mut folder.kedge(ordinary), "nothing could fence the old machine");
 
-    let replace = &format!("{STAND_IN} --node shard-1-0 --address new-machine");
     fs::remove_dir_all(folder.path("ledger/nodes/shard-1-0")).unwrap();
     folder.refuse(
         folder.kedge(replace).args(["--old-machine-is-off", "--timeout=1"]),

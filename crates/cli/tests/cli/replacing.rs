@@ -8,7 +8,10 @@ use std::{
 };
 
 use kedge_client::Client;
-use kedge_service::{Readiness, Reply, Request};
+use kedge_ledger::{
+    Amendment, AmendmentError, Clause, Generation, Mandate, SecretKey, Signed, Succession, Vacancy,
+};
+use kedge_service::{Readiness, Refusal, Reply, Request};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -50,15 +53,15 @@ fn a_leader_that_is_paused_and_replaced_under_load_wakes_and_does_no_harm() {
         let name = old.name.parse().unwrap();
         // Ten nodes leave the end of their block of 64 ports unused.
         let port = before.nodes[&name].parse::<SocketAddr>().unwrap().port() / 64 * 64 + 62;
-        let fence = ["--fence", "--address", &format!("127.0.0.1:{port}")];
-        refuse(&mut replace(&dev, &old, &fence), "still answers its clients");
+        let address = format!("127.0.0.1:{port}");
+        let moved = ["--address", &address];
 
         let line = "bench --workload peak --rate 200 --seconds 15 --check --json";
         let mut bench = Process(dev.command_line(line).stdout(Stdio::piped()).spawn().unwrap());
         let sealed = || dev.status_with_leaders()["shards"][0]["sealed"].as_u64().unwrap();
         eventually("payments flow", || (sealed() > 5).then_some(()));
         old.signal(Signal::STOP);
-        let is_replaced = || replace(&dev, &old, &fence).output().unwrap().status.success();
+        let is_replaced = || replace(&dev, &old, &moved).output().unwrap().status.success();
         eventually("a new leader lets it be replaced", || is_replaced().then_some(()));
         let _new = start_new(&dev, &old, "new");
         succeed(&mut dev.command_line(&format!("wait {name}")));
@@ -109,11 +112,10 @@ fn without_a_leader_only_a_stand_in_takes_over_the_generation_that_the_log_names
     let [a, b, _, _, lost] = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-0-{seat}")));
     let file = dev.path().join("nodes/shard-0-4/generation");
     let generation = || fs::read_to_string(&file).unwrap().trim().parse::<u64>().unwrap();
-    let off = |flag| replace(&dev, &lost, &[flag]);
     let replace_until = |wanted: &dyn Fn(u64) -> bool| {
         eventually("the generation is the right one", || {
-            (off("--old-machine-is-off").output().unwrap().status.success() && wanted(generation()))
-                .then(generation)
+            let is_replaced = replace(&dev, &lost, &[]).output().unwrap().status.success();
+            (is_replaced && wanted(generation())).then(generation)
         })
     };
     lost.kill();
@@ -121,22 +123,19 @@ fn without_a_leader_only_a_stand_in_takes_over_the_generation_that_the_log_names
     refuse(&mut lost.command(), "belongs to shard-0-4");
     let second = start_new(&dev, &lost, "second");
     succeed(&mut dev.command_line("wait"));
-    drop(second);
 
-    // The committee loses its leader before the third machine has been started.
-    replace_until(&|it| it > seated);
+    // The committee loses its leader before it has excused the second machine.
+    let members = [a.name.as_str(), &b.name, "shard-0-2", "shard-0-3"].map(|it| dev.node(it));
+    members.iter().for_each(|it| it.signal(Signal::STOP));
+    drop(second);
     [&a, &b].into_iter().for_each(Node::kill);
+    members[2..].iter().for_each(|it| it.signal(Signal::CONT));
     let _restarted = [a.restart(), b.restart()];
-    let third = start_new(&dev, &lost, "third");
     eventually("it says what to do", || {
         let status = common::glance(&mut dev.kedge(&["status"]));
-        let is_awaited = status.contains("its roll call waits for shard-0-4. Start what is down");
-        (is_awaited && status.contains("stop this machine, and name it")).then_some(())
+        status.contains("run `kedge switched-off shard-0-4`").then_some(())
     });
-    refuse(&mut dev.kedge(&["switched-off", "shard-0-4"]), "answers, so it is not switched off");
-    drop(third);
-    refuse(&mut off("--fence"), "only a committee with a leader");
-    refuse(&mut off("--old-machine-is-off"), "nothing could fence the old machine");
+    refuse(&mut replace(&dev, &lost, &[]), "nothing could fence the old machine");
     let stand_in = "last-resort stand-in --accept-data-loss --node shard-0-4 --old-machine-is-off";
     eventually("it has the generation that the log names", || {
         let output = kedge(stand_in.split(' ')).arg("--dir").arg(dev.path()).output().unwrap();
@@ -173,15 +172,87 @@ fn a_machine_is_replaced_with_no_last_resort_though_its_committee_had_no_leader(
         let status = common::glance(&mut dev.kedge(&["status"]));
         status.contains("run `kedge switched-off shard-0-4`").then_some(())
     });
-    let mut command = replace(&dev, &lost, &["--old-machine-is-off"]);
+    let mut command = replace(&dev, &lost, &[]);
     refuse(&mut command, "nothing could fence the old machine");
 
     succeed(&mut dev.command_line("switched-off shard-0-4"));
-    let mut command = replace(&dev, &lost, &["--old-machine-is-off"]);
+    let mut command = replace(&dev, &lost, &[]);
     eventually("three are ready", || command.output().unwrap().status.success().then_some(()));
     assert_eq!(fs::read_to_string(&path).unwrap(), mine);
     let _new = start_new(&dev, &lost, "new");
     succeed(&mut dev.command_line("wait shard-0-4 --generation 1"));
+    succeed(&mut dev.command_line("pay 1 2 5 --wait final"));
+}
+
+#[test]
+fn a_member_that_runs_is_replaced_even_if_it_leads() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let mut successors = Vec::new();
+    for (committee, offset) in [("/shards/0", 60), ("/main", 62)] {
+        succeed(&mut dev.command_line("wait"));
+        let old = leader(&dev, committee);
+        let address = dev.cluster().nodes[&old.name.parse().unwrap()].parse::<SocketAddr>();
+        let moved = format!("127.0.0.1:{}", address.unwrap().port() / 64 * 64 + offset);
+        succeed(&mut replace(&dev, &old, &["--address", &moved]));
+        successors.push(start_new(&dev, &old, &format!("new-{offset}")));
+        succeed(&mut dev.command_line(&format!("wait {} --generation 1", old.name)));
+    }
+    succeed(&mut dev.command_line("pay 1 2 5 --wait final"));
+}
+
+/// The steps of `kedge replace`, with the amendment held back while machines pause and come back.
+#[test]
+fn an_amendment_that_lands_late_stops_no_shard_whose_machines_only_paused() {
+    let (dev, runtime) = (Dev::start(&["--shards", "1"]), tokio::runtime::Runtime::new().unwrap());
+    let (cluster, old) = (dev.cluster(), dev.node("shard-0-2"));
+    let (genesis, operator) = (&cluster.genesis, cluster.operator.as_ref().unwrap());
+    let client = runtime.block_on(async { Client::connect(&cluster) }).unwrap();
+    let client = client.with_timeout(common::PATIENCE);
+    let (node, roster) = (old.name.parse().unwrap(), runtime.block_on(client.roster()).unwrap());
+    let (edition, key) = (roster.roster.edition().next(), SecretKey::from_seed([9; 32]).public());
+    let mandate = Mandate::new(genesis.id(), Succession { node, edition, key }, operator);
+    let amend = |clause| {
+        let signed = Signed::new(genesis.id(), Amendment { edition, clause }, operator);
+        runtime.block_on(client.amend(&signed)).map(drop)
+    };
+    old.signal(Signal::STOP);
+    assert_eq!(
+        amend(Clause::Key(node, mandate)),
+        Err(Refusal::from(AmendmentError::Vacancy).into())
+    );
+
+    let others = [0, 1, 3, 4].map(|seat| dev.node(&format!("shard-0-{seat}")));
+    let members = others.each_ref().map(|it| client.node(it.name.parse().unwrap()));
+    let vacancy = Vacancy { node, generation: Generation(0) };
+    let order = |key: &SecretKey| Request::Vacate(Signed::new(genesis.id(), vacancy, key).into());
+    let forged = runtime.block_on(members[0].ask(order(&SecretKey::from_seed([8; 32]))));
+    assert_eq!(forged.err(), Some(Refusal::from(AmendmentError::Signature).into()));
+    let grounds = eventually("three members sign the vacancy", || {
+        members.iter().for_each(|it| drop(runtime.block_on(it.ask(order(operator)))));
+        let statuses = members.iter().filter_map(|it| runtime.block_on(it.status()).ok());
+        roster.roster.grounds_among(
+            genesis,
+            node,
+            &Vec::from_iter(statuses.flat_map(|it| it.vacancies)),
+        )
+    });
+
+    old.signal(Signal::CONT);
+    eventually("the status says what is left to do", || {
+        let status = common::glance(&mut dev.kedge(&["status"]));
+        status.contains("finish with `kedge replace --node shard-0-2`").then_some(())
+    });
+    refuse(&mut replace(&dev, &others[0], &[]), "one vacancy at a time");
+    others[2..].iter().for_each(|it| it.signal(Signal::STOP));
+    std::thread::scope(|scope| {
+        // It is confirmed only once the shard has logged it.
+        let amending = scope.spawn(|| amend(Clause::Replacement(node, mandate, grounds)));
+        eventually("the amendment is in force", || {
+            (runtime.block_on(client.roster()).ok()?.roster.edition() == edition).then_some(())
+        });
+        others[2..].iter().for_each(|it| it.signal(Signal::CONT));
+        amending.join().unwrap().unwrap();
+    });
     succeed(&mut dev.command_line("pay 1 2 5 --wait final"));
 }
 
@@ -198,7 +269,7 @@ fn certificates_that_an_old_copy_renews_shut_no_later_machine_out() {
     };
     lost.kill();
     fs::remove_dir_all(&lost.data_dir).unwrap();
-    let mut command = replace(&dev, &lost, &["--fence"]);
+    let mut command = replace(&dev, &lost, &[]);
     eventually("there is a leader", || command.output().unwrap().status.success().then_some(()));
     // Its colleagues have yet to hear of the new machine, and so name the old one.
     succeed(kedge(["renew", "shard-0-4", "--dir"]).arg(stale.path()));
@@ -219,7 +290,7 @@ fn a_running_machine_does_not_take_up_the_certificate_of_the_one_that_it_replace
     let dev = Dev::start(&["--shards", "1"]);
     let (stale, lost) = (dev.copy_of_operators_files(), dev.node("shard-0-4"));
     lost.kill();
-    let mut command = replace(&dev, &lost, &["--fence"]);
+    let mut command = replace(&dev, &lost, &[]);
     eventually("there is a leader", || command.output().unwrap().status.success().then_some(()));
     let _new = start_new(&dev, &lost, "new");
     succeed(&mut dev.command_line("wait"));
@@ -250,7 +321,7 @@ fn a_new_machine_knows_the_retired_main_keys_before_it_hears_from_any_node() {
         // As in a copy of the folder that did not make the first replacement.
         drop(fs::remove_file(dev.path().join("operator/roster.bin")));
         node.kill();
-        let mut command = replace(&dev, node, &["--fence"]);
+        let mut command = replace(&dev, node, &[]);
         eventually("there is a leader", || {
             command.output().unwrap().status.success().then_some(())
         });

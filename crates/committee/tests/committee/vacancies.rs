@@ -116,6 +116,13 @@ fn a_leader_whose_roster_is_behind_vacates_no_later_machine() {
 }
 
 #[test]
+fn a_leader_that_does_not_hand_over_is_deposed_and_its_seat_vacated() {
+    let mut cluster = Cluster::led_by_0(0);
+    (0..5).for_each(|_| insist(&mut cluster, ALL, Seat::ALL[0], FIRST));
+    assert_eq!(witnesses(&cluster, Seat::ALL[0], Generation(0)), 4);
+}
+
+#[test]
 fn one_seat_is_vacated_at_a_time() {
     let mut cluster = Cluster::led_by_0(0);
     cluster.machines[0].is_batching = true;

@@ -198,6 +198,7 @@ impl World {
             drained: false,
             generation: Default::default(),
             seated_generations: Vec::new(),
+            vacancies: Vec::new(),
             excused: Vec::new(),
             called: Vec::new(),
             awaited: Vec::new(),

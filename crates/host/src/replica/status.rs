@@ -26,7 +26,8 @@ impl Replica {
         (status.readiness, status.waiting_for) = self.readiness(&committee);
         let with =
             |duty| Seat::ALL.into_iter().filter(move |it| committee.seating.duty(*it) == duty);
-        status.excused = with(Duty::Excused).collect();
+        status.excused =
+            Seat::ALL.into_iter().filter(|it| committee.seating.excuses(*it)).collect();
         status.called = with(Duty::Called).collect();
         (status.awaited, status.damaged) = (committee.awaited, committee.is_known_damaged);
         status.needs_operator = self.committee.needs_operator();
@@ -41,6 +42,7 @@ impl Replica {
             status.counters.count(Counter::KeepsLongest);
         }
         self.report_stalls(status);
+        self.report_vacancies(status);
         if committee.standing == Standing::Empty {
             status.alarms.push(self.alarm_for_empty_disks());
         }

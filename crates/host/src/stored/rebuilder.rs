@@ -333,11 +333,10 @@ impl Rebuilder {
         Seat::ALL.map(|seat| {
             let node = NodeId::Shard(self.shard, seat);
             let given = roster.since(Edition(0)).iter().rev().filter_map(|it| match &it.clause {
-                Clause::Key(of, mandate) if *of == node => Some(mandate.key),
                 Clause::Committee(of, members) if *of == self.shard => {
                     Some(members.0.0[seat.index()])
                 }
-                _ => None,
+                clause => clause.new_key().filter(|it| it.0 == node).map(|(_, it)| it.key),
             });
             given.chain(self.shelf.kind.genesis.registry.key(node)).collect()
         })

@@ -8,4 +8,5 @@ mod roster;
 mod signatures;
 mod state;
 mod units;
+mod vacancies;
 mod vectors;

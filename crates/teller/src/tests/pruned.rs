@@ -29,6 +29,7 @@ fn status_of(node: NodeId, keeps_longest: bool) -> Reply {
         drained: false,
         generation: Generation(0),
         seated_generations: Vec::new(),
+        vacancies: Vec::new(),
         excused: Vec::new(),
         called: Vec::new(),
         awaited: Vec::new(),

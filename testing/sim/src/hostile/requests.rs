@@ -372,6 +372,7 @@ impl<'a> Attacker<'a> {
             Clause::Verifier(..)
             | Clause::Currency(_)
             | Clause::Key(..)
+            | Clause::Replacement(..)
             | Clause::Strike(_)
             | Clause::Truncation(_) => false,
             Clause::Relocation(..)
@@ -497,6 +498,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::StopWaiting => "stop_waiting",
         Request::Bootstrap => "bootstrap",
         Request::Excuse(_) => "excuse",
+        Request::Vacate(_) => "vacate",
         Request::SwitchedOff(_) => "switched_off",
         Request::HandOver => "hand_over",
         Request::TakeLead => "take_lead",

@@ -117,6 +117,7 @@ impl Judge<'_> {
                 | Request::StopWaiting
                 | Request::Bootstrap
                 | Request::Excuse(_)
+                | Request::Vacate(_)
                 | Request::SwitchedOff(_)
                 | Request::HandOver
                 | Request::TakeLead

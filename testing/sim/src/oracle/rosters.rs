@@ -47,7 +47,7 @@ impl Rosters {
     /// The last edition that any node has shown to bring `node` a key.
     #[cfg(test)]
     pub(super) fn key_edition(&self, node: NodeId) -> Edition {
-        let is_its = |it: &&Amendment| matches!(it.clause, Clause::Key(of, _) if of == node);
+        let is_its = |it: &&Amendment| it.clause.new_key().is_some_and(|(of, _)| of == node);
         self.made.iter().rfind(is_its).map(|it| it.edition).unwrap_or_default()
     }
 
@@ -112,10 +112,13 @@ impl Rosters {
             match self.made.get(edition).map(|it| &it.clause) {
                 Some(Clause::Committee(_, members)) => registry.committees.push(members.0),
                 Some(Clause::Verifier(_, key, _)) => registry.verifiers.push(*key),
-                Some(Clause::Key(NodeId::Shard(shard, seat), mandate)) => {
+                Some(
+                    Clause::Key(NodeId::Shard(shard, seat), mandate)
+                    | Clause::Replacement(NodeId::Shard(shard, seat), mandate, _),
+                ) => {
                     registry.committees[shard.index()].0[seat.index()] = mandate.key;
                 }
-                Some(Clause::Key(node, mandate)) => {
+                Some(Clause::Key(node, mandate) | Clause::Replacement(node, mandate, _)) => {
                     registry.verifiers[node.verifier().expect("it is no member").index()] =
                         mandate.key;
                 }

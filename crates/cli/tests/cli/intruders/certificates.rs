@@ -6,7 +6,7 @@ use std::{
 };
 
 use kedge_api::proto::{self, ledger_client::LedgerClient, node_client::NodeClient};
-use kedge_ledger::{Amendment, Clause, Generation, Mandate, SecretKey, Signed, Succession};
+use kedge_ledger::{Generation, SecretKey};
 use kedge_service::Request;
 use rustix::process::Signal;
 
@@ -103,15 +103,7 @@ fn a_machine_gets_only_a_stand_in_while_the_main_shard_is_down_and_is_revoked_on
     let client = runtime.block_on(async { Client::connect(&before) }).unwrap();
     let ask = || runtime.block_on(client.node(node.parse().unwrap()).status());
     eventually("the thief is believed", || ask().ok());
-    let (name, ledger) = (node.parse().unwrap(), dev.cluster());
-    let operator = ledger.operator.as_ref().unwrap();
-    let edition = eventually("the main shard is back", || runtime.block_on(client.roster()).ok());
-    // `kedge replace` refuses while the thief answers, so this makes its amendment.
-    let (edition, key) = (edition.roster.edition().next(), SecretKey::from_seed([9; 32]).public());
-    let succession = Succession { node: name, edition, key };
-    let clause = Clause::Key(name, Mandate::new(ledger.genesis.id(), succession, operator));
-    let signed = Signed::new(ledger.genesis.id(), Amendment { edition, clause }, operator);
-    as_holder(&dev, &ledger.token, async |it| it.amend(&signed).await.unwrap());
+    replace_with_fence(&dev, node);
     assert!(ask().is_ok());
     revoke_everywhere(&dev, node);
     eventually("it has the roster", || runtime.block_on(client.roster()).ok());
