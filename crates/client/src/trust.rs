@@ -1,8 +1,12 @@
 //! Which certificates a client believes: the authority's, unless they have expired or been revoked.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
-use kedge_ledger::Generation;
+use kedge_ledger::{Generation, MAJORITY};
+use parking_lot::Mutex;
 use rustls::{
     CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
     client::{
@@ -36,6 +40,8 @@ pub(crate) struct Trust {
     authority: Result<Arc<WebPkiServerVerifier>, Error>,
     /// What tells the time, if the machine's clock does not.
     pub(crate) clock: OnceLock<Arc<dyn TimeProvider>>,
+    /// By the name of each node that has shown a certificate, why its last one was refused, if it was.
+    refusals: Mutex<BTreeMap<String, Option<Error>>>,
 }
 
 impl Trust {
@@ -49,7 +55,15 @@ impl Trust {
         let authority = WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build();
         let unusable = |_| Error::General("the authority's certificate is unusable".into());
         let authority = authority.map_err(unusable);
-        Arc::new(Self { authority, clock: OnceLock::new() })
+        Arc::new(Self { authority, clock: OnceLock::new(), refusals: Mutex::default() })
+    }
+
+    /// Why certificates are refused, if those of most nodes are, and of three at least.
+    pub(crate) fn distrust(&self) -> Option<Error> {
+        let refusals = self.refusals.lock();
+        let refused = refusals.values().flatten().count();
+        let is_general = refused >= MAJORITY && refused > refusals.len() / 2;
+        refusals.values().flatten().next().filter(|_| is_general).cloned()
     }
 
     fn authority(&self) -> Result<&WebPkiServerVerifier, Error> {
@@ -75,14 +89,17 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let now = self.trust.clock.get().and_then(|clock| clock.current_time()).unwrap_or(now);
-        let authority = self.trust.authority()?;
         let generation = certified_generation(certificate);
         let is_retired = generation < *self.least.borrow();
-        match authority.verify_server_cert(certificate, chain, name, ocsp, now) {
+        let verify =
+            |it: &WebPkiServerVerifier| it.verify_server_cert(certificate, chain, name, ocsp, now);
+        let verdict = match self.trust.authority().and_then(verify) {
             Ok(_) if is_retired => Err(Error::General(REVOKED.into())),
             Err(error) if is_ruled_out(&error) => Err(Error::General(REVOKED.into())),
             verdict => verdict,
-        }
+        };
+        self.trust.refusals.lock().insert(name.to_str().into(), verdict.as_ref().err().cloned());
+        verdict
     }
 
     fn verify_tls12_signature(

@@ -14,6 +14,11 @@ use kedge_files::{PUBLIC, SECRET, create_file, create_folder, write_file};
 use kedge_ledger::{Account, AccountId, BUCKETS, Charter, Format, Rights, SecretKey};
 use kedge_teller::Custodian;
 use kedge_teller_server::{ConfigFile, KeysFile, TlsFile};
+use rustls::{
+    client::verify_server_name,
+    pki_types::{CertificateDer, ServerName, pem::PemObject},
+    server::ParsedCertificate,
+};
 use serde_json::json;
 
 use super::officers;
@@ -137,11 +142,15 @@ impl Args {
         if let Some(tls) = &config.tls {
             let [certificate, key] = [&tls.certificate, &tls.key].map(|it| self.dir.join(it));
             let (has_certificate, has_key) = (certificate.exists(), key.exists());
+            let uncovered =
+                self.host.iter().find(|it| has_certificate && !covers(&certificate, it));
             let (certificate, key) = (certificate.display(), key.display());
-            ensure!(
-                !has_certificate || self.host.is_empty(),
-                "drop --host, or remove {certificate} and {key} to get new ones"
-            );
+            if let Some(host) = uncovered {
+                bail!(
+                    "nothing was changed, because {certificate} is not for {host}. Leave that --host \
+                     out, or remove {certificate} and {key} to get new ones"
+                );
+            }
             ensure!(
                 has_certificate || !has_key,
                 "{key} is never overwritten; put its certificate in {certificate}, or remove it"
@@ -178,6 +187,18 @@ impl Args {
         }
         Ok(())
     }
+}
+
+/// Whether the first certificate in a PEM file is good for `host`.
+fn covers(certificate: &Path, host: &str) -> bool {
+    let check = || {
+        let pem = kedge_text::read_to_string(certificate).ok()?;
+        let first = CertificateDer::from_pem_slice(pem.as_bytes()).ok()?;
+        // A name with a wildcard is covered if one that it stands for is.
+        let name = ServerName::try_from(host.replace('*', "any")).ok()?;
+        verify_server_name(&ParsedCertificate::try_from(&first).ok()?, &name).ok()
+    };
+    check().is_some()
 }
 
 /// Each has its own subject, since OpenSSL tries only the first trusted certificate with a subject.

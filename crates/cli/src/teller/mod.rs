@@ -144,7 +144,10 @@ fn accept_restore(args: &AcceptArgs) -> Result<()> {
     let genesis = Config::load(file)?.cluster.genesis;
     ensure!(
         genesis.is_restored(),
-        "this ledger was not restored, so its tellers take keys already"
+        "{} is for ledger {}, which is no restored ledger. After a restore, first run `kedge teller \
+         init` on this folder, with --cluster and the restored ledger's cluster.toml",
+        file.display(),
+        genesis.id()
     );
     let mut document: toml_edit::DocumentMut = kedge_text::read_to_string(file)?.parse()?;
     // A build that knows no list of old keys takes only the bare id, and so goes on refusing all keys.

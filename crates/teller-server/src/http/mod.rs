@@ -6,6 +6,7 @@ mod bounded;
 mod events;
 mod fields;
 mod flaws;
+mod health;
 mod holds;
 mod ids;
 mod keys;
@@ -126,7 +127,7 @@ pub(crate) fn routes(app: Arc<App>) -> Router {
         .route("/metrics", guarded("metrics", Metrics, scrape))
         .route("/v1/openapi.json", get(([(header::CONTENT_TYPE, JSON)], OPENAPI)))
         .route("/livez", get("alive\n"))
-        .route("/readyz", get(readiness))
+        .route("/readyz", get(health::readiness))
         .fallback(async || no_such_route(StatusCode::NOT_FOUND))
         .method_not_allowed_fallback(async || no_such_route(StatusCode::METHOD_NOT_ALLOWED))
         .with_state(app)
@@ -163,7 +164,8 @@ fn guarded_by_any<
                 let (app, wait_for, timeout) = (app.clone(), WaitFor::default(), DEFAULT_TIMEOUT);
                 let (body, flaw) = (Mutex::new(body), None);
                 let caller = Caller { app, permit, head, body, wait_for, flaw, timeout, began };
-                handler(caller).await.into_response()
+                let app = caller.app.clone();
+                handler(caller).await.map_err(|problem| app.explain(problem)).into_response()
             }
             Err(problem) => {
                 discard(body).await;
@@ -183,14 +185,6 @@ fn no_such_route(status: StatusCode) -> Problem {
 async fn scrape(caller: Caller) -> Result<Response, Problem> {
     let media_type = [(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")];
     Ok((media_type, caller.app.metrics.text()).into_response())
-}
-
-/// A shard that is down does not make a teller unready, since every teller would then be.
-async fn readiness(State(app): State<Arc<App>>) -> (StatusCode, &'static str) {
-    if app.teller.vitals.is_barred.load(Ordering::Relaxed) {
-        return (StatusCode::SERVICE_UNAVAILABLE, "the nodes refuse this teller's token\n");
-    }
-    (StatusCode::OK, "ready\n")
 }
 
 impl App {
