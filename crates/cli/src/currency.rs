@@ -174,7 +174,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
     };
     let (Action::Add { definition, .. } | Action::Name(definition)) = action;
     definition.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
-        let Connection { cluster, client, timeout } = &connection;
+        let Connection { cluster, client, timeout, .. } = &connection;
         let (known, name) =
             (Currencies::read(client).await?, (definition.code, definition.decimals));
         let made = known.0.iter().find(|issue| issue.code == definition.code).copied();

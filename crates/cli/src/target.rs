@@ -11,6 +11,8 @@ use kedge_ledger::{AccountId, MainHeight, SecretKey};
 use kedge_service::Refusal;
 use tokio::runtime::Runtime;
 
+use crate::backup::lost_with_keys::LostWithKeys;
+
 /// The file that `kedge dev` writes in its default folder.
 const DEFAULT_CLUSTER: &str = ".kedge/dev/cluster.toml";
 /// How long a command waits for an answer, unless it has reason to choose otherwise.
@@ -40,6 +42,7 @@ pub(crate) struct Connection {
     pub(crate) cluster: Cluster,
     pub(crate) client: Client,
     pub(crate) timeout: Duration,
+    pub(crate) lost_with_keys: LostWithKeys,
 }
 
 impl Target {
@@ -90,7 +93,8 @@ impl Target {
             }
             client.discover().await;
             client.catch_up(cluster.edition).await;
-            work(Connection { cluster, client, timeout }).await
+            let lost_with_keys = LostWithKeys::of(&cluster.genesis, &self.cluster);
+            work(Connection { cluster, client, timeout, lost_with_keys }).await
         });
         // A name that is still being looked up must not hold the command back.
         runtime.shutdown_background();

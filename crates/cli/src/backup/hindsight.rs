@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use kedge_client::payout_keys;
 use kedge_ledger::{
     Anchor, Block, Currency, Delivery, Genesis, Height, Input, Issue, MAX_SHARDS, MainHeight,
-    OrderId, Receipt, Record, ScopedKey, ShardId, Summary, Transfer,
+    OrderId, Receipt, Record, ShardId, Summary, Transfer,
 };
 use kedge_service::{Entry, Fact, Section};
 
@@ -19,6 +19,7 @@ use super::{
     folder::Folder,
     found_keys,
     keys::KeyList,
+    lost_with_keys::LOST_WITH_KEYS,
     notes::Notes,
     restrictions::{Change, Restrictions},
     survivors::{Blocks, Survivors},
@@ -42,8 +43,25 @@ pub(super) struct Hindsight {
     currencies: Currencies,
 }
 
+/// The payments after the backup, by who makes them again: their payers, or tellers' callers.
+struct Lists {
+    by_nonce: BufWriter<File>,
+    with_keys: BufWriter<File>,
+}
+
+impl Lists {
+    fn create(folder: &Folder) -> Result<Self> {
+        let create = |name| {
+            let mut list = BufWriter::new(File::create(folder.0.join(name))?);
+            writeln!(list, "payer,nonce,payee,amount,reference,outcome,currency")?;
+            anyhow::Ok(list)
+        };
+        Ok(Self { by_nonce: create(LOST)?, with_keys: create(LOST_WITH_KEYS)? })
+    }
+}
+
 impl Hindsight {
-    /// Reads every block after a backup's `anchors`. The keys' files and [`LOST`] go into `scratch`.
+    /// Reads every block after a backup's `anchors`. The keys' files and the lists go into `scratch`.
     pub(super) fn gain(
         (genesis, survivors, issues): (&Genesis, &Survivors, &[Issue]),
         (anchors, notes, receipts): (&[Anchor], &Notes, &[Receipt]),
@@ -53,9 +71,7 @@ impl Hindsight {
         let currencies = Currencies::from([issues, &survivors.currencies()].concat());
         let mut hindsight =
             Self { in_flight, shards: anchors.len(), currencies, ..Self::default() };
-        let (mut ends, mut lost) =
-            (Vec::new(), BufWriter::new(File::create(scratch.0.join(LOST))?));
-        writeln!(lost, "payer,nonce,payee,amount,reference,outcome,currency")?;
+        let (mut ends, mut lost) = (Vec::new(), Lists::create(scratch)?);
         for shard in ShardId::first(MAX_SHARDS) {
             if shard.index() >= hindsight.shards {
                 break;
@@ -71,7 +87,8 @@ impl Hindsight {
                 hindsight.keys.push((shard, list.with_context(context)?));
             }
         }
-        lost.flush()?;
+        lost.by_nonce.flush()?;
+        lost.with_keys.flush()?;
         // A store that lacks the newest blocks looks just like one of a ledger that stopped there.
         output::remark!(
             "Everything was read up to {}. For what came later, list the payments, and repeat the \
@@ -86,7 +103,7 @@ impl Hindsight {
         &mut self,
         blocks: &Blocks,
         mut state: Summary,
-        lost: &mut impl Write,
+        lost: &mut Lists,
     ) -> Result<Height> {
         let (mut whole_to, mut has_gap) = (state.height, false);
         for anchored in blocks.after(state.height) {
@@ -135,7 +152,7 @@ impl Hindsight {
         &mut self,
         block: &Block,
         (anchored, has_anchor): (MainHeight, bool),
-        lost: &mut impl Write,
+        lost: &mut Lists,
     ) -> Result<()> {
         let mut payouts = HashSet::new();
         for input in block.pieces.iter().flat_map(|it| &it.inputs) {
@@ -151,13 +168,19 @@ impl Hindsight {
                 if let Fact::Changed(id, alteration) = entry.fact {
                     let shard = block.header.shard();
                     self.restrictions.take(id, Change { anchored, shard, height, alteration });
-                } else if let Some((transfer, outcome)) =
-                    payment_by_nonce(entry, &payouts, has_anchor)
-                {
+                } else if let Some((transfer, outcome)) = payment(entry, has_anchor) {
+                    // A return does not show how its payment was made, and a payout file's batch
+                    // has a key of the command's own.
+                    let list = match (&entry.cause, &entry.fact) {
+                        (Some(cause), _) if payouts.contains(&cause.key) => &mut lost.by_nonce,
+                        (Some(_), Fact::Paid(_) | Fact::Sent(_)) => &mut lost.with_keys,
+                        (Some(_), _) => continue,
+                        (None, _) => &mut lost.by_nonce,
+                    };
                     let Transfer { payer, nonce, payee, amount, reference, .. } = transfer;
                     let code = self.code(transfer.currency);
                     writeln!(
-                        lost,
+                        list,
                         "{payer},{nonce},{payee},{amount},{reference},{outcome},{code}"
                     )?;
                 }
@@ -177,14 +200,9 @@ impl Hindsight {
     }
 }
 
-/// A payment by key is left out, since its caller makes it again. A return does not show which it was.
-fn payment_by_nonce(
-    entry: &Entry,
-    payouts: &HashSet<ScopedKey>,
-    has_anchor: bool,
-) -> Option<(Transfer, &'static str)> {
+/// The payment that `entry` tells of, and how it ended.
+fn payment(entry: &Entry, has_anchor: bool) -> Option<(Transfer, &'static str)> {
     match entry.fact {
-        _ if entry.cause.as_ref().is_some_and(|it| !payouts.contains(&it.key)) => None,
         Fact::Paid(transfer) | Fact::Sent(transfer) => {
             Some((transfer, if has_anchor { "paid" } else { "unanchored" }))
         }

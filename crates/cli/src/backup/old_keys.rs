@@ -11,7 +11,7 @@ use kedge_files::{PUBLIC, draft_in, sync};
 use kedge_ledger::{Genesis, ShardId};
 use kedge_teller_server::{OldKey, OldKeys};
 
-use super::{folder::Folder, keys::KeyList};
+use super::{folder::Folder, keys::KeyList, lost_with_keys};
 
 /// The sorted keys, in a temporary file.
 pub(super) struct Sorted {
@@ -65,8 +65,9 @@ impl Sorted {
     }
 }
 
-/// Gives a teller's `folder` the old keys of the ledger of `cluster_file`, if that has any.
+/// Gives a teller's `folder` what the ledger of `cluster_file` knows of its old keys and their payments.
 pub(crate) fn hand_out(genesis: &Genesis, cluster_file: &Path, folder: &Path) -> Result<()> {
+    lost_with_keys::hand_out(cluster_file, folder)?;
     let path = OldKeys::path_for(cluster_file)?;
     if OldKeys::open(genesis, &path)?.is_some() {
         save(&File::open(path)?, folder, OldKeys::NAME)

@@ -79,7 +79,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     args.custody.run(async |connection, config| {
-        let Connection { cluster, client, timeout } = &connection;
+        let Connection { cluster, client, timeout, .. } = &connection;
         let custodian = config
             .keyring()?
             .custodian

@@ -332,7 +332,7 @@ impl Actor {
         mut body: Value,
     ) -> Result<()> {
         let mut work = async |connection, keyring: Keyring, config: Option<&Config>| {
-            let Connection { cluster, client, timeout } = connection;
+            let Connection { cluster, client, timeout, .. } = connection;
             if let Some(fields) = body.as_object_mut() {
                 complete(fields, &cluster, timeout.min(LONG_TIMEOUT).as_millis())?;
             }

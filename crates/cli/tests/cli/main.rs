@@ -1,5 +1,6 @@
 //! Tests that run the real `kedge` program. They are one test program, so that they link once.
 
+mod after_restores;
 mod answers;
 mod backups;
 mod bench;

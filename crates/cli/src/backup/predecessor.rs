@@ -1,0 +1,130 @@
+//! Ending the ledger that a restored one replaces. Each holds all the money, so only one may run.
+//!
+//! A restore touches no node, and notes where the old ledger is. `kedge bootstrap` then refuses while
+//! that answers, and leaves a mark in its store that stops any node which comes back later.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use kedge_client::{Client, Cluster, Error};
+use kedge_files::{PUBLIC, write_file};
+use kedge_ledger::{Genesis, NodeId, Seat};
+use kedge_node::{Assignment, Config, Settings, file, mark_successor, open_store};
+use serde::{Deserialize, Serialize};
+
+use crate::{output, provision::Ledger, target::operator_key};
+
+/// It lies beside the restored ledger's genesis.
+const NOTE: &str = "predecessor.toml";
+/// How long an old node has to show that it runs.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Predecessor {
+    /// The old ledger's id.
+    ledger: String,
+    /// Its folder, as `kedge init` made it.
+    folder: PathBuf,
+    /// What the restore was told of how to reach its object store.
+    #[serde(default)]
+    objects: toml::Table,
+}
+
+impl Predecessor {
+    /// The ledger whose folder has `genesis_file` in its `operator/`.
+    pub(super) fn new(old: &Genesis, genesis_file: &Path, set: &[Assignment]) -> Result<Self> {
+        let genesis_file = genesis_file.canonicalize()?;
+        let folder = genesis_file.ancestors().nth(2).unwrap_or(&genesis_file).into();
+        let mut settings = toml::Table::new();
+        set.iter().for_each(|it| it.apply(&mut settings));
+        let objects = settings.get("objects").and_then(|it| it.as_table()).cloned();
+        Ok(Self { ledger: old.id().to_string(), folder, objects: objects.unwrap_or_default() })
+    }
+
+    /// Notes it in the folder of a ledger that is being restored.
+    pub(super) fn save_in(&self, folder: &Path) -> Result<()> {
+        let path = Ledger::folder_of_genesis(folder).join(NOTE);
+        Ok(write_file(&path, toml::to_string(self)?, PUBLIC)?)
+    }
+
+    fn open(&self) -> Result<(Ledger, Cluster)> {
+        let old = Ledger::open(&self.folder)?;
+        let is_same = old.genesis.id().to_string() == self.ledger;
+        ensure!(is_same, "{} has another ledger now", self.folder.display());
+        if !old.cluster_file().try_exists()? {
+            old.write_operator_files()?;
+        }
+        let cluster = Cluster::load(&old.cluster_file())?;
+        Ok((old, cluster))
+    }
+
+    fn leave_mark(&self, (old, cluster): &(Ledger, Cluster), successor: &Genesis) -> Result<()> {
+        let assign = |(key, value)| Assignment::new(&format!("objects.{key}"), value);
+        let set = Vec::from_iter(self.objects.clone().into_iter().map(assign));
+        let load = |seat| {
+            Config::load(&old.node_folder(NodeId::Main(seat)).join(file::SETTINGS), &set).ok()
+        };
+        let objects = match Seat::ALL.into_iter().find_map(load) {
+            Some(config) => open_store(&config.settings, &old.node_folder(config.node))?,
+            None => {
+                let mut planned = old.topology.settings.clone();
+                set.iter().for_each(|it| it.apply(&mut planned));
+                open_store(
+                    &Settings::from_table(planned)?,
+                    &old.node_folder(NodeId::Main(Seat::ALL[0])),
+                )?
+            }
+        };
+        let objects = objects.context("it has no object store")?;
+        Ok(mark_successor(&objects, (&old.genesis, operator_key(cluster)?), successor.id())?)
+    }
+}
+
+/// Fails while the ledger that the one in `folder` was restored from runs, and otherwise keeps it from
+/// running again. What cannot be reached is named, and does not hold the restored ledger up.
+pub(crate) fn retire(folder: &Path, restored: &Genesis) -> Result<()> {
+    let path = Ledger::folder_of_genesis(folder).join(NOTE);
+    let text = match kedge_text::read_to_string(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        read => read.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    let note: Predecessor =
+        toml::from_str(&text).with_context(|| format!("cannot read {}", path.display()))?;
+    let old = note.open();
+    if let Ok((_, cluster)) = &old {
+        let running = Vec::from_iter(running_nodes(cluster)?.iter().map(NodeId::to_string));
+        ensure!(
+            running.is_empty(),
+            "nothing was started, because the old ledger still runs on {}, and both would hold all \
+             the money. Stop it for good. For a rehearsal, or if those machines are not yours to \
+             stop, delete {}",
+            running.join(", "),
+            path.display()
+        );
+    }
+    match old.and_then(|old| note.leave_mark(&old, restored)) {
+        Ok(()) => output::remark!("The old ledger's object store now stops any of its members."),
+        Err(error) => output::remark!(
+            "WARNING: nothing stops the old ledger from running again: {error:#}. Wipe its machines, \
+             or mend {} and run this again.",
+            path.display()
+        ),
+    }
+    Ok(())
+}
+
+/// Only the old ledger's nodes have its certificates, whoever has taken their addresses.
+fn running_nodes(cluster: &Cluster) -> Result<Vec<NodeId>> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let answers = runtime.block_on(async {
+        anyhow::Ok(Client::connect(cluster)?.with_timeout(PATIENCE).status().await)
+    });
+    runtime.shutdown_background();
+    let running = answers?.into_iter().filter(|(_, it)| !matches!(it, Err(Error::Unreachable(_))));
+    Ok(running.map(|(node, _)| node).collect())
+}

@@ -1,0 +1,126 @@
+//! The two acts that would pay twice after a restore are refused, and a teller that was left behind
+//! says so.
+
+use std::{fs, path::Path, process::Command};
+
+use kedge_ledger::{Format, SecretKey, Signed, Successor};
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::{
+    common::{BALANCE, Dev, Process, eventually, kedge, refuse, succeed},
+    partial_backups::await_store,
+    proxy::run,
+    restores::{balance, restored_with, send, teller_of},
+    tellers::Teller,
+};
+
+fn run_in(folder: &Path, line: &str) -> Command {
+    let mut command = kedge(line.split(' '));
+    command.current_dir(folder);
+    command
+}
+
+#[test]
+fn a_restored_ledger_does_not_start_beside_the_old_one_which_then_never_runs_again() {
+    let mut old = Dev::start(&["--shards", "1"]);
+    let (folder, genesis) = (old.path().to_owned(), old.cluster().genesis);
+    old.ask("backup backup");
+    let restore = "restore backup operator/topology.toml --genesis operator/genesis.bin --dir";
+    succeed(&mut run_in(&folder, &format!("{restore} new")));
+    succeed(&mut run_in(&folder, &format!("{restore} drill --rehearsal")));
+    let bootstrap = |dir| run_in(&folder, &format!("bootstrap --timeout 1 --dir {dir}"));
+    refuse(&mut bootstrap("new"), "the old ledger still runs on");
+    let said = String::from_utf8(bootstrap("drill").output().unwrap().stderr).unwrap();
+    assert!(!said.contains("old ledger"), "{said}");
+
+    // Any node can write to the store, so only the operator's mark counts.
+    let mark = folder.join(format!("objects/{}/successor", genesis.id()));
+    assert!(!mark.exists());
+    let (successor, key) = (Successor { ledger: genesis.id() }, SecretKey::from_seed([9; 32]));
+    fs::write(&mark, Signed::new(genesis.id(), successor, &key).encode()).unwrap();
+    let (member, paused) = (old.node("shard-0-0"), old.node("shard-0-1"));
+    member.kill();
+    let restarted = member.restart();
+    succeed(&mut old.command_line("wait"));
+    drop(restarted);
+
+    // One machine is only paused, and looks just as dead as the others.
+    paused.signal(Signal::STOP);
+    old.nodes()
+        .iter()
+        .filter(|it| it.name != paused.name && it.is_alive())
+        .for_each(|it| it.kill());
+    let nodes = fs::read_dir(folder.join("new/nodes")).unwrap().map(|it| it.unwrap().path());
+    let start = |config| Process(kedge(["node", "--config"]).arg(config).spawn().unwrap());
+    let _new = Vec::from_iter(nodes.filter(|it| !it.ends_with(&paused.name)).map(start));
+    let said = String::from_utf8(bootstrap("new").output().unwrap().stderr).unwrap();
+    assert!(said.contains("now stops any of its members"), "{said}");
+
+    paused.signal(Signal::CONT);
+    eventually("the machine that wakes stops", || (!paused.is_alive()).then_some(()));
+    refuse(&mut paused.command(), "this ledger has been restored as ledger");
+    old.stop(Signal::TERM);
+}
+
+#[test]
+fn a_lost_payment_of_a_tellers_is_not_signed_again_by_nonce() {
+    let old = Dev::with_teller(&["--shards", "1", "--custodial"]);
+    old.ask("backup backup");
+    let body = json!({ "from": "1", "to": "2", "amount": "70", "reference": "rent" });
+    assert_eq!(send(&teller_of(&old), "rent", &body)["status"], "credited");
+    old.ask("pay 3 2 5 --reference own");
+    await_store(&old);
+
+    let dev = restored_with(old.into_folder().path(), "");
+    fs::write(dev.path().join("due.csv"), "payer,payee,amount,reference\n1,2,70,rent\n").unwrap();
+    let ledger = &dev.cluster().genesis.id().to_string()[..8];
+    let by_nonce = format!("pay 1 2 70 --reference rent --nonce 1 --ledger {ledger}");
+    for line in ["pay 1 2 70 --reference rent", &by_nonce, "pay --file due.csv"] {
+        let ended = run(&mut dev.command_line(line));
+        assert!(ended.code != 0 && ended.to_string().contains("made through a teller"), "{ended}");
+    }
+    dev.ask("pay 3 2 5 --reference own");
+    dev.ask("pay 1 2 70 --reference deposit");
+    assert_eq!(send(&teller_of(&dev), "rent", &body)["status"], "credited");
+    assert_eq!(balance(&dev, "2"), BALANCE + 145);
+}
+
+#[test]
+fn a_teller_of_the_old_ledger_says_why_it_is_unready_and_its_first_init_can_be_repeated() {
+    let old = Dev::start(&["--shards", "1"]);
+    let folder = old.path().join("custody");
+    succeed(&mut run_in(old.path(), "key new bank.key"));
+    let init = |dev: &Dev, host| {
+        let mut command = dev.command_line(&format!("teller init --rows 1 --host {host}"));
+        command.arg("--key").arg(folder.with_file_name("bank.key")).arg(&folder);
+        command
+    };
+    succeed(&mut init(&old, "pay.example"));
+    old.ask("backup backup");
+    let old = old.into_folder();
+    // The restored ledger's nodes take the old addresses.
+    let dev = restored_with(old.path(), "");
+    let mut file = kedge_client::ClusterFile::load(&folder.join("cluster.toml")).unwrap();
+    file.nodes = dev.cluster().nodes;
+    file.save(&folder.join("cluster.toml")).unwrap();
+
+    let accept = || run_in(old.path(), "teller accept-restore --config custody");
+    refuse(&mut accept(), "first run `kedge teller init`");
+    let settings = fs::read_to_string(folder.join("teller.toml")).unwrap();
+    fs::write(folder.join("teller.toml"), settings.split("[tls]").next().unwrap()).unwrap();
+    let teller = Teller::start(&folder);
+    let body = r#"{"from": "1", "to": "2", "amount": "1", "timeout_ms": 500}"#;
+    for (route, body) in [("GET /readyz", ""), ("POST /v1/transfers", body)] {
+        eventually("it names the certificates", || {
+            teller
+                .call(route, "1", body)
+                .filter(|it| it.contains("refuses the nodes' certificates"))
+        });
+    }
+
+    fs::write(folder.join("teller.toml"), settings).unwrap();
+    refuse(&mut init(&dev, "other.example"), "is not for other.example");
+    succeed(&mut init(&dev, "pay.example"));
+    succeed(&mut accept());
+}
