@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures_util::FutureExt;
 use kedge_api::{Error, Malformed, proto::question::Feed};
-use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Place, ShardId, Timestamp};
+use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Level, Place, ShardId, Timestamp};
 use kedge_service::{
     Cursor, Line, List, Page, Query, Recorded, Refusal, Reply, Request, Selection,
 };
@@ -48,11 +48,21 @@ impl Client {
         from: impl Into<Cursor>,
         limit: u32,
     ) -> Result<Page<Line, Cursor>, Error> {
-        self.selected_statement(account, Selection::default(), from.into(), limit).await
+        let (genesis, selection, mut from) = (self.genesis(), Selection::default(), from.into());
+        let remaining = self.countdown();
+        if from.admit(genesis, account, selection).is_err() {
+            from.check(genesis, List::Statement(account))?;
+            if !from.names_its_home(genesis, account) && self.has_moved(account).await? {
+                return Err(Malformed::homeless(account, from).into());
+            }
+            from = from.marked(genesis, List::Statement(account));
+        }
+        remaining().selected_statement(account, selection, from, limit).await
     }
 
-    /// As [`statement`](Self::statement), for one period or newest first. The first page is the one
-    /// from [`Selection::start`], and each later one needs the same `selection`.
+    /// As [`statement`](Self::statement), for one period or newest first, and for a cursor that somebody
+    /// else has brought. The first page is the one from [`Selection::start`]. Each later one is from the
+    /// `next` before it, which is refused with any other account or `selection`.
     pub async fn selected_statement(
         &self,
         account: AccountId,
@@ -65,19 +75,20 @@ impl Client {
             return Err(Malformed(why.into()).into());
         }
         let wanted = Wanted { account, selection, limit, last_epoch: Epoch(0) };
-        let list = wanted.list();
-        from.check(self.genesis(), list)?;
+        let (genesis, list) = (self.genesis(), wanted.list());
+        let from = from.admit(genesis, account, selection)?;
         let remaining = self.countdown();
         if let Some(earliest) = selection.since.or(selection.before) {
             self.ensure_since_restore(earliest).await?;
         }
-        if !from.names_its_home(self.genesis(), account)
-            && self.access.has_moved(account.bucket()).await?
-        {
-            return Err(Malformed::homeless(account, from).into());
-        }
         let read = remaining().lines_of_period(wanted, from).await;
-        mark(read, |it| it.marked(self.genesis(), list))
+        let given = if self.has_old_readers() { list } else { List::Selected(account, selection) };
+        mark(read, |it| it.marked(genesis, list).remarked(genesis, list, given).unwrap_or(it))
+    }
+
+    /// Whether a cursor that it gives out may come back to a node or teller of the last release.
+    pub fn has_old_readers(&self) -> bool {
+        self.known_roster().level() == Level::STRICT
     }
 
     /// The balance before the oldest line of `page`, which is the selected statement from `from`. An
@@ -99,7 +110,8 @@ impl Client {
             return Ok(None);
         }
         // The present balance is the first one only if the statement is still empty after it is read.
-        let (remaining, mut from) = (self.countdown(), page.next);
+        let remaining = self.countdown();
+        let mut from = page.next.admit(self.genesis(), account, selection)?;
         let present = self.account(account).await?.ok_or(Refusal::NoSuchAccount(account))?;
         loop {
             let page = match remaining().statement(account, from, 1).await {
@@ -410,11 +422,6 @@ fn mark<T>(
     match read {
         Ok(page) => Ok(page.map_next(marked)),
         Err(Error::Refused(Refusal::Pruned(kept))) => Err(Refusal::Pruned(marked(kept)).into()),
-        Err(Error::OtherLedger) => Err(Error::BadReply(
-            "the nodes are of an earlier release, and cannot read this program's cursors; upgrade \
-             the nodes first"
-                .into(),
-        )),
         Err(error) => Err(error),
     }
 }

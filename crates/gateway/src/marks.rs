@@ -30,30 +30,30 @@ impl Losses {
     }
 }
 
-/// Checks a question's cursor, and takes its mark off. If the question is for a page, this gives the
-/// list, and the cursor as it came.
+/// Checks a question's cursor, and takes its mark off. If the question is for a page, this gives the list.
 pub(crate) fn unmark(
     question: &mut proto::Question,
     genesis: &Genesis,
     node: NodeId,
     losses: Option<&Losses>,
-) -> Result<Option<(List, Cursor)>, Error> {
-    let (list, from) = match (&mut question.kind, node) {
+) -> Result<Option<List>, Error> {
+    let (list, from, cursor) = match (&mut question.kind, node) {
         (Some(question::Kind::Statement(it)), _) => {
-            let start = it.start().into();
-            (List::Statement(number(it.account)?), it.from.insert(start))
+            let account = number(it.account)?;
+            let cursor = it.start().admit(genesis, account, it.selection())?;
+            (List::Statement(account), &mut it.from, cursor)
         }
         (Some(question::Kind::Feed(it)), NodeId::Shard(shard, _)) => {
-            (List::Feed(shard), it.from.get_or_insert_default())
+            let cursor = Cursor::from(it.from.unwrap_or_default());
+            cursor.check(genesis, List::Feed(shard))?;
+            (List::Feed(shard), &mut it.from, cursor)
         }
         _ => return Ok(None),
     };
-    let cursor = Cursor::from(*from);
-    cursor.check(genesis, list)?;
     let since = cursor.losses(genesis, list).and_then(|known| losses?.kept.get(known..));
     let place = since.into_iter().flatten().map(|&kept| after(kept)).fold(cursor.place, Place::min);
-    *from = Cursor::new(cursor.epoch, place).into();
-    Ok(Some((list, cursor)))
+    *from = Some(Cursor::new(cursor.epoch, place).into());
+    Ok(Some(list))
 }
 
 /// Marks a page's `next` as a position in `list`.

@@ -8,6 +8,8 @@ use std::{fmt, num::ParseIntError, str::FromStr};
 use derive_more::Display;
 use kedge_ledger::{AccountId, Epoch, Genesis, Hash, Height, Place, ShardId, Tag};
 
+use crate::Selection;
+
 /// A position in a feed, or in a statement, which runs through each home that the account has had.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cursor {
@@ -25,6 +27,9 @@ pub enum List {
     /// An account's records.
     #[display("the statement of account {_0}")]
     Statement(AccountId),
+    /// The same, in one order and for one period, as readers are given them.
+    #[display("the statement of account {_0} with this `order`, `since` and `before`")]
+    Selected(AccountId, Selection),
     /// All of a shard's records.
     #[display("the feed of shard {_0}")]
     Feed(ShardId),
@@ -65,10 +70,14 @@ impl Mark {
     fn of(genesis: &Genesis, list: List, Cursor { epoch, place, .. }: Cursor) -> Self {
         const FEED: Tag = Tag::new("kedge/feed-cursor");
         const STATEMENT: Tag = Tag::new("kedge/statement-cursor");
-        let (tag, numbers): (_, &[u64]) = match list {
-            List::Feed(shard) => (FEED, &[shard.get()]),
-            List::Statement(account) => {
-                (STATEMENT, &[account.get(), epoch.0, place.height.0, place.index.into()])
+        const SELECTED: Tag = Tag::new("kedge/selection-cursor");
+        let position = |it: AccountId| [it.get(), epoch.0, place.height.0, place.index.into()];
+        let (tag, numbers) = match list {
+            List::Feed(shard) => (FEED, vec![shard.get()]),
+            List::Statement(account) => (STATEMENT, position(account).into()),
+            List::Selected(account, Selection { newest_first, since, before }) => {
+                let ends = [since, before].map(|it| it.map_or([0, 0], |time| [1, time.0]));
+                (SELECTED, [&position(account), &[newest_first.into()][..], &ends.concat()].concat())
             }
         };
         let mut bytes = genesis.id().0.0.to_vec();
@@ -134,6 +143,38 @@ impl Cursor {
         Self { mark: Some(Mark(plain ^ u64::from(stamp) << Mark::STAMP_SHIFT)), ..self }
     }
 
+    /// The same position and stamp in the list `to`, if it has the mark of the list `from`.
+    pub fn remarked(self, genesis: &Genesis, from: List, to: List) -> Option<Self> {
+        let stamp = self.mark?.stamp_on(Mark::of(genesis, from, self))?;
+        let Mark(plain) = Mark::of(genesis, to, self);
+        Some(Self { mark: Some(Mark(plain ^ u64::from(stamp) << Mark::STAMP_SHIFT)), ..self })
+    }
+
+    /// Checks that a statement of `account` gave this cursor for `selection`, and gives it as one in the
+    /// whole statement. A bare place or a feed's cursor could be meant for any account, and is refused.
+    /// The marks of earlier releases name no selection, and fit any.
+    pub fn admit(
+        self,
+        genesis: &Genesis,
+        account: AccountId,
+        selection: Selection,
+    ) -> Result<Self, ForeignCursor> {
+        let (selected, whole) = (List::Selected(account, selection), List::Statement(account));
+        if let Some(own) = self.remarked(genesis, selected, whole) {
+            return Ok(own);
+        }
+        let is_own = match self.mark {
+            None => self.is_beginning() || self == Self::END,
+            Some(mark) if mark == Mark::of_ledger(genesis) => self.epoch != Epoch(0),
+            Some(_) => self.names_its_home(genesis, account),
+        };
+        match self.check(genesis, whole) {
+            Ok(()) if is_own => Ok(self),
+            Err(ForeignCursor::OtherLedger) => Err(ForeignCursor::OtherLedger),
+            _ => Err(ForeignCursor::NotOf(selected)),
+        }
+    }
+
     /// The number of losses that it was [stamped](Self::stamped) with, if it was.
     pub fn losses(self, genesis: &Genesis, list: List) -> Option<usize> {
         usize::from(self.mark?.stamp_on(Mark::of(genesis, list, self))?).checked_sub(1)
@@ -169,7 +210,7 @@ impl Cursor {
             List::Statement(account) => {
                 self == self.marked(genesis, List::Feed(genesis.map().shard_of(account)))
             }
-            List::Feed(_) => false,
+            List::Selected(..) | List::Feed(_) => false,
         };
         let of_ledger = Mark::of_ledger(genesis);
         if self == self.marked(genesis, list)

@@ -6,8 +6,8 @@ use crate::Cursor;
 
 /// The default is every line, oldest first.
 ///
-/// A time cuts a shard's records in two, just after the last record that is earlier. Leaders' clocks
-/// may disagree, and yet the lines of a period are consecutive, and adjacent periods have each line once.
+/// A time cuts a shard's records in two, just after the last record that is earlier. So the lines of a
+/// period are consecutive, and adjacent periods have each line once, whatever times old blocks have.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Selection {
     /// Whether to give the lines before the cursor, newest first, in place of those after it.

@@ -1,4 +1,7 @@
-use kedge_ledger::testing::{Setup, account, shard};
+use kedge_ledger::{
+    Timestamp,
+    testing::{Setup, account, shard},
+};
 
 use super::*;
 
@@ -74,5 +77,49 @@ fn the_cursors_of_every_release_stay_valid() {
     for (list, text) in saved {
         assert_eq!(at(&text).check(&genesis, list), Ok(()), "{text}");
         assert_eq!(at(&text).names_its_home(&genesis, account(2)), list == statement, "{text}");
+        for selection in selections() {
+            let is_taken = at(&text).admit(&genesis, account(2), selection).is_ok();
+            assert_eq!(is_taken, list == statement, "{text}");
+        }
     }
+}
+
+fn selections() -> Vec<Selection> {
+    let ends = [None, Some(Timestamp(0)), Some(Timestamp(7))];
+    let periods = ends.into_iter().flat_map(|since| ends.map(|before| (since, before)));
+    let both_ways =
+        |(since, before)| [false, true].map(|it| Selection { newest_first: it, since, before });
+    periods.flat_map(both_ways).collect()
+}
+
+#[test]
+fn a_cursor_is_taken_only_with_its_account_its_order_and_its_period() {
+    let (genesis, whole) = (genesis(4), List::Statement(account(2)));
+    for (position, own) in ["0.0", "12.3", "2:12.3"].into_iter().cycle().zip(selections()) {
+        let stamped = at(position).stamped(&genesis, whole, 3);
+        let given = stamped.remarked(&genesis, whole, List::Selected(account(2), own)).unwrap();
+        for selection in selections() {
+            let admitted = given.admit(&genesis, account(2), selection).ok();
+            assert_eq!(admitted, (selection == own).then_some(stamped), "{own:?} {selection:?}");
+            assert!(given.admit(&genesis, account(1), selection).is_err());
+        }
+    }
+}
+
+#[test]
+fn a_statement_takes_no_bare_place_but_its_two_ends() {
+    let genesis = genesis(4);
+    let is_taken = |it: Cursor| it.admit(&genesis, account(2), Selection::default()).is_ok();
+    let bare = [at("0.0"), Cursor::END, at("12.3"), at("1:0.0"), at("1:12.3")];
+    assert_eq!(bare.map(is_taken), [true, true, false, false, false]);
+}
+
+#[test]
+fn the_mark_of_a_selection_never_changes() {
+    let (genesis, before) = (genesis(4), Some(Timestamp(9)));
+    let list = List::Selected(account(2), Selection { newest_first: true, since: None, before });
+    let numbers = [2u64, 1, 12, 3, 1, 0, 0, 1, 9].map(u64::to_le_bytes).concat();
+    let hash = Tag::new("kedge/selection-cursor").hash(&[&genesis.id().0.0[..], &numbers].concat());
+    let due = format!("1:12.3@{}{}", &hash.to_string()[..10], &genesis.id().to_string()[10..16]);
+    assert_eq!(at("1:12.3").marked(&genesis, list).to_string(), due);
 }

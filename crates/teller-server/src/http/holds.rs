@@ -68,7 +68,7 @@ write_request! {
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Paging {
-    from: Option<Text<AccountId>>,
+    from: Option<String>,
     limit: Option<u32>,
 }
 
@@ -118,7 +118,7 @@ struct Placing {
 struct HoldList<'a> {
     holds: Vec<HoldView<'a>>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    next: Option<Text<AccountId>>,
+    next: Option<String>,
     more: bool,
 }
 
@@ -219,10 +219,14 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
 
 pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
     let (payer, Paging { from, limit }) = (caller.account_in_path().await?, caller.query()?);
-    let after = from.map(|it| it.0);
-    if after.is_some_and(|after| after.bucket() != payer.bucket()) {
-        return Err(Problem::malformed("`from` must be an earlier page's `next`"));
-    }
+    // A cursor names its payer, so that no other payer's list goes on from it.
+    let prefix = format!("{payer}-");
+    let read = |text: String| {
+        let after = text.strip_prefix(&prefix).unwrap_or(&text).parse::<AccountId>().ok();
+        let refusal = || Problem::malformed("`from` must be the `next` of a page of this account");
+        after.filter(|it| it.bucket() == payer.bucket()).ok_or_else(refusal)
+    };
+    let after = from.map(read).transpose()?;
     let Answer::Holds(page) =
         caller.run(Task::read_holds(payer, after, page_limit(limit)?)).await?
     else {
@@ -235,7 +239,8 @@ pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
     let placings: Vec<_> = placings.buffered(PLACINGS_AT_ONCE).collect().await;
     let view = |(hold, placing)| HoldView::live(hold, mark, &known).with(placing);
     let holds = page.holds.iter().zip(placings).map(view).collect();
-    let next = page.holds.last().filter(|_| page.more).map(|hold| Text(hold.id.payer));
+    let prefix = if caller.app.client.has_old_readers() { "" } else { &prefix };
+    let next = page.holds.last().filter(|_| page.more).map(|it| format!("{prefix}{}", it.id.payer));
     let bytes = page.holds.len() * TRANSFER_BYTES;
     Ok(respond(StatusCode::OK, &HoldList { holds, next, more: page.more }, bytes))
 }

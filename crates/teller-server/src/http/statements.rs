@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use axum::{http::StatusCode, response::Response};
 use kedge_client::Figure;
 use kedge_ledger::{AccountId, Amount, Currency, Delivery, Receipt, Record, Transfer};
-use kedge_service::{Cursor, Line, List, Page, Selection};
+use kedge_service::{Cursor, Line, Page, Selection};
 use kedge_teller::{Answer, Call, FullId, Marked, Task, Till};
 use serde::{Deserialize, Serialize};
 
@@ -84,7 +84,7 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     };
     let newest_first = order == Some(LineOrder::Desc);
     let selection = Selection { newest_first, since: time(since)?, before: time(before)? };
-    let from = from.map_or(Ok(selection.start()), |text| own_cursor(&caller, account, &text))?;
+    let from = from.map_or(Ok(selection.start()), |text| read_cursor(&text))?;
     let limit = page_limit(limit)?;
     let client = &caller.app.client;
     // An account keeps its currency, so the two are read at once.
@@ -135,14 +135,8 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     Ok(respond(StatusCode::OK, &view, bytes))
 }
 
-/// Nodes also take cursors that name no account. No teller ever gave one, and it could be another's.
-fn own_cursor(caller: &Caller, account: AccountId, text: &str) -> Result<Cursor, Problem> {
-    let (genesis, list) = (caller.app.client.genesis(), List::Statement(account));
-    let refusal = || Problem::malformed("`from` must be an earlier page's `next`, whole");
-    let from: Cursor = text.parse().map_err(|_| refusal())?;
-    from.check(genesis, list).map_err(kedge_client::Error::from)?;
-    let is_own = from.is_beginning() || from == from.marked(genesis, list);
-    is_own.then_some(from).ok_or_else(refusal)
+fn read_cursor(text: &str) -> Result<Cursor, Problem> {
+    text.parse().map_err(|_| Problem::malformed("`from` must be an earlier page's `next`, whole"))
 }
 
 /// One of a shard's pages, as a teller shows it.
