@@ -5,7 +5,7 @@ import { accountDetail } from "./account.js";
 import { learnCurrencies } from "./money.js";
 import { shardDetail, showOverview, showSilence } from "./overview.js";
 import { ask, byId, el, fill, link } from "./parts.js";
-import { keyDetail, paymentDetail } from "./search.js";
+import { keyDetail, paymentDetail, transferDetail } from "./search.js";
 
 const POLL_MS = 2000;
 
@@ -52,6 +52,7 @@ async function showDetail() {
     ["shard", (name) => ({ content: overview && shardDetail(overview, name) })],
     ["account", accountDetail],
     ["payment", paymentDetail],
+    ["transfer", transferDetail],
     ["key", keyDetail],
   ]).get(kind);
   const asked = visit;
@@ -95,13 +96,21 @@ function onSubmit(id, act) {
   });
 }
 
-onSubmit("entry", enter);
-onSubmit("search", (query) => {
+/** The view that a search asks for, and its arguments. */
+function sought(query) {
+  const [, payer, nonce] = query.match(/^(\d+)-(\d+)(-e\d+)?(-r[\da-f]{16})?$/) ?? [];
+  if (payer) return ["transfer", payer, nonce];
+  // Any other id, such as a hold's, begins with its account.
+  if (/^\d+(-\w+)+$/.test(query)) return ["account", query.split("-")[0]];
   const [, name, rest] = query.match(/^([^\s/]+)(?:\s*\/\s+(?=\d+$)|\s+|\/)?(.*)$/);
   // Digits are a nonce, unless they are in quotes or follow a name.
   const kind = !rest ? "account" : /^\d+$/.test(name + rest) ? "payment" : "key";
-  const parts = [name, rest.replace(/^"(.*)"$/, "$1")].filter(Boolean);
-  const route = `#${kind}/${parts.map(encodeURIComponent).join("/")}`;
+  return [kind, name, rest.replace(/^"(.*)"$/, "$1")].filter(Boolean);
+}
+
+onSubmit("entry", enter);
+onSubmit("search", (query) => {
+  const route = `#${sought(query).map(encodeURIComponent).join("/")}`;
   if (route === location.hash) navigate();
   else location.hash = route;
 });

@@ -63,6 +63,13 @@ export async function paymentDetail(payer, nonce) {
   };
 }
 
+/** A teller's id is the payer and the nonce of its first leg. Only a teller checks the id's ending. */
+export async function transferDetail(payer, nonce) {
+  const { content, isSettled } = await paymentDetail(payer, nonce);
+  const caution = "An id from before a restore or a rebuild may have named another payment.";
+  return { content: [content, el("p.quiet", `A transfer's further legs have the next nonces. ${caution}`)], isSettled };
+}
+
 function summary({ transfer, currency }) {
   if (!transfer) return [];
   return [
