@@ -1,7 +1,13 @@
 /** The stream of final events. */
 
+import { setTimeout as sleep } from "node:timers/promises";
+
 import type { CallOptions } from "./attempts.js";
 import { accountId, amount, fields, flag, list, optional, text, time } from "./json.js";
+
+const POLL_MS = 100;
+/** A follower gets an empty page after so long, so that its saved cursor outruns pruning. */
+const MAX_SILENCE_MS = 5000;
 
 export interface EventOptions extends CallOptions {
   /** An event's `id`, a page's `next`, a time, or `"now"`. The default is the beginning. */
@@ -51,13 +57,59 @@ export interface EventPage {
   events: Event[];
   next: string;
   more: boolean;
-  /** The ledger's time. Only a page from `"now"` has it. */
-  time?: Date;
+}
+
+type Pages = AsyncGenerator<EventPage, void>;
+
+/** Pages of events. Awaiting it waits until its start is a cursor, and gives the same pages. */
+export type Following = Pages & PromiseLike<Pages>;
+
+/** Follows the pages that `read` gives. A start from `"now"` asks for its cursor at once. */
+export function follow(read: (options: EventOptions) => Promise<EventPage>, options: EventOptions): Following {
+  const pageAfter = (cursor: EventOptions["cursor"]) =>
+    read({ ...options, cursor }).catch((error: unknown) => {
+      if (!options.signal?.aborted) {
+        throw error;
+      }
+      return undefined;
+    });
+  const start = options.cursor === "now" ? pageAfter("now") : Promise.resolve(undefined);
+  // Its failure goes to whoever awaits or iterates, however much later that is.
+  start.catch(() => undefined);
+
+  async function* generate(): Pages {
+    const first = await start;
+    if (first) {
+      yield first;
+    }
+    let [cursor, silenceEnd] = [first?.next ?? options.cursor, performance.now() + MAX_SILENCE_MS];
+    while (!options.signal?.aborted) {
+      const page = await pageAfter(cursor);
+      if (!page) {
+        return;
+      }
+      cursor = page.next;
+      if (page.events.length > 0 || performance.now() >= silenceEnd) {
+        yield page;
+        silenceEnd = performance.now() + MAX_SILENCE_MS;
+      } else if (!page.more) {
+        await sleep(POLL_MS);
+      }
+    }
+  }
+  const pages = generate();
+  const started = () => start.then(() => pages);
+  // A promise cannot give something that has `then`, so this is a second generator over the same pages.
+  const following = (async function* () {
+    yield* pages;
+  })();
+  const then: PromiseLike<Pages>["then"] = (onStart, onFailure) => started().then(onStart, onFailure);
+  return Object.assign(following, { then });
 }
 
 export function readEvents(json: unknown): EventPage {
   const it = fields(json);
-  return { events: list(readEvent, it.events), next: text(it.next), more: flag(it.more), time: optional(time, it.time) };
+  return { events: list(readEvent, it.events), next: text(it.next), more: flag(it.more) };
 }
 
 function readEvent(json: unknown): Event {

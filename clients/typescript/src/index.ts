@@ -4,7 +4,7 @@ export type { Account, Currency, Hold, HoldPage, LegOutcome, Refunds } from "./a
 export type { StatementLine, StatementPage, Status, Transfer } from "./answers.js";
 export type { CallOptions } from "./attempts.js";
 export * from "./errors.js";
-export type { Event, EventData, EventOptions, EventPage } from "./events.js";
+export type { Event, EventData, EventOptions, EventPage, Following } from "./events.js";
 export type { AccountRef, AccountRequest, AccountUpdate, CaptureRequest, ExchangeRequest } from "./requests.js";
 export type { HoldRequest, Leg, RefundRequest, SweepRequest, Terms, TransferRequest } from "./requests.js";
 export { Teller } from "./teller.js";

@@ -1,12 +1,11 @@
 import { randomUUID } from "node:crypto";
-import { setTimeout as sleep } from "node:timers/promises";
 
 import type { Account, Currency, Hold, HoldPage, Refunds, StatementPage, Transfer } from "./answers.js";
 import { Problem, readAccount, readBatch, readCurrencies, readHold, readHolds } from "./answers.js";
 import { readMetadata, readRefunds, readStatement, readTransfer } from "./answers.js";
 import { Attempts, type CallOptions, type Sending, type Tellers } from "./attempts.js";
 import { BatchFailed, InvalidArgument, KedgeError, ReadFailed } from "./errors.js";
-import { type EventOptions, type EventPage, readEvents } from "./events.js";
+import { type EventOptions, type EventPage, type Following, follow, readEvents } from "./events.js";
 import type { Reader } from "./json.js";
 import { Outcome } from "./outcome.js";
 import type { AccountRef, AccountRequest, AccountUpdate, CaptureRequest, ExchangeRequest } from "./requests.js";
@@ -14,11 +13,6 @@ import type { HoldRequest, RefundRequest, SweepRequest, Terms, TransferRequest }
 import { accountPath, accountText, checkName, encode, keyHeader, plain, segment, timestamp, withoutAll } from "./requests.js";
 
 const MAX_BATCH = 1000;
-const POLL_MS = 100;
-/** A follower gets an empty page after so long, so that its saved cursor outruns pruning. */
-const MAX_SILENCE_MS = 5000;
-/** A page from `"now"` that takes longer may stand for a later moment than the follower meant. */
-const MAX_DELAY_MS = 250;
 
 export type WaitFor = "acknowledged" | "final" | "credited" | "settled";
 
@@ -205,38 +199,12 @@ export class Teller {
     return this.#read(readEvents, `/v1/events?${toQuery({ from: cursor, buckets, limit })}`, options);
   }
 
-  /** Pages of `events` until `signal` aborts. It throws `ReadFailed` if no teller answers in time. */
-  async *follow(options: EventOptions = {}): AsyncGenerator<EventPage, void> {
-    let { cursor } = options;
-    const began = performance.now();
-    let silenceEnd = began + MAX_SILENCE_MS;
-    const nextPage = async (): Promise<EventPage> => {
-      const page = await this.events({ ...options, cursor });
-      const waitedMs = performance.now() - began;
-      if (cursor !== "now" || !page.time || waitedMs <= MAX_DELAY_MS) {
-        return page;
-      }
-      const asked = `now@${timestamp(new Date(page.time.getTime() - waitedMs))}`;
-      // Counting back passes over older records that have become final since the first page.
-      return earlier(page, await this.events({ ...options, cursor: asked }));
-    };
-    while (!options.signal?.aborted) {
-      const page = await nextPage().catch((error: unknown) => {
-        if (!options.signal?.aborted) {
-          throw error;
-        }
-      });
-      if (!page) {
-        return;
-      }
-      cursor = page.next;
-      if (page.events.length > 0 || performance.now() >= silenceEnd) {
-        yield page;
-        silenceEnd = performance.now() + MAX_SILENCE_MS;
-      } else if (!page.more) {
-        await sleep(POLL_MS);
-      }
-    }
+  /**
+   * Pages of `events` until `signal` aborts. It throws `ReadFailed` if no teller answers in time. From `"now"`, await it to know
+   * that it has its cursor.
+   */
+  follow(options: EventOptions = {}): Following {
+    return follow((it) => this.events(it), options);
   }
 
   /** Makes a write once under its key, or under a new one, or throws. */
@@ -351,10 +319,4 @@ function isUrl(text: string): boolean {
   const url = new URL(text);
   const hasExtras = url.href !== url.origin + url.pathname || url.pathname.split("/").includes("v1");
   return ["http:", "https:"].includes(url.protocol) && !hasExtras;
-}
-
-/** The page that starts earlier. Cursors sort as their events do, and `next` comes after the event that has it as its id. */
-function earlier(first: EventPage, second: EventPage): EventPage {
-  const start = (page: EventPage) => page.events[0]?.id ?? `${page.next}+`;
-  return start(second) < start(first) ? second : first;
 }

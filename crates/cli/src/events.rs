@@ -2,14 +2,17 @@
 
 use std::{
     io::{self, Write},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::Result;
 use kedge_events::{Buckets, Error, Filter, Start, Stream};
-use kedge_ledger::AccountId;
 
-use crate::{output, target::Target};
+use crate::{
+    naming::{AccountRef, Names},
+    output,
+    target::Target,
+};
 
 const CHUNK_EVENTS: usize = 1024;
 /// The rest after the ledger has failed a read.
@@ -26,27 +29,34 @@ pub(crate) struct Args {
     /// Only the accounts in these buckets, such as 0-1023
     #[arg(long, value_name = "RANGE")]
     buckets: Option<Buckets>,
-    /// Only this account. It can be given many times
+    /// Only this account, by its number or as @NAME. It can be given many times
     #[arg(long)]
-    account: Option<Vec<AccountId>>,
+    account: Option<Vec<AccountRef>>,
     #[command(flatten)]
     target: Target,
 }
 
 pub(crate) fn run(Args { from, follow, buckets, account, target }: Args) -> Result<()> {
-    let began = Instant::now();
-    let accounts = account.map(|accounts| accounts.into_iter().map(|it| it..=it).collect());
     target.run(async |connection| {
         let start = Start::parse(&from, connection.cluster.genesis.id())?;
+        let mut names = Names::default();
+        names.learn(&connection.client, account.iter().flatten()).await?;
+        let range = |account| names.number(account).map(|it| it..=it);
+        let accounts = account.as_ref().map(|all| all.iter().map(range).collect()).transpose()?;
         let (stream, filter) =
             (Stream::of(connection.client.clone()), Filter { buckets, accounts });
-        let open = || stream.open_since(began, start, filter.clone());
-        let mut opened = open().await;
-        while let Some(error) = opened.as_ref().err().filter(|it| follow && it.is_transient()) {
-            wait_out(error).await;
-            opened = open().await;
+        let mut reader = loop {
+            match stream.open(start, filter.clone()).await {
+                // Another attempt would start at a later `now`.
+                Err(error) if follow && error.is_transient() && start != Start::Now => {
+                    wait_out(&error).await;
+                }
+                opened => break opened?,
+            }
+        };
+        if follow && start == Start::Now {
+            output::remark!("Following --from {}", stream.wording().cursor(reader.position()));
         }
-        let mut reader = opened?;
         let mut lines = Vec::new();
         loop {
             let read = if follow {

@@ -8,8 +8,12 @@ use crate::Error;
 
 /// It names the version too. A webhook's id may have no full stop.
 const PREFIX: &str = "ev1_";
-/// Comes before the ledger's time in the text of [`Start::NowAt`].
-const NOW_AT: &str = "now@";
+/// How the cursors begin that released tellers gave while the main shard was away. The ledger's time follows.
+const LEDGER_TIME: &str = "now@";
+/// The same, from a teller that had never reached the ledger. Its own time follows, and then `_`.
+const TELLER_TIME: &str = "teller_";
+/// How fast that teller's clock may have been.
+const TELLER_LEEWAY_US: u64 = 3_600_000_000;
 /// The ledger, the five numbers of a position, and a checksum.
 const BYTES: usize = 8 + (6 + 2 + 6 + 4 + 1) + 2;
 /// Stands for a shard after all others.
@@ -30,11 +34,9 @@ pub struct Position {
 pub enum Start {
     /// At the ledger's first event.
     Beginning,
-    /// After the newest anchored height. If that is slow to come, after the newest that has nothing
-    /// from after the reader asked.
+    /// After the newest anchored height. It is another place each time, so a reader that must not skip
+    /// events starts here once, and goes on from cursors.
     Now,
-    /// A late `Now`, for a reader that first asked at this time.
-    NowAt(Timestamp),
     /// After the last anchored height that has nothing from this time on.
     Time(Timestamp),
     /// After a cursor.
@@ -111,23 +113,18 @@ fn checksum(bytes: &[u8]) -> [u8; 2] {
 }
 
 impl Start {
-    /// Reads `beginning`, `now`, `now@` and a time, a time, or a cursor of `ledger`.
+    /// Reads `beginning`, `now`, a time, or a cursor of `ledger`.
     pub fn parse(text: &str, ledger: LedgerId) -> Result<Self, Error> {
         let time = |text| kedge_client::parse_time(text).or(Err(Error::Unreadable));
-        if let Some(text) = text.strip_prefix(NOW_AT) {
-            return time(text).map(Self::NowAt);
+        if let Some((own, _)) = text.strip_prefix(TELLER_TIME).and_then(|it| it.split_once('_')) {
+            return Ok(Self::Time(Timestamp(time(own)?.0.saturating_sub(TELLER_LEEWAY_US))));
         }
         match text {
             "beginning" => Ok(Self::Beginning),
             "now" => Ok(Self::Now),
             _ if text.starts_with(PREFIX) => Position::parse(text, ledger).map(Self::After),
-            _ => time(text).map(Self::Time),
+            _ => time(text.strip_prefix(LEDGER_TIME).unwrap_or(text)).map(Self::Time),
         }
-    }
-
-    /// The text of [`NowAt`](Self::NowAt).
-    pub fn text_of_now_at(time: Timestamp) -> String {
-        format!("{NOW_AT}{}", kedge_client::format_time(time))
     }
 }
 
@@ -152,6 +149,15 @@ mod tests {
         let end = Position::end_of(MainHeight(258));
         assert_eq!(Position::parse(&end.text(LEDGER), LEDGER), Ok(end));
         assert!(position() < end && SAVED < end.text(LEDGER).as_str());
+    }
+
+    #[test]
+    fn a_saved_cursor_that_holds_a_time_starts_no_later_than_that() {
+        let start = |text| Start::parse(text, LEDGER);
+        assert_eq!(start("now@2027-01-31T09:30:00.250Z"), start("2027-01-31T09:30:00.250Z"));
+        assert_eq!(start("teller_2027-01-31T09:30:00.000Z_81_5_7_0"), start("2027-01-31T08:30:00Z"));
+        assert!(matches!(start("now@2027-01-31"), Ok(Start::Time(_))));
+        assert_eq!(start("teller_2027-01-31T09"), Err(Error::Unreadable));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kedge_client::{Client, Moment};
+use kedge_client::Client;
 use kedge_ledger::{Hash, MainHeight, OrderId, Place, Rebuilds, ShardId, Timestamp};
 use kedge_service::{Recorded, Section};
 use parking_lot::Mutex;
@@ -49,10 +49,6 @@ impl Source for Ledger {
 
     async fn height_before(&self, time: Timestamp) -> Result<MainHeight, Error> {
         Ok(self.client.cut_before(time).await?.height)
-    }
-
-    async fn height_as_of(&self, moment: Moment) -> Result<MainHeight, Error> {
-        Ok(self.client.cut_as_of(moment).await?.height)
     }
 
     async fn sections(&self, shard: ShardId, from: Place) -> Result<Vec<Section>, Error> {

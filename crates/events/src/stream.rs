@@ -6,7 +6,6 @@ use futures_util::{
     FutureExt, TryFutureExt,
     future::{BoxFuture, Shared},
 };
-use kedge_client::Moment;
 use kedge_ledger::{MainHeight, OrderId, Place, ShardId, Timestamp, Transfer};
 use kedge_service::{Entry, Fact, Recorded, Refusal, Section};
 use parking_lot::Mutex;
@@ -23,8 +22,6 @@ use crate::{
 
 /// How often the main shard is asked for its newest cut, while readers wait for one.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A cut that comes within this time is `now`. Counting back from a later one rests on shards' clocks.
-const MAX_DELAY: Duration = Duration::from_millis(250);
 
 type Answer<T> = Result<T, Error>;
 type Fetch = Shared<BoxFuture<'static, Answer<Arc<Checked>>>>;
@@ -36,9 +33,6 @@ pub trait Source: Send + Sync + 'static {
 
     /// The last anchored height that has no record from `time` on.
     fn height_before(&self, time: Timestamp) -> impl Future<Output = Answer<MainHeight>> + Send;
-
-    /// A recent anchored height that has no record from `moment` on. It needs no idle shard.
-    fn height_as_of(&self, moment: Moment) -> impl Future<Output = Answer<MainHeight>> + Send;
 
     /// One or more consecutive sections of a shard.
     fn sections(
@@ -84,28 +78,13 @@ impl<S: Source> Stream<S> {
         self.cache.lock().size_bytes()
     }
 
-    /// A reader that has before it every event which was final when this was called.
+    /// A reader that has before it every event which was final when this was called. From
+    /// [`Start::Now`], it gives every event that becomes final after this returns.
     pub async fn open(self: &Arc<Self>, start: Start, filter: Filter) -> Answer<Reader<S>> {
-        self.open_since(Instant::now().into_std(), start, filter).await
-    }
-
-    /// The same, for a reader that first `asked` earlier. That instant is its [`Start::Now`].
-    pub async fn open_since(
-        self: &Arc<Self>,
-        asked: std::time::Instant,
-        start: Start,
-        filter: Filter,
-    ) -> Answer<Reader<S>> {
-        let (asked, newest) = (Instant::from_std(asked), self.newest(Duration::ZERO).await?);
-        let as_of = async |moment| {
-            let height = self.source.height_as_of(moment).await?;
-            Answer::Ok(Position::end_of(height.min(newest.anchored)))
-        };
+        let newest = self.newest(Duration::ZERO).await?;
         let after = match start {
             Start::Beginning => Position::end_of(MainHeight(0)),
-            Start::Now if asked.elapsed() <= MAX_DELAY => Position::end_of(newest.anchored),
-            Start::Now => as_of(Moment::Instant(asked)).await?,
-            Start::NowAt(time) => as_of(Moment::Time(time)).await?,
+            Start::Now => Position::end_of(newest.anchored),
             Start::Time(time) => Position::end_of(self.source.height_before(time).await?),
             Start::After(position) if position.anchored() <= newest.anchored => position,
             Start::After(_) => return Err(Error::OtherLedger),

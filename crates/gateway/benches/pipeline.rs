@@ -107,7 +107,6 @@ impl Rhythm {
             build: None,
             time: None,
             certificate_expiry: None,
-            tips: Vec::new(),
             refusing: None,
             linked: Vec::new(),
             zone: None,

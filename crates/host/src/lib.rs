@@ -39,7 +39,6 @@ mod shard_role;
 mod stopping;
 mod stored;
 mod suspension_note;
-mod tips;
 mod trial;
 mod verifying;
 

@@ -7,7 +7,7 @@ use kedge_committee::{BootId, LogIndex, Moment};
 use kedge_ledger::{
     Anchor, Edition, Generation, Height, MainHeight, NodeId, RosterEvidence, SEATS, ShardId,
 };
-use kedge_service::{Refusal, Reply, Request, RequestId, Status, Tip};
+use kedge_service::{Refusal, Reply, Request, RequestId, Status};
 use kedge_wire::{Message, ToMain, ToShard, Traffic};
 
 use crate::{
@@ -21,7 +21,6 @@ use crate::{
     leadership::Progress,
     replica::{Applied, Landmark, Notice, Presence, Reads, Rebuild, Replica},
     stored::Horizons,
-    tips::Tips,
 };
 
 /// How long a leader tries to gather signatures that are overdue, before it makes way for a member that has them.
@@ -43,7 +42,6 @@ pub(crate) struct MainRole {
     gathering: Option<(MainHeight, Moment)>,
     /// The members for which a main block is being read. Each has one read at a time.
     recalling: BTreeSet<NodeId>,
-    tips: Tips,
 }
 
 impl MainRole {
@@ -76,7 +74,6 @@ impl MainRole {
             reads: Reads::default(),
             gathering: None,
             recalling: BTreeSet::new(),
-            tips: Tips::default(),
         })
     }
 
@@ -272,7 +269,6 @@ impl Role for MainRole {
         }
         self.queries.advance(outlet, || None);
         self.replica.keep_anchors(self.member.chain());
-        self.tips.note(self.member.chain(), self.replica.roster(), outlet.now.moment);
         let progress = self.progress(outlet.now.moment);
         self.replica.advance(outlet, self.member.chain(), progress)
     }
@@ -305,10 +301,6 @@ impl Role for MainRole {
     fn wind_down(&mut self, _now: Moment) -> bool {
         self.replica.wind_down();
         self.replica.leadership().is_yielding() || self.replica.committee().must_delay_stop()
-    }
-
-    fn tips(&self, now: Moment) -> Vec<Tip> {
-        self.tips.report(now)
     }
 
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {

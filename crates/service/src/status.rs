@@ -1,6 +1,6 @@
 //! A node's account of itself. None of it is linearizable: it is for people and for routing.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use derive_more::Display;
 use kedge_ledger::{
@@ -100,18 +100,6 @@ pub struct Status {
     /// The program that it runs. A node of the first release does not say.
     #[serde(default)]
     pub build: Option<Build>,
-    /// From a main member, each shard's newest final block, in the order of the shards.
-    #[serde(skip)]
-    pub tips: Vec<Tip>,
-}
-
-/// A shard's newest final block, as far as one main member knows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Tip {
-    /// Its height.
-    pub height: Height,
-    /// The member has known of it for at least so long, by a clock that is never set.
-    pub age: Duration,
 }
 
 /// The program that a node runs.

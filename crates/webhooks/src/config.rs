@@ -3,20 +3,25 @@
 use std::{
     collections::BTreeSet,
     net::{IpAddr, SocketAddr},
-    ops::RangeInclusive,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use kedge_client::Cluster;
-use kedge_events::{Filter, Kind, Start};
-use kedge_ledger::{AccountId, LedgerId};
-use reqwest::{Certificate, Url, redirect::Policy};
+use kedge_events::{Kind, Start};
+use kedge_ledger::LedgerId;
+use reqwest::{Url, redirect::Policy};
 use serde::Deserialize;
 use strum::VariantNames;
 use tokio::sync::Semaphore;
 
-use crate::{Error, delivery::Receiver, secret::Secret};
+use crate::{
+    Error,
+    accounts::{Accounts, Wanted},
+    delivery::Receiver,
+    secret::Secret,
+    trust,
+};
 
 const MAX_ENDPOINTS: usize = 256;
 const MAX_CONCURRENCY: usize = 256;
@@ -25,6 +30,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// A relay's settings, with every file that they name read and checked.
 pub struct Config {
+    pub(crate) path: PathBuf,
     pub(crate) cluster: Cluster,
     pub(crate) metrics: Option<SocketAddr>,
     pub(crate) endpoints: Vec<Settings>,
@@ -34,11 +40,9 @@ pub struct Config {
 pub(crate) struct Settings {
     pub(crate) name: String,
     pub(crate) receiver: Receiver,
-    /// Where to begin, while there is no cursor.
-    pub(crate) from: Start,
-    /// When the relay's file was written, by this machine's clock.
-    pub(crate) written_at: SystemTime,
-    pub(crate) filter: Filter,
+    /// Where to begin, while there is no cursor. It is never `now`, which is no fixed place.
+    pub(crate) from: Option<Start>,
+    pub(crate) accounts: Accounts,
     pub(crate) types: Option<BTreeSet<Kind>>,
     pub(crate) concurrency: usize,
     pub(crate) patience: Duration,
@@ -77,13 +81,11 @@ impl Config {
         }
         let folder = path.parent().unwrap_or(Path::new(""));
         let cluster = Cluster::load(&folder.join(&file.cluster))?;
-        let written_at =
-            path.metadata().and_then(|it| it.modified()).map_err(|it| Error::of_file(path, it))?;
         let (mut names, mut endpoints) = (BTreeSet::new(), Vec::new());
         for table in file.endpoint {
             let name = table.name.clone();
             let settings = match names.insert(name.clone()) {
-                true => table.settings(folder, cluster.genesis.id(), written_at),
+                true => table.settings(folder, cluster.genesis.id()),
                 false => {
                     Err("another endpoint has this name, and they would share a cursor".into())
                 }
@@ -91,17 +93,12 @@ impl Config {
             let explain = |why| Error::of_file(path, format!("endpoint `{name}`: {why}"));
             endpoints.push(settings.map_err(explain)?);
         }
-        Ok(Self { cluster, metrics: file.metrics, endpoints })
+        Ok(Self { path: path.into(), cluster, metrics: file.metrics, endpoints })
     }
 }
 
 impl EndpointTable {
-    fn settings(
-        self,
-        folder: &Path,
-        ledger: LedgerId,
-        written_at: SystemTime,
-    ) -> Result<Settings, String> {
+    fn settings(self, folder: &Path, ledger: LedgerId) -> Result<Settings, String> {
         const THREE_DAYS: u32 = 3 * 24 * 60 * 60;
 
         let is_plain = |it: char| matches!(it, 'a'..='z' | '0'..='9' | '-' | '_');
@@ -112,21 +109,20 @@ impl EndpointTable {
         if !(1..=MAX_CONCURRENCY).contains(&concurrency) {
             return Err(format!("`concurrency` must be from 1 to {MAX_CONCURRENCY}"));
         }
-        let from = Start::parse(self.from.as_deref().unwrap_or("now"), ledger);
+        let from = self.from.as_deref().map(|it| Start::parse(it, ledger)).transpose();
         let kind = |text: &str| {
             let known = || Kind::VARIANTS.join(", ");
             text.parse().map_err(|_| format!("`{text}` is no type of event; they are {}", known()))
         };
         Ok(Settings {
             receiver: self.receiver(folder, concurrency)?,
-            from: from.map_err(|error| format!("`from`: {error}"))?,
-            filter: Filter {
+            from: from.map_err(|error| format!("`from`: {error}"))?.filter(|it| *it != Start::Now),
+            accounts: Accounts {
                 buckets: self.buckets.map(|text| text.parse()).transpose()?,
-                accounts: list("accounts", self.accounts, account_range)?,
+                wanted: list("accounts", self.accounts, Wanted::parse)?,
             },
             types: list("types", self.types, kind)?,
             concurrency,
-            written_at,
             patience: Duration::from_secs(self.give_up_seconds.unwrap_or(THREE_DAYS).into()),
             name: self.name,
         })
@@ -163,11 +159,9 @@ impl EndpointTable {
             builder = builder.no_proxy();
         }
         if let Some(path) = &self.authority {
-            let roots = Certificate::from_pem_bundle(read(path)?.as_bytes()).unwrap_or_default();
-            if roots.is_empty() {
-                return Err(format!("{} has no certificate in PEM", path.display()));
-            }
-            builder = builder.tls_certs_only(roots);
+            let config = trust::only(&read(path)?);
+            let explain = |why| format!("{} {why}", path.display());
+            builder = builder.tls_backend_preconfigured(config.map_err(explain)?);
         } else if url.scheme() == "http" {
             // The machine need have no roots, then.
             builder = builder.tls_certs_only([]);
@@ -190,14 +184,6 @@ fn list<T, L: FromIterator<T>>(
     texts.map(|texts| texts.iter().map(|text| parse(text)).collect()).transpose()
 }
 
-fn account_range(text: &str) -> Result<RangeInclusive<AccountId>, String> {
-    let (first, last) = text.split_once('-').unwrap_or((text, text));
-    match (first.parse(), last.parse()) {
-        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
-        _ => Err(format!("`{text}` is no account, such as 17, or range, such as 1000-1999")),
-    }
-}
-
 fn is_loopback(url: &Url) -> bool {
     let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
     host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
@@ -216,7 +202,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         std::fs::write(folder.path().join("secret"), secret).unwrap();
         let table: EndpointTable = toml::from_str(table).unwrap();
-        table.settings(folder.path(), LedgerId(Hash([0; 32])), SystemTime::UNIX_EPOCH).err()
+        table.settings(folder.path(), LedgerId(Hash([0; 32]))).err()
     }
 
     #[test]
@@ -229,6 +215,8 @@ mod tests {
             (format!("{GOOD}types = ['transfer.credit']"), "transfer.credited"),
             (format!("{GOOD}types = []"), "types"),
             (format!("{GOOD}accounts = ['9-1']"), "range"),
+            (format!("{GOOD}accounts = ['bank']"), "@bank"),
+            (format!("{GOOD}accounts = ['@the bank']"), "name"),
             (format!("{GOOD}buckets = '0-4096'"), "4095"),
             (format!("{GOOD}from = 'yesterday'"), "from"),
             (format!("{GOOD}concurrency = 0"), "concurrency"),

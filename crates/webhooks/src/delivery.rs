@@ -145,8 +145,8 @@ fn retry_after(text: &str, now: SystemTime) -> Option<Duration> {
 /// An error with all its causes.
 pub(crate) fn explain(error: &dyn Error) -> String {
     let causes = iter::successors(Some(error), |&error| error.source());
-    let advice =
-        "the receiver's certificate is an authority's, and must say basicConstraints=CA:FALSE";
+    let advice = "the receiver's certificate is an authority's, so `authority` must name a file that \
+                  has this very certificate";
     Vec::from_iter(causes.map(ToString::to_string)).join(": ").replace("CaUsedAsEndEntity", advice)
 }
 

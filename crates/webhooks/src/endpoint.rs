@@ -6,7 +6,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use futures_util::{
@@ -25,6 +25,7 @@ use tokio::{
 use tracing::Instrument;
 
 use crate::{
+    accounts::Unknown,
     config::Settings,
     cursor::CursorFile,
     delivery::{Message, explain},
@@ -43,6 +44,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Endpoint {
     pub(crate) settings: Settings,
+    /// After its saved cursor, or else at its `from`.
+    pub(crate) start: Start,
     pub(crate) cursor: CursorFile,
     pub(crate) vitals: Vitals,
     pub(crate) client: Client,
@@ -88,12 +91,12 @@ impl Endpoint {
     }
 
     async fn relay(&self) -> Result<Infallible, Stop> {
-        let reader = self.persist(|| self.open()).await?;
-        // After a restart, `now` would be a later place.
+        let filter = self.filter().await?;
+        let reader = self.persist(|| self.open(filter.clone())).await?;
         self.cursor.reach(reader.position());
         let (laggards, mut set_aside) = mpsc::unbounded_channel();
         self.cursor.change(|Progress { behind, .. }| {
-            behind.retain(|&account, _| self.settings.filter.passes(account));
+            behind.retain(|&account, _| filter.passes(account));
             for (&account, &after) in behind.iter() {
                 _ = laggards.send((account, after, Instant::now()));
             }
@@ -142,35 +145,29 @@ impl Endpoint {
         }
     }
 
-    async fn open(&self) -> Result<Reader<Ledger>, Error> {
-        let open = |start| self.stream.open(start, self.settings.filter.clone());
-        let start = self.cursor.reached().map_or(self.settings.from, |it| Start::After(it.head));
-        if let Start::Time(time) = start {
+    /// The cursor stays where it is until every name has an account, so none of their events is passed.
+    async fn filter(&self) -> Result<Filter, Stop> {
+        let mut overdue = None;
+        loop {
+            match self.settings.accounts.filter(&self.client).await {
+                Ok(filter) => return Ok(filter),
+                Err(Unknown::Ledger(error)) => self.wait_out(error.into()).await?,
+                Err(unknown) => {
+                    overdue.get_or_insert_with(|| {
+                        tracing::error!("disabled for as long as {unknown}");
+                        self.vitals.note_overdue()
+                    });
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    async fn open(&self, filter: Filter) -> Result<Reader<Ledger>, Error> {
+        if let Start::Time(time) = self.start {
             self.await_time(time).await?;
         }
-        if start != Start::Now {
-            return open(start).await;
-        }
-        // The true `now` would move on with each start that finds no cursor, and with each failed read.
-        let now = self.client.time().await?;
-        let age = self.settings.written_at.elapsed().unwrap_or_default();
-        // The file's time may be by this clock or by another, and an early start loses nothing.
-        let dated = self.settings.written_at.duration_since(UNIX_EPOCH).unwrap_or_default();
-        let by_age_us = now.0.saturating_sub(age.as_micros() as u64);
-        let written = Timestamp(by_age_us.min(dated.as_micros() as u64));
-        match open(Start::Time(written)).await {
-            // That time is from before the restore, so every event is later.
-            Err(Error::Ledger(kedge_client::Error::Malformed(_)))
-                if self.client.genesis().is_restored() =>
-            {
-                open(Start::Beginning).await
-            }
-            // Two readings of the ledger's time can differ a little.
-            Err(Error::Ledger(kedge_client::Error::Malformed(why))) => {
-                Err(kedge_client::Error::Unreachable(why.to_string()).into())
-            }
-            opened => opened,
-        }
+        self.stream.open(self.start, filter).await
     }
 
     /// The ledger refuses a start in its future. Two readings of its time can differ a little, so this

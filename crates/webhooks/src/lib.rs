@@ -5,6 +5,7 @@
 //! the cursor passes an event only once the endpoint has accepted it. So a dead endpoint costs one
 //! batch of memory, and holds up nothing but itself.
 
+mod accounts;
 mod config;
 mod cursor;
 mod delivery;
@@ -12,6 +13,8 @@ mod endpoint;
 mod metrics;
 mod progress;
 mod secret;
+mod setup;
+mod trust;
 
 use std::{
     fs::File,
@@ -22,11 +25,11 @@ use std::{
 
 use futures_util::future::join_all;
 use kedge_client::{Client, ConnectError};
-use kedge_events::Stream;
+use kedge_events::{Start, Stream};
 use tokio::net::TcpListener;
 
-pub use self::config::Config;
-use self::{cursor::CursorFile, endpoint::Endpoint, metrics::Metrics};
+pub use self::{config::Config, setup::set_up};
+use self::{config::Settings, cursor::CursorFile, endpoint::Endpoint, metrics::Metrics};
 
 /// Why a relay cannot start, or could not save its cursors at the end.
 #[derive(Debug, thiserror::Error)]
@@ -45,6 +48,9 @@ pub enum Error {
     /// The cluster file makes no client.
     #[error(transparent)]
     Connect(#[from] ConnectError),
+    /// The main shard gave no cursor to start from.
+    #[error("the ledger gave no cursor to start from")]
+    Ledger(#[source] kedge_client::Error),
     /// The state cannot be written.
     #[error(transparent)]
     Write(#[from] kedge_files::WriteError),
@@ -69,14 +75,26 @@ pub async fn relay(
     let _lock = lock(state)?;
     let client = Client::connect(&config.cluster)?;
     let (ledger, stream) = (config.cluster.genesis.id(), Stream::of(client.clone()));
+    let open = |it: &Settings| CursorFile::open(state, &it.name, ledger);
+    let cursors = config.endpoints.iter().map(open).collect::<Result<Vec<_>, _>>()?;
+    check_for_renaming(state, &cursors)?;
     let (mut metrics, mut endpoints) = (Metrics::new(), Vec::new());
-    for settings in config.endpoints {
-        let cursor = CursorFile::open(state, &settings.name, ledger)?;
+    for (settings, cursor) in config.endpoints.into_iter().zip(cursors) {
+        let saved = cursor.reached().map(|it| Start::After(it.head));
+        let Some(start) = saved.or(settings.from) else {
+            let why = format!(
+                "endpoint `{}` has no cursor in {} and no fixed `from`. If it is new, run `kedge \
+                 webhooks init` with the same options. If its cursor was lost, give `from` the id of \
+                 the last event that it took, or an earlier time",
+                settings.name,
+                state.display()
+            );
+            return Err(Error::of_file(&config.path, why));
+        };
         let vitals = metrics.add(&settings.name);
         let (client, stream) = (client.clone(), stream.clone());
-        endpoints.push(Endpoint { settings, cursor, vitals, client, stream });
+        endpoints.push(Endpoint { settings, start, cursor, vitals, client, stream });
     }
-    check_for_renaming(state, &endpoints)?;
     if let Some(address) = config.metrics {
         let listener = TcpListener::bind(address).await.map_err(|it| Error::Listen(address, it))?;
         tracing::info!("serves metrics at {}", listener.local_addr().unwrap_or(address));
@@ -94,17 +112,16 @@ pub async fn relay(
 }
 
 /// An endpoint that has been renamed would start afresh, and skip what came since its old cursor.
-fn check_for_renaming(state: &Path, endpoints: &[Endpoint]) -> Result<(), Error> {
-    let Some(new) = endpoints.iter().find(|it| it.cursor.reached().is_none()) else {
+fn check_for_renaming(state: &Path, cursors: &[CursorFile]) -> Result<(), Error> {
+    let Some(new) = cursors.iter().find(|it| it.reached().is_none()) else {
         return Ok(());
     };
     let files = state.read_dir().map_err(|error| Error::of_file(state, error))?;
     let is_stray = |path: &PathBuf| {
-        path.extension() == new.cursor.path.extension()
-            && endpoints.iter().all(|it| it.cursor.path != *path)
+        path.extension() == new.path.extension() && cursors.iter().all(|it| it.path != *path)
     };
     let Some(stray) = files.flatten().map(|it| it.path()).find(is_stray) else { return Ok(()) };
-    let name = &new.settings.name;
+    let name = new.path.file_stem().unwrap_or_default().display();
     let why = format!(
         "no endpoint has this cursor, and `{name}` has none; rename it to `{name}.cursor` if that \
          endpoint was renamed, or else delete it"

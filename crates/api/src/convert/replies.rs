@@ -1,7 +1,5 @@
 //! Every reply but snapshots and bundles, which travel in parts.
 
-use std::time::Duration;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
     Amount, Anchor, BUCKETS, Balance, BucketMap, Edition, Evidence, Format, Generation, Height,
@@ -11,7 +9,7 @@ use kedge_ledger::{
 use kedge_service::{
     Answer, BatchAnswer, Build, CatalogReply, Counters, Cursor, Executed, Gauge, Gauges, Histogram,
     KeyReport, Line, MAX_ACCOUNTS, MAX_PAGE, MAX_PLACES, Opened, Page, Readiness, Recorded, Reply,
-    Status, Tip, Waits,
+    Status, Waits,
 };
 
 use super::{Malformed, each, list, missing, number, optional, required};
@@ -281,7 +279,6 @@ impl From<Status> for proto::NodeStatus {
             time_us: status.time.map(|time| time.0),
             certificate_expiry_us: status.certificate_expiry.map(|time| time.0),
             build: status.build.map(Into::into),
-            tips: status.tips.into_iter().map(Into::into).collect(),
         }
     }
 }
@@ -337,20 +334,7 @@ impl TryFrom<proto::NodeStatus> for Status {
             time: status.time_us.map(Timestamp),
             certificate_expiry: status.certificate_expiry_us.map(Timestamp),
             build: status.build.map(Build::try_from).transpose()?,
-            tips: status.tips.into_iter().map(Into::into).collect(),
         })
-    }
-}
-
-impl From<Tip> for node_status::Tip {
-    fn from(Tip { height, age }: Tip) -> Self {
-        Self { height: height.0, age_us: age.as_micros().try_into().unwrap_or(u64::MAX) }
-    }
-}
-
-impl From<node_status::Tip> for Tip {
-    fn from(tip: node_status::Tip) -> Self {
-        Self { height: Height(tip.height), age: Duration::from_micros(tip.age_us) }
     }
 }
 

@@ -48,10 +48,6 @@ fn balances_statements_and_events_of_a_time_before_the_restore_are_refused() {
         succeed(&mut dev.command_line(&format!("{question} {later}")));
     }
     assert_eq!(balance(&dev, &format!("1 --before {later}")), BALANCE - 700);
-
-    // A follower may have begun to ask before the restore. It is owed no older event.
-    let events = succeed(&mut dev.command_line(&format!("events --from now@{earlier}")));
-    assert_eq!(events.lines().count(), 2);
 }
 
 #[test]

@@ -238,15 +238,3 @@ async fn a_block_that_is_too_large_for_one_section_comes_whole() {
     let (last, _) = read_on(&stream, Start::After(events[events.len() - 10].position)).await;
     assert!(last == events[events.len() - 9..]);
 }
-
-#[tokio::test(start_paused = true)]
-async fn only_a_late_start_from_now_rests_on_the_shards_clocks() {
-    let history = History::random(1);
-    let stream = Stream::new(Replay::calm(&history), ROOMY);
-    let asked = tokio::time::Instant::now().into_std();
-    let start =
-        async || stream.open_since(asked, Start::Now, Filter::default()).await.unwrap().position();
-    assert_eq!(start().await, Position::end_of(history.newest()));
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    assert_eq!(start().await, Position::end_of(MainHeight(0)));
-}

@@ -77,11 +77,6 @@ impl Source for Replay {
         unreachable!("no reader here starts from a time")
     }
 
-    /// As with a shard whose clock is far ahead.
-    async fn height_as_of(&self, _: kedge_client::Moment) -> Result<MainHeight, Error> {
-        Ok(MainHeight(0))
-    }
-
     async fn sections(&self, shard: ShardId, from: Place) -> Result<Vec<Section>, Error> {
         let further = self.call(Some(shard)).await?;
         let Weather { reached, lost, .. } = *self.1.lock();

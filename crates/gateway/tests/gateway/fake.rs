@@ -191,7 +191,6 @@ impl World {
             build: None,
             time: None,
             certificate_expiry: None,
-            tips: Vec::new(),
             refusing: None,
             linked: Vec::new(),
             zone: None,

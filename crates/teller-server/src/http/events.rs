@@ -24,7 +24,6 @@ use tokio::{
 
 use super::{
     Caller, JSON, Problem, Reason,
-    own_clock::{OwnClock, RECONNECT_PAUSE, Reading, earlier_by},
     places::{Place, Places},
 };
 use crate::ConfigError;
@@ -44,8 +43,8 @@ const HEARTBEAT: Duration = Duration::from_secs(5);
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
 /// The rest after the ledger has failed a stream's read.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
-/// How long a stream that cannot begin waits for the ledger's time.
-const CLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an `EventSource` is told to wait before it comes back.
+const RECONNECT_PAUSE: Duration = Duration::from_secs(1);
 const STREAM_HEADERS: [(&str, &str); 3] = [
     ("content-type", "text/event-stream"),
     ("cache-control", "no-store"),
@@ -56,10 +55,8 @@ const STREAM_HEADERS: [(&str, &str); 3] = [
 /// What a teller's readers of events share.
 pub(crate) struct Events {
     runtime: Option<Runtime>,
-    client: Client,
     stream: Arc<Stream<Ledger>>,
     places: Places,
-    own_clock: OwnClock,
     is_stopping: watch::Sender<bool>,
 }
 
@@ -95,10 +92,8 @@ impl Events {
         };
         Ok(Self {
             runtime: Some(runtime),
-            stream: Stream::of(client.clone()),
-            client,
+            stream: Stream::of(client),
             places: Places::default(),
-            own_clock: OwnClock::start(),
             is_stopping: watch::Sender::new(false),
         })
     }
@@ -152,91 +147,29 @@ impl Caller {
     }
 
     /// Where to start, whose events to give, and how many.
-    async fn selection(&self) -> Result<(Start, Filter, Option<usize>), Problem> {
+    fn selection(&self) -> Result<(Start, Filter, Option<usize>), Problem> {
         let Parameters { from, buckets, limit } = self.parameters()?;
         let buckets = buckets.map(|text| text.parse()).transpose().map_err(Problem::malformed)?;
         let filter = Filter { buckets, accounts: self.permit.accounts.clone() };
         let from = from.as_deref().unwrap_or("beginning");
-        // Counting back needs the time, and every shard may be down by now.
-        self.app.events.client.learn_time_from(&self.app.client);
-        let start = match self.app.events.own_clock.read(from, self.began) {
-            Some(reading) => self.start_for(&reading, &filter).await?,
-            None => Start::parse(from, self.app.client.genesis().id())?,
-        };
-        Ok((start, filter, limit))
-    }
-
-    /// The earliest of a reading's starts that is kept, or else its last.
-    async fn start_for(&self, reading: &Reading, filter: &Filter) -> Result<Start, Problem> {
-        let time = self.app.client.with_timeout(CLOCK_TIMEOUT).time().await?;
-        let mut times = reading.starts(time, std::time::Instant::now()).into_iter();
-        loop {
-            let time = times.next().expect("the last one is taken");
-            let start = match self.app.client.ensure_since_restore(time).await {
-                Err(kedge_client::Error::Malformed(_)) => Start::Beginning,
-                checked => checked.map(|()| Start::Time(time))?,
-            };
-            if times.len() == 0 || self.is_kept(start, filter.clone()).await? {
-                return Ok(start);
-            }
-        }
-    }
-
-    async fn is_kept(&self, start: Start, filter: Filter) -> Result<bool, Problem> {
-        let events = &self.app.events;
-        let (_place, stream) = (events.places.take(self.permit.id)?, events.stream.clone());
-        match events.run(async move { stream.open(start, filter).await?.read(1).await }).await {
-            Err(problem) if problem.reason == Reason::NotKept => Ok(false),
-            read => read.map(|_| true),
-        }
-    }
-
-    async fn ledger_time(&self) -> Option<kedge_ledger::Timestamp> {
-        let time = self.app.client.with_timeout(CLOCK_TIMEOUT).time().await;
-        time.ok().or_else(|| self.app.client.presumed_time())
-    }
-
-    /// The cursor to come back with, if the one that was given would stand for a later moment by then.
-    async fn renewed_cursor(&self) -> Option<String> {
-        let (client, own_clock) = (&self.app.client, &self.app.events.own_clock);
-        let from = self.parameters().ok()?.from?;
-        let reading = if matches!(Start::parse(&from, client.genesis().id()), Ok(Start::Now)) {
-            if let Some(time) = self.ledger_time().await {
-                return Some(Start::text_of_now_at(earlier_by(time, self.began.elapsed())));
-            }
-            Reading::of(self.began)
-        } else {
-            own_clock.read(&from, self.began)?
-        };
-        Some(own_clock.write(&reading, std::time::Instant::now()))
+        Ok((Start::parse(from, self.app.client.genesis().id())?, filter, limit))
     }
 }
 
 pub(super) async fn page(caller: Caller) -> Result<Response, Problem> {
-    let ((start, filter, limit), events) = (caller.selection().await?, &caller.app.events);
+    let ((start, filter, limit), events) = (caller.selection()?, &caller.app.events);
     let limit = limit.unwrap_or(DEFAULT_EVENTS);
     if !(1..=MAX_EVENTS).contains(&limit) {
         return Err(Problem::malformed(format!("`limit` must be from 1 to {MAX_EVENTS}")));
     }
     let (place, stream) = (events.places.take(caller.permit.id)?, events.stream.clone());
-    let began = caller.began;
-    let fill = async move {
-        let reader = stream.open_since(began, start, filter).await?;
-        fill_page(&stream, reader, limit).await
-    };
-    let mut bytes = events.run(fill).await?;
-    // A caller whose answer came late can count back from this to when it first asked.
-    if start == Start::Now
-        && let Some(time) = caller.ledger_time().await
-    {
-        bytes.extend(format!(r#","time":"{}""#, kedge_client::format_time(time)).bytes());
-    }
-    bytes.extend(b"}\n");
+    let fill = async move { fill_page(&stream, stream.open(start, filter).await?, limit).await };
+    let bytes = events.run(fill).await?;
     let body = Bytes::from_owner(Page { bytes, _place: place });
     Ok(([(header::CONTENT_TYPE, JSON)], body).into_response())
 }
 
-/// A page's JSON, but for its last brace. What comes before an error is given, and the next page meets the error.
+/// A page's JSON. What comes before an error is given, and the next page meets the error.
 async fn fill_page(
     stream: &Stream<Ledger>,
     mut reader: Reader<Ledger>,
@@ -267,34 +200,34 @@ async fn fill_page(
     };
     bytes.pop_if(|last| *last == b',');
     let next = wording.cursor(reader.position());
-    bytes.extend(format!("],\"next\":\"{next}\",\"more\":{more}").bytes());
+    bytes.extend(format!("],\"next\":\"{next}\",\"more\":{more}}}\n").bytes());
     Ok(bytes)
 }
 
 /// An `EventSource` gives up for good at any status but 200. So after a passing problem it gets a stream
-/// that ends at once, and it connects again.
+/// that ends at once, and it connects again. One that has no cursor yet would come back at a later
+/// `now`, having been told that it was open, so it gets the status.
 pub(super) async fn follow(caller: Caller) -> Result<Response, Problem> {
-    match open_stream(&caller).await {
-        Err(problem) if problem.reason.is_transient() && caller.is_event_source() => {
+    let (start, filter, None) = caller.selection()? else {
+        return Err(Problem::malformed("a stream takes no `limit`"));
+    };
+    let may_come_back = caller.is_event_source() && start != Start::Now;
+    match open_stream(&caller, start, filter).await {
+        Err(problem) if problem.reason.is_transient() && may_come_back => {
             let (reason, pause_ms) = (<&str>::from(problem.reason), RECONNECT_PAUSE.as_millis());
-            let mut body = format!(": {reason}\nretry: {pause_ms}\n\n");
-            body.extend(caller.renewed_cursor().await.map(starting_point));
-            Ok((STREAM_HEADERS, body).into_response())
+            Ok((STREAM_HEADERS, format!(": {reason}\nretry: {pause_ms}\n\n")).into_response())
         }
         opened => opened,
     }
 }
 
-async fn open_stream(caller: &Caller) -> Result<Response, Problem> {
-    let ((start, filter, None), events) = (caller.selection().await?, &caller.app.events) else {
-        return Err(Problem::malformed("a stream takes no `limit`"));
-    };
+async fn open_stream(caller: &Caller, start: Start, filter: Filter) -> Result<Response, Problem> {
+    let events = &caller.app.events;
     let (place, stream) = (events.places.take(caller.permit.id)?, events.stream.clone());
     let needs_starting_point = start == Start::Now && caller.is_event_source();
-    let began = caller.began;
     // Missing history gets its status, which stops a browser from connecting again and again.
     let begin = async move {
-        let mut reader = stream.open_since(began, start, filter).await?;
+        let mut reader = stream.open(start, filter).await?;
         let mut first = heartbeat(&stream.wording(), &reader, "open");
         if needs_starting_point {
             first.extend(starting_point(stream.wording().cursor(reader.position())).bytes());

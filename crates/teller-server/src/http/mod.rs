@@ -11,7 +11,6 @@ mod holds;
 mod ids;
 mod keys;
 mod lost_names;
-mod own_clock;
 mod places;
 mod problem;
 mod reads;

@@ -22,7 +22,6 @@ fn status_of(node: NodeId, keeps_longest: bool) -> Reply {
         build: None,
         time: None,
         certificate_expiry: None,
-        tips: Vec::new(),
         refusing: None,
         linked: Vec::new(),
         zone: None,

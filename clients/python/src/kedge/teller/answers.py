@@ -205,8 +205,6 @@ class EventPage(Model):
     events: tuple[Event, ...]
     next: str
     more: bool
-    time: datetime | None = None
-    """The ledger's time. Only a page from `"now"` has it."""
 
 
 class Problem(Model):

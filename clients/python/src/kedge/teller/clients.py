@@ -4,7 +4,7 @@ import asyncio
 import functools
 import ssl
 import time
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self
 
@@ -17,7 +17,7 @@ from . import accounts, holds, payments
 from .answers import EventPage
 from .attempts import Steps, T
 from .caller import Caller
-from .events import Start, events, wait_for_events
+from .events import Following, Start, events, take_start, wait_for_events
 
 P = ParamSpec("P")
 
@@ -123,11 +123,19 @@ class Teller:
     def follow(
         self, cursor: Start = None, *, buckets: str | None = None, limit: int = 1000
     ) -> Iterator[EventPage]:
-        """Pages of `events` without end. It raises `ReadFailed` if no teller answers in time."""
-        while True:
-            page = _blocking(wait_for_events)(self, cursor, buckets, limit)
-            cursor = page.next
-            yield page
+        """Pages of `events` without end. It raises `ReadFailed` if no teller answers in time.
+
+        From `"now"` it has its cursor before it returns, and the first page gives that at once.
+        """
+        first = _blocking(take_start)(self, cursor)
+
+        def pages() -> Iterator[EventPage]:
+            page = first or _blocking(wait_for_events)(self, cursor, buckets, limit)
+            while True:
+                yield page
+                page = _blocking(wait_for_events)(self, page.next, buckets, limit)
+
+        return pages()
 
     def close(self) -> None:
         """Sends nothing more. A payment that needs another attempt raises `Unknown`."""
@@ -186,14 +194,15 @@ class AsyncTeller:
     holds = _awaitable(holds.holds)
     events = _awaitable(events)
 
-    async def follow(
+    def follow(
         self, cursor: Start = None, *, buckets: str | None = None, limit: int = 1000
-    ) -> AsyncIterator[EventPage]:
-        """Pages of `events` without end. It raises `ReadFailed` if no teller answers in time."""
-        while True:
-            page = await _awaitable(wait_for_events)(self, cursor, buckets, limit)
-            cursor = page.next
-            yield page
+    ) -> Following:
+        """As `Teller.follow`. From `"now"`, `await` what it returns to know that it has its cursor."""
+        return Following(
+            cursor,
+            lambda: _awaitable(take_start)(self, cursor),
+            lambda after: _awaitable(wait_for_events)(self, after, buckets, limit),
+        )
 
     async def aclose(self) -> None:
         """Sends nothing more. A payment that needs another attempt raises `Unknown`."""

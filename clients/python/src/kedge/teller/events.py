@@ -1,7 +1,11 @@
 """The calls that read the stream of final events."""
 
+import asyncio
 import time
-from datetime import datetime, timedelta
+from collections.abc import AsyncIterator, Callable, Coroutine, Generator
+from contextlib import suppress
+from datetime import datetime
+from typing import Any, Self
 from urllib.parse import urlencode
 
 from .answers import EventPage
@@ -12,8 +16,6 @@ from .requests import digits, timestamp
 POLL_SECONDS = 0.1
 # A follower gets an empty page after so long, so that its saved cursor outruns pruning.
 MAX_SILENCE_SECONDS = 5.0
-# A page from "now" that takes longer may stand for a later moment than the follower meant.
-MAX_DELAY_SECONDS = 0.25
 
 Start = str | datetime | None
 """A cursor, a time, `"now"`, or None for the beginning."""
@@ -36,6 +38,11 @@ def events(
     return caller.read(EventPage, f"/v1/events?{urlencode(query)}", timeout)
 
 
+def take_start(caller: Caller, cursor: Start) -> Steps[EventPage | None]:
+    """The empty page whose `next` is the ledger's cursor for `"now"`. Other starts are fixed already."""
+    return (yield from events(caller, cursor)) if cursor == "now" else None
+
+
 def wait_for_events(
     caller: Caller, cursor: Start, buckets: str | None, limit: int
 ) -> Steps[EventPage]:
@@ -43,19 +50,47 @@ def wait_for_events(
     began = time.monotonic()
     while True:
         page = yield from events(caller, cursor, buckets=buckets, limit=limit)
-        waited = time.monotonic() - began
-        if cursor == "now" and page.time and waited > MAX_DELAY_SECONDS:
-            asked = f"now@{timestamp(page.time - timedelta(seconds=waited))}"
-            again = yield from events(caller, asked, buckets=buckets, limit=limit)
-            # Counting back passes over older records that have become final since the first page.
-            page = min(page, again, key=_start_of)
-        if page.events or waited >= MAX_SILENCE_SECONDS:
+        if page.events or time.monotonic() - began >= MAX_SILENCE_SECONDS:
             return page
         if not page.more:
             yield POLL_SECONDS
         cursor = page.next
 
 
-def _start_of(page: EventPage) -> tuple[str, bool]:
-    """Cursors sort as their events do, and `next` comes after the event that has it as its id."""
-    return (page.events[0].id, False) if page.events else (page.next, True)
+class Following(AsyncIterator[EventPage]):
+    """Pages of events without end. Awaiting it waits until its start is a cursor."""
+
+    def __init__(
+        self,
+        cursor: Start,
+        start: Callable[[], Coroutine[Any, Any, EventPage | None]],
+        read: Callable[[Start], Coroutine[Any, Any, EventPage]],
+    ) -> None:
+        self._cursor, self._start, self._read = cursor, start, read
+        self._starting: asyncio.Task[EventPage | None] | None = None
+        self._is_closed = False
+        # With no loop running yet, the start has to wait for the first use.
+        with suppress(RuntimeError):
+            self._started()
+
+    def __await__(self) -> Generator[Any, None, Self]:
+        yield from asyncio.shield(self._started()).__await__()
+        return self
+
+    async def __anext__(self) -> EventPage:
+        if self._is_closed:
+            raise StopAsyncIteration
+        first = await asyncio.shield(self._started())
+        page = first if first and self._cursor == "now" else await self._read(self._cursor)
+        self._cursor = page.next
+        return page
+
+    async def aclose(self) -> None:
+        """Gives no further page."""
+        self._is_closed = True
+        if self._starting:
+            self._starting.cancel()
+
+    def _started(self) -> asyncio.Task[EventPage | None]:
+        self._starting = self._starting or asyncio.get_running_loop().create_task(self._start())
+        return self._starting
