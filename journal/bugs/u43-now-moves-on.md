@@ -27,12 +27,14 @@ A new endpoint gets the events since its file was written. If the cursors are lo
 
 On Wednesday the relay has the same file, with the same times, no cursor, and the same ledger, which it only reads. A fixed time as `from` avoids this.
 
+## How it ended
+
+[470](../decisions/470-now-is-a-cursor.md) has since replaced all of this: a start takes a real cursor before it returns, or fails. A relay with no cursor needs a fixed `from`.
+
 ## Tests
 
-`an_endpoint_with_no_cursor_misses_nothing_since_it_was_set_up_or_renamed`
+`a_relay_that_loses_its_cursor_and_has_its_file_rewritten_skips_nothing`
 
 `an_event_source_from_now_gets_its_cursor_in_a_message_with_data`
 
-`an_event_source_is_told_to_come_back_while_the_main_shard_is_away`
-
-`a_relay_that_loses_its_cursor_and_has_its_file_rewritten_skips_nothing` is expected to fail.
+`without_the_main_shard_a_reader_with_a_cursor_waits_and_one_from_now_fails`

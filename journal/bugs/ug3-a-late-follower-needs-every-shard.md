@@ -27,18 +27,14 @@ The relay keeps its own `now`, which is the time of its file.
 
 A late start from `now` reads a second cut and five statuses, and asks each busy shard once. A late `follow("now")` makes one more call. A teller of 249b0461 refuses `now@`, but gives no `time` either, so only a caller that goes between tellers of both releases can meet that.
 
-## What is left
+## What that left
 
 An idle shard is still needed if four main members have restarted since the moment, or run 249b0461. Nobody that runs then knows when its last block became final. That is a loud stop. A start can be up to 250 ms late without counting back. What counting back still gets wrong is in UN1 and UN4.
 
+## How it ended
+
+[470](../decisions/470-now-is-a-cursor.md) has since replaced all of this: a start takes a real cursor before it returns, or fails. That needs only the main shard.
+
 ## Tests
 
-`a_follower_whose_first_question_stalls_misses_nothing_and_needs_no_idle_shard`
-
-`a_stream_whose_opening_is_slow_misses_nothing_and_needs_no_idle_shard`
-
-`balances_statements_and_events_of_a_time_before_the_restore_are_refused`
-
-`a_shard_counts_as_idle_only_if_two_members_had_its_block_before_the_moment`
-
-`a_follower_needs_no_idle_shard_though_the_main_shard_has_restarted_since` is expected to fail.
+`a_follower_from_now_fails_without_the_main_shard_and_with_it_needs_no_idle_shard`

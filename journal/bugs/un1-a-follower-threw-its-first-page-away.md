@@ -14,10 +14,16 @@ The clients always asked again from `now@`. That goes by when records were made,
 
 A first page that comes within 250 ms is kept, as before. After a later one, the follower asks from `now@` too, and goes on from whichever page starts earlier. So it never starts after the teller's own `now`.
 
-## What is left
+## What that left
 
 If the first answer itself is late, a payment that was acknowledged before the moment and became final before that answer is passed over, as it was before UG3's fix. Main blocks have no times, so nothing says when an older block became final. No fix was built.
 
+## How it ended
+
+[470](../decisions/470-now-is-a-cursor.md) has since replaced all of this: a start takes a real cursor before it returns, or fails. The clients keep that cursor, and count nothing back.
+
 ## Tests
 
-`test_a_follower_keeps_its_first_page_if_counting_back_starts_later`, and its twin in TypeScript.
+`a_follower_from_now_has_its_cursor_before_it_returns`
+
+`an_awaited_follower_from_now_has_its_cursor`

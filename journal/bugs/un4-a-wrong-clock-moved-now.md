@@ -14,10 +14,14 @@ Every start from `now` counted back. It asked each busy shard for its first reco
 
 If the newest cut comes within 250 ms of the call, that is `now`, and no clock is read. A later start is never after that cut, and a follower never starts after its first page ([UN1](un1-a-follower-threw-its-first-page-away.md)).
 
-## What is left
+## What that left
 
 A start that is over 250 ms late still counts back by the shard's clock. If most of a shard's clocks are fast, it gives older events too. If they are slow, it can skip what became final before the late answer. No fix was built.
 
+## How it ended
+
+[470](../decisions/470-now-is-a-cursor.md) has since replaced all of this: a start takes a real cursor before it returns, or fails. No shard is asked, and no clock is read.
+
 ## Tests
 
-`only_a_late_start_from_now_rests_on_the_shards_clocks`
+`a_stream_from_now_misses_nothing_once_it_is_open_and_needs_no_idle_shard`

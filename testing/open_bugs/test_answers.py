@@ -1,14 +1,11 @@
 """Answers and starts that released behaviour leaves ambiguous."""
 
-import base64
-import shutil
-
 import kedge
 
 from .caller import terms
 from .dev import Dev
 from .verdict import open_bug, promise
-from .waiting import TIMEOUT_S, eventually
+from .waiting import TIMEOUT_S
 
 
 @open_bug("TB2")
@@ -28,30 +25,3 @@ def test_an_order_with_a_reference_is_not_told_of_an_equal_payment_by_key(site, 
         except kedge.KedgeError as error:
             heard = error.reason
     promise(heard in ("conflict", "lookalike"), heard)
-
-
-@open_bug("U43")
-def test_a_relay_that_loses_its_cursor_and_has_its_file_rewritten_skips_nothing(site, trigger):
-    ledger = Dev(site)
-    config, state, secret = (site.root / it for it in ("webhooks.toml", "state", "secret"))
-    secret.write_text("whsec_" + base64.b64encode(bytes(32)).decode())
-    # Nobody listens there, so no event is ever accepted.
-    endpoint = f'name = "shop"\nurl = "http://{site.address()}/"\nsecrets = ["secret"]\n'
-    text = f'cluster = "{ledger.folder}/cluster.toml"\n[[endpoint]]\n{endpoint}'
-
-    def first_cursor(name):
-        relay = site.spawn(name, ["webhooks", "--config", config, "--state", state])
-        eventually("the relay has a cursor", (state / "shop.cursor").exists)
-        relay.kill()
-        relay.wait()
-        return (state / "shop.cursor").read_text().strip()
-
-    config.write_text(text)
-    first_cursor("first")
-    paid = ledger.teller.post("transfers", terms(1, 2, 5)).ok()["id"]
-    ledger.teller.post("transfers", terms(1, 2, 6)).ok()
-    shutil.rmtree(state)
-    if trigger:
-        config.write_text(text)
-    events = ledger.teller.get(f"events?from={first_cursor('second')}").ok()["events"]
-    promise(any(it["data"].get("transfer") == paid for it in events), events)

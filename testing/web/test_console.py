@@ -120,6 +120,9 @@ def test_a_statement_tells_each_kind_of_line_and_pages_on(ledger, page):
     assert box["x"] + box["width"] <= 390
     expect(search(page, f"{payer.number} 0")).to_contain_text("no money moved")
     expect(search(page, f"{payer.number}/1")).to_contain_text("Returned")
+    for ending in ("", "-e6", "-r0123456789abcdef"):
+        expect(search(page, f"{payer.number}-0{ending}")).to_contain_text("no money moved")
+        expect(search(page, f"{payer.number}-1{ending}")).to_contain_text("Returned")
     expect(search(page, 999_999)).to_contain_text("account 999999 does not exist")
 
 

@@ -5,10 +5,11 @@ Even accounts live on shard 0. testing/books reads the stream through faults and
 
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 
 import pytest
-from ledger import KEDGE, eventually
+from ledger import KEDGE, PATIENCE, eventually
 from test_teller import Teller, legs, summary
 
 
@@ -182,21 +183,49 @@ def test_an_event_source_from_now_gets_its_cursor_in_a_message_with_data(teller)
     assert read(teller, first["id"]) == read(teller, start)
 
 
-def test_an_event_source_is_told_to_come_back_while_the_main_shard_is_away(ledger, teller):
-    now(teller)
-    with ledger.paused(*(f"main-{seat}" for seat in range(5))):
-        pause, start = messages(follow(teller, "now", EVENT_SOURCE))
-    paid = teller.pay(90, 92, 1).json()
-    assert "retry" in pause
-    assert [it["data"]["transfer"] for it in read(teller, start["id"])] == [paid["id"]] * 2
+def test_without_the_main_shard_a_reader_with_a_cursor_waits_and_one_from_now_fails(ledger, teller):
+    start = now(teller)
+    command = [KEDGE, "events", "--from", "now", "--follow", "--timeout", "1"]
+    command += ["--cluster", ledger.folder / "cluster.toml"]
+    with ledger.paused(*(f"main-{seat}" for seat in range(5))), ThreadPoolExecutor() as pool:
+        fresh = pool.submit(follow, teller, "now", EVENT_SOURCE)
+        resumed = pool.submit(follow, teller, "now", EVENT_SOURCE | {"Last-Event-ID": start})
+        assert subprocess.run(command, check=False, timeout=PATIENCE).returncode == 1
+        assert fresh.result().status_code == 503
+        assert [set(it) for it in messages(resumed.result())] == [{"", "retry"}]
+
+
+def test_the_command_names_its_cursor_for_now_and_prints_all_that_follows(ledger, teller):
+    assert teller.call("POST", "/v1/accounts", json={"name": "till-7"}).ok
+    command = [KEDGE, "events", "--from", "now", "--follow", "--account", "@till-7"]
+    command += ["--cluster", ledger.folder / "cluster.toml"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        try:
+            assert b"--from ev1_" in process.stderr.readline()
+            paid = teller.pay(90, "@till-7", 1).json()["id"]
+            event = json.loads(process.stdout.readline())
+        finally:
+            process.kill()
+    assert (event["type"], event["data"]["transfer"]) == ("transfer.credited", paid)
+
+
+def test_a_token_for_a_name_gets_only_that_accounts_events(ledger, teller):
+    bank = teller.call("POST", "/v1/accounts", json={"name": "bank-1"}).json()["id"]
+    narrow, start = limited(ledger, teller, "events", "--accounts", "@bank-1,3"), now(teller)
+    assert teller.pay(90, bank, 1).ok
+    assert outline(read_some(narrow, start, 1)) == [("transfer.credited", bank, "1")]
+    with pytest.raises(subprocess.CalledProcessError):
+        limited(ledger, teller, "events", "--accounts", "@nobody")
+
+
+def test_cursors_that_released_tellers_gave_for_now_miss_nothing_since(teller):
+    time = datetime.now(UTC).isoformat().replace("+00:00", "Z")
+    paid = teller.pay(90, 92, 1).json()["id"]
+    for cursor in (f"now@{time}", f"teller_{time}_81_5_7_0"):
+        assert paid in [it["data"].get("transfer") for it in read(teller, cursor)]
 
 
 def test_metadata_that_is_too_deep_for_other_parsers_is_shown_as_text(teller):
     start, text = now(teller), "[" * 100 + "]" * 100
     assert teller.pay(90, 92, 1, metadata=json.loads(text)).ok
     assert [it["data"]["metadata"] for it in read_some(teller, start, 2)] == [text] * 2
-
-
-def test_an_event_source_is_told_to_come_back_while_no_node_answers(ledger, teller):
-    with ledger.paused(*ledger.addresses):
-        assert follow(teller, "now", EVENT_SOURCE).status_code == 200

@@ -4,7 +4,6 @@ import socket
 
 import pytest
 from ledger import PATIENCE, eventually
-from test_events import page
 
 SETTINGS = [
     "disk.retention_blocks=12",
@@ -43,9 +42,3 @@ def test_a_csv_that_breaks_off_is_an_error_over_http_1_0(ledger):
             + f"Authorization: Bearer {ledger.token}\r\n\r\n".encode()
         )
         assert connection.makefile().readline().split()[1] == "409"
-
-
-def test_another_tellers_cursor_for_now_is_taken_though_less_than_an_hour_is_kept(teller):
-    # That teller's clock is fast, so the cursor stays fresh however slowly this runs.
-    answer = eventually(lambda: page(teller, "teller_2999-01-01T00:00:00.000Z_1_0_0_0"))
-    assert "next" in answer.json()

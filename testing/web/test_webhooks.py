@@ -4,7 +4,9 @@ import base64
 import json
 import os
 import re
+import shutil
 import socket
+import ssl
 import subprocess
 import threading
 import time
@@ -42,10 +44,13 @@ class Receiver(BaseHTTPRequestHandler):
 
 
 @contextmanager
-def receiver(answer=lambda _: (204, {})):
+def receiver(answer=lambda _: (204, {}), tls=None):
     with ThreadingHTTPServer(("127.0.0.1", 0), Receiver) as server:
         server.answer, server.attempts, server.accepted = answer, [], []
         server.url = f"http://127.0.0.1:{server.server_port}/hook"
+        if tls:
+            server.socket = tls.wrap_socket(server.socket, server_side=True)
+            server.url = server.url.replace("http:", "https:")
         threading.Thread(target=server.serve_forever, args=[0.02], daemon=True).start()
         try:
             yield server
@@ -62,6 +67,11 @@ def configure(folder, ledger, **endpoints):
         text += "[[endpoint]]\n" + "".join(f"{k} = {json.dumps(v)}\n" for k, v in settings.items())
     (folder / "webhooks.toml").write_text(text)
     return [KEDGE, "webhooks", "--config", folder / "webhooks.toml", "--state", folder / "state"]
+
+
+def set_up(command):
+    subprocess.run([*command[:2], "init", *command[2:]], check=True, timeout=PATIENCE)
+    return command
 
 
 @contextmanager
@@ -93,13 +103,12 @@ def test_a_crash_and_a_failing_receiver_lose_no_event_and_keep_each_accounts_ord
 ):
     with receiver(lambda _: (204, {}) if len(shop.accepted) < 15 else (500, {})) as shop:
         start = now(teller)
-        command = configure(tmp_path, ledger, shop={"url": shop.url})
+        command = set_up(configure(tmp_path, ledger, shop={"url": shop.url}))
         cursor = tmp_path / "state/shop.cursor"
         with relay(command):
             eventually(cursor.exists)
             second = subprocess.run(command, capture_output=True, text=True, check=False)
             assert (second.returncode, "another relay" in second.stderr) == (1, True)
-        # The default start, `now`, is that of the first run.
         pay(teller, 20)
         events = read_some(teller, start, 42)
         with relay(command) as metric:
@@ -164,7 +173,7 @@ def test_an_endpoint_with_no_cursor_misses_nothing_since_it_was_set_up_or_rename
     ledger, teller, tmp_path
 ):
     with receiver() as shop:
-        command = configure(tmp_path, ledger, shop={"url": shop.url, "concurrency": 1})
+        command = set_up(configure(tmp_path, ledger, shop={"url": shop.url, "concurrency": 1}))
         early = teller.pay(2, 4, 1).json()["id"]
         with relay(command):
             eventually((tmp_path / "state/shop.cursor").exists)
@@ -175,6 +184,59 @@ def test_an_endpoint_with_no_cursor_misses_nothing_since_it_was_set_up_or_rename
         command = configure(tmp_path, ledger, store={"url": shop.url})
         ended = subprocess.run(command, capture_output=True, check=False, timeout=PATIENCE)
         assert (ended.returncode, b"rename it to `store.cursor`" in ended.stderr) == (1, True)
+
+
+@pytest.mark.parametrize("start", [{}, {"from": "now"}])
+def test_a_relay_that_loses_its_cursor_and_has_its_file_rewritten_skips_nothing(
+    ledger, teller, tmp_path, start
+):
+    file, cursor = tmp_path / "webhooks.toml", tmp_path / "state/shop.cursor"
+    with receiver() as shop:
+        command = configure(tmp_path, ledger, shop={"url": shop.url, **start})
+        ended = subprocess.run(command, capture_output=True, check=False, timeout=PATIENCE)
+        assert (ended.returncode, b"kedge webhooks init" in ended.stderr) == (1, True)
+
+        # A relay of the last release has only its cursor. That is enough, and becomes its `from`.
+        file.write_text(text := "# The shop's relay\n" + file.read_text())
+        cursor.write_text(saved := now(teller))
+        paid = teller.pay(2, 4, 1).json()["id"]
+        set_up(set_up(command))
+        fixed = file.read_text()
+        assert fixed == text.replace('from = "now"\n', "") + f'from = "{saved}"\n'
+        for lost in (False, True):
+            file.write_text(fixed if lost else text)
+            shop.accepted.clear()
+            with relay(command):
+                eventually(lambda: any(it["data"]["transfer"] == paid for it in shop.accepted))
+            shutil.rmtree(cursor.parent)
+
+
+def test_an_endpoint_waits_for_the_account_that_it_names_and_gets_only_its_events(
+    ledger, teller, tmp_path
+):
+    with receiver() as shop:
+        settings = {"url": shop.url, "from": now(teller), "accounts": ["@shop-1", "99"]}
+        with relay(configure(tmp_path, ledger, shop=settings)) as metric:
+            eventually(lambda: "`shop-1`" in (tmp_path / "log").read_text())
+            eventually(lambda: metric("enabled", "shop") == 0)
+            number = teller.call("POST", "/v1/accounts", json={"name": "shop-1"}).json()["id"]
+            assert teller.pay(2, number, 1).ok
+            eventually(lambda: len(shop.accepted) == 2)
+            assert metric("enabled", "shop") == 1
+    assert {it["data"]["account"] for it in shop.accepted} == {number}
+
+
+def test_a_receiver_may_have_the_certificate_that_openssl_signs_itself(ledger, teller, tmp_path):
+    make = "openssl req -x509 -newkey rsa:2048 -nodes -keyout shop.key -out shop.pem -subj /CN=shop"
+    make += " -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=critical,CA:TRUE"
+    subprocess.run(make.split(), cwd=tmp_path, check=True, capture_output=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(tmp_path / "shop.pem", tmp_path / "shop.key")
+    start, events = pay(teller, 1)
+    with receiver(tls=tls) as shop:
+        settings = {"url": shop.url, "from": start, "authority": "shop.pem"}
+        with relay(configure(tmp_path, ledger, shop=settings)):
+            eventually(lambda: len(shop.accepted) == len(events))
 
 
 def test_a_refused_event_holds_up_only_its_own_account_also_after_a_restart(

@@ -4,7 +4,6 @@ import asyncio
 import json
 import subprocess
 import sys
-import time
 import uuid
 from datetime import UTC, datetime
 
@@ -139,45 +138,36 @@ def test_a_hold_ends_once_and_a_leg_is_refunded_no_further_than_it_goes(teller):
     assert balances(teller, buyer, seller, fees) == [70, 30, 0]
 
 
-def test_a_follower_from_now_misses_nothing_that_is_paid_while_its_teller_hangs(
-    ledger, monkeypatch
-):
-    teller, send, paid = kedge.Teller(*ledger.access, timeout=PATIENCE), httpx.Client.send, []
-
-    def hang(*arguments, **options):
-        monkeypatch.undo()
-        time.sleep(0.5)
-        paid.append(teller.pay(6, 8, 1).id)
-        response = send(*arguments, **options)
-        paid.append(teller.pay(6, 8, 1).id)
-        return response
-
-    monkeypatch.setattr(httpx.Client, "send", hang)
-    with teller:
-        events = (it for page in teller.follow("now") for it in page.events)
-        assert next(it.data.transfer for it in events if it.data.transfer in paid) == paid[0]
+def test_a_follower_from_now_has_its_cursor_before_it_returns(ledger):
+    with kedge.Teller(*ledger.access, timeout=PATIENCE) as teller:
+        pages = teller.follow("now")
+        paid = teller.pay(6, 8, 1).id
+        start = next(pages)
+        assert not start.events
+        for reader in (pages, teller.follow(start.next)):
+            assert paid in [it.data.transfer for it in next(reader).events]
 
 
-def test_a_follower_keeps_its_first_page_if_counting_back_starts_later(ledger, monkeypatch):
-    teller, send, paid = kedge.Teller(*ledger.access, timeout=PATIENCE), httpx.Client.send, []
+def test_an_awaited_follower_from_now_has_its_cursor(ledger):
+    async def follow():
+        async with kedge.AsyncTeller(*ledger.access, timeout=PATIENCE) as teller:
+            pages = await teller.follow("now")
+            paid = (await teller.pay(6, 8, 1)).id
+            assert not (await anext(pages)).events
+            assert paid in [it.data.transfer for it in (await anext(pages)).events]
+            await pages.aclose()
 
-    def pass_over(client, request, **options):
-        if request.url.params.get("from") == "now":
-            time.sleep(0.5)
-            return send(client, request, **options)
-        monkeypatch.undo()
-        # As if this payment were from before the moment, and had only now become final.
-        paid.append(teller.pay(6, 8, 1).id)
-        if request.url.params["from"].startswith("now@"):
-            request.url = request.url.copy_set_param("from", "now")
-        response = send(client, request, **options)
-        paid.append(teller.pay(6, 8, 1).id)
-        return response
+    asyncio.run(follow())
 
-    monkeypatch.setattr(httpx.Client, "send", pass_over)
-    with teller:
-        events = (it for page in teller.follow("now") for it in page.events)
-        assert next(it.data.transfer for it in events if it.data.transfer in paid) == paid[0]
+
+def test_a_follower_from_now_that_gets_no_cursor_fails_at_its_start(ledger):
+    async def follow():
+        async with kedge.AsyncTeller(ledger.access[0], "no-token") as teller:
+            await teller.follow("now")
+
+    with kedge.Teller(ledger.access[0], "no-token") as teller:
+        failure(kedge.ReadFailed, teller.follow, "now")
+    failure(kedge.ReadFailed, asyncio.run, follow())
 
 
 def test_currencies_are_exchanged_swept_and_followed_from_a_cursor(teller):

@@ -324,41 +324,20 @@ test("currencies are exchanged, swept, and followed from a cursor", async () => 
   await failure(errors.ReadFailed, client.follow({ cursor: "nonsense" }).next());
 });
 
-test("a follower from now misses nothing that is paid while its teller hangs", async () => {
-  let missed, later;
-  const client = faulty(async (...request) => {
-    await sleep(500);
-    missed = await teller.pay({ from: 96, to: 98, amount: 1n });
-    const response = await fetch(...request);
-    later = await teller.pay({ from: 96, to: 98, amount: 1n });
-    return response;
-  });
-  const seen = [];
-  for await (const page of client.follow({ cursor: "now" })) {
-    seen.push(...page.events.map((it) => it.data.transfer));
-    if (seen.includes(later.id)) {
-      break;
-    }
+test("a follower from now has its cursor once it is awaited, however slow its teller is", async () => {
+  const client = faulty((...request) => sleep(500).then(() => fetch(...request)));
+  const pages = await client.follow({ cursor: "now" });
+  const paid = await teller.pay({ from: 96, to: 98, amount: 1n });
+  const start = (await pages.next()).value;
+  assert.deepEqual(start.events, []);
+  for (const reader of [pages, client.follow({ cursor: start.next })]) {
+    assert.ok((await reader.next()).value.events.some((it) => it.data.transfer === paid.id));
   }
-  assert.ok(seen.includes(missed.id));
 });
 
-test("a follower keeps its first page if counting back starts later", async () => {
-  let missed, later;
-  const answerLate = (...request) => sleep(500).then(() => fetch(...request));
-  const client = faulty(answerLate, async (url, options) => {
-    // As if this payment were from before the moment, and had only now become final.
-    missed = await teller.pay({ from: 96, to: 98, amount: 1n });
-    const response = await fetch(String(url).replace(/from=now[^&]*/, "from=now"), options);
-    later = await teller.pay({ from: 96, to: 98, amount: 1n });
-    return response;
-  });
-  const seen = [];
-  for await (const page of client.follow({ cursor: "now" })) {
-    seen.push(...page.events.map((it) => it.data.transfer));
-    if (later && seen.includes(later.id)) {
-      break;
-    }
-  }
-  assert.ok(seen.includes(missed.id));
+test("a follower from now that gets no cursor fails, whether it is awaited or read", async () => {
+  const refusal = () => globalThis.Response.json({ reason: "malformed", message: "no" }, { status: 400 });
+  const follow = () => faulty(refusal).follow({ cursor: "now" });
+  await failure(errors.ReadFailed, Promise.resolve(follow()));
+  await failure(errors.ReadFailed, follow().next());
 });

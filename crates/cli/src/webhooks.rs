@@ -44,7 +44,8 @@ pub(crate) fn run(Args { action, files, logging }: Args) -> Result<()> {
 
 fn init(Files { config, state }: &Files) -> Result<()> {
     let config = Config::load(config)?;
-    let starts = tokio::runtime::Runtime::new()?.block_on(kedge_webhooks::set_up(&config, state))?;
+    let starts =
+        tokio::runtime::Runtime::new()?.block_on(kedge_webhooks::set_up(&config, state))?;
     if starts.is_empty() {
         output::remark!("Every endpoint has a fixed `from` already.");
     }

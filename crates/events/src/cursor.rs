@@ -155,7 +155,10 @@ mod tests {
     fn a_saved_cursor_that_holds_a_time_starts_no_later_than_that() {
         let start = |text| Start::parse(text, LEDGER);
         assert_eq!(start("now@2027-01-31T09:30:00.250Z"), start("2027-01-31T09:30:00.250Z"));
-        assert_eq!(start("teller_2027-01-31T09:30:00.000Z_81_5_7_0"), start("2027-01-31T08:30:00Z"));
+        assert_eq!(
+            start("teller_2027-01-31T09:30:00.000Z_81_5_7_0"),
+            start("2027-01-31T08:30:00Z")
+        );
         assert!(matches!(start("now@2027-01-31"), Ok(Start::Time(_))));
         assert_eq!(start("teller_2027-01-31T09"), Err(Error::Unreadable));
     }

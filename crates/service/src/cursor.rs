@@ -77,7 +77,10 @@ impl Mark {
             List::Statement(account) => (STATEMENT, position(account).into()),
             List::Selected(account, Selection { newest_first, since, before }) => {
                 let ends = [since, before].map(|it| it.map_or([0, 0], |time| [1, time.0]));
-                (SELECTED, [&position(account), &[newest_first.into()][..], &ends.concat()].concat())
+                (
+                    SELECTED,
+                    [&position(account), &[newest_first.into()][..], &ends.concat()].concat(),
+                )
             }
         };
         let mut bytes = genesis.id().0.0.to_vec();

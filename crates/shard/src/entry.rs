@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use kedge_ledger::{
     Anchor, Certified, Channel, Checked, EditionEvidence, Evidence, Format, Genesis, Input, Level,
-    Parcel, Piece, Signed, Suspension, at_most, check_pieces, encoded_length, formats,
+    Parcel, Piece, Signed, Suspension, Timestamp, at_most, check_pieces, encoded_length, formats,
 };
 use kedge_wire::MAX_ITEMS;
 
@@ -37,6 +37,11 @@ pub enum Entry<I = Input> {
     Suspend(Box<Signed<Suspension>>),
     /// This amendment notes the loss. Its edition is the shard's `rebuilds` from here on.
     Resume(Box<EditionEvidence>),
+    /// No record after this entry has an earlier time. From the first such entry on, none has an earlier
+    /// time than the record before it either.
+    Reached(Timestamp),
+    /// The operator says that the clocks were fast, and show this time rightly.
+    Rewound(Timestamp),
 }
 
 formats!(Entry = "shard-entry");
@@ -59,6 +64,7 @@ impl<I: AsRef<Input>> Entry<I> {
             | Self::Main(_)
             | Self::Warranted(..)
             | Self::Suspend(_) => Level::STRICT,
+            Self::Reached(_) | Self::Rewound(_) => Level::VERSIONED,
         }
     }
 }
@@ -130,6 +136,8 @@ impl Entry<Checked> {
                 }
                 Ok(Entry::Parcels(parcels)) => Some(Self::Parcels(parcels)),
                 Ok(Entry::Unstage) => Some(Self::Unstage),
+                Ok(Entry::Reached(time)) => Some(Self::Reached(time)),
+                Ok(Entry::Rewound(time)) => Some(Self::Rewound(time)),
                 Ok(Entry::Edition(evidence)) => {
                     evidence.check(genesis).is_ok().then_some(Self::Edition(evidence))
                 }
@@ -155,7 +163,7 @@ impl Entry<Checked> {
 #[cfg(test)]
 mod tests {
     use kedge_ledger::{
-        AccountId, Timestamp,
+        AccountId,
         testing::{Setup, shard, transfer},
     };
 

@@ -22,6 +22,7 @@
 //! | in the leader only | |
 //! |---|---|
 //! | `admission` | which orders go in, in nonce order, and who is waiting for them |
+//! | `dating` | the shard's time, which dates records and never goes back |
 //! | `dealer` | the slots of new accounts and holds |
 //! | `early` | submissions that wait for an earlier nonce |
 //! | `rounds` | when to write to the log |
@@ -47,6 +48,7 @@ mod block_keys;
 mod chain;
 mod checkpoint;
 mod context;
+mod dating;
 mod departed;
 mod distances;
 mod endorsements;

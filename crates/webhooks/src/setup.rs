@@ -13,12 +13,14 @@ use crate::{Config, Error, check_for_renaming, cursor::CursorFile};
 pub async fn set_up(config: &Config, state: &Path) -> Result<Vec<(String, String)>, Error> {
     let (ledger, client) = (config.cluster.genesis.id(), Client::connect(&config.cluster)?);
     let open = |name| CursorFile::open(state, name, ledger);
-    let cursors = config.endpoints.iter().map(|it| open(&it.name)).collect::<Result<Vec<_>, _>>()?;
+    let cursors =
+        config.endpoints.iter().map(|it| open(&it.name)).collect::<Result<Vec<_>, _>>()?;
     if state.exists() {
         check_for_renaming(state, &cursors)?;
     }
     let mut starts = Vec::new();
-    for (endpoint, cursor) in config.endpoints.iter().zip(cursors).filter(|it| it.0.from.is_none()) {
+    for (endpoint, cursor) in config.endpoints.iter().zip(cursors).filter(|it| it.0.from.is_none())
+    {
         let position = match cursor.reached() {
             Some(progress) => progress.cursor(),
             None => Position::end_of(client.cut(None).await.map_err(Error::Ledger)?.height),
@@ -46,7 +48,8 @@ fn write_starts(path: &Path, starts: &[(String, String)]) -> Result<(), Error> {
     for table in tables {
         let name = table.get("name").and_then(Item::as_str);
         if let Some((_, cursor)) = starts.iter().find(|(it, _)| Some(it.as_str()) == name) {
-            let (mut value, item) = (Value::from(cursor), table.entry("from").or_insert(Item::None));
+            let (mut value, item) =
+                (Value::from(cursor), table.entry("from").or_insert(Item::None));
             if let Some(old) = item.as_value() {
                 value.decor_mut().clone_from(old.decor());
             }

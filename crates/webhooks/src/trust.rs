@@ -9,14 +9,22 @@ use rustls::{
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
         verify_server_name,
     },
+    crypto::{CryptoProvider, ring},
     pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject},
     server::ParsedCertificate,
 };
 
 /// Believes the certificates in `pem`, and those that they have issued.
 pub(crate) fn only(pem: &str) -> Result<ClientConfig, &'static str> {
-    let builder = ClientConfig::builder().dangerous();
+    let builder =
+        ClientConfig::builder_with_provider(provider()).with_safe_default_protocol_versions();
+    let builder = builder.expect("ring has both versions").dangerous();
     Ok(builder.with_custom_certificate_verifier(Arc::new(Listed::read(pem)?)).with_no_client_auth())
+}
+
+#[expect(deprecated, reason = "all of Kedge's TLS is on ring")]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(ring::default_provider())
 }
 
 #[derive(Debug)]
@@ -32,8 +40,8 @@ impl Listed {
         let certificates: Vec<_> = certificates.collect::<Result<_, _>>().or(Err(UNUSABLE))?;
         let mut roots = RootCertStore::empty();
         certificates.iter().try_for_each(|it| roots.add(it.clone())).or(Err(UNUSABLE))?;
-        let issued = WebPkiServerVerifier::builder(roots.into()).build().or(Err(UNUSABLE))?;
-        Ok(Self { certificates, issued })
+        let issued = WebPkiServerVerifier::builder_with_provider(roots.into(), provider()).build();
+        Ok(Self { certificates, issued: issued.or(Err(UNUSABLE))? })
     }
 }
 
@@ -96,18 +104,18 @@ mod tests {
     fn own_authority() -> Certificate {
         let mut params = CertificateParams::new(["shop.example".to_owned()]).unwrap();
         params.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
-        (params.not_before, params.not_after) = (date_time_ymd(1980, 1, 1), date_time_ymd(1990, 1, 1));
+        (params.not_before, params.not_after) =
+            (date_time_ymd(1980, 1, 1), date_time_ymd(1990, 1, 1));
         params.self_signed(&KeyPair::generate().unwrap()).unwrap()
     }
 
     #[test]
     fn a_self_signed_certificate_is_taken_only_if_listed_and_for_its_name_and_dates() {
-        #[expect(deprecated, reason = "all of Kedge's TLS is on ring")]
-        let _ = rustls::crypto::ring::default_provider().install_default();
         let (shop, stranger) = (own_authority(), own_authority());
         let listed = Listed::read(&shop.pem()).unwrap();
         let is_taken = |certificate: &Certificate, name: &str, year: u32| {
-            let (name, now) = (name.try_into().unwrap(), UnixTime::since_unix_epoch(YEAR * (year - 1970)));
+            let (name, now) =
+                (name.try_into().unwrap(), UnixTime::since_unix_epoch(YEAR * (year - 1970)));
             listed.verify_server_cert(certificate.der(), &[], &name, &[], now).is_ok()
         };
         assert!(is_taken(&shop, "shop.example", 1985));

@@ -8,7 +8,7 @@ use derive_more::Debug;
 use kedge_ledger::{
     Anchor, BUCKETS, BucketId, BucketMap, BucketSize, Candidate, Certified, Channel, Edition,
     Epoch, Evidence, HandOver, Hash, Height, MainHeight, MapPage, MoveOrder, Parcel, Quorum, Seat,
-    Sequence, ShardId, Shipment, Signature, Signed, Verdict, Wanted, at_most,
+    Sequence, ShardId, Shipment, Signature, Signed, Timestamp, Verdict, Wanted, at_most,
 };
 use kedge_proof::Span;
 
@@ -142,6 +142,10 @@ pub enum Moving {
     /// The sender's shard is short of disk, and this one must send it no bucket. A leader has its
     /// followers pass it on, in case its own links are lost. It takes level 4.
     Short(ShardId),
+    /// Asks any member that has made this hand-over for its shard's time.
+    WantTime(HandOver),
+    /// The answer. The bucket is adopted no earlier.
+    Time(HandOver, Timestamp),
 }
 
 /// What a member is doing. It goes to the leader several times a second, unless it says nothing.

@@ -79,12 +79,16 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
+    fn time(&self) -> u64 {
+        self.request.ran_at.unwrap_or(self.scene.time)
+    }
+
     fn all_steps(&mut self) -> Result<Option<(u8, Decline)>, &'static str> {
         let scope = self.find(self.request.scope).ok_or("its scope does not exist")?;
         if !self.owns(&scope) && !self.may_use_key() {
             return Err("its scope is somebody else's");
         }
-        if self.request.deadline.is_some_and(|deadline| deadline < self.scene.time) {
+        if self.request.deadline.is_some_and(|deadline| deadline < self.time()) {
             return Ok(Some((0, Decline::Expired)));
         }
         for (position, &step) in (0..).zip(&self.request.steps) {
@@ -205,7 +209,7 @@ impl Run<'_> {
         let Role::Hold { payer, expires, .. } = terms.role else {
             return Err(Stop::Declined(Decline::NoSuchHold));
         };
-        if self.scene.time <= expires {
+        if self.time() <= expires {
             self.owned(payer)?;
         }
         let (currency, amount) = (terms.currency, standing.balance);

@@ -79,6 +79,8 @@ plain_data! {
         pub deadline: Option<u64>,
         pub steps: Vec<Step>,
         pub declined: Option<(u8, Decline)>,
+        /// The time of its piece, if that is known. Its records can have a later one.
+        pub ran_at: Option<u64>,
         /// Whether each of its keys begins as its signer's public key does.
         pub has_signers_keys: bool,
     }

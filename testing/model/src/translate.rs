@@ -106,6 +106,7 @@ pub fn request(
         scope: it.id.scope.get(),
         deadline: it.deadline.map(|time| time.0),
         steps: it.steps.iter().copied().map(step).collect(),
+        ran_at: None,
         has_signers_keys: it.keys().all(|id| id.key.0[..8] == signer.0[..8]),
         declined: match outcome {
             ledger::Outcome::Done { .. } => None,

@@ -65,7 +65,8 @@ pub(super) fn run(Args { location, actions, accounts, expires_in, json }: Args) 
 fn numbers(config: &Config, ranges: &[Range]) -> Result<Vec<RangeInclusive<AccountId>>> {
     let mut names = Names::default();
     if ranges.iter().any(|[first, _]| matches!(first, AccountRef::Name(..))) {
-        let learn = async { names.learn(&Client::connect(&config.cluster)?, ranges.as_flattened()).await };
+        let learn =
+            async { names.learn(&Client::connect(&config.cluster)?, ranges.as_flattened()).await };
         tokio::runtime::Runtime::new()?.block_on(learn).context("cannot look the names up")?;
     }
     ranges.iter().map(|[first, last]| Ok(names.number(first)?..=names.number(last)?)).collect()

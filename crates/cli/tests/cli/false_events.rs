@@ -1,9 +1,6 @@
 //! One member that lies about its blocks cannot change an event.
 
-use std::{
-    process::Stdio,
-    sync::{Arc, OnceLock},
-};
+use std::{process::Stdio, sync::OnceLock};
 
 use kedge_ledger::{Amount, NodeId};
 use kedge_service::{Entry, Fact, Query, Refusal, Reply, Request, Sections};
@@ -71,64 +68,21 @@ fn events_are_kept_for_as_long_as_two_members_keep_their_blocks() {
 }
 
 #[test]
-fn a_follower_that_starts_while_the_main_shard_refuses_waits_and_misses_nothing() {
-    let dev = Dev::start(&[]);
+fn a_follower_from_now_fails_without_the_main_shard_and_with_it_needs_no_idle_shard() {
+    let dev = Dev::start(&["--shards", "2"]);
+    dev.ask("pay 1 3 5 --wait final");
     let proxy = Proxy::start(&dev);
     proxy.fail(|_, it| matches!(it, Request::Cut(_)).then_some(Refusal::NoMajority.into()));
-    let mut command = proxy.kedge("events --from now --follow --timeout 2");
+    let failed = run(&mut proxy.kedge("events --from now --follow --timeout 1"));
+    assert!(failed.code != 0 && !failed.said.contains("Following"), "{failed}");
+
+    let is_idle = |node| matches!(node, NodeId::Shard(shard, _) if shard.index() == 1);
+    proxy.fail(move |node, _| is_idle(node).then_some(Refusal::NoMajority.into()));
+    let mut command = proxy.kedge("events --from now --follow --timeout 100");
     let mut follower =
         Process(command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
     let remarks = Lines::of(follower.0.stderr.take().unwrap());
-    remarks.expect("Waiting");
-    dev.ask("pay 1 2 5 --wait final");
-    proxy.fail(|_, _| None);
-    Lines::of(follower.0.stdout.take().unwrap()).expect("transfer.debited");
-}
-
-#[test]
-fn a_follower_whose_start_is_slow_misses_nothing() {
-    let dev = Dev::start(&[]);
-    let (proxy, (asked, has_asked)) = (Proxy::start(&dev), std::sync::mpsc::channel());
-    proxy.fail(move |_, it| {
-        matches!(it, Request::Cut(_)).then(|| {
-            _ = asked.send(());
-            Refusal::NoMajority.into()
-        })
-    });
-    let mut command = proxy.kedge("events --from now --follow --timeout 100");
-    let mut follower = Process(command.stdout(Stdio::piped()).spawn().unwrap());
-    has_asked.recv().unwrap();
-    std::thread::sleep(std::time::Duration::from_secs(1));
-    dev.ask("pay 1 2 5 --wait final");
-    proxy.fail(|_, _| None);
-    Lines::of(follower.0.stdout.take().unwrap()).expect("transfer.debited");
-}
-
-#[test]
-fn a_follower_whose_first_question_stalls_misses_nothing_and_needs_no_idle_shard() {
-    let dev = Dev::start(&["--shards", "2"]);
-    dev.ask("pay 1 3 5 --wait final");
-    // A majority of the main members has shard 1's block by the time that two later ones are final.
-    dev.ask("pay 2 4 5 --wait final");
-    dev.ask("pay 2 4 5 --wait final");
-    let proxy = Proxy::start(&dev);
-    proxy.fail(|node, _| {
-        matches!(node, NodeId::Shard(shard, _) if shard.index() == 1)
-            .then_some(Refusal::NoMajority.into())
-    });
-    let (paid, (asked, has_asked)) = (Arc::new(OnceLock::new()), std::sync::mpsc::channel());
-    let is_paid = paid.clone();
-    proxy.edit(move |_, _| {
-        _ = asked.send(());
-        is_paid.wait();
-    });
-    let mut command = proxy.kedge("events --from now --follow --timeout 100");
-    let mut follower = Process(command.stdout(Stdio::piped()).spawn().unwrap());
-    has_asked.recv().unwrap();
-    // The start is late, however quick the payment is.
-    std::thread::sleep(std::time::Duration::from_millis(300));
-    let payment = dev.command_line("pay 2 4 5 --reference sale --wait final").output();
-    paid.set(()).unwrap();
-    assert!(payment.unwrap().status.success());
+    remarks.expect("Following --from ev1_");
+    dev.ask("pay 2 4 5 --reference sale --wait final");
     Lines::of(follower.0.stdout.take().unwrap()).expect("sale");
 }

@@ -145,7 +145,9 @@ fn no_cursor_that_names_no_home_repeats_the_statement_of_an_account_that_has_com
                 Err(_) => tokio::time::sleep(Duration::from_millis(20)).await,
             }
         };
-        let saved = ask_member(first[0].place.into()).await.unwrap().next;
+        let bare = ask_member(first[0].place.into()).await;
+        assert!(matches!(bare, Err(Error::Malformed(_))), "{bare:?}");
+        let saved = ask_member(Cursor::default()).await.unwrap().next;
         let in_feed = client.feed(shard(0), first[0].place, 1).await.unwrap().next;
         assert!(client.statement(account(2), in_feed, 1).await.is_ok());
 

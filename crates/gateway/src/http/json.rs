@@ -16,8 +16,8 @@ pub(super) struct Amount(pub(super) u64);
 /// Where a record is in its shard, for good: its block, and its position there. As a cursor it
 /// stays valid unless pruned, and `0.0` is the beginning. A statement's cursor starts with an epoch and
 /// a colon once it has followed the account to another shard. A cursor ends with `@` and a mark.
-/// Save it whole: no other ledger, account or shard takes it, and a restored ledger takes none without a
-/// mark but `0.0`.
+/// Save it whole: no other ledger, account, shard, order or period takes it. A statement, and any list
+/// of a restored ledger, takes none without a mark but `0.0`.
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
 #[serde(try_from = "String", into = "String")]
 #[schema(value_type = String, pattern = r"^([0-9]{1,20}:)?[0-9]{1,20}\.[0-9]{1,10}(@[0-9a-f]{16})?$", examples("12.3"))]

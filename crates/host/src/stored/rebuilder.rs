@@ -260,7 +260,7 @@ impl Rebuilder {
 
         let (genesis, layer_accounts) = (&*self.shelf.kind.genesis, settings.disk.layer_accounts());
         for (seat, (_, disk)) in Seat::ALL.into_iter().zip(members) {
-            let last = (anchor.clone(), fence);
+            let last = (anchor.clone(), fence, roster.level());
             let checkpoint =
                 self.replay.finish((genesis, operator), last, generations, layer_accounts)?;
             let position = checkpoint.position();

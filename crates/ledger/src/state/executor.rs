@@ -138,6 +138,12 @@ impl Executor {
         self.before().bucket(id)
     }
 
+    /// Gives the records of the piece that was just executed a later time than the piece's own. No rule
+    /// reads a record's time, so a proof needs only the piece's.
+    pub fn date_last_piece(&mut self, time: crate::Timestamp) {
+        self.open.stamps.last_mut().expect("each piece has a stamp").time = time;
+    }
+
     /// Closes the open block, unless it is empty, and opens the next.
     pub fn close(&mut self) -> Option<Closed> {
         if self.open.pieces.is_empty() {

@@ -31,6 +31,8 @@ impl Chain {
             | Entry::Unstage
             | Entry::Edition(_)
             | Entry::Resume(_)
+            | Entry::Reached(_)
+            | Entry::Rewound(_)
             | Entry::Main(_) => true,
         }
     }
@@ -69,6 +71,8 @@ impl Chain {
                     context.act(Action::Final(self.finality()));
                 }
             }
+            Some(Entry::Reached(time)) => self.time = self.time.max(Some(time)),
+            Some(Entry::Rewound(time)) => self.time = self.time.map(|it| it.min(time)),
             Some(Entry::Unstage) => self.executor.unstage(),
             Some(Entry::Main(it)) if it.block.height <= self.main_height() => {}
             Some(Entry::Main(it)) => self.main = Some(it),
@@ -149,9 +153,15 @@ impl Chain {
         if piece.inputs.iter().any(|input| input.sound().is_err()) {
             self.doubt();
         }
+        let time = self.time.map(|it| it.max(piece.time));
         match self.executor.execute(&context.genesis, piece) {
-            Ok(voids) if voids.is_empty() => {}
-            Ok(voids) => context.counters.add(Counter::Voids, voids.len() as u64),
+            Ok(voids) => {
+                if !voids.is_empty() {
+                    context.counters.add(Counter::Voids, voids.len() as u64);
+                }
+                time.into_iter().for_each(|it| self.executor.date_last_piece(it));
+                self.time = time;
+            }
             Err(LeftOut::Full(_)) => context.counters.count(Counter::PiecesTooLarge),
             Err(LeftOut::NotStaged(_)) => context.counters.count(Counter::PiecesNotStaged),
         }

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_committee::{LogIndex, Position, Seating, Term};
 use kedge_ledger::{
     Anchor, Channel, Checked, Edition, Evidence, Format, Generation, Genesis, HandOver, Hash,
-    Header, Height, KeyUse, Parcel, Piece, Residents, SEATS, SecretKey, Signature, Snapshot,
+    Header, Height, KeyUse, Level, Parcel, Piece, Residents, SEATS, SecretKey, Signature, Snapshot,
     Staging, Summary, Threads, formats,
 };
 
@@ -125,6 +125,7 @@ impl Replay {
             return Err(misfit);
         }
         chain.executor.unstage();
+        chain.time = block.stamps.last().map(|it| it.time);
 
         for bundle in block.prove_bundles(&genesis.limits) {
             if bundle.claim.end() > chain.outbox.settled(bundle.claim.destination) {
@@ -143,11 +144,12 @@ impl Replay {
     }
 
     /// The checkpoint that five new machines of these `generations` start from. `anchor` is that of the
-    /// last block, and `fence` is the edition that retired the last of the old committee's keys.
+    /// last block, and `fence` is the edition that retired the last of the old committee's keys. The
+    /// ledger's `level` tells whether the shard keeps its time.
     pub fn finish(
         &self,
         (genesis, operator): (&Genesis, &SecretKey),
-        (anchor, fence): (Anchor, Edition),
+        (anchor, fence, level): (Anchor, Edition, Level),
         generations: [Generation; SEATS],
         layer_accounts: u64,
     ) -> Result<Checkpoint, ReplayError> {
@@ -161,6 +163,7 @@ impl Replay {
         let index = LogIndex(fence.0.saturating_mul(INDEXES_PER_EDITION));
         let mut seal = Seal {
             logged: self.height(),
+            time: self.chain.time.filter(|_| level >= Level::VERSIONED),
             keys: recent_keys.rebuilt(u32::try_from(fence.0).expect("a roster is limited")),
             ..Seal::new(
                 Position { term: Term(1), index },

@@ -5,7 +5,7 @@ use std::{io, sync::Arc};
 use borsh::BorshSerialize;
 use kedge_committee::{Position, Seating};
 use kedge_ledger::{
-    Anchor, BUCKETS, Hash, Height, Residents, Signature, Staging, StagingSnapshot, Tag,
+    Anchor, BUCKETS, Hash, Height, Residents, Signature, Staging, StagingSnapshot, Tag, Timestamp,
 };
 
 use super::layer::{Image, Layer};
@@ -16,6 +16,8 @@ pub(super) const VERSION: u8 = 5;
 pub(super) const VERSION_WITH_KEYS: u8 = 6;
 /// The same, with the operator's signature before the keys. Only a rebuild makes one.
 pub(super) const VERSION_RESUMED: u8 = 7;
+/// The shard's time, the operator's signature if there is one, and the keys come first.
+pub(super) const VERSION_WITH_TIME: u8 = 8;
 
 /// What a block's members agree on at its seal, besides the state. Its header commits to this.
 #[derive(Clone, Debug, BorshSerialize)]
@@ -31,6 +33,9 @@ pub(crate) struct Seal {
     pub(crate) staging: StagingSnapshot,
     #[borsh(skip)]
     pub(crate) keys: RecentKeys,
+    /// The [shard's time](crate::Chain::time).
+    #[borsh(skip)]
+    pub(crate) time: Option<Timestamp>,
     /// The operator's word for a seal that a rebuild has made up, and that no header has.
     #[borsh(skip)]
     pub(crate) resumption: Option<Signature>,
@@ -45,6 +50,7 @@ impl Seal {
             unlogged: Vec::new(),
             staging: staging.snapshot(),
             keys: RecentKeys::default(),
+            time: None,
             resumption: None,
         }
     }
@@ -54,7 +60,10 @@ impl Seal {
         let mut bytes = bytes.expect("writing to memory cannot fail");
         bytes.extend(self.seating.commitment());
         bytes.extend(self.keys.hash().iter().flat_map(|hash| hash.0));
-        const { Tag::new("kedge/seal") }.hash(&bytes)
+        match self.time {
+            None => const { Tag::new("kedge/seal") }.hash(&bytes),
+            Some(time) => const { Tag::new("kedge/dated-seal") }.hash_encoding(&(time, bytes)),
+        }
     }
 }
 
@@ -103,10 +112,13 @@ impl Checkpoint {
     /// Writes the end of its stream.
     pub fn write_head(&self, mut writer: &mut dyn io::Write) -> io::Result<()> {
         let Self { seal, anchor, outbox, departed, image } = self;
-        match (seal.resumption, seal.keys.hash()) {
-            (Some(it), _) => (VERSION_RESUMED, it, &seal.keys).serialize(&mut writer)?,
-            (None, Some(_)) => (VERSION_WITH_KEYS, &seal.keys).serialize(&mut writer)?,
-            (None, None) => VERSION.serialize(&mut writer)?,
+        match (seal.time, seal.resumption, seal.keys.hash()) {
+            (Some(time), it, _) => {
+                (VERSION_WITH_TIME, time, it, &seal.keys).serialize(&mut writer)?
+            }
+            (None, Some(it), _) => (VERSION_RESUMED, it, &seal.keys).serialize(&mut writer)?,
+            (None, None, Some(_)) => (VERSION_WITH_KEYS, &seal.keys).serialize(&mut writer)?,
+            (None, None, None) => VERSION.serialize(&mut writer)?,
         }
         (seal, anchor, outbox, departed, &image.head).serialize(&mut writer)
     }

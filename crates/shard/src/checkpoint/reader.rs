@@ -6,11 +6,11 @@ use borsh::BorshDeserialize;
 use kedge_committee::{Position, Seating};
 use kedge_ledger::{
     AccountTable, Anchor, BUCKETS, Books, BucketId, BucketSummary, EvidenceError, Genesis, Hashes,
-    Height, Residents, ShardId, Signature, Staging, State, Threads, at_most,
+    Height, Residents, ShardId, Signature, Staging, State, Threads, Timestamp, at_most,
 };
 
 use super::{
-    head::{Seal, VERSION, VERSION_RESUMED, VERSION_WITH_KEYS},
+    head::{Seal, VERSION, VERSION_RESUMED, VERSION_WITH_KEYS, VERSION_WITH_TIME},
     section::{self, OVER_ORIGIN},
 };
 use crate::{
@@ -30,7 +30,7 @@ pub enum CheckpointError {
     #[error("it needs the shard's starting accounts, which cannot be read: {0}")]
     Origin(io::Error),
     /// Another version of Kedge wrote it.
-    #[error("it is of version {0}, and this build reads only {VERSION} to {VERSION_RESUMED}")]
+    #[error("it is of version {0}, and this build reads only {VERSION} to {VERSION_WITH_TIME}")]
     Version(u8),
     /// Its anchor is not valid.
     #[error("its anchor is not valid: {0}")]
@@ -116,6 +116,7 @@ impl CheckpointReader {
     ) -> Result<Chain, CheckpointError> {
         let mut accounts = self.accounts?;
         let Head {
+            time,
             resumption,
             keys,
             position,
@@ -139,7 +140,7 @@ impl CheckpointReader {
             _ if self.is_over_origin => return Err(CheckpointError::StateOverOrigin),
             _ => return Err(CheckpointError::State),
         };
-        let seal = Seal { logged, unlogged, keys, ..Seal::new(position, seating, &staging) };
+        let seal = Seal { logged, unlogged, keys, time, ..Seal::new(position, seating, &staging) };
         let is_vouched_for = match resumption {
             Some(signature) => Resumption::of(&anchor.header, &seal).is_signed(genesis, signature),
             None => anchor.header.matches_seal(seal.hash()),
@@ -154,7 +155,7 @@ impl CheckpointReader {
         let mut chain = Chain::resume(
             state,
             (position, seating, staging),
-            (logged, seal.unlogged, seal.keys),
+            (logged, seal.unlogged, seal.keys, time),
             Some(anchor),
             (outbox, departed),
         );
@@ -179,6 +180,7 @@ impl CheckpointReader {
 
 /// The end of a stream, before anything has been checked.
 struct Head {
+    time: Option<Timestamp>,
     resumption: Option<Signature>,
     keys: RecentKeys,
     position: Position,
@@ -195,12 +197,14 @@ struct Head {
 impl Head {
     /// Any accounts in it are added to `accounts`.
     fn read(mut head: &[u8], accounts: &mut AccountTable) -> Result<Self, CheckpointError> {
-        let (resumption, keys) = match u8::deserialize(&mut head)? {
-            VERSION => (None, RecentKeys::default()),
-            VERSION_WITH_KEYS => (None, RecentKeys::deserialize(&mut head)?),
+        let (time, resumption, keys) = match u8::deserialize(&mut head)? {
+            VERSION => (None, None, RecentKeys::default()),
+            VERSION_WITH_KEYS => (None, None, RecentKeys::deserialize(&mut head)?),
             VERSION_RESUMED => {
-                <(_, _)>::deserialize(&mut head).map(|(it, keys)| (Some(it), keys))?
+                <(_, _)>::deserialize(&mut head).map(|(it, keys)| (None, Some(it), keys))?
             }
+            VERSION_WITH_TIME => <(_, _, _)>::deserialize(&mut head)
+                .map(|(time, it, keys)| (Some(time), it, keys))?,
             version => return Err(CheckpointError::Version(version)),
         };
         let (position, seating, logged) = BorshDeserialize::deserialize(&mut head)?;
@@ -209,6 +213,7 @@ impl Head {
         let books = accounts.read_snapshot(&mut head)?;
         borsh::from_slice::<()>(head)?;
         Ok(Self {
+            time,
             resumption,
             keys,
             position,

@@ -41,6 +41,21 @@ impl Member {
         }
     }
 
+    /// Has the shard's time catch up with the clocks. The reader that needs this gets the refusal, and asks again.
+    pub fn close_periods(&mut self, committee: &Committee) -> Refusal {
+        let Some(leader) = &mut self.leader else {
+            return not_leading(committee, self.context.seat);
+        };
+        leader.dating.close_periods();
+        Refusal::NotYet
+    }
+
+    /// Takes the shard's time back to the clocks', if it is ahead. It is refused until that is done.
+    pub fn accept_clocks(&mut self, committee: &Committee) -> Result<(), Refusal> {
+        let leader = self.leader.as_mut().ok_or(not_leading(committee, self.context.seat))?;
+        leader.dating.accept_clocks(&self.chain)
+    }
+
     /// Answers with what took a nonce. The caller sees to it that the read is linearizable.
     pub fn read_order(&mut self, id: RequestId, order: OrderId) {
         let payer = self.chain.account(order.payer);

@@ -208,6 +208,12 @@ impl Member {
                     context.tell_member(from, Moving::Size(signed.into()));
                 }
             }
+            (Moving::WantTime(hand_over), _) => {
+                let has_left = chain.map().home(hand_over.bucket).epoch >= hand_over.epoch;
+                if let Some(time) = chain.time().filter(|_| has_left) {
+                    context.tell_member(from, Moving::Time(hand_over, time));
+                }
+            }
             (Moving::WantHomes(map), _) => {
                 context.tell_member(from, Moving::Homes(chain.news_for(&map)));
             }
@@ -215,6 +221,7 @@ impl Member {
             (Moving::Offer(all), Some(it)) => it.arrivals.handle_offer(context, chain, from, all),
             (Moving::Order(order), Some(it)) => it.arrivals.handle_order(context, order),
             (Moving::Size(size), Some(it)) => it.arrivals.handle_size(context, from, *size),
+            (Moving::Time(of, time), Some(it)) => it.arrivals.handle_time(from, of, time),
             (Moving::Staged(all), Some(it)) => it.departures.copies.handle_staged(from.0, &all),
             (Moving::Accounts(parcels), Some(it)) => {
                 it.arrivals.handle_parcels(context.now, from, parcels)

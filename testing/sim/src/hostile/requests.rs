@@ -289,7 +289,7 @@ impl<'a> Attacker<'a> {
             }
             16..20 => self.amendment(world),
             20 => self.choices.pick(&[Request::Roster, Request::Bootstrap, Request::StopWaiting]),
-            21 => self.choices.pick(&[Request::Status, Request::HandOver]),
+            21 => self.choices.pick(&[Request::Status, Request::HandOver, Request::AcceptClocks]),
             // A proof that takes days stops its shard for days, as the operator asked.
             22 => Request::SetProofCost {
                 cpu_ms: self.choices.byte().into(),
@@ -453,7 +453,7 @@ fn astray(choices: &mut Choices, likely: u64) -> u64 {
 pub(crate) const NAMES: &str = "orders openings move await_delivery account order delivery statement \
     feed accounts_at snapshot_at in_flight_at map departure taken included salted record_evidence \
     balance_inclusion cut roster amend inform status force_start stop_waiting bootstrap excuse \
-    switched_off hand_over take_lead drain set_proof_cost batch appointments keys catalog";
+    switched_off hand_over take_lead accept_clocks drain set_proof_cost batch appointments keys catalog";
 
 /// What a request that reaches a node is counted as.
 pub(super) fn name(request: &Request) -> &'static str {
@@ -496,6 +496,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::ForceStart(_) => "force_start",
         Request::Suspend(_) => "suspend",
         Request::StopWaiting => "stop_waiting",
+        Request::AcceptClocks => "accept_clocks",
         Request::Bootstrap => "bootstrap",
         Request::Excuse(_) => "excuse",
         Request::Vacate(_) => "vacate",

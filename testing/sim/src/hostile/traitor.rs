@@ -222,6 +222,8 @@ impl<'a> Traitor<'a> {
                 let sent_at_us = self.choices.around(world.now.as_micros() as u64);
                 Probe::Readings { sent_at_us, readings: self.readings(world) }.into()
             }
+            Kind::WantTime => moving(Moving::WantTime(self.hand_over())),
+            Kind::Time => moving(Moving::Time(self.hand_over(), Timestamp(number))),
             Kind::Short => moving(Moving::Short(self.committee()?)),
             Kind::WantFewAccounts => {
                 let most = self.choices.around_u32(1);

@@ -121,6 +121,7 @@ impl Judge<'_> {
                 | Request::SwitchedOff(_)
                 | Request::HandOver
                 | Request::TakeLead
+                | Request::AcceptClocks
                 | Request::Drain(_)
                 | Request::SetProofCost { .. },
                 Reply::Done,

@@ -46,7 +46,7 @@ enum Item {
 #[derive(Default)]
 struct Copies {
     payload: Option<Bytes>,
-    /// The time of a piece. Every record that the piece leaves has the same.
+    /// The time of a piece. Its records have the same, unless the shard's time was later already.
     time: Option<Timestamp>,
     /// All that have ever synced it. That some have since lost their disks is not their fault.
     holders: BTreeSet<NodeId>,
@@ -58,6 +58,8 @@ pub(super) struct Logs {
     /// The term of the entry at each index in each election, which has only one winner.
     terms: BTreeMap<(Committee, u64, LogIndex), Term>,
     positions: BTreeMap<(Committee, Item), Vec<Position>>,
+    /// Each time that an entry has given.
+    times: BTreeSet<(Committee, Timestamp)>,
     /// How far each receipt's source was anchored when the receipt first got into any log.
     pub(super) source_heights: BTreeMap<Ticket, Height>,
 }
@@ -89,6 +91,7 @@ impl Logs {
 
         let Contents { items, anchors: shown, time } = Contents::of(committee, payload);
         copies.time = time;
+        self.times.extend(time.map(|it| (committee, it)));
         for item in items {
             self.positions.entry((committee, item)).or_default().push(*position);
             if let Item::Receipt(ticket) = item {
@@ -101,9 +104,7 @@ impl Logs {
     /// The record's own entry is on three disks: the piece of its time that holds a cause of it.
     /// Other entries can ask for the very same thing, and do not count.
     pub(super) fn check_durable(&self, shard: ShardId, recorded: &Recorded) -> Check {
-        let causes = causes_of(&recorded.record).into_iter();
-        let entries = causes.flat_map(|item| self.entries_with(Committee::Shard(shard), item));
-        let own = entries.filter(|it| it.time == Some(recorded.time));
+        let own = self.pieces_behind(shard, causes_of(&recorded.record), recorded.time).into_iter();
         let copies = own.map(|it| it.holders.len()).max().unwrap_or(0);
         require!(
             copies >= MAJORITY,
@@ -111,6 +112,24 @@ impl Logs {
             "{recorded:?} is acknowledged, and is on {copies} disks"
         );
         Ok(())
+    }
+
+    /// The times of the pieces that can have run the batch of `lane` which left `recorded`.
+    pub(super) fn times_of_batch(&self, lane: OrderId, recorded: &Recorded) -> BTreeSet<Timestamp> {
+        let own = self.pieces_behind(recorded.shard, vec![Item::Cancellation(lane)], recorded.time);
+        own.into_iter().filter_map(|it| it.time).collect()
+    }
+
+    /// The pieces with one of `causes` and that `time`. If there are none, and another entry has taken the
+    /// shard to that time, they are those with an earlier one.
+    fn pieces_behind(&self, shard: ShardId, causes: Vec<Item>, time: Timestamp) -> Vec<&Copies> {
+        let committee = Committee::Shard(shard);
+        let mut all =
+            Vec::from_iter(causes.into_iter().flat_map(|it| self.entries_with(committee, it)));
+        let is_held =
+            all.iter().all(|it| it.time != Some(time)) && self.times.contains(&(committee, time));
+        all.retain(|it| it.time.is_some_and(|own| own == time || is_held && own < time));
+        all
     }
 
     pub(super) fn check_key(&self, shard: ShardId, key: ScopedKey) -> Check {
@@ -182,6 +201,9 @@ impl Contents {
             }
             Committee::Shard(shard) => match <kedge_shard::Entry>::decode(payload) {
                 Ok(kedge_shard::Entry::Anchors(all)) => contents.anchors = all,
+                Ok(kedge_shard::Entry::Reached(time) | kedge_shard::Entry::Rewound(time)) => {
+                    contents.time = Some(time);
+                }
                 Ok(kedge_shard::Entry::Piece(piece)) => {
                     contents.time = Some(piece.time);
                     contents.items.extend(piece.inputs.iter().flat_map(|it| items_of(shard, it)));

@@ -313,8 +313,10 @@ impl Oracle {
         feeds: Vec<Vec<Recorded>>,
         paths: &mut Counters<Path>,
     ) -> Check<UsedKeys> {
-        let (origin, signatures) =
-            ((&self.anchors.genesis, &self.origins[..]), self.wishes.signatures(&feeds)?);
+        let (origin, signatures) = (
+            (&self.anchors.genesis, &self.origins[..]),
+            self.wishes.signatures(&feeds, &self.logs)?,
+        );
         let model = Model::replay(origin, feeds, &signatures, paths)?;
         let used_keys = self.wishes.judge(&model)?;
         model.check_channels(&self.logs)?;

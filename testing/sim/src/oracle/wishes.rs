@@ -21,6 +21,7 @@ use kedge_service::{Answer, Failure, Recorded, Reply};
 
 use super::{
     Check, broken,
+    logs::Logs,
     model::{Instant, Model, Shard},
     require,
 };
@@ -70,7 +71,7 @@ impl Wishes {
     }
 
     /// What the model needs in order to follow owners and terms through `feeds`.
-    pub(super) fn signatures(&self, feeds: &[Vec<Recorded>]) -> Check<Signatures> {
+    pub(super) fn signatures(&self, feeds: &[Vec<Recorded>], logs: &Logs) -> Check<Signatures> {
         let mut all = Signatures::default();
         for &appointment in &self.appointments {
             match appointment {
@@ -86,7 +87,14 @@ impl Wishes {
                 let Record::Requested(left) = recorded.record else { continue };
                 let signed = self.requests_behind(feed, at, left)?;
                 let plain = signed.map(|(signer, it)| translate::request(signer, it, left.outcome));
-                all.requests.insert((shard, at), plain.collect());
+                let times = logs.times_of_batch(lane_of(feed, at)?, recorded);
+                let at_each_time = plain.flat_map(|it| {
+                    times.iter().map(move |time| kedge_model::terms::Request {
+                        ran_at: Some(time.0),
+                        ..it.clone()
+                    })
+                });
+                all.requests.insert((shard, at), at_each_time.collect());
             }
         }
         Ok(all)

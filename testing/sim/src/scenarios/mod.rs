@@ -6,6 +6,7 @@
 mod alarms;
 mod backpressure;
 mod checkpoints;
+mod clocks;
 mod disks;
 mod extremes;
 mod failover;

@@ -121,6 +121,7 @@ fn a_period_is_not_given_while_a_payment_with_an_earlier_time_is_on_its_way() ->
     }
     run.run_for(seconds(5))?;
     let leader = run.leader(committee(0))?;
+    run.insist(leader, Request::Query(Query::FirstSince(selection.before.unwrap())))?;
     assert_eq!(run.select(leader, selection)?.0.len(), 1);
     Ok(())
 }

@@ -299,6 +299,11 @@ impl Clock {
         self.wall_offset_us += forward.as_micros() as u64;
     }
 
+    #[cfg(test)]
+    pub(crate) fn turn_wall_back(&mut self, back: Duration) {
+        self.wall_offset_us -= back.as_micros() as u64;
+    }
+
     pub(crate) fn read(&self, now: Time) -> Now {
         let moment = Moment(self.origin.1 + (now - self.origin.0) * self.rate_percent / 100);
         Now { moment, wall: Timestamp(self.wall_offset_us + now.as_micros() as u64) }

@@ -79,7 +79,7 @@ impl Run {
         Ok(self.clients.send_again(self.world.now, shard(0), rebuilder.height()))
     }
 
-    pub(super) fn rebuild(&mut self) -> Check<usize> {
+    pub(in crate::scenarios) fn rebuild(&mut self) -> Check<usize> {
         self.cut_power(&committee(0).members())?;
         self.fence()?;
         self.succeed()

@@ -1,0 +1,82 @@
+"""Closed periods, on a shard whose members are restarted with wrong clocks."""
+
+import json
+import os
+import subprocess
+from collections.abc import Callable, Iterator
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+import pytest
+from ledger import KEDGE, ROOT, Ledger, eventually
+
+FLAGS = ["--shards", "1", "--no-teller"]
+SetClocks = Callable[[int], None]
+
+
+@pytest.fixture
+def set_clocks(ledger: Ledger, tmp_path: Path) -> Iterator[SetClocks]:
+    """Restarts three members, one at a time, with their clocks so many seconds off."""
+    library = tmp_path / "clock.so"
+    source = ROOT / "testing/web/wrong_clock.c"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
+    started: dict[str, subprocess.Popen[bytes]] = {}
+
+    def restart(offset_s: int) -> None:
+        wrong = os.environ | {"LD_PRELOAD": str(library), "CLOCK_OFFSET_S": str(offset_s)}
+        for name in ("shard-0-0", "shard-0-1", "shard-0-2"):
+            if name in started:
+                started[name].kill()
+                started[name].wait()
+            else:
+                ledger.kill(name)
+            started[name] = subprocess.Popen(ledger.nodes[name]["argv"], env=wrong)
+
+    yield restart
+    for process in started.values():
+        process.kill()
+        process.wait()
+
+
+def ask(ledger: Ledger, line: str) -> Any:
+    return json.loads(ledger.kedge(*line.split(), "--json", "--timeout", 100))
+
+
+def has_alarm(ledger: Ledger) -> bool:
+    return "time of statements" in json.dumps(ledger.status())
+
+
+def test_a_closed_period_outlasts_slow_and_fast_clocks_and_the_operator_ends_a_fast_spell(
+    ledger: Ledger, set_clocks: SetClocks
+) -> None:
+    def pay() -> datetime:
+        ask(ledger, "pay 1 2 5 --wait final")
+        newest = ask(ledger, "statement 1 --newest-first --limit 1")["lines"][0]
+        return datetime.fromisoformat(newest["time"])
+
+    def period() -> tuple[list[str], Any]:
+        lines = ask(ledger, f"statement 1 --before {end.isoformat()}")["lines"]
+        balances = ask(ledger, f"balance 1 --before {end.isoformat()}")["accounts"]
+        return [it["place"] for it in lines], balances
+
+    pay()
+    end = datetime.now(UTC)
+    closed = period()
+    assert len(closed[0]) == 1
+
+    set_clocks(-3600)
+    eventually(lambda: has_alarm(ledger))
+    pay()
+    accept = [KEDGE, "accept-clocks", "0", "--cluster", ledger.folder / "cluster.toml"]
+    refusal = subprocess.run(accept, capture_output=True, text=True, check=False)
+    assert "set the wrong ones first" in refusal.stderr
+
+    set_clocks(3600)
+    eventually(lambda: (pay() - datetime.now(UTC)).total_seconds() > 1800)
+    set_clocks(0)
+    eventually(lambda: has_alarm(ledger))
+    assert pay() > datetime.now(UTC) and period() == closed
+    ask(ledger, "accept-clocks 0")
+    assert end < pay() < datetime.now(UTC) and period() == closed
+    assert not has_alarm(ledger)
