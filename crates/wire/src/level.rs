@@ -2,13 +2,20 @@
 
 use kedge_ledger::Level;
 
-use crate::{Gossip, Message};
+use crate::{Detour, Errand, Gossip, Message, Moving, ToShard};
 
 impl Message {
     /// The lowest level at which every peer can read it. A node's links check this on sending.
     pub fn level(&self) -> Level {
         match self {
             Self::Gossip(Gossip::Roster(evidence)) => evidence.roster.level().max(Level::STRICT),
+            Self::Shard(
+                ToShard::Moving(Moving::WantTime(_) | Moving::Time(..))
+                | ToShard::Detour(Detour {
+                    errand: Errand::Moving(Moving::WantTime(_) | Moving::Time(..)),
+                    ..
+                }),
+            ) => Level::VERSIONED,
             Self::Committee(_)
             | Self::CatchUp(_)
             | Self::Shard(_)

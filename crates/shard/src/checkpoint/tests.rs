@@ -55,6 +55,15 @@ fn a_checkpoint_that_leaves_out_staged_accounts_is_refused() {
 }
 
 #[test]
+fn a_time_comes_first_in_a_checkpoint_and_is_refused_unless_its_header_has_it() {
+    let (genesis, mut checkpoint) = checkpoint();
+    checkpoint.seal.time = Some(kedge_ledger::Timestamp(0x0102));
+    let bytes = encode(&checkpoint);
+    assert_eq!(bytes[..10], [8, 2, 1, 0, 0, 0, 0, 0, 0, 0]);
+    assert!(matches!(read(&genesis, &bytes), Err(CheckpointError::Seal)));
+}
+
+#[test]
 fn an_old_state_is_not_taken_for_the_one_at_a_later_position() {
     let (genesis, mut checkpoint) = checkpoint();
     checkpoint.seal.position.index.0 += 1000;

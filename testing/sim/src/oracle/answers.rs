@@ -152,6 +152,9 @@ impl Judge<'_> {
                 block > Some(self.question.final_height)
             }
             (Refusal::NotYet, Request::Query(query)) => match *query {
+                // A period waits for the log to close it.
+                Query::Statement { selection, .. } => selection.before.is_some(),
+                Query::FirstSince(_) => true,
                 Query::AccountsAt { height, .. }
                 | Query::SnapshotAt(height)
                 | Query::Map(Some(height))
