@@ -60,6 +60,15 @@ impl Client {
         Ok(Timestamp(own_time_us().saturating_add(behind_us).try_into().unwrap_or(0)))
     }
 
+    /// The ledger's time, counted on from when it was last known, if it ever was. It asks nobody.
+    pub fn presumed_time(&self) -> Option<Timestamp> {
+        let counted_on = |Skew { behind_us, found_at: (instant, own_us) }: Skew| {
+            own_us.saturating_add(behind_us).saturating_add(instant.elapsed().as_micros() as i64)
+        };
+        let time_us = self.access.network.skew.lock().map(counted_on)?;
+        Some(Timestamp(time_us.try_into().unwrap_or(0)))
+    }
+
     async fn compare_clocks(&self) -> i64 {
         let shards = || self.access.network.shards();
         let members =
