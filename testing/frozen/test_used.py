@@ -36,6 +36,8 @@ class TestTheTeller:
                 # It has another owner now, so its name must not be given to the first one again.
                 assert again["reason"] == "name_taken"
                 continue
+            if again.get("reason") in ("key_cancelled", "partly_returned"):
+                again = again["transfer"]
             assert list(differences(first | {"replayed": True}, again, str(sent["call"]))) == []
         assert changes(used, "teller") == []
 

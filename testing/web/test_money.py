@@ -135,7 +135,7 @@ def test_no_currency_is_paid_or_shown_as_another(bank: Bank) -> None:
         ("EUR", False),
     ]
     euros, more = bank.open(funds=100), bank.open()
-    assert summary(bank.pay(euros, more, 5)) == (402, "wrong_currency")
+    assert summary(bank.pay(euros, more, 5, currency="USD")) == (402, "wrong_currency")
     assert summary(bank.pay(euros, 1, 5, currency="EUR"))[1] in ("returned", "no_such_payee")
     sweep = {"from_": euros, "to": more, "currency": "EUR"}
     swept = bank.write("sweeps", "all", **sweep).json()

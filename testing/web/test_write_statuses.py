@@ -124,3 +124,15 @@ def test_a_compressed_body_is_refused_for_its_coding(teller: Teller, coding: str
         "POST", "/v1/transfers", headers | {"Content-Encoding": "identity"}, data=body
     )
     assert summary(plain) == (200, "credited")
+
+
+def test_a_payment_that_lacks_its_currency_leaves_its_key_for_the_mended_call(teller: Teller) -> None:
+    issuer = teller.call("GET", "/v1/currencies").json()["currencies"][1]["issuer"]
+    for name in ("ann", "ben"):
+        assert teller.call("POST", "/v1/accounts", json={"name": name, "currency": "EUR"}).ok
+    assert summary(teller.pay(issuer, "@ann", 9, currency="EUR")) == (200, "credited")
+    terms = {"from": "@ann", "to": "@ben"}
+    for line, body in [("POST transfers", terms | {"amount": "5"}), ("POST sweeps", terms)]:
+        assert summary(write(teller, line, line, **body)) == (400, "malformed")
+        assert summary(write(teller, line, line, **body, currency="EUR")) == (200, "credited")
+    assert summary(teller.pay("@ben", "@ann", 5, currency="USD")) == (402, "wrong_currency")

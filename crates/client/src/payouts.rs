@@ -17,7 +17,7 @@ use kedge_service::{
 use crate::{Client, Member, access::Errand, network::Committee};
 
 /// Nobody resends these keys, so there are no terms to compare.
-const NO_DIGEST: Digest = Digest([0; 8]);
+const NO_DIGEST: Digest = Digest::Short([0; 8]);
 
 /// The keys in `batch` that [`Client::pay_if_next`] made up. Those are payments by nonce all the same.
 pub fn payout_keys(batch: &Requests) -> impl Iterator<Item = ScopedKey> {

@@ -92,7 +92,7 @@ pub struct KeyReport {
 }
 
 /// What one member knows of one key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum KeyStatus {
     /// The key was used on this shard.
     Used(KeyUse),
@@ -134,14 +134,13 @@ pub struct Ran {
 }
 
 /// What came of one request in a batch.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fate {
     /// The request was done or declined.
     Used {
         /// What a lookup of its key finds from now on.
         row: KeyUse,
         /// Its payments after the first.
-        #[borsh(deserialize_with = "at_most::<MAX_STEPS, _>")]
         later: Vec<Debit>,
         /// What it did, if it was done and has any step that is no plain payment.
         effects: Option<Box<Effects>>,

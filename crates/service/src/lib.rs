@@ -17,6 +17,7 @@ mod cursor;
 mod deed;
 mod events;
 mod failure;
+mod key_bytes;
 mod key_rows;
 mod keys;
 mod outlook;

@@ -210,6 +210,9 @@ pub enum Failure {
     /// Another request has used a write's second key. Only a procedure is told this.
     #[error("another request came first")]
     Overtaken,
+    /// A call named no currency, and its payer does not hold the first.
+    #[error("the payer does not hold the ledger's first currency, so give `currency`")]
+    CurrencyNeeded,
     /// The dealer of an exchange, or the lender of an overdraft, cannot pay its part.
     #[error("account {0} is short of that currency, frozen or closed, so it cannot pay its part")]
     CannotFund(AccountId),

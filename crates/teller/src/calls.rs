@@ -8,9 +8,8 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Answer, Content, Failure, Time, WaitFor,
-    fingerprint::Fingerprint,
+    debits::Debits,
     follow::Used,
-    likeness::Lookalike,
     limits::{
         Limit, MAX_OPEN, MAX_PAYER_BACKLOG, MAX_READS, MAX_SHARD_BACKLOG, METADATA_UNIT_BYTES,
     },
@@ -36,8 +35,6 @@ pub(crate) struct ItemId {
 #[derive(Debug)]
 pub(crate) struct Item {
     pub(crate) work: Work,
-    /// It becomes the second key only when the request is signed.
-    pub(crate) fingerprint: Option<Fingerprint>,
     pub(crate) wait_for: WaitFor,
     /// The shard that it was admitted for.
     pub(crate) shard: ShardId,
@@ -55,7 +52,7 @@ pub(crate) struct Item {
     pub(crate) retries: u8,
     /// How many batches with it may have been executed.
     pub(crate) in_doubt: u32,
-    pub(crate) lookalike: Option<Box<Lookalike>>,
+    pub(crate) debits: Option<Box<Debits>>,
     /// Whether one member has said that its key's request is another.
     pub(crate) needs_witness: bool,
     pub(crate) used: Option<Used>,
@@ -149,15 +146,11 @@ impl Calls {
     pub(crate) fn add(
         &mut self,
         call: CallId,
-        mut work: Work,
+        work: Work,
         wait_for: WaitFor,
         shard: ShardId,
         is_read: bool,
     ) -> (ItemId, Result<(), Limit>) {
-        let mut fingerprint = None;
-        if let (Work::Write(request), None) = (&mut work, self.open[&call].parent) {
-            fingerprint = Fingerprint::of(request).inspect(|_| request.second_key = None);
-        }
         let request = work.request();
         let weight = request.map_or(1, weight_of);
         self.weight += weight;
@@ -177,7 +170,6 @@ impl Calls {
             is_in_backlog: request.is_some(),
             is_read,
             work,
-            fingerprint,
             shard,
             clearance: None,
             earlier: None,
@@ -187,7 +179,7 @@ impl Calls {
             asking: 0,
             retries: 0,
             in_doubt: 0,
-            lookalike: None,
+            debits: None,
             needs_witness: false,
             used: None,
             end: None,

@@ -5,8 +5,8 @@ use kedge_service::{Deed, Effects, Hold};
 
 use crate::{
     Kind,
-    fingerprint::Fingerprint,
     kind::{claimed_leg, refund_position},
+    remarks::NotedNames,
     task::legs_of,
 };
 
@@ -21,8 +21,8 @@ pub struct Content {
     pub is_refund_unknown: bool,
     /// A plain transfer has none.
     detail: Option<Box<Detail>>,
-    /// It has one only if it was read from its block.
-    pub(crate) fingerprint: Option<Box<Fingerprint>>,
+    /// It has them only if it was read from its block.
+    pub(crate) names: Option<Box<NotedNames>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,15 +45,15 @@ impl PartialEq for Content {
 
 impl Content {
     pub(crate) fn plain(steps: Steps, metadata: Vec<u8>) -> Self {
-        Self { steps, metadata, is_refund_unknown: false, detail: None, fingerprint: None }
+        Self { steps, metadata, is_refund_unknown: false, detail: None, names: None }
     }
 
     /// Also gives the records of its legs.
     pub(crate) fn of(request: KeyedRequest, effects: Effects) -> (Self, Vec<Record>) {
-        let fingerprint = Fingerprint::of(&request).map(Box::new);
+        let names = NotedNames::of(&request).map(Box::new);
         let Some(kind) = Kind::of(&request) else {
             let plain = Self::plain(request.steps, request.metadata);
-            return (Self { fingerprint, ..plain }, effects.records);
+            return (Self { names, ..plain }, effects.records);
         };
         let refund_of = claimed_leg(&request).zip(request.second_key.map(refund_position));
         let KeyedRequest { mut steps, metadata, .. } = request;
@@ -70,7 +70,7 @@ impl Content {
         let kind = if kind == Kind::Capture && !is_about_a_hold { Kind::Update } else { kind };
         let detail = Detail { kind, refund_of, is_about_a_hold, effects };
         let detail = Some(Box::new(detail));
-        (Self { detail, fingerprint, ..Self::plain(steps, metadata) }, payments)
+        (Self { detail, names, ..Self::plain(steps, metadata) }, payments)
     }
 
     /// The call that it came from, unless that was a plain transfer.

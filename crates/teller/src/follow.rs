@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    Debit, Height, KeyUse, KeyedRequest, Leg, OrderId, Outcome, Place, Record, ScopedKey, Seen,
-    ShardId, Step, Ticket,
+    CallKind, Debit, Height, KeyUse, KeyedRequest, Leg, OrderId, Outcome, Place, Record, ScopedKey,
+    Seen, ShardId, Step, Ticket,
 };
 use kedge_service::{Arrival, BulkReply, Effects, Executed, Mark, Recorded, Reply};
 use smallvec::SmallVec;
@@ -17,22 +17,13 @@ use crate::{
     TransferId, WaitFor,
     calls::{End, Item, ItemId},
     inquiry::{Entry, Topic},
-    likeness::Lookalike,
+    kind::are_alike,
     task::{Work, legs_of},
     teller::Purpose,
 };
 
-/// The outcome of a request with no steps.
-pub(crate) const CANCELLED: Outcome = Outcome::Done { records: 0 };
-
-/// Whether `row` looks like that of one plain payment, or of none. It tells all only of those.
-pub(crate) fn is_told_by(row: KeyUse) -> bool {
-    Kind::marked_in(row.digest).is_none()
-        && match row.outcome {
-            Outcome::Done { records } => records == u8::from(row.first.is_some()),
-            Outcome::Declined { .. } => true,
-        }
-}
+/// The outcome of a request with no steps, and of some others.
+const NO_RECORDS: Outcome = Outcome::Done { records: 0 };
 
 /// What is known of a request that has been executed.
 #[derive(Debug)]
@@ -84,35 +75,42 @@ pub(crate) struct Unfinal {
 }
 
 impl Teller {
-    /// A lookup has found the key used.
-    pub(crate) fn handle_used_key(&mut self, id: ItemId, found: Lookalike) {
-        let later = found.later_debits();
-        let Lookalike { is_odd, seen: Seen { shard, rebuilds, .. }, row, is_final, .. } = found;
+    /// A lookup has found the key used. Its row is enough for a cancellation, and for a single payment
+    /// or a decline, if its digest is a full one. Anything else waits for the request in its block.
+    pub(crate) fn handle_used_key(&mut self, id: ItemId, seen: Seen, row: KeyUse, is_final: bool) {
         let Some(item) = self.calls.get(id) else { return };
-        let is_told_by_row = is_told_by(row) && !is_odd;
-        let lacks_content = match &item.work {
-            _ if row.outcome == CANCELLED && is_told_by_row => false,
-            Work::Write(request) if request.steps.is_empty() => true,
-            Work::Write(KeyedRequest { digest, .. }) | Work::Replay { digest, .. }
-                if *digest != row.digest =>
-            {
-                return self.calls.fail(id, Failure::KeyReused);
-            }
-            work => !matches!(work, Work::Write(_) | Work::ReadKey { with_content: false, .. }),
-        };
-        let key = item.work.key().expect("its key was looked up");
-        let has_legs = is_told_by_row || (later.is_some() && !is_odd);
-        let (replayed, is_whole) = (item.work.is_write(), has_legs && !lacks_content);
-        item.used = Some(Used {
-            is_final,
-            rebuilds,
-            replayed,
-            is_whole,
-            ..Used::new(key, shard, row, &later.unwrap_or_default())
-        });
+        let kind = row.digest.kind();
+        let may_be_cancelled =
+            row.outcome == NO_RECORDS && matches!(kind, None | Some(CallKind::Cancellation));
+        if !may_be_cancelled && item.work.digest().is_some_and(|it| !are_alike(it, row.digest)) {
+            return self.calls.fail(id, Failure::KeyReused);
+        }
+        let own_legs = item.work.request().map(|it| it.steps.len()).filter(|&legs| legs > 0);
+        let is_brief = matches!(item.work, Work::ReadKey { with_content: false, .. });
+        let is_payment = kind == Some(CallKind::Payment) && (own_legs.is_some() || is_brief);
+        let is_split = matches!(row.outcome, Outcome::Done { records: 2.. });
+        let is_whole = (is_payment && !is_split) || (may_be_cancelled && kind.is_some());
+
+        let (key, replayed) = (item.work.key().expect("it was looked up"), item.work.is_write());
+        let used = Used::new(key, seen.shard, row, &[]);
+        item.used = Some(Used { is_final, rebuilds: seen.rebuilds, replayed, is_whole, ..used });
         self.counters.add(Event::Replays, replayed.into());
         self.calls.leave_backlog(id);
-        if is_whole { self.catch_up(id) } else { self.enqueue(Topic::Content, id.into()) }
+        if is_whole {
+            return self.catch_up(id);
+        }
+        if let Some(legs) = own_legs.filter(|_| is_payment) {
+            self.fall_back_on_debits(id, row, legs);
+        }
+        self.enqueue(Topic::Content, id.into());
+    }
+
+    /// Takes the debits of all of a resent split's legs, in place of its block.
+    pub(crate) fn handle_debits(&mut self, id: ItemId, debits: &[Debit]) {
+        let Some(Item { used: Some(used), .. }) = self.calls.get(id) else { return };
+        used.legs = debits.iter().map(|it| Whereabouts::leaving(used.shard, it)).collect();
+        used.is_whole = true;
+        self.catch_up(id);
     }
 
     /// This teller's batch has used the key. It is `replayed` if another teller had sent the very same.
@@ -364,6 +362,11 @@ impl Item {
 }
 
 impl Whereabouts {
+    fn leaving(source: ShardId, debit: &Debit) -> Self {
+        let ticket = |(destination, sequence)| Ticket { source, destination, sequence };
+        debit.sent.map_or(Self::Credited, |sent| Self::Sent(ticket(sent), None))
+    }
+
     fn after(record: &Record) -> Self {
         record.departure().map_or(Self::Credited, |(ticket, _)| Self::Sent(ticket, None))
     }
@@ -371,12 +374,6 @@ impl Whereabouts {
 
 impl Used {
     fn new(key: ScopedKey, shard: ShardId, row: KeyUse, later: &[Debit]) -> Self {
-        let whereabouts = |debit: &Debit| match debit.sent {
-            Some((destination, sequence)) => {
-                Whereabouts::Sent(Ticket { source: shard, destination, sequence }, None)
-            }
-            None => Whereabouts::Credited,
-        };
         let first = row.first.map(|debit| OrderId { payer: key.scope, nonce: debit.nonce });
         Self {
             id: first.map_or(TransferId::Key(key), TransferId::Nonce),
@@ -388,7 +385,7 @@ impl Used {
             rebuilds: 0,
             replayed: false,
             is_whole: true,
-            legs: row.first.iter().chain(later).map(whereabouts).collect(),
+            legs: row.first.iter().chain(later).map(|it| Whereabouts::leaving(shard, it)).collect(),
             content: None,
         }
     }

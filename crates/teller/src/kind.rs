@@ -1,20 +1,20 @@
 //! Telling the calls apart by what the ledger keeps of them: their digests, keys and steps.
 
 use borsh::BorshSerialize;
-use kedge_ledger::{Digest, Key, KeyedRequest, Leg, Nonce, OrderId, Record, Step};
+use kedge_ledger::{CallKind, Digest, Key, KeyedRequest, Leg, Nonce, OrderId, Record, Step};
 use kedge_service::refund_claim;
 use strum::VariantArray;
 
 use crate::fingerprint::Fingerprint;
 
-/// The first twelve bits of a digest that has its [`Kind`] in the next four.
+/// The first twelve bits of a short digest that has its [`Kind`] in the next four.
 const MARK: u16 = 0xfff0;
 /// The first byte of a refund's second key.
 const REFUND_TAG: u8 = 0xf1;
 
 /// The call that a request came from, unless that was a plain transfer or a cancellation.
 ///
-/// Digests hold these numbers, so they must never change.
+/// Short digests hold these numbers, so they must never change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub enum Kind {
@@ -35,30 +35,44 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// The digest of what a caller asked for. A key's row has its digest but not its steps, so this
-    /// is what tells a status check that the row alone would mislead.
+    /// The digest of what a caller asked for.
     ///
     /// A retry may reach a teller of another version, so what each call covers must never change.
     pub(crate) fn digest(self, content: &impl BorshSerialize) -> Digest {
-        let mut digest = Digest::of(&encode(content));
-        digest.0[..2].copy_from_slice(&(MARK | self as u16).to_be_bytes());
-        digest
+        Digest::of_call(self.of_call(), &encode(content))
     }
 
-    /// A plain transfer's digest can also have a mark, by chance.
-    pub(crate) fn marked_in(Digest([high, low, ..]): Digest) -> Option<Self> {
-        let head = u16::from_be_bytes([high, low]);
-        Self::VARIANTS.iter().copied().find(|&kind| head == MARK | kind as u16)
+    /// The kind that a digest claims. A plain transfer's short digest can also have a mark, by chance.
+    pub(crate) fn marked_in(digest: Digest) -> Option<Self> {
+        Self::VARIANTS.iter().copied().find(|&kind| match digest {
+            Digest::Short([high, low, ..]) => [high, low] == kind.mark(),
+            Digest::Full(claimed, _) => claimed == kind.of_call(),
+        })
     }
 
-    /// Any signer can mark its digest, so a mark counts only if the steps are that call's.
+    /// Any signer can claim a kind, so that counts only if the steps are that call's.
     pub(crate) fn of(request: &KeyedRequest) -> Option<Self> {
-        let is_plain = |step: &Step| matches!(step, Step::Pay(it) if it.payer == request.id.scope);
         let has_one_key = request.second_key.is_none() || Fingerprint::of(request).is_some();
-        if has_one_key && request.steps.iter().all(is_plain) {
+        if has_one_key && request.only_pays_from_scope() {
             return None;
         }
         Some(Self::marked_in(request.digest).filter(|it| it.fits(request)).unwrap_or(Self::Update))
+    }
+
+    fn of_call(self) -> CallKind {
+        match self {
+            Self::Sweep => CallKind::Sweep,
+            Self::Exchange => CallKind::Exchange,
+            Self::Refund => CallKind::Refund,
+            Self::Hold => CallKind::Hold,
+            Self::Capture => CallKind::Capture,
+            Self::Release => CallKind::Release,
+            Self::Update => CallKind::Update,
+        }
+    }
+
+    fn mark(self) -> [u8; 2] {
+        (MARK | self as u16).to_be_bytes()
     }
 
     fn fits(self, request: &KeyedRequest) -> bool {
@@ -82,6 +96,23 @@ impl Kind {
     pub(crate) fn pays(self) -> bool {
         matches!(self, Self::Sweep | Self::Exchange | Self::Refund | Self::Capture)
     }
+}
+
+/// The short digest that the same call has.
+pub(crate) fn shortened(digest: Digest) -> [u8; 8] {
+    let mut bytes = match digest {
+        Digest::Short(bytes) => return bytes,
+        Digest::Full(_, hash) => *hash.first_chunk().expect("it is longer"),
+    };
+    if let Some(kind) = Kind::marked_in(digest) {
+        bytes[..2].copy_from_slice(&kind.mark());
+    }
+    bytes
+}
+
+/// Whether two digests can be those of one call.
+pub(crate) fn are_alike(one: Digest, other: Digest) -> bool {
+    if one.is_full() && other.is_full() { one == other } else { shortened(one) == shortened(other) }
 }
 
 /// A key that every teller makes alike. No caller's key has a control character, so none is the same.

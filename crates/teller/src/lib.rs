@@ -8,8 +8,8 @@
 //! | Module | Step |
 //! |---|---|
 //! | `calls` | It is admitted, within the [`limits`]. |
-//! | `lookup` | Two members of the payer's shard, and of each earlier home, must agree that its key is unused. |
-//! | `submit` | It is signed in a batch, with the height that both had searched, and sent on a lane. |
+//! | `lookup` | Three members of the payer's shard, and of each earlier home, must agree that its key is unused. |
+//! | `submit` | It is signed in a batch, with the height that all had searched, and sent on a lane. |
 //! | `follow` | Its block becomes final, and its receipts arrive. |
 //!
 //! Members skip a request whose key was used after the signed height. So whatever becomes of one
@@ -24,6 +24,7 @@ mod calls;
 mod catalog;
 mod congestion;
 mod content;
+mod debits;
 mod fingerprint;
 mod follow;
 mod inquiry;
@@ -36,6 +37,7 @@ mod lookup;
 mod marked;
 mod procedure;
 mod queue;
+mod remarks;
 mod submit;
 mod task;
 mod teller;

@@ -1,23 +1,23 @@
-//! Telling a resend from another request that has the same digest.
+//! Holding a resend against the request in its key's block.
 //!
-//! A digest is so short that a caller can find two requests with one. So a replay is also held against
-//! the request in the block, and against its [`Fingerprint`] for the terms that no step shows.
-//! While the block cannot be read, a transfer is held against its debits, which members have in their indexes.
+//! A row with the full digest of a payment needs none of this. But any other kind of digest is only its
+//! signer's word, and a short one is so short that a caller can find two calls that have it. The steps
+//! then decide, and with a short digest the [`Fingerprint`] does for the terms that no step shows.
 
 use std::{sync::Arc, time::Duration};
 
 use kedge_ledger::{
-    AccountId, Amount, Debit, Digest, Key, KeyUse, KeyedRequest, Leg, Nonce, Order, OrderId,
-    Outcome, Place, Reference, Seen, Step, Timestamp,
+    AccountId, Amount, Digest, Key, KeyedRequest, Leg, OrderId, Reference, Spelling, Step,
+    Timestamp,
 };
-use kedge_service::{Executed, Recorded};
+use kedge_service::Executed;
 
 use crate::{
-    Capture, Change, Failure, Keyed, Kind, Teller,
-    calls::{Item, ItemId},
+    Capture, Change, Failure, Keyed, Teller,
+    calls::ItemId,
     fingerprint::Fingerprint,
-    follow::{CANCELLED, is_told_by},
-    inquiry::{Entry, Topic},
+    inquiry::Topic,
+    kind::are_alike,
     refunded_leg,
     task::{Work, legs_of},
 };
@@ -30,22 +30,9 @@ const MAX_DELAY_S: u64 = 60;
 pub(crate) struct Likeness {
     /// The caller's. The writes that a procedure makes under keys of its own are not judged.
     pub(crate) key: Key,
+    pub(crate) spelling: Option<Spelling>,
     pub(crate) fingerprint: Option<Fingerprint>,
     fits: Arc<dyn Fn(&Executed) -> bool + Send + Sync>,
-}
-
-/// A key's use that has a write's digest or looks plain, while its request is being read.
-#[derive(Debug)]
-pub(crate) struct Lookalike {
-    /// Whether its block has shown that it is neither a plain payment nor a cancellation.
-    pub(crate) is_odd: bool,
-    /// How many of its debits are being read in place of its block.
-    pub(crate) unread_legs: u8,
-    /// Those that have been read and are the resend's own, by leg.
-    pub(crate) debits: Vec<Option<Debit>>,
-    pub(crate) seen: Seen,
-    pub(crate) row: KeyUse,
-    pub(crate) is_final: bool,
 }
 
 impl Likeness {
@@ -62,8 +49,10 @@ impl Likeness {
             let left_s = Duration::from_micros(expires.0.saturating_sub(time.0)).as_secs();
             let mut fitting_s = left_s.saturating_sub(MAX_DELAY_S)..=left_s + MAX_DELAY_S;
             (held, request.deadline) == (leg, deadline)
-                && (fitting_s.contains(&lifetime.as_secs())
-                    || fitting_s.all(|it| digest_with(Duration::from_secs(it)) != request.digest))
+                && (request.digest.is_full()
+                    || fitting_s.contains(&lifetime.as_secs())
+                    || !fitting_s
+                        .any(|it| are_alike(digest_with(Duration::from_secs(it)), request.digest)))
         })
         .with_terms(keyed, &(leg, lifetime.as_micros()))
     }
@@ -148,7 +137,7 @@ impl Likeness {
     ) -> Self {
         let (key, metadata) = (keyed.key, keyed.metadata.clone());
         let fits = Arc::new(move |it: &Executed| it.request.metadata == metadata && fits(it));
-        Self { key, fingerprint: None, fits }
+        Self { key, spelling: None, fingerprint: None, fits }
     }
 
     fn with_terms(self, keyed: &Keyed, terms: &impl borsh::BorshSerialize) -> Self {
@@ -163,112 +152,17 @@ impl Likeness {
     }
 }
 
-impl Item {
-    /// The id of a leg of the payment that has used this task's key.
-    pub(crate) fn lookalike_leg(&self, leg: u8) -> Option<OrderId> {
-        let first = self.lookalike.as_ref()?.row.first?.nonce;
-        let nonce = Nonce(first.0.saturating_add(leg.into()));
-        Some(OrderId { payer: self.work.key()?.scope, nonce })
-    }
-
-    /// Whether `debit` pays what this task's `leg` asks for, if it is the record at that position of
-    /// the key's request.
-    fn agrees_with(&self, leg: u8, debit: &Recorded) -> Option<bool> {
-        let (found, ours) = (self.lookalike.as_ref()?, self.work.request()?);
-        let (Step::Pay(asked), Order::Pay(paid)) =
-            (ours.steps.get(usize::from(leg))?, debit.record.order()?)
-        else {
-            return None;
-        };
-        let (end, legs_left) = (found.row.place, ours.steps.len() as u32 - u32::from(leg));
-        let place = Place { index: end.index.checked_sub(legs_left)?, ..end };
-        (debit.place == place).then_some(
-            (asked.payee, asked.amount, asked.reference)
-                == (paid.payee, paid.amount, paid.reference),
-        )
-    }
-}
-
-impl Lookalike {
-    pub(crate) fn new(seen: Seen, row: KeyUse, is_final: bool) -> Self {
-        Self { is_odd: false, unread_legs: 0, debits: Vec::new(), seen, row, is_final }
-    }
-
-    /// The debits of a resend's legs after the first, if all have been read.
-    pub(crate) fn later_debits(&self) -> Option<Vec<Debit>> {
-        let all: Vec<Debit> = self.debits.iter().copied().collect::<Option<_>>()?;
-        Some(all.get(1..)?.to_vec())
-    }
-}
-
 impl Teller {
-    /// Goes on with a key that is used. The other kinds of write have their request read anyway.
-    pub(crate) fn handle_lookalike(&mut self, id: ItemId, found: Lookalike) {
-        let Some(item) = self.calls.get(id) else { return };
-        let is_plain_replay = item.work.request().is_some_and(|it| {
-            it.digest == found.row.digest && !it.steps.is_empty() && Kind::of(it).is_none()
-        });
-        // Only tellers mark their digests, so the row of an owner's own request can mislead.
-        let goes_by_row = matches!(item.work, Work::ReadKey { with_content, .. } if !with_content || found.row.outcome == CANCELLED);
-        let is_doubtful = is_plain_replay || (goes_by_row && is_told_by(found.row));
-        item.lookalike = Some(Box::new(found));
-        if is_doubtful && self.calls.parent_of(id).is_none() {
-            self.limit_comparison(Topic::Likeness, id);
-            return self.enqueue(Topic::Likeness, id.into());
-        }
-        self.accept_lookalike(id);
-    }
-
-    /// Goes on without the key's block. A request that left no record for each leg has only its digest.
-    pub(crate) fn compare_debits(&mut self, id: ItemId) {
-        let Some(item) = self.calls.get(id) else { return };
-        let Some(found) = item.lookalike.as_mut().filter(|it| it.unread_legs == 0) else { return };
-        let legs = item.work.request().map_or(0, |it| it.steps.len() as u8);
-        let has_debits =
-            found.row.first.is_some() && found.row.outcome == Outcome::Done { records: legs };
-        if legs == 0 || !has_debits {
-            return self.accept_lookalike(id);
-        }
-        (found.unread_legs, found.debits) = (legs, vec![None; legs.into()]);
-        self.limit_comparison(Topic::Debit, id);
-        (0..legs).for_each(|leg| self.enqueue(Topic::Debit, Entry { item: id, leg }));
-    }
-
-    /// Takes two members' word for a leg's `debit`, or goes on without it.
-    pub(crate) fn handle_debit(&mut self, Entry { item: id, leg }: Entry, debit: Option<Recorded>) {
-        let Some(item) = self.calls.get(id).filter(|it| it.awaits(Topic::Debit)) else { return };
-        let agrees = debit.and_then(|it| item.agrees_with(leg, &it));
-        if agrees == Some(false) {
-            return self.calls.fail(id, Failure::KeyReused);
-        }
-        let found = item.lookalike.as_mut().expect("it awaits debits");
-        found.debits[usize::from(leg)] = agrees.and(debit).and_then(|it| Debit::of(&it.record));
-        found.unread_legs -= 1;
-        if found.unread_legs == 0 {
-            self.accept_lookalike(id);
-        }
-    }
-
-    /// Takes the digest's word. A resend needs no block, since that may be in a store that is down.
-    pub(crate) fn accept_lookalike(&mut self, id: ItemId) {
-        if let Some(found) = self.calls.get(id).and_then(|item| item.lookalike.take()) {
-            self.handle_used_key(id, *found);
-        }
-    }
-
     /// Tells whether a task can go on with what was `executed`. If that is another request, the task
     /// is refused, once the answer `has_witness`.
     pub(crate) fn check_likeness(
         &mut self,
-        (topic, has_witness): (Topic, bool),
+        has_witness: bool,
         id: ItemId,
         executed: Option<&Executed>,
     ) -> bool {
-        if !self.calls.get(id).is_some_and(|item| item.awaits(topic)) {
+        if !self.calls.get(id).is_some_and(|item| item.awaits(Topic::Content)) {
             return false;
-        }
-        if let Some(found) = self.calls.get(id).and_then(|item| item.lookalike.as_mut()) {
-            found.is_odd = executed.is_some_and(|it| Kind::of(&it.request).is_some());
         }
         if executed.is_none_or(|it| self.can_have_signed(id, it)) {
             return true;
@@ -277,7 +171,7 @@ impl Teller {
             self.calls.fail(id, Failure::KeyReused);
         } else if let Some(item) = self.calls.get(id) {
             item.needs_witness = true;
-            self.enqueue(topic, id.into());
+            self.enqueue(Topic::Content, id.into());
         }
         false
     }
@@ -293,16 +187,16 @@ impl Teller {
     fn can_have_signed(&mut self, id: ItemId, executed: &Executed) -> bool {
         let (parent, theirs) = (self.calls.parent_of(id), &executed.request);
         let likeness = self.likeness_for(id);
-        match self.calls.get(id).map(|item| &item.work) {
-            Some(Work::Write(ours)) if ours.digest == theirs.digest && parent.is_none() => {
-                (ours.deadline, &ours.metadata, &ours.steps)
-                    == (theirs.deadline, &theirs.metadata, &theirs.steps)
+        let Some(work) = self.calls.get(id).map(|item| &item.work) else { return true };
+        let Some(digest) = work.digest().filter(|_| !theirs.steps.is_empty()) else { return true };
+        are_alike(digest, theirs.digest)
+            && match work.request().filter(|_| parent.is_none()) {
+                Some(ours) => {
+                    (ours.deadline, &ours.metadata, &ours.steps)
+                        == (theirs.deadline, &theirs.metadata, &theirs.steps)
+                }
+                None => likeness.is_none_or(|it| it.admits(executed)),
             }
-            Some(Work::Write(KeyedRequest { digest, .. }) | Work::Replay { digest, .. }) => {
-                *digest != theirs.digest || likeness.is_none_or(|it| it.admits(executed))
-            }
-            _ => true,
-        }
     }
 }
 

@@ -13,7 +13,6 @@ use crate::{
     Event, Failure, Teller, Time,
     calls::ItemId,
     inquiry::{Entry, Topic, repeated},
-    likeness::Lookalike,
     task::Work,
 };
 
@@ -93,7 +92,7 @@ impl Teller {
             KeyStatus::Used(_) if is_second => self.calls.fail(id, Failure::Overtaken),
             KeyStatus::Used(row) => {
                 let is_final = row.place.height <= final_height;
-                self.handle_lookalike(id, Lookalike::new(seen, row, is_final));
+                self.handle_used_key(id, seen, row, is_final);
             }
             KeyStatus::Unused { epoch, earlier } => {
                 if topic == Topic::Lookup {

@@ -149,16 +149,16 @@ impl Teller {
         let (mut draft, mut weight, mut bytes) = (Draft::default(), 1, ENVELOPE_BYTES);
         draft.requests.reserve(queue.len().min(MAX_BATCH));
         while let Some(id) = queue.pop_front() {
-            let fingerprint = self.fingerprint_for(id);
-            let Some(item) = self.calls.get(id) else { continue };
-            let request = item.work.request().expect("only writes are posted");
+            let (Some(request), Some(item)) = (self.request_to_sign(id), self.calls.get(id)) else {
+                continue;
+            };
             let clearance = item.clearance.expect("only cleared writes are posted");
             if clearance.at + CLEARANCE_LIFETIME < self.now {
                 self.enqueue(Topic::Lookup, id.into());
                 continue;
             }
             weight += request.weight() as u64;
-            bytes += encoded_length(request) + fingerprint.map_or(0, |it| encoded_length(&it));
+            bytes += encoded_length(&request);
             let seen = draft.seen.unwrap_or(clearance.seen);
             let fits = weight <= most_weight && bytes <= most_bytes;
             if !draft.items.is_empty() && (!fits || seen.rebuilds != clearance.seen.rebuilds) {
@@ -166,8 +166,7 @@ impl Teller {
                 break;
             }
             draft.seen = Some(Seen { height: seen.height.min(clearance.seen.height), ..seen });
-            let (epoch, second_key) = (clearance.epoch, request.second_key.or(fingerprint));
-            draft.requests.push(KeyedRequest { second_key, epoch, ..request.clone() });
+            draft.requests.push(KeyedRequest { epoch: clearance.epoch, ..request });
             draft.items.push(id);
             item.in_doubt += 1;
         }
@@ -290,6 +289,7 @@ impl Teller {
             Unused::NotAllowed(account) if is_update => Failure::NotAllowed(account),
             Unused::NotAllowed(account) => Failure::NotOwner(account),
             Unused::OtherBucket(account) => Failure::NotAllowed(account),
+            Unused::OtherCurrency => Failure::CurrencyNeeded,
             Unused::ZeroAmount => Failure::Refused(Refusal::ZeroAmount),
         };
         self.calls.fail(id, failure);

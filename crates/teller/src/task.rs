@@ -241,13 +241,8 @@ impl Task {
         Self(Work::ReadAccount(account.into()))
     }
 
-    /// A retry may reach a teller of another version, so what the digest covers must never change.
     fn write(id: ScopedKey, steps: Steps, deadline: Option<Timestamp>, metadata: Vec<u8>) -> Self {
-        let mut content = Vec::with_capacity(64 + metadata.len());
-        borsh::to_writer(&mut content, &(&steps[..], deadline, &metadata))
-            .expect("writing to memory cannot fail");
-        let request = KeyedRequest::new(id, Digest::of(&content), steps);
-        Self(Work::Write(KeyedRequest { deadline, metadata, ..request }))
+        Self(Work::Write(KeyedRequest::payment(id, steps, deadline, metadata)))
     }
 }
 
@@ -303,6 +298,15 @@ impl Work {
                 | Self::ReadKey { is_for_write: true, .. }
                 | Self::Run(Procedure { is_write: true, .. })
         )
+    }
+
+    /// The digest that its key's request must have. A cancellation takes any outcome.
+    pub(crate) fn digest(&self) -> Option<Digest> {
+        match self {
+            Self::Write(request) if !request.steps.is_empty() => Some(request.digest),
+            Self::Replay { digest, .. } => Some(*digest),
+            _ => None,
+        }
     }
 
     pub(crate) fn request(&self) -> Option<&KeyedRequest> {

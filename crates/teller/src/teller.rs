@@ -185,10 +185,10 @@ impl Teller {
             refuses_keys: genesis.is_restored() && !accepts_restore,
             old_keys: None,
             calls: Calls::new(TransferId::mark_on(&genesis)),
+            level: genesis.level(),
             genesis,
             homes: map.lines().map(|(_, home)| home.shard).collect(),
             shard_count: map.shards(),
-            level: Level::BASE,
             shards: BTreeMap::new(),
             procedures: FxHashMap::default(),
             inquiries: Inquiries::default(),
@@ -268,7 +268,7 @@ impl Teller {
         self.shard_count = self.shard_count.max(count);
     }
 
-    /// Notes the ledger's level, which says what the shards do about a till that is short.
+    /// Notes the ledger's level, which says what its requests may have.
     pub fn handle_level(&mut self, level: Level) {
         self.level = self.level.max(level);
     }
@@ -391,7 +391,6 @@ impl Teller {
     /// Answers a task with whatever is known of it.
     pub(crate) fn expire(&mut self, id: ItemId) {
         self.hurry(id);
-        self.accept_lookalike(id);
         let Some(item) = self.calls.get(id) else { return };
         let obstacle = self.shards.get(&item.shard).and_then(|view| view.obstacle);
         let end = match &item.used {

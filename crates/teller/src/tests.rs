@@ -7,6 +7,7 @@ mod reach;
 mod rebuilds;
 mod refunds;
 mod resends;
+mod rows;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -48,7 +49,8 @@ impl Rig {
     fn on(genesis: Genesis, accepts_restore: bool) -> Self {
         let keyring = Custodian { key: SecretKey::from_seed([1; 32]), lanes: 1000..1100 }.into();
         let (map, genesis) = (genesis.map(), Arc::new(genesis));
-        let teller = Teller::new(Setup { genesis, map, keyring, accepts_restore, seed: 1 });
+        let mut teller = Teller::new(Setup { genesis, map, keyring, accepts_restore, seed: 1 });
+        teller.handle_level(Level::highest());
         let (now, sent, relays, questions, delayed, answers) = Default::default();
         let (delay_ms, timeout) = (|_, _: &Request| 0, Duration::from_secs(2));
         Self { teller, now, sent, relays, questions, delay_ms, delayed, timeout, answers }
@@ -181,7 +183,9 @@ fn a_retry_has_the_digest_that_earlier_versions_gave_it() {
     })
     .unwrap();
     assert_eq!(hex::encode(key.0), "65f6ba6abde01e9ca8a1a0944a2b2f65");
-    assert_eq!(hex::encode(task.0.request().unwrap().digest.0), "15dfab23e4fdfd89");
+    let digest = task.0.request().unwrap().digest;
+    assert_eq!(hex::encode(crate::kind::shortened(digest)), "15dfab23e4fdfd89");
+    assert_eq!(format!("{digest:?}"), "Payment 15dfab23e4fdfd89c0c974d926bf0d47");
 }
 
 #[test]

@@ -53,8 +53,8 @@ fn longest_operation() -> u64 {
     let (id, owner, transfer) = (account(0), PublicKey([0; 32]), transfer(0, 0, 0, 1));
     let ticket = Ticket { source: shard(0), destination: shard(0), sequence: Sequence(0) };
     let (key, outcome) = (key(0, ""), Outcome::Declined { step: 0, why: Decline::Expired });
-    let requested =
-        Requested { id: key, second_key: Some(key.key), digest: Digest([0; 8]), outcome };
+    let digest = Digest::of_call(kedge_ledger::CallKind::Refund, &[]);
+    let requested = Requested { id: key, second_key: Some(key.key), digest, outcome };
     let change = |prior| {
         let after = Standing::default();
         encoded_length(&Change { id, before: Some(after), after, prior })

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_ledger::{
-    Block, Clause, Digest, Key, Loss, Outcome, Place, Record, Requested,
+    Block, CallKind, Clause, Digest, Key, Loss, Outcome, Place, Record, Requested,
     testing::{Setup, account, shard, transfer},
 };
 use kedge_shard::AnchoredBlock;
@@ -42,7 +42,7 @@ fn keyed_at(settings: &Settings, time_of: fn(u64) -> Timestamp) -> (Kind, Memory
         block.records.push(Record::Requested(Requested {
             id: key(0, nonce % (BLOCKS - 1) + 1),
             second_key: None,
-            digest: Digest::of(&nonce.to_le_bytes()),
+            digest: digest_at(nonce),
             outcome: Outcome::Done { records: 1 },
         }));
         let anchor = ledger.anchor_one(block.header).into();
@@ -55,6 +55,14 @@ fn keyed_at(settings: &Settings, time_of: fn(u64) -> Timestamp) -> (Kind, Memory
     (kind, disk, history)
 }
 
+/// Rows of both forms lie side by side.
+fn digest_at(nonce: u64) -> Digest {
+    match nonce % 2 {
+        0 => Digest::of(&nonce.to_le_bytes()),
+        _ => Digest::of_call(CallKind::Payment, &nonce.to_le_bytes()),
+    }
+}
+
 fn assert_finds_all(history: &History) {
     let keys = Vec::from_iter((1..BLOCKS).flat_map(|it| [key(0, it), key(1, it)]));
     let found = history.find_keys(&keys, ALL).unwrap();
@@ -62,7 +70,7 @@ fn assert_finds_all(history: &History) {
         let height = if number == 1 { BLOCKS } else { number };
         let used = pair[0].expect("the key is used");
         assert_eq!(used.place, Place { height: Height(height), index: 1 });
-        assert_eq!(used.digest, Digest::of(&(height - 1).to_le_bytes()));
+        assert_eq!(used.digest, digest_at(height - 1));
         assert_eq!(used.first.unwrap().nonce.0, height - 1);
         assert_eq!(pair[1], None, "another scope has not used it");
     }

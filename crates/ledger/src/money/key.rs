@@ -3,10 +3,15 @@
 //! Keys are in the history, and not under the state root. The transition function only records
 //! them: it is the committee that keeps a key from being used twice.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
 
-use crate::{AccountId, Decline, Height, Nonce, Place, PublicKey, Record, Sequence, ShardId, Tag};
+use super::digest::{read_identity, write_identity};
+use crate::{
+    AccountId, Decline, Digest, Height, Nonce, Place, PublicKey, Record, Sequence, ShardId, Tag,
+};
 
 /// A hash of a caller's idempotency key.
 #[derive(
@@ -41,19 +46,6 @@ impl Key {
     }
 }
 
-/// The signer's hash of what a caller asked for, which tells a retry from a misuse of its key.
-/// No rule reads it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[debug("{}", hex::encode(_0))]
-pub struct Digest(pub [u8; 8]);
-
-impl Digest {
-    /// The digest of a request's content.
-    pub fn of(content: &[u8]) -> Self {
-        Self(shortened(const { Tag::new("kedge/request-digest") }, content))
-    }
-}
-
 pub(super) fn shortened<const N: usize>(tag: Tag, bytes: &[u8]) -> [u8; N] {
     *tag.hash(bytes).0.first_chunk().expect("a hash is longer")
 }
@@ -81,7 +73,7 @@ pub struct ScopedKey {
 }
 
 /// The record that a request was done or declined, and so has used its key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Requested {
     /// The request's key.
     pub id: ScopedKey,
@@ -97,6 +89,24 @@ impl Requested {
     /// The keys that the request used.
     pub fn keys(&self) -> impl Iterator<Item = ScopedKey> + use<> {
         self.id.and(self.second_key)
+    }
+}
+
+impl BorshSerialize for Requested {
+    #[inline]
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { id, second_key, digest, outcome } = *self;
+        id.serialize(writer)?;
+        write_identity((second_key, digest), writer)?;
+        outcome.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Requested {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let id = ScopedKey::deserialize_reader(reader)?;
+        let (second_key, digest) = read_identity(reader)?;
+        Ok(Self { id, second_key, digest, outcome: Outcome::deserialize_reader(reader)? })
     }
 }
 
@@ -133,8 +143,9 @@ impl Outcome {
     }
 }
 
-/// What a member keeps about a used key. It answers a retry of one payment without reading a block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A key's row: what a member keeps about a used key. With a [full](Digest::Full) digest, it answers a
+/// resend or a status check of one payment or a cancellation, and no block need be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct KeyUse {
     /// The digest that the request came with.
     pub digest: Digest,
@@ -225,4 +236,7 @@ pub enum Unused {
     /// An account has the name already, or an earlier request in the same piece asked for it.
     #[error("an account has that name already")]
     NameTaken,
+    /// The request [assumes its currency](crate::Remarks::assumes_currency), and its payer has another.
+    #[error("the payer holds another currency than the one that was assumed")]
+    OtherCurrency,
 }

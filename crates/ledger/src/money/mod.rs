@@ -1,6 +1,7 @@
 //! Accounts, what owners can ask of them, and the transition function that does it.
 
 mod account;
+mod digest;
 mod key;
 mod line;
 mod order;
@@ -14,6 +15,7 @@ mod till;
 mod transition;
 
 pub use account::*;
+pub use digest::*;
 pub use key::*;
 pub use order::*;
 pub use receipt::*;

@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AccountId, AccountName, Amount, Currency, Digest, Epoch, Height, Key, MAX_BATCH, Nonce,
-    OrderId, Outcome, PublicKey, Reference, Requested, ScopedKey, ShardId, Signature, Signed,
-    Timestamp, Transfer, Unused, at_most, encoded_length, formats,
+    AccountId, AccountName, Amount, Currency, Digest, Epoch, Height, Key, Level, MAX_BATCH, Nonce,
+    OrderId, Outcome, PublicKey, Reference, Remarks, Requested, ScopedKey, ShardId, Signature,
+    Signed, Timestamp, Transfer, Unused, at_most, encoded_length, formats,
 };
 
 /// The most steps in a request.
@@ -34,6 +34,12 @@ impl Requests {
     /// How many of a block's operations the batch takes up. The lane is one.
     pub fn weight(&self) -> usize {
         1 + self.requests.iter().map(KeyedRequest::weight).sum::<usize>()
+    }
+
+    /// The lowest level at which every node can read it.
+    pub fn level(&self) -> Level {
+        let has_full_digest = self.requests.iter().any(|request| request.digest.is_full());
+        if has_full_digest { Level::VERSIONED } else { Level::BASE }
     }
 
     /// Every step of every request.
@@ -62,6 +68,8 @@ pub struct KeyedRequest {
     pub second_key: Option<Key>,
     /// A hash of what the caller asked for.
     pub digest: Digest,
+    /// What the caller said that the steps do not show.
+    pub remarks: Remarks,
     /// The epoch of the scope's bucket when the key was looked up.
     pub epoch: Epoch,
     /// The request is declined in a piece whose time is later than this.
@@ -82,6 +90,7 @@ impl KeyedRequest {
             id,
             second_key: None,
             digest,
+            remarks: Remarks::default(),
             epoch: Epoch(0),
             deadline: None,
             metadata: Vec::new(),
@@ -272,7 +281,7 @@ impl Batch {
     }
 
     /// Whether its lists are within their bounds, so that it decodes again and screening cannot
-    /// change its size.
+    /// change its size, and whether its digests are [true](KeyedRequest::has_true_digest).
     pub(crate) fn is_well_formed(&self) -> bool {
         let requests = &self.signed.body.requests;
         let is_bounded = |request: &KeyedRequest| {
@@ -284,6 +293,7 @@ impl Batch {
             && self.slots.is_sorted_by(|left, right| left.0 < right.0)
             && requests.iter().all(is_bounded)
             && encoded_length(requests) <= MAX_REQUESTS_BYTES
+            && requests.iter().all(KeyedRequest::has_true_digest)
     }
 }
 

@@ -1,4 +1,5 @@
-//! The encoding of a [`KeyedRequest`]: its fields in order, as Borsh would derive it.
+//! The encoding of a [`KeyedRequest`]: its fields in order. One tag says whether it has a second key, and
+//! which kind of digest. Only a request with a full digest has remarks.
 //!
 //! Every member reads each request once, and writes or measures it several times. So the parts that
 //! have a fixed length are moved at once, and a single payment has a way of its own.
@@ -7,9 +8,10 @@ use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize, de::EnumExt};
 
+use super::digest::{read_identity, write_identity};
 use crate::{
-    AccountId, Amount, Currency, Digest, Key, KeyedRequest, Leg, MAX_METADATA_BYTES, MAX_STEPS,
-    Reference, ScopedKey, Step, Steps, at_most, format::write_at_once,
+    AccountId, Amount, Currency, Key, KeyedRequest, Leg, MAX_METADATA_BYTES, MAX_STEPS, Reference,
+    Remarks, ScopedKey, Step, Steps, at_most, format::write_at_once,
 };
 
 /// The tag of [`Step::Pay`].
@@ -19,15 +21,13 @@ const LEG_BYTES: usize = 42;
 impl BorshSerialize for KeyedRequest {
     #[inline]
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { id, second_key, digest, epoch, deadline, metadata, steps } = self;
-        let scope = id.scope.get().to_le_bytes();
-        match second_key {
-            None => {
-                write_at_once!(writer, 41, scope, id.key.0, [0], digest.0, epoch.0.to_le_bytes())?
-            }
-            Some(_) => (id, second_key, digest, epoch).serialize(writer)?,
+        let Self { id, second_key, digest, remarks, epoch, deadline, metadata, steps } = self;
+        write_at_once!(writer, 24, id.scope.get().to_le_bytes(), id.key.0)?;
+        write_identity((*second_key, *digest), writer)?;
+        if digest.is_full() {
+            remarks.serialize(writer)?;
         }
-        deadline.serialize(writer)?;
+        (epoch, deadline).serialize(writer)?;
         match metadata.is_empty() {
             true => 0u32.serialize(writer)?,
             false => metadata.serialize(writer)?,
@@ -53,11 +53,15 @@ impl BorshSerialize for KeyedRequest {
 impl BorshDeserialize for KeyedRequest {
     #[inline]
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let scope = AccountId::deserialize_reader(reader)?;
+        let id =
+            ScopedKey { scope: AccountId::deserialize_reader(reader)?, key: Key(bytes(reader)?) };
+        let (second_key, digest) = read_identity(reader)?;
+        let remarks = digest.is_full().then(|| Remarks::deserialize_reader(reader)).transpose()?;
         Ok(Self {
-            id: ScopedKey { scope, key: Key(bytes(reader)?) },
-            second_key: BorshDeserialize::deserialize_reader(reader)?,
-            digest: Digest(bytes(reader)?),
+            id,
+            second_key,
+            digest,
+            remarks: remarks.unwrap_or_default(),
             epoch: BorshDeserialize::deserialize_reader(reader)?,
             deadline: BorshDeserialize::deserialize_reader(reader)?,
             metadata: at_most::<MAX_METADATA_BYTES, _>(reader)?,
@@ -101,7 +105,7 @@ fn bytes<const COUNT: usize>(reader: &mut impl Read) -> io::Result<[u8; COUNT]> 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Epoch, Timestamp, testing::account};
+    use crate::{CallKind, Digest, Epoch, Spelling, Timestamp, testing::account};
 
     #[test]
     fn every_shape_of_request_is_its_fields_in_order() {
@@ -113,18 +117,30 @@ mod tests {
                 let request = KeyedRequest {
                     id: ScopedKey { scope: account(1), key: Key(*b"0123456789abcdef") },
                     second_key: (present & 1 > 0).then_some(Key([2; 16])),
-                    digest: Digest(*b"a digest"),
+                    digest: Digest::Short(*b"a digest"),
+                    remarks: Remarks::default(),
                     epoch: Epoch(3),
                     deadline: (present & 2 > 0).then_some(Timestamp(4)),
                     metadata: vec![1; present & 4],
                     steps: steps.into(),
                 };
-                let KeyedRequest { id, second_key, digest, epoch, deadline, .. } = request;
-                let fields = (id, second_key, digest, epoch, deadline, &request.metadata, steps);
-                let bytes = borsh::to_vec(&fields).unwrap();
+                let KeyedRequest { id, second_key, epoch, deadline, .. } = request;
+                let rest = (epoch, deadline, request.metadata.clone(), steps);
+                let bytes = borsh::to_vec(&(id, second_key, b"a digest", &rest)).unwrap();
                 assert_eq!(borsh::to_vec(&request).unwrap(), bytes);
                 assert_eq!(borsh::from_slice::<KeyedRequest>(&bytes).unwrap(), request);
                 assert!(borsh::from_slice::<KeyedRequest>(&bytes[..bytes.len() - 1]).is_err());
+
+                let remarks = Remarks { spelling: Some(Spelling([5; 16])), assumes_currency: true };
+                let digest = Digest::Full(CallKind::Hold, [6; 16]);
+                let full = KeyedRequest { digest, remarks, ..request };
+                let bytes = match second_key {
+                    None => borsh::to_vec(&(id, 2u8, (5u8, [6u8; 16]), remarks, &rest)),
+                    Some(key) => borsh::to_vec(&(id, 3u8, key, (5u8, [6u8; 16]), remarks, &rest)),
+                };
+                let bytes = bytes.unwrap();
+                assert_eq!(borsh::to_vec(&full).unwrap(), bytes);
+                assert_eq!(borsh::from_slice::<KeyedRequest>(&bytes).unwrap(), full);
             }
         }
     }

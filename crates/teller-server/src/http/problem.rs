@@ -226,7 +226,7 @@ impl From<Failure> for Problem {
             | Failure::KeyLeftFree(_)
             | Failure::NotAllowed(_)
             | Failure::NoOfficer => Reason::NotOwner,
-            Failure::WhichLeg => Reason::Malformed,
+            Failure::WhichLeg | Failure::CurrencyNeeded => Reason::Malformed,
             Failure::NameTaken => Reason::NameTaken,
             Failure::ExceedsHold(_) => Reason::ExceedsHold,
             Failure::ExceedsRefundable(_) => Reason::ExceedsRefundable,

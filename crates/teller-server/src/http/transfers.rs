@@ -155,7 +155,8 @@ pub(super) async fn sweep(mut caller: Caller) -> Result<Response, Problem> {
     let id = ScopedKey { scope: names.subject(&caller, from)?, key: keyed.key };
     let reference = reference.unwrap_or_default().0;
     let make = |names: &Names| {
-        Ok(Task::sweep((id.scope, names.payee(to)?), currency, reference, keyed.clone())?)
+        let sweep = Task::sweep((id.scope, names.payee(to)?), currency, reference, keyed.clone())?;
+        Ok(sweep.assuming_currency(request.currency.is_none()))
     };
     caller.show_outcome(caller.write_to(id, (&names, &[to]), make).await?).await
 }
@@ -435,7 +436,7 @@ impl<'a> TransferRequest<'a> {
         let pay = |legs: &[Payout]| {
             let legs = legs.iter().copied();
             let task = Task::pay(Payment { from, key, currency, legs, deadline, metadata })?;
-            Ok(task.spelling(&self.named_payees()))
+            Ok(task.spelling(&self.named_payees()).assuming_currency(self.currency.is_none()))
         };
         match (to, amount, reference, legs) {
             (Some(to), Some(amount), _, None) => {

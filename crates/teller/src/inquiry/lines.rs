@@ -22,8 +22,6 @@ const MAX_BACKOFF: Duration = Duration::from_millis(100);
 /// Questions of one topic that are not full go this far apart on average, over all shards. Payees are
 /// everywhere, so each teller has few tasks for each shard, and would make a call for nearly every one.
 const TOPIC_GAP: Duration = Duration::from_millis(1);
-/// Every status check reads its block, so a busy line gathers them for so long.
-const LIKENESS_GAP: Duration = Duration::from_millis(20);
 /// A shard shares in that for so long after its last question, which is also the longest that one waits.
 const SHARING: Duration = Duration::from_millis(100);
 
@@ -50,15 +48,13 @@ pub(crate) enum Topic {
     Single,
     /// What requests asked for, and their legs' records.
     Content,
-    /// The same, only to tell a resend from another request with its digest.
-    Likeness,
     /// What has become of receipts so far.
     Arrivals,
     /// The same of the leader, who waits for one to arrive.
     Deliveries,
     /// What became of a receipt whose record is on the disk.
     Recall,
-    /// The record of a used key's leg, to tell a resend by while the key's block cannot be read.
+    /// The record of a resent split's leg, while its block cannot be read.
     Debit,
 }
 
@@ -115,8 +111,7 @@ impl Topic {
 
     /// How long a member may take before another is asked as well.
     pub(super) fn hedge_delay(self) -> Duration {
-        let reads_a_block =
-            matches!(self, Self::Content | Self::Likeness | Self::Recall | Self::Single);
+        let reads_a_block = matches!(self, Self::Content | Self::Recall | Self::Single);
         Duration::from_millis(if reads_a_block { 600 } else { 150 })
     }
 
@@ -132,7 +127,6 @@ impl Topic {
             | Self::Arrivals
             | Self::Deliveries => (MAX_BULK, 4),
             Self::Content => (MAX_PLACES, 4),
-            Self::Likeness => (MAX_PLACES, 32),
             Self::Recall | Self::Single | Self::Debit => (1, 32),
         }
     }
@@ -142,8 +136,7 @@ impl Item {
     /// Whether it has not gone on without an answer.
     pub(crate) fn awaits(&self, topic: Topic) -> bool {
         match topic {
-            Topic::Likeness => self.lookalike.is_some(),
-            Topic::Debit => self.lookalike.as_ref().is_some_and(|it| it.unread_legs > 0),
+            Topic::Content | Topic::Debit => !self.used.as_ref().is_some_and(|it| it.is_whole),
             _ => true,
         }
     }
@@ -162,8 +155,7 @@ impl Teller {
                 item.account(entry.leg).map(|it| home(it.bucket()))
             }
             Topic::Holds | Topic::Single => Some(item.work.shard(&self.homes)),
-            Topic::Likeness | Topic::Debit => item.lookalike.as_ref().map(|it| it.seen.shard),
-            Topic::Content => item.place().map(|(shard, _)| shard),
+            Topic::Content | Topic::Debit => item.place().map(|(shard, _)| shard),
             Topic::Arrivals | Topic::Deliveries | Topic::Recall => {
                 item.ticket(entry.leg).map(|ticket| ticket.destination)
             }
@@ -189,9 +181,6 @@ impl Teller {
     /// The same after a setback, and so after a rest.
     pub(crate) fn retry(&mut self, topic: Topic, entry: Entry) {
         let Some(item) = self.calls.get(entry.item) else { return };
-        if topic == Topic::Likeness && matches!(item.work, Work::ReadKey { .. }) {
-            return self.accept_lookalike(entry.item);
-        }
         let backoff = Duration::from_millis(1 << item.retries.min(10)).min(MAX_BACKOFF);
         item.retries = item.retries.saturating_add(1);
         self.inquiries.resting.entry(self.now + backoff).or_default().push((topic, entry));
@@ -238,9 +227,6 @@ impl Teller {
         let mut due = line.window.opens_at(window, length >= most).filter(|_| length > 0)?;
         if let Some(&gap) = self.inquiries.gaps.get(&topic).filter(|_| length < most) {
             due = due.max(line.window.last_sent() + gap.min(SHARING));
-        }
-        if topic == Topic::Likeness && length < most {
-            due = due.max(line.window.last_sent() + LIKENESS_GAP);
         }
         if topic == Topic::Deliveries {
             let leader = &self.shards.entry(shard).or_default().leader;
@@ -291,13 +277,9 @@ impl Teller {
             }
             Topic::Arrivals => Request::Bulk(Bulk::Arrivals(self.gather(&entries, Item::ticket))),
             Topic::Recall => Request::Delivery(self.gather(&entries, Item::ticket)[0]),
-            Topic::Debit => {
-                Request::Query(Query::Taken(self.gather(&entries, Item::lookalike_leg)[0]))
-            }
+            Topic::Debit => Request::Query(Query::Taken(self.gather(&entries, Item::debit_id)[0])),
             Topic::Deliveries => return self.watch_deliveries(shard, entries),
-            Topic::Content | Topic::Likeness => {
-                return self.ask_for_contents(shard, topic, entries);
-            }
+            Topic::Content => return self.ask_for_contents(shard, entries),
         };
         self.begin_inquiry(shard, topic, entries, request);
     }
@@ -331,17 +313,14 @@ impl Teller {
     }
 
     /// Asks one question for each block.
-    fn ask_for_contents(&mut self, shard: ShardId, topic: Topic, entries: Vec<Entry>) {
-        let places = self.gather(&entries, |item, _| match &item.lookalike {
-            Some(lookalike) => Some(lookalike.row.place),
-            None => Some(item.place()?.1),
-        });
+    fn ask_for_contents(&mut self, shard: ShardId, entries: Vec<Entry>) {
+        let places = self.gather(&entries, |item, _| Some(item.place()?.1));
         let mut placed = Vec::from_iter(places.into_iter().zip(entries));
         placed.sort_by_key(|&(place, _)| place);
         for block in placed.chunk_by(|one, next| one.0.height == next.0.height) {
             let (indexes, entries) = block.iter().map(|&(place, it)| (place.index, it)).unzip();
             let query = Query::Requests { height: block[0].0.height, indexes };
-            self.begin_inquiry(shard, topic, entries, Request::Query(query));
+            self.begin_inquiry(shard, Topic::Content, entries, Request::Query(query));
         }
     }
 

@@ -33,9 +33,6 @@ const MAP_INTERVAL: Duration = Duration::from_millis(500);
 /// or has failed so many times in a row, which takes about as long. A read never does.
 const ARRIVAL_PATIENCE: (Duration, u8) = (Duration::from_secs(1), 16);
 
-/// The longest that the resend of a plain transfer waits for its key's block, and then for its records.
-const COMPARISON_PATIENCE: Duration = Duration::from_secs(1);
-
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct InquiryId(u64);
 
@@ -47,8 +44,8 @@ pub(crate) struct Inquiries {
     /// What rests after a setback, by the time at which it joins a line again.
     resting: BTreeMap<Time, Vec<(Topic, Entry)>>,
     open: BTreeMap<InquiryId, Inquiry>,
-    /// When each task that is being compared with its key's request goes on without that.
-    comparisons: BTreeMap<Time, Vec<(Topic, ItemId)>>,
+    /// When each resent split stops waiting for its block alone.
+    debits_due: BTreeMap<Time, Vec<ItemId>>,
     count: u64,
     next_map: Time,
 }
@@ -178,7 +175,7 @@ impl Teller {
         // A member that is slow or silent may keep what the others have pruned.
         let possible_keepers = inquiry.has_pruned.iter().filter(|&&has| !has).count();
         let is_gone = possible_keepers < topic.members() + usize::from(inquiry.needs_witness);
-        if is_gone && matches!(topic, Topic::Likeness | Topic::Debit) {
+        if is_gone && topic == Topic::Debit {
             self.give_up(id);
         } else if is_gone {
             self.end_as_not_kept(id);
@@ -196,25 +193,17 @@ impl Teller {
         }
     }
 
-    /// A comparison leaves most of the call's time for following the outcome.
-    pub(crate) fn limit_comparison(&mut self, topic: Topic, id: ItemId) {
-        let time_left = self.calls.expiry_of(id).saturating_sub(self.now);
-        let end = self.now + COMPARISON_PATIENCE.min(time_left / 4);
-        self.inquiries.comparisons.entry(end).or_default().push((topic, id));
+    pub(crate) fn read_debits_at(&mut self, time: Time, id: ItemId) {
+        self.inquiries.debits_due.entry(time).or_default().push(id);
     }
 
     /// Asks one more member wherever those that were asked are slow.
     pub(crate) fn review_inquiries(&mut self) {
         self.review_gaps();
         let now = self.now;
-        while let Some(due) = self.inquiries.comparisons.first_entry().filter(|it| *it.key() <= now)
+        while let Some(due) = self.inquiries.debits_due.first_entry().filter(|it| *it.key() <= now)
         {
-            for (topic, id) in due.remove() {
-                match topic {
-                    Topic::Likeness => self.compare_debits(id),
-                    _ => self.accept_lookalike(id),
-                }
-            }
+            due.remove().into_iter().for_each(|id| _ = self.read_debits(id));
         }
         let slow = self.inquiries.open.iter().filter(|(_, inquiry)| inquiry.hedge_at <= now);
         for id in Vec::from_iter(slow.map(|(&id, _)| id)) {
@@ -277,12 +266,6 @@ impl Teller {
 
     fn give_up(&mut self, id: InquiryId) {
         let Inquiry { shard, topic, entries, began, .. } = self.close_inquiry(id);
-        if topic == Topic::Likeness {
-            return entries.into_iter().for_each(|entry| self.compare_debits(entry.item));
-        }
-        if topic == Topic::Debit {
-            return self.handle_debit(entries[0], None);
-        }
         let is_silent = self.now >= began + ARRIVAL_PATIENCE.0;
         for entry in entries {
             let is_overdue = self.calls.get(entry.item).is_some_and(|item| {
@@ -360,12 +343,8 @@ impl Teller {
             ((_, Reply::Record(found)), _) => self.handle_recalled(entries[0], found),
             ((_, Reply::Requests(found)), _) => {
                 for (entry, executed) in entries.into_iter().zip(found) {
-                    if !self.check_likeness((topic, has_witness), entry.item, executed.as_ref()) {
-                        continue;
-                    }
-                    match topic {
-                        Topic::Likeness => self.accept_lookalike(entry.item),
-                        _ => self.handle_content(shard, entry.item, executed),
+                    if self.check_likeness(has_witness, entry.item, executed.as_ref()) {
+                        self.handle_content(shard, entry.item, executed);
                     }
                 }
             }

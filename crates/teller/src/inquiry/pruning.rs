@@ -61,7 +61,11 @@ impl Teller {
     }
 
     pub(super) fn end_as_not_kept(&mut self, id: InquiryId) {
-        for entry in self.close_inquiry(id).entries {
+        let Inquiry { topic, entries, .. } = self.close_inquiry(id);
+        for entry in entries {
+            if topic == Topic::Content && self.read_debits(entry.item) {
+                continue;
+            }
             // A write's key is used by now, and a refusal would be taken for a no.
             match self.calls.get(entry.item).is_some_and(|item| item.work.is_write()) {
                 true => self.expire(entry.item),

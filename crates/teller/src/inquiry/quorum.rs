@@ -81,7 +81,7 @@ impl Inquiry {
             Topic::Lookup | Topic::Retrace | Topic::OldKeys | Topic::OldRetrace => 3,
             Topic::Single if matches!(self.request, Request::Catalog(Catalog::HoldsOf { .. })) => 2,
             // No caller is shown these.
-            Topic::Payees | Topic::Likeness | Topic::Single => 1,
+            Topic::Payees | Topic::Single => 1,
             _ => 2,
         }
     }

@@ -27,7 +27,7 @@ impl Teller {
         };
         match topic {
             Topic::Single => !matches!(request, Request::Catalog(_)),
-            Topic::Content | Topic::Likeness => entries.iter().any(is_decisive),
+            Topic::Content => entries.iter().any(is_decisive),
             Topic::Debit => true,
             _ => false,
         }

@@ -204,22 +204,7 @@ fn digest_of(
     (amount, reference): (Option<Amount>, Reference),
     keyed: &Keyed,
 ) -> Digest {
-    let digest = |it| Kind::Refund.digest(&(leg, it, reference, keyed.deadline, &keyed.metadata));
-    apart_from_the_rest(amount, digest)
-}
-
-/// A block shows every term of a refund but whether its amount was given. So a refund of an `amount`
-/// never has the `digest` of the same refund of all that is left.
-fn apart_from_the_rest(
-    amount: Option<Amount>,
-    digest: impl Fn(Option<Amount>) -> Digest,
-) -> Digest {
-    let mut own = digest(amount);
-    if amount.is_some() && own == digest(None) {
-        let Digest([.., last]) = &mut own;
-        *last ^= 1;
-    }
-    own
+    Kind::Refund.digest(&(leg, amount, reference, keyed.deadline, &keyed.metadata))
 }
 
 async fn pay_back(desk: Desk, refund: Refund, keyed: Keyed) -> Result<Transfer, Halt> {
@@ -418,21 +403,5 @@ impl Refunds {
             return Err(Unrefundable::TooManyRefunds.into());
         }
         Ok(amount)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A true pair takes 2^48 tries to find, so the hash here has one built in.
-    #[test]
-    fn a_refund_of_all_that_is_left_is_told_from_one_of_an_amount_with_the_same_hash() {
-        let hash = |it: Option<Amount>| Kind::Refund.digest(&it.unwrap_or(Amount(5)));
-        let amounts = [None, Some(Amount(5)), Some(Amount(6))];
-        let [all, five, six] = amounts.map(|it| apart_from_the_rest(it, hash));
-        assert_ne!(all, five, "another refund is replayed");
-        assert_eq!(Kind::marked_in(five), Some(Kind::Refund));
-        assert_eq!([all, six], [amounts[0], amounts[2]].map(hash), "other versions must agree");
     }
 }

@@ -21,7 +21,8 @@ use super::{
     leftovers::has_gone_back,
 };
 use crate::{
-    Failure, Kind, LegStatus, Status, Transfer, TransferId, WaitFor, kind::own_key,
+    Failure, Kind, LegStatus, Status, Transfer, TransferId, WaitFor,
+    kind::{own_key, shortened},
     limits::MAX_TIMEOUT,
 };
 
@@ -306,8 +307,8 @@ impl Errand<'_> {
     /// The keys that ledgers hold have a small number as one byte.
     fn key(self, purpose: &str, number: u32) -> Key {
         match u8::try_from(number) {
-            Ok(small) => own_key(purpose, &(self.id, self.digest, small)),
-            Err(_) => own_key(purpose, &(self.id, self.digest, number)),
+            Ok(small) => own_key(purpose, &(self.id, shortened(self.digest), small)),
+            Err(_) => own_key(purpose, &(self.id, shortened(self.digest), number)),
         }
     }
 

@@ -198,18 +198,3 @@ fn a_release_that_needs_a_stopped_shard_holds_up_no_later_expiry() {
         assert_eq!(Vec::from_iter(requests.map(|it| it.id.scope)), released);
     }
 }
-
-/// MO14. The row of an owner's empty sweep is that of a cancellation, which must be answered too.
-#[test]
-#[should_panic(expected = "it reads as a cancellation")]
-fn an_owners_empty_sweep_is_no_cancellation_while_its_block_cannot_be_read() {
-    let (mut rig, request) = (Rig::new(), pay(2, 1, 4, 5).0.request().unwrap().clone());
-    let row = KeyUse { outcome: Outcome::Done { records: 0 }, first: None, ..row_of(&request) };
-    let call = rig.call([Task::read_key(request.id, false)], WaitFor::Acknowledged);
-    let read = |node, question: &Request| match question {
-        Request::Query(_) => None,
-        _ => member(node, question, 5, KeyStatus::Used(row)),
-    };
-    rig.run(1900, read, execute);
-    assert_ne!(rig.outcome(call).unwrap().0, Status::Cancelled, "it reads as a cancellation");
-}

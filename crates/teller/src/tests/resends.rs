@@ -1,7 +1,10 @@
 //! A key's outcome comes before any refusal, and no refusal rests on a guess.
 
 use super::*;
-use crate::{Capture, HoldId, Kind, kind::refund_key};
+use crate::{
+    Capture, HoldId, Kind,
+    kind::{refund_key, shortened},
+};
 
 /// No deadline and no metadata, as a digest covers them.
 const NO_EXTRAS: (Option<Timestamp>, &[u8]) = (None, &[]);
@@ -84,7 +87,9 @@ fn a_transfer_is_not_kept_only_once_every_member_has_said_so() {
 fn another_request_with_the_same_digest_is_no_replay_if_two_members_say_so() {
     let task = pay(2, 1, 4, 5);
     let (ours, other) = (task.0.request().unwrap(), pay(2, 1, 4, 6));
-    let (row, digest) = (row_of(ours), ours.digest);
+    let digest = Digest::Short(shortened(ours.digest));
+    let ours = &KeyedRequest { digest, ..ours.clone() };
+    let row = row_of(ours);
     let twin = KeyedRequest { digest, ..other.0.request().unwrap().clone() };
     for only in Seat::ALL.map(Some).into_iter().chain([None]) {
         let mut rig = Rig::new();
@@ -99,7 +104,7 @@ fn another_request_with_the_same_digest_is_no_replay_if_two_members_say_so() {
                 outcome: row.outcome,
                 place: row.place,
                 time: Timestamp(0),
-                records: Vec::new(),
+                records: vec![Record::Paid(testing::leg(2, 4, 5).with(Nonce(0)))],
                 made: None,
                 anchored: None,
             })])))
@@ -154,7 +159,7 @@ fn an_exchange_with_another_dealer_and_the_same_digest_is_no_replay() {
     let (key, sell) = (Key([1; 16]), testing::leg(2, 4, 5));
     let buy = |dealer| Leg { currency: Currency(1), ..testing::leg(dealer, 6, 4) };
     let task = Task::exchange(sell, buy(8), key.into()).unwrap();
-    let digest = Kind::Exchange.digest(&(sell, buy(8), NO_EXTRAS));
+    let digest = Digest::Short(shortened(Kind::Exchange.digest(&(sell, buy(8), NO_EXTRAS))));
     let fingerprint = |dealer| {
         let Key(mut bytes) = crate::kind::own_key("terms", &(key, sell, buy(dealer), NO_EXTRAS));
         bytes[..8].copy_from_slice(b"\xf2by name");
@@ -167,7 +172,7 @@ fn an_exchange_with_another_dealer_and_the_same_digest_is_no_replay() {
 }
 
 #[test]
-fn a_hold_is_signed_with_a_fingerprint_and_a_payment_to_a_name_is_from_level_4() {
+fn a_request_notes_its_names_in_a_fingerprint_or_else_in_its_remarks() {
     let lifetime = (Timestamp(0), Duration::from_secs(9));
     let hold = Task::hold(testing::leg(2, 4, 5), lifetime, Key([1; 16]).into()).unwrap();
     let spelled = |payee: Naming| pay(2, 1, 4, 5).spelling(&[payee]);
@@ -179,15 +184,25 @@ fn a_hold_is_signed_with_a_fingerprint_and_a_payment_to_a_name_is_from_level_4()
         }
         _ => honest(node, request),
     };
-    for (task, expected) in [(hold, [true; 2]), (named, [false, true]), (numbered, [false; 2])] {
-        let has_fingerprint = [Level::BASE, Level::STRICT].map(|level| {
+    for (task, has_fingerprint, has_names) in
+        [(hold, true, false), (named, true, true), (numbered, false, false)]
+    {
+        let [short, full] = [Level::STRICT, Level::VERSIONED].map(|level| {
             let mut rig = Rig::new();
-            rig.teller.handle_level(level);
+            rig.teller.level = level;
             rig.call([task.clone()], WaitFor::Acknowledged);
             rig.run(50, read, |_, _| None);
-            rig.sent[0].1.requests[0].second_key.is_some()
+            rig.sent[0].1.requests[0].clone()
         });
-        assert_eq!(has_fingerprint, expected);
+        assert_eq!((short.second_key.is_some(), full.second_key), (has_fingerprint, None));
+        assert_eq!(short.digest, Digest::Short(shortened(full.digest)));
+        for request in [short, full] {
+            assert!(request.has_true_digest());
+            let (key, effects) = (request.id.key, Effects { records: Vec::new(), made: None });
+            let (content, _) = crate::Content::of(request, effects);
+            let is_spelled = |name| content.has_spelling(key, &[AccountName::of(name).into()]);
+            assert_eq!([&b"shop"[..], b"shop2"].map(is_spelled), [has_names, false]);
+        }
     }
 }
 
@@ -222,50 +237,6 @@ fn a_short_resend_is_followed_to_its_credit_though_its_block_never_comes() {
     };
     rig.run(400, read, execute);
     assert_eq!(rig.outcome(call), Ok((Status::Credited, true)));
-}
-
-#[test]
-fn another_payment_with_the_same_digest_is_told_by_its_debits_while_its_block_cannot_be_read() {
-    let (amount, reference) = (Amount(5), Reference::default());
-    let legs = [4, 6].map(|to| Payout { to: account(to), amount, reference });
-    let (from, key, (currency, deadline, metadata)) =
-        (account(2), Key([1; 16]), Default::default());
-    let split = Task::pay(Payment { from, key, currency, legs, deadline, metadata }).unwrap();
-    let resend = |task: &Task, block: &Reaction, deniers: usize| {
-        let ours = task.0.request().unwrap();
-        let (count, height) = (ours.steps.len() as u32, Height(3));
-        let row = KeyUse {
-            digest: ours.digest,
-            outcome: Outcome::Done { records: count as u8 },
-            place: Place { height, index: count },
-            first: Some(kedge_ledger::Debit { nonce: Nonce(7), sent: None }),
-        };
-        let read = |node: NodeId, question: &Request| match question {
-            Request::Query(Query::Requests { .. }) => block.clone(),
-            Request::Query(Query::Taken(id)) => {
-                let index = id.nonce.0 as u32 - 7;
-                let is_other = index == count - 1 && node.seat()?.index() < deniers;
-                let leg = testing::leg(2, [4, 6][index as usize], 5 + u64::from(is_other));
-                let (record, place) = (Record::Paid(leg.with(id.nonce)), Place { height, index });
-                let (shard, time, anchored) = (shard(0), Timestamp(0), None);
-                Some(Ok(Reply::Record(Some(Recorded { record, shard, place, time, anchored }))))
-            }
-            _ => member(node, question, 5, KeyStatus::Used(row)),
-        };
-        let mut rig = Rig::new();
-        let call = rig.call([task.clone()], WaitFor::Acknowledged);
-        rig.run(2100, read, execute);
-        rig.outcome(call)
-    };
-    let plain = pay(2, 1, 4, 5);
-    for block in [None, Some(Err(Refusal::HistoryIncomplete))] {
-        for task in [&plain, &split] {
-            for deniers in [0, 1] {
-                assert_eq!(resend(task, &block, deniers), Ok((Status::Credited, true)));
-            }
-            assert_eq!(resend(task, &block, SEATS), Err(Failure::KeyReused));
-        }
-    }
 }
 
 #[test]
@@ -305,32 +276,4 @@ fn a_resent_split_is_followed_to_each_legs_end_while_its_block_cannot_be_read() 
     let Answer::Transfer(transfer) = &rig.answers[&call][0] else { panic!("it has no outcome") };
     assert_eq!(transfer.legs[..], [crate::LegStatus::Credited, crate::LegStatus::Returned]);
     assert_eq!(transfer.content.as_ref().unwrap().legs().count(), 2);
-}
-
-/// U27. The members know every key that the first request was signed with. No record has metadata.
-#[test]
-#[should_panic(expected = "another request is replayed")]
-fn other_metadata_with_the_same_digest_is_no_replay_while_its_block_cannot_be_read() {
-    let (mut rig, mut twin) = (Rig::new(), pay(2, 1, 4, 5));
-    rig.teller.handle_level(Level::STRICT);
-    rig.call([pay(2, 1, 4, 5)], WaitFor::Acknowledged);
-    rig.run(100, honest, execute);
-    let first = rig.sent[0].1.requests[0].clone();
-    let crate::task::Work::Write(request) = &mut twin.0 else { unreachable!() };
-    request.metadata = b"{}".to_vec();
-
-    let read = |node, question: &Request| {
-        let mut reply = honest(node, question);
-        if let (Request::Keys(lookup), Some(Ok(Reply::Keys(report)))) = (question, &mut reply) {
-            for ((id, _), status) in lookup.keys.iter().zip(&mut report.keys) {
-                if *id == first.id || Some(id.key) == first.second_key {
-                    *status = KeyStatus::Used(row_of(&first));
-                }
-            }
-        }
-        reply
-    };
-    let call = rig.call([twin], WaitFor::Acknowledged);
-    rig.run(2100, read, execute);
-    assert!(rig.outcome(call).is_err(), "another request is replayed");
 }

@@ -1,11 +1,13 @@
 //! The part of the story that has keyed requests, with every kind of step and of terms.
 
 use kedge_ledger::{
-    AccountName, Accounts, Amount, Appointment, Appointments, BUCKETS, Batch, Clause, Currency,
-    Digest, Height, Input, Issue, Key, KeyedRequest, Leg, Opening, Requests, Rights, Screened,
-    Seen, State, Step, Timestamp,
+    AccountName, Accounts, Amount, Appointment, Appointments, BUCKETS, Batch, CallKind, Clause,
+    Currency, Debit, Digest, Epoch, Height, Home, Input, Issue, Key, KeyUse, KeyedRequest, Leg,
+    Nonce, Opening, Outcome, Place, Record, Remarks, Requests, Rights, Screened, Seen, Sequence,
+    Spelling, State, Step, Steps, Timestamp, Unused,
     testing::{account, key, leg, request, shard, transfer},
 };
+use kedge_service::{BatchAnswer, Fate, Finality, KeyReport, KeyStatus, Ran};
 
 use super::Story;
 
@@ -52,6 +54,48 @@ impl Story {
         for number in [OFFICER, ISSUER, CUSTOMER, HOLD] {
             self.keep(&state.account(account(number)).expect("it was opened"));
         }
+        self.keep_full_digests(seen);
+    }
+
+    /// A request of each kind of call, and what a member says of its key.
+    fn keep_full_digests(&mut self, seen: Seen) {
+        use CallKind::{Capture, Exchange, Hold, Refund, Release, Sweep, Update};
+        let steps = [Step::Pay(leg(0, 1, 3))][..].into();
+        let payment = KeyedRequest {
+            remarks: Remarks { spelling: Some(Spelling([8; 16])), assumes_currency: true },
+            ..KeyedRequest::payment(key(0, "paid"), steps, None, b"order 42".into())
+        };
+        let cancellation = KeyedRequest::payment(key(0, "late"), Steps::new(), None, Vec::new());
+        let others =
+            [Sweep, Exchange, Refund, Hold, Capture, Release, Update].map(|kind| KeyedRequest {
+                second_key: (kind == Refund).then(|| Key::of(b"second")),
+                ..KeyedRequest::new(key(0, "other"), Digest::of_call(kind, b"content"), [])
+            });
+        let requests = Vec::from_iter([payment, cancellation].into_iter().chain(others));
+        let (outcome, place) =
+            (Outcome::Done { records: 1 }, Place { height: seen.height, index: 2 });
+        requests.iter().for_each(|it| self.keep(&Record::Requested(it.ended(outcome))));
+
+        let first = Some(Debit { nonce: Nonce(6), sent: Some((shard(1), Sequence(7))) });
+        let rows = [requests[0].digest, Digest::of(b"content")].map(|digest| KeyUse {
+            digest,
+            outcome,
+            place,
+            first,
+        });
+        let home = Home { shard: shard(1), epoch: Epoch(1) };
+        let unused = KeyStatus::Unused { epoch: Epoch(2), earlier: Some(home) };
+        let mut keys = Vec::from(rows.map(KeyStatus::Used));
+        keys.extend([unused, KeyStatus::Elsewhere(home), KeyStatus::NotYet]);
+        self.keep(&KeyReport { seen, finality: Finality::default(), keys });
+
+        let later = Vec::from_iter(first);
+        let mut fates =
+            Vec::from(rows.map(|row| Fate::Used { row, later: later.clone(), effects: None }));
+        fates.push(Fate::Unused(Unused::OtherCurrency));
+        let ran = Some(Ran { time: Timestamp(9), replayed: false, fates });
+        self.keep(&BatchAnswer { next_nonce: Nonce(3), ran });
+        self.keep(&Requests { lane: transfer(OFFICER, 2, 0, 0).id(), seen, requests });
     }
 }
 

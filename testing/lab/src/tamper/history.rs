@@ -1,10 +1,10 @@
 //! Honest histories of small ledgers, in which everything that can happen does.
 
 use kedge_ledger::{
-    AccountId, Accounts, Amount, BUCKETS, Batch, Busy, Charter, Checked, Currency, Digest, Epoch,
-    Format, Genesis, Hash, Input, Key, KeyedRequest, Leg, Limits, Nonce, Order, OrderId, Piece,
-    Record, Reference, Requests, ScopedKey, Screened, Sealed, SecretKey, Seen, Shipment, State,
-    Step, Timestamp, Transfer, check_pieces,
+    AccountId, Accounts, Amount, BUCKETS, Batch, Busy, CallKind, Charter, Checked, Currency,
+    Digest, Epoch, Format, Genesis, Hash, Input, Key, KeyedRequest, Leg, Limits, Nonce, Order,
+    OrderId, Piece, Record, Reference, Remarks, Requests, ScopedKey, Screened, Sealed, SecretKey,
+    Seen, Shipment, State, Step, Timestamp, Transfer, check_pieces,
     testing::{Fixture, Setup, account},
 };
 use kedge_proof::{MAX_SEGMENTS, Proof, Segment, Span};
@@ -213,7 +213,11 @@ impl History {
         let request = |_| KeyedRequest {
             id: ScopedKey { scope: payer, key: Key(random.random()) },
             second_key: random.random_ratio(1, 8).then(|| Key(random.random())),
-            digest: Digest(random.random()),
+            digest: match random.random() {
+                true => Digest::Short(random.random()),
+                false => Digest::Full(CallKind::Update, random.random()),
+            },
+            remarks: Remarks::default(),
             epoch: Epoch(random.random_ratio(1, 16).into()),
             deadline: random.random_ratio(1, 4).then(|| Timestamp(random.random())),
             metadata: vec![random.random(); random.random_range(0..40)],

@@ -4,9 +4,9 @@
 //! the committee's missing signatures reject it.
 
 use kedge_ledger::{
-    Amount, Batch, Currency, Decline, Digest, Input, Key, KeyedRequest, Leg, Order, OrderId,
-    Outcome, Piece, Record, Reference, Requested, Requests, ScopedKey, Screened, Seen, ShardId,
-    Signed, Step, Timestamp, Transfer,
+    Amount, Batch, CallKind, Currency, Decline, Digest, Input, Key, KeyedRequest, Leg, Order,
+    OrderId, Outcome, Piece, Record, Reference, Remarks, Requested, Requests, ScopedKey, Screened,
+    Seen, ShardId, Signed, Step, Timestamp, Transfer,
 };
 use rand::{RngExt, seq::IteratorRandom};
 
@@ -26,7 +26,14 @@ pub(super) const KINDS: &[Kind] = &[
     Kind::crooked("requests/second key changed", |it| {
         it.misquote_split(|it| flip(&mut it.second_key))
     }),
-    Kind::crooked("requests/digest changed", |it| it.misquote_split(|it| it.digest.0[0] ^= 1)),
+    Kind::crooked("requests/digest changed", |it| it.misquote_split(|it| spoil(&mut it.digest))),
+    Kind::crooked("requests/kind changed", |it| it.misquote_split(|it| relabel(&mut it.digest))),
+    Kind::crooked("requests/remarks changed", |it| {
+        it.misquote_split(|it| it.remarks.assumes_currency ^= true)
+    }),
+    Kind::crooked("requests/false digest of a payment", |it| {
+        it.obey_unlawful(|it| split(it).digest = Digest::of_call(CallKind::Payment, b"another"))
+    }),
     Kind::crooked("requests/epoch changed", |it| it.misquote_split(|it| it.epoch.0 += 1)),
     Kind::crooked("requests/deadline changed", change_deadline),
     Kind::crooked("requests/metadata changed", |it| it.misquote_split(|it| it.metadata.push(0))),
@@ -76,7 +83,8 @@ impl Forger<'_> {
         let request = |legs: &[Leg]| KeyedRequest {
             id: ScopedKey { scope: payer, key: Key(random.random()) },
             second_key: random.random_ratio(1, 4).then(|| Key(random.random())),
-            digest: Digest(random.random()),
+            digest: Digest::Full(CallKind::Update, random.random()),
+            remarks: Remarks::default(),
             epoch: books.map.home(payer.bucket()).epoch,
             deadline: random.random_ratio(1, 2).then_some(Timestamp(u64::MAX)),
             metadata: vec![random.random(); random.random_range(0..4)],
@@ -163,6 +171,19 @@ impl Forger<'_> {
         *checked = self.ledger.piece([Input::Requests(batch)]).inputs.pop()?;
         self.seal()
     }
+}
+
+fn spoil(digest: &mut Digest) {
+    match digest {
+        Digest::Short([.., last]) | Digest::Full(_, [.., last]) => *last ^= 1,
+    }
+}
+
+fn relabel(digest: &mut Digest) {
+    let Digest::Full(kind, _) = digest else {
+        unreachable!("a forger's requests have full digests")
+    };
+    *kind = CallKind::Sweep;
 }
 
 fn split(requests: &mut Requests) -> &mut KeyedRequest {
@@ -288,11 +309,12 @@ fn leave_key_free(mut forger: Forger) -> Option<Forgery> {
 
 fn misrecord(mut forger: Forger) -> Option<Forgery> {
     let mut record = forger.withhold_record()?;
-    match forger.random.random_range(0..5) {
+    match forger.random.random_range(0..6) {
         0 => record.id.scope = forger.payee(record.id.scope)?,
         1 => record.id.key.0[0] ^= 1,
         2 => flip(&mut record.second_key),
-        3 => record.digest.0[0] ^= 1,
+        3 => spoil(&mut record.digest),
+        4 => relabel(&mut record.digest),
         _ => record.outcome = Outcome::Done { records: 0 },
     }
     forger.records.push(Record::Requested(record));

@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Debit, Digest, Height, KeyUse, Nonce, Outcome, Piece, Place, Record, ScopedKey, Sequence,
-    ShardId, Tag,
+    CallKind, Debit, Digest, Height, KeyUse, Nonce, Outcome, Piece, Place, Record, ScopedKey,
+    Sequence, ShardId, Tag,
 };
 use kedge_locality::{WINDOW, prefetch, spread};
 use kedge_service::{Fingerprint, KeyListing, KeyPage, KeySeries, ListedKey, MAX_PAGE};
@@ -22,27 +22,44 @@ use super::{Index, Miss, lookups::read, packing::pack};
 const ADOPTIONS: u64 = 1 << 63;
 
 /// A row with no receipt takes a little less.
-const USUAL_ROW_BYTES: usize = 40;
+const USUAL_ROW_BYTES: usize = 52;
 
 /// A [`KeyUse`] without its place, which the row's id has. The fields are in the order that packs best.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct KeyRow {
     check: u64,
-    digest: Digest,
+    /// A short digest, or the first half of a full one's hash.
+    digest: [u8; 8],
     nonce: Nonce,
     outcome: Outcome,
     /// If the request made a payment, where that was sent.
     first: Option<Option<(ShardId, Sequence)>>,
+    /// The kind and the other half of a full digest. Packing leaves out zeros at the end, so a row with
+    /// a short digest takes no room for this.
+    full: Option<(CallKind, [u8; 8])>,
 }
 
 impl KeyRow {
     fn new(check: u64, KeyUse { digest, outcome, first, place: _ }: KeyUse) -> Self {
         let nonce = first.map(|it| it.nonce).unwrap_or_default();
-        Self { check, digest, nonce, outcome, first: first.map(|it| it.sent) }
+        let (digest, full) = match digest {
+            Digest::Short(bytes) => (bytes, None),
+            Digest::Full(kind, hash) => {
+                let (halves, _) = hash.as_chunks();
+                (halves[0], Some((kind, halves[1])))
+            }
+        };
+        Self { check, digest, nonce, outcome, first: first.map(|it| it.sent), full }
     }
 
     fn at(self, place: Place) -> KeyUse {
-        let Self { digest, nonce, outcome, first, check: _ } = self;
+        let Self { digest, nonce, outcome, first, full, check: _ } = self;
+        let digest = full.map_or(Digest::Short(digest), |(kind, rest)| {
+            Digest::Full(
+                kind,
+                [digest, rest].as_flattened().try_into().expect("they are its halves"),
+            )
+        });
         KeyUse { digest, outcome, place, first: first.map(|sent| Debit { nonce, sent }) }
     }
 }

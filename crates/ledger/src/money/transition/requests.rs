@@ -143,6 +143,9 @@ impl<A: PriorState> Execution<'_, A> {
             self.block.books.balances = balances;
             return match stop {
                 Stop::Unused(why) => Err(why),
+                Stop::Declined(Decline::WrongCurrency) if request.remarks.assumes_currency => {
+                    Err(Unused::OtherCurrency)
+                }
                 Stop::Declined(why) => Ok(Outcome::Declined { step: position, why }),
             };
         }
