@@ -1,5 +1,7 @@
 # CN3, CT2, CN22, K14. A respelled reference was paid again
 
+**Ended** by [decision 481](../decisions/481-runs-instead-of-guesses.md), which replaced the guesses below with `--run`.
+
 ## How it showed
 
 **Found by** an independent test of clients. `4711-01` became `Jan-11`, and was paid twice.
@@ -14,7 +16,7 @@ With the same payee and amount, a line is held back unless something shows that 
 
 A line is also held back after one edit if it is what a spreadsheet shows for the paid reference: a date with its century cut or a year added, a time that gained or lost its `PM`, a percentage or time with two decimals, a number that lost or gained an exponent, or text with `?` for its letters. That goes one way only, so one series does not meet itself.
 
-## What is left of K14
+## What the guesses left of K14
 
 A line is paid if its reference became a date and both its terms were edited, or if one was edited and the respelling is unknown.
 
@@ -26,6 +28,4 @@ Take `1,11,1,2027-01` as paid, and a file with `1,12,2,Jan-27`. That is the old 
 
 ## Tests
 
-`a_respelled_reference_is_held_back_in_any_form_and_after_an_edit_of_one_term` and `a_reference_that_became_a_date_is_held_back_after_an_edit_of_its_amount`. Also `a_reference_that_is_shown_in_another_way_is_held_back_after_an_edit_of_one_term` and `a_reference_is_known_by_what_a_spreadsheet_shows_for_it_and_not_the_other_way`.
-
-`a_reference_that_became_a_date_is_held_back_after_an_edit_of_both_its_terms` and `a_date_that_became_its_serial_number_is_held_back_after_an_edit_of_its_amount` are expected to fail.
+`a_run_pays_no_line_again_however_its_file_is_saved_or_edited` and `a_value_that_was_paid_with_no_run_is_not_paid_again_in_one`

@@ -1,6 +1,6 @@
 # K18. `kedge pay --wait acknowledged` exits 0 for a trial payee that is closed
 
-**Open.** No fix keeps what the released manual promises.
+**Fixed** by [decision 482](../decisions/482-exit-0-means-credited.md), which gave up what the manual had promised of trial accounts.
 
 ## How it showed
 
@@ -10,7 +10,7 @@
 
 A build in which `payee::is_known` is always false waits for a trial payee's credit, as for any other. The expected failure below then passed. But `a_silent_shard_fails_only_the_lines_whose_payees_may_not_exist_and_stops_no_stream` failed: `kedge pay 1 2 5 --wait final`, to an open payee on a stopped shard, failed at its timeout. The released manual promises exit 0 there, and fault trials rely on it. It was not committed.
 
-## Why no design can work
+## Why no design could keep that promise
 
 Account 2 pays the trial account 3 with `--wait acknowledged`, while all of 3's shard is stopped.
 
@@ -23,4 +23,4 @@ Only trial money is at stake, and only with a `--wait` that asks for less than t
 
 ## Test
 
-`test_a_payment_to_a_closed_trial_account_on_a_stopped_shard_does_not_exit_0` is expected to fail.
+`a_payment_to_a_trial_account_on_a_stopped_shard_succeeds_only_if_it_may_be_in_flight`

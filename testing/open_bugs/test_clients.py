@@ -4,7 +4,6 @@ import kedge
 
 from .caller import terms
 from .dev import Dev
-from .ledger import members
 from .verdict import open_bug, promise
 from .waiting import TIMEOUT_S
 
@@ -27,18 +26,6 @@ def test_two_signers_of_one_nonce_are_not_both_told_that_they_paid(site, trigger
 
     heard = [pay(), pay()]
     promise(250 * heard.count("credited") == 1000 - ledger.node().balance(1001), heard)
-
-
-@open_bug("K18")
-def test_a_payment_to_a_closed_trial_account_on_a_stopped_shard_does_not_exit_0(site, trigger):
-    ledger = Dev(site, shards=2)
-    payer, payee = 2, 3
-    assert [ledger.shard_of(payer), ledger.shard_of(payee)] == [0, 1]
-    ledger.teller.update(payee, closed=True).ok()
-    if trigger:
-        ledger.kill(*members(1))
-    paid = ledger.attempt("pay", payer, payee, 5, "--wait", "acknowledged", seconds=60)
-    promise(paid.returncode != 0, paid.stdout)
 
 
 @open_bug("K65")

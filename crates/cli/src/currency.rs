@@ -30,6 +30,8 @@ const UNNAMED: &str = "XXX";
 /// A column holds currencies if its name has one of these words, or has `currency` anywhere.
 const CURRENCY_WORDS: &str =
     "ccy cur curr devise divisa moeda moneda monnaie valuta waehrung waers währung waluta";
+/// With more decimals, a currency's whole supply is under a billion units.
+const USUAL_DECIMALS: u8 = 9;
 const POLL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
@@ -54,6 +56,9 @@ enum Action {
         /// The issuer's public key [default: a key from operator/accounts.seed, like the treasury's]
         #[arg(long, value_name = "PUBLIC_KEY")]
         owner: Option<String>,
+        /// Accept more than 9 decimals, though the whole supply is then under a billion units
+        #[arg(long)]
+        small_supply: bool,
     },
     /// Give the money of the genesis its code, for good. The treasury is its issuer
     Name(Definition),
@@ -180,7 +185,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let made = known.0.iter().find(|issue| issue.code == definition.code).copied();
         let wanted = match action {
             Action::Name(_) => first(client, name).await?,
-            Action::Add { issuer, owner, .. } => {
+            Action::Add { issuer, owner, small_supply, .. } => {
+                if made.is_none() && !small_supply {
+                    ensure_ample_supply(definition)?;
+                }
                 let made = made.filter(|issue| issue.currency != Currency::FIRST);
                 let owner = owner.as_deref().map(|text| owner::parse(text, cluster)).transpose()?;
                 let owner = owner.or(made.map(|issue| issue.issuer.owner));
@@ -199,6 +207,20 @@ pub(crate) fn run(args: Args) -> Result<()> {
         await_supply(client, issue, *timeout).await?;
         list(client, &evidence.roster, Unread::IsLeftOut, definition.target.json).await
     })
+}
+
+/// Every currency has the same supply in minor units, and neither that nor its decimals can change.
+fn ensure_ample_supply(&Definition { decimals, .. }: &Definition) -> Result<()> {
+    let hundredths = i64::MAX.unsigned_abs() / 10u64.pow(decimals.saturating_sub(2).into());
+    ensure!(
+        decimals <= USUAL_DECIMALS,
+        "nothing was sent: with {decimals} decimals, all accounts together could never hold more than \
+         {}.{:02} units of this currency. Count it in a larger unit, with --decimals {USUAL_DECIMALS} or \
+         fewer. If that supply is enough, add --small-supply",
+        grouped(hundredths / 100),
+        hundredths % 100
+    );
+    Ok(())
 }
 
 /// The definition that gives the first currency this code and these decimals.

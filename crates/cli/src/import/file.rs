@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::Cluster;
 use kedge_ledger::{AccountName, Amount, BucketId, Currency, PublicKey};
 use kedge_load::{Spool, SpooledRun};
-use kedge_text::{Row, Table};
+use kedge_text::{Cell, Row, Table};
 use rayon::prelude::*;
 
 use super::tills::TillId;
@@ -54,6 +54,8 @@ pub(super) type Rank = (BucketId, AccountName, u64);
 pub(super) struct Sorted {
     pub(super) runs: Vec<SpooledRun>,
     pub(super) lines: u64,
+    /// The sum of the balances, in whatever currencies.
+    pub(super) total: i128,
 }
 
 /// Where the columns that a file need not have are.
@@ -64,6 +66,8 @@ struct Layout<'a> {
     currencies: &'a Currencies,
     /// The currency of every line, if that is given apart from the file.
     only: Option<Currency>,
+    /// Whether a control total vouches for the balances.
+    has_total: bool,
 }
 
 impl Customer {
@@ -98,18 +102,20 @@ impl Customer {
 pub(super) fn sort(
     path: &Path,
     (cluster, currencies): (&Cluster, &Currencies),
-    only: Option<Currency>,
+    (only, has_total): (Option<Currency>, bool),
     flaws: &mut Flaws,
 ) -> Result<Sorted> {
     let file = File::open(path)?;
     let bar = output::progress("bytes read", file.metadata()?.len());
     let mut rows = Rows::new(bar.wrap_read(file), ["name", "balance"], 1, flaws)?;
-    let layout = Layout::new(rows.table.header(), currencies, only)?;
+    let layout = Layout::new(rows.table.header(), currencies, only, has_total)?;
+    let columns = rows.table.columns();
+    let needs_end = |column, cell: Cell| layout.needs_end(columns, column, cell);
     let (spool, is_secret) = (new_spool()?, owner::known_secrets(cluster));
-    let mut sorted = Sorted { runs: Vec::new(), lines: 0 };
+    let mut sorted = Sorted { runs: Vec::new(), lines: 0, total: 0 };
     let (mut run, mut is_over) = (Vec::new(), false);
     while !is_over {
-        match rows.next(flaws, |table, row| layout.read(table, row)) {
+        match rows.next(flaws, needs_end, |table, row| layout.read(table, row)) {
             Some(customer) => run.push(customer),
             None => is_over = true,
         }
@@ -121,6 +127,7 @@ pub(super) fn sort(
             }
             run.sort_unstable_by_key(Customer::rank);
             sorted.lines += run.len() as u64;
+            sorted.total += run.iter().map(|it| i128::from(it.balance)).sum::<i128>();
             sorted
                 .runs
                 .push(spool.append(run.drain(..).map(|it| (it.rank(), it))).with_context(no_room)?);
@@ -139,7 +146,12 @@ pub(super) fn no_room() -> String {
 }
 
 impl<'a> Layout<'a> {
-    fn new(header: &Row, currencies: &'a Currencies, only: Option<Currency>) -> Result<Self> {
+    fn new(
+        header: &Row,
+        currencies: &'a Currencies,
+        only: Option<Currency>,
+        has_total: bool,
+    ) -> Result<Self> {
         let find = |word: &str| {
             let names = header.cells().map(|cell| cell.lossy_text().to_lowercase()).enumerate();
             // To pass over `credit limit` or `owner_key` would lose what the file says.
@@ -160,7 +172,29 @@ impl<'a> Layout<'a> {
             only.is_some() || !currency.is_empty(),
             "the file has no column `currency`; add one, or give --currency"
         );
-        Ok(Self { currency, owner: find("owner")?, limit: find("limit")?, currencies, only })
+        Ok(Self {
+            currency,
+            owner: find("owner")?,
+            limit: find("limit")?,
+            currencies,
+            only,
+            has_total,
+        })
+    }
+
+    /// Whether `cell`, which is in `column`, could be what a cut has left of another.
+    fn needs_end(&self, [name, balance]: [usize; 2], column: usize, cell: Cell) -> bool {
+        let (text, is_currency) =
+            (cell.lossy_text().to_uppercase(), self.currency.contains(&column));
+        let is_optional = is_currency || [self.owner, self.limit].contains(&Some(column));
+        if column == balance || (is_optional && text.is_empty()) {
+            return !self.has_total;
+        }
+        let is_longer =
+            |it| self.currencies.code(it).strip_prefix(&text).is_some_and(|it| !it.is_empty());
+        column == name
+            || self.limit == Some(column)
+            || (is_currency && self.currencies.all().any(is_longer))
     }
 
     fn read(&self, table: &Table<impl io::Read, 2>, row: &Row) -> Result<Customer> {
@@ -201,7 +235,8 @@ impl<'a> Layout<'a> {
         );
         let [name, balance] = table.columns();
         let columns = &Vec::from_iter([balance].into_iter().chain(self.limit));
-        Amounts { columns, accounts: &[name], has_total: false }.ensure_whole(row)?;
+        let has_total = self.has_total && self.limit.is_none();
+        Amounts { columns, accounts: &[name], has_total }.ensure_whole(row)?;
         Ok(customer)
     }
 }

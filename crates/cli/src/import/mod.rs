@@ -23,6 +23,7 @@ use kedge_ledger::{BUCKETS, Currency, Reference, SecretKey};
 use serde_json::json;
 
 use self::{
+    file::Sorted,
     lookalikes::Lookalikes,
     survey::{Owners, Sums, Survey},
     tills::{find_tills, tills_of},
@@ -56,6 +57,9 @@ pub(crate) struct Args {
     /// Check the file against the ledger and show its totals, but send nothing
     #[arg(long)]
     dry_run: bool,
+    /// Send nothing unless the file's balances add up to this, counting debts against it, in whatever currencies
+    #[arg(long, value_name = "MINOR_UNITS", allow_negative_numbers = true)]
+    total: Option<i128>,
     /// The currency of every line
     #[arg(long, value_name = "CODE")]
     currency: Option<String>,
@@ -93,8 +97,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
 
         let unconfirmed = Unconfirmed::begin(&connection);
         let mut flaws = Flaws::default();
-        let sorted = file::sort(&args.file, (cluster, &currencies), only, &mut flaws);
+        let given = (only, args.total.is_some());
+        let sorted = file::sort(&args.file, (cluster, &currencies), given, &mut flaws);
         let sorted = sorted.with_context(|| format!("cannot read {}", args.file.display()))?;
+        args.ensure_total(&sorted, &flaws)?;
         let mut survey = Survey::make(client, &sorted, owners, &mut flaws).await?;
         if !args.distinct_names {
             let (currencies, listed, takes_round) =
@@ -148,6 +154,16 @@ pub(crate) fn run(args: Args) -> Result<()> {
 }
 
 impl Args {
+    /// A file with a bad line has no total, and is never imported.
+    fn ensure_total(&self, &Sorted { lines, total, .. }: &Sorted, flaws: &Flaws) -> Result<()> {
+        let Some(wanted) = self.total.filter(|_| flaws.count() == 0) else { return Ok(()) };
+        ensure!(
+            total == wanted,
+            "nothing was sent: the file's {lines} lines add up to {total}, and --total is {wanted}"
+        );
+        Ok(())
+    }
+
     /// The issuer of each currency that has balances to pay, once it is seen to have enough.
     async fn issuers(
         &self,

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use kedge_client::{Error, EventKind, Outcome};
-use kedge_ledger::{AccountId, Nonce, Order, OrderId, Ticket};
+use kedge_ledger::{AccountId, Nonce, Order, OrderId};
 use kedge_service::{Recorded, Refusal};
 use serde::{Serialize, Serializer};
 
@@ -47,9 +47,9 @@ pub(super) struct Followed {
     /// Whether nothing that is still to come can change the exit code.
     #[serde(skip)]
     pub(super) is_decided: bool,
-    /// Set once its money has left the payer's shard.
+    /// Whether its money has left the payer's shard.
     #[serde(skip)]
-    pub(super) ticket: Option<Ticket>,
+    pub(super) has_left: bool,
     /// Whether it has reached its stage, and waits only for word that its payee takes it.
     #[serde(skip)]
     pub(super) awaits_payee: bool,
@@ -83,7 +83,7 @@ impl Followed {
             since: Instant::now(),
             is_new,
             is_decided: false,
-            ticket: None,
+            has_left: false,
             awaits_payee: false,
             advice: None,
         }
@@ -173,7 +173,7 @@ impl Followed {
         self.acknowledged_ms = Some(waited_ms);
         self.credited_ms = (outcome == Outcome::Credited).then_some(waited_ms);
         self.outcome = outcome.to_string();
-        self.ticket = recorded.record.departure().map(|(ticket, _)| ticket);
+        self.has_left = recorded.record.departure().is_some();
         self.is_decided =
             unpaid.is_some() || outcome == Outcome::Credited && !until.needs_finality();
         let replay = match outcome {

@@ -7,10 +7,17 @@ use anyhow::{Context, Result, bail, ensure};
 use kedge_ledger::Amount;
 use kedge_text::{Cell, Row};
 
+use super::value::{is_currency, is_currency_sign};
+
 /// Anything longer is an id, and no part of an amount.
 const MAX_DIGITS: usize = 20;
 /// What stands for no cents, as in `1250,-`.
 const DASHES: [char; 4] = ['-', '–', '—', '='];
+/// How the words begin that people write after an amount, beside the currencies' codes and symbols.
+const UNITS: [&str; 12] = [
+    "cent", "dollar", "euro", "franc", "krona", "krone", "peso", "pound", "rupee", "yen", "yuan",
+    "zloty",
+];
 
 pub(crate) fn parse_amount(text: &str) -> Result<Amount> {
     let amount = text.parse().ok().filter(|&amount| amount > Amount::ZERO);
@@ -63,7 +70,10 @@ impl Amounts<'_> {
     }
 
     fn ensure_no_tail(&self, row: &Row, column: usize, amount: Cell, next: Cell) -> Result<()> {
-        if !b", ".contains(&row.separator) {
+        // With the cents in an account's place, a row would have a cell beyond its last account.
+        let is_in_place = self.accounts.contains(&column)
+            && (self.has_total || self.accounts.contains(&(row.width() - 1)));
+        if !b", ".contains(&row.separator) || is_in_place {
             return Ok(());
         }
         let is_joined = row.separator == b',' && !next.is_indented;
@@ -76,12 +86,14 @@ impl Amounts<'_> {
         {
             return Ok(());
         }
-        // Most random ids begin with a digit, and no currency's name is this long.
-        let is_id = next.bytes().take_while(u8::is_ascii_hexdigit).count() >= 8;
+        // Nothing else shows whether `50 rent` is a reference, or cents that a space parts from one.
+        let is_tail = ends_a_number(rest) || (!self.has_total && is_one_word_apart(rest));
         let is_decimals = is_exponent(rest)
-            || may_be_cents(digits, rest, is_id)
+            || may_be_cents(digits, rest, is_tail)
             || (self.may_be_missing(column) && is_number(&next) && !head.starts_with('0'));
-        let mark = if digits.len() == 3 && !is_id && !head.starts_with('0') {
+        let may_be_group = ends_a_number(after_groups(rest))
+            || (head.len() <= 3 && !self.has_total && !rest.starts_with(char::is_alphabetic));
+        let mark = if digits.len() == 3 && may_be_group && !head.starts_with('0') {
             "a thousands mark"
         } else if is_joined && is_decimals {
             "a decimal comma"
@@ -132,11 +144,10 @@ pub(super) fn may_be_amount(text: &str) -> bool {
     !number.is_empty() && number.chars().all(is_part) && letters <= 3
 }
 
-fn may_be_cents(digits: &str, rest: &str, is_id: bool) -> bool {
-    let is_date = matches!(rest.as_bytes(), [b'-' | b'/' | b'.' | b':', b'0'..=b'9', ..]);
+fn may_be_cents(digits: &str, rest: &str, is_tail: bool) -> bool {
     match digits.len() {
         0 => rest.starts_with(DASHES) && ends_a_number(rest.trim_start_matches(DASHES)),
-        1 | 2 => !is_date && !is_id,
+        1 | 2 => is_tail,
         // Databases and `printf` pad the cents with zeros. Any longer text is no reference, or an id.
         4..=16 => digits[2..].bytes().all(|it| it == b'0') && ends_a_number(rest),
         _ => false,
@@ -149,12 +160,38 @@ fn is_number(text: &str) -> bool {
     (1..=MAX_DIGITS).contains(&digits.len()) && ends_a_number(rest)
 }
 
-/// Whether digits that `rest` follows are a number, and not the start of a word or a date.
+/// Whether digits that `rest` follows are an amount, and not the start of a code, a date or an address.
 fn ends_a_number(rest: &str) -> bool {
-    let word = rest.split(|it: char| !it.is_ascii_graphic()).next().unwrap_or_default();
-    let is_currency = word.len() == 3 && word.bytes().all(|it| it.is_ascii_uppercase());
-    (is_currency && !word.bytes().all(|it| it.is_ascii_hexdigit()))
-        || !word.contains(|it: char| it.is_ascii_alphanumeric())
+    let words =
+        Vec::from_iter(rest.split(|it: char| !it.is_alphanumeric()).filter(|it| !it.is_empty()));
+    let has_sign = rest.contains(is_currency_sign);
+    let Some(&word) = words.first() else { return !rest.contains('%') };
+    let is_code = (3..=4).contains(&word.len()) && word.bytes().all(|it| it.is_ascii_uppercase());
+    let is_apart = rest.starts_with(char::is_whitespace);
+    if words.len() > 1 {
+        // With more after it, only a sign or a code in capitals is no ordinary word.
+        let begins_with_sign = rest.trim_start().starts_with(is_currency_sign);
+        return begins_with_sign || (is_apart && is_code && is_currency(word));
+    }
+    let lower = word.to_lowercase();
+    let is_unit = is_currency(word) || UNITS.iter().any(|it| lower.starts_with(it));
+    let is_short = word.chars().count() <= 3 && word.chars().all(char::is_alphabetic);
+    is_unit || (is_code && is_apart) || (is_short && (has_sign || !word.is_ascii()))
+}
+
+/// Whether `rest` is a space and one word.
+fn is_one_word_apart(rest: &str) -> bool {
+    rest.starts_with(char::is_whitespace) && rest.split_whitespace().count() == 1
+}
+
+/// What follows any more groups and decimals, as in `.000,50 EUR`.
+fn after_groups(mut rest: &str) -> &str {
+    while let Some((digits, after)) = rest.strip_prefix(['.', '\'', ' ']).map(split_digits)
+        && !digits.is_empty()
+    {
+        rest = after;
+    }
+    rest
 }
 
 fn split_digits(text: &str) -> (&str, &str) {

@@ -4,25 +4,23 @@
 //! two ways is refused, for a person to settle.
 
 mod amount;
-mod form;
 mod months;
 mod name;
-mod shown;
 mod sources;
+mod text;
 mod value;
 
 use std::io::Read;
 
 use anyhow::{Result, anyhow};
-use kedge_text::{BadRow, Row, Table};
+use kedge_text::{BadRow, Cell, Row, Table};
 
 pub(crate) use self::{
     amount::{Amounts, parse_amount},
-    form::{after_saving, before_saving, traces},
     name::{MAX_WIDTH, Origins, is_frail},
-    shown::{as_shown, as_typed},
     sources::Reading,
-    value::{KEPT_DIGITS, are_other_dates, rounded, values},
+    text::{after_garbling, after_loss, before_garbling, before_loss, plain_words, traces},
+    value::{KEPT_DIGITS, may_be_value, rounded},
 };
 use crate::flaws::{CUT_SHORT, Flaws};
 
@@ -59,14 +57,22 @@ impl<R: Read, const N: usize> Rows<R, N> {
     }
 
     /// What `read` makes of the next row that it takes.
+    ///
+    /// A last line with no line break may have lost the end of its last cell. `needs_end` is given that
+    /// cell and its column, and says whether such a loss could do harm and go unnoticed.
     pub(crate) fn next<T>(
         &mut self,
         flaws: &mut Flaws,
+        needs_end: impl Fn(usize, Cell) -> bool,
         mut read: impl FnMut(&Table<R, N>, &Row) -> Result<T>,
     ) -> Option<T> {
+        let is_whole = |row: &Row| {
+            let last = row.cells().enumerate().next_back();
+            row.has_line_break || last.is_some_and(|(at, it)| it.is_quoted || !needs_end(at, it))
+        };
         loop {
             let item = match self.table.read(&mut self.row) {
-                Ok(true) if self.row.has_line_break => read(&self.table, &self.row),
+                Ok(true) if is_whole(&self.row) => read(&self.table, &self.row),
                 Ok(true) => Err(anyhow!(CUT_SHORT)),
                 Ok(false) => return None,
                 Err(BadRow { line, flaw }) => {

@@ -1,16 +1,59 @@
 //! Dates that name their month, in any language.
 
-use std::{collections::HashMap, sync::LazyLock};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::LazyLock,
+};
+
+/// English, German, French, Spanish, Italian, Portuguese and Dutch, without accents. A name's
+/// first three letters or more stand for it.
+const COMMON_MONTHS: [&str; 12] = [
+    "january janvier enero gennaio janeiro januari",
+    "february fevrier febrero febbraio fevereiro februari",
+    "march marzo mrz mars marco maart mrt",
+    "aprile avril abril",
+    "mayo maio maggio mei",
+    "june juin junio giugno junho",
+    "july juillet julio luglio julho",
+    "augustus aout agosto",
+    "september septembre septiembre settembre setembro",
+    "october oktober octobre octubre ottobre outubro",
+    "november novembre noviembre novembro",
+    "december dezember decembre diciembre dicembre dezembro",
+];
 
 /// The months that each word can be. `listopad` is October in Croatian, and November in Polish.
 static MONTHS: LazyLock<HashMap<&str, Vec<i8>>> = LazyLock::new(|| {
     let mut months = HashMap::<_, Vec<_>>::new();
-    let lines = include_str!("months.txt").lines().filter(|it| !it.starts_with('#'));
-    for (month, line) in (1..).zip(lines) {
+    for (month, line) in (1..=12).zip(lines()) {
         line.split(' ').for_each(|word| months.entry(word).or_default().push(month));
     }
     months
 });
+
+static WEEKDAYS: LazyLock<HashSet<&str>> =
+    LazyLock::new(|| lines().skip(12).flat_map(|line| line.split(' ')).collect());
+
+/// The names of each month, and then those of the days of the week.
+fn lines() -> impl Iterator<Item = &'static str> {
+    include_str!("months.txt").lines().filter(|it| !it.starts_with('#'))
+}
+
+/// Whether a word in lower case is a day of the week in any language.
+pub(super) fn is_weekday(word: &str) -> bool {
+    WEEKDAYS.contains(word)
+}
+
+/// Whether a word in lower case is a month in one of the [`COMMON_MONTHS`]' languages.
+pub(super) fn is_common_month(word: &str) -> bool {
+    let mut names = COMMON_MONTHS.iter().flat_map(|it| it.split(' '));
+    word.len() >= 3 && names.any(|it| it.starts_with(word))
+}
+
+/// The same, in any language.
+pub(super) fn is_month_anywhere(word: &str) -> bool {
+    MONTHS.contains_key(word) || is_common_month(word)
+}
 
 /// A text that is a date if its one word is a month, such as `05.lut` or `cust-27`.
 pub(super) struct WordedDate<'a> {

@@ -4,18 +4,22 @@
 //! hashes. So such an account can be found only by guessing its name.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use jiff::Span;
+use jiff::{
+    Span,
+    civil::{Date, date},
+};
 
 use super::{
     MAX_WIDTH,
-    form::TRUTHS,
     months::WordedDate,
-    value::{DAY_ZERO, is_digits},
+    value::{TRUTHS, is_digits},
 };
 
 /// The widest padding with zeros of a number that has decimals, and of one that has none.
 const MAX_DECIMAL_WIDTH: usize = 12;
 const MAX_WHOLE_WIDTH: usize = 32;
+/// The day from which a spreadsheet counts its dates.
+const DAY_ZERO: Date = date(1899, 12, 30);
 /// The serial numbers of the days from 1927 to 2099.
 const SERIALS: std::ops::Range<u128> = 10_000..73_051;
 const DATE_FORMS: &str = "%F %Y-%-m-%-d %Y.%m.%d %y-%m-%d %d.%m.%Y %-d.%-m.%Y %d.%m.%y %d-%m-%Y %m-%d-%Y %d-%b-%y %d-%b-%Y";

@@ -28,10 +28,19 @@ pub(crate) fn rights(dev: &Dev, lane: u64) -> Option<Rights> {
 }
 
 #[test]
+fn a_currency_with_a_small_supply_is_added_once_that_is_accepted() {
+    let dev = Dev::start(&["--shards", "1"]);
+    dev.ask("currency add ETH --decimals 18 --small-supply");
+    assert_eq!(dev.ask("currency add ETH --decimals 18")["currencies"][1]["decimals"], 18);
+}
+
+#[test]
 fn a_currency_is_issued_once_though_its_shard_was_stopped_and_the_ledger_is_restored() {
     let dev = Dev::start(&[]);
     refuse(&mut dev.command_line("currency add EUR --decimals 2 --issuer 7"), "account 7 is open");
     refuse(&mut dev.command_line("currency add eur --decimals 2"), "capital letters");
+    refuse(&mut dev.command_line("currency add ETH --decimals 18"), "more than 9.22 units");
+    refuse(&mut dev.command_line("currency add ETH --decimals 10"), "922,337,203.68 units");
     dev.ask("currency add EUR --decimals 2");
     dev.ask("currency name USD --decimals 2");
     refuse(&mut dev.command_line("currency add EUR --decimals 3"), "never changes");

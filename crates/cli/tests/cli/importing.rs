@@ -308,6 +308,38 @@ fn every_edited_balance_is_found_however_many_there_are() {
 }
 
 #[test]
+fn a_file_is_taken_unless_its_last_cell_may_be_cut_or_its_balances_split() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    let import = |text: &str, flags: &str| {
+        write(&dev, "new.csv", text);
+        dev.command_line(format!("import new.csv --dry-run {flags}").trim_end())
+    };
+    let owned = format!("name,currency,balance,owner\nann,EUR,70,{}", new_key(&dev, "ann.key"));
+    for text in [
+        "name,currency,balance,since\nann,EUR,70,31-Jan-27",
+        "name,currency,balance,address\nann,EUR,70,12 Main Street\n",
+        "name,currency,balance\nann,EUR,\"70\"",
+        "name,balance,currency\nann,70,EUR",
+        &owned,
+    ] {
+        succeed(&mut import(text, ""));
+    }
+    for (text, cause) in [
+        ("name,currency,balance\nbo,EUR,−5\nann,EUR,75", "cut short"),
+        ("name,currency,balance,limit\nann,EUR,70,", "cut short"),
+        ("name,currency,staff,balance\nann,EUR,4711,70\n", "could be one number"),
+    ] {
+        refuse(&mut import(text, ""), cause);
+        refuse(&mut import(text, "--total 700"), "add up to 70, and --total is 700");
+        succeed(&mut import(text, "--total 70"));
+    }
+    for text in ["balance,currency,name\n70,EUR,ann", "name,currency,balance,limit\nann,EUR,70,50"]
+    {
+        refuse(&mut import(text, "--total 70"), "cut short");
+    }
+}
+
+#[test]
 fn a_bad_file_is_refused_whole_and_each_bad_line_is_named() {
     let dev = Dev::with_teller(&["--shards", "1"]);
     let (owner, secret) =

@@ -142,7 +142,7 @@ fn a_comma_that_could_be_a_thousands_mark_is_refused_until_the_amount_is_made_pl
     let dev = Dev::start(&["--shards", "1"]);
     let file = |header: &str, lines: &str| {
         fs::write(dev.path().join("due.csv"), format!("{header}\n{lines}\n")).unwrap();
-        run(&mut dev.command_line("pay --file due.csv"))
+        run(&mut dev.command_line("pay --file due.csv --run jan"))
     };
     let assert_refused = |ending: Ending, line: &str| {
         let is_named = ending.said.contains(line) && ending.said.contains("thousands mark");
@@ -156,13 +156,13 @@ fn a_comma_that_could_be_a_thousands_mark_is_refused_until_the_amount_is_made_pl
     let other = "name,reference,payer,payee,amount,note";
     assert_refused(file(other, "\"Doe, Jo\",june,1,2,1,000"), "line 2:");
 
-    let meant = "1,2,0001,101\n1,2,\"1\",1001\n1,2,1,123abc45\n";
-    assert_eq!(stream(&dev, &format!("{meant}1\t2\t1\t102\n"), "100").code, 0);
-    assert_eq!(file(header, "1,2,0001,103\n1,2,\"1\",104\n1,2,1,\"105\"").code, 0);
-    // An earlier version would have paid these lines, so they are neither refused nor paid again.
-    let again = file(header, "1,2,1,103\n1,2,1,104\n1,2,1,105");
+    let meant = "5,2,0001,101\n5,2,\"1\",1001\n5,2,1,123abc45\n5\t2\t1\t102\n";
+    assert_eq!(stream(&dev, meant, "100").code, 0);
+    assert_eq!(file(header, "1,2,0001,103\n1,3,\"1\",104\n1,4,1,\"105\"").code, 0);
+    // These lines are paid, so they are neither refused nor paid again.
+    let again = file(header, "1,2,1,103\n1,3,1,104\n1,4,1,105");
     assert!(again.code == 0 && again.said.contains("0 paid now, 3 paid earlier"), "{again}");
-    assert_eq!(balance(&dev, 2), BALANCE + 7);
+    assert_eq!([2, 3, 4].map(|it| balance(&dev, it) - BALANCE), [5, 1, 1]);
 }
 
 #[test]

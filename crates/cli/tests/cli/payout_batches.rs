@@ -21,7 +21,7 @@ use crate::{
 
 /// Writes a file in which payout `n` gives 1 from account 1 to one of ten payees, on both shards.
 fn write(dev: &Dev, name: &str, numbers: impl Iterator<Item = u64>) {
-    let lines: String = numbers.map(|n| format!("1\t{}\t1\t{n}\n", 10 + n % 10)).collect();
+    let lines: String = numbers.map(|n| format!("1\t{}\t1\tn{n}\n", 10 + n % 10)).collect();
     fs::write(dev.path().join(name), format!("payer\tpayee\tamount\treference\n{lines}")).unwrap();
 }
 
@@ -37,7 +37,7 @@ fn paid(dev: &Dev) -> BTreeMap<u64, u64> {
                     && it.payee.get() >= 10
                 {
                     let text = str::from_utf8(&it.reference.0).unwrap().trim_end_matches('\0');
-                    let before = paid.insert(text.parse().unwrap(), it.nonce.0);
+                    let before = paid.insert(text[1..].parse().unwrap(), it.nonce.0);
                     assert_eq!(before, None, "{text} is paid twice");
                 }
             }
@@ -114,7 +114,7 @@ fn runs_that_are_killed_or_overlap_pay_nobody_twice_while_the_payer_moves_and_it
 fn a_batch_that_is_overtaken_by_a_payment_with_no_key_does_not_pay_it_again() {
     let dev = Dev::start(&["--shards", "1"]);
     let proxy = Proxy::start(&dev);
-    for (numbers, reference, code) in [(0..100, "7", 0), (100..200, "000107", 6)] {
+    for (numbers, reference, code) in [(0..100, "n7", 0), (100..200, "N107", 6)] {
         write(&dev, "due.csv", numbers);
         let single = format!("pay 1 17 1 --reference {reference}");
         before_first_batch(&proxy, dev.command_line(&single));

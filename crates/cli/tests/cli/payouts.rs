@@ -9,10 +9,11 @@ use std::{
 };
 
 use serde_json::Value;
+use uuid::Uuid;
 
 use crate::{
     common::{BALANCE, Call, Dev, Lines, Process, refuse, succeed},
-    proxy::balance,
+    proxy::{balance, run},
 };
 
 const HEADER: &str = "payer,payee,amount,reference";
@@ -103,7 +104,7 @@ fn every_bad_line_is_named_before_any_money_moves() {
         ("1,3,1,000,d", "it has 5 columns, and not 4"),
         ("1,Jo,5,e", "`Jo` is no account"),
         ("1,3,5,", "it needs a reference"),
-        ("1,3,5,seventeen-letters", "a reference is up to 16 bytes"),
+        ("1,3,5,Gehälter für März", "a reference is up to 16 bytes"),
         (&format!("1,3,{},f", BALANCE - 9), "account 1 has 999995, and runs out here"),
     ];
     for end in ["\n", "\r\n"] {
@@ -154,7 +155,7 @@ fn a_line_that_differs_from_a_payment_by_spaces_is_refused_until_its_owner_says_
     };
     assert!(single("11", " b ").unwrap().status.success());
     let file = |line: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{line}\n"));
-    let exact = format!("{:0<32}", "62");
+    let exact = "62000000-0000-0000-0000-000000000000";
     for line in ["1,11,1,b", "1, 11, 1, b", "1,11,1,b\u{a0}", "1,12,1,b", "1,12,2, b "] {
         refuse(&mut file(line), "line 2: 1/0 has paid this reference but for spaces");
     }
@@ -202,19 +203,19 @@ fn a_nonce_is_said_in_one_write() {
     assert!(writes.iter().any(|it| it.contains(line)), "it was said in pieces: {writes:?}");
 }
 
-/// CL103. The second line's reference is `1`, and the first's is that with a space before it.
+/// CL103. The second line's reference is `j`, and the first's is that with a space before it.
 #[test]
 fn a_space_after_a_comma_does_not_make_a_line_into_another_payment() {
     let dev = Dev::start(&["--shards", "1"]);
-    succeed(&mut pay(&dev, "payouts.csv", &format!("{HEADER}\n1,11,1,{:0<32}\n", "2031")));
-    succeed(&mut pay(&dev, "later.csv", &format!("{HEADER}\n1, 12, 2, 1\n")));
+    succeed(&mut pay(&dev, "payouts.csv", &format!("{HEADER}\n1,11,1,{:0<32}\n", "206a")));
+    succeed(&mut pay(&dev, "later.csv", &format!("{HEADER}\n1, 12, 2, j\n")));
     assert_paid_once(&dev, 2);
 }
 
 #[test]
 fn hexadecimal_references_are_told_apart_by_bytes_that_would_be_spaces() {
     let dev = Dev::start(&["--shards", "1"]);
-    let line = |amount, reference: u128| format!("1,11,{amount},{reference:032x}\n");
+    let line = |amount, reference: u128| format!("1,11,{amount},{}\n", Uuid::from_u128(reference));
     let lines = [line(1, 0x09), line(2, 0x0a), line(3, 0x0120), line(4, 0x2041 << 112)].concat();
     let text = format!("{HEADER}\n{lines}1,11,5,A\n");
     succeed(&mut pay(&dev, "payouts.csv", &text));
@@ -249,104 +250,120 @@ fn payments_into_the_account_are_not_taken_for_its_own() {
     assert_paid_once(&dev, 3);
 }
 
-#[test]
-fn a_file_that_a_spreadsheet_has_saved_again_pays_nobody_again() {
-    let dev = Dev::start(&["--shards", "1"]);
-    let file = |references: &[&str]| {
-        let lines = (1..).zip(references).map(|(n, it)| format!("1,{},{n},\"{it}\"\n", 10 + n));
-        pay(&dev, "payouts.csv", &format!("{HEADER}\n{}", lines.collect::<String>()))
-    };
-    succeed(&mut file(&["000417", "2027-01-31", "2027013100000417", "a b", "März"]));
-    let saved = ["417", "1/31/2027", "2.02701E+15", "a\u{a0}b", "Ma\u{308}rz"];
-    for nonce in 0..5 {
-        refuse(&mut file(&saved), &format!("line {}: 1/{nonce} has paid", nonce + 2));
-    }
-    let joined = format!("{HEADER}\n1,16,6,007001\n{HEADER}\n1,16,6,7001\n");
-    refuse(&mut pay(&dev, "joined.csv", &joined), "line 4: line 2 pays the same as `007001`");
-    assert_paid_once(&dev, 5);
-
-    let next = succeed(&mut file(&["000418", "2/28/2027", "2027013100000418", "a c", "April"]));
-    assert_eq!(next.matches(",false,credited\n").count(), 5);
+/// A file with semicolons, so that no number beside an amount is in doubt.
+fn table(dev: &Dev, lines: &str, flags: &str) -> Command {
+    let mut command = pay(dev, "payouts.csv", &format!("{}\n{lines}\n", HEADER.replace(',', ";")));
+    command.args(flags.split_whitespace());
+    command
 }
 
-/// Strict CSV keeps a quote after a space, and a no-break space, as part of the reference.
 #[test]
-fn a_respelled_reference_is_held_back_in_any_form_and_after_an_edit_of_one_term() {
+fn a_text_that_an_editor_or_a_code_page_has_changed_is_held_back() {
     let dev = Dev::start(&["--shards", "1"]);
-    let file =
-        |lines: &str| pay(&dev, "payouts.csv", &format!("{}\n{lines}\n", HEADER.replace(',', ";")));
-    succeed(&mut file("1;11;1;4711-01\n1;12;2;1.000,50\n1;13;3;März/e17\n1;14;4;000417"));
+    let file = |lines| table(&dev, lines, "");
+    succeed(&mut file("1;11;1;a b\n1;12;2;März\n1;13;3;März/e17"));
     for (saved, nonce) in [
-        ("1;11;1;sty-11", 0),
-        ("1;12;2;1000,5", 1),
+        ("1;11;9;a\u{a0}b", 0),
+        ("1;19;2;Ma\u{308}rz", 1),
         ("1;13;3;M√§rz/e17", 2),
-        ("1;15;4;417", 3),
-        ("1;14;5;417", 3),
+        ("1;13;9;M?rz/e17", 2),
+        ("1;23;9;MÃ¤rz/e17", 2),
     ] {
         refuse(&mut file(saved), &format!("line 2: 1/{nonce} has paid"));
     }
+    refuse(&mut file("1;14;4;Rent\n1;14;4;rent"), "line 3: line 2 pays the same as `Rent`");
+    succeed(&mut file("1;14;4;März/e18"));
     assert_paid_once(&dev, 4);
 }
 
 #[test]
-fn a_reference_that_lost_its_zeros_or_was_garbled_is_held_back_whatever_its_terms() {
+fn a_run_pays_no_line_again_however_its_file_is_saved_or_edited() {
     let dev = Dev::start(&["--shards", "1"]);
-    let file =
-        |lines: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{lines}\n").replace(',', ";"));
-    succeed(&mut file("1;11;1;000417\n1;12;2;2026.10\n1;13;3;März/e17\n1;14;4;2027.1"));
-    for (saved, nonce) in [("1;21;7;417", 0), ("1;22;8;2026.1", 1), ("1;23;9;MÃ¤rz/e17", 2)] {
-        refuse(&mut file(saved), &format!("line 2: 1/{nonce} has paid"));
+    let jan = |lines: &str| table(&dev, lines, "--run 2027-01");
+    let first = "1;11;1;2027-01-31\n1;12;2;2027-01\n1;12;3;2027-01\n1;14;4;e17";
+    refuse(
+        &mut table(&dev, first, ""),
+        "line 2: a spreadsheet can take the reference `2027-01-31`",
+    );
+    succeed(&mut jan(first));
+
+    let saved = "1;11;1;46418\n1;12;2;Jan-27\n1;12;3;sty-27\n1;14;4;e17";
+    assert_eq!(succeed(&mut jan(saved)).matches(",true,credited\n").count(), 4);
+    for edited in ["1;11;9;46418", "1;19;1;46418", "1;19;9;46418", "1;11;1;in words"] {
+        let text = saved.replace("1;11;1;46418", edited);
+        refuse(&mut jan(&text), "line 2: 1/0 has paid 1 to 11 in this run");
     }
-    succeed(&mut file("1;15;5;2027.10\n1;16;6;März/e18"));
-}
+    refuse(&mut jan(&format!("{saved}\n1;11;1;4712")), "line 6: line 2 pays the same amount");
+    let longer = format!("{saved}\n1;11;5;4712");
+    succeed(&mut jan(&longer));
+    assert_paid_once(&dev, 5);
 
-#[test]
-fn a_reference_that_became_a_date_is_held_back_after_an_edit_of_its_amount() {
-    let dev = Dev::start(&["--shards", "1"]);
-    let file = |line: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{line}\n"));
-    succeed(&mut file("1,11,1,\"4711-01\""));
-    for edited in ["1,11,2,sty-11", "1,11,2,Jan-11", "1,12,1,sty-11"] {
-        refuse(&mut file(edited), "line 2: 1/0 has paid");
+    let repeated = format!("{longer}\n1;11;5;4713\n1;11;5;4714");
+    for paid_now in [2, 0] {
+        let results = succeed(jan(&repeated).arg("--total=25"));
+        assert_eq!(results.matches(",false,credited").count(), paid_now);
     }
-    succeed(&mut file("1,11,2,bonus-11"));
+    let edited = repeated.replace("5;4713", "6;4713");
+    refuse(jan(&edited).arg("--total=26"), "has paid 5 to 11 in this run");
+
+    succeed(&mut table(&dev, "1;11;1;2027-02-28", "--run 2027-02"));
+    assert_eq!(balance(&dev, 11), BALANCE + 17);
 }
 
 #[test]
-fn a_reference_that_is_shown_in_another_way_is_held_back_after_an_edit_of_one_term() {
-    let dev = Dev::start(&["--shards", "1"]);
-    let file =
-        |lines: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{lines}\n").replace(',', ";"));
-    succeed(&mut file("1;11;1;14.03.1985\n1;12;2;14:30\n1;13;3;1234e56"));
-    for (saved, nonce) in
-        [("1;11;9;14.03.85", 0), ("1;19;2;02:30:00 PM", 1), ("1;13;9;1.23E+59", 2)]
-    {
-        refuse(&mut file(saved), &format!("line 2: 1/{nonce} has paid"));
+fn a_long_run_goes_in_batches_and_tries_a_line_again_that_came_back() {
+    let dev = Dev::start(&[]);
+    let name = "the-first-payroll-of-the-year";
+    assert_eq!(run(&mut dev.command_line(&format!("pay 1 5000 7 --reference run/{name}"))).code, 3);
+    let lines = Vec::from_iter((1..=100).map(|n| format!("1;{};{n};{n:06}", 10 + n % 10)));
+    for lines in [&lines[..60], &lines] {
+        succeed(&mut table(&dev, &lines.join("\n"), &format!("--run {name}")));
     }
-    // A payment with no reference has not paid the number 0.
-    dev.ask("pay 1 14 4");
-    succeed(&mut file("1;11;9;15.03.85\n1;14;8;0"));
+    assert_paid_once(&dev, 100);
 }
 
-/// What is left of K14. The same line is a new payment if the payee's next invoice has that number.
+/// A single payment leaves the same record as a line that was paid with no run.
 #[test]
-#[should_panic(expected = "an edited line is paid again")]
-fn a_date_that_became_its_serial_number_is_held_back_after_an_edit_of_its_amount() {
+fn a_value_that_was_paid_with_no_run_is_not_paid_again_in_one() {
     let dev = Dev::start(&["--shards", "1"]);
-    let file = |line: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{line}\n"));
-    succeed(&mut file("1,11,1,\"2027-01-31\""));
-    let again = file("1,11,2,\"46418\"").output().unwrap();
-    assert!(!again.status.success(), "an edited line is paid again");
+    let digits = format!("{:0<32}", "62");
+    for (n, reference) in (1..).zip([&digits, "=A1", "000417", "2027-01-31"]) {
+        dev.ask(&format!("pay 1 {} {n} --reference {reference}", 10 + n));
+    }
+    let paid = format!("1;11;1;{digits}\n1;12;2;=A1\n1;13;3;000417\n1;14;4;2027-01-31");
+    for flags in ["", "--run jan"] {
+        assert_eq!(succeed(&mut table(&dev, &paid, flags)).matches(",true,credited").count(), 4);
+        for (old, saved, nonce) in [
+            (&digits[..], "6.2E+31", 0),
+            ("=A1", "payer", 1),
+            ("13;3;000417", "19;9;417", 2),
+            ("2027-01-31", "46418", 3),
+        ] {
+            let mut again = table(&dev, &paid.replace(old, saved), flags);
+            refuse(&mut again, &format!("line {}: 1/{nonce} has paid", nonce + 2));
+        }
+    }
+    let next = |flags| table(&dev, "1;15;5;2027-02-28", &format!("--run feb {flags}"));
+    for flags in ["", "--after-checking=1/3", "--after-checking=1/5"] {
+        refuse(&mut next(flags), "add --after-checking=1/4");
+    }
+    succeed(&mut next("--after-checking=1/4"));
+    assert_paid_once(&dev, 5);
 }
 
-/// What is left of K14. The same line is a new payment if another payee's invoice has that number.
 #[test]
-#[should_panic(expected = "an edited line is paid again")]
-fn a_reference_that_became_a_date_is_held_back_after_an_edit_of_both_its_terms() {
+fn a_long_reference_is_paid_once_though_its_file_was_cut_short_within_it() {
     let dev = Dev::start(&["--shards", "1"]);
-    let file = |line: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{line}\n"));
-    succeed(&mut file("1,11,1,\"2027-01\""));
-    let again = file("1,12,2,Jan-27").output().unwrap();
-    assert!(!again.status.success(), "an edited line is paid again");
+    let whole = format!("{HEADER}\n1,11,1,ACME-20270131-PAY-0001\n1,12,2,ACME-20270131-PAY-0002");
+    dev.ask("pay 1 11 1 --reference ACME-20270131-PAY-0001");
+    succeed(pay(&dev, "cut.csv", &whole[..whole.len() - 2]).arg("--total=3"));
+    refuse(pay(&dev, "whole.csv", &whole).arg("--total=3"), "line 3: 1/1 has paid 2 to 12");
+    assert_paid_once(&dev, 2);
+
+    for month in [1, 9, 10] {
+        succeed(&mut table(&dev, &format!("1;12;2;rent-{month}\n1;13;2;fee-{month}"), ""));
+    }
+    refuse(pay(&dev, "whole.csv", &whole).arg("--total=3"), "line 3: 1/1 has paid 2 to 12");
 }
 
 #[test]
@@ -402,7 +419,7 @@ fn a_line_that_a_capture_has_paid_is_held_back_under_another_spelling() {
         let hold = dev.ask(&format!("hold place {payer} 12 100 --reference {typed}"));
         capture(&dev, &hold, 80, own);
         let text = format!("{HEADER}\n{payer},12,80,\"{saved}\"\n");
-        refuse(&mut pay(&dev, "payouts.csv", &text), &format!("has paid 80 to 12 as `{typed}`"));
+        refuse(pay(&dev, "payouts.csv", &text).arg("--run=jan"), &format!("as `{typed}`"));
     }
     assert_eq!(balance(&dev, 12), BALANCE + 160);
 }
@@ -411,10 +428,10 @@ fn a_line_that_a_capture_has_paid_is_held_back_under_another_spelling() {
 fn a_line_is_held_back_under_another_spelling_until_its_hold_is_released() {
     let dev = Dev::with_teller(&["--shards", "1"]);
     let hold = dev.ask("hold place 1 12 100 --reference 4711-01");
-    let text = format!("{HEADER}\n1,12,80,Jan-11\n");
-    refuse(&mut pay(&dev, "payouts.csv", &text), "has paid 100 to 12 as `4711-01`");
+    let file = || table(&dev, "1;12;80;Jan-11", "--run jan");
+    refuse(&mut file(), "as `4711-01`");
     dev.ask(&format!("hold release {}", hold["id"].as_str().unwrap()));
-    succeed(&mut pay(&dev, "payouts.csv", &text));
+    succeed(&mut file());
     assert_eq!(balance(&dev, 12), BALANCE + 80);
 }
 
@@ -427,6 +444,25 @@ fn one_capture_is_not_the_payment_of_two_lines() {
     dev.ask("pay 1 12 50 --reference jan/rent");
     succeed(&mut pay(&dev, "payouts.csv", &text));
     assert_eq!(balance(&dev, 12), BALANCE + 100);
+}
+
+#[test]
+fn a_capture_is_left_to_its_holds_line_if_the_other_line_has_a_payment_of_its_own() {
+    let dev = Dev::with_teller(&["--shards", "1"]);
+    for (payer, amount) in [(1, 50), (2, 70)] {
+        let hold = dev.ask(&format!("hold place {payer} 12 50 --reference jan/rent"));
+        capture(&dev, &hold, 50, Some("feb/rent"));
+        let plain = dev.ask(&format!("pay {payer} 12 {amount} --reference feb/rent"));
+        let lines = format!("{payer};12;50;jan/rent\n{payer};12;{amount};feb/rent");
+        let told: Value =
+            serde_json::from_str(&succeed(&mut table(&dev, &lines, "--json"))).unwrap();
+        assert_eq!(
+            (&told["paid_earlier"], &told["lines"][1]["nonce"]),
+            (&2.into(), &plain["nonce"])
+        );
+        assert_ne!(told["lines"][0]["nonce"], plain["nonce"]);
+    }
+    assert_eq!(balance(&dev, 12), BALANCE + 220);
 }
 
 #[test]
@@ -468,7 +504,10 @@ fn a_dry_run_and_a_wrong_control_total_send_nothing() {
     let text = format!("{HEADER}\n1,5000,5,a\n");
     refuse(pay(&dev, "bad.csv", &text).arg("--dry-run"), "account 5000 does not exist");
     let text = format!("{HEADER}\n1,2,5,=A1\n");
-    assert!(succeed(pay(&dev, "formula.csv", &text).arg("--dry-run")).contains(",'=A1,"));
+    assert!(
+        succeed(pay(&dev, "formula.csv", &text).args(["--dry-run", "--run=jan"]))
+            .contains(",'=A1,")
+    );
     assert_eq!(dev.ask("balance 1")["accounts"][0]["nonce"], 1);
 
     succeed(file(3).arg("--total=6"));

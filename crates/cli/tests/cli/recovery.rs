@@ -195,7 +195,7 @@ fn payments_that_are_signed_again_as_the_runbook_says_are_each_paid_once() {
     let old = Dev::start(&[]);
     let payees = [0, 1, 2, 3, 4].map(|seat| old.node(&format!("shard-0-{seat}")));
     payees.iter().for_each(|member| member.signal(Signal::STOP));
-    old.ask("pay 1 2 7000 --wait final");
+    old.ask("pay 1 2 7000 --wait final --allow-in-flight");
     let height = old.ask("balance 1 --anchored")["height"].as_u64().unwrap();
     payees.iter().for_each(|member| member.signal(Signal::CONT));
     old.ask("pay 1 2 30");

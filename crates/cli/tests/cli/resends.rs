@@ -1,16 +1,13 @@
 //! What `kedge pay` and `kedge cancel` say of the money is true, also after an unknown outcome.
 
 use std::{
-    collections::BTreeSet,
     fs,
     io::{self, BufRead, BufReader, Write},
     process::Stdio,
-    sync::{Arc, Mutex},
     thread,
-    time::Duration,
 };
 
-use kedge_ledger::testing::{account, shard};
+use kedge_ledger::testing::account;
 use kedge_service::{Query, Refusal, Request};
 use rustix::process::Signal;
 
@@ -202,60 +199,41 @@ fn a_file_does_not_succeed_with_a_line_whose_money_is_on_its_way_back() {
 }
 
 #[test]
-fn a_cluster_file_that_counts_too_many_trial_accounts_is_not_believed_about_a_payee() {
-    let dev = Dev::start(&[]);
-    let file = fs::read_to_string(dev.cluster_file()).unwrap();
-    assert!(file.contains("accounts = 100\n"), "{file}");
-    fs::write(dev.cluster_file(), file.replace("accounts = 100\n", "accounts = 9000\n")).unwrap();
-    let ending = run(&mut dev.command_line("pay 1 5000 5 --wait acknowledged"));
-    assert_eq!(ending.code, 3, "there is no such payee: {ending}");
-}
-
-#[test]
-fn a_silent_shard_fails_only_the_lines_whose_payees_may_not_exist_and_stops_no_stream() {
+fn a_silent_shard_fails_only_the_lines_to_its_payees_and_stops_no_stream() {
     let dev = Dev::start(&[]);
     (0..5).for_each(|seat| dev.node(&format!("shard-0-{seat}")).signal(Signal::STOP));
-    let mut stream = dev.kedge(&["pay", "--stdin", "--wait", "acknowledged", "--timeout", "20"]);
-    let mut stream = Process(stream.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
-    let mut lines = stream.0.stdin.take().unwrap();
-    let outcomes = Lines::of(stream.0.stdout.take().unwrap());
-    writeln!(lines, "1 2 5\n1 5000 5").unwrap();
-    assert!(outcomes.expect("it may be returned").starts_with("1/1"));
-    writeln!(lines, "1 3 5").unwrap();
-    drop(lines);
-    assert_eq!((stream.wait().code(), balance(&dev, 3)), (Some(5), BALANCE + 5));
-    dev.ask("pay 1 2 5 --wait final");
-    (0..5).for_each(|seat| dev.node(&format!("shard-0-{seat}")).signal(Signal::CONT));
-}
-
-/// Each question is asked again many times a second, which takes the client's processors.
-#[test]
-fn a_stream_asks_a_dead_shard_about_few_of_its_payees_at_once() {
-    let dev = Dev::start(&[]);
-    let (proxy, asked) = (Proxy::start(&dev), Arc::new(Mutex::new(BTreeSet::new())));
-    let (client, noted) = (proxy.client(), asked.clone());
-    proxy.edit(move |node, request| {
-        if let Request::Account(payee) = request
-            && node.to_string().starts_with("shard-0")
-        {
-            noted.lock().unwrap().insert(*payee);
+    thread::scope(|scope| {
+        for (payer, stage) in [(1, "acknowledged"), (5, "final")] {
+            let mut stream = dev.kedge(&["pay", "--stdin", "--wait", stage, "--timeout", "20"]);
+            stream.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+            scope.spawn(move || {
+                let mut stream = Process(stream.spawn().unwrap());
+                let mut lines = stream.0.stdin.take().unwrap();
+                let outcomes = Lines::of(stream.0.stdout.take().unwrap());
+                // That is more than can be under way at once.
+                (0..300).for_each(|_| writeln!(lines, "{payer} 2 1").unwrap());
+                outcomes.expect(&format!("{payer}/299"));
+                outcomes.expect("it may be returned");
+                writeln!(lines, "{payer} 3 5").unwrap();
+                drop(lines);
+                assert_eq!(stream.wait().code(), Some(5));
+            });
         }
     });
-    (0..5).for_each(|seat| dev.node(&format!("shard-0-{seat}")).kill());
-    let mut stream = proxy.kedge("pay --stdin --wait final --timeout 400");
-    stream.stderr(Stdio::null());
-    let mut stream = Process(stream.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
-    let mut lines = stream.0.stdin.take().unwrap();
-    let outcomes = Lines::of(stream.0.stdout.take().unwrap());
-    let payees = (5000..).filter(|&it| client.shard_of(account(it)) == shard(0));
-    payees.take(300).for_each(|payee| writeln!(lines, "1 {payee} 1").unwrap());
-    outcomes.expect("1/299");
-    // By the time that one more line is through, every inquiry has begun.
-    writeln!(lines, "1 3 1").unwrap();
-    outcomes.expect("1/300");
-    thread::sleep(Duration::from_secs(2));
-    let asked = asked.lock().unwrap().len();
-    assert!(asked <= 64, "it asks about {asked} payees at once");
+    assert_eq!(balance(&dev, 3), BALANCE + 10);
+}
+
+#[test]
+fn a_payment_to_a_trial_account_on_a_stopped_shard_succeeds_only_if_it_may_be_in_flight() {
+    let dev = Dev::start(&[]);
+    (0..5).for_each(|seat| dev.node(&format!("shard-0-{seat}")).signal(Signal::STOP));
+    for stage in ["acknowledged", "final"] {
+        let told = dev.ask(&format!("pay 1 2 5 --wait {stage} --allow-in-flight"));
+        assert_eq!(told["outcome"], "in flight");
+        let ending =
+            run(&mut dev.kedge(&["pay", "1", "2", "5", "--wait", stage, "--timeout", "6"]));
+        assert_eq!(ending.code, 5, "{ending}");
+    }
 }
 
 #[test]

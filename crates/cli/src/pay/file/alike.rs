@@ -5,9 +5,9 @@ use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash},
 };
 
-use kedge_ledger::{AccountId, Amount};
+use kedge_ledger::{AccountId, Amount, Reference, Transfer};
 
-use crate::saved;
+use crate::{pay::read::Payout, saved};
 
 /// A payment's payee and amount.
 pub(super) type Terms = (AccountId, Amount);
@@ -21,55 +21,56 @@ pub(super) struct Clue {
 }
 
 impl Clue {
-    pub(super) fn new(common: impl Hash, form: &str) -> Self {
+    fn new(common: impl Hash, form: &str) -> Self {
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
         Self { common: hasher.hash_one(common), form: hasher.hash_one(form) }
     }
 }
 
-/// References that are known to mean the same need share only one of the terms, since the other may
-/// have been edited. With both terms the same, it is enough that nothing tells the references apart.
-pub(super) fn clues(reference: &str, (payee, amount): Terms) -> Vec<Clue> {
-    let values = saved::values(reference).into_iter().flat_map(|(value, form)| {
-        [Clue::new(("payee", payee, &value), &form), Clue::new(("amount", amount.0, &value), &form)]
-    });
-    let traces = saved::traces(reference).into_iter();
-    let traces = traces.map(|(kept, form)| Clue::new(("both", payee, amount.0, kept), &form));
-    values.chain(traces).collect()
-}
-
 /// Which of two payments a reference is of.
 #[derive(Clone, Copy)]
-pub(super) enum Side {
+enum Side {
     /// The one in the ledger.
     Paid,
     /// The one in the file, which may have been saved since.
     Line,
 }
 
-/// What saving a file makes of a reference is held back whatever its terms, as the reference itself is.
-/// It goes one way only, since `2027.10` may well follow `2027.1`.
-pub(super) fn clues_of_saving(reference: &str, side: Side) -> impl Iterator<Item = Clue> {
-    let (traces, form) = match side {
-        Side::Paid => (saved::before_saving(reference), "paid"),
-        Side::Line => (saved::after_saving(reference), "line"),
-    };
-    traces.into_iter().map(move |kept| Clue::new(("saving", kept), form))
+/// References with the same words need share only one of the terms, since the other may have been
+/// edited. With both terms the same, it is enough that nothing tells the references apart.
+fn clues(reference: &str, terms: Terms) -> Vec<Clue> {
+    // The ledger has only bytes or a hash of such a one, which are compared as they are.
+    if reference.len() > size_of::<Reference>() {
+        return Vec::new();
+    }
+    let traces = saved::traces(reference).into_iter();
+    let traces = traces.map(|(kept, form)| Clue::new(("both", terms, kept), &form));
+    traces.chain(with_either(("words", saved::plain_words(reference)), terms, reference)).collect()
 }
 
-/// What a spreadsheet shows for a reference is held back if it shares one of the terms.
-pub(super) fn clues_of_showing(
-    reference: &str,
-    (payee, amount): Terms,
-    side: Side,
-) -> impl Iterator<Item = Clue> {
-    let (values, form) = match side {
-        Side::Paid => (saved::as_typed(reference), "paid"),
-        Side::Line => (saved::as_shown(reference), "line"),
+/// What a code page makes of a reference. It goes one way only, so one series does not meet itself.
+fn clues_of_encoding(reference: &str, terms: Terms, side: Side) -> Vec<Clue> {
+    let (garbled, lost, form) = match side {
+        Side::Paid => (saved::before_garbling(reference), saved::before_loss(reference), "paid"),
+        Side::Line => (saved::after_garbling(reference), saved::after_loss(reference), "line"),
     };
-    values.into_iter().flat_map(move |it| {
-        [Clue::new(("shown to", payee, &it), form), Clue::new(("shown for", amount.0, &it), form)]
-    })
+    let garbled = garbled.map(|kept| Clue::new(("garbled", kept), form));
+    let lost = lost.into_iter().flat_map(|kept| with_either(("lost", kept), terms, form));
+    lost.chain(garbled).collect()
+}
+
+/// The hexadecimal digits of a text can all be decimal, and a spreadsheet then rounds them as a number.
+fn clue_of_digits(digits: &str, terms: Terms, side: Side) -> Option<Clue> {
+    let is_long = digits.replace(',', ".").parse().is_ok_and(|it: f64| (1e31..1e32).contains(&it));
+    let form = match side {
+        Side::Paid => "paid",
+        Side::Line => "line",
+    };
+    is_long.then(|| Clue::new(("digits", terms), form))
+}
+
+fn with_either(common: impl Hash, (payee, amount): Terms, form: &str) -> [Clue; 2] {
+    [Clue::new(("payee", payee, &common), form), Clue::new(("amount", amount, &common), form)]
 }
 
 /// Items by their clues. A series has many items and few forms.
@@ -105,4 +106,57 @@ impl<T> Alike<T> {
         let forms = self.0.get(&clue.common).into_iter().flatten();
         forms.filter(move |(it, _)| *it != clue.form).flat_map(|(_, items)| items)
     }
+}
+
+pub(super) fn clues_of_paid(transfer: &Transfer) -> Vec<Clue> {
+    let Some(text) = as_text(&transfer.reference) else { return Vec::new() };
+    let terms = (transfer.payee, transfer.amount);
+    let mut clues = clues(text, terms);
+    clues.push(spacing(text));
+    clues.extend(clues_of_encoding(text, terms, Side::Paid));
+    // The ledger does not say whether the reference was written as text.
+    clues.extend(clue_of_digits(&transfer.reference.to_string(), terms, Side::Paid));
+    clues
+}
+
+pub(super) fn clues_of(payout: &Payout) -> Vec<Clue> {
+    let mut clues = clues(&payout.name, terms(payout));
+    clues.extend(payout.is_padded.then(|| spacing(&payout.name)));
+    clues.extend(clues_of_encoding(&payout.name, terms(payout), Side::Line));
+    clues.extend(clue_of_digits(&payout.name, terms(payout), Side::Line));
+    clues
+}
+
+/// Spaces that may have been meant make the very reference that was paid, whatever the terms.
+fn spacing(reference: &str) -> Clue {
+    Clue::new(("spacing", reference.trim()), reference)
+}
+
+/// For each line, another with its terms that may be the same payment.
+pub(super) fn twins<'a>(payouts: &[&'a Payout]) -> HashMap<u64, &'a Payout> {
+    let (mut sorted, mut twins) = (payouts.to_vec(), HashMap::new());
+    sorted.sort_by_key(|it| terms(it));
+    for group in sorted.chunk_by(|a, b| terms(a) == terms(b)).filter(|it| it.len() > 1) {
+        let mut earlier = Alike::<&Payout>::new();
+        for &payout in group {
+            for clue in clues(&payout.name, terms(payout)) {
+                if let Some(&other) = earlier.others(clue).find(|it| it.line != payout.line) {
+                    twins.extend([(payout.line, other), (other.line, payout)]);
+                }
+                earlier.watch(clue);
+                earlier.items(clue).expect("it is watched").push(payout);
+            }
+        }
+    }
+    twins
+}
+
+pub(super) fn terms(payout: &Payout) -> Terms {
+    (payout.request.payee, payout.request.amount)
+}
+
+pub(super) fn as_text(reference: &Reference) -> Option<&str> {
+    let text = str::from_utf8(&reference.0).ok()?.trim_end_matches('\0');
+    let is_binary = text.contains(|it: char| it.is_control() && !it.is_whitespace());
+    (!text.is_empty() && !is_binary).then_some(text)
 }

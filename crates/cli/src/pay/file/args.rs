@@ -4,9 +4,9 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use kedge_client::Client;
-use kedge_ledger::OrderId;
+use kedge_ledger::{AccountId, Nonce, OrderId, Reference};
 
-use crate::pay::read::{Glossary, Sheet, parse_account};
+use crate::pay::read::{Glossary, Sheet, parse_account, parse_run};
 
 #[derive(clap::Args)]
 // clap waives a `requires` whose target conflicts with what was given, so those are named.
@@ -18,18 +18,29 @@ pub(in crate::pay) struct Args {
     /// Send nothing unless the file's amounts add up to this, counting lines that are already paid
     #[arg(long, value_name = "MINOR_UNITS")]
     total: Option<u128>,
+    /// Names this file, for the lines whose references a spreadsheet can take for numbers or dates.
+    /// Give the same name each time that you run the file, and never give it to another file
+    #[arg(long, value_name = "NAME", value_parser = parse_run)]
+    pub(super) run: Option<Reference>,
     /// Confirm that the file holds nothing that PAYER paid with a nonce below NONCE. The command
-    /// asks for this when it cannot see those orders, and asks again once it cannot see later ones
+    /// asks for this when it cannot see those orders, or cannot tell them from the file's lines
     // It lets a file be paid though some of its payer's orders are out of sight; no gain was
     // measured. Off by default, because a line that one of those paid would be paid again. Give it
     // when the command asks, after checking your own books, and never from a script. See
     // journal/bugs/re2-confirmation-never-lapsed.md.
-    #[arg(long, visible_alias = "after-restore", value_name = "PAYER/NONCE")]
+    #[arg(long, visible_aliases = ["after-restore", "after-checking"], value_name = "PAYER/NONCE")]
     #[arg(value_delimiter = ',', value_parser = parse_order_id)]
-    pub(super) after_pruning: Vec<OrderId>,
+    after_pruning: Vec<OrderId>,
 }
 
 impl Args {
+    /// The nonce below which the user has checked the orders of `payer`, whose next nonce is `next`.
+    /// A confirmation cannot reach past that, so it never covers the run that it lets through.
+    pub(super) fn checked_below(&self, payer: AccountId, next: Nonce) -> Nonce {
+        let valid = self.after_pruning.iter().filter(|it| it.payer == payer && it.nonce <= next);
+        valid.map(|it| it.nonce).max().unwrap_or_default()
+    }
+
     /// Reads the file, and holds it to its control total.
     pub(in crate::pay) async fn read(
         &self,
@@ -38,6 +49,7 @@ impl Args {
         code: Option<&str>,
         mut glossary: Glossary,
     ) -> Result<Sheet> {
+        glossary.run = self.run;
         let unreadable = || format!("cannot read {}", path.display());
         let bytes = fs::read(path).with_context(unreadable)?;
         glossary.names.learn(client, &Sheet::names(&bytes).with_context(unreadable)?).await?;

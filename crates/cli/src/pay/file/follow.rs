@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures_util::{StreamExt, future::join_all, stream};
-use kedge_client::{Client, Error, EventKind, Fate, Outcome, Progress, Stage};
+use kedge_client::{Client, Error, Fate, Outcome, Progress, Stage};
 use kedge_ledger::{ShardId, Ticket, Transfer};
 use kedge_service::{Arrival, Refusal};
 use tokio::time::sleep;
@@ -21,11 +21,7 @@ use super::{
 };
 use crate::{
     output::Unpaid,
-    pay::{
-        MAX_UNDER_WAY,
-        goal::Goal,
-        payee::{self, Inquiry},
-    },
+    pay::{MAX_UNDER_WAY, goal::Goal},
     target::Connection,
 };
 
@@ -93,8 +89,7 @@ impl Follower<'_> {
     }
 
     async fn ask_about_receipts(&self, lines: &[Line<'_>], is_late: bool) -> Receipts {
-        let is_real = |(_, ending): &Line| matches!(ending, Ending::Signed { transfer, .. } if !self.is_trial(transfer));
-        let waits = !is_late && (self.until != Goal::Acknowledged || lines.iter().any(is_real));
+        let waits = !is_late && self.until.stage() == Stage::Credited;
         let mut tickets = BTreeMap::<_, Vec<_>>::new();
         for (_, ending) in lines {
             if let Ending::Signed { fate, earlier, .. } = ending
@@ -164,17 +159,7 @@ impl Follower<'_> {
             fate = Box::pin(self.pursue(transfer, known)).await;
             report.note(&fate, self.until);
         }
-        // The payee was open when this run began, but may not have been before, or stay so.
-        if report.unpaid.is_none()
-            && (earlier || self.until == Goal::Final || !self.is_trial(&transfer))
-        {
-            Box::pin(self.ensure_no_return(&mut report, transfer, fate)).await;
-        }
         report
-    }
-
-    fn is_trial(&self, transfer: &Transfer) -> bool {
-        payee::is_known(&self.connection.cluster, transfer)
     }
 
     /// Reads a payment until it has reached the stage, or time is up. If its record is gone, or is
@@ -200,22 +185,6 @@ impl Follower<'_> {
             sleep(POLL).await;
         }
         Fate::Acknowledged(known)
-    }
-
-    async fn ensure_no_return(&self, report: &mut Report<'_>, transfer: Transfer, mut fate: Fate) {
-        let Some(ticket) = ticket_of(&fate) else { return };
-        let client = self.connection.client.clone();
-        let deadline = Instant::now() + self.connection.timeout;
-        let is_trial = self.is_trial(&transfer);
-        let (turns, until) = (Default::default(), self.until.stage());
-        match (Inquiry { client, turns, transfer, ticket, until, is_trial }).make(deadline).await {
-            None => {}
-            Some(EventKind::Expired) => report.unpaid = Some(Unpaid::Pending),
-            Some(end) => {
-                fate.update(end);
-                report.note(&fate, Goal::Credited);
-            }
-        }
     }
 }
 

@@ -44,7 +44,7 @@ pub(super) struct Sender<'a> {
     ended: Vec<Line<'a>>,
     /// How many lines to send next. It starts at one, so that a run that is bound to stop sends little.
     window: usize,
-    /// It falls whenever a batch is refused, as on a ledger with small blocks or at an earlier level.
+    /// It falls whenever a batch is refused, as on a ledger with small blocks.
     max_window: usize,
 }
 
@@ -125,7 +125,7 @@ impl<'a> Sender<'a> {
         let orders = sign(self.client, transfer, &self.payer.key);
         let fate = self.client.submit_after(self.payer.last, orders).await;
         let earlier = match &fate {
-            Fate::Conflict(_) => {
+            Fate::Conflict(_) | Fate::Lookalike(_) => {
                 self.payer.read_on(self.client).await?;
                 return Ok(vec![payout]);
             }

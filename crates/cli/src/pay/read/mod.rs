@@ -1,25 +1,30 @@
 //! Turns the rows of stdin or a file into payments. Nothing here asks the ledger anything.
 
+mod reference;
 mod sheet;
 
 use anyhow::{Context, Result, bail, ensure};
 use kedge_ledger::{AccountId, Amount, Currency, Nonce, Reference, Transfer};
 use kedge_text::{Cell, Row};
 
-pub(super) use self::sheet::{Payout, Sheet};
+pub(super) use self::{
+    reference::{parse_reference, parse_run},
+    sheet::{Payout, Sheet},
+};
 pub(crate) use crate::saved::parse_amount;
 use crate::{
     flaws::CUT_SHORT,
     naming::{AccountRef, Names},
-    record::parse_reference,
     saved::Amounts,
 };
 
-/// What the ledger has said of the words in a command's payments.
+/// What the words in a command's payments stand for.
 #[derive(Default)]
 pub(super) struct Glossary {
     pub(super) currency: Currency,
     pub(super) names: Names,
+    /// The reference of a file's `--run`.
+    pub(super) run: Option<Reference>,
 }
 
 /// A payment that has no nonce yet.

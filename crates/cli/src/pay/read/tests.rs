@@ -10,12 +10,22 @@ fn line(text: &str) -> Result<Request, String> {
     Request::from_line(&row, &Glossary::default()).map_err(|it| it.to_string())
 }
 
-/// What a file would send to a ledger that has paid none of it.
+/// What a file would send in a run, to a ledger that has paid none of it, under its own references.
 fn file(text: impl AsRef<[u8]>, currency: Option<&str>) -> Result<Vec<Request>, String> {
-    let sheet = Sheet::read(text.as_ref(), currency, &Glossary::default(), false)
-        .map_err(|it| it.to_string())?;
+    read_file(text.as_ref(), currency, false)
+}
+
+/// The same, with a control total.
+fn summed(text: &str) -> Result<Vec<Request>, String> {
+    read_file(text.as_bytes(), None, true)
+}
+
+fn read_file(text: &[u8], currency: Option<&str>, has_total: bool) -> Result<Vec<Request>, String> {
+    let glossary = Glossary { run: parse_run("jan").ok(), ..Glossary::default() };
+    let sheet = Sheet::read(text, currency, &glossary, has_total).map_err(|it| it.to_string())?;
     sheet.flaws.ensure_none().map_err(|it| it.to_string())?;
-    sheet.payouts.into_iter().map(|it| it.objection.map_or(Ok(it.request), Err)).collect()
+    let own = |it: &Payout| Request { reference: it.own_reference, ..it.request };
+    sheet.payouts.iter().map(|it| it.objection.clone().map_or(Ok(own(it)), Err)).collect()
 }
 
 fn request(amount: &str, reference: &str) -> Request {
@@ -80,13 +90,77 @@ fn part_of_an_amount_is_never_read_as_the_amount() {
 }
 
 #[test]
+fn a_code_a_date_or_an_address_after_the_amount_is_not_taken_for_a_part_of_it() {
+    for cells in [
+        "4QNJD67RTT|42XK9|417QNJD67R|1e2f3a4b|3rd|2x4|7-Eleven|5%|100-2027/a",
+        "31-Jan-27|1.Feb.27|31 Jan 2027|5 мая 2027|9:30|12 Main Street|123 Main St|12 All Saints Rd",
+    ] {
+        for cell in cells.split('|') {
+            let beside = format!("payer,payee,reference,amount,due\n1,2,a,125000,{cell}\n");
+            assert_eq!(file(beside, None), Ok(vec![request("125000", "a")]), "{cell}");
+            assert_eq!(line(&format!("1,2,125000,{cell}")), Ok(request("125000", cell)));
+        }
+    }
+    let before_payee = "reference,amount,payee,payer,note\na,5,2,1,";
+    assert_eq!(file(format!("{before_payee}\n"), None), Ok(vec![request("5", "a")]));
+    assert_refused(file(format!("{before_payee}7\n"), None), "decimal comma");
+    assert_eq!(summed(&format!("{before_payee}7\n")), Ok(vec![request("5", "a")]));
+    // One word could also be a reference that follows the cents, unless the total says otherwise.
+    let text = format!("{HEADER}\n1,2,1250,30 days\n");
+    assert_refused(file(&text, None), "decimal comma");
+    assert_eq!(summed(&text), Ok(vec![request("1250", "30 days")]));
+    for cents in ["50", "50EUR", "50 eur", "50 Euro", "50 zł", "50 US$", "50 € net", "50 EUR net"]
+    {
+        assert_refused(summed(&format!("{HEADER}\n1,2,1250,{cents}\n")), "decimal comma");
+    }
+}
+
+#[test]
+fn a_last_line_needs_a_line_break_only_if_a_cut_could_go_unnoticed() {
+    let wanted = Ok(vec![request("70", "rent")]);
+    for (columns, row) in [
+        ("payer,payee,amount,reference,name", "1,2,70,rent,\"Ray, Bob\""),
+        ("payer,payee,amount,reference,name", "1,2,70,rent,Bob"),
+        ("payer,payee,amount,reference,name", "1,2,70,rent,"),
+        ("payer,payee,amount,reference", "1,2,70,\"rent\""),
+        ("reference,amount,payer,payee", "rent,\"70\",1,\"2\""),
+    ] {
+        assert_eq!(file(format!("{columns}\n{row}"), None), wanted, "{row}");
+    }
+    assert_eq!(file(format!("{HEADER},currency\n1,2,70,rent,EUR"), Some("EUR")), wanted);
+    for text in
+        [format!("{HEADER}\n1,2,70,rent"), "payer,payee,reference,amount\n1,2,rent,70".into()]
+    {
+        assert_refused(file(&text, None), "cut short");
+        assert_eq!(summed(&text), wanted, "{text}");
+    }
+    assert_refused(summed("reference,amount,payer,payee\nrent,70,1,2"), "cut short");
+    assert_refused(file(format!("{HEADER},currency\n1,2,70,rent,"), Some("EUR")), "cut short");
+    assert_refused(summed(&format!("{HEADER},name\n1,2,70,re")), "4 columns");
+}
+
+#[test]
+fn a_long_reference_is_known_by_its_hash() {
+    let long = parse_reference("ACME-20270131-PAY-000417").unwrap();
+    assert_eq!(long.to_string(), "d205b3f71c29bdae3c3120410d579dd2");
+    assert_ne!(parse_reference("ACME-20270131-PAY-000418").unwrap(), long);
+    assert_eq!(parse_run("jan").unwrap(), parse_reference("run/jan").unwrap());
+    for text in ["Gehälter für März 2027", &"a".repeat(141)] {
+        assert_refused(
+            parse_reference(text).map_err(|it| it.to_string()),
+            "140 characters of ASCII",
+        );
+    }
+}
+
+#[test]
 fn a_split_number_that_fills_a_missing_column_is_refused_whatever_other_lines_show() {
     for (header, right, split) in [
         (HEADER, "1,2,5,jan", "1,2,1250,4999"),
         (HEADER, "1,2,5,jan", "1,2,1250,499999999 €"),
         (HEADER, "1,2,5,jan", "1,2,1250,4999EUR"),
         (HEADER, "", "1,2,1250,4999"),
-        (HEADER, "1,2,\"5\",4997\n1,2,\"5\",4998", "1,2,1250,4999"),
+        (HEADER, "1,2,\"5\",4997\n1,2,\"6\",4998", "1,2,1250,4999"),
         ("payer,payee,reference,amount,note", "1,2,a,5,\n1,2,b,5,", "1,2,c,1250,4999"),
         ("payer,payee,amount,reference,note", "1,2,\"5\",7001,rent", "1,2,1250,4999,7002"),
         ("payer,payee,reference,amount", "1,2,jan,5", "1,2,1,250"),
@@ -98,8 +172,7 @@ fn a_split_number_that_fills_a_missing_column_is_refused_whatever_other_lines_sh
         {
             assert_refused(file(&text, None), "could be one");
             assert!(file(text.replace(',', ";"), None).is_ok(), "{text}");
-            let summed = Sheet::read(text.as_bytes(), None, &Glossary::default(), true).unwrap();
-            assert!(summed.payouts.iter().all(|it| it.objection.is_none()));
+            assert!(summed(&text).is_ok(), "{text}");
         }
     }
     assert_refused(line("1,2,001,5001"), "`2` and `001` could be one number");
