@@ -14,7 +14,7 @@ Only the two records were compared.
 
 A member answers `conflict` if the record is a request's and has no reference. The client asks the same of an earlier home. With a reference, the two still count as one bill: Python's `transfer_for` follows a paid bill by sending its record as an order.
 
-That part cannot be mended while 249b0461's `transfer_for` is to keep working. It and the misled signer send the same bytes to the same ledger, and need opposite answers. The expected failure asserts that the two signed orders are equal. Nor can a client tell them apart, since `transfer_for` gives a plain value, which may be saved or signed elsewhere. Told `conflict`, its caller asks again, as documented, and gets the same order for ever. A salt or a unique reference avoids the bug.
+That part was left at first, since `transfer_for` and the misled signer sent the same bytes. [Decision 480](../decisions/480-a-salt-that-is-saved.md) ended it: such an order is a `lookalike`, and `transfer_for` follows it by reading.
 
 ## Cost
 
@@ -24,4 +24,4 @@ One more read for such a resend after a move. If the leader has the record's row
 
 `an_order_by_nonce_is_not_told_of_an_equal_payment_by_key`
 
-`an_order_with_a_reference_is_not_told_of_an_equal_payment_by_key` is expected to fail.
+`test_a_payment_by_key_pays_a_bill_and_no_other_transfer_with_its_terms`

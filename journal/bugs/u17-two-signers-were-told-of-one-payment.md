@@ -1,6 +1,6 @@
 # U17, TE1. Two signers are told of one payment
 
-**Open, and no fix is possible** while a saved transfer may be signed again. Two were tried.
+**Fixed** by [decision 480](../decisions/480-a-salt-that-is-saved.md), after two attempts had failed.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Commit 13218973 had `sign` salt a single transfer with no reference. An independ
 
 The second design left `sign` alone. `submit` raised if the answer to an unsalted submission's first attempt was `replayed`. Of two racing signers only one then heard `credited`. But `test_a_resend_is_a_replay_and_another_salted_batch_is_a_conflict` and `test_a_salted_resend_does_not_call_unpaid_what_was_paid_without_the_salt` failed, since a program could no longer send its own transfer again. It was not committed.
 
-## Why no design can work
+## Why it was thought that no design could work
 
 A process saves the transfer 1001/0 of 250 to account 2, signs it, submits it, and is told `credited`. Then:
 
@@ -25,4 +25,8 @@ A process saves the transfer 1001/0 of 250 to account 2, signs it, submits it, a
 
 The later process gives `sign` equal arguments in both, has no other state, and finds the same ledger. So neither the client nor a node can answer the two differently. Only the caller knows which it is, and says so by calling `sign` or `sign_salted`.
 
-`test_only_a_salt_tells_a_second_signer_from_a_first_that_has_restarted` shows that both send the same bytes. `replayed` tells either that the order had come before, and `sign_salted` and wallets keep payments apart.
+That assumed that the saved transfer could hold no more than it did.
+
+## Tests
+
+`test_a_saved_transfer_is_a_replay_and_another_with_its_terms_is_not` and `test_a_transfer_with_no_salt_and_no_reference_is_neither_made_nor_told_of_a_salted_one`

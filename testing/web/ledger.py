@@ -130,7 +130,7 @@ class Account:
     def __init__(self, ledger, number):
         self.ledger, self.number, self.key = ledger, number, Ed25519PrivateKey.generate()
 
-    def orders(self, nonces, payee, amount, reference=bytes(16), **options):
+    def orders(self, nonces, payee, amount, reference=b"sixteen bytes ok", **options):
         """The body of a request with one transfer for each nonce."""
         same = {"kind": "pay", "payer": self.number, "payee": payee, "amount": str(amount)}
         orders = [{**same, "nonce": nonce, "reference": reference.hex()} for nonce in nonces]

@@ -138,6 +138,21 @@ def test_a_salted_transfer_that_is_signed_again_is_still_the_callers_own(ledger)
     assert [it["state"] for it in answers] == ["credited", "credited", "conflict"]
 
 
+def test_a_transfer_with_no_salt_and_no_reference_is_neither_made_nor_told_of_a_salted_one(ledger):
+    payer = ledger.open(0, funds=20)
+    for nonces in [0], [0, 1]:
+        answer = ledger.post("/v1/payments", payer.orders(nonces, 2, 5, bytes(16)))
+        assert problem(answer) == (400, "refused", "malformed")
+        assert "no salt and no reference" in answer.json()["detail"]
+    assert payer.balance() == "20"
+
+    ledger.settle("/v1/payments", salted(ledger, payer, payer.key, [0], b"a" * 16))
+    assert payer.pay(0, 2, 5, reference=bytes(16))["state"] == "lookalike"
+    assert payer.pay(0, 2, 6, reference=bytes(16))["state"] == "conflict"
+    assert ledger.post("/v1/payments", payer.orders([0, 1], 2, 5, bytes(16))).status_code == 400
+    assert payer.balance() == "15"
+
+
 def test_a_batch_whose_salts_would_not_count_is_refused(ledger):
     payer = ledger.open(0, funds=10)
     answer = ledger.post("/v1/payments", salted(ledger, payer, payer.key, [0, 1], b"a" * 16))

@@ -21,7 +21,8 @@ def cancel(payer, nonce):
 
 def pay(payer, nonce, payee, amount):
     order = {"kind": "pay", "payer": payer, "nonce": nonce, "payee": payee, "amount": str(amount)}
-    return order, struct.pack("<B4Q16x", 0, payer, nonce, payee, amount)
+    order["reference"] = "ff" * 16
+    return order, struct.pack("<B4Q16s", 0, payer, nonce, payee, amount, b"\xff" * 16)
 
 
 def submit(account, *orders):

@@ -137,11 +137,17 @@ def test_metadata_with_one_name_twice_is_refused(teller):
 def test_an_order_by_nonce_is_not_told_of_an_equal_payment_by_key(ledger, teller):
     payer = Account(ledger, 26)
     assert teller.pay(26, 28, 5).json()["id"] == "26-0"
+    ledger.kedge("transfer", "pay", 26, 28, 5, "--reference", "sixteen bytes ok")
     owner = {"owner": payer.key.public_key().public_bytes_raw().hex(), "timeout_ms": 60_000}
     assert teller.call("PATCH", "/v1/accounts/26", {"Idempotency-Key": "give"}, json=owner).ok
-    assert payer.pay(0, 28, 5)["state"] == "conflict"
+
+    def states():
+        bare, named = payer.pay(0, 28, 5, reference=bytes(16)), payer.pay(1, 28, 5)
+        return bare["state"], named["state"]
+
+    assert states() == ("conflict", "lookalike")
     ledger.kedge("move", 26, "--to", 1)
-    assert payer.pay(0, 28, 5)["state"] == "conflict"
+    assert states() == ("conflict", "lookalike")
 
 
 def test_two_holds_with_one_digest_are_told_apart(ledger, teller):

@@ -25,6 +25,20 @@ def test_a_bill_is_paid_once_unless_it_was_declined_and_needs_a_reference(bank):
         client.transfer_for(kedge.Transfer(payer=payer, nonce=0, payee=payee, amount=5))
 
 
+def test_a_payment_by_key_pays_a_bill_and_no_other_transfer_with_its_terms(bank):
+    client, payer = bank.client, 10
+    bank.ledger.kedge("transfer", "pay", payer, 3, 5, "--reference", "rent")
+    bank.ledger.kedge("account", "rekey", payer, "--owner", bank.key.public)
+    bill = client.transfer_for(kedge.Transfer(payer=payer, nonce=0, payee=3, amount=5, reference="rent"))
+    saved = kedge.Transfer.model_validate_json(bill.model_dump_json())
+    [paid] = client.submit(client.sign(bank.key, saved))
+    assert (paid.state, paid.is_final, paid.replayed) == ("credited", True, True)
+
+    for salt in bytes(16), None:
+        with pytest.raises(kedge.Lookalike):
+            client.submit(client.sign(bank.key, bill.model_copy(update={"salt": salt})))
+
+
 def test_a_bill_can_be_paid_after_a_freeze_has_declined_it(bank):
     client, payer = bank.client, bank.open(0, funds=100)
     bill = kedge.Transfer(payer=payer, nonce=0, payee=2, amount=50, reference="inv-1")

@@ -1,5 +1,6 @@
 """Each call, against a running ledger."""
 
+import pickle
 from concurrent.futures import ThreadPoolExecutor
 from itertools import chain
 
@@ -34,44 +35,62 @@ def test_identical_payments_from_several_wallets_are_each_made(bank):
     assert bank.balances(payer, payee) == [40, 60]
 
 
-def test_a_resend_is_a_replay_and_another_salted_batch_is_a_conflict(bank):
-    client, payer = bank.client, bank.open(0, funds=10)
-    transfer = kedge.Transfer(payer=payer, nonce=0, payee=1, amount=1)
-    salted = client.sign_salted(bank.key, transfer)
-    for stage in "acknowledged", "final":
-        assert not client.submit(salted, stage)[0].replayed
-        assert client.submit(kedge.Submission(salted.orders, salted._call), stage)[0].replayed
-        assert client.submit(client.sign(bank.key, transfer), stage)[0].replayed
-        with pytest.raises(kedge.Conflict):
-            client.submit(client.sign_salted(bank.key, transfer))
-    assert bank.balances(payer) == [9]
+def saved(transfer: kedge.Transfer, *left_out: str) -> kedge.Transfer:
+    return kedge.Transfer.model_validate_json(transfer.model_dump_json(exclude=set(left_out)))
 
 
-def test_only_a_salt_tells_a_second_signer_from_a_first_that_has_restarted(bank):
-    client, payer = bank.client, bank.open(0, funds=10)
-    first, rival = (kedge.Transfer(payer=payer, nonce=0, payee=2, amount=1) for _ in range(2))
-    saved = kedge.Transfer.model_validate_json(first.model_dump_json())
-    assert not client.submit(client.sign(bank.key, first))[0].replayed
-    again, other = (client.sign(bank.key, it) for it in (saved, rival))
-    assert saved == rival and again._call.body == other._call.body
-    [answer] = client.submit(again)
-    assert client.submit(other) == [answer] and answer.replayed
+def assert_in_doubt(client: kedge.Client, signed: kedge.Submission) -> None:
     with pytest.raises(kedge.Lookalike):
-        client.submit(client.sign_salted(bank.key, rival))
-    assert bank.balances(payer) == [9]
+        client.submit(signed)
+    assert {it.state for it in signed.payments} == {"lookalike"}
 
 
-def test_a_salted_resend_does_not_call_unpaid_what_was_paid_without_the_salt(bank):
+@pytest.mark.parametrize("reference", ["", "rent"])
+def test_a_saved_transfer_is_a_replay_and_another_with_its_terms_is_not(bank, reference):
     client, payer = bank.client, bank.open(0, funds=10)
-    transfer = kedge.Transfer(payer=payer, nonce=0, payee=1, amount=1)
-    salted = client.sign_salted(bank.key, transfer)
-    for stage in "acknowledged", "final":
-        client.submit(client.sign(bank.key, transfer), stage)
-        with pytest.raises(kedge.KedgeError) as raised:
-            client.submit(kedge.Submission(salted.orders, salted._call))
-        assert not isinstance(raised.value, kedge.NotPaid)
-        assert [it.state for it in raised.value.submission.payments] == ["lookalike"]
+    draft = kedge.Transfer(payer=payer, nonce=9, payee=1, amount=1, reference=reference)
+    first, copied = (draft.model_copy(update={"nonce": 0}) for _ in range(2))
+    assert not client.submit(client.sign(bank.key, first), "acknowledged")[0].replayed
+    for again in saved(first), pickle.loads(pickle.dumps(first)), kedge.Transfer(**first.model_dump()):
+        [payment] = client.submit(client.sign(bank.key, again))
+        assert (payment.state, payment.replayed) == ("credited", True)
+
+    # A second signer's transfer is the same as the first's own, made again from saved fields.
+    for rival in copied, kedge.Transfer(**first.model_dump(exclude={"salt"})):
+        assert rival == first
+        assert_in_doubt(client, client.sign(bank.key, rival))
+    with pytest.raises(kedge.Conflict):
+        client.submit(client.sign_salted(bank.key, first))
+    with pytest.raises(kedge.Conflict):
+        client.submit(client.sign(bank.key, first.model_copy(update={"amount": 2})))
     assert bank.balances(payer) == [9]
+
+
+def test_two_signers_of_batches_with_no_references_are_not_both_told_that_they_paid(bank):
+    client, payer = bank.client, bank.open(0, funds=10)
+    first, rival = (
+        [kedge.Transfer(payer=payer, nonce=it, payee=1, amount=1) for it in range(2)] for _ in "ab"
+    )
+    client.submit(client.sign(bank.key, *first))
+    assert all(it.replayed for it in client.submit(client.sign(bank.key, *map(saved, first))))
+    assert_in_doubt(client, client.sign(bank.key, *rival))
+    assert_in_doubt(client, client.sign(bank.key, first[0]))
+    assert bank.balances(payer) == [8]
+
+
+def test_a_transfer_that_was_saved_with_no_salt_is_paid_once(bank, tmp_path):
+    client, payer = bank.client, bank.open(0, funds=10)
+    sent, unsent = (
+        saved(kedge.Transfer(payer=payer, nonce=it, payee=1, amount=1), "salt") for it in range(2)
+    )
+    bank.key.save(key := tmp_path / "owner.key")
+    bank.ledger.kedge("pay", payer, 1, 1, "--nonce", 0, "--key", key, "--timeout", client.timeout)
+    assert client.submit(client.sign(bank.key, sent))[0].replayed
+    assert_in_doubt(client, client.sign_salted(bank.key, sent))
+
+    assert not client.submit(client.sign(bank.key, unsent))[0].replayed
+    assert_in_doubt(client, client.sign(bank.key, unsent))
+    assert bank.balances(payer) == [8]
 
 
 def test_a_wallet_that_loses_its_nonce_to_a_transfer_with_no_salt_takes_the_next(bank, monkeypatch):
@@ -80,11 +99,11 @@ def test_a_wallet_that_loses_its_nonce_to_a_transfer_with_no_salt_takes_the_next
 
     def after_a_rival(key, transfer, **options):
         if transfer.nonce == 0:
-            client.submit(client.sign(key, transfer))
+            client.submit(client.sign(key, saved(transfer, "salt")))
         return sign_salted(key, transfer, **options)
 
     monkeypatch.setattr(client, "sign_salted", after_a_rival)
-    assert bank.wallet(payer).pay(1, 1).record.transfer.nonce == 1
+    assert bank.wallet(payer).pay(1, 1, "rent").record.transfer.nonce == 1
     assert bank.balances(payer) == [8]
 
 
@@ -139,7 +158,8 @@ def test_a_batch_of_cancellations_that_comes_too_late_does_not_say_unpaid(bank):
 
 def test_statements_and_the_feed_resume_from_a_cursor(bank):
     client, payer, payee = bank.client, bank.open(0, funds=99), bank.open(1)
-    batch = [kedge.Transfer(payer=payer, nonce=it, payee=payee, amount=1) for it in range(9)]
+    terms = {"payer": payer, "payee": payee, "amount": 1}
+    batch = [kedge.Transfer(**terms, nonce=it, reference=f"inv-{it}") for it in range(9)]
     client.submit(client.sign(bank.key, *batch))
     first = next(client.statement(payee, limit=4))
     pages = [first, *client.statement(payee, first.next, limit=4)]

@@ -6,17 +6,21 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{
+    FutureExt, StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
 use kedge_api::{
     Error, Malformed, Scope, Stage,
     proto::{self, payment::State},
     required,
 };
 use kedge_client::{Client, Fate, Progress};
-use kedge_ledger::{Currency, Flaw, Order, Orders, ShardId, Signed};
+use kedge_ledger::{Currency, Flaw, Order, OrderId, Orders, Reference, ShardId, Signed};
 use kedge_service::Refusal;
 
 use crate::{
@@ -28,6 +32,10 @@ use crate::{
 
 /// The longest that a caller can have a payment followed.
 const MAX_TIMEOUT: Duration = Duration::from_secs(60);
+
+const BARE: &str = "a transfer with no salt and no reference cannot be told from another caller's, so \
+    this call sent nothing. Salt it, or give it a unique reference, and keep its nonce \
+    (docs/integrating/paying-by-nonce.md#several-processes-one-payer)";
 
 /// Submits the orders at once, and gives the wait for what becomes of them. `stakes` are what the
 /// call holds already.
@@ -53,7 +61,12 @@ pub(crate) fn start_payment(
     let lease = caller.limits.forwarded_orders.take(&caller.usage.holdings, orders.body.0.len())?;
     stakes.push(lease.stake());
     let client = caller.client.with_timeout(timeout);
-    let fates = submit_within_shares(&client, orders, stage, Stakes::new(stakes))?;
+    let stakes = Stakes::new(stakes);
+    let fates = if bare_transfers(&orders.body).next().is_some() {
+        resend_bare(client, orders, (stage, timeout), stakes).boxed().left_future()
+    } else {
+        submit_within_shares(&client, orders, stage, stakes)?.map(Ok).right_future()
+    };
 
     // A task of its own keeps the lease for as long as the work lasts, even if the caller goes. The fates
     // then keep it until they are taken, which a stream that is not read leaves undone.
@@ -67,6 +80,7 @@ pub(crate) fn start_payment(
     });
     Ok(async move {
         let (fates, _lease) = fates.await.ok().flatten().ok_or(Error::Unknown)?;
+        let fates = fates?;
         if fates.iter().all(|fate| *fate == Fate::Unknown) {
             return Err(Error::Unknown);
         }
@@ -78,6 +92,55 @@ pub(crate) fn start_payment(
             _ => Ok(fates.into_iter().map(payment).collect()),
         }
     })
+}
+
+/// The transfers that have no salt and no reference, each with its place in the batch.
+fn bare_transfers(orders: &Orders) -> impl Iterator<Item = (usize, OrderId)> {
+    let is_salted = orders.is_salted();
+    orders.0.iter().enumerate().filter_map(move |(at, order)| match order {
+        Order::Pay(it) if !is_salted && it.reference == Reference::default() => Some((at, it.id())),
+        _ => None,
+    })
+}
+
+/// Two callers can sign the very same bare transfer, and would both be told of one payment. So none is
+/// made here, but a saved one that has been made still gets its outcome.
+async fn resend_bare(
+    client: Client,
+    orders: Signed<Orders>,
+    (stage, timeout): (Stage, Duration),
+    mut stakes: Stakes,
+) -> Result<Vec<Fate>, Error> {
+    let (began, bare) = (Instant::now(), Vec::from_iter(bare_transfers(&orders.body)));
+    let remaining = || client.with_timeout(timeout.saturating_sub(began.elapsed()));
+    stakes
+        .wait_for(&bare.iter().map(|(_, id)| Some(client.shard_of(id.payer))).collect(), false)?;
+    let ensure_used = async |&(_, id): &(usize, OrderId)| match client.account(id.payer).await? {
+        Some(payer) if id.nonce < payer.nonce => Ok(()),
+        _ => Err(Error::from(Malformed(BARE.into()))),
+    };
+    try_join_all(Vec::from_iter(bare.iter().map(ensure_used))).await?;
+
+    // A wait that takes all of its time must leave some for the questions after it.
+    let waiting = client.with_timeout(timeout.saturating_sub(began.elapsed()) / 2);
+    let mut fates = submit_within_shares(&waiting, orders, stage, stakes)?.await;
+    let acknowledged = bare.iter().filter_map(|&(at, _)| match fates[at] {
+        Fate::Acknowledged(Progress { recorded, .. }) => Some((at, recorded)),
+        _ => None,
+    });
+    let client = remaining();
+    let asked = Vec::from_iter(acknowledged.map(|(at, recorded)| {
+        client.was_salted(recorded, None).map(move |answer| (at, recorded, answer))
+    }));
+    for (at, recorded, answer) in join_all(asked).await {
+        match answer {
+            Ok(false) => {}
+            Ok(true) => fates[at] = Fate::Lookalike(recorded),
+            Err(Error::Refused(Refusal::NotKept)) => fates[at] = Fate::NotKept,
+            Err(_) => fates[at] = Fate::Unknown,
+        }
+    }
+    Ok(fates)
 }
 
 /// It refuses orders whose own shard has its share already. If it is a later stage that has no

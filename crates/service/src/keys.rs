@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
     AccountId, Batch, Debit, Epoch, Height, Home, Key, KeyUse, KeyedRequest, MAX_BATCH, MAX_STEPS,
-    MainHeight, Nonce, Order, OrderId, Outcome, Place, Record, Reference, Requested, ScopedKey,
-    Screened, Seen, ShardId, Side, Stamp, Step, Timestamp, Unused, at_most, formats,
+    MainHeight, Nonce, Order, OrderId, Outcome, Place, Record, Requested, ScopedKey, Screened,
+    Seen, ShardId, Side, Stamp, Step, Timestamp, Unused, at_most, formats,
 };
 
 use crate::Finality;
@@ -180,12 +180,10 @@ pub struct Executed {
 }
 
 impl Executed {
-    /// Whether the record at `index` is a request's payment with no reference. An equal order by nonce
-    /// is then another payment. With a reference, both are taken to pay one bill.
-    pub fn has_bare_payment(records: &[Record], index: u32) -> bool {
+    /// Whether the record at `index` is a request's payment. An equal order by nonce is then another.
+    pub fn has_payment_by_key(records: &[Record], index: u32) -> bool {
         let order = records.get(index as usize).and_then(Record::order);
-        matches!(order, Some(Order::Pay(it)) if it.reference == Reference::default())
-            && end_of_request(records, index).is_some()
+        matches!(order, Some(Order::Pay(_))) && end_of_request(records, index).is_some()
     }
 
     /// The request that left each record at `indexes`, given what the block at `height` holds, and the

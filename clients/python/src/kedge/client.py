@@ -1,6 +1,5 @@
 """The calls of the API. Each ends within its `timeout`, in seconds."""
 
-import secrets
 import time
 from collections import Counter
 from collections.abc import Iterator, Sequence
@@ -11,7 +10,7 @@ from typing import Any, Literal, Self, TypeVar, get_args
 
 import httpx
 
-from . import model
+from . import model, salts
 from .bills import find_payments
 from .errors import (
     Conflict,
@@ -59,6 +58,9 @@ class Submission:
 
     orders: Sequence[Order]
     _call: Call = field(repr=False)
+    is_new: bool = False
+    """Whether these orders were certainly never sent in any other way."""
+
     _answers: list[list[Payment]] = field(default_factory=list, repr=False)
     """Each different answer. It is only added to, so no thread or interruption can undo one."""
 
@@ -80,6 +82,8 @@ class Submission:
         news = news[: len(self.orders)]  # The answer to a salt says nothing.
         if len(news) < len(self.orders):
             return
+        if not self.is_new:
+            news = [salts.doubt_conflict(*it) for it in zip(self.orders, news, strict=True)]
         self._refusals.update(index for index, it in enumerate(news) if it.state == "refused")
         if news not in self._answers:
             self._answers.append(news)
@@ -98,7 +102,7 @@ class Submission:
         if "not_kept" in failed:
             raise NotKept("not_kept", "the outcome is no longer kept, and may be a payment", self)
         if "lookalike" in failed:
-            detail = "an identical transfer took the nonce, and may be your own"
+            detail = "a transfer with the same terms took the nonce, and may be your own"
             raise Lookalike("lookalike", detail, self)
         ends = zip(self.orders, states, strict=True)
         if any(isinstance(order, Cancellation) and state == "conflict" for order, state in ends):
@@ -147,24 +151,35 @@ class Client:
     def sign(self, key: Key, *orders: Order, timeout: float | None = None) -> Submission:
         """Signs orders whose payers share an owner. It does not send them.
 
-        The same orders can be signed again after a restart, and are then paid once. So are those of
-        two processes that sign identical ones: `sign_salted` keeps such payments apart.
+        The same orders can be signed again after a restart, and are then paid once. A transfer that
+        loses its nonce to another with the same terms gets `Lookalike`. In a batch of several orders,
+        a transfer's reference stands in for its salt, so it must be unique or blank.
         """
-        body = self._sign(key, "orders", orders, self._deadline(timeout))
-        return Submission(orders, Call("payments", body))
+        deadline = self._deadline(timeout)
+        batch = salts.as_sent(self._salt_unsent(orders, deadline))
+        return Submission(orders, Call("payments", self._sign(key, "orders", batch, deadline)))
 
     def sign_salted(
         self, key: Key, transfer: Transfer, *, timeout: float | None = None
     ) -> Submission:
-        """Signs a transfer for a nonce that another process may have picked too.
+        """Signs a transfer as a new payment, with a new salt.
 
-        If that process's transfer takes the nonce, this one gets `Conflict` even if they are
-        identical, or `Lookalike` if that one has no salt. The salt is random, so only this very
-        submission can be sent again: signing once more makes a rival.
+        If another process's salted transfer takes the nonce, this one gets `Conflict` even if their
+        terms are the same. Only this very submission can be sent again: signing once more makes a rival.
         """
-        fields = {"payee": transfer.payer, "amount": 1, "reference": secrets.token_bytes(16)}
-        salted = self.sign(key, transfer, transfer.model_copy(update=fields), timeout=timeout)
-        return Submission([transfer], salted._call)
+        salted = transfer.model_copy(update={"salt": model.new_salt()})
+        return Submission([salted], self.sign(key, salted, timeout=timeout)._call, is_new=True)
+
+    def _salt_unsent(self, orders: Sequence[Order], deadline: float) -> list[Order]:
+        """Gives a salt to each transfer that was saved with none, has no reference, and is not made yet."""
+        payers = {it.payer for it in orders if salts.is_bare(it)}
+        free = {it: self.account(it, timeout=deadline - time.monotonic()).nonce for it in payers}
+        return [
+            it.model_copy(update={"salt": model.new_salt()})
+            if salts.is_bare(it) and it.nonce >= free[it.payer]
+            else it
+            for it in orders
+        ]
 
     def submit(
         self, submission: Submission, wait_for: Stage | None = None, *, timeout: float | None = None
@@ -209,7 +224,8 @@ class Client:
         try:
             # One view decides all, since another thread may add to the submission at any time.
             while not _is_wait_over(known := submission.payments, wait_for) or unconfirmed:
-                submission._note(news := next(answers).payments)
+                pairs = zip(submission.orders, next(answers).payments, strict=False)
+                submission._note(news := [self._follow_bill(*it, deadline) for it in pairs])
                 unconfirmed -= {at for at, it in enumerate(news) if it.state not in UNANSWERED}
         except KedgeError as error:
             is_acknowledged = _is_wait_over(submission.payments, "acknowledged")
@@ -218,6 +234,17 @@ class Client:
                 failure = Unknown  # Only the caller may send again what the ledger has lost.
             raise failure(error.reason, error.detail, submission) from None
         return known
+
+    def _follow_bill(self, order: Order, answer: Payment, deadline: float) -> Payment:
+        """A bill is paid by any payment with its terms, such as one by key. That can only be read."""
+        if not (isinstance(order, Transfer) and order.is_bill):
+            return answer
+        if salts.doubt_conflict(order, answer).state != "lookalike":
+            return answer
+        paid = self.payment(order.payer, order.nonce, timeout=deadline - time.monotonic())
+        if paid.record is None or paid.record.transfer != order:
+            raise KedgeError(LOST, f"the ledger has lost the payment {order.payer}/{order.nonce}")
+        return paid.model_copy(update={"replayed": True})
 
     def _is_final(self, seen: model.Record, deadline: float) -> bool:
         """Reads a record again at its own shard, and raises if a rebuild has lost it."""
@@ -333,6 +360,7 @@ class Client:
         else `bill` with the payer's next nonce. Every order below that nonce has been seen, so of
         two callers, the one with the higher nonce has seen the other's. Ask again on `Conflict`.
         It waits until those orders are final, since a rebuild could put others in their place.
+        The result `is_bill`, so callers that get the same one are all told of its one payment.
 
         It reads the whole statement, with the client's `timeout` for each page. If some orders are
         pruned, or came before a restore, and the rest have not paid it, it raises `NotKept`.
@@ -350,12 +378,13 @@ class Client:
                 raise ReadFailed("not_yet", f"an order of account {bill.payer} is not final yet")
             time.sleep(FINALITY_PAUSE)
             nonce = min(nonce, self.account(bill.payer).nonce)
+        as_bill = {"salt": None, "is_bill": True}
         if paid:
-            return paid[0]
+            return paid[0].model_copy(update=as_bill)
         if not all(it in seen for it in range(nonce)):
             detail = f"an order of account {bill.payer} that is no longer kept may have paid it"
             raise NotKept("not_kept", detail)
-        return bill.model_copy(update={"nonce": nonce})
+        return bill.model_copy(update={"nonce": nonce, **as_bill})
 
     def evidence(self, payer: int, nonce: int, *, timeout: float | None = None) -> bytes:
         """Bytes for `kedge verify` that show how a payment ended, once that is final."""

@@ -82,10 +82,10 @@ class TooLate(KedgeError):
 
 
 class Lookalike(KedgeError):
-    """The transfer is salted, and an identical one with no salt took the nonce.
+    """A transfer with the same terms took the nonce, and did not come with this one's salt.
 
-    That is your payment if you ever sent the transfer with `Client.sign`, and sending it so again
-    tells how it ended. Only if you never did is paying again safe.
+    That is your payment if you ever sent yours without this salt, as when you have made the `Transfer`
+    again from saved fields. `Client.payment` tells how it ended. Only if you never did is paying again safe.
     """
 
 

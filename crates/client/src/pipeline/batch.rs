@@ -33,8 +33,8 @@ pub(super) struct Batch {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Found {
     pub(super) recorded: Recorded,
-    /// Whether it may be a [bare payment](Executed::has_bare_payment) by key.
-    pub(super) is_bare: bool,
+    /// Whether it may be a [payment by key](Executed::has_payment_by_key).
+    pub(super) is_by_key: bool,
 }
 
 impl Batch {
@@ -99,6 +99,6 @@ fn orders_in(page: Page<Recorded, Cursor>) -> impl Iterator<Item = (OrderId, Fou
         let is_near_end = recorded.place.height == end.height
             && end.index.saturating_sub(recorded.place.index) <= u8::MAX.into();
         let id = recorded.record.order().filter(|_| !(page.more && is_near_end))?.id();
-        Some((id, Found { recorded, is_bare: Executed::has_bare_payment(&records, index) }))
+        Some((id, Found { recorded, is_by_key: Executed::has_payment_by_key(&records, index) }))
     })
 }

@@ -12,7 +12,11 @@ use kedge_ledger::{Height, ShardId, Transfer};
 use kedge_service::{Answer, Recorded};
 use rustc_hash::FxHashMap;
 
-use super::{Event, EventKind, Job, Reports, Sink, lookup::Lookup, watches::Watch};
+use super::{
+    Event, EventKind, Job, Reports, Sink,
+    lookup::{Lookup, may_pay_same_bill},
+    watches::Watch,
+};
 
 /// Looking for missed deadlines goes through every order, so it is done no more often than this.
 const SWEEP: Duration = Duration::from_millis(50);
@@ -156,6 +160,9 @@ impl Following {
             self.next_id += 1;
             match answers[index] {
                 Answer::Elsewhere(_) => {}
+                Answer::Conflict(it) if may_pay_same_bill(&order, &it) => {
+                    followed.report(EventKind::Lookalike(it), at, true, out);
+                }
                 it @ Answer::Conflict(_) => self.taken(self.next_id, followed, it, at, out),
                 Answer::Recorded(it) => {
                     self.taken(self.next_id, followed, Answer::to(&order, it), at, out);

@@ -119,20 +119,23 @@ impl Lookup {
     ) -> Result<Option<Message>, Error> {
         let order = self.order.id();
         let in_line = access.taking(&turns.records);
-        let (recorded, may_be_bare) = tokio::select! {
+        let (recorded, may_be_by_key) = tokio::select! {
             biased;
-            Some(found) = batch.find(order) => (Some(found.recorded), found.is_bare),
+            Some(found) = batch.find(order) => (Some(found.recorded), found.is_by_key),
             alone = in_line.order(order) => (alone?, true),
         };
         let Some(recorded) = recorded else { return Ok(None) };
-        batch.keep(order, Found { recorded, is_bare: may_be_bare });
+        batch.keep(order, Found { recorded, is_by_key: may_be_by_key });
         let answer = Answer::to_repeat(&self.order, recorded);
         let access = access.taking(&turns.salts);
-        if matches!((answer, self.salt), (Answer::Replayed(_), None)) && may_be_bare {
-            if is_bare_payment_by_key(&access, &recorded).await? {
-                return Ok(Some(Message::LookedUp(self.id, Answer::Conflict(recorded))));
+        if matches!((answer, self.salt), (Answer::Replayed(_), None)) && may_be_by_key {
+            if is_payment_by_key(&access, &recorded).await? {
+                return Ok(Some(match may_pay_same_bill(&self.order, &recorded) {
+                    true => Message::Lookalike(self.id, recorded),
+                    false => Message::LookedUp(self.id, Answer::Conflict(recorded)),
+                }));
             }
-            batch.keep(order, Found { recorded, is_bare: false });
+            batch.keep(order, Found { recorded, is_by_key: false });
         }
         let (Answer::Replayed(_), Some(_)) = (answer, self.salt) else {
             return Ok(Some(Message::LookedUp(self.id, answer)));
@@ -153,10 +156,16 @@ impl Lookup {
     }
 }
 
-/// Asks what [`kedge_service::Executed::has_bare_payment`] tells a member.
-async fn is_bare_payment_by_key(access: &Access, recorded: &Recorded) -> Result<bool, Error> {
-    let Some(Order::Pay(payment)) = recorded.record.order() else { return Ok(false) };
-    if payment.reference != Reference::default() {
+/// Whether a payment by key, which is never `order` itself, has its terms and its reference. The
+/// caller may have meant both for one bill, so it must not be told that paying again is safe.
+pub(super) fn may_pay_same_bill(order: &Order, winner: &Recorded) -> bool {
+    winner.record.order() == Some(*order)
+        && matches!(order, Order::Pay(it) if it.reference != Reference::default())
+}
+
+/// Asks what [`kedge_service::Executed::has_payment_by_key`] tells a member.
+async fn is_payment_by_key(access: &Access, recorded: &Recorded) -> Result<bool, Error> {
+    if !matches!(recorded.record.order(), Some(Order::Pay(_))) {
         return Ok(false);
     }
     let query =

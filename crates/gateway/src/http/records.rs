@@ -34,8 +34,8 @@ pub(super) struct Payment {
     ///   back since: only reading the payment, and paying with a wait for `credited`, follow it there.
     /// - `declined`, `returned`, `cancelled`: the nonce is used, and the payer has the money.
     /// - `conflict`: a different order took the nonce. The record is that order's.
-    /// - `lookalike`: the batch is salted, and an identical transfer with no salt took the nonce. It is your
-    ///   payment if you ever sent that without the salt. If not, this is a conflict.
+    /// - `lookalike`: an identical transfer took the nonce. Only one of the two has a salt, or that one was made
+    ///   by key. It is your payment if you ever made it so. If not, this is a conflict.
     /// - `unused`: nothing has taken the nonce so far. An order that is on its way still may.
     /// - `not_kept`: the nonce is used, and its outcome is no longer kept. It may have been paid.
     /// - `refused`: a shard refused its part of a batch for good, so this call did nothing with this order.

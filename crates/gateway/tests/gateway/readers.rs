@@ -123,7 +123,7 @@ async fn readers_who_fill_a_front_door_do_not_stop_a_payment_or_its_nonce_passin
 
     let mut door = LedgerClient::new(rig.channel(door));
     let payer = door.get_account(rig.authorized(proto::AccountRequest::default())).await.unwrap();
-    let orders = Some((&rig.signed(transfer(0, payer.into_inner().nonce, 2, 1))).into());
+    let orders = Some((&rig.named(transfer(0, payer.into_inner().nonce, 2, 1))).into());
     door.pay(rig.authorized(proto::PayRequest { orders, ..Default::default() })).await.unwrap();
     assert_eq!(rig.balance(2), FUNDS + 1);
 }
@@ -236,7 +236,7 @@ async fn a_search_is_asked_of_three_members_at_most_and_they_hear_when_its_calle
 #[tokio::test]
 async fn a_leader_hears_when_the_caller_of_a_resend_has_timed_out() {
     let rig = Rig::new();
-    let order = transfer(0, 0, 2, 1);
+    let order = with_reference(transfer(0, 0, 2, 1));
     rig.pay(order).await;
     rig.set_mood(member(0, 0), Mood::Hoards);
     let mut door = LedgerClient::new(rig.channel(member(1, 4)));

@@ -55,7 +55,7 @@ async fn a_read_that_is_waiting_ends_with_the_revocation() {
 async fn a_payment_that_is_being_followed_ends_with_the_revocation_and_is_unknown() {
     let rig = Rig::new();
     let request = rig.authorized(proto::PayRequest {
-        orders: Some((&rig.signed(transfer(0, 0, 1, 1))).into()),
+        orders: Some((&rig.named(transfer(0, 0, 1, 1))).into()),
         wait_for: proto::Stage::Credited.into(),
         timeout_ms: LONG.as_millis() as u32,
         ..Default::default()

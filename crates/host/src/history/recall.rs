@@ -177,7 +177,7 @@ impl Kept {
     fn answer(&self, order: &Order, recorded: Recorded) -> Answer {
         let Place { height, index } = recorded.place;
         let is_by_key = |block: &Arc<KeptBlock>| {
-            block.height == height && Executed::has_bare_payment(&block.records, index)
+            block.height == height && Executed::has_payment_by_key(&block.records, index)
         };
         if self.0.lock().iter().any(is_by_key) {
             return Answer::Conflict(recorded);

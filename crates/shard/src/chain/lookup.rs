@@ -115,10 +115,10 @@ impl Chain {
         self.find(|block| block.order(id))
     }
 
-    /// Whether a block in memory [has a bare payment](Executed::has_bare_payment) by key at `place`.
-    pub(crate) fn has_bare_payment(&self, place: Place) -> bool {
+    /// Whether a block in memory [has a payment by key](Executed::has_payment_by_key) at `place`.
+    pub(crate) fn has_payment_by_key(&self, place: Place) -> bool {
         let block = self.in_memory().find(|block| block.height == place.height);
-        block.is_some_and(|block| Executed::has_bare_payment(block.records, place.index))
+        block.is_some_and(|block| Executed::has_payment_by_key(block.records, place.index))
     }
 
     /// What became of a receipt for this shard. A credit is told only once no loss could turn it back.

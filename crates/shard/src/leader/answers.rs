@@ -23,7 +23,9 @@ pub(super) fn answer_orders(
             payer => match chain.order(order.id(), &payer.ok()??) {
                 Lookup::NotYet => return None,
                 Lookup::Found(it) if !is_repeat => Some(Answer::to(order, it)),
-                Lookup::Found(it) if chain.has_bare_payment(it.place) => Some(Answer::Conflict(it)),
+                Lookup::Found(it) if chain.has_payment_by_key(it.place) => {
+                    Some(Answer::Conflict(it))
+                }
                 Lookup::Found(it) => Some(Answer::to_repeat(order, it)),
                 Lookup::Archived => None,
             },

@@ -200,12 +200,12 @@ impl Judge<'_> {
         })
     }
 
-    /// Whether a keyed request made the payment at `position`, and gave it no reference.
-    fn is_bare_payment(&self, position: usize) -> bool {
+    /// Whether a keyed request made the payment at `position`.
+    fn is_payment_by_key(&self, position: usize) -> bool {
         let rest = &self.shard.feed[position..];
         let block = rest.iter().take_while(|it| it.place.height == rest[0].place.height);
         let mut ends = (0..).zip(block).filter_map(|(at, it)| Some((at, it.record.requested()?)));
-        matches!(rest[0].record.order(), Some(Order::Pay(it)) if it.reference.0 == [0; 16])
+        matches!(rest[0].record.order(), Some(Order::Pay(_)))
             && ends.next().is_some_and(|(distance, end)| {
                 matches!(end.outcome, Outcome::Done { records } if distance <= u32::from(records))
             })
@@ -231,7 +231,7 @@ impl Judge<'_> {
             };
             let taken = *self.shard.orders.get(&id)?;
             let winner = self.shard.feed[taken - 1];
-            let is_by_key = || self.is_bare_payment(taken - 1);
+            let is_by_key = || self.is_payment_by_key(taken - 1);
             let is_true = has_won == (winner.record.order() == Some(*order) && !is_by_key());
             (is_true && shown.place == winner.place).then_some(taken)
         };

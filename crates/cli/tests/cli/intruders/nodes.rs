@@ -229,7 +229,9 @@ fn a_false_map_does_not_stop_an_honest_front_door_once_the_liar_has_gone() {
     succeed(&mut dev.command_line("wait"));
 
     // Even accounts live on shard 0, all of whose members are honest.
-    let orders = Some((&signed(&dev, transfer(2, 0, 4, 5))).into());
+    let mut order = transfer(2, 0, 4, 5);
+    order.reference = "rent".parse().unwrap();
+    let orders = Some((&signed(&dev, order)).into());
     let (request, mut paid) = (proto::PayRequest { orders, ..Default::default() }, Ok(()));
     soon(|| {
         paid = runtime.block_on(connect().pay(authorized(&dev, request.clone()))).map(drop);
