@@ -154,7 +154,7 @@ def answer(ledger: Ledger, question: list[Json]) -> Json:
 
 
 def differences(old: Json, new: Json, where: str, may_quote: bool = False) -> Iterator[str]:
-    """Names each value that has changed. A new field is no change."""
+    """Names each value that has changed. A new field is no change, and nor is a public key's mark."""
     if isinstance(old, dict) and isinstance(new, dict):
         for name, value in old.items():
             if name in new:
@@ -166,6 +166,9 @@ def differences(old: Json, new: Json, where: str, may_quote: bool = False) -> It
             yield f"{where} had {len(old)} items, and has {len(new)}"
         for index, (before, after) in enumerate(zip(old, new, strict=False)):
             yield from differences(before, after, f"{where}[{index}]", may_quote)
+    elif where.endswith(".owner"):
+        if str(new).removeprefix("public:") != str(old).removeprefix("public:"):
+            yield f"{where} was {old!r}, and is {new!r}"
     elif new != old and not (may_quote and type(old) is int and new == str(old)):
         yield f"{where} was {old!r}, and is {new!r}"
 

@@ -31,6 +31,8 @@ class TestTheTeller:
         for sent in used.record["sent"]:
             # The answer about an account shows it as it stands now.
             first = omit(sent["answer"], "balance held limit available frozen closed owner")
+            if owner := (sent["call"][1] or {}).get("owner"):
+                sent["call"][1]["owner"] = "public:" + owner.removeprefix("public:")
             again = call(used, *sent["call"])
             if sent["call"][0] == "POST accounts" and sent["call"][1]["name"] == "rekeyed":
                 # It has another owner now, so its name must not be given to the first one again.

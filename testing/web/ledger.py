@@ -37,7 +37,7 @@ class Ledger:
         cluster = tomllib.loads((folder / "cluster.toml").read_text())
         self.token, self.addresses = cluster["token"], cluster["nodes"]
         self.authority = folder / cluster["authority"]
-        seed = bytes.fromhex((folder / cluster["operator_key"]).read_text())
+        seed = bytes.fromhex((folder / cluster["operator_key"]).read_text().removeprefix("secret:"))
         self.operator = Ed25519PrivateKey.from_private_bytes(seed)
         self.nodes = {it["name"]: it for it in json.loads((folder / "nodes.json").read_text())}
         description = self.get("/v1/ledger").json()
@@ -129,6 +129,7 @@ class Ledger:
 class Account:
     def __init__(self, ledger, number):
         self.ledger, self.number, self.key = ledger, number, Ed25519PrivateKey.generate()
+        self.owner = "public:" + self.key.public_key().public_bytes_raw().hex()
 
     def orders(self, nonces, payee, amount, reference=b"sixteen bytes ok", **options):
         """The body of a request with one transfer for each nonce."""

@@ -119,7 +119,8 @@ def test_an_account_with_a_new_owner_still_answers_its_old_keys(bank: Bank) -> N
     owner = bank.get("accounts/7")["owner"]
     paid = bank.pay(account, other, 5, "before", currency="EUR").json()
     hold = bank.hold(account, other, 20, expires_in_s=3).json()
-    secret = bank.update(account, owner="02" + "00" * 31)
+    assert bank.update(account, owner=owner.removeprefix("public:")).status_code == 400
+    secret = bank.update(account, owner="public:02" + "00" * 31)
     assert summary(secret) == (400, "malformed")
     assert bank.update(account, "rekey", owner=owner).json()["owner"] == owner
     assert bank.update(account, "rekey", owner=owner).json()["replayed"]

@@ -138,7 +138,7 @@ def test_an_order_by_nonce_is_not_told_of_an_equal_payment_by_key(ledger, teller
     payer = Account(ledger, 26)
     assert teller.pay(26, 28, 5).json()["id"] == "26-0"
     ledger.kedge("transfer", "pay", 26, 28, 5, "--reference", "sixteen bytes ok")
-    owner = {"owner": payer.key.public_key().public_bytes_raw().hex(), "timeout_ms": 60_000}
+    owner = {"owner": payer.owner, "timeout_ms": 60_000}
     assert teller.call("PATCH", "/v1/accounts/26", {"Idempotency-Key": "give"}, json=owner).ok
 
     def states():
@@ -212,7 +212,7 @@ def test_a_keys_debit_is_shown_while_its_payees_shard_is_down(ledger, teller):
 
 def test_a_cancellation_that_times_out_does_not_show_a_strangers_key_as_cancelled(ledger, teller):
     given = Account(ledger, open_name(teller, "given-away"))
-    owner = {"owner": given.key.public_key().public_bytes_raw().hex(), "timeout_ms": 60_000}
+    owner = {"owner": given.owner, "timeout_ms": 60_000}
     account = f"/v1/accounts/{given.number}"
     assert teller.call("PATCH", account, {"Idempotency-Key": "give"}, json=owner).ok
     path = f"{account}/keys/free/cancel"

@@ -110,7 +110,7 @@ def test_an_account_is_opened_frozen_lent_to_closed_and_rekeyed_by_its_name(tell
     assert balances(teller, ann, shop) == [-60, 70]
     owner = kedge.Key.generate().public
     changed = teller.update_account(shop, closed=True, owner=owner)
-    assert (changed.closed, changed.owner) == (True, owner.hex())
+    assert (changed.closed, changed.owner) == (True, str(owner))
 
 
 def test_a_hold_ends_once_and_a_leg_is_refunded_no_further_than_it_goes(teller):

@@ -59,7 +59,7 @@ def test_a_saved_public_key_is_not_loaded_as_a_secret(tmp_path):
 
 def test_key_files_are_those_of_the_command_line(tmp_path):
     def public(*words):
-        return bytes.fromhex(subprocess.check_output([KEDGE, "key", *words], text=True))
+        return kedge.PublicKey.parse(subprocess.check_output([KEDGE, "key", *words], text=True))
 
     theirs, ours, key = tmp_path / "theirs.key", tmp_path / "ours.key", kedge.Key.generate()
     assert public("new", theirs) == kedge.Key.load(theirs).public

@@ -1,8 +1,8 @@
 //! Reading a new account's owner, which is published for good and so must never be a secret key.
 //!
-//! Secret and public keys are both 64 hexadecimal digits. A secret from
-//! [`new_seed`](kedge_client::new_seed) is never a valid public key. One in sixteen secrets from
-//! elsewhere is, so the owner is also compared with the secrets that this command can see.
+//! An owner is taken only with the mark of a public key. Somebody can still put that before a secret's
+//! digits. A secret from [`new_seed`](kedge_client::new_seed) is never a valid public key, but one in
+//! sixteen from elsewhere is, so the owner is also compared with the secrets that this command can see.
 
 use std::{
     collections::BTreeSet,
@@ -24,9 +24,7 @@ const KEY_FILE_BYTES: std::ops::Range<u64> = 64..80;
 
 /// Reads the public key in `text`. No error repeats the text, since it may be a secret.
 pub(crate) fn parse(text: &str, cluster: &Cluster) -> Result<PublicKey> {
-    let owner: PublicKey = text.trim().parse().ok().context(
-        "--owner takes a public key of 64 hexadecimal digits, as `kedge key show FILE` prints it",
-    )?;
+    let owner: PublicKey = text.trim().parse().context("nothing was sent, because of --owner")?;
     ensure!(
         owner.is_valid(),
         "--owner is not a public key, and may be a secret one, so nothing was sent; \
@@ -55,8 +53,8 @@ pub(crate) fn known_secrets(cluster: &Cluster) -> impl Fn(PublicKey) -> bool + u
     move |owner| seeds.contains(&owner.0)
 }
 
-/// Reads the secret of a key that may be given accounts. A saved public key would serve as a secret
-/// too, and then anybody could spend from them.
+/// Reads the secret of a key that may be given accounts. The bare digits of a public key would serve as a
+/// secret too, and then anybody could spend from them.
 pub(crate) fn read_secret(file: &Path) -> Result<[u8; 32]> {
     let seed = read_seed(file)?;
     if !PublicKey(seed).is_valid() {
@@ -71,7 +69,7 @@ pub(crate) fn read_secret(file: &Path) -> Result<[u8; 32]> {
             secret.display()
         );
     }
-    // Earlier releases have written such secrets, in files like this.
+    // A secret with no mark is known by its file.
     let is_kept_as_secret = file.extension().is_some_and(|it| it == "key")
         && file.metadata().is_ok_and(|it| is_private(&it));
     ensure!(

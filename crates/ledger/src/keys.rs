@@ -11,7 +11,7 @@ use kedge_merkle::Tag;
 
 use crate::{AccountId, Format, LedgerId, SignatureBatch, format};
 
-/// Who may sign.
+/// Who may sign. Its text begins with [`MARK`](Self::MARK), since its digits look just like a secret's.
 #[derive(
     Clone,
     Copy,
@@ -25,11 +25,14 @@ use crate::{AccountId, Format, LedgerId, SignatureBatch, format};
     BorshSerialize,
     BorshDeserialize,
 )]
-#[display("{}", hex::encode(_0))]
+#[display("{}{}", Self::MARK, hex::encode(_0))]
 #[debug("key:{}", hex::encode(&_0[..6]))]
 pub struct PublicKey(pub [u8; 32]);
 
 impl PublicKey {
+    /// What comes before the digits of a public key.
+    pub const MARK: &str = "public:";
+
     /// Whether this is no point of the curve, or one of the few for which anybody can sign.
     pub fn is_weak(&self) -> bool {
         CompressedEdwardsY(self.0).decompress().is_none_or(|point| point.is_small_order())
@@ -52,12 +55,21 @@ impl PublicKey {
 }
 
 impl FromStr for PublicKey {
-    type Err = hex::FromHexError;
+    type Err = NoPublicKey;
 
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        hex::FromHex::from_hex(text).map(Self)
+    fn from_str(text: &str) -> Result<Self, NoPublicKey> {
+        let digits = text.strip_prefix(Self::MARK).ok_or(NoPublicKey)?;
+        hex::FromHex::from_hex(digits).map(Self).map_err(|_| NoPublicKey)
     }
 }
+
+/// A text is not that of a [`PublicKey`]. The error does not repeat it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "it is not a public key, and may be a secret one. A public key is `public:` and 64 hexadecimal \
+     digits, as `kedge key show FILE` prints it"
+)]
+pub struct NoPublicKey;
 
 /// A signature over [`signing_bytes`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -103,7 +103,7 @@ class Commands(Stories):
         account = neighbour + BUCKETS * random.randrange(1000, 10**6)
 
         def open_for(owner):
-            words = ["open", account, "--owner", public(key_of(owner)), "--json", "--timeout", 2]
+            words = ["open", account, "--owner", f"public:{public(key_of(owner))}", "--json", "--timeout", 2]
             words += ["--wait", "acknowledged"]
             while not (text := self.ledger.cli(*words).stdout) and not self.is_over.is_set():
                 time.sleep(0.2)

@@ -161,7 +161,7 @@ class Restores(Apart):
             restored = accounts(new, "--at", 0)
             for it in records:
                 if it["what"] == "opened" and it["account"] not in restored:
-                    openings = [{"account": it["account"], "owner": it["owner"]}]
+                    openings = [{"account": it["account"], "owner": it["owner"].removeprefix("public:")}]
                     api.read(None, "/accounts", sign(api.ledger_id, api.operator_key(),
                                                      "openings", openings))  # fmt: skip
             settled = list(csv.DictReader((new.folder / "settled.csv").open()))

@@ -11,7 +11,7 @@ from typing import Any, Literal, Self
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .errors import InvalidArgument
-from .model import Cancellation, Opening, Order, Transfer
+from .model import Cancellation, Opening, Order, PublicKey, Transfer
 from .text import read_text
 
 MAX_BATCH = 4096
@@ -28,11 +28,11 @@ class Key:
         if not isinstance(secret, bytes) or len(secret) != 32:
             raise InvalidArgument("a secret key is 32 bytes")
         self._key = Ed25519PrivateKey.from_private_bytes(secret)
-        self._public = self._key.public_key().public_bytes_raw()
+        self._public = PublicKey(self._key.public_key().public_bytes_raw())
         self._doubtful_file: str | Path | None = None
 
     @property
-    def public(self) -> bytes:
+    def public(self) -> PublicKey:
         """The owner to give accounts to. A file that may hold a public key gives none, but signs."""
         if self._doubtful_file:
             raise InvalidArgument(
@@ -54,9 +54,13 @@ class Key:
         if Path(path).suffix == ".pub":
             raise InvalidArgument(f"{path} is named as a public key; give the secret key's file")
         try:
-            key = cls(secret := _digits(text := read_text(path)))
-        except OSError as error:
+            text = read_text(path)
+        except (OSError, ValueError) as error:
             raise InvalidArgument(f"cannot read a key: {error}") from None
+        if text.lstrip().startswith(PublicKey.MARK):
+            raise InvalidArgument(f"{path} holds a public key; give the secret key's file")
+        try:
+            key = cls(secret := _digits(text))
         except (ValueError, InvalidArgument):
             raise InvalidArgument(f"{path} is not a key; `kedge key new` makes one") from None
         if _is_curve_point(secret) and (own := _secret_of(secret, Path(path).parent)):
@@ -68,7 +72,7 @@ class Key:
     def save(self, path: str | Path) -> None:
         """Writes a new file that only its owner can read. It never replaces one."""
         with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
-            print(self._key.private_bytes_raw().hex(), file=file, flush=True)
+            print(SECRET_MARK + self._key.private_bytes_raw().hex(), file=file, flush=True)
             os.fsync(file.fileno())
         if os.name == "posix":
             # Until its folder is synced, a power cut can take the file's name.

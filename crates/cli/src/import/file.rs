@@ -2,7 +2,7 @@
 
 use std::{env, fs::File, io, path::Path};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::Cluster;
 use kedge_ledger::{AccountName, Amount, BucketId, Currency, PublicKey};
@@ -212,8 +212,8 @@ impl<'a> Layout<'a> {
                 [found, *currency.get_or_insert(found)].map(|it| self.currencies.code(it));
             ensure!(own == other, "its currency is given as both {own} and {other}");
         }
-        let no_key = "its owner is not a public key of 64 hexadecimal digits";
-        let owner = text(self.owner)?.map(|text| text.parse().ok().context(no_key)).transpose()?;
+        let owner = text(self.owner)?.map(str::parse).transpose();
+        let owner = owner.map_err(|error| anyhow!("its owner is refused: {error}"))?;
         let balance = parse_balance(balance)?;
         let limit = text(self.limit)?.map(parse_balance).transpose()?;
         let limit = limit.map_or(Ok(balance.min(0).unsigned_abs()), u64::try_from);
@@ -242,7 +242,8 @@ impl<'a> Layout<'a> {
 }
 
 fn parse_balance(text: &str) -> Result<i64> {
-    text.parse().ok().with_context(|| {
+    // Spreadsheets in some languages write a true minus sign.
+    text.replace('−', "-").parse().ok().with_context(|| {
         format!("`{text}` is no amount: give whole minor units with no marks, such as 1250 or -300")
     })
 }

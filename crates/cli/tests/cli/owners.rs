@@ -4,14 +4,14 @@ use std::fs;
 
 use kedge_client::{read_seed, write_seed};
 use kedge_files::{PUBLIC, SECRET, write_file};
-use kedge_ledger::PublicKey;
+use kedge_ledger::{PublicKey, SecretKey};
 use serde_json::json;
 
 use crate::common::{Dev, kedge, refuse, succeed};
 
 fn refuse_as_owner(dev: &Dev, secret: [u8; 32], reason: &str) {
     let secret = hex::encode(secret);
-    let output = dev.command_line(&format!("open 500 --owner {secret}")).output().unwrap();
+    let output = dev.command_line(&format!("open 500 --owner public:{secret}")).output().unwrap();
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(!output.status.success() && said.contains(reason), "{said}");
     assert!(!said.contains(&secret), "the secret is in the error");
@@ -43,6 +43,10 @@ fn a_secret_key_is_never_published_as_an_owner() {
     refuse_as_owner(&dev, ambiguous, "the secret key in ./old.key");
     fs::rename(dev.path().join("old.key"), dev.path().join("operator/accounts.seed")).unwrap();
     refuse_as_owner(&dev, ambiguous, "this ledger's own secrets");
+    let elsewhere = hex::encode(SecretKey::from_seed([1; 32]).public().0);
+    for unmarked in [format!("secret:{elsewhere}"), elsewhere] {
+        refuse(&mut dev.command_line(&format!("open 500 --owner {unmarked}")), "may be a secret");
+    }
     refuse(&mut dev.command_line("balance 500"), "does not exist");
 
     let public = succeed(kedge(["key", "show", "0.key"]).current_dir(dev.path()));
@@ -65,18 +69,23 @@ fn a_saved_public_key_is_not_taken_for_a_secret() {
         ("public.key", PUBLIC),
         ("public.key", SECRET),
     ] {
-        refuse(&mut show(name, &public, mode), "seems to hold a public key");
+        let digits = public.strip_prefix("public:").unwrap();
+        refuse(&mut show(name, digits, mode), "seems to hold a public key");
     }
 
     let secret = fs::read_to_string(folder.path().join("new.key")).unwrap();
     assert_eq!(succeed(&mut show("mounted", &secret, PUBLIC)), public);
+    let digits = secret.strip_prefix("secret:").unwrap();
+    assert_eq!(succeed(&mut show("mounted", digits, PUBLIC)), public);
+    fs::remove_file(folder.path().join("new.key")).unwrap();
+    refuse(&mut show("saved.key", &public, SECRET), "it holds a public key");
 
     // Only its file tells such a secret from a public key whose own secret is elsewhere.
     let old = secret_that(PublicKey::is_valid);
     succeed(&mut show("old.key", &hex::encode(old), SECRET));
     refuse(&mut show("saved", &hex::encode(old), SECRET), "write `secret:` before its digits");
     let shown = succeed(&mut show("saved", &format!("secret: {}\n", hex::encode(old)), SECRET));
-    assert_eq!(shown.trim(), kedge_ledger::SecretKey::from_seed(old).public().to_string());
+    assert_eq!(shown.trim(), SecretKey::from_seed(old).public().to_string());
 }
 
 #[test]

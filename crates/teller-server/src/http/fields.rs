@@ -87,7 +87,8 @@ impl Field for Naming {
 }
 
 impl Field for PublicKey {
-    const EXPECTED: &str = "a public key of 64 hexadecimal digits, in lower case";
+    const EXPECTED: &str =
+        "`public:` and 64 hexadecimal digits in lower case, as `kedge key show` prints";
     const MAY_BE_SECRET: bool = true;
 
     fn parse(text: &str) -> Option<Self> {

@@ -11,7 +11,7 @@ from urllib.parse import quote
 from uuid import UUID, uuid4
 
 from ..errors import InvalidArgument
-from ..model import reference
+from ..model import PublicKey, reference
 
 WaitFor = Literal["acknowledged", "final", "credited", "settled"]
 AccountRef = int | str
@@ -105,7 +105,7 @@ def part_text(amount: int | str) -> str | None:
 
 
 def owner_text(owner: str | bytes | None) -> str | None:
-    return owner.hex() if isinstance(owner, bytes) else owner
+    return None if owner is None else str(PublicKey.parse(owner))
 
 
 def digits(value: int) -> str:
