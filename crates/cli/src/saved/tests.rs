@@ -49,7 +49,7 @@ fn a_text_is_known_by_what_a_code_page_or_a_separator_leaves_of_it() {
         ("июнь", &["РёСЋРЅСЊ"]),
         ("INV 417,418", &["INV 417"]),
         ("=A1", &["payer"]),
-        ("true", &["PRAWDA"]),
+        ("true", &["ΑΛΗΘΕΣ"]),
     ] {
         saved.iter().for_each(|it| assert!(may_be_one(first, it), "{first} and {it}"));
     }

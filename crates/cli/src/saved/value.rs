@@ -13,8 +13,8 @@ pub(crate) const KEPT_DIGITS: u32 = 15;
 pub(super) const TRUTHS: &str =
     "true false wahr falsch vrai faux verdadero vero verdadeiro falso waar onwaar";
 /// The same in more languages. [`TRUTHS`] cannot grow, since imports have chosen tills by it.
-const MORE_TRUTHS: &str = "prawda fałsz pravda nepravda истина ложь igaz hamis sant falskt usann sand \
-    falsk tosi epätosi doğru yanlış";
+const MORE_TRUTHS: &str = "prawda fałsz pravda nepravda истина ложь igaz hamis sant falskt usann \
+    tosi epätosi doğru yanlış";
 /// The words, other than a month, that dates and times have.
 const FILLERS: [&str; 6] = ["am", "pm", "de", "del", "of", "uhr"];
 
