@@ -16,7 +16,6 @@ use crate::shell::Shell;
 /// One check of CI.
 pub(crate) struct Step {
     pub(crate) name: &'static str,
-    pub(crate) stage: Stage,
     /// An earlier step that must have passed.
     pub(crate) needs: Option<&'static str>,
     pub(crate) check: Check,
@@ -31,15 +30,6 @@ impl Step {
 
 /// Passes, or says why not.
 pub(crate) type Check = fn(&Shell) -> Result<()>;
-
-/// A stage begins when every step of the one before has ended.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Stage {
-    /// Work that takes every core that it can get.
-    Busy,
-    /// Real ledgers under a load that is set by the clock, which need cores to spare.
-    Live,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Verdict {
@@ -78,7 +68,8 @@ pub(crate) fn run(steps: &[&Step], width: usize, logs: &Path) -> Vec<Outcome> {
     thread::scope(|scope| {
         while outcomes.len() < steps.len() {
             let running = steps.len() - waiting.len() - outcomes.len();
-            let next = waiting.iter().position(|step| is_due(step, steps, &outcomes));
+            let has_ended = |name| verdict_of(name, &outcomes).is_some();
+            let next = waiting.iter().position(|step| step.needs.is_none_or(has_ended));
             let Some(next) = next.filter(|_| running < width) else {
                 assert!(running > 0, "a step needs one that does not come before it");
                 outcomes.push(endings.recv().expect("this thread holds a sender"));
@@ -109,16 +100,6 @@ pub(crate) fn summarise(outcomes: &[Outcome]) -> Result<()> {
     let failed: Vec<_> = failed.map(|outcome| outcome.name).collect();
     ensure!(failed.is_empty(), "to repeat what failed: cargo xtask ci {}", failed.join(" "));
     Ok(())
-}
-
-/// Whether all that `step` waits for has ended: the step that it needs, and the earlier stages.
-fn is_due(step: &Step, steps: &[&Step], outcomes: &[Outcome]) -> bool {
-    steps
-        .iter()
-        .filter(|other| other.stage < step.stage)
-        .map(|other| other.name)
-        .chain(step.needs)
-        .all(|name| verdict_of(name, outcomes).is_some())
 }
 
 fn verdict_of(name: &str, outcomes: &[Outcome]) -> Option<Verdict> {

@@ -3,74 +3,63 @@
 //! Steps start programs by their paths in `target`. Another choice of packages or targets would
 //! give dependencies other features, and cargo would compile them again under a running test.
 
-use std::{collections::BTreeMap, env, fs, path::Path};
+use std::{collections::BTreeMap, env, fs, path::Path, thread};
 
 use anyhow::{Context, Result, ensure};
 
 use crate::{
-    schedule::{Check, Stage, Step},
+    schedule::{Check, Step},
     shell::Shell,
 };
 
 pub(crate) const WRITE_REFERENCE: &str = ".venv/bin/python scripts/docs/reference.py";
 pub(crate) const CHECK_LINKS: &str = ".venv/bin/python scripts/docs/links.py";
 
-/// About half of the time of its folder, so it is a step of its own.
-const RESTORES: &str = "testing/losses/test_restores.py";
-/// The files that run Schemathesis, which takes about half of the time of their folder.
-const SCHEMAS: &str = "testing/web/test_schemathesis.py testing/web/test_teller.py";
+/// Tests of real ledgers mostly wait, and four folders of them run at once.
+const CORES_PER_PYTEST: usize = 8;
 
 /// Where there are too few cores to start all that are due, an earlier step goes first.
+///
+/// Work that reads no clock is niced, so that it takes only the cores that ledgers under test leave.
 pub(crate) const STEPS: &[Step] = &[
     // Any other cargo command would quietly bring a stale lock file up to date.
-    busy("lock", |shell| shell.run("cargo fetch --locked")),
-    busy("typos", |shell| shell.run(".venv/bin/typos")),
-    busy("ruff", |shell| shell.run(".venv/bin/ruff check --no-cache")),
-    busy("mypy", mypy),
-    busy("eslint-and-tsc", eslint_and_tsc),
-    busy("links", |shell| shell.run(CHECK_LINKS)),
-    busy("planted", planted),
-    busy("format", |shell| shell.run("cargo fmt --all --check")).after("lock"),
-    busy("dependencies", dependencies).after("lock"),
-    busy("clippy", clippy).after("lock"),
-    busy("docs", docs).after("clippy"),
-    busy("build", |shell| shell.run("cargo build --workspace --tests --bins --examples"))
+    step("lock", |shell| shell.run("cargo fetch --locked")),
+    step("typos", |shell| shell.run(".venv/bin/typos")),
+    step("ruff", |shell| shell.run(".venv/bin/ruff check --no-cache")),
+    step("mypy", mypy),
+    step("eslint-and-tsc", eslint_and_tsc),
+    step("links", |shell| shell.run(CHECK_LINKS)),
+    step("planted", planted),
+    step("format", |shell| shell.run("cargo fmt --all --check")).after("lock"),
+    step("dependencies", dependencies).after("lock"),
+    step("build", |shell| shell.run("cargo build --workspace --tests --bins --examples"))
         .after("lock"),
-    busy("build-lab", |shell| shell.run("nice cargo build --release -p kedge-lab")).after("lock"),
-    busy("test", test).after("build"),
-    busy("doctest", |shell| shell.run("cargo test --workspace --doc")).after("build"),
     // The program as users build it, with none of the features that only tests turn on.
-    busy("build-kedge", |shell| shell.run("nice cargo build --release")).after("build-lab"),
-    busy("simulation", |shell| simulate(shell, "--seeds 0..2000")).after("build-lab"),
-    busy("harsh", |shell| simulate(shell, "--harsh --seeds 0..400")).after("build-lab"),
-    busy("hostile", |shell| simulate(shell, "--hostile --seeds 0..1000")).after("build-lab"),
-    busy("regions", |shell| simulate(shell, "--regions --seeds 0..200")).after("build-lab"),
-    busy("mixed", |shell| simulate(shell, "--mixed --seeds 0..300")).after("build-lab"),
-    live("reference", |shell| shell.run_with(WRITE_REFERENCE, ["--check"])).after("build"),
-    live("open-bugs", open_bugs).after("build"),
-    live("frozen", |shell| pytest(shell, "testing/frozen")).after("build"),
-    live("losses", |shell| pytest_without(shell, "testing/losses", RESTORES)).after("build"),
-    live("restores", |shell| pytest(shell, RESTORES)).after("build"),
-    live("web", |shell| pytest_without(shell, "testing/web", SCHEMAS)).after("build"),
-    live("schemas", |shell| pytest(shell, SCHEMAS)).after("build"),
-    live("python", python).after("build"),
-    live("typescript", |shell| shell.run("clients/typescript/test/run.sh")).after("build"),
-    live("go", |shell| pytest(shell, "clients/go")).after("build"),
-    live("tutorial", |shell| pytest(shell, "testing/tutorial")).after("build-kedge"),
-    live("package", |shell| pytest(shell, "testing/package")).after("build-kedge"),
-    live("chaos", chaos).after("build"),
-    live("review", review).after("build"),
-    live("promises", promises).after("build"),
-    live("keyed", keyed).after("build"),
-    live("books", |shell| pytest(shell, "testing/books")).after("build"),
+    step("release", |shell| shell.run("nice cargo build --release")).after("lock"),
+    step("clippy", clippy).after("lock"),
+    step("docs", docs).after("clippy"),
+    step("test", test).after("build"),
+    step("simulation", simulation).after("build"),
+    step("losses", |shell| pytest_spread(shell, "load", "testing/losses")).after("build"),
+    step("web", |shell| pytest_spread(shell, "loadfile", "testing/web")).after("build"),
+    step("frozen", |shell| pytest_spread(shell, "loadscope", "testing/frozen")).after("build"),
+    step("python", python).after("build"),
+    step("open-bugs", open_bugs).after("build"),
+    step("interop", |shell| shell.run("cargo test --workspace --test interop")).after("build"),
+    step("chaos", chaos).after("build"),
+    step("review", review).after("build"),
+    step("promises", promises).after("build"),
+    step("keyed", keyed).after("build"),
+    step("typescript", |shell| shell.run("clients/typescript/test/run.sh")).after("build"),
+    step("go", |shell| pytest(shell, "clients/go")).after("build"),
+    step("books", |shell| pytest(shell, "testing/books")).after("build"),
+    step("reference", |shell| shell.run_with(WRITE_REFERENCE, ["--check"])).after("build"),
+    step("tutorial", |shell| pytest(shell, "testing/tutorial")).after("release"),
+    step("package", |shell| pytest(shell, "testing/package")).after("release"),
 ];
 
-const fn busy(name: &'static str, check: Check) -> Step {
-    Step { name, stage: Stage::Busy, needs: None, check }
-}
-
-const fn live(name: &'static str, check: Check) -> Step {
-    Step { name, stage: Stage::Live, needs: None, check }
+const fn step(name: &'static str, check: Check) -> Step {
+    Step { name, needs: None, check }
 }
 
 /// Checks the types of every file that ruff checks, other than tests. It goes folder by folder,
@@ -116,38 +105,48 @@ fn dependencies(shell: &Shell) -> Result<()> {
 }
 
 pub(crate) fn clippy(shell: &Shell) -> Result<()> {
-    shell.run("cargo clippy --profile unoptimised --workspace --all-targets -- --deny warnings")
+    let targets = "--workspace --all-targets --test interop";
+    shell.run(&format!("nice cargo clippy --profile unoptimised {targets} -- --deny warnings"))
 }
 
 fn docs(shell: &Shell) -> Result<()> {
     shell.run(
-        "cargo doc --profile unoptimised --workspace --no-deps --document-private-items --keep-going",
+        "nice cargo doc --profile unoptimised --workspace --no-deps --document-private-items --keep-going",
     )
 }
 
 /// Runs the test command that the README gives, word for word, on a line of its own.
 fn test(shell: &Shell) -> Result<()> {
-    const COMMAND: &str = "cargo nextest run --workspace";
+    const COMMAND: &str = "cargo test --workspace";
     let readme = fs::read_to_string("README.md").context("reading README.md")?;
     let gives = |line: &str| line.split('#').next().is_some_and(|code| code.trim() == COMMAND);
     ensure!(readme.lines().any(gives), "README.md does not give `{COMMAND}`");
-    shell.run(COMMAND)
+    shell.run(&format!("{COMMAND} --no-fail-fast"))
 }
 
-/// The simulator reads no real clock, so it can make do with the cores that the tests leave idle.
-/// Each sweep has a thread for every core, so together they would outweigh provers at a lesser niceness.
-fn simulate(shell: &Shell, flags: &str) -> Result<()> {
-    shell.run(&format!("nice -n 19 target/release/kedge-lab sim {flags}"))
+/// Each sweep has a thread for every core, so side by side they would outweigh the nodes' provers.
+/// Those with the slowest seeds go first, while other steps fill the cores that their last seeds leave.
+fn simulation(shell: &Shell) -> Result<()> {
+    let sweeps = [
+        "--mixed --seeds 0..300",
+        "--harsh --seeds 0..520",
+        "--hostile --seeds 0..1300",
+        "--regions --seeds 0..260",
+        "--seeds 0..2600",
+    ];
+    let sweep = |flags| shell.run(&format!("nice -n 19 target/debug/kedge-lab sim {flags}"));
+    sweeps.map(sweep).into_iter().collect()
 }
 
 fn pytest(shell: &Shell, arguments: &str) -> Result<()> {
     shell.run(&format!(".venv/bin/python -m pytest -p no:cacheprovider {arguments}"))
 }
 
-/// Runs all of a folder but the `files` that another step runs.
-fn pytest_without(shell: &Shell, folder: &str, files: &str) -> Result<()> {
-    let ignored = Vec::from_iter(files.split_whitespace().map(|it| format!("--ignore={it}")));
-    pytest(shell, &format!("{folder} {}", ignored.join(" ")))
+/// Spreads a folder's tests over processes, in the groups that pytest-xdist's `--dist` names.
+fn pytest_spread(shell: &Shell, groups: &str, folder: &str) -> Result<()> {
+    let processes = (thread::available_parallelism()?.get() / CORES_PER_PYTEST).max(1);
+    let plugin = "--disable-plugin-autoload -p xdist.plugin";
+    pytest(shell, &format!("{plugin} --numprocesses {processes} --dist {groups} {folder}"))
 }
 
 /// Each open bug still shows, so a fix cannot leave its bug among the known issues.
@@ -158,7 +157,7 @@ fn open_bugs(shell: &Shell) -> Result<()> {
 /// The Python client and its marketplace, as pip installs them from a wheel that it builds.
 fn python(shell: &Shell) -> Result<()> {
     shell.run(".venv/bin/pip install --quiet --no-index --no-build-isolation clients/python/")?;
-    pytest(shell, "clients/python")
+    pytest_spread(shell, "loadfile", "clients/python")
 }
 
 /// A minute of real faults, and one small drill, which fails for no missed target. Both start the
