@@ -15,7 +15,7 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-use crate::{access::Access, network::Committee};
+use crate::{access::Access, boxed, network::Committee};
 
 /// How long a read waits for a shared question before it goes alone. It allows for one silent member.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -38,6 +38,7 @@ struct Queue {
 
 impl AccountReads {
     /// An account as it stands, if it exists.
+    #[boxed]
     pub(crate) async fn read(
         &self,
         access: &Access,

@@ -11,28 +11,32 @@ use kedge_service::{
 };
 use tokio::time::sleep;
 
-use crate::{Client, homes::ARRIVAL_POLL, network::Committee};
+use crate::{Client, boxed, homes::ARRIVAL_POLL, network::Committee};
 
 impl Client {
     /// Accounts as they stand, by number or by name and on any shards, each with what it has in holds.
+    #[boxed]
     pub async fn holders(&self, accounts: &[Naming]) -> Result<Vec<Option<Holder>>, Error> {
         let unpack = |reply| if let CatalogReply::Accounts(it) = reply { Some(it) } else { None };
         self.ask_homes(accounts, Naming::bucket, Catalog::Accounts, unpack).await
     }
 
     /// The same, without those whose openings a loss of blocks could still undo.
+    #[boxed]
     pub async fn final_holders(&self, accounts: &[Naming]) -> Result<Vec<Option<Holder>>, Error> {
         let unpack = |reply| if let CatalogReply::Accounts(it) = reply { Some(it) } else { None };
         self.ask_homes(accounts, Naming::bucket, Catalog::FinalAccounts, unpack).await
     }
 
     /// What has become of some holds, on any shards.
+    #[boxed]
     pub async fn holds(&self, ids: &[OrderId]) -> Result<Vec<HoldState>, Error> {
         let unpack = |reply| if let CatalogReply::Holds(it) = reply { Some(it) } else { None };
         self.ask_homes(ids, |id| id.payer.bucket(), Catalog::Holds, unpack).await
     }
 
     /// Up to `limit` of a payer's live holds, after the one that the account `after` keeps.
+    #[boxed]
     pub async fn holds_of(
         &self,
         payer: AccountId,
@@ -48,6 +52,7 @@ impl Client {
     }
 
     /// Waits until the opening of `account`, which has been seen, is final.
+    #[boxed]
     pub async fn await_final_opening(&self, account: AccountId) -> Result<(), Error> {
         let remaining = self.countdown();
         self.account(account).await?.ok_or(Refusal::NoSuchAccount(account))?;

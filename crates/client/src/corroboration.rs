@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use crate::{
     Client, Member,
     access::{Access, Errand},
+    boxed,
     hearsay::unconfirmed,
     network::Committee,
 };
@@ -42,6 +43,7 @@ impl Client {
 
 impl Access {
     /// The reply to `request` that two members bear out, if this access wants one for its kind.
+    #[boxed]
     pub(crate) async fn corroborated_reply(
         &self,
         committee: Committee,

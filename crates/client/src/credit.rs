@@ -16,6 +16,7 @@ use kedge_service::{Catalog, CatalogReply, Credit, Line, Refusal, Selection};
 use tokio::time::timeout;
 
 use crate::Client;
+use crate::boxed;
 
 /// How long a figure that a former home has given waits for the account's present home.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -57,6 +58,7 @@ impl Figure {
 impl Client {
     /// What to call the money on `lines` of an account's statement, which have just been read, and the
     /// money that was brought forward to them.
+    #[boxed]
     pub async fn figure_on(
         &self,
         account: AccountId,
@@ -69,6 +71,7 @@ impl Client {
 
     /// What to call the column of money in a statement that is written out as it is read, and whose next
     /// `lines` these are. It fails if they do not fit the `heading` that is written already.
+    #[boxed]
     pub async fn csv_figure(
         &self,
         account: AccountId,
@@ -91,12 +94,14 @@ impl Client {
     }
 
     /// What to call the money that each account had at some past height.
+    #[boxed]
     pub async fn past_figures(&self, accounts: &[AccountId]) -> Result<Vec<Figure>, Error> {
         self.figures(accounts, None, |id| self.home_of(id).epoch > Epoch(0)).await
     }
 
     /// The accounts that kept history shows to be owed at least `amount` by `borrower`, beginning with
     /// the one that dealt with it last.
+    #[boxed]
     pub async fn lenders_of(
         &self,
         borrower: AccountId,

@@ -8,7 +8,7 @@ use kedge_ledger::{AccountId, Currency, Epoch, Height, Record, Roster};
 use kedge_service::{Cursor, Naming, Query, Refusal, Reply, Request};
 use tokio::time::sleep;
 
-use crate::{Client, homes::SILENCE, network::Committee};
+use crate::{Client, boxed, homes::SILENCE, network::Committee};
 
 /// How long a read of a shard waits for the main shard to give a code.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -25,6 +25,7 @@ impl Client {
     /// An account has its currency for life, so the present tells it for any height. While its shard is
     /// silent, the main shard can say that the ledger has only one, or a former home can show a line,
     /// or the account as it was before a recent move.
+    #[boxed]
     pub async fn currencies_of(&self, accounts: &[AccountId]) -> Result<Vec<Currency>, Error> {
         let by_roster = async {
             sleep(HEAD_START).await;
@@ -87,6 +88,7 @@ impl Client {
     }
 
     /// A roster that has `currency`, if any node soon gives one. Nobody is asked about the first.
+    #[boxed]
     pub async fn roster_with(&self, currency: Currency) -> Arc<Roster> {
         let is_known = self.known_roster().currencies().any(|it| it.currency == currency);
         if currency != Currency::FIRST && !is_known {
@@ -99,6 +101,7 @@ impl Client {
     }
 
     /// The code of `currency`, or its number if it has none.
+    #[boxed]
     pub async fn currency_code(&self, currency: Currency) -> String {
         let roster = self.roster_with(currency).await;
         let code = roster.currencies().find(|it| it.currency == currency).and_then(|it| it.code());

@@ -9,11 +9,12 @@ use kedge_api::Error;
 use kedge_ledger::{AccountId, BucketId, Epoch, Home, Receipt, Record, ShardId};
 use kedge_service::Recorded;
 
-use crate::{Client, access::Access};
+use crate::{Client, access::Access, boxed};
 
 impl Client {
     /// The shards that are known to have debited every credit that they sent among `lines`, which are
     /// those of `payee` at one home. A shard of which that cannot be told in time is left out.
+    #[boxed]
     pub async fn direct_senders(
         &self,
         payee: AccountId,

@@ -9,12 +9,13 @@ use futures_util::future::try_join_all;
 use kedge_ledger::{Anchor, Height, Place, ShardId};
 use kedge_service::Refusal;
 
-use crate::{Client, Cut, Error};
+use crate::{Client, Cut, Error, boxed};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A cut that holds every record that was acknowledged before this call. The ledger need not be at
 /// rest. It waits for as long as some shard cannot anchor, so the caller sets a deadline.
+#[boxed]
 pub async fn cut_with_all_acknowledged(client: &Client) -> Result<Cut, Error> {
     // A shard that is not in this cut has no accounts yet.
     let mut cut = client.cut(None).await?;

@@ -8,11 +8,12 @@ use kedge_service::{
 };
 use tokio::time::sleep;
 
-use crate::{Client, homes::ARRIVAL_POLL, network::Committee};
+use crate::{Client, boxed, homes::ARRIVAL_POLL, network::Committee};
 
 impl Client {
     /// The request that has used `key` within the window, and the shard that it ran on. This is one
     /// member's word, so it is no ground for paying again.
+    #[boxed]
     pub async fn request(&self, key: ScopedKey) -> Result<Option<(ShardId, Executed)>, Error> {
         let (remaining, network, bucket) =
             (self.countdown(), &self.access.network, key.scope.bucket());
@@ -46,6 +47,7 @@ impl Client {
 
     /// The scope of a recent request whose second key is of `series`, on whichever shard. This is one
     /// member's word, so it only says under which account to look a key up.
+    #[boxed]
     pub async fn scope_of(&self, series: KeySeries) -> Result<Option<AccountId>, Error> {
         let accept = |reply| match reply {
             Reply::Record(found) => {
@@ -64,6 +66,7 @@ impl Client {
     }
 
     /// The request that first used each of some keys on `shard`.
+    #[boxed]
     pub async fn first_uses(
         &self,
         shard: ShardId,
@@ -79,6 +82,7 @@ impl Client {
     }
 
     /// Where `account` lived before `home`, unless it was there already in the block `since`.
+    #[boxed]
     pub async fn home_before(
         &self,
         account: AccountId,

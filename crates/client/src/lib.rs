@@ -59,6 +59,10 @@ mod turns;
 mod wallet;
 mod witnessed;
 
+/// Makes an `async fn` return its future in a box. Without it, every crate and every unit of code
+/// generation that awaits the function compiles it again, with all that it awaits in turn.
+use async_recursion::async_recursion as boxed;
+
 pub use anchored::{Attested, BadEvidence, Cut};
 pub use client::{Client, Fate};
 pub use cluster::*;

@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Client, access::Access, roster::CATCH_UP_TIMEOUT};
+use crate::{Client, access::Access, boxed, roster::CATCH_UP_TIMEOUT};
 
 /// How often a client that is in use asks the main shard for its edition.
 const INTERVAL: Duration = Duration::from_secs(5);
@@ -68,6 +68,7 @@ impl Access {
     }
 
     /// The same, and a client that is new or has been idle waits a moment for the answer.
+    #[boxed]
     pub(crate) async fn await_lookout(&self) {
         self.look_out();
         let Some(lookout) = self.network.lookout.get() else { return };

@@ -6,7 +6,7 @@ use kedge_api::Error;
 use kedge_ledger::{AccountId, OrderId, Record, Timestamp};
 use kedge_service::{Cursor, Executed, Line, Query, Recorded, Refusal, Reply, Request, Selection};
 
-use crate::{Client, network::Committee};
+use crate::{Client, boxed, network::Committee};
 
 /// A search reads a few lines first, and larger pages only if those are not enough.
 const PAGE_LINES: [u32; 2] = [8, 1024];
@@ -14,6 +14,7 @@ const PAGE_LINES: [u32; 2] = [8, 1024];
 impl Client {
     /// The request that placed the hold `id`, which has `ended` at that time or is live. It is refused
     /// as not kept if that was before a restore.
+    #[boxed]
     pub async fn placing_of(
         &self,
         id: OrderId,
@@ -38,6 +39,7 @@ impl Client {
 
     /// The request that opened `account`, unless the operator or the genesis did. It is refused as not
     /// kept if that was before a restore.
+    #[boxed]
     pub async fn opening_of(&self, account: AccountId) -> Result<Option<Executed>, Error> {
         let (remaining, mut from) = (self.countdown(), Cursor::default());
         let first = loop {

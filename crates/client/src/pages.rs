@@ -12,6 +12,7 @@ use kedge_service::{
 use crate::{
     Client, Member,
     access::Errand,
+    boxed,
     corroboration::forwards,
     detour::{settled, with_detour},
     homes::SILENCE,
@@ -63,6 +64,7 @@ impl Client {
     /// As [`statement`](Self::statement), for one period or newest first, and for a cursor that somebody
     /// else has brought. The first page is the one from [`Selection::start`]. Each later one is from the
     /// `next` before it, which is refused with any other account or `selection`.
+    #[boxed]
     pub async fn selected_statement(
         &self,
         account: AccountId,
@@ -94,6 +96,7 @@ impl Client {
     /// The balance before the oldest line of `page`, which is the selected statement from `from`. An
     /// account of the genesis or of a restore starts with money that no line shows. An empty page gives
     /// `None`, unless it is the whole selection.
+    #[boxed]
     pub async fn brought_forward(
         &self,
         account: AccountId,
@@ -150,6 +153,7 @@ impl Client {
     }
 
     /// Whether `account` has ever lived on another shard.
+    #[boxed]
     pub async fn has_moved(&self, account: AccountId) -> Result<bool, Error> {
         self.access.has_moved(account.bucket()).await
     }

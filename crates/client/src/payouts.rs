@@ -14,7 +14,7 @@ use kedge_service::{
     Request,
 };
 
-use crate::{Client, Member, access::Errand, network::Committee};
+use crate::{Client, Member, access::Errand, boxed, network::Committee};
 
 /// Nobody resends these keys, so there are no terms to compare.
 const NO_DIGEST: Digest = Digest::Short([0; 8]);
@@ -42,6 +42,7 @@ impl Client {
     ///
     /// The batch takes `next` as a cancellation would, and each payment that is not declined takes one
     /// of the nonces after it. After [`Error::Unknown`], it may run for as long as `next` is free.
+    #[boxed]
     pub async fn pay_if_next(
         &self,
         next: OrderId,
@@ -52,6 +53,7 @@ impl Client {
     }
 
     /// The same, but only at a committee that has `last`, which is the payer's order before `next`.
+    #[boxed]
     pub async fn pay_after(
         &self,
         last: Option<Recorded>,
@@ -72,6 +74,7 @@ impl Client {
     }
 
     /// What has become of up to [`MAX_BULK`](kedge_service::MAX_BULK) receipts for `destination`.
+    #[boxed]
     pub async fn arrivals(
         &self,
         destination: ShardId,

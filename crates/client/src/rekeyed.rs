@@ -6,6 +6,7 @@ use kedge_ledger::Opening;
 use kedge_service::{Cursor, Opened, Refusal};
 
 use crate::Client;
+use crate::boxed;
 
 /// So many statements are read at once. If none of those accounts was opened as asked, the batch
 /// has run into somebody else's numbers, and no more are read.
@@ -13,6 +14,7 @@ const AT_ONCE: usize = 32;
 
 impl Client {
     /// A leader goes by an account's present owner. Its statement tells who the first one was.
+    #[boxed]
     pub(crate) async fn see_past_rekeys(
         &self,
         openings: &[Opening],

@@ -8,10 +8,11 @@ use kedge_api::{Error, Malformed};
 use kedge_ledger::{ShardId, Timestamp};
 use kedge_service::{Query, Recorded, Refusal, Reply, Request};
 
-use crate::{Client, format_time, network::Committee};
+use crate::{Client, boxed, format_time, network::Committee};
 
 impl Client {
     /// Refuses a `time` that is, or may be, from before this ledger was restored.
+    #[boxed]
     pub async fn ensure_since_restore(&self, time: Timestamp) -> Result<(), Error> {
         if !self.genesis().is_restored() {
             return Ok(());
@@ -49,6 +50,7 @@ impl Client {
     }
 
     /// The first of a shard's records from `time` on.
+    #[boxed]
     pub(crate) async fn first_since(
         &self,
         shard: ShardId,

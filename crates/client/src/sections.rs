@@ -11,12 +11,14 @@ use tokio::time::sleep;
 use crate::{
     Client, Member,
     access::{Errand, SEARCH_HEDGE},
+    boxed,
     hearsay::unconfirmed,
 };
 
 impl Client {
     /// What some of a shard's final blocks did, from `from` on. The sections have no gap, and each is
     /// the word of two members.
+    #[boxed]
     pub async fn sections(&self, shard: ShardId, from: Place) -> Result<Vec<Section>, Error> {
         let committee = self.committee(shard).await?;
         let heard = &Mutex::new(BTreeMap::<_, Vec<Section>>::new());

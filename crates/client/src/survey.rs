@@ -17,6 +17,7 @@ use tokio::{
 use crate::{
     Client, Member,
     access::{Access, Errand},
+    boxed,
     hearsay::Hearsay,
     homes::SILENCE,
     network::Committee,
@@ -43,6 +44,7 @@ impl Client {
     /// shard, and for several only a second. It fails if none answers.
     ///
     /// Calls that wait together share one survey, but never one that began before they did.
+    #[boxed]
     pub async fn survey(&self) -> Result<Survey, Error> {
         // Those that wait their turn must count against some share, and all begin with the main shard.
         let mut access = self.access.clone();
@@ -95,6 +97,7 @@ impl Access {
     }
 
     /// The present map of `shard`, once two of its members have given the same.
+    #[boxed]
     pub(crate) async fn seconded_map(&self, shard: ShardId) -> Result<BucketMap, Error> {
         let hearsay = &Hearsay::default();
         let attempt = |member: Member| async move {

@@ -13,6 +13,7 @@ use kedge_ledger::{NodeId, Seat, Timestamp};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
+use crate::boxed;
 
 /// How long a comparison of clocks is relied on.
 const SKEW_LIFETIME: Duration = Duration::from_secs(5);
@@ -42,6 +43,7 @@ impl Skew {
 impl Client {
     /// The ledger's time. It is the median of this machine's clock and two members' word, so that no
     /// one wrong clock or liar decides it.
+    #[boxed]
     pub async fn time(&self) -> Result<Timestamp, Error> {
         let behind_us = async {
             let (network, _turn) =

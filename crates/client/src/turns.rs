@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::boxed;
 use crate::network::Committee;
 
 /// The most questions that one committee is asked at a time, by default.
@@ -29,6 +30,7 @@ impl Turns {
     }
 
     /// Waits behind those who came earlier. The turn lasts until the result is dropped.
+    #[boxed]
     pub(crate) async fn take(&self, committee: Committee) -> OwnedSemaphorePermit {
         let new = || Arc::new(Semaphore::new(self.at_once));
         let line = self.lines.lock().entry(committee).or_insert_with(new).clone();

@@ -11,12 +11,14 @@ use tokio::time::sleep;
 use crate::{
     Client, Member,
     access::{Errand, SEARCH_HEDGE},
+    boxed,
     hearsay::unconfirmed,
 };
 
 impl Client {
     /// Up to `limit` of a shard's records of every kind, from `from` on. One member can neither add a record
     /// nor leave one out.
+    #[boxed]
     pub async fn witnessed_feed(
         &self,
         shard: ShardId,
@@ -31,6 +33,7 @@ impl Client {
     }
 
     /// A page of the keys that some of a shard's blocks have used, on the same terms.
+    #[boxed]
     pub async fn witnessed_keys(
         &self,
         shard: ShardId,

@@ -15,11 +15,12 @@ use kedge_service::{Counter, Opened, Refusal, Reply};
 use tokio::time::sleep;
 
 use super::Client;
-use crate::{Member, access::Errand, homes::SILENCE, network::Committee};
+use crate::{Member, access::Errand, boxed, homes::SILENCE, network::Committee};
 
 impl Client {
     /// Opens accounts on any shards, and gives what became of each once all are acknowledged.
     /// After an error some may be open, and calling again is harmless.
+    #[boxed]
     pub async fn open_accounts(
         &self,
         operator: &SecretKey,
@@ -29,6 +30,7 @@ impl Client {
     }
 
     /// The same, but with [`Stage::Final`] it waits until no loss of blocks can free their numbers.
+    #[boxed]
     pub async fn open_accounts_until(
         &self,
         operator: &SecretKey,
@@ -45,6 +47,7 @@ impl Client {
 
     /// The same for officers, and for other accounts that are not plain. [`Opened::Open`] says that
     /// the account is now as its appointment asks.
+    #[boxed]
     pub async fn appoint(
         &self,
         operator: &SecretKey,
@@ -62,6 +65,7 @@ impl Client {
 
     /// Submits openings of one shard that are already signed. Gives what became of each, and the
     /// block that makes them final.
+    #[boxed]
     pub async fn submit_openings(
         &self,
         signed: Signed<Openings>,

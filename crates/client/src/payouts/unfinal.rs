@@ -8,10 +8,11 @@ use kedge_ledger::{Orders, ShardId, Signed};
 use kedge_service::{Counter, Recorded, Refusal, Reply, Request};
 use tokio::time::sleep;
 
-use crate::{Client, Fate, homes::ARRIVAL_POLL, network::Committee};
+use crate::{Client, Fate, boxed, homes::ARRIVAL_POLL, network::Committee};
 
 impl Client {
     /// An order's record as it is now. It fails with [`Error::Unknown`] if the ledger has lost it.
+    #[boxed]
     pub async fn confirm(&self, seen: Option<Recorded>) -> Result<Option<Recorded>, Error> {
         let unfinal = seen.filter(|it| it.anchored.is_none());
         let Some((seen, order)) = unfinal.and_then(|it| Some((it, it.record.order()?))) else {
@@ -23,6 +24,7 @@ impl Client {
 
     /// Takes one order as far as its acknowledgement. It is sent only to a committee that has `last`,
     /// which is its payer's order before it.
+    #[boxed]
     pub async fn submit_after(&self, last: Option<Recorded>, order: Signed<Orders>) -> Fate {
         let (remaining, mut uncertain) = (self.countdown(), false);
         loop {
