@@ -16,6 +16,4 @@ Once two colleagues have given readings, replies without them do not count, for 
 
 ## Tests
 
-`colleagues_that_stopped_before_the_level_rose_lend_no_votes`
-
-`colleagues_with_empty_disks_lend_no_votes`
+None is left. A reply without a clock is no longer counted at all, so the case cannot arise.

@@ -44,7 +44,9 @@ pub enum Lane {
     ReaderQuery,
     /// Looking idempotency keys up.
     Keys,
-    /// Storing sealed blocks in the object store, while their candidates wait.
+    /// Writing the blocks that shards deposit with a main member.
+    Spool,
+    /// Storing sealed blocks in the object store or looking for them there, while their candidates wait.
     StoreSealed,
     /// Storing final blocks there.
     StoreFinal,

@@ -4,8 +4,8 @@
 //! it, but get only part of its queue, and so are refused before payments are.
 //!
 //! A block leaves the window only when both a count of blocks and the clock say so. The count is too
-//! low once the block interval has been raised, and the clocks can be wrong. Both the window's length and
-//! the time are the [committee's](crate::accord).
+//! low once the block interval has been raised, and the clocks can be wrong. The window's length is the
+//! [ledger's](crate::policy), and the time is the [committee's](crate::accord).
 
 mod queue;
 
@@ -20,7 +20,6 @@ use kedge_shard::{Chain, Settings};
 use self::queue::Queue;
 use crate::{
     Lane,
-    accord::KeyWindow,
     effect::Outlet,
     history::{History, Queries, SurvivingKeys},
     job::Outcome,
@@ -41,8 +40,8 @@ pub(crate) struct KeyLookups {
     history: Arc<History>,
     first_homes: BucketMap,
     settings: Settings,
-    /// There is none until a majority's settings are known.
-    window: Option<KeyWindow>,
+    /// There is none until it is known.
+    window_hours: Option<u32>,
     counted_blocks: u64,
     /// The last block that is too old for the window by the clock.
     lapsed: Height,
@@ -76,7 +75,7 @@ impl KeyLookups {
             history,
             first_homes,
             settings: *settings,
-            window: None,
+            window_hours: None,
             counted_blocks: settings.key_window_blocks(),
             lapsed: Height(0),
             dated_from: Timestamp(0),
@@ -87,21 +86,24 @@ impl KeyLookups {
         }
     }
 
-    /// Takes the committee's window, and tells whether that has changed.
-    pub(crate) fn set_window(&mut self, window: KeyWindow) -> bool {
-        self.settings.block.key_window_hours = window.required_hours;
+    /// Takes the ledger's window, and tells whether that has changed.
+    pub(crate) fn set_window(&mut self, hours: u32) -> bool {
+        if self.window_hours.replace(hours) == Some(hours) {
+            return false;
+        }
+        self.settings.block.key_window_hours = hours;
         self.counted_blocks = self.settings.key_window_blocks();
-        self.window.replace(window) != Some(window)
+        true
     }
 
     /// Finds out how far back the window reaches from `now`.
     pub(crate) fn date_window(&mut self, outlet: &mut Outlet, chain: &Chain, now: Timestamp) {
-        let Some(KeyWindow { longest_hours, .. }) = self.window else { return };
+        let Some(hours) = self.window_hours else { return };
         if self.is_dating || !(1..chain.blocks_after(Height(0))).contains(&self.counted_blocks) {
             return;
         }
         self.is_dating = true;
-        let length = Duration::from_hours(longest_hours.into());
+        let length = Duration::from_hours(hours.into());
         let start = Timestamp(now.0.saturating_sub(length.as_micros() as u64));
         let window = start..=Timestamp(now.0.saturating_add(CLOCK_LEEWAY.as_micros() as u64));
         let has_gone_back = start < std::mem::replace(&mut self.dated_from, start);
@@ -137,7 +139,7 @@ impl KeyLookups {
     /// The last block that may be pruned. A key that was used on another shard needs its arrival here,
     /// and its bucket's adoption, so the whole window stays. Blocks up to `missing` are gone already.
     pub(crate) fn last_prunable(&self, chain: &Chain, missing: u64) -> u64 {
-        if self.window.is_none() {
+        if self.window_hours.is_none() {
             return 0;
         }
         let window_blocks = self.window_blocks(chain);
@@ -153,7 +155,7 @@ impl KeyLookups {
         lookup: KeyLookup,
         depth: Depth,
     ) {
-        if self.window.is_none() {
+        if self.window_hours.is_none() {
             return outlet.refuse(id, Refusal::NoMajority);
         }
         let window_blocks = self.window_blocks(chain);
@@ -232,12 +234,22 @@ impl KeyLookups {
         self.advance(outlet);
     }
 
+    /// The longest window that would reach no pruned block with keys.
+    fn room_hours(&self, chain: &Chain) -> u32 {
+        let pruned = self.history.pruned();
+        if pruned.0 <= last_unneeded(chain, u64::MAX) {
+            return u32::MAX;
+        }
+        self.settings.key_window_hours_within(chain.blocks_after(pruned))
+    }
+
     /// A member that lacks keys of its window is not healthy, so a change of the window that is rolled
     /// out waits for it, while the others answer.
     pub(crate) fn report(&self, chain: &Chain, status: &mut Status) {
         status.gauges.set("key_lookups", self.waiting_keys as u64, MAX_WAITING_KEYS as u64);
         let first_keyed = chain.first_block_with_keys(self.window_blocks(chain));
         status.counters.add(Counter::FirstKeyBlock, first_keyed.unwrap_or(chain.sealed().next()).0);
+        status.counters.add(Counter::KeyWindowRoomHours, self.room_hours(chain).into());
         if status.readiness != Readiness::Healthy || self.counted_blocks == 0 {
             return;
         }
@@ -254,10 +266,11 @@ impl KeyLookups {
         let awaited = if pruned_blocks > 0 {
             status.alarms.push(format!(
                 "its key window reaches {pruned_blocks} pruned blocks, so it refuses payments by \
-                 key; see docs/operating/retention.md#a-longer-key-window"
+                 key; see docs/operating/policy.md#a-longer-key-window"
             ));
             format!(
-                "{pruned_blocks} pruned blocks to leave its key window; lower block.key_window_hours"
+                "{pruned_blocks} pruned blocks to leave its key window; lower block.key_window_hours, \
+                 and the window of `kedge policy`"
             )
         } else if absent_runs > 0 {
             format!(

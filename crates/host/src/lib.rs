@@ -30,6 +30,7 @@ mod key_lookups;
 mod kind;
 mod leadership;
 mod main_role;
+mod policy;
 mod registrar;
 mod relics;
 mod replica;

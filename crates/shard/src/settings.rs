@@ -5,6 +5,9 @@ use std::time::Duration;
 use kedge_proof::Cost;
 use serde::{Deserialize, Serialize};
 
+/// A key window has one block to spare for each so many.
+const SPARE_PART: u64 = 16;
+
 /// A member's settings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Settings {
@@ -30,7 +33,14 @@ impl Settings {
     pub fn key_window_blocks(&self) -> u64 {
         let window = self.key_window();
         let blocks = (window.as_millis() as u64).div_ceil(self.block.interval_ms.max(1).into());
-        blocks.saturating_add(blocks.div_ceil(16))
+        blocks.saturating_add(blocks.div_ceil(SPARE_PART))
+    }
+
+    /// The longest key window for which a lookup searches no more than so many `blocks`.
+    pub fn key_window_hours_within(&self, blocks: u64) -> u32 {
+        let counted = blocks.saturating_sub(blocks.div_ceil(SPARE_PART + 1));
+        let length_ms = counted.saturating_mul(self.block.interval_ms.max(1).into());
+        (length_ms / 3_600_000).try_into().unwrap_or(u32::MAX)
     }
 }
 
@@ -42,10 +52,10 @@ pub struct BlockSettings {
     pub interval_ms: u32,
     /// The least time between two rounds of the log, so that many orders share one sync.
     pub group_commit_us: u32,
-    /// How long an idempotency key is honoured at least. Give every member of every shard the same.
-    /// A member with less than its colleagues goes by theirs. No block of
-    /// this time is pruned, from a shard's first key on.
-    /// With 0, payments by key are refused, and a retention may be as short as you like.
+    /// How long an idempotency key is honoured at least. It seeds a new ledger's policy, which
+    /// `kedge policy` changes. A member goes by the longer of the two. No block of this time is pruned,
+    /// from a shard's first key on. With 0, payments by key are refused, and a retention may be as
+    /// short as you like.
     pub key_window_hours: u32,
 }
 
@@ -59,8 +69,8 @@ impl Default for BlockSettings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct AccountSettings {
-    /// Leaders number new accounts and holds from here upwards. Keep your own numbers below it, and
-    /// give every member the same.
+    /// Leaders number new accounts and holds from here upwards. Keep your own numbers below it. It
+    /// seeds a new ledger's policy, which `kedge policy` changes. A member goes by the higher of the two.
     pub first_dealt: u64,
     /// With this many holds live on a shard, no more are made.
     pub live_holds: u64,

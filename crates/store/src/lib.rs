@@ -7,7 +7,7 @@
 //! | [`Archive`] | one record for each sealed block | the record becomes a hole, for a peer to fill |
 //! | [`runs::Table`] | rows derived from the archive, in sorted files | that file becomes a gap, to be built again |
 //! | [`objects`] | history that the whole committee shares, off the disk | the read fails |
-//! | [`Spool`] | other committees' blocks, until the object store has them | the rest of that file is dropped; peers have copies |
+//! | [`Spool`] | other committees' blocks, until the object store has them | it is passed over, and copied again from peers |
 //! | [notes](read_note) | small things that peers know too | it reads as missing |
 //!
 //! Damaged bytes are never returned, and no bytes from a disk can cause a panic. What the bytes
@@ -45,4 +45,4 @@ pub use log::{Damage, Log, Recovery, Spares, StoppedLog};
 pub use migration::{FORMAT_VERSION, OLDEST_FORMAT_VERSION, raise};
 pub use note::{KeptNotes, mend_notes, read_note, write_note};
 pub use settings::Settings;
-pub use spool::{Spool, Spooled};
+pub use spool::{Spool, SpoolPlace, Spooled};

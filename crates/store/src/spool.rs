@@ -1,7 +1,11 @@
-//! A durable queue of records that are on their way elsewhere.
+//! A durable queue of named objects that are on their way to the object store.
 //!
-//! Records are appended to numbered files, and a file goes once all of it has been passed on. So a
-//! start may give some records again. Damage costs the rest of its file.
+//! Objects are appended to numbered files, and a file goes once all of it has been passed on. So a
+//! start may give some objects again. Damage costs only the objects that it touches.
+
+mod record;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::BTreeMap,
@@ -17,53 +21,54 @@ use parking_lot::Mutex;
 
 use crate::{
     Disk, DiskFile, Result,
-    disk::remove_if_present,
+    disk::{is_device_error, remove_if_present},
     error::About,
-    frame::{self, Frame},
-    read_note, write_note,
 };
 
 const PREFIX: &str = "spool-";
-/// A disk without this note is new, and has yet to copy other spools.
-const NOTE: &str = "deposits-copied";
-/// A file takes no more records once it is this large.
+/// A file takes no more objects once it is this large.
 const FILE_BYTES: u64 = 64 << 20;
 
-/// One thread may append while another passes records on.
+/// The number of a spool's file, and an offset in it. The default is before all objects.
+pub type SpoolPlace = (u64, u64);
+
+/// One thread may append while others read.
 pub struct Spool {
     disk: Arc<dyn Disk>,
     files: Mutex<Files>,
     /// It can be read while a slow disk holds the lock.
     size_bytes: AtomicU64,
-    is_new: bool,
 }
 
 struct Files {
     /// The synced length of each, by its number.
     lengths: BTreeMap<u64, u64>,
-    /// The number that was last used, and that file if it takes more records.
+    /// The number that was last used, and that file if it takes more objects.
     newest: u64,
     open: Option<Arc<dyn DiskFile>>,
     /// How much of the oldest has been passed on.
     passed_bytes: u64,
+    failed_reads: BTreeMap<SpoolPlace, u32>,
 }
 
-/// The oldest records of a spool.
+/// What one read has found in one file.
 pub struct Spooled {
-    /// In the order in which they were appended. There may be none, if a file is empty or damaged.
-    pub records: Vec<Vec<u8>>,
-    file: u64,
-    end: u64,
-}
-
-impl Spooled {
-    /// The file and the offset that follow these records.
-    pub fn next(&self) -> (u64, u64) {
-        (self.file, self.end)
-    }
+    /// Each with its name, in the order in which they were appended. There may be none.
+    pub objects: Vec<(String, Vec<u8>)>,
+    /// Where the bytes begin that were passed over after those objects, if any were.
+    pub damage: Option<SpoolPlace>,
+    /// How many bytes the read has covered, sound or not.
+    pub covered_bytes: u64,
+    /// Where to go on.
+    pub next: SpoolPlace,
+    /// Whether the spool ended there when the read began.
+    pub is_last: bool,
 }
 
 impl Spool {
+    /// Bytes that the device has failed to give so many times in a row count as damaged.
+    pub const MOST_FAILED_READS: u32 = 8;
+
     /// Finds what earlier runs have left.
     pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
         let mut lengths = BTreeMap::new();
@@ -76,18 +81,9 @@ impl Spool {
         }
         let newest = lengths.keys().next_back().copied().unwrap_or(0);
         let size_bytes = lengths.values().sum::<u64>().into();
-        let files = Files { lengths, newest, open: None, passed_bytes: 0 }.into();
-        Ok(Self { is_new: read_note(&*disk, NOTE)?.is_none(), disk, files, size_bytes })
-    }
-
-    /// Whether no earlier run has [ended](Self::end_newness) that.
-    pub fn is_new(&self) -> bool {
-        self.is_new
-    }
-
-    /// Notes durably that it has taken over what a spool on an earlier disk may have held.
-    pub fn end_newness(&self) -> Result<()> {
-        write_note(&*self.disk, NOTE, &[])
+        let files =
+            Files { lengths, newest, open: None, passed_bytes: 0, failed_reads: BTreeMap::new() };
+        Ok(Self { disk, files: files.into(), size_bytes })
     }
 
     /// How much of the disk it takes. That is 0 once all has been passed on.
@@ -95,14 +91,14 @@ impl Spool {
         self.size_bytes.load(Ordering::Relaxed)
     }
 
-    /// Adds `records` durably. After a failure, the next call begins another file.
-    pub fn append(&self, records: &[Vec<u8>]) -> Result<()> {
+    /// Adds `objects` durably. After a failure, the next call begins another file.
+    pub fn append(&self, objects: &[(String, impl AsRef<[u8]>)]) -> Result<()> {
         let mut bytes = Vec::new();
-        for record in records {
-            frame::write(&mut bytes, 0, |out| out.extend(record));
+        for (name, object) in objects {
+            record::write(&mut bytes, name, object.as_ref());
         }
         let files = &mut *self.files.lock();
-        let file = match files.open.take() {
+        let file = match files.open.take().filter(|it| self.has_name(it, files.newest)) {
             Some(file) => file,
             None => self.begin_file(files)?,
         };
@@ -116,65 +112,103 @@ impl Spool {
         Ok(())
     }
 
-    /// Reads the oldest records, until there are `most` of them or they have `most_bytes`.
-    pub fn oldest(&self, most: usize, most_bytes: u64) -> Result<Option<Spooled>> {
+    /// Where the objects begin that have not been [released](Self::release).
+    pub fn oldest(&self) -> SpoolPlace {
         let files = self.files.lock();
-        let Some((&number, &length)) = files.lengths.first_key_value() else { return Ok(None) };
-        let start = files.passed_bytes;
-        drop(files);
-        self.read(number, start..length, most, most_bytes)
+        files.lengths.keys().next().map_or((0, 0), |&number| (number, files.passed_bytes))
     }
 
-    /// The same from any [place](Spooled::next) on, or from the start for `(0, 0)`.
+    /// Reads from `place` on, until there are `most` objects or they have `most_bytes`. It gives
+    /// nothing at the end of the spool. A place inside an object looks like damage up to the next.
     pub fn read_from(
         &self,
-        (file, offset): (u64, u64),
+        place: SpoolPlace,
         most: usize,
         most_bytes: u64,
     ) -> Result<Option<Spooled>> {
-        let rest_of =
-            |(&number, &length)| (number, if number == file { offset } else { 0 }..length);
-        let rest = self.files.lock().lengths.range(file..).map(rest_of).find(|it| !it.1.is_empty());
-        rest.map_or(Ok(None), |(number, bytes)| self.read(number, bytes, most, most_bytes))
-    }
-
-    fn read(
-        &self,
-        number: u64,
-        Range { start, end: length }: Range<u64>,
-        most: usize,
-        most_bytes: u64,
-    ) -> Result<Option<Spooled>> {
-        let name = name_of(number);
-        let mut found = Spooled { records: Vec::new(), file: number, end: start };
-        let file = match self.disk.open(&name) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                return Ok(Some(Spooled { end: length, ..found }));
+        let Some((number, bytes)) = self.rest_from(place) else { return Ok(None) };
+        let is_in_last_file = self.rest_from((number.saturating_add(1), 0)).is_none();
+        let (name, mut objects) = (name_of(number), Vec::new());
+        let (sound_end, end) = match self.disk.open(&name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => (bytes.start, bytes.end),
+            file => {
+                let (file, limits) = (file.about(&name)?, (most, most_bytes));
+                self.read((number, &file), bytes.clone(), limits, &mut objects).about(&name)?
             }
-            file => file.about(&name)?,
         };
-        while found.end < length && found.end - start < most_bytes && found.records.len() < most {
-            let Some(record) = record_at(&file, found.end).about(&name)? else {
-                return Ok(Some(Spooled { end: length, ..found }));
-            };
-            found.end += (frame::OVERHEAD_BYTES + record.len()) as u64;
-            found.records.push(record);
-        }
-        Ok(Some(found))
+        Ok(Some(Spooled {
+            objects,
+            damage: (sound_end < end).then_some((number, sound_end)),
+            covered_bytes: end - bytes.start,
+            next: (number, end),
+            is_last: is_in_last_file && end == bytes.end,
+        }))
     }
 
-    /// Forgets records that have been passed on.
-    pub fn release(&self, &Spooled { file, end, .. }: &Spooled) -> Result<()> {
+    /// Forgets all that is before `place`, which has been passed on.
+    pub fn release(&self, place: SpoolPlace) -> Result<()> {
         let files = &mut *self.files.lock();
-        files.passed_bytes = end;
-        if let Some(&length) = files.lengths.get(&file).filter(|&&length| end >= length) {
-            files.open.take_if(|_| files.newest == file);
-            remove_if_present(&*self.disk, &name_of(file)).about(&name_of(file))?;
-            files.lengths.remove(&file);
+        while let Some((&number, &length)) = files.lengths.first_key_value() {
+            if (number, length) > place {
+                if number == place.0 {
+                    files.passed_bytes = place.1;
+                }
+                break;
+            }
+            files.open.take_if(|_| files.newest == number);
+            remove_if_present(&*self.disk, &name_of(number)).about(&name_of(number))?;
+            files.lengths.remove(&number);
+            files.failed_reads.retain(|&(file, _), _| file != number);
             files.passed_bytes = 0;
             self.size_bytes.fetch_sub(length, Ordering::Relaxed);
         }
         Ok(())
+    }
+
+    /// The first file that has bytes from that place on, and those bytes.
+    fn rest_from(&self, (file, offset): SpoolPlace) -> Option<(u64, Range<u64>)> {
+        let rest_of =
+            |(&number, &length)| (number, if number == file { offset } else { 0 }..length);
+        self.files.lock().lengths.range(file..).map(rest_of).find(|it| !it.1.is_empty())
+    }
+
+    /// Gives the end of the sound `objects`, and the end of any damage that follows them.
+    fn read(
+        &self,
+        (number, file): (u64, &Arc<dyn DiskFile>),
+        Range { start, end }: Range<u64>,
+        (most, most_bytes): (usize, u64),
+        objects: &mut Vec<(String, Vec<u8>)>,
+    ) -> io::Result<(u64, u64)> {
+        // Damage to the device must not hide behind the cache.
+        file.release_cache(start..end.min(start.saturating_add(most_bytes)));
+        let mut offset = start;
+        while offset < end && offset - start < most_bytes && objects.len() < most {
+            match record::read(file, offset..end) {
+                Ok(Some((object, record_end))) => {
+                    self.files.lock().failed_reads.remove(&(number, offset));
+                    objects.push(object);
+                    offset = record_end;
+                }
+                Err(_) if offset > start => break,
+                Err(error) if !self.is_lasting(&error, (number, offset)) => return Err(error),
+                Ok(None) | Err(_) => return Ok((offset, record::end_of_damage(file, offset..end))),
+            }
+        }
+        Ok((offset, offset))
+    }
+
+    /// Counts a failed read at `place`, and tells whether to give that place up.
+    fn is_lasting(&self, error: &io::Error, place: SpoolPlace) -> bool {
+        let mut files = self.files.lock();
+        let count = files.failed_reads.entry(place).or_default();
+        *count = count.saturating_add(is_device_error(error).into());
+        *count >= Self::MOST_FAILED_READS
+    }
+
+    /// A file that has been deleted still takes writes.
+    fn has_name(&self, file: &Arc<dyn DiskFile>, number: u64) -> bool {
+        file.id().is_ok_and(|id| self.disk.id_of(&name_of(number)).is_ok_and(|it| it == Some(id)))
     }
 
     fn begin_file(&self, files: &mut Files) -> Result<Arc<dyn DiskFile>> {
@@ -188,58 +222,4 @@ impl Spool {
 
 fn name_of(number: u64) -> String {
     format!("{PREFIX}{number:012}")
-}
-
-/// The record at `offset`, unless it is cut short or damaged.
-fn record_at(file: &Arc<dyn DiskFile>, offset: u64) -> io::Result<Option<Vec<u8>>> {
-    let head = file.read_up_to(offset, frame::OVERHEAD_BYTES as u64)?;
-    let length = head.last_chunk().map_or(0, |it| u32::from_le_bytes(*it));
-    let bytes = file.read_up_to(offset, frame::OVERHEAD_BYTES as u64 + u64::from(length))?;
-    Ok(Frame::read(&bytes, 0).map(|it| it.payload.to_vec()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::MemoryDisk;
-
-    fn drain(spool: &Spool) -> Vec<Vec<u8>> {
-        let mut records = Vec::new();
-        while let Some(oldest) = spool.oldest(2, 1000).unwrap() {
-            spool.release(&oldest).unwrap();
-            records.extend(oldest.records);
-        }
-        records
-    }
-
-    #[test]
-    fn a_loss_of_power_at_any_step_keeps_what_was_appended_and_a_drained_spool_leaves_no_file() {
-        for (operations, seed) in (0..12).flat_map(|it| (0..8).map(move |seed| (it, seed))) {
-            let disk = MemoryDisk::default();
-            let open = || Spool::open(Arc::new(disk.clone())).unwrap();
-            let spool = open();
-            disk.fail_after(operations);
-            let records = (1..5).map(|it| vec![it; 700]);
-            let kept = Vec::from_iter(records.filter(|it| spool.append(&[it.to_vec()]).is_ok()));
-            disk.power_loss(seed);
-
-            let spool = open();
-            spool.append(&[vec![9]]).unwrap();
-            let found = drain(&spool);
-            assert!(found.starts_with(&kept) && found.ends_with(&[vec![9]]));
-            assert_eq!((spool.size_bytes(), disk.list().unwrap()), (0, Vec::new()));
-        }
-    }
-
-    #[test]
-    fn a_record_that_comes_while_older_ones_are_passed_on_stays() {
-        let spool = Spool::open(Arc::new(MemoryDisk::default())).unwrap();
-        spool.append(&[vec![1]]).unwrap();
-        let oldest = spool.oldest(10, 1000).unwrap().unwrap();
-        spool.append(&[vec![2]]).unwrap();
-        spool.release(&oldest).unwrap();
-        assert_eq!(drain(&spool), [[2]]);
-        spool.append(&[vec![3]]).unwrap();
-        assert_eq!(drain(&spool), [[3]]);
-    }
 }

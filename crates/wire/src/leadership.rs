@@ -51,12 +51,12 @@ pub enum Probe {
         /// What the sender has to tell.
         news: Box<News>,
     },
-    /// Answers a request.
+    /// Answers a request, from a member of an earlier build that has yet to learn the ledger's level.
     Reply {
         /// As in the request.
         sent_at_us: u64,
     },
-    /// Answers a request, from level 4 on.
+    /// Answers a request.
     Readings {
         /// As in the request.
         sent_at_us: u64,
@@ -65,18 +65,18 @@ pub enum Probe {
     },
 }
 
-/// What one machine says of the things that its committee must agree on.
+/// What one machine tells its colleagues of its clock and its settings.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Readings {
     /// Its wall clock.
     pub time: Timestamp,
-    /// Its setting for how long an idempotency key is honoured.
+    /// Its setting for how long an idempotency key is honoured. It counts only while the roster has no policy.
     pub key_window_hours: u32,
     /// Its setting for how many blocks are kept. With 0, all are.
     pub retention_blocks: u64,
     /// Whether it is still fetching or indexing history, and so may not answer for keys.
     pub lacks_history: bool,
-    /// Whether it has an object store.
+    /// Whether it has an object store. That too counts only while the roster has no policy.
     pub has_store: bool,
 }
 

@@ -16,6 +16,7 @@ impl Message {
                     ..
                 }),
             ) => Level::VERSIONED,
+            Self::Deposit(deposit) => deposit.level(),
             Self::Committee(_)
             | Self::CatchUp(_)
             | Self::Shard(_)
@@ -25,8 +26,7 @@ impl Message {
             | Self::Reach(_)
             | Self::NewestAnchor(_)
             | Self::Probe(_)
-            | Self::Relayed(_)
-            | Self::Deposit(_) => Level::STRICT,
+            | Self::Relayed(_) => Level::STRICT,
         }
     }
 }

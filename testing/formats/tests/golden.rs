@@ -66,6 +66,34 @@ fn a_signature_covers_these_bytes() {
     assert_eq!(signing_bytes(ledger, &orders), signed);
 }
 
+/// Written out by hand, because nodes of different builds exchange them.
+#[test]
+fn the_messages_about_deposits_have_these_bytes() {
+    use kedge_ledger::{Hash, Height, StoreId};
+    use kedge_wire::{BlockPart, Deposit, Message, Sought};
+
+    let (height, header) = (Height(2), Hash([7; 32]));
+    let (whole, block) = (BlockPart::whole(height, header), Sought::Block(height, header));
+    let part = BlockPart { index: 1, count: 3, ..whole };
+    let named = [&[2, 0, 0, 0, 0, 0, 0, 0][..], &header.0].concat();
+    let (numbers, object) = (&[1, 0, 0, 0, 3, 0, 0, 0], &[1, 0, 0, 0, 9]);
+    let messages: [(Deposit, &[&[u8]]); 10] = [
+        (whole.offer(vec![9].into()), &[&[0], &named, object]),
+        (whole.answer(true), &[&[1], &named]),
+        (whole.answer(false), &[&[2], &named]),
+        (part.offer(vec![9].into()), &[&[5], &named, numbers, object]),
+        (part.answer(true), &[&[6], &named, numbers]),
+        (part.answer(false), &[&[7], &named, numbers]),
+        (Deposit::Look(block), &[&[8, 0], &named]),
+        (Deposit::Seen(Sought::Probe(header)), &[&[9, 1], &header.0]),
+        (Deposit::Unseen(block), &[&[10, 0], &named]),
+        (Deposit::Marked(StoreId([5; 16])), &[&[11], &[5; 16]]),
+    ];
+    for (deposit, fields) in messages {
+        assert_eq!(Message::from(deposit).encode()[1..], [&[10], &fields.concat()[..]].concat());
+    }
+}
+
 #[test]
 fn every_format_has_a_name_of_its_own_and_a_line_in_the_table() {
     let mut declared = BTreeSet::new();

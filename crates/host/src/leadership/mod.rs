@@ -16,7 +16,7 @@ mod verifiers;
 use std::{sync::Arc, time::Duration};
 
 use kedge_committee::{Committee, LogIndex, Moment, Rivals};
-use kedge_ledger::{Level, NodeId, Roster, SEATS, Seat};
+use kedge_ledger::{NodeId, Roster, SEATS, Seat};
 use kedge_service::{Counter, Status};
 use kedge_shard::Distances;
 use kedge_wire::{
@@ -33,7 +33,7 @@ use self::{
     reach::Surveys,
     speed::Speedometer,
 };
-use crate::{Settings, Vitals, accord::Accord, effect::Outlet};
+use crate::{Settings, Vitals, accord::Accord, effect::Outlet, policy::Terms};
 
 /// The time between rounds of probes: while the log stands still, while it grows, and while the
 /// leader is weighing a transfer.
@@ -88,9 +88,8 @@ pub(crate) struct Leadership {
     pub(crate) accord: Accord,
     /// Its own settings, as its replies tell them.
     readings: Readings,
-    /// Those that its status tells, since the operator's commands compare them between committees.
-    safeguards: [(Counter, u64); 3],
-    level: Level,
+    terms: Terms,
+    is_shard: bool,
     /// What it last told its colleagues.
     report: Report,
     is_spared: bool,
@@ -117,6 +116,8 @@ impl Leadership {
         settings: &Settings,
         has_store: bool,
     ) -> Self {
+        let mut terms = Terms::new(settings, has_store);
+        terms.set_roster(&roster);
         Self {
             seat,
             priority: settings.leadership.priority,
@@ -124,7 +125,6 @@ impl Leadership {
             holds: Holds::new(id, settings),
             meter: Meter::default(),
             speedometer: Speedometer::new(&settings.leadership),
-            level: roster.level(),
             surveys: Surveys::new(id, roster),
             probation: Probation::default(),
             out_since: None,
@@ -137,11 +137,8 @@ impl Leadership {
                 lacks_history: true,
                 has_store,
             },
-            safeguards: [
-                (Counter::HasObjectStore, (!settings.objects.url.is_empty()).into()),
-                (Counter::KeyWindowHours, settings.block.key_window_hours.into()),
-                (Counter::FirstDealt, settings.accounts.first_dealt),
-            ],
+            terms,
+            is_shard: id.is_some(),
             report: Report::default(),
             is_spared: false,
             feeder: None,
@@ -158,8 +155,18 @@ impl Leadership {
     }
 
     pub(crate) fn set_roster(&mut self, roster: Arc<Roster>) {
-        self.level = roster.level();
+        self.terms.set_roster(&roster);
         self.surveys.roster = roster;
+    }
+
+    /// Whether blocks need a copy outside their committee, once that is known.
+    pub(crate) fn needs_copies(&self) -> Option<bool> {
+        self.terms.needs_copies(self.accord.readings())
+    }
+
+    /// How many hours a key is honoured for, once that is known.
+    pub(crate) fn key_window(&self) -> Option<u32> {
+        self.terms.key_window(self.accord.readings())
     }
 
     /// A leader that does not hear this member soon sends it no more entries.
@@ -178,7 +185,8 @@ impl Leadership {
         let now = outlet.now.moment;
         match (outlet.node.seat_of(from), message) {
             (Some(seat), Message::Probe(Probe::Request { sent_at_us, news })) => {
-                outlet.tell(seat, self.reply(outlet, sent_at_us));
+                let readings = Readings { time: outlet.now.wall, ..self.readings };
+                outlet.tell(seat, Probe::Readings { sent_at_us, readings });
                 self.handle_news(now, seat, *news);
             }
             (Some(seat), Message::Probe(Probe::Reply { sent_at_us })) => {
@@ -314,7 +322,7 @@ impl Leadership {
 
     pub(crate) fn report(&self, status: &mut Status) {
         status.drained = self.is_drained;
-        self.safeguards.into_iter().for_each(|(name, value)| status.counters.add(name, value));
+        self.terms.report(self.is_shard, status);
     }
 
     /// How many blocks this member keeps for certain, once it has `pruned` so many.
@@ -449,14 +457,6 @@ impl Leadership {
         handover.want(now, facts.next_move());
     }
 
-    fn reply(&self, outlet: &Outlet, sent_at_us: u64) -> Probe {
-        if self.level < Level::STRICT {
-            return Probe::Reply { sent_at_us };
-        }
-        let readings = Readings { time: outlet.now.wall, ..self.readings };
-        Probe::Readings { sent_at_us, readings }
-    }
-
     fn handle_reply(
         &mut self,
         now: Moment,
@@ -466,7 +466,7 @@ impl Leadership {
     ) {
         let sent_at = Moment(Duration::from_micros(sent_at_us));
         self.meter.note_reply(now, seat, sent_at);
-        self.accord.hear(now, (seat, self.level), sent_at, readings);
+        readings.into_iter().for_each(|it| self.accord.hear(now, seat, sent_at, it));
     }
 
     fn send_probes(&mut self, outlet: &mut Outlet) {

@@ -18,15 +18,13 @@ impl Replica {
             }
             CatchUp::Stored { sealed, through, newest } => {
                 if self.committee.leader() == Some(seat) {
-                    self.keeper.iter_mut().for_each(|it| it.handle_told(sealed, through, newest));
-                    self.storeless.iter_mut().for_each(|it| it.gate.handle_told(sealed));
+                    self.keeper.handle_told(sealed, through, newest);
                 }
             }
             // It was asked for before this member could start.
             CatchUp::Origin { .. } => {}
             CatchUp::Expired(through) => {
-                let now = outlet.now.moment;
-                self.keeper.iter_mut().for_each(|it| it.handle_expired(now, seat, through));
+                self.keeper.handle_expired(outlet.now.moment, seat, through)
             }
             CatchUp::Archive { .. }
             | CatchUp::Evicted(_)

@@ -6,7 +6,7 @@ use kedge_committee::{Duty, Standing};
 use kedge_ledger::Seat;
 use kedge_service::{Counter, Readiness, Status};
 
-use super::{Replica, storeless::Storeless};
+use super::Replica;
 use crate::leadership::STALLED_AFTER;
 
 /// What a member waits for if the best log of its roll call names another generation than its own.
@@ -74,10 +74,7 @@ impl Replica {
                 .push(format!("it cannot read its log back, or mend a small file; {advice}"));
         }
         self.archivist.report(status);
-        self.keeper.iter().for_each(|it| it.report(self.now, status));
-        if self.storeless.is_some() {
-            Storeless::report(status);
-        }
+        self.report_keeper(status);
         self.report_stop(status);
         if let Some(free_bytes) = self.free_bytes {
             // The reserve is the part of the free space that is spoken for.

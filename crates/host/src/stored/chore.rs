@@ -25,6 +25,10 @@ impl Chore {
         !self.is_busy && now >= self.at
     }
 
+    pub(super) fn hurry(&mut self) {
+        self.at = Moment::default();
+    }
+
     pub(super) fn finish(
         &mut self,
         outlet: &mut Outlet,

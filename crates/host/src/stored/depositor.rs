@@ -11,27 +11,33 @@ use std::{
 
 use bytes::Bytes;
 use kedge_committee::Moment;
-use kedge_ledger::{Block, Format, Hash, Height, MAJORITY, NodeId, SEATS, Seat};
+use kedge_ledger::{Block, Format, Hash, MAJORITY, NodeId, SEATS, Seat};
 use kedge_service::Counter;
 use kedge_shard::Chain;
-use kedge_wire::{Deposit, Traffic};
+use kedge_wire::{BlockPart, Deposit, Traffic};
 
-use super::{keeper::DepositOutcome, shelf::body_of};
-use crate::{Lane, effect::Outlet, kind::Kind};
+use super::{StoreOutcome, parts::split, shelf::body_of};
+use crate::{Lane, ObjectSettings, effect::Outlet, kind::Kind};
 
-/// How long a block waits for three main members, once it has been sent. After that, one will do.
+/// How long a part waits for three main members, once it has been sent. After that, one will do.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Three are asked at first. All are asked after this time, and again after each twice as long.
 const FIRST_REPEAT: Duration = Duration::from_millis(500);
 const LONGEST_REPEAT: Duration = Duration::from_secs(4);
 /// The most blocks that are on their way at once.
-pub(super) const MAX_UNDER_WAY: usize = 8;
-const MAX_OBJECT_BYTES: usize = Traffic::Bulk.max_message_bytes() - 1024;
+const MAX_UNDER_WAY: usize = 8;
+/// A main member takes any longer message from a shard's member for a proof.
+const MAX_OBJECT_BYTES: usize = Traffic::Control.max_message_bytes() - 1024;
+/// A part leaves room within that for what packing can add.
+const PART_BYTES: std::ops::RangeInclusive<usize> = 256..=24 << 20;
 
 pub(super) struct Depositor {
     kind: Kind,
     /// How long the store may take over a block before it counts as behind.
     wait: Duration,
+    part_bytes: usize,
+    /// Whether every main member can read a block in parts.
+    pub(super) may_split: bool,
     /// A sealed block that the store lacks, and since when.
     awaited: Option<(u64, Moment)>,
     /// Once the store has been too slow, blocks are deposited at once until it has them all.
@@ -39,25 +45,39 @@ pub(super) struct Depositor {
     under_way: VecDeque<Parcel>,
     /// The blocks up to here need wait for nothing more.
     through: u64,
-    /// The main members that did not keep the last block that they were sent. They are asked last.
+    /// The main members that did not keep the last part that they were sent. They are asked last.
     unhelpful: BTreeSet<Seat>,
 }
 
-/// One block on its way.
+/// One block on its way, a part at a time.
 struct Parcel {
-    height: Height,
-    header: Hash,
-    /// Its object and when that was first sent, once a job has made it.
+    part: BlockPart,
+    /// That part's object and when it was first sent, once a job has made it.
     sent: Option<(Bytes, Moment)>,
+    later_parts: VecDeque<Bytes>,
     repeat_at: Moment,
-    /// Whether each member that has answered keeps it.
+    /// Whether each member that has answered keeps that part.
     answers: BTreeMap<Seat, bool>,
+    /// Whether fewer than three keep an earlier part.
+    is_short: bool,
+    /// No message holds it, and it may not be split. Only the store can take it.
+    is_too_large: bool,
 }
 
 impl Depositor {
-    pub(super) fn new(kind: Kind, wait: Duration) -> Self {
-        let (awaited, is_store_behind, under_way, through, unhelpful) = Default::default();
-        Self { kind, wait, awaited, is_store_behind, under_way, through, unhelpful }
+    pub(super) fn new(kind: Kind, settings: &ObjectSettings) -> Self {
+        let part_bytes = settings.deposit_part_bytes as usize;
+        Self {
+            kind,
+            wait: settings.wait(),
+            part_bytes: part_bytes.clamp(*PART_BYTES.start(), *PART_BYTES.end()),
+            may_split: false,
+            awaited: None,
+            is_store_behind: false,
+            under_way: VecDeque::new(),
+            through: 0,
+            unhelpful: BTreeSet::new(),
+        }
     }
 
     /// How long a leader may take to have a block stored, or else deposited.
@@ -69,9 +89,9 @@ impl Depositor {
         self.through
     }
 
-    /// How many blocks are on their way.
-    pub(super) fn count(&self) -> usize {
-        self.under_way.len()
+    /// The block that waits for the store because it cannot be deposited, if there is one.
+    pub(super) fn too_large(&self) -> Option<u64> {
+        self.under_way.iter().find(|it| it.is_too_large).map(|it| it.part.height.0)
     }
 
     pub(super) fn deadline(&self) -> Option<Moment> {
@@ -103,7 +123,7 @@ impl Depositor {
         chain: &Chain,
         (stored, last): (u64, u64),
     ) {
-        let begun = self.under_way.back().map_or(self.through, |it| it.height.0).max(stored);
+        let begun = self.under_way.back().map_or(self.through, |it| it.part.height.0).max(stored);
         let due = chain.unanchored_blocks().take_while(|it| it.header.height().0 <= last);
         let due = due.filter(|it| it.header.height().0 > begun);
         for block in due.take(MAX_UNDER_WAY.saturating_sub(self.under_way.len())) {
@@ -116,15 +136,27 @@ impl Depositor {
         (self.awaited, self.is_store_behind) = (None, false);
     }
 
-    /// Ends the deposits that are done, and repeats the others.
-    pub(super) fn advance(&mut self, outlet: &mut Outlet) {
+    /// Ends the deposits that are done, and goes on with the others. A large block is not worth sending
+    /// once it is `safe` by other means.
+    pub(super) fn advance(&mut self, outlet: &mut Outlet, safe: u64) {
         let now = outlet.now.moment;
-        while let Some(parcel) = self.under_way.pop_front_if(|it| it.is_over(now)) {
-            self.through = parcel.height.0;
-            outlet.counters.add(Counter::DepositsFailed, (parcel.copies() < MAJORITY).into());
+        for parcel in &mut self.under_way {
+            if parcel.is_part_over(now) && !parcel.is_over(now) {
+                parcel.is_short |= parcel.copies() < MAJORITY;
+                parcel.part.index = parcel.part.index.saturating_add(1);
+                parcel.send_next(outlet, &self.unhelpful);
+            }
+        }
+        let is_needless = |it: &Parcel| it.is_large() && it.part.height.0 <= safe;
+        while let Some(parcel) =
+            self.under_way.pop_front_if(|it| it.is_over(now) || is_needless(it))
+        {
+            self.through = parcel.part.height.0;
+            let is_short = parcel.is_over(now) && (parcel.is_short || parcel.copies() < MAJORITY);
+            outlet.counters.add(Counter::DepositsFailed, is_short.into());
         }
         for parcel in self.under_way.iter_mut().filter(|it| now >= it.repeat_at) {
-            if parcel.sent.is_some() && !parcel.is_over(now) {
+            if parcel.sent.is_some() && !parcel.is_part_over(now) {
                 let silent = Seat::ALL.into_iter().filter(|it| !parcel.answers.contains_key(it));
                 let silent = Vec::from_iter(silent);
                 self.unhelpful.extend(&silent);
@@ -133,27 +165,21 @@ impl Depositor {
         }
     }
 
-    /// Sends the object that a job has made. Main members take turns, so that their disks fill evenly.
-    pub(super) fn handle_packed(&mut self, outlet: &mut Outlet, header: Hash, object: &Bytes) {
-        let Some(parcel) = self.under_way.iter_mut().find(|it| it.header == header) else { return };
-        if object.len() > MAX_OBJECT_BYTES {
-            return parcel.answers.extend(Seat::ALL.map(|seat| (seat, false)));
+    /// Sends the first of the `parts` that a job has made.
+    pub(super) fn handle_packed(&mut self, outlet: &mut Outlet, header: Hash, parts: Vec<Bytes>) {
+        let Some(parcel) = self.under_way.iter_mut().find(|it| it.part.header == header) else {
+            return;
+        };
+        parcel.is_too_large = parts.iter().any(|it| it.len() > MAX_OBJECT_BYTES);
+        if !parcel.is_too_large {
+            (parcel.part.count, parcel.later_parts) = (parts.len() as u32, parts.into());
+            parcel.send_next(outlet, &self.unhelpful);
         }
-        let mut seats = Seat::ALL;
-        seats.rotate_left(parcel.height.0 as usize % SEATS);
-        seats.sort_by_key(|it| self.unhelpful.contains(it));
-        parcel.sent = Some((object.clone(), outlet.now.moment));
-        parcel.send(outlet, &seats[..MAJORITY]);
     }
 
     pub(super) fn handle_answer(&mut self, from: NodeId, answer: &Deposit) {
-        let (NodeId::Main(from), &(Deposit::Kept(_, header) | Deposit::Refused(_, header))) =
-            (from, answer)
-        else {
-            return;
-        };
-        let is_kept = matches!(answer, Deposit::Kept(..));
-        if let Some(parcel) = self.under_way.iter_mut().find(|it| it.header == header) {
+        let (NodeId::Main(from), Some((part, is_kept))) = (from, answer.answered()) else { return };
+        if let Some(parcel) = self.under_way.iter_mut().find(|it| it.part == part) {
             *parcel.answers.entry(from).or_default() |= is_kept;
         }
         if is_kept {
@@ -163,14 +189,22 @@ impl Depositor {
         }
     }
 
-    /// Deposits `block`.
-    pub(super) fn begin(&mut self, outlet: &mut Outlet, block: Arc<Block>) {
-        let (height, header) = (block.header.height(), block.header.hash());
-        let (sent, repeat_at, answers) = Default::default();
-        self.under_way.push_back(Parcel { height, header, sent, repeat_at, answers });
+    fn begin(&mut self, outlet: &mut Outlet, block: Arc<Block>) {
+        let header = block.header.hash();
+        self.under_way.push_back(Parcel {
+            part: BlockPart::whole(block.header.height(), header),
+            sent: None,
+            later_parts: VecDeque::new(),
+            repeat_at: Moment::default(),
+            answers: BTreeMap::new(),
+            is_short: false,
+            is_too_large: false,
+        });
         let kind = self.kind.clone();
+        let most_bytes = if self.may_split { self.part_bytes } else { usize::MAX };
         outlet.run(Lane::Seal, move |_| {
-            DepositOutcome::Packed(header, body_of(&kind, &block).1.into()).into()
+            let parts = split(body_of(&kind, &block), most_bytes);
+            StoreOutcome::Packed(header, parts.into_iter().map(Bytes::from).collect()).into()
         });
     }
 }
@@ -180,12 +214,32 @@ impl Parcel {
         self.answers.values().filter(|&&is_kept| is_kept).count()
     }
 
-    /// Silence never ends it. It ends with no copy only if three refuse, since the other two may be down.
-    fn is_over(&self, now: Moment) -> bool {
-        let is_late = self.sent.as_ref().is_some_and(|(_, since)| now.since(*since) >= PATIENCE);
+    fn is_large(&self) -> bool {
+        self.is_too_large || !self.part.is_whole()
+    }
+
+    /// Silence never ends a part. It ends with no copy only if three refuse, since the other two may be down.
+    fn is_part_over(&self, now: Moment) -> bool {
+        let Some((_, since)) = &self.sent else { return false };
+        let is_late = now.since(*since) >= PATIENCE;
         self.copies() >= MAJORITY
             || self.answers.len() == SEATS
             || is_late && (self.copies() > 0 || self.answers.len() >= MAJORITY)
+    }
+
+    /// The later parts are of no use once one has no copy.
+    fn is_over(&self, now: Moment) -> bool {
+        self.is_part_over(now) && (self.later_parts.is_empty() || self.copies() == 0)
+    }
+
+    /// Main members take turns by height, so that their disks fill evenly.
+    fn send_next(&mut self, outlet: &mut Outlet, unhelpful: &BTreeSet<Seat>) {
+        let mut seats = Seat::ALL;
+        seats.rotate_left(self.part.height.0 as usize % SEATS);
+        seats.sort_by_key(|it| unhelpful.contains(it));
+        self.sent = self.later_parts.pop_front().map(|object| (object, outlet.now.moment));
+        self.answers.clear();
+        self.send(outlet, &seats[..MAJORITY]);
     }
 
     fn send(&mut self, outlet: &mut Outlet, seats: &[Seat]) {
@@ -193,8 +247,7 @@ impl Parcel {
         let now = outlet.now.moment;
         self.repeat_at = now + now.since(*since).clamp(FIRST_REPEAT, LONGEST_REPEAT);
         for &seat in seats {
-            outlet
-                .send(NodeId::Main(seat), Deposit::Keep(self.height, self.header, object.clone()));
+            outlet.send(NodeId::Main(seat), self.part.offer(object.clone()));
         }
     }
 }

@@ -1,43 +1,42 @@
 //! A main member's part in deposits: it keeps shards' blocks on its disk until the store has them.
 //!
-//! It adds their anchors itself, since the main shard remembers only each shard's last few. It passes
-//! both on to the store, so a rebuild looks nowhere else.
+//! It adds their anchors itself, since the main shard remembers only each shard's last few. Its
+//! [`Courier`] passes both on to the store, so a rebuild looks nowhere else.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kedge_anchor::Chain;
-use kedge_ledger::{Hash, Height, MAX_SHARDS, MainHeight, NodeId, PublicKey, SEATS, Seat, ShardId};
+use kedge_ledger::{Height, MAX_SHARDS, MainHeight, NodeId, Seat, ShardId, StoreId};
 use kedge_service::Gauges;
-use kedge_store::{
-    Spool,
-    objects::{ObjectError, Result, Want, unpack},
-};
-use kedge_wire::Deposit;
+use kedge_store::{Disk, Spool, objects};
+use kedge_wire::{BlockPart, Deposit};
 
 use super::{
-    Shelf,
-    chore::{Chore, PAUSE},
-    handover::Handover,
-    inspector::Inspector,
-    keeper::DepositOutcome,
-    shelf::Object,
+    Shelf, StoreOutcome,
+    comparison::{Comparison, Copying, Inventory},
+    courier::{Batch, Courier},
+    lookout::Lookout,
+    marker::{Marker, MarkerOutcome},
+    parts::part_name,
+    spool_scrub::{Scrubbed, SpoolScrub},
 };
-use crate::{Lane, effect::Outlet};
+use crate::{Lane, effect::Outlet, job::Outcome};
 
 /// Blocks that come while so many, or so many bytes, wait for the disk are dropped. They are sent again.
 const MAX_QUEUED: usize = 4096;
 const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// A height that is this far beyond the last anchor is false, and must not have anchors added for ever.
 const MAX_AHEAD_BLOCKS: u64 = 4096;
-/// One job passes on so many objects, or so many bytes.
-const STEP_OBJECTS: usize = 512;
-const STEP_BYTES: u64 = 32 << 20;
 
 pub(super) struct Depot {
     shelf: Shelf,
     spool: Arc<Spool>,
-    pub(super) handover: Handover,
+    pub(super) comparison: Comparison,
+    pub(super) scrub: SpoolScrub,
+    pub(super) courier: Courier,
+    pub(super) marker: Marker,
+    lookout: Lookout,
     /// The disk's free space beyond its reserve. The spool never grows larger than that, and so
     /// leaves half of the room to the main shard's own work.
     spare_bytes: Option<u64>,
@@ -49,12 +48,24 @@ pub(super) struct Depot {
     accounts: BTreeMap<ShardId, Account>,
     /// The main block up to which anchors have been looked for, since the last deposit.
     searched: Option<MainHeight>,
-    passing: Chore,
 }
 
-type Asker = (NodeId, Height, Hash);
-/// Those of the main members, by seat.
-type Keys = [Option<PublicKey>; SEATS];
+type Asker = (NodeId, BlockPart);
+
+/// The result of one of its jobs.
+pub(crate) enum DepotOutcome {
+    Spooled(kedge_store::Result<()>),
+    /// The answer for a colleague that compares its deposits.
+    Served(Seat, Option<Deposit>),
+    Copied(Seat, Inventory, kedge_store::Result<Copying>),
+    /// There is nothing if the read failed.
+    Scrubbed(Option<Scrubbed>),
+    Delivered(objects::Result<Option<Batch>>),
+    /// With whether the disk let it.
+    Released(bool),
+    Looked(Vec<(NodeId, Deposit)>),
+    Marker(MarkerOutcome),
+}
 
 /// How far one shard's blocks have been deposited, and how far their anchors have been added.
 #[derive(Default)]
@@ -64,27 +75,61 @@ struct Account {
 }
 
 impl Depot {
-    pub(super) fn new(shelf: Shelf, spool: Spool, seat: Seat) -> Self {
-        let (spare_bytes, queued, askers, writing, accounts, searched, passing) =
-            Default::default();
-        let spool = Arc::new(spool);
-        let handover = Handover::new(spool.clone(), seat);
-        Self {
+    pub(super) fn open(
+        (shelf, disk): (Shelf, Arc<dyn Disk>),
+        seat: Seat,
+        scrub_pass: Duration,
+    ) -> kedge_store::Result<Self> {
+        let spool = Arc::new(Spool::open(disk.clone())?);
+        Ok(Self {
+            comparison: Comparison::new(spool.clone(), seat),
+            scrub: SpoolScrub::new(spool.clone(), scrub_pass),
+            courier: Courier::new(spool.clone()),
+            marker: Marker::open(shelf.clone(), disk, seat)?,
+            lookout: Lookout::default(),
             shelf,
             spool,
-            handover,
-            spare_bytes,
-            queued,
-            askers,
-            writing,
-            accounts,
-            searched,
-            passing,
+            spare_bytes: None,
+            queued: Vec::new(),
+            askers: Vec::new(),
+            writing: None,
+            accounts: BTreeMap::new(),
+            searched: None,
+        })
+    }
+
+    /// `id` is that of the store which the roster names.
+    pub(super) fn handle_message(
+        &mut self,
+        outlet: &mut Outlet,
+        (from, message): (NodeId, Deposit),
+        id: Option<StoreId>,
+    ) {
+        if let Some((part, object)) = message.offered() {
+            return self.handle_block(outlet, (from, part), object.clone());
+        }
+        match (from, message) {
+            (_, Deposit::Look(sought)) if id.is_some() => {
+                self.lookout.handle_question(from, sought);
+            }
+            (NodeId::Main(seat), Deposit::WantCopies(place)) => {
+                self.comparison.serve(outlet, seat, place);
+            }
+            (NodeId::Main(seat), Deposit::Copies { from, next, objects }) => {
+                self.comparison.handle_copies(seat, (from, next), objects);
+            }
+            (NodeId::Main(_), Deposit::Marked(given)) if id == Some(given) => {
+                self.marker.handle_given(outlet, given);
+            }
+            (_, answer) => {
+                self.courier.handle_answer(from, &answer);
+                self.marker.handle_answer(from, &answer);
+            }
         }
     }
 
-    pub(super) fn handle_block(&mut self, outlet: &mut Outlet, asker: Asker, object: Bytes) {
-        let (from @ NodeId::Shard(shard, _), height, header) = asker else { return };
+    fn handle_block(&mut self, outlet: &mut Outlet, asker: Asker, object: Bytes) {
+        let (from @ NodeId::Shard(shard, _), part) = asker else { return };
         // A refusal can let the block become final with no copy, so none is made on a guess.
         let Some(spare_bytes) = self.spare_bytes else { return };
         let queued_bytes: usize = self.queued.iter().map(|(_, bytes)| bytes.len()).sum();
@@ -94,12 +139,13 @@ impl Depot {
         }
         let added_bytes = (queued_bytes + object.len()) as u64;
         if self.spool.size_bytes().saturating_add(added_bytes) > spare_bytes {
-            return outlet.send(from, Deposit::Refused(height, header));
+            return outlet.send(from, part.answer(false));
         }
-        self.queued.push((self.shelf.of(shard).body_name_at(height.0, header), object));
+        let whole = self.shelf.of(shard).body_name_at(part.height.0, part.header);
+        self.queued.push((part_name(&whole, part.index, part.count), object));
         self.askers.push(asker);
         let account = self.accounts.entry(shard).or_default();
-        (account.deposited, self.searched) = (account.deposited.max(height), None);
+        (account.deposited, self.searched) = (account.deposited.max(part.height), None);
     }
 
     /// Adds the anchors of deposited blocks. The few before them come too, since the store may have
@@ -132,49 +178,49 @@ impl Depot {
         }
     }
 
-    /// There is an `inspector` only while this member is known to use its committee's store.
     pub(super) fn advance(
         &mut self,
         outlet: &mut Outlet,
         spare_bytes: Option<u64>,
-        inspector: Option<(Inspector, Keys)>,
+        id: Option<StoreId>,
     ) {
         self.spare_bytes = spare_bytes;
         if self.writing.is_none() && !self.queued.is_empty() {
             self.writing = Some(mem::take(&mut self.askers));
             let (spool, objects) = (self.spool.clone(), mem::take(&mut self.queued));
-            // A main member seals no blocks, so this lane never waits for the store.
-            outlet.run(Lane::StoreSealed, move |_| {
-                let encode = |it| borsh::to_vec(&it).expect("it is in memory");
-                let records = Vec::from_iter(objects.into_iter().map(encode));
-                DepositOutcome::Spooled(spool.append(&records)).into()
-            });
+            outlet.run(Lane::Spool, move |_| DepotOutcome::Spooled(spool.append(&objects)).into());
         }
-        if let Some((inspector, keys)) = inspector {
-            self.passing.is_busy = true;
-            let spool = self.spool.clone();
-            outlet.run(Lane::Offload, move |_| {
-                DepositOutcome::PassedOn(pass_on(&spool, &inspector, keys)).into()
-            });
+        if let Some(spare_bytes) = spare_bytes {
+            self.comparison.advance(outlet, spare_bytes);
+        }
+        self.scrub.advance(outlet);
+        if let Some(id) = id {
+            self.lookout.advance(outlet, &self.shelf, (id, self.marker.is_given(id)));
         }
     }
 
-    /// Whether it is time to pass something on to the store.
-    pub(super) fn is_due(&self, outlet: &Outlet) -> bool {
-        self.spool.size_bytes() > 0 && self.passing.is_due(outlet.now.moment)
-    }
-
-    pub(super) fn handle_spooled(&mut self, outlet: &mut Outlet, result: kedge_store::Result<()>) {
-        let is_kept = outlet.unless_full(result).is_some();
-        let answer = if is_kept { Deposit::Kept } else { Deposit::Refused };
-        for (asker, height, header) in self.writing.take().into_iter().flatten() {
-            outlet.send(asker, answer(height, header));
+    pub(super) fn handle_outcome(&mut self, outlet: &mut Outlet, outcome: DepotOutcome) {
+        match outcome {
+            DepotOutcome::Spooled(result) => {
+                let is_kept = outlet.unless_full(result).is_some();
+                for (asker, part) in self.writing.take().into_iter().flatten() {
+                    outlet.send(asker, part.answer(is_kept));
+                }
+            }
+            DepotOutcome::Served(seat, it) => self.comparison.handle_served(outlet, seat, it),
+            DepotOutcome::Copied(seat, inventory, result) => {
+                self.comparison.handle_copied(outlet, (seat, inventory), result);
+            }
+            DepotOutcome::Scrubbed(read) => {
+                if self.scrub.handle_scrubbed(outlet, read) {
+                    self.comparison.begin_again();
+                }
+            }
+            DepotOutcome::Delivered(it) => self.courier.handle_delivered(outlet, it),
+            DepotOutcome::Released(it) => self.courier.handle_released(outlet, it),
+            DepotOutcome::Looked(answers) => self.lookout.handle_looked(outlet, answers),
+            DepotOutcome::Marker(it) => self.marker.handle_outcome(outlet, it),
         }
-    }
-
-    pub(super) fn handle_passed_on(&mut self, outlet: &mut Outlet, result: Result<bool>) {
-        let pause = PAUSE * u32::from(result != Ok(true));
-        self.passing.finish(outlet, result.err(), pause);
     }
 
     pub(super) fn gauge(&self, gauges: &mut Gauges) {
@@ -183,37 +229,8 @@ impl Depot {
     }
 }
 
-/// Sees that the store has the oldest deposits, and then drops them. Tells whether the disk let it.
-fn pass_on(spool: &Spool, inspector: &Inspector, keys: Keys) -> Result<bool> {
-    let Ok(Some(mut oldest)) = spool.oldest(STEP_OBJECTS, STEP_BYTES) else { return Ok(false) };
-    let objects: Vec<Object> =
-        oldest.records.drain(..).filter_map(|it| borsh::from_slice(&it).ok()).collect();
-    let shelf = &inspector.shelf;
-    let names = Vec::from_iter(objects.iter().map(|(name, _)| name.clone()));
-    inspector.in_own_store(|| {
-        let lacking = lacking_of(shelf, objects)?;
-        if lacking.is_empty() {
-            return Ok(());
-        }
-        shelf.objects.put_all(lacking.clone())?;
-        lacking_of(shelf, lacking)?
-            .pop()
-            .map_or(Ok(()), |(name, _)| Err(ObjectError::Missing(name)))
-    })?;
-    shelf.confirm_shared(names.into_iter(), keys)?;
-    Ok(spool.release(&oldest).is_ok())
-}
-
-/// Those of `objects` that the store lacks. One that it has whole is never written over.
-fn lacking_of(shelf: &Shelf, objects: Vec<Object>) -> Result<Vec<Object>> {
-    let wants = Vec::from_iter(objects.iter().map(|(name, _)| Want::from(name.clone())));
-    let mut lacking = Vec::new();
-    for ((name, bytes), found) in objects.into_iter().zip(shelf.objects.get_all(&wants)) {
-        match found {
-            Err(error @ ObjectError::Unavailable(_)) => return Err(error),
-            Ok(found) if found == bytes || unpack(&name, &found).is_ok() => {}
-            _ => lacking.push((name, bytes)),
-        }
+impl From<DepotOutcome> for Outcome {
+    fn from(outcome: DepotOutcome) -> Self {
+        StoreOutcome::Depot(outcome).into()
     }
-    Ok(lacking)
 }

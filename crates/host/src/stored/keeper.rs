@@ -16,26 +16,30 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use kedge_committee::Moment;
-use kedge_ledger::{Hash, Level, PublicKey, Roster, SEATS, Seat, SecretKey};
+use kedge_ledger::{Hash, Level, PublicKey, Roster, SEATS, Seat, SecretKey, StoreId};
 use kedge_shard::Parent;
-use kedge_store::{Checkpoints, Heights, Spool, objects::Result};
+use kedge_store::{Checkpoints, Disk, Heights, objects::Result};
 use kedge_wire::{CatchUp, StoreProgress};
 
-pub(super) use self::deposits::DepositOutcome;
 use super::{
-    Gate, Shelf,
-    arrears::Arrears,
+    Shelf,
     chore::{Chore, PAUSE},
-    depot::Depot,
+    depot::{Depot, DepotOutcome},
+    gate::Gate,
     inspector::{Inspector, Verdict},
     offload::{Cursors, Offloaded},
     progress::Words,
     sharing::Sharing,
     sync::Synced,
+    unset::Unset,
     upload::Upload,
+    witnesses::Witnesses,
 };
-use crate::{Lane, ObjectSettings, Settings, effect::Outlet, history::History};
+use crate::{
+    Lane, ObjectSettings, Settings, effect::Outlet, history::History, kind::Kind, policy::Terms,
+};
 
 /// The most sealed blocks that are remembered to be stored.
 const MAX_REMEMBERED: usize = 1024;
@@ -64,35 +68,43 @@ pub(crate) struct Sight {
 
 /// The result of one of the keeper's jobs.
 pub(crate) enum StoreOutcome {
-    Sealed(Result<Vec<(u64, Hash)>>),
+    /// With whether the job has found them beside three members' words.
+    Sealed(Result<(Vec<(u64, Hash)>, bool)>),
     Uploaded(Result<Vec<(u64, Verdict)>>),
-    /// With whether the store has what this member had evicted.
-    Synced(Result<(Box<Synced>, bool)>),
+    /// With the id that was sought. There is nothing if the store lacks that.
+    Synced(Option<StoreId>, Result<Option<Box<Synced>>>),
     /// With the epoch in which it began.
     Offloaded(u64, Box<Offloaded>),
-    Deposit(DepositOutcome),
+    /// The objects that the block with this header is deposited as.
+    Packed(Hash, Vec<Bytes>),
+    Depot(DepotOutcome),
 }
 
 pub(crate) struct Keeper {
     shelf: Shelf,
-    key_window_hours: u32,
+    terms: Terms,
     history: Arc<History>,
     checkpoints: Arc<Checkpoints>,
     settings: ObjectSettings,
     scrub_pass: Duration,
-    level: Level,
+    /// The id that the roster gives the store, if it gives one.
+    store_id: Option<StoreId>,
+    /// Since when the store has answered that it lacks that id.
+    unmarked_since: Option<Moment>,
+    /// Whether the store last had that id, or with no id, three main members' words.
+    is_ledgers_store: bool,
     seat: Seat,
     key: SecretKey,
     keys: [Option<PublicKey>; SEATS],
+    main_keys: [Option<PublicKey>; SEATS],
     pub(crate) gate: Gate,
-    /// Present from the switch to level 4 until the blocks before that are safe.
-    arrears: Option<Arrears>,
+    witnesses: Witnesses,
     /// Only a main member has one.
     depot: Option<Depot>,
     pub(crate) horizons: Horizons,
     /// The headers of the sealed blocks that this member has stored.
     bodies: BTreeMap<u64, Hash>,
-    /// The newest that it has stored.
+    /// The newest of those that is known to be in the ledger's store.
     last_body: u64,
     /// The last of those whose anchor has been sent with a later body.
     late_anchor: u64,
@@ -132,26 +144,32 @@ pub(crate) struct Keeper {
 }
 
 impl Keeper {
-    pub(crate) fn new(
-        (history, checkpoints, spool): (Arc<History>, Arc<Checkpoints>, Option<Spool>),
+    pub(crate) fn open(
+        (kind, history): (&Kind, Arc<History>),
+        (disk, checkpoints): (Arc<dyn Disk>, Arc<Checkpoints>),
         (seat, key): (Seat, SecretKey),
         roster: &Roster,
         settings: &Settings,
-    ) -> Option<Self> {
-        let shelf = history.shelf()?.clone();
-        Some(Self {
-            keys: shelf.keys(roster),
-            key_window_hours: settings.block.key_window_hours,
+    ) -> kedge_store::Result<Self> {
+        let unset = || Shelf::new(kind.clone(), Arc::new(Unset));
+        let shelf = history.shelf().cloned().unwrap_or_else(unset);
+        let open_depot = || Depot::open((shelf.clone(), disk), seat, settings.disk.scrub_pass());
+        let mut keeper = Self {
+            keys: Default::default(),
+            main_keys: Default::default(),
+            terms: Terms::new(settings, history.shelf().is_some()),
             inherited: history.evicted(),
-            gate: Gate::new(shelf.kind.clone(), settings.objects.wait()),
-            arrears: None,
-            depot: spool.map(|it| Depot::new(shelf.clone(), it, seat)),
+            gate: Gate::new(kind.clone(), &settings.objects),
+            witnesses: Witnesses::default(),
+            depot: kind.shard.is_none().then(open_depot).transpose()?,
             shelf,
             history,
             checkpoints,
             settings: settings.objects.clone(),
             scrub_pass: settings.disk.scrub_pass(),
-            level: roster.level(),
+            store_id: None,
+            unmarked_since: None,
+            is_ledgers_store: false,
             seat,
             key,
             horizons: Horizons::default(),
@@ -179,19 +197,29 @@ impl Keeper {
             uploading: Chore::default(),
             syncing: Chore::default(),
             offloading: Chore::default(),
-        })
+        };
+        keeper.set_roster(roster);
+        Ok(keeper)
     }
 
     pub(crate) fn set_roster(&mut self, roster: &Roster) {
-        // A member that has just started passes through the levels too, but before it looks at the store.
-        let is_switch = self.level < Level::STRICT && roster.level() >= Level::STRICT;
-        if is_switch && self.own_word.is_some() && self.shelf.kind.shard.is_some() {
-            self.arrears = Some(Arrears::new(self.shelf.kind.clone(), self.settings.wait()));
+        self.keys = self.shelf.keys(roster);
+        self.main_keys = self.shelf.of_main().keys(roster);
+        self.gate.depositor.may_split = roster.level() >= Level::VERSIONED;
+        self.terms.set_roster(roster);
+        let store_id = roster.policy().and_then(|it| it.store);
+        if store_id != std::mem::replace(&mut self.store_id, store_id) {
+            (self.unmarked_since, self.is_ledgers_store) = (None, false);
+            self.syncing.hurry();
         }
-        (self.keys, self.level) = (self.shelf.keys(roster), roster.level());
-        if self.level >= Level::STRICT {
-            self.gate.never_give_up();
-        }
+    }
+
+    fn is_store_set(&self) -> bool {
+        self.history.shelf().is_some()
+    }
+
+    fn is_store_failing(&self) -> bool {
+        self.syncing.trouble.is_some() || self.unmarked_since.is_some()
     }
 
     pub(crate) fn deadline(&self) -> Option<Moment> {
@@ -254,29 +282,16 @@ impl Keeper {
         is_leading: bool,
     ) {
         match outcome {
-            StoreOutcome::Sealed(result) => {
-                self.sealing.finish(outlet, result.clone().err(), Duration::ZERO);
-                for (height, hash) in result.into_iter().flatten() {
-                    self.bodies.insert(height, hash);
-                    if self.level < Level::STRICT || self.sharing.last_shared().is_none() {
-                        self.last_body = height;
-                        self.gate.handle_stored(height);
-                    }
-                }
-            }
+            StoreOutcome::Sealed(result) => self.handle_sealed(outlet, result),
             StoreOutcome::Uploaded(result) => self.handle_uploaded(outlet, result),
-            StoreOutcome::Synced(Ok((synced, has_evicted))) => {
-                self.syncing.finish(outlet, synced.refusal.clone(), self.settings.sync());
-                if has_evicted {
-                    self.inherited = 0;
-                }
-                self.handle_synced(outlet, *synced);
+            StoreOutcome::Synced(sought, result) => self.handle_sync(outlet, sought, result),
+            StoreOutcome::Packed(header, parts) => {
+                return self.gate.depositor.handle_packed(outlet, header, parts);
             }
-            StoreOutcome::Synced(Err(error)) => {
-                self.syncing.finish(outlet, Some(error), self.settings.sync());
-                self.words = Words::default();
+            StoreOutcome::Depot(outcome) => {
+                let depot = self.depot.as_mut().expect("only a depot hands out such a job");
+                return depot.handle_outcome(outlet, outcome);
             }
-            StoreOutcome::Deposit(it) => return self.handle_deposit_outcome(outlet, it),
             StoreOutcome::Offloaded(epoch, it) => return self.handle_offloaded(outlet, epoch, *it),
         }
         let dispensable = self.inspector().last_dispensable();

@@ -1,28 +1,34 @@
 //! History in the object store. See docs/internals/history.md.
 //!
-//! No payment waits for the store: every call to it is in a lane that nothing else uses. A member with
-//! no store has none of this.
+//! No payment waits for the store: every call to it is in a lane that nothing else uses. In a ledger
+//! with no store, none of this runs.
 
 mod adoptions;
-mod arrears;
 mod bases;
 mod chore;
+mod comparison;
+mod courier;
 mod depositor;
 mod depot;
 mod gate;
-mod handover;
 mod inspector;
 mod keeper;
+mod lookout;
+mod marker;
 mod offload;
 mod parity;
+mod parts;
 mod progress;
 mod rebuilder;
 mod salvage;
 mod scrub;
 mod sharing;
 mod shelf;
+mod spool_scrub;
 mod sync;
+mod unset;
 mod upload;
+mod witnesses;
 
 use std::sync::Arc;
 
@@ -33,7 +39,6 @@ use kedge_store::{
 };
 
 pub(crate) use self::{
-    gate::Gate,
     keeper::{Horizons, Keeper, Sight, StoreOutcome},
     salvage::Salvage,
     shelf::{Records, Shelf},

@@ -2,24 +2,27 @@
 //!
 //! It runs at the operator's, and not in a node. Nothing here is checked, as nothing in a store is.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use kedge_ledger::{Anchor, Block, Format};
 use kedge_store::{
-    Disk, Spool,
+    Disk, Spool, SpoolPlace, Spooled,
     objects::{ObjectError, Objects, Result, Want, unpack},
 };
 use parking_lot::Mutex;
 
-use super::{Shelf, progress::absent_if_lost, shelf::Object};
+use super::{Shelf, parts::whole_name, progress::absent_if_lost, shelf::Object};
 
 /// Where main members' disks have the objects that they kept for the store.
 #[derive(Default)]
-pub struct Deposits(BTreeMap<String, Deposited>);
+pub struct Deposits(BTreeMap<String, Vec<Deposited>>);
 
 struct Deposited {
     spool: Arc<Spool>,
-    place: (u64, u64),
+    place: SpoolPlace,
 }
 
 /// A store, if there is one, and the objects that it may lack.
@@ -33,24 +36,27 @@ impl Deposits {
     /// Adds those of a main member.
     pub fn add_disk(&mut self, disk: Arc<dyn Disk>) -> kedge_store::Result<()> {
         let (spool, mut place) = (Arc::new(Spool::open(disk)?), (0, 0));
-        while let Some(found) = spool.read_from(place, 1, u64::MAX)? {
-            if let Some((name, _)) = object_in(&found.records) {
-                self.0.insert(name, Deposited { spool: spool.clone(), place });
+        while let Some(found) = read_one(&spool, place)? {
+            for (name, _) in found.objects {
+                self.0.entry(name).or_default().push(Deposited { spool: spool.clone(), place });
             }
-            place = found.next();
+            place = found.next;
         }
         Ok(())
     }
 
     fn get(&self, name: &str) -> Option<Vec<u8>> {
-        let Deposited { spool, place } = self.0.get(name)?;
-        let found = spool.read_from(*place, 1, u64::MAX).ok()??;
-        object_in(&found.records).map(|(_, bytes)| bytes)
+        self.0.get(name)?.iter().find_map(|Deposited { spool, place }| {
+            let (_, bytes) = read_one(spool, *place).ok()??.objects.pop()?;
+            unpack(name, &bytes).is_ok().then_some(bytes)
+        })
     }
 }
 
-fn object_in(records: &[Vec<u8>]) -> Option<Object> {
-    borsh::from_slice(records.first()?).ok()
+/// A spool passes over an object only once the device has failed several times to give it.
+fn read_one(spool: &Spool, place: SpoolPlace) -> kedge_store::Result<Option<Spooled>> {
+    let read = || spool.read_from(place, 1, 1);
+    (1..Spool::MOST_FAILED_READS).fold(read(), |found, _| found.or_else(|_| read()))
 }
 
 impl Salvage {
@@ -141,18 +147,22 @@ impl Shelf {
     pub(crate) fn sealed_at(&self, height: u64) -> Result<Vec<Block>> {
         let (folder, prefix) = (self.folder_of(height), format!("{}-", self.head_name(height)));
         let names = self.objects.files(&folder)?.into_iter().map(|it| format!("{folder}/{it}"));
-        let names = Vec::from_iter(names.filter(|it| it.starts_with(&prefix)));
+        let names = names.filter(|it| it.starts_with(&prefix));
+        let names = Vec::from_iter(BTreeSet::from_iter(names.map(|it| whole_name(&it).to_owned())));
         let mut blocks = Vec::new();
         for (name, parts) in names.iter().zip(self.fetch(names.clone())) {
-            let decode = |parts: Vec<Vec<u8>>| {
+            let decode = |parts: &[Vec<u8>]| {
                 let (first, rest) = parts.split_first()?;
-                Block::decode(first).ok()?.with_parts(rest.iter())
+                Block::decode(first).ok()?.with_parts(rest.iter()).filter(|it| {
+                    *name == self.body_name_at(it.header.height().0, it.header.hash())
+                        && it.matches_header()
+                        && it.matches_past()
+                })
             };
-            blocks.extend(absent_if_lost(parts)?.and_then(decode).filter(|it| {
-                *name == self.body_name_at(it.header.height().0, it.header.hash())
-                    && it.matches_header()
-                    && it.matches_past()
-            }));
+            blocks.extend(match absent_if_lost(parts)? {
+                Some(parts) => decode(&parts),
+                None => self.joined(name, decode)?,
+            });
         }
         Ok(blocks)
     }

@@ -40,6 +40,11 @@ impl Shelf {
         Self::new(Kind { shard: Some(shard), ..self.kind.clone() }, self.objects.clone())
     }
 
+    /// The main shard's.
+    pub(super) fn of_main(&self) -> Self {
+        Self::new(Kind { shard: None, ..self.kind.clone() }, self.objects.clone())
+    }
+
     pub(crate) fn name(&self, rest: &str) -> String {
         format!("{}/{rest}", self.root)
     }
@@ -184,7 +189,7 @@ impl Shelf {
     }
 }
 
-/// A block's [body](Shelf::body), which a member with no store can make too.
+/// A block's [body](Shelf::body).
 pub(super) fn body_of(kind: &Kind, block: &Block) -> Object {
     let name = body_name_in(&root_of(kind), block.header.height().0, block.header.hash());
     let bytes = pack(&name, [block.encode()].into_iter().chain(block.parts()));

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kedge_ledger::{PublicKey, SEATS, Seat, SecretKey};
+use kedge_ledger::{PublicKey, SEATS, Seat, SecretKey, StoreId};
 use kedge_store::objects::{ObjectError, Result};
 use kedge_wire::StoreProgress;
 
@@ -20,7 +20,13 @@ pub(super) struct Exchange {
     pub(super) keys: [Option<PublicKey>; SEATS],
     pub(super) seat: Seat,
     pub(super) key: SecretKey,
+    pub(super) store_id: Option<StoreId>,
+    /// Whether this is a main member that has been finding that id.
+    pub(super) may_mend_id: bool,
+    pub(super) main_keys: [Option<PublicKey>; SEATS],
     pub(super) key_window_hours: u32,
+    /// The records up to here were evicted, and this store has yet to show them.
+    pub(super) inherited: u64,
     /// What this member last left in the store.
     pub(super) last: Option<StoreProgress>,
     /// How far it has got since.
@@ -36,15 +42,26 @@ pub(crate) struct Synced {
     pub(super) own: StoreProgress,
     /// Why `own` could not be written. A full store can still be read, and be deleted from.
     pub(super) refusal: Option<ObjectError>,
+    /// Whether the store has the ledger's id, or if there is none, three main members' words.
+    pub(super) is_ledgers_store: bool,
+    /// Whether it has what this member had evicted.
+    pub(super) has_inherited: bool,
 }
 
 impl Exchange {
-    pub(super) fn run(&self) -> Result<Synced> {
+    /// It writes nothing, and gives nothing, if the store lacks the ledger's id.
+    pub(super) fn run(&self) -> Result<Option<Synced>> {
         let words = self.shelf.words(self.keys)?;
         let found = words.0[self.seat.index()];
         let (was, progress) = (found.unwrap_or_default(), self.progress);
         // What this process has done, it may have done in another store.
         let is_same_store = self.last.is_some() && found == self.last;
+        let is_ledgers_store = match self.store_id {
+            Some(id) if self.finds(id, is_same_store)? => true,
+            Some(_) => return Ok(None),
+            None if self.shelf.kind.shard.is_none() => words.are_shared(),
+            None => self.shelf.of_main().words(self.main_keys)?.are_shared(),
+        };
         let mut own = StoreProgress { shard: self.shelf.kind.shard, ..was };
         own.pruned = self.dispensable(&words, was)?;
         if is_same_store {
@@ -59,10 +76,26 @@ impl Exchange {
         }
         let runs = self.history.stored_runs();
         let word = (own, &runs[..], self.key_window_hours);
-        Ok(match self.shelf.give_word((self.seat, &self.key), (found, self.last.is_none()), word) {
-            Ok(own) => Synced { words, own, refusal: None },
-            Err(error) => Synced { words, own, refusal: Some(error) },
-        })
+        let given =
+            self.shelf.give_word((self.seat, &self.key), (found, self.last.is_none()), word);
+        let (own, refusal) = given.map_or_else(|error| (own, Some(error)), |own| (own, None));
+        let has_inherited = self.history.is_in_store(self.inherited);
+        Ok(Some(Synced { words, own, refusal, is_ledgers_store, has_inherited }))
+    }
+
+    /// A store that has lost only the id is still the same store, and gets it back.
+    fn finds(&self, id: StoreId, is_same_store: bool) -> Result<bool> {
+        if self.shelf.has_marker(id)? {
+            return Ok(true);
+        }
+        if !self.may_mend_id || !is_same_store {
+            return Ok(false);
+        }
+        // The store may have changed since the words were read.
+        if self.shelf.word_of(self.seat, self.key.public())? != self.last {
+            return Ok(false);
+        }
+        self.shelf.put_marker(id).map(|()| true)
     }
 
     /// How far this member lets the store be deleted: as far as its own retention has passed. It may

@@ -31,8 +31,9 @@ pub(super) struct Dealer {
     holds_by_payer: BTreeMap<AccountId, u64>,
     /// Whether this leader has the rosters under which earlier ones adopted buckets.
     is_informed: bool,
-    /// The roster's renewals when the cursors were set.
+    /// The roster's renewals and the first dealt number when the cursors were set.
     renewals: u32,
+    first_dealt: u64,
     cursors: BTreeMap<BucketId, Cursors>,
 }
 
@@ -53,12 +54,16 @@ impl Dealer {
         chain: &Chain,
         batch: &Requests,
     ) -> Vec<(u16, u32)> {
-        let (roster, settings) = (&context.roster, &context.settings.accounts);
+        let (roster, mut settings) = (&context.roster, context.settings.accounts);
+        let signed = roster.policy().map_or(0, |policy| policy.first_dealt);
+        settings.first_dealt = settings.first_dealt.max(signed);
+        let settings = &settings;
         self.is_informed = self.is_informed || knows_what_the_log_does(context, chain);
         if !self.is_informed || roster.edition().0 < chain.finality().rebuilds.into() {
             return Vec::new();
         }
-        if std::mem::replace(&mut self.renewals, roster.renewals()) != self.renewals {
+        if (self.renewals, self.first_dealt) != (roster.renewals(), settings.first_dealt) {
+            (self.renewals, self.first_dealt) = (roster.renewals(), settings.first_dealt);
             self.cursors.clear();
         }
         let deal = |(position, request): (u16, &KeyedRequest)| {

@@ -97,6 +97,13 @@ pub(crate) enum Kind {
     Evicted,
     Expired,
     Stored,
+    DepositPart,
+    PartKept,
+    PartRefused,
+    Look,
+    Seen,
+    Unseen,
+    Marked,
 }
 
 impl Kind {
@@ -111,6 +118,13 @@ impl Kind {
             Message::Deposit(Deposit::Refused(..)) => Self::DepositRefused,
             Message::Deposit(Deposit::WantCopies(_)) => Self::WantCopies,
             Message::Deposit(Deposit::Copies { .. }) => Self::Copies,
+            Message::Deposit(Deposit::KeepPart(..)) => Self::DepositPart,
+            Message::Deposit(Deposit::KeptPart(_)) => Self::PartKept,
+            Message::Deposit(Deposit::RefusedPart(_)) => Self::PartRefused,
+            Message::Deposit(Deposit::Look(_)) => Self::Look,
+            Message::Deposit(Deposit::Seen(_)) => Self::Seen,
+            Message::Deposit(Deposit::Unseen(_)) => Self::Unseen,
+            Message::Deposit(Deposit::Marked(_)) => Self::Marked,
             Message::Verifier(_) => Self::Proof,
             Message::Shard(message) => Self::to_shard(message),
             Message::CatchUp(message) => Self::catching_up(message),

@@ -202,6 +202,32 @@ impl<'a> Traitor<'a> {
                     _ => Deposit::Kept(height, header).into(),
                 }
             }
+            Kind::DepositPart | Kind::PartKept | Kind::PartRefused => {
+                let part = kedge_wire::BlockPart {
+                    height: Height(self.choices.around(0)),
+                    header: self.anchor(world).map_or(Hash::EMPTY, |it| it.header.hash()),
+                    index: self.choices.around_u32(0),
+                    count: self.choices.around_u32(2),
+                };
+                match kind {
+                    Kind::DepositPart => Deposit::KeepPart(part, self.bytes()).into(),
+                    Kind::PartKept => Deposit::KeptPart(part).into(),
+                    _ => Deposit::RefusedPart(part).into(),
+                }
+            }
+            Kind::Look | Kind::Seen | Kind::Unseen => {
+                let header = self.anchor(world).map_or(Hash::EMPTY, |it| it.header.hash());
+                let sought = match self.flag() {
+                    true => kedge_wire::Sought::Block(Height(self.choices.around(0)), header),
+                    false => kedge_wire::Sought::Probe(header),
+                };
+                match kind {
+                    Kind::Look => Deposit::Look(sought).into(),
+                    Kind::Seen => Deposit::Seen(sought).into(),
+                    _ => Deposit::Unseen(sought).into(),
+                }
+            }
+            Kind::Marked => Deposit::Marked(kedge_ledger::StoreId([7; 16])).into(),
             Kind::WantCopies => Deposit::WantCopies(self.spot()).into(),
             Kind::Copies => {
                 let object = |it: &mut Self| {

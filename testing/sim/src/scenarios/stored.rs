@@ -2,11 +2,13 @@
 
 mod deposits;
 mod faults;
+mod identity;
 mod parity;
 mod rebuilds;
 mod relics;
 mod retention;
 mod sharing;
+mod spools;
 
 use std::time::Duration;
 
@@ -253,7 +255,7 @@ fn directories_that_only_share_a_name_evict_nothing_and_lose_nothing() -> Check 
     run.run_for(seconds(8))?;
     for node in members {
         assert_eq!(run.counter(node, Counter::BlocksEvicted), 0);
-        assert!(run.has_alarm(node, "fewer than three members"));
+        assert!(run.has_alarm(node, "lacks the ledger's id"));
     }
     let (_, [emptied, ..]) = run.leader_and_followers(committee(0))?;
     run.world.store.as_mut().unwrap().strays.insert(emptied, MemoryObjects::default());
@@ -320,7 +322,8 @@ fn only_a_signed_retention_that_all_five_follow_deletes_from_the_store() -> Chec
 #[test]
 fn a_candidate_waits_until_its_block_is_stored() -> Check {
     let mut run = Run::started(plan(1))?;
-    run.set_round_trip(millis(700));
+    // The leader writes the block, and then main members look for it.
+    run.set_round_trip(millis(350));
     let (paid, began) = (run.pay(0, 1)?, run.world.now);
     run.wait_for(|run| {
         (run.world.oracle.final_height(shard(0)) < paid.place.height).then(String::new)

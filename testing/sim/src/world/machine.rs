@@ -233,6 +233,7 @@ impl Machine {
             | Lane::Serve
             | Lane::Query
             | Lane::ReaderQuery
+            | Lane::Spool
             | Lane::StoreSealed
             | Lane::StoreFinal
             | Lane::Offload

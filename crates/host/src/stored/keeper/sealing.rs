@@ -1,9 +1,10 @@
 //! The leader's storing of blocks that are not yet final.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use kedge_ledger::{Block, Format, Hash, Level};
+use kedge_ledger::{Block, Format, Hash};
 use kedge_shard::Chain;
+use kedge_store::objects::Result;
 
 use super::{Keeper, StoreOutcome};
 use crate::{Lane, effect::Outlet};
@@ -23,7 +24,10 @@ impl Keeper {
             self.gate.handle_told(0);
         }
         self.advance_gate(outlet, chain, is_leading);
-        if !is_leading || !self.sealing.is_due(outlet.now.moment) {
+        // A new ledger's store gets its id within moments, and its first blocks should not wait for that.
+        let now = outlet.now.moment;
+        let is_foreign = self.unmarked_since.is_some_and(|since| self.is_old(now, since));
+        if !is_leading || is_foreign || !self.sealing.is_due(now) {
             return;
         }
         let is_new = |block: &&Arc<Block>| !self.bodies.contains_key(&block.header.height().0);
@@ -37,8 +41,8 @@ impl Keeper {
         let (shelf, settled) =
             (self.shelf.clone(), blocks.iter().any(is_round).then(|| chain.settlements()));
         let (history, late) = (self.history.clone(), self.take_late_anchors());
-        // With no deposits to fall back on, a check could only delay the candidates.
-        let keys = (self.level >= Level::STRICT).then_some(self.keys);
+        // Where the roster names a store, main members look for the blocks instead.
+        let keys = self.store_id.is_none().then_some(self.keys);
         outlet.run(Lane::StoreSealed, move |_| {
             let anchors =
                 late.into_iter().filter_map(|(height, it)| history.anchor_with(height, it));
@@ -49,8 +53,30 @@ impl Keeper {
             let headers = blocks.iter().map(|it| (it.header.height().0, it.header.hash()));
             let names = headers.clone().map(|(height, hash)| shelf.body_name_at(height, hash));
             let put = put.and_then(|()| keys.map_or(Ok(()), |it| shelf.confirm_shared(names, it)));
-            StoreOutcome::Sealed(put.map(|()| headers.collect())).into()
+            StoreOutcome::Sealed(put.map(|()| (headers.collect(), keys.is_some()))).into()
         });
+    }
+
+    pub(super) fn handle_sealed(
+        &mut self,
+        outlet: &mut Outlet,
+        result: Result<(Vec<(u64, Hash)>, bool)>,
+    ) {
+        self.sealing.finish(outlet, result.as_ref().err().cloned(), Duration::ZERO);
+        let (headers, is_beside_words) = result.unwrap_or_default();
+        for (height, header) in headers {
+            self.bodies.insert(height, header);
+            if self.store_id.is_some() {
+                self.witnesses.ask(outlet, height, header);
+            } else if is_beside_words && self.sharing.last_shared().is_none() {
+                self.count_as_stored(height);
+            }
+        }
+    }
+
+    pub(super) fn count_as_stored(&mut self, height: u64) {
+        self.last_body = self.last_body.max(height);
+        self.gate.handle_stored(height);
     }
 
     /// The final blocks whose anchors cannot wait for an upload, each with its header's hash.

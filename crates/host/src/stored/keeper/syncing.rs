@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use kedge_committee::Moment;
-use kedge_ledger::{Level, Seat};
+use kedge_ledger::{Seat, StoreId};
+use kedge_store::objects::Result;
 use kedge_wire::{CatchUp, StoreProgress};
 
 use super::{Keeper, StoreOutcome};
@@ -13,6 +14,7 @@ use crate::{
     stored::{
         chore::PAUSE,
         offload::Cursors,
+        progress::Words,
         sync::{Exchange, Synced},
     },
 };
@@ -40,25 +42,71 @@ impl Keeper {
             seat: self.seat,
             key: self.key.clone(),
             last: self.own_word,
-            key_window_hours: self.key_window_hours,
+            store_id: self.store_id,
+            may_mend_id: self.is_ledgers_store && self.depot.is_some(),
+            main_keys: self.main_keys,
+            key_window_hours: self.terms.key_window_hours(),
+            inherited,
             progress: StoreProgress { stored, checked, deleted, base, ..StoreProgress::default() },
             expired,
         };
-        let sync = move || Ok((exchange.run()?.into(), exchange.history.is_in_store(inherited)));
-        outlet.run(Lane::StoreFinal, move |_| StoreOutcome::Synced(sync()).into());
+        outlet.run(Lane::StoreFinal, move |_| {
+            StoreOutcome::Synced(exchange.store_id, exchange.run().map(|it| it.map(Box::new)))
+                .into()
+        });
     }
 
-    pub(super) fn handle_synced(
+    pub(super) fn handle_sync(
         &mut self,
         outlet: &mut Outlet,
-        Synced { words, own, refusal }: Synced,
+        sought: Option<StoreId>,
+        result: Result<Option<Box<Synced>>>,
     ) {
+        let now = outlet.now.moment;
+        match result {
+            Ok(Some(synced)) => {
+                let is_current = sought == self.store_id;
+                let pause = self.settings.sync() * u32::from(is_current);
+                self.syncing.finish(outlet, synced.refusal.clone(), pause);
+                self.unmarked_since = None;
+                self.is_ledgers_store = is_current && synced.is_ledgers_store;
+                if let Some((depot, id)) = self.depot.as_mut().zip(sought) {
+                    depot.marker.handle_given(outlet, id);
+                }
+                self.handle_synced(outlet, *synced);
+            }
+            Ok(None) => {
+                self.syncing.finish(outlet, None, PAUSE.min(self.settings.sync()));
+                self.unmarked_since.get_or_insert(now);
+                self.forget_store();
+                (self.words, self.own_word, self.is_ledgers_store) = Default::default();
+            }
+            Err(error) => {
+                self.syncing.finish(outlet, Some(error), self.settings.sync());
+                (self.words, self.unmarked_since) = (Words::default(), None);
+            }
+        }
+        if let Some((depot, id)) = self.depot.as_ref().zip(self.store_id) {
+            depot.marker.tell_colleagues(outlet, id);
+        }
+    }
+
+    /// The store has turned out to be another, so nothing that was done there counts.
+    fn forget_store(&mut self) {
+        (self.stored, self.cursors, self.bodies) = Default::default();
+        (self.base, self.unreplayable) = (0, 0);
+        (self.epoch, self.inherited) = (self.epoch.wrapping_add(1), self.history.evicted());
+        self.sharing.forget_claims();
+    }
+
+    fn handle_synced(&mut self, outlet: &mut Outlet, synced: Synced) {
+        let Synced { words, own, refusal, has_inherited, .. } = synced;
         let (now, found) = (outlet.now.moment, words.0[self.seat.index()]);
+        if has_inherited {
+            self.inherited = 0;
+        }
         if found != self.own_word {
-            (self.stored, self.cursors, self.bodies) = Default::default();
-            (self.base, self.unreplayable) = (0, 0);
-            (self.epoch, self.inherited) = (self.epoch.wrapping_add(1), self.history.evicted());
-            self.sharing.forget_claims();
+            self.forget_store();
         }
         (self.words, self.are_words_fresh) = (words, true);
         self.own_word = if refusal.is_none() { Some(own) } else { found };
@@ -69,7 +117,7 @@ impl Keeper {
         if let Some(slots) = self.sharing.handle_words(&self.words, own.stored, self.top) {
             self.take_claim(slots, own.stored);
         }
-        if refusal.is_some() && self.level >= Level::STRICT {
+        if refusal.is_some() {
             self.handle_expired(now, self.seat, own.pruned);
             self.seat.others().for_each(|seat| outlet.tell(seat, CatchUp::Expired(own.pruned)));
         }

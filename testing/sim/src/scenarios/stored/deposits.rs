@@ -5,8 +5,15 @@ use kedge_service::Gauges;
 use super::*;
 use crate::{agenda::Time, plan::RESERVE_BYTES, scenarios::disks::leave_room};
 
+/// No member evicts anything, so all can become healthy while the store is down.
+pub(super) fn keeping_all() -> Plan {
+    let mut plan = plan(2);
+    plan.settings.objects.local_blocks = 10_000;
+    plan
+}
+
 /// A shard, all of whose blocks are stored.
-fn settled(plan: Plan) -> Check<Run> {
+pub(super) fn settled(plan: Plan) -> Check<Run> {
     let mut run = Run::rebuildable(plan)?;
     run.pay(0, 1)?;
     run.finalise_all()?;
@@ -15,7 +22,7 @@ fn settled(plan: Plan) -> Check<Run> {
 
 impl Run {
     /// Loses shard 0, and only then mends the store.
-    fn assert_outlasts_its_shard(mut self) -> Check {
+    pub(super) fn assert_outlasts_its_shard(mut self) -> Check {
         self.await_all_final()?;
         self.cut_power(&committee(0).members())?;
         self.world.store.as_mut().unwrap().strays.clear();
@@ -193,16 +200,33 @@ fn a_member_that_lacks_its_committees_store_lets_no_block_become_final_without_a
     Ok(())
 }
 
+#[test]
+fn main_members_that_lack_the_setting_keep_deposits_until_they_have_it() -> Check {
+    let mut run = settled(keeping_all())?;
+    let store = run.world.store.take();
+    run.restart_all(Committee::Main)?;
+    run.world.store = store;
+    run.objects().set_weather(Weather::Down);
+    run.write_lines(3)?;
+    run.await_all_final()?;
+    run.restart_all(Committee::Main)?;
+    run.assert_outlasts_its_shard()
+}
+
 /// U1. Payments must outlast the store, and nothing outside the shard can keep their blocks.
 #[test]
 #[should_panic(expected = "the object store cannot give it")]
 fn a_block_outlasts_its_shard_though_main_members_refuse_it_and_the_store_is_down() {
     let story = || {
         let mut run = settled(plan(2))?;
-        let store = run.world.store.take();
-        run.restart_all(Committee::Main)?;
-        run.world.store = store;
         run.objects().set_weather(Weather::Down);
+        for node in Committee::Main.members() {
+            run.world.stop(node, Stop::Crash)?;
+            let spool = kedge_store::Spool::open(run.world.machine(node).disk.shared()).unwrap();
+            spool.append(&[("earlier".to_owned(), vec![0; 1 << 20])]).unwrap();
+            leave_room(&mut run, &[node], RESERVE_BYTES + (1 << 19));
+            run.world.start(node)?;
+        }
         run.write_lines(3)?;
         run.assert_outlasts_its_shard()
     };

@@ -30,7 +30,7 @@ impl Run {
     }
 
     /// Replays all that the main shard has anchored of shard 0.
-    fn replay(&mut self) -> Check<Result<Rebuilder, RebuildError>> {
+    pub(super) fn replay(&mut self) -> Check<Result<Rebuilder, RebuildError>> {
         let mut anchors = Vec::new();
         for seat in Seat::first(3) {
             let reply = self.insist(NodeId::Main(seat), Request::Anchors(shard(0)))?;

@@ -1,0 +1,239 @@
+//! Comparing a main member's deposits with its colleagues', and copying those that it lacks.
+//!
+//! Each deposit is on three disks, and a member cannot tell what an old or damaged disk has lost. So it
+//! compares at every start, and whenever its [scrub](super::spool_scrub) finds damage. Faults that
+//! reach the main members one at a time then lose nothing.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use kedge_committee::Moment;
+use kedge_ledger::{Hash, SEATS, Seat, Tag};
+use kedge_store::{Spool, SpoolPlace};
+use kedge_wire::{Deposit, MAX_ITEMS};
+
+use super::depot::DepotOutcome;
+use crate::{Lane, effect::Outlet};
+
+/// A request is repeated after this long, and health does not wait for a colleague after a few.
+const PATIENCE: Duration = Duration::from_secs(2);
+const MOST_ASKS: u32 = 3;
+/// An answer stops growing at this size.
+const ANSWER_BYTES: u64 = 4 << 20;
+/// One job reads so much of the member's own spool, since new deposits wait behind it.
+const INVENTORY_STEP_BYTES: u64 = 16 << 20;
+
+pub(super) struct Comparison {
+    spool: Arc<Spool>,
+    seat: Seat,
+    sources: [Source; SEATS],
+    /// There is one job at a time, which has this meanwhile.
+    inventory: Option<Inventory>,
+    /// Whether the comparison has begun again since that job did.
+    is_job_stale: bool,
+    has_found_any: bool,
+    is_serving: [bool; SEATS],
+}
+
+#[derive(Default)]
+struct Source {
+    /// There is none once all has been compared.
+    next: Option<SpoolPlace>,
+    ask_at: Moment,
+    unanswered: u32,
+    /// Its last answer, until the disk has all of that.
+    answer: Option<Answer>,
+}
+
+struct Answer {
+    objects: Vec<(String, Bytes)>,
+    next: Option<SpoolPlace>,
+    copy_at: Moment,
+}
+
+/// What this member's own disk has given back intact.
+#[derive(Default)]
+pub(crate) struct Inventory {
+    hashes: BTreeSet<Hash>,
+    next: SpoolPlace,
+}
+
+/// How far one job has got with a colleague's answer.
+pub(crate) enum Copying {
+    Done,
+    /// The inventory has yet to cover the whole spool.
+    Reading,
+    /// The disk has no room, or cannot be read just now.
+    Stalled,
+}
+
+impl Comparison {
+    pub(super) fn new(spool: Arc<Spool>, seat: Seat) -> Self {
+        Self {
+            spool,
+            seat,
+            sources: colleagues_of(seat),
+            inventory: Some(Inventory::default()),
+            is_job_stale: false,
+            has_found_any: false,
+            is_serving: [false; SEATS],
+        }
+    }
+
+    /// Forgets what has been compared, since some of it is damaged.
+    pub(super) fn begin_again(&mut self) {
+        self.sources = colleagues_of(self.seat);
+        self.is_job_stale = self.inventory.is_none();
+        self.forget_inventory();
+    }
+
+    /// Whether a colleague that still answers has more to give.
+    pub(super) fn is_under_way(&self) -> bool {
+        self.sources.iter().any(|it| it.next.is_some() && it.unanswered <= MOST_ASKS)
+    }
+
+    /// Whether the comparison that is under way has met any deposit.
+    pub(super) fn has_found_any(&self) -> bool {
+        self.has_found_any
+    }
+
+    /// What would take the spool beyond its `spare_bytes` waits until there is room.
+    pub(super) fn advance(&mut self, outlet: &mut Outlet, spare_bytes: u64) {
+        let now = outlet.now.moment;
+        for (seat, source) in Seat::ALL.into_iter().zip(&mut self.sources) {
+            if let Some(place) = source.next.filter(|_| source.answer.is_none())
+                && now >= source.ask_at
+            {
+                source.ask_at = now + PATIENCE;
+                source.unanswered = source.unanswered.saturating_add(1);
+                outlet.tell(seat, Deposit::WantCopies(place));
+            }
+            if let Some(answer) = source.answer.as_ref().filter(|it| now >= it.copy_at)
+                && let Some(mut inventory) = self.inventory.take()
+            {
+                let (spool, objects) = (self.spool.clone(), answer.objects.clone());
+                outlet.run(Lane::Spool, move |_| {
+                    let result = inventory.complete(&spool, objects, spare_bytes);
+                    DepotOutcome::Copied(seat, inventory, result).into()
+                });
+            }
+        }
+        if !self.is_under_way() {
+            self.has_found_any = false;
+            self.forget_inventory();
+        }
+    }
+
+    pub(super) fn serve(&mut self, outlet: &mut Outlet, seat: Seat, from: SpoolPlace) {
+        if std::mem::replace(&mut self.is_serving[seat.index()], true) {
+            return;
+        }
+        let spool = self.spool.clone();
+        outlet.run(Lane::Serve, move |_| {
+            let answer = spool.read_from(from, MAX_ITEMS, ANSWER_BYTES).ok().map(|found| {
+                let next = found.as_ref().filter(|it| !it.is_last).map(|it| it.next);
+                let objects = found.into_iter().flat_map(|it| it.objects);
+                let objects = objects.map(|(name, bytes)| (name, bytes.into())).collect();
+                Deposit::Copies { from, next, objects }
+            });
+            DepotOutcome::Served(seat, answer).into()
+        });
+    }
+
+    pub(super) fn handle_served(
+        &mut self,
+        outlet: &mut Outlet,
+        seat: Seat,
+        answer: Option<Deposit>,
+    ) {
+        self.is_serving[seat.index()] = false;
+        answer.into_iter().for_each(|it| outlet.tell(seat, it));
+    }
+
+    pub(super) fn handle_copies(
+        &mut self,
+        seat: Seat,
+        (from, next): (SpoolPlace, Option<SpoolPlace>),
+        objects: Vec<(String, Bytes)>,
+    ) {
+        let source = &mut self.sources[seat.index()];
+        if source.next != Some(from) || source.answer.is_some() {
+            return;
+        }
+        if objects.is_empty() {
+            *source = Source { next, ..Source::default() };
+        } else {
+            source.answer = Some(Answer { objects, next, copy_at: Moment::default() });
+            (source.unanswered, self.has_found_any) = (0, true);
+        }
+    }
+
+    pub(super) fn handle_copied(
+        &mut self,
+        outlet: &mut Outlet,
+        (seat, inventory): (Seat, Inventory),
+        result: kedge_store::Result<Copying>,
+    ) {
+        let progress = outlet.unless_full(result).unwrap_or(Copying::Stalled);
+        if std::mem::take(&mut self.is_job_stale) {
+            self.inventory = Some(Inventory::default());
+            return;
+        }
+        self.inventory = Some(inventory);
+        let source = &mut self.sources[seat.index()];
+        match (progress, &mut source.answer) {
+            (Copying::Done, Some(answer)) => {
+                *source = Source { next: answer.next, ..Source::default() };
+            }
+            (Copying::Stalled, Some(answer)) => answer.copy_at = outlet.now.moment + PATIENCE,
+            (Copying::Reading, _) | (_, None) => {}
+        }
+    }
+
+    fn forget_inventory(&mut self) {
+        self.inventory.iter_mut().for_each(|it| *it = Inventory::default());
+    }
+}
+
+impl Inventory {
+    /// Adds to `spool` those of `objects` that it lacks. It goes by their bytes as well as their names,
+    /// so that a false object does not stand for the true one.
+    fn complete(
+        &mut self,
+        spool: &Spool,
+        mut objects: Vec<(String, Bytes)>,
+        spare_bytes: u64,
+    ) -> kedge_store::Result<Copying> {
+        let mut read_bytes = 0_u64;
+        loop {
+            let found = match spool.read_from(self.next, usize::MAX, INVENTORY_STEP_BYTES) {
+                Ok(Some(found)) => found,
+                Ok(None) => break,
+                Err(_) => return Ok(Copying::Stalled),
+            };
+            self.hashes.extend(found.objects.iter().map(|(name, bytes)| hash_of(name, bytes)));
+            (self.next, read_bytes) = (found.next, read_bytes.saturating_add(found.covered_bytes));
+            if read_bytes >= INVENTORY_STEP_BYTES && !found.is_last {
+                return Ok(Copying::Reading);
+            }
+        }
+        objects.retain(|(name, bytes)| !self.hashes.contains(&hash_of(name, bytes)));
+        if objects.is_empty() {
+            return Ok(Copying::Done);
+        }
+        let added_bytes: u64 = objects.iter().map(|(_, bytes)| bytes.len() as u64).sum();
+        if added_bytes > spare_bytes.saturating_sub(spool.size_bytes()) {
+            return Ok(Copying::Stalled);
+        }
+        spool.append(&objects).map(|()| Copying::Done)
+    }
+}
+
+fn colleagues_of(seat: Seat) -> [Source; SEATS] {
+    Seat::ALL.map(|it| Source { next: (it != seat).then(SpoolPlace::default), ..Source::default() })
+}
+
+fn hash_of(name: &str, bytes: &[u8]) -> Hash {
+    const TAG: Tag = Tag::new("kedge/deposit");
+    TAG.hash(&borsh::to_vec(&(name, TAG.hash(bytes))).expect("it is in memory"))
+}

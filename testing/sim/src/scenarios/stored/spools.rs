@@ -1,0 +1,126 @@
+//! Deposits outlast old and damaged main disks, and a block of any size is deposited.
+
+use kedge_service::Gauges;
+
+use super::{
+    deposits::{keeping_all, settled},
+    *,
+};
+use crate::world::Soundness;
+
+impl Run {
+    fn deposited_bytes(&self, node: NodeId) -> u64 {
+        self.world.status(node).unwrap().gauges.get(Gauges::DEPOSITS).unwrap().used
+    }
+
+    fn deposit_some(&mut self) -> Check {
+        self.objects().set_weather(Weather::Down);
+        self.write_lines(5)?;
+        self.await_all_final()
+    }
+}
+
+#[test]
+fn deposits_outlast_old_disks_for_all_main_members_in_turn() -> Check {
+    let mut run = settled(keeping_all())?;
+    let old_disks = Committee::Main.members().map(|it| (it, run.world.machine(it).disk.fork()));
+    run.deposit_some()?;
+    for (node, old_disk) in old_disks {
+        run.world.stop(node, Stop::Crash)?;
+        let machine = run.world.machine(node);
+        (machine.disk, machine.soundness) = (old_disk, Soundness::Recovering);
+        run.world.start(node)?;
+        run.calm()?;
+    }
+    run.assert_outlasts_its_shard()
+}
+
+#[test]
+fn a_main_member_that_starts_again_copies_no_deposit_that_it_has() -> Check {
+    let mut run = settled(keeping_all())?;
+    run.deposit_some()?;
+    let (node, mut sizes) = (Committee::Main.members()[0], Vec::new());
+    for _ in 0..3 {
+        run.world.stop(node, Stop::Crash)?;
+        run.world.start(node)?;
+        run.calm()?;
+        let files = run.world.machine(node).disk.shared();
+        let spool = kedge_store::Spool::open(files).unwrap();
+        let read = |place| spool.read_from(place, usize::MAX, u64::MAX).unwrap();
+        let found = std::iter::successors(read((0, 0)), |last| read(last.next));
+        let is_body = |name: &str| name.rsplit('/').next().unwrap().contains('-');
+        sizes.push(found.flat_map(|it| it.objects).filter(|(name, _)| is_body(name)).count());
+    }
+    assert!(sizes[0] >= 10 && sizes.iter().all(|it| *it == sizes[0]), "{sizes:?}");
+    Ok(())
+}
+
+/// Every record of each member is damaged, so only what has been copied again can be left.
+#[test]
+fn deposits_outlast_damage_at_all_running_main_members_in_turn() -> Check {
+    let mut plan = keeping_all();
+    plan.settings.disk.scrub_seconds = 4;
+    let mut run = settled(plan)?;
+    run.deposit_some()?;
+    for node in Committee::Main.members() {
+        let disk = &run.world.machine(node).disk;
+        for (name, size) in disk.sizes().into_iter().filter(|it| it.0.starts_with("spool-")) {
+            (0..size).step_by(101).for_each(|byte| disk.flip_bit_at(&name, 8 * byte));
+        }
+        run.run_for(seconds(4))?;
+        assert!(run.has_alarm(node, "deposits on its disk are damaged"), "{node}");
+        run.calm()?;
+    }
+    run.assert_outlasts_its_shard()
+}
+
+#[test]
+fn the_alarm_of_a_damaged_deposit_ends_once_the_store_has_the_deposits() -> Check {
+    let mut plan = keeping_all();
+    plan.settings.disk.scrub_seconds = 4;
+    let mut run = settled(plan)?;
+    run.deposit_some()?;
+    let node = Committee::Main.members()[0];
+    let disk = &run.world.machine(node).disk;
+    let (name, _) = disk.sizes().into_iter().find(|it| it.0.starts_with("spool-")).unwrap();
+    disk.flip_bit_at(&name, 800);
+    run.run_for(seconds(20))?;
+    assert_eq!(run.counter(node, Counter::DepositsDamaged), 1);
+
+    run.objects().set_weather(Weather::Fair);
+    run.run_for(seconds(10))?;
+    assert_eq!(run.deposited_bytes(node), 0);
+    run.assert_no_alarm(Committee::Main);
+    Ok(())
+}
+
+/// Both shards are lost, so only the parts have the block that hands the bucket over, and the one that
+/// adopts it.
+#[test]
+fn a_shard_is_rebuilt_from_the_parts_of_its_blocks_and_of_the_block_that_gave_it_a_bucket() -> Check
+{
+    let mut plan = keeping_all();
+    plan.settings.objects.deposit_part_bytes = 256;
+    let mut run = settled(plan)?;
+    run.objects().set_weather(Weather::Down);
+    for (home, epoch) in [(1, 1), (0, 2)] {
+        run.begin_move(home);
+        run.await_epoch(home, epoch)?;
+        run.await_all_final()?;
+    }
+    run.deposit_some()?;
+    assert_eq!(run.count(Counter::DepositsFailed), 0);
+    run.restart_empty(Committee::Main.members()[0])?;
+    run.calm()?;
+
+    run.cut_power(&[committee(0).members(), committee(1).members()].concat())?;
+    run.objects().set_weather(Weather::Fair);
+    run.run_for(seconds(20))?;
+    for shard in ["shard-0", "shard-1"] {
+        assert!(run.names(shard).iter().any(|it| it.contains("-part-1-of-")), "{shard}");
+    }
+    assert!(run.replay()?.is_ok());
+    committee(1).members().into_iter().try_for_each(|node| run.world.start(node))?;
+    assert_eq!(run.rebuild()?, 0);
+    run.finish()
+}
