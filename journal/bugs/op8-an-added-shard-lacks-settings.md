@@ -14,6 +14,8 @@ New nodes get the topology's settings, and nothing compared committees.
 
 Each member's status has the three settings on which promises rest. `Safeguards` compares a shard with the rest for `prepare`, `admit`, a rebuild and `status`. The store's address is not compared, since machines may reach one store by different names. Nor is the retention, since a shard without one only keeps more.
 
+The ledger's policy has since replaced those comparisons ([430](../decisions/430-the-policy-decides.md)).
+
 ## Tests
 
-`no_shard_is_added_without_the_store_or_the_key_window_that_the_others_have`
+`the_key_window_and_the_first_dealt_number_are_the_ledgers_whatever_members_are_set_to`

@@ -20,4 +20,4 @@ Members of an earlier release have written none. Each start of a member writes o
 
 ## Tests
 
-- `an_only_shard_is_rebuilt_with_its_own_key_window_and_no_shorter_one`
+- `a_rebuilt_shard_gets_no_shorter_window_than_it_or_any_other_shard_had`

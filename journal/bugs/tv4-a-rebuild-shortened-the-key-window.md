@@ -5,4 +5,4 @@
 - **Cause:** A rebuild goes by the window that the lost members left in the store, and took none for 0.
 - **Fix:** With none there, the other shards' window stands in, or else the main shard's setting.
 - **Cost:** If that setting is longer than the shard's was, the rebuild asks for the longer one.
-- **Test:** `an_only_shard_that_left_no_key_window_is_held_to_the_main_shards`
+- **Test:** `a_rebuilt_shard_gets_no_shorter_window_than_it_or_any_other_shard_had`

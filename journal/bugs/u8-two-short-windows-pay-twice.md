@@ -12,7 +12,7 @@ Each member searched its own window, and a teller takes two members' word.
 
 ## Fix
 
-Members tell each other their windows, and go by the committee's ([340](../decisions/340-a-committees-time.md)).
+Members tell each other their windows, and go by the committee's ([340](../decisions/340-a-committees-time.md)). The ledger's policy has since replaced that vote ([430](../decisions/430-the-policy-decides.md)).
 
 ## Cost
 
@@ -22,4 +22,4 @@ It needs level 4. A member that has just started refuses lookups until it has he
 
 `two_members_with_a_shorter_window_keep_and_search_their_committees`
 
-`two_short_windows_shorten_nothing_whichever_majority_is_heard`
+`under_a_policy_no_colleague_has_a_say`

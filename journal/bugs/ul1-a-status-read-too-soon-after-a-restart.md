@@ -2,7 +2,7 @@
 
 ## How it showed
 
-**Found by** CI, where `a_window_that_reaches_pruned_keys_raises_an_alarm` failed at its last step. Its message was not kept, and 240 plain reruns passed. A copy that restarted the member 150 times then failed in 4.
+**Found by** CI, where `a_window_that_reaches_pruned_keys_is_not_signed_and_as_a_setting_raises_an_alarm` failed at its last step. Its message was not kept, and 240 plain reruns passed. A copy that restarted the member 150 times then failed in 4.
 
 ## Cause
 

@@ -60,7 +60,7 @@ class Plan:
             "".join(f"{name} = {json.dumps(value)}\n" for name, value in lists.items())
             + f"[trial]\naccounts = {accounts}\nbalance = {BALANCE}\ncustodial = true\n"
         )
-        init = [kedge, "init", str(topology), "--dir", str(folder / "ledger")]
+        init = [kedge, "init", str(topology), "--allow-no-store", "--dir", str(folder / "ledger")]
         subprocess.run([*init, "--no-accounts-files", *init_flags], check=True)
 
         shared = folder / "tellers"

@@ -48,7 +48,7 @@ class Deployed(Ledger):
         self.topology.write_text("\n".join(lines))
 
     def init(self) -> Self:
-        self.local("init", self.topology, "--dir", self.folder, "--force")
+        self.local("init", self.topology, "--dir", self.folder, "--force", "--allow-no-store")
         return self
 
     def restore(self, backup: str, old: Ledger) -> Self:

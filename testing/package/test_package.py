@@ -154,7 +154,7 @@ def test_it_pays_once_by_key_and_an_upgrade_and_a_purge_lose_nothing(root, ports
     nodes = [f"localhost:{port}" for port in node_ports]
     topology = f"main = {nodes[:5]}\nshards = [{nodes[5:]}]\ntreasury = 1000\n"
     (tmp_path / "topology.toml").write_text(topology + "[settings.proof]\ncpu_ms = 10\n")
-    kedge("init topology.toml --force")
+    kedge("init topology.toml --force --allow-no-store")
     run("cp", "--archive", tmp_path / "ledger/nodes", "--no-target-directory", root / "etc/kedge")
 
     with ExitStack() as running:

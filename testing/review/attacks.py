@@ -31,7 +31,7 @@ class Attacks:
         self.other = Ledger(self.ledger.kedge, self.ledger.folder.with_name("other"))
         path = self.other.folder.with_suffix(".toml")
         path.write_text(topology([[f"{it}-{seat}" for seat in range(5)] for it in "ab"]))
-        shell(self.other.kedge, "init", path, "--dir", self.other.folder)
+        shell(self.other.kedge, "init", path, "--allow-no-store", "--dir", self.other.folder)
         self.key, self.token_ids = key_of(ATTACKED), itertools.count(4)
         # No token is issued with an id that has been revoked, so this one is made once.
         self.revoked = self.token("operate", 3)

@@ -225,7 +225,7 @@ class NetworkedLedger(Ledger):
     def topology(self, committees):
         return topology(committees, self.settings)
 
-    def open(self, shards, make=("init",)):
+    def open(self, shards, make=("init", "--allow-no-store")):
         committees = [[self.new_machine() for _ in range(5)] for _ in range(shards + 1)]
         path = self.folder.with_suffix(".toml")
         path.write_text(self.topology(committees))

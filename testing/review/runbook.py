@@ -168,5 +168,6 @@ def retain(faults, blocks):
     faults.ledger.insist("retention", blocks)
     faults.ledger.shard_flags += ["--set", f"disk.retention_blocks={blocks}"]
     faults.ledger.shard_flags += ["--set", "block.key_window_hours=0"]
+    faults.ledger.insist("policy", "--key-window-hours", 0, "--forget-older-keys")
     for shard in set(faults.ledger.status()) - {"main"}:
         faults.rolling_restart(faults.ledger.members(shard))

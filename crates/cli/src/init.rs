@@ -2,10 +2,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::{
     output::{self, grouped},
+    policy,
     provision::{Ledger, Topology},
 };
 
@@ -29,11 +30,23 @@ pub(crate) struct Args {
     // outage is acceptable. No journal entry covers it: see docs/operating/regions.md.
     #[arg(long)]
     force: bool,
+    /// Go ahead though the topology names no object store. A shard that loses its five disks then loses its payments
+    // Off by default, because only the store outlasts a committee. Turn it on for a trial, or if a
+    // store is to be added with `kedge policy`. See journal/decisions/430-the-policy-decides.md.
+    #[arg(long)]
+    allow_no_store: bool,
 }
 
 pub(crate) fn run(args: Args) -> Result<()> {
     let topology = Topology::load(&args.topology)?;
     topology.require_spread(0, args.force)?;
+    ensure!(
+        args.allow_no_store || policy::seeded_by(&topology.settings)?.store.is_some(),
+        "{} names no object store, so a shard that lost its five disks could not be rebuilt, and no \
+         history would ever leave the disks. Set `url` in [settings.objects], as \
+         docs/operating/object-store.md describes, or add --allow-no-store",
+        args.topology.display()
+    );
     let is_treasury_chosen = topology.treasury.is_some();
     let ledger = Ledger::create(&args.dir, topology, !args.no_accounts_files)?;
     announce(&ledger)?;

@@ -11,7 +11,6 @@ use serde::Serialize;
 use crate::{
     output::{self, table},
     record::utc,
-    safeguards::{self, Safeguards},
     switched_off,
     target::Target,
 };
@@ -161,18 +160,6 @@ impl Overview {
         for Status { node, readiness, waiting_for, alarms, .. } in statuses(self.nodes()) {
             lines.extend(waiting_for.iter().map(|what| format!("{node} is {readiness}: {what}")));
             lines.extend(alarms.iter().map(|alarm| format!("ALARM at {node}: {alarm}")));
-        }
-        for member in statuses(self.nodes()) {
-            let alarm = safeguards::missing_store(member, statuses(self.nodes()));
-            // From level 4 the member raises it itself.
-            let alarm = alarm.filter(|alarm| !member.alarms.iter().any(|it| it.starts_with(alarm)));
-            lines.extend(alarm.map(|alarm| format!("ALARM at {}: {alarm}", member.node)));
-        }
-        let ledger = Safeguards::of_ledger(statuses(self.nodes()));
-        for (shard, own) in Safeguards::by_committee(statuses(self.nodes())) {
-            if let (Some(shard), Err(why)) = (shard, own.ensure_at_least(ledger)) {
-                lines.push(format!("ALARM at shard {shard}: {why}"));
-            }
         }
         for (name, node, gauge @ Gauge { used, limit }) in
             Status::tightest(statuses(self.nodes()), TIGHTEST)

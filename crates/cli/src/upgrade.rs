@@ -11,7 +11,7 @@ use kedge_service::Status;
 use serde_json::json;
 
 use crate::{
-    output,
+    output, policy,
     provision::Ledger,
     target::{Target, operator_key},
     tokens::inform_nodes,
@@ -32,11 +32,12 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> Result<()> {
     args.target.run(async |connection| {
         let (cluster, client) = (&connection.cluster, &connection.client);
-        let (before, level) = (client.roster().await?.roster.level(), Level::highest());
+        let roster = client.roster().await?.roster.clone();
+        let (before, level) = (roster.level(), Level::highest());
         let statuses = admitted_statuses(client, &args.without).await?;
         ensure_all_have(level, &statuses, &args.without)?;
 
-        let evidence = switch(cluster, client, connection.timeout).await?;
+        let evidence = switch(cluster, client, &args.without, connection.timeout).await?;
         Ledger::keep_roster_beside(&args.target.cluster, &evidence);
         let edition = evidence.roster.edition();
         let unaware =
@@ -48,6 +49,9 @@ pub(crate) fn run(args: Args) -> Result<()> {
         })?;
         let names = Vec::from_iter(unaware.iter().map(NodeId::to_string)).join(", ");
         ensure!(unaware.is_empty(), "{names} did not confirm it; run this again to check");
+        if !is_switched(&roster) {
+            policy::await_store(client, &args.without, connection.timeout).await?;
+        }
         Ok(())
     })
 }
@@ -60,26 +64,36 @@ pub(crate) async fn switch_own(
 ) -> Result<()> {
     if !is_switched(&client.roster().await?.roster) {
         output::remark!("Switching the ledger to level {}", Level::highest());
-        let evidence = switch(cluster, client, timeout).await?;
+        let evidence = switch(cluster, client, &[], timeout).await?;
         inform_nodes(client, &evidence, evidence.roster.edition(), &[], timeout).await;
     }
     Ok(())
 }
 
 fn is_switched(roster: &Roster) -> bool {
-    roster.level() >= Level::highest()
+    roster.level() >= Level::highest() && roster.policy().is_some()
 }
 
 /// Signs whatever the roster lacks, so it also finishes the work of a run that was interrupted.
 async fn switch(
     cluster: &Cluster,
     client: &Client,
+    without: &[NodeId],
     timeout: Duration,
 ) -> Result<Arc<RosterEvidence>> {
     let mut evidence = client.roster().await?;
-    if evidence.roster.level() < Level::highest() {
+    let is_below = evidence.roster.level() < Level::highest();
+    if is_below {
         backlog::await_stored(client, timeout).await.context("nothing was switched")?;
-        evidence = sign(cluster, client, &evidence.roster, Clause::Level(Level::highest())).await?;
+    }
+    let mut clauses = Vec::from_iter(is_below.then_some(Clause::Level(Level::highest())));
+    // Members that disagree must stop the upgrade while a node can still go back.
+    if evidence.roster.policy().is_none() {
+        let policy = policy::of_running(client, without, timeout).await;
+        clauses.push(Clause::Policy(policy.context("nothing was switched")?));
+    }
+    for clause in clauses {
+        evidence = sign(cluster, client, &evidence.roster, clause).await?;
     }
     Ok(evidence)
 }

@@ -313,6 +313,7 @@ class Operations(Faults):
         self.record.write("retention", blocks=RETENTION)
         self.ledger.shard_flags += ["--set", f"disk.retention_blocks={RETENTION}"]
         self.ledger.shard_flags += ["--set", "block.key_window_hours=0"]
+        self.ledger.insist("policy", "--key-window-hours", 0, "--forget-older-keys")
         self.lose_power(list(self.ledger.argv))
         self.heal()
         with self.stopped(*self.line_up("main")[:2]):

@@ -443,6 +443,7 @@ class Stories(Faults):
         self.ledger.insist("retention", RETENTION)
         self.ledger.shard_flags += ["--set", f"disk.retention_blocks={RETENTION}"]
         self.ledger.shard_flags += ["--set", "block.key_window_hours=0"]
+        self.ledger.insist("policy", "--key-window-hours", 0, "--forget-older-keys")
         self.everywhere(self.lose_power, SHARDS)
         self.heal()
         time.sleep(6)

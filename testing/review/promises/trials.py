@@ -75,7 +75,7 @@ class Trials(Stage):
             main = [f"main-{it}" for it in "a@x b@x c@y d@y e@z".split()]
             path, folder = self.folder / "zones.toml", self.folder / places.replace(" ", "-")
             path.write_text(f"main = {json.dumps(main)}\nshards = [{json.dumps(places.split())}]\n")
-            done = self.ledger.cli("init", path, "--dir", folder)
+            done = self.ledger.cli("init", path, "--allow-no-store", "--dir", folder)
             self.expect("D81", (not done.returncode) == is_sound, "zones were misjudged", places)
 
     @second("", is_apart=True)

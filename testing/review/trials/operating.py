@@ -118,7 +118,7 @@ def a_large_ledger(trial: Trial) -> None:
         backup, topology = trial.folder / "backup", ledger.folder.with_suffix(".toml")
         commands: list[list[object]] = [["audit"], ["export"], ["backup", backup]]
         commands += [["restore", backup, topology, "--dir", made, "--genesis", ledger.genesis]]
-        for words in [*commands, ["init", topology, "--dir", made]]:
+        for words in [*commands, ["init", topology, "--allow-no-store", "--dir", made]]:
             peak = peak_bytes(ledger, *words)
             trial.expect("B39", peak < 2e9, "it needs 2 GB", f"{words[0]}: {peak // 10**6} MB")
             shutil.rmtree(made, ignore_errors=True)

@@ -20,10 +20,10 @@ def the_key_window_grows(trial: Trial) -> None:
         calls = (partial(tellers.pay, f"key-{it}", payment(1, 2)) for it in range(30))
         return [insist(it)["reply"].get("id") for it in calls]
 
-    def restart(*flags: str) -> None:
+    def restart() -> None:
         ledger.stop(*members)
         for node in members:
-            ledger.start(node, *flags)
+            ledger.start(node)
 
     def has_first_keys() -> bool:
         return any(it.exists() for it in first_files)
@@ -35,11 +35,12 @@ def the_key_window_grows(trial: Trial) -> None:
         members, ids = ledger.members(0), pay_all()
         first_files = [it for node in members for it in ledger.data(node).glob("index-keys-*")]
         tried(first_files, "file of keys")
-        restart("--set", "block.key_window_hours=0")
+        ledger.insist("policy", "--key-window-hours", 0, "--forget-older-keys")
+        restart()
         ledger.wait()
         load = ["--workload", "peak", "--rate", 20, "--seconds", 10]
         until(lambda: report(trial.bench(*load)) and not has_first_keys(), "the keys to go")
-        restart()
+        ledger.insist("policy", "--key-window-hours", 168)
         again = pay_all()
         trial.expect("D130", again == ids, "a key did not give its first outcome", again)
 

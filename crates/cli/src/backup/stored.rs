@@ -18,9 +18,7 @@ use super::{
     stand_ins::{block_before, is_stand_in, line_to},
     survivors::Blocks,
 };
-use crate::{
-    last_resort::rebuild::settings_file, output, provision::Ledger, safeguards::Safeguards,
-};
+use crate::{last_resort::rebuild::settings_file, output, provision::Ledger};
 
 /// A replay has passed a lost anchor or block, which the backup then cannot do without.
 #[derive(Debug, thiserror::Error)]
@@ -50,11 +48,15 @@ impl StoredShard {
         let node = NodeId::Shard(shard, Seat::ALL[0]);
         let config = Config::load(&settings_file(&ledger, node)?, assignments)?;
         let planned = kedge_node::Settings::from_table(ledger.topology.settings.clone())?;
-        let known = [&config.settings, &planned].map(Safeguards::of_settings);
-        let known = known.into_iter().chain(Safeguards::by_committee(statuses).into_values());
         let mut block = config.settings.host.block;
+        let shown_hours =
+            statuses.iter().map(|it| it.counters.get(kedge_service::Counter::KeyWindowHours));
+        let ledgers_hours = match roster.policy() {
+            Some(policy) => policy.key_window_hours,
+            None => shown_hours.max().unwrap_or(0).try_into()?,
+        };
         block.key_window_hours =
-            known.map(|it| it.key_window_hours).max().unwrap_or(0).try_into()?;
+            block.key_window_hours.max(planned.host.block.key_window_hours).max(ledgers_hours);
         let blocks = survivors.blocks(shard)?;
         block.key_window_hours = block.key_window_hours.max(blocks.settings.key_window_hours);
         let mut replay = if blocks.relics.has_store() {

@@ -256,6 +256,8 @@ async fn supervise(
     }
     let patient = client.with_timeout(ROSTER_TIMEOUT);
     upgrade::switch_own(&cluster, &patient, ROSTER_TIMEOUT).await?;
+    crate::policy::follow_settings(&cluster, &patient, &ledger.topology.settings, ROSTER_TIMEOUT)
+        .await?;
     ledger.inherit(&client, ROSTER_TIMEOUT).await?;
     ledger.keep_roster(&*patient.roster().await?)?;
     crate::retention::sign_first(&cluster, &patient, &ledger.topology.settings).await?;

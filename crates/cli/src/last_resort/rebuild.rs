@@ -19,7 +19,6 @@ use crate::{
     enrol::{Office, Placement, committee},
     output,
     provision::{Address, Ledger},
-    safeguards::Safeguards,
     survey::Survey,
 };
 
@@ -115,12 +114,10 @@ fn ensure_possible(ledger: &mut Ledger, members: [NodeId; SEATS]) -> Result<Surv
         ensure!(
             !written.host.objects.url.is_empty(),
             "{} has no objects.url, and --set is only for this command. Give each of the five files \
-             the old machines' [objects], key window and retention, and run this again. If the shard \
+             the old machines' [objects] and retention, and run this again. If the shard \
              had no object store, only a restore is left",
             settings.display()
         );
-        let enough = Safeguards::of_settings(&written).ensure_at_least(survey.safeguards());
-        enough.with_context(|| format!("mend {}, and run this again", settings.display()))?;
     }
     Ok(survey)
 }
@@ -134,27 +131,21 @@ pub(crate) fn settings_file(ledger: &Ledger, node: NodeId) -> Result<PathBuf> {
     Ok(path)
 }
 
-/// A shorter window than the lost members had would pay their old keys again.
+/// A shorter window than the lost members had would pay their old keys again. A policy rules that out.
 fn ensure_key_window(
     ledger: &Ledger,
     survey: &Survey,
     members: [NodeId; SEATS],
     old: &Rebuilder,
 ) -> Result<()> {
-    let (needed, whose) = match old.key_window_hours()? {
-        Some(hours) => (hours.into(), "the lost members had"),
-        // An earlier release left none in the store.
-        None => (survey.likeliest_key_window_hours(), "the rest of the ledger has"),
-    };
+    if survey.roster.policy().is_some() {
+        return Ok(());
+    }
+    let (stored_hours, running) = (old.key_window_hours()?, survey.counters());
     for node in members {
-        let settings = ledger.node_folder(node).join(file::SETTINGS);
-        let written = Config::load(&settings, &[])?.settings.host.block.key_window_hours;
-        ensure!(
-            u64::from(written) >= needed,
-            "block.key_window_hours is {written}, and {whose} {needed}; mend {}, and run \
-             this again",
-            settings.display()
-        );
+        let file = ledger.node_folder(node).join(file::SETTINGS);
+        crate::policy::ensure_enough(&Config::load(&file, &[])?.settings, stored_hours, &running)
+            .with_context(|| format!("mend {}, and run this again", file.display()))?;
     }
     Ok(())
 }

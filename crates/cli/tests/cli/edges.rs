@@ -303,54 +303,6 @@ fn a_prepared_node_refuses_a_revoked_operators_token_and_takes_a_good_readers() 
     await_refusal("needs the main shard");
 }
 
-#[test]
-fn no_shard_is_added_without_the_store_or_the_key_window_that_the_others_have() {
-    let dev = Dev::start(&["--shards", "1", "--set", "block.key_window_hours=720"]);
-    let five = Vec::from_iter((0..5).map(|pair| spare_address(&dev, pair))).join(",");
-    let prepare = || operate(dev.path(), &format!("prepare --force --committee {five}"));
-    let take_out = |file: &str, key: &str| {
-        let text = fs::read_to_string(dev.path().join(file)).unwrap();
-        fs::write(dev.path().join(file), text.replace(key, "#")).unwrap();
-        text
-    };
-    for (key, said) in [("url =", "objects.url is not set"), ("key_window_hours =", "has 720")] {
-        let whole = take_out("operator/topology.toml", key);
-        refuse(&mut prepare(), said);
-        fs::write(dev.path().join("operator/topology.toml"), whole).unwrap();
-    }
-
-    succeed(&mut prepare());
-    let _nodes = [0, 1, 2, 3, 4].map(|seat| {
-        take_out(&format!("nodes/shard-1-{seat}/node.toml"), "key_window_hours =");
-        run_node(dev.path(), &format!("shard-1-{seat}"))
-    });
-    refuse(&mut operate(dev.path(), "admit"), "block.key_window_hours is 168");
-    eventually("the status has an alarm", || {
-        let status = dev.command_line("status").output().unwrap().stdout;
-        String::from_utf8(status).unwrap().contains("ALARM at shard 1: block.key").then_some(())
-    });
-}
-
-#[test]
-fn a_machine_without_its_colleagues_store_is_not_made_and_does_not_pass_for_a_replacement() {
-    let dev = Dev::start(&["--shards", "1"]);
-    let (node, file) = (dev.node("shard-0-4"), dev.path().join("nodes/shard-0-4/node.toml"));
-    node.kill();
-    fs::write(&file, fs::read_to_string(&file).unwrap().replace("url =", "#")).unwrap();
-    let says_so = |command: &mut Command| {
-        let output = command.output().unwrap();
-        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        said.contains("objects.url is not set").then_some(output.status.success())
-    };
-    let replace = || says_so(&mut operate(dev.path(), "replace --node shard-0-4 --fence"));
-    assert!(!eventually("it is refused for its settings", replace));
-
-    let _restarted = node.restart();
-    eventually("the status has an alarm", || says_so(&mut dev.command_line("status")));
-    let wait = ["wait", "shard-0-4", "--generation", "0", "--timeout", "1"];
-    assert!(!eventually("the wait fails", || says_so(&mut dev.kedge(&wait))));
-}
-
 /// The static binary is in that state wherever there is no `/dev`.
 #[test]
 #[cfg(all(target_os = "linux", target_env = "gnu"))]

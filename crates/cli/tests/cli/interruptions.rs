@@ -77,7 +77,10 @@ impl Machine {
     }
 
     fn init(&self, flags: &str) {
-        succeed(self.kedge(&format!("init {flags}")).arg(self.outside("topology.toml")));
+        succeed(
+            self.kedge(&format!("init --allow-no-store {flags}"))
+                .arg(self.outside("topology.toml")),
+        );
     }
 
     /// What a loss of power could take away now.

@@ -6,7 +6,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::{
-    common::{BALANCE, Dev, eventually, glance, money, succeed},
+    common::{BALANCE, Dev, eventually, glance, money, refuse, succeed},
     tellers::Teller,
 };
 
@@ -65,10 +65,12 @@ fn a_longer_window_takes_its_keys_back_from_the_object_store() {
 }
 
 #[test]
-fn a_window_that_reaches_pruned_keys_raises_an_alarm() {
+fn a_window_that_reaches_pruned_keys_is_not_signed_and_as_a_setting_raises_an_alarm() {
     let mut dev = start(&["disk.retention_blocks=4"]);
     pay_keys(&dev, 1);
     lose_keys(&mut dev);
+
+    refuse(&mut dev.command_line("policy --key-window-hours 24"), "would stop payments by key");
 
     let mut node = dev.node("shard-0-0");
     node.kill();

@@ -40,6 +40,7 @@ mod partial_backups;
 mod partial_moves;
 mod payout_batches;
 mod payouts;
+mod policy;
 mod provision;
 mod proxy;
 mod pruned_payouts;

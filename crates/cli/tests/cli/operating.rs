@@ -85,7 +85,10 @@ fn of_several_commands_that_make_one_ledger_only_one_succeeds() {
     let topology = format!("main = {committee}\nshards = [{committee}]\n");
     fs::write(folder.path().join("topology.toml"), topology).unwrap();
     for round in 0..100 {
-        let endings = at_once(folder.path(), &vec![format!("init topology.toml --dir {round}"); 8]);
+        let endings = at_once(
+            folder.path(),
+            &vec![format!("init topology.toml --allow-no-store --dir {round}"); 8],
+        );
         let made = endings.iter().filter(|it| it.code == 0).count();
         let kept = Cluster::load(&folder.path().join(format!("{round}/cluster.toml")));
         let is_sound = kept.is_ok_and(|it| it.token.check(&it.genesis).is_ok());

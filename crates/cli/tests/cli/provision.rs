@@ -43,7 +43,7 @@ impl Folder {
 
     fn initialised() -> Self {
         let folder = Self::with(TOPOLOGY);
-        succeed(&mut folder.kedge("init topology.toml"));
+        succeed(&mut folder.kedge("init topology.toml --allow-no-store"));
         folder
     }
 
@@ -118,7 +118,7 @@ fn nodes_on_one_machine_get_ports_of_their_own() {
 #[test]
 fn seed_makes_the_accounts_that_genesis_promised() {
     let folder = Folder::with(TOPOLOGY);
-    succeed(&mut folder.kedge("init topology.toml --no-accounts-files"));
+    succeed(&mut folder.kedge("init topology.toml --allow-no-store --no-accounts-files"));
     refuse(&mut folder.node("shard-1-3"), "accounts.bin");
     succeed(&mut folder.kedge("seed --shard 1"));
 
@@ -151,7 +151,7 @@ fn a_bad_topology_leaves_nothing_behind() {
         ("balance = 10", "balance = 9000000000000000000", "64 bits"),
     ] {
         let folder = Folder::with(&TOPOLOGY.replace(good, bad));
-        folder.refuse(&mut folder.kedge("init topology.toml --dir ."), reason);
+        folder.refuse(&mut folder.kedge("init topology.toml --allow-no-store --dir ."), reason);
     }
 }
 
@@ -161,7 +161,7 @@ fn init_states_the_supply_and_warns_if_nobody_chose_it() {
         [("treasury = 7", "90,007", false), ("", "1,000,000,090,000", true)]
     {
         let folder = Folder::with(&TOPOLOGY.replace("treasury = 7", line));
-        let said = folder.kedge("init topology.toml").output().unwrap().stderr;
+        let said = folder.kedge("init topology.toml --allow-no-store").output().unwrap().stderr;
         let said = String::from_utf8(said).unwrap();
         assert!(said.contains(&format!("Its supply is {supply} minor units")), "{said}");
         assert_eq!(said.contains("WARNING: topology.toml sets no `treasury`"), is_warned);
@@ -174,20 +174,21 @@ fn a_url_is_never_taken_for_a_local_path() {
     for line in [
         "backup s3://bucket/monday --cluster ledger/cluster.toml",
         "restore gs://bucket/monday topology.toml --genesis ledger/operator/genesis.bin",
-        "init topology.toml --dir s3://bucket/ledger",
+        "init topology.toml --allow-no-store --dir s3://bucket/ledger",
         "node --config ledger/nodes/main-0 --data nfs://filer/main-0",
         "status --cluster https://example.com/cluster.toml",
         "key new file:///owner.key",
     ] {
         folder.refuse(&mut folder.kedge(line), "that is a URL");
     }
-    succeed(&mut folder.kedge("init topology.toml --dir ./s3://meant"));
+    succeed(&mut folder.kedge("init topology.toml --allow-no-store --dir ./s3://meant"));
 }
 
 #[test]
 fn init_never_overwrites_a_ledger() {
     let folder = Folder::initialised();
-    folder.refuse(&mut folder.kedge("init topology.toml"), "holds a ledger already");
+    folder
+        .refuse(&mut folder.kedge("init topology.toml --allow-no-store"), "holds a ledger already");
 }
 
 #[test]
@@ -228,7 +229,7 @@ fn a_stand_in_needs_silence_from_the_old_machine_and_the_operators_word() {
     let old = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = old.local_addr().unwrap();
     let folder = Folder::with(&TOPOLOGY.replace("127.0.0.2", &address.to_string()));
-    succeed(&mut folder.kedge("init topology.toml"));
+    succeed(&mut folder.kedge("init topology.toml --allow-no-store"));
     let replace = &format!("{STAND_IN} --node shard-1-0 --address new-machine");
     folder.refuse(folder.kedge(replace).arg("--old-machine-is-off"), "still answers");
 
@@ -281,7 +282,7 @@ fn a_certificate_that_has_lost_a_line_is_not_taken_for_none() {
 #[test]
 fn replacing_and_relocating_keep_what_the_operator_wrote_in_a_nodes_settings() {
     let folder = Folder::with(&format!("{TOPOLOGY}settings.proof.cpu_ms = 5"));
-    succeed(&mut folder.kedge("init topology.toml"));
+    succeed(&mut folder.kedge("init topology.toml --allow-no-store"));
     let path = folder.path("ledger/nodes/shard-1-1/node.toml");
     let read = || fs::read_to_string(&path).unwrap();
     let mine = read()
@@ -304,7 +305,7 @@ fn replacing_and_relocating_keep_what_the_operator_wrote_in_a_nodes_settings() {
 #[test]
 fn a_setting_that_the_operator_took_out_is_not_put_back() {
     let folder = Folder::with(&format!("{TOPOLOGY}settings.disk.retention_blocks = 20"));
-    succeed(&mut folder.kedge("init topology.toml"));
+    succeed(&mut folder.kedge("init topology.toml --allow-no-store"));
     let path = folder.path("ledger/nodes/shard-1-1/node.toml");
     let read = || fs::read_to_string(&path).unwrap();
     let first = read();
@@ -331,7 +332,7 @@ fn a_setting_that_the_operator_took_out_is_not_put_back() {
 #[test]
 fn the_operator_is_shown_the_settings_of_a_file_that_had_to_be_made_afresh() {
     let folder = Folder::with(&format!("{TOPOLOGY}settings.disk.retention_blocks = 20"));
-    succeed(&mut folder.kedge("init topology.toml"));
+    succeed(&mut folder.kedge("init topology.toml --allow-no-store"));
     fs::remove_dir_all(folder.path("ledger/nodes")).unwrap();
     let relocate = "relocate --node shard-1-1 --files-only --address 127.0.0.9";
     let output = folder.kedge(relocate).output().unwrap();
@@ -343,7 +344,7 @@ fn the_operator_is_shown_the_settings_of_a_file_that_had_to_be_made_afresh() {
 fn a_file_that_had_to_be_made_afresh_has_the_topologys_settings_but_no_retention() {
     let settings = "settings.disk.retention_blocks = 20\nsettings.disk.scrub_seconds = 77";
     let folder = Folder::with(&format!("{TOPOLOGY}{settings}"));
-    succeed(&mut folder.kedge("init topology.toml"));
+    succeed(&mut folder.kedge("init topology.toml --allow-no-store"));
     let path = folder.path("ledger/nodes/shard-1-1/node.toml");
     let read = || fs::read_to_string(&path).unwrap();
     let expected = read().replace("retention_blocks = 20\n", "");
@@ -363,7 +364,7 @@ fn a_file_that_had_to_be_made_afresh_has_the_topologys_settings_but_no_retention
 #[test]
 fn the_systemd_unit_starts_a_node_of_the_example_topology() {
     let folder = Folder::with(include_str!("../../../../deploy/topology.toml"));
-    succeed(&mut folder.kedge("init topology.toml"));
+    succeed(&mut folder.kedge("init topology.toml --allow-no-store"));
     let unit = include_str!("../../../../deploy/kedge@.service");
     let line = unit.lines().find_map(|it| it.strip_prefix("ExecStart=/usr/local/bin/kedge "));
     let line =
@@ -406,7 +407,7 @@ shards = [["s0@a", "s1@a", "s2@b", "s3@b", "s4@c"], ["t0@a", "t1@a", "t2@b", "t3
 fn zoned_on_loopback() -> Folder {
     let on_loopback = ZONED.replace(r#""m"#, r#""127.1.1.1"#).replace(r#""s"#, r#""127.1.2.1"#);
     let folder = Folder::with(&on_loopback.replace(r#""t"#, r#""127.1.3.1"#));
-    succeed(&mut folder.kedge("init topology.toml"));
+    succeed(&mut folder.kedge("init topology.toml --allow-no-store"));
     folder
 }
 
@@ -431,8 +432,8 @@ fn three_seats_in_one_zone_or_on_one_host_are_refused_unless_forced() {
         (r#""s0@a", "s1@a", "s2@b""#, r#""[::1]@a", "[::01]@a", "[0::1]@b""#, "seats on host ::1"),
     ] {
         let folder = Folder::with(&ZONED.replace(from, to));
-        folder.refuse(&mut folder.kedge("init topology.toml"), reason);
-        succeed(&mut folder.kedge("init topology.toml --force"));
+        folder.refuse(&mut folder.kedge("init topology.toml --allow-no-store"), reason);
+        succeed(&mut folder.kedge("init topology.toml --allow-no-store --force"));
     }
 
     let folder = zoned_on_loopback();
@@ -448,12 +449,15 @@ fn leaders_are_kept_together_in_a_zone_of_two_seats_or_in_the_preferred_one() {
     let c = ["main-4", "shard-0-4", "shard-1-3", "shard-1-4"];
     for (line, first, second) in [("", &a[..], &b[..]), ("preferred_zone = 'c'", &c, &a)] {
         let folder = Folder::with(&format!("{ZONED}{line}"));
-        succeed(&mut folder.kedge("init topology.toml"));
+        succeed(&mut folder.kedge("init topology.toml --allow-no-store"));
         assert_eq!([2, 1].map(|it| with_priority(&folder, it)), [first, second]);
     }
     assert_eq!(with_priority(&Folder::initialised(), 2), [""; 0]);
     let folder = Folder::with(&format!("{ZONED}preferred_zone = 'd'"));
-    folder.refuse(&mut folder.kedge("init topology.toml"), "no member is in the preferred zone");
+    folder.refuse(
+        &mut folder.kedge("init topology.toml --allow-no-store"),
+        "no member is in the preferred zone",
+    );
 }
 
 #[test]
@@ -476,7 +480,7 @@ fn the_last_machine_of_the_preferred_zone_can_go_to_another_and_come_back() {
         let (main, shard) = (seats("127.1.1.1"), seats("127.1.2.1"));
         let folder =
             Folder::with(&format!("main = {main}\nshards = [{shard}]\npreferred_zone = 'a'"));
-        succeed(&mut folder.kedge("init topology.toml"));
+        succeed(&mut folder.kedge("init topology.toml --allow-no-store"));
         let is_warned = |node, address| {
             let line = format!("{command} --files-only --node {node} --address {address}");
             let output = folder.kedge(&line).output().unwrap();

@@ -78,7 +78,7 @@ impl Fleet {
         fs::create_dir(folder.join("logs"))?;
 
         let kedge = kedge.canonicalize()?;
-        let mut init = vec!["init", "topology.toml", "--dir", "."];
+        let mut init = vec!["init", "topology.toml", "--allow-no-store", "--dir", "."];
         // Once zones are named, `init` objects to a committee that is all on one host.
         init.extend(shape.zoned.then_some("--force"));
         operate(&kedge, folder, &init)?;

@@ -76,11 +76,11 @@ impl Load {
     }
 }
 
-pub(super) fn named(dev: &Dev, prefix: &str) -> Vec<Node> {
+pub(crate) fn named(dev: &Dev, prefix: &str) -> Vec<Node> {
     dev.nodes().into_iter().filter(|it| it.name.starts_with(prefix)).collect()
 }
 
-pub(super) fn rebuild(dev: &Dev) -> Command {
+pub(crate) fn rebuild(dev: &Dev) -> Command {
     let mut command =
         kedge("last-resort rebuild --accept-data-loss --shard 0 --dir . --data data".split(' '));
     command.current_dir(dev.path());
@@ -88,7 +88,7 @@ pub(super) fn rebuild(dev: &Dev) -> Command {
 }
 
 /// Takes the machines of shard 0 away, with their keys and disks. Gives what would start them.
-pub(super) fn take_away(dev: &Dev) -> Vec<Command> {
+pub(crate) fn take_away(dev: &Dev) -> Vec<Command> {
     let aside = dev.path().join("old");
     fs::create_dir(&aside).unwrap();
     let take = |node: Node| {
@@ -285,55 +285,4 @@ fn a_member_without_its_mark_learns_from_the_store_that_it_has_run() {
     eventually("all five refuse a bootstrap", || {
         (super::status(&dev).matches("takes no bootstrap").count() == 5).then_some(())
     });
-}
-
-#[test]
-fn an_only_shard_is_rebuilt_with_its_own_key_window_and_no_shorter_one() {
-    let dev = Dev::start(&["--shards", "1"]);
-    let members = named(&dev, "shard-0");
-    let set_window = |hours: u32| {
-        for member in &members {
-            let file = dev.path().join("nodes").join(&member.name).join("node.toml");
-            let mut settings: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
-            let block = settings.entry("block").or_insert(toml::Table::new().into());
-            block.as_table_mut().unwrap().insert("key_window_hours".into(), hours.into());
-            fs::write(file, settings.to_string()).unwrap();
-        }
-    };
-    set_window(24);
-    members.iter().for_each(Node::kill);
-    let folder = dev.path().join(format!("objects/{}/shard-0/members", dev.cluster().genesis.id()));
-    let words = || [0, 1, 2, 3, 4].map(|seat| fs::read(folder.join(seat.to_string())).ok());
-    let old = words();
-    let restarted = Vec::from_iter(members.iter().map(Node::restart));
-    eventually("every member has been to the store", || {
-        words().iter().zip(&old).all(|(now, old)| now != old).then_some(())
-    });
-    dev.ask("pay 8 6 1");
-    await_stored(&dev, kedge_ledger::testing::transfer(8, 0, 6, 1).id());
-    drop(restarted);
-    take_away(&dev);
-
-    set_window(23);
-    refuse(&mut rebuild(&dev), "the lost members had 24");
-    set_window(24);
-    succeed(rebuild(&dev).args(["--timeout", "100"]));
-}
-
-/// An earlier release left no window in the store.
-#[test]
-fn an_only_shard_that_left_no_key_window_is_held_to_the_main_shards() {
-    let dev = Dev::start(&["--shards", "1", "--set", "block.key_window_hours=720"]);
-    dev.ask("pay 8 6 1 --wait final");
-    for member in named(&dev, "shard-0") {
-        member.kill();
-        let file = dev.path().join("nodes").join(&member.name).join("node.toml");
-        let settings = fs::read_to_string(&file).unwrap();
-        fs::write(file, settings.replace("key_window_hours = 720", "key_window_hours = 168"))
-            .unwrap();
-    }
-    take_away(&dev);
-    let words = format!("objects/{}/shard-0/members", dev.cluster().genesis.id());
-    fs::remove_dir_all(dev.path().join(words)).unwrap();
-    refuse(&mut rebuild(&dev), "the rest of the ledger has 720");
 }
