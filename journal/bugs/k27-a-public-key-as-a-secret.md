@@ -1,6 +1,6 @@
 # K27 and K28. A public key was taken for a secret one, or the reverse
 
-**Fixed** by [decision 483](../decisions/483-marked-keys.md), which marks each kind of key. The rest of this page is about bare digits, which only old key files still have.
+**Fixed** by [decision 483](../decisions/483-marked-keys.md), which marks public keys. The rest of this page is about those that were saved as bare digits.
 
 ## How it showed
 

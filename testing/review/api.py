@@ -114,7 +114,7 @@ class Api:
         return self.cluster_file.parent / self.cluster[name]
 
     def operator_key(self):
-        secret = bytes.fromhex(self.file("operator_key").read_text().removeprefix("secret:"))
+        secret = bytes.fromhex(self.file("operator_key").read_text())
         return Ed25519PrivateKey.from_private_bytes(secret)
 
     def any_node(self):

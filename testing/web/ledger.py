@@ -37,7 +37,7 @@ class Ledger:
         cluster = tomllib.loads((folder / "cluster.toml").read_text())
         self.token, self.addresses = cluster["token"], cluster["nodes"]
         self.authority = folder / cluster["authority"]
-        seed = bytes.fromhex((folder / cluster["operator_key"]).read_text().removeprefix("secret:"))
+        seed = bytes.fromhex((folder / cluster["operator_key"]).read_text())
         self.operator = Ed25519PrivateKey.from_private_bytes(seed)
         self.nodes = {it["name"]: it for it in json.loads((folder / "nodes.json").read_text())}
         description = self.get("/v1/ledger").json()
@@ -109,7 +109,7 @@ class Ledger:
         account = Account(self, next(self.unused) * self.shards + shard)
         owner = account.key.public_key().public_bytes_raw()
         body = self.sign(self.operator, b"openings", [struct.pack("<Q", account.number) + owner])
-        body["openings"] = [{"account": account.number, "owner": owner.hex()}]
+        body["openings"] = [{"account": account.number, "owner": account.owner}]
         assert self.settle("/v1/accounts", body)["results"] == ["open"]
         if funds:
             self.kedge("pay", 0, account.number, funds, "--timeout", PATIENCE)

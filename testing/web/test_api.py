@@ -32,7 +32,7 @@ def test_a_payment_between_shards_is_made_once_at_whichever_node_it_is_repeated(
     again = payer.pay(0, payee.number, 250, reference=reference, node="shard-1-3")
     asked = ledger.get(f"/v1/payments/{payer.number}/0").json()
     assert again["record"]["place"] == asked["record"]["place"] == first["record"]["place"]
-    other = payer.pay(0, payee.number, 251)
+    other = payer.pay(0, payee.number, 251, signer=payer.owner)
     assert other["state"] == "conflict"
     assert [it["replayed"] for it in (first, again, asked, other)] == [False, True, False, False]
     assert (payer.balance(), payee.balance()) == ("750", "250")
@@ -278,5 +278,5 @@ def test_a_statement_goes_newest_first_between_times_and_as_csv(ledger):
     assert [int(row.split(",")[-1]) for row in rows] == list(range(2000, 899, -1))
     request = {"accounts": [payer.number], "before": "2020-01-01"}
     then = ledger.call("POST", "/v1/balances", json=request).json()
-    # Heights 1 to 3 give a new ledger its level and currencies, and anchor no block.
-    assert (then["anchored_height"], then["standings"][0]["exists"]) == (3, False)
+    # Heights 1 and 2 give a new ledger its currencies, and anchor no block.
+    assert (then["anchored_height"], then["standings"][0]["exists"]) == (2, False)

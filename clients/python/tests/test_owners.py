@@ -14,7 +14,7 @@ def test_a_secret_key_is_refused_as_an_owner(bank, tmp_path):
     secrets = [OUTSIDE_THE_GROUP]
     for number in range(200):
         kedge.Key.generate().save(path := tmp_path / f"{number}.key")
-        secrets.append(bytes.fromhex(path.read_text().removeprefix("secret:")))
+        secrets.append(bytes.fromhex(path.read_text()))
     for secret in secrets:
         with pytest.raises(kedge.Refused, match="weak_key"):
             opening = kedge.Opening(account=777_777, owner=kedge.PublicKey(secret))
@@ -61,7 +61,7 @@ def test_a_saved_public_key_is_given_no_accounts_wherever_its_secret_is(tmp_path
     assert kedge.Key.load(path).public == kedge.Key(bytes.fromhex(digits)).public
     kedge.Key.load(path).save(tmp_path / "copy.key")
     assert kedge.Key.load(tmp_path / "copy.key").public == kedge.Key.load(path).public
-    assert (tmp_path / "copy.key").read_text().strip() == f"secret:{digits}"
+    assert (tmp_path / "copy.key").read_text().strip() == digits
 
     # A point of the curve, but not of the order that every public key has.
     path.write_text("03" + "00" * 31)

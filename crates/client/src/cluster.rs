@@ -208,7 +208,7 @@ pub fn new_seed() -> [u8; 32] {
 /// What comes before the digits in a key's file, to say that they are no public key.
 pub const SECRET_MARK: &str = "secret:";
 
-/// Reads a key's seed, or the seed of the trial accounts. The file may lack [`SECRET_MARK`].
+/// Reads a key's seed, or the seed of the trial accounts.
 pub fn read_seed(path: &Path) -> Result<[u8; 32], FileError> {
     with_file(path, |path| {
         let text = kedge_text::read_to_string(path)?;
@@ -216,7 +216,7 @@ pub fn read_seed(path: &Path) -> Result<[u8; 32], FileError> {
             return Err(io::Error::other("it holds a public key; give the secret key's file"));
         }
         hex::FromHex::from_hex(text.trim().trim_start_matches(SECRET_MARK).trim_start())
-            .map_err(|_| io::Error::other("it should hold `secret:` and 64 hexadecimal digits"))
+            .map_err(|_| io::Error::other("it should hold 64 hexadecimal digits"))
     })
 }
 
@@ -226,7 +226,7 @@ pub fn write_seed(path: &Path, seed: &[u8; 32]) -> Result<(), FileError> {
     if read_seed(path).is_ok_and(|found| found == *seed) {
         return Ok(());
     }
-    Ok(create_file(path, format!("{SECRET_MARK}{}\n", hex::encode(seed)), SECRET)?)
+    Ok(create_file(path, hex::encode(seed) + "\n", SECRET)?)
 }
 
 fn with_file<T>(path: &Path, work: impl FnOnce(&Path) -> io::Result<T>) -> Result<T, FileError> {

@@ -74,7 +74,7 @@ class Tellers:
             self.start(name)
 
     def open_for_trial_accounts(self) -> None:
-        seed = bytes.fromhex((self.ledger.folder / "operator/accounts.seed").read_text().removeprefix("secret:"))
+        seed = bytes.fromhex((self.ledger.folder / "operator/accounts.seed").read_text())
         self.open(digest(b"kedge/derived-key", seed + (1).to_bytes(8, "little")))
 
     def files(self) -> list[Path]:

@@ -129,7 +129,7 @@ def a_member_lies_about_events(trial: Trial) -> None:
 def claim_refund(trial: Trial, rpc: Rpc, leg: str, position: int, paid: Json) -> None:
     """The owner of an account of shard 0 makes a payment, with a refund's second key."""
     secret = trial.tellers.folder.with_name("custodian.key").read_text()
-    owner = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(secret.removeprefix("secret:")))
+    owner = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(secret))
     payer, payee, amount = (int(paid[it]) for it in ("from", "to", "amount"))
     leg_payer, leg_nonce = map(int, leg.split("-"))
     key, lane = str(amount), 9000

@@ -72,7 +72,7 @@ class Key:
     def save(self, path: str | Path) -> None:
         """Writes a new file that only its owner can read. It never replaces one."""
         with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
-            print(SECRET_MARK + self._key.private_bytes_raw().hex(), file=file, flush=True)
+            print(self._key.private_bytes_raw().hex(), file=file, flush=True)
             os.fsync(file.fileno())
         if os.name == "posix":
             # Until its folder is synced, a power cut can take the file's name.

@@ -75,8 +75,6 @@ fn a_saved_public_key_is_not_taken_for_a_secret() {
 
     let secret = fs::read_to_string(folder.path().join("new.key")).unwrap();
     assert_eq!(succeed(&mut show("mounted", &secret, PUBLIC)), public);
-    let digits = secret.strip_prefix("secret:").unwrap();
-    assert_eq!(succeed(&mut show("mounted", digits, PUBLIC)), public);
     fs::remove_file(folder.path().join("new.key")).unwrap();
     refuse(&mut show("saved.key", &public, SECRET), "it holds a public key");
 

@@ -43,6 +43,21 @@ impl TryFrom<String> for Time {
 #[schema(value_type = String, pattern = "^([0-9a-fA-F]{2})*$")]
 pub(super) struct Hex(pub(super) Bytes);
 
+/// A public key in hexadecimal, with or without the `public:` that `kedge key show` prints.
+#[derive(Deserialize, ToSchema)]
+#[serde(try_from = "String")]
+#[schema(value_type = String, pattern = "^(public:)?([0-9a-fA-F]{2})*$")]
+pub(super) struct Key(pub(super) Bytes);
+
+impl TryFrom<String> for Key {
+    type Error = hex::FromHexError;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        let digits = text.strip_prefix(kedge_ledger::PublicKey::MARK).unwrap_or(&text);
+        hex::decode(digits).map(|bytes| Self(bytes.into()))
+    }
+}
+
 /// Digits alone: Rust's own parser would allow a sign.
 fn decimal<T: FromStr>(text: &str) -> Option<T> {
     text.parse().ok().filter(|_| text.len() <= 20 && !text.starts_with('+'))
@@ -117,7 +132,7 @@ pub(super) struct PayRequest {
     #[schema(min_items = 1, max_items = 4096)]
     orders: Vec<Order>,
     /// The owner's Ed25519 key: 32 bytes.
-    signer: Hex,
+    signer: Key,
     /// 64 bytes.
     signature: Hex,
     #[serde(default)]
@@ -221,7 +236,7 @@ impl From<Order> for Kind {
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct CancelRequest {
-    pub(super) signer: Hex,
+    pub(super) signer: Key,
     pub(super) signature: Hex,
 }
 
@@ -231,7 +246,7 @@ pub(super) struct CancelRequest {
 pub(super) struct OpenRequest {
     #[schema(min_items = 1, max_items = 4096)]
     openings: Vec<Opening>,
-    signer: Hex,
+    signer: Key,
     signature: Hex,
 }
 
@@ -242,7 +257,7 @@ struct Opening {
     /// Below 2^40.
     account: u64,
     /// The Ed25519 key whose signature will spend from it.
-    owner: Hex,
+    owner: Key,
 }
 
 impl From<OpenRequest> for proto::SignedOpenings {
