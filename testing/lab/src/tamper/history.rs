@@ -2,9 +2,9 @@
 
 use kedge_ledger::{
     AccountId, Accounts, Amount, BUCKETS, Batch, Busy, CallKind, Charter, Checked, Currency,
-    Digest, Epoch, Format, Genesis, Hash, Input, Key, KeyedRequest, Leg, Limits, Nonce, Order,
-    OrderId, Piece, Record, Reference, Remarks, Requests, ScopedKey, Screened, Sealed, SecretKey,
-    Seen, Shipment, State, Step, Timestamp, Transfer, check_pieces,
+    Digest, Epoch, Format, Founding, Genesis, Hash, Input, Key, KeyedRequest, Leg, Limits, Nonce,
+    Order, OrderId, Piece, Policy, Record, Reference, Remarks, Requests, ScopedKey, Screened,
+    Sealed, SecretKey, Seen, Shipment, State, Step, Timestamp, Transfer, check_pieces,
     testing::{Fixture, Setup, account},
 };
 use kedge_proof::{MAX_SEGMENTS, Proof, Segment, Span};
@@ -284,7 +284,7 @@ fn setup(random: &mut Random) -> Setup {
     // Large enough to matter, and small enough that a forger's sums do not overflow.
     let richest = 1 << random.random_range(8..=52);
     Setup {
-        founding: None,
+        founding: Some(Founding::new(Policy::default())),
         seed: random.random(),
         shards,
         limits: Limits {
