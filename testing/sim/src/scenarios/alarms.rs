@@ -88,6 +88,7 @@ fn a_leader_that_reaches_too_few_members_with_room_says_so() -> Check {
 fn a_shard_that_has_no_room_for_a_bucket_on_its_way_names_the_bucket() -> Check {
     let mut run = Run::started(Plan::quiet(2))?;
     let (source, destination) = (committee(0).members(), committee(1).members());
+    run.outlast_first_words()?;
     run.world.network.cut(&source, &destination, run.world.now + seconds(5));
     run.begin_move(1);
     run.run_for(seconds(2))?;

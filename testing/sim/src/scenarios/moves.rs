@@ -25,6 +25,12 @@ impl Run {
         self.clients.move_buckets(&self.world, &[BUCKET], shard(to));
     }
 
+    /// For its first three seconds, a member moves no bucket to a shard that it has not heard. Whether it has
+    /// depends on which committee started first, so a story that silences the destination waits that out.
+    pub(super) fn outlast_first_words(&mut self) -> Check {
+        self.run_for(seconds(3))
+    }
+
     /// Where a shard takes the bucket to be.
     fn home_by(&mut self, number: u64) -> Check<Home> {
         let leader = self.leader(committee(number))?;
@@ -306,6 +312,7 @@ fn large_bucket(mode: Mode) -> Plan {
 #[test]
 fn a_large_bucket_stays_in_use_until_it_is_copied_and_then_only_changes_are_fetched() -> Check {
     let mut run = Run::started(large_bucket(Mode::Whole))?;
+    run.outlast_first_words()?;
     run.cut_power(&committee(1).members())?;
     run.begin_move(1);
     run.run_for(seconds(2))?;

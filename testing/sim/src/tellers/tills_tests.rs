@@ -127,7 +127,7 @@ fn a_lowered_limit_that_is_sent_again_leaves_another_requests_money_in_the_till(
         run.cut_short(limit(3, 18))?;
         for _ in 0..3 {
             assert_eq!(run.status_of(limit(2, 5))?, Status::Done);
-            assert_eq!(run.look_at_tills(&mut Watch::new())?, 18);
+            assert_eq!(run.look_at_tills(&mut Watch::new())?, 18 - 5);
         }
     }
     Ok(())

@@ -334,6 +334,7 @@ fn a_bucket_is_not_frozen_at_a_short_shard_whose_leader_alone_has_lost_most_of_i
     let mut run = Run::started(Plan::quiet(2)).unwrap();
     let (leader, followers) = run.leader_and_followers(committee(1)).unwrap();
     let (source, destination) = (committee(0).members(), committee(1).members());
+    run.outlast_first_words().unwrap();
     run.world.network.cut(&source, &destination, run.world.now + seconds(5));
     run.begin_move(1);
     run.run_for(seconds(2)).unwrap();
@@ -399,6 +400,7 @@ fn no_bucket_leaves_for_disks_that_filled_while_its_order_waited_for_a_block() -
 fn fill_during_the_move(free_bytes: u64) {
     let mut run = Run::started(Plan::quiet(2)).unwrap();
     let (source, destination) = (committee(0).members(), committee(1).members());
+    run.outlast_first_words().unwrap();
     run.world.network.cut(&source, &destination, run.world.now + seconds(5));
     run.begin_move(1);
     run.run_for(seconds(2)).unwrap();

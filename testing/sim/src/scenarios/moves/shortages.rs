@@ -270,6 +270,7 @@ fn bucket_bound_for_a_short_shard(
     let mut run = Run::started(Plan::quiet(2))?;
     let (leader, followers @ [roomy, short @ ..]) = run.leader_and_followers(committee(1))?;
     let (source, destination) = (committee(0).members(), committee(1).members());
+    run.outlast_first_words()?;
     run.world.network.cut(&source, &destination, run.world.now + seconds(5));
     run.world.network.separate(&[roomy], &Committee::Main.members(), Time::MAX);
     upset(&mut run, short)?;
@@ -356,6 +357,7 @@ fn arrives_though_the_willing_follower_is_cut_off(leader: usize, willing: usize)
     for node in members.into_iter().filter(|it| ![leader, willing].contains(it)) {
         run.call(node, Request::Drain(true))?;
     }
+    run.outlast_first_words()?;
     run.world.network.cut(&source, &members, run.world.now + seconds(5));
     let others = [source, Committee::Main.members()].concat();
     run.world.network.separate(&[willing], &others, Time::MAX);

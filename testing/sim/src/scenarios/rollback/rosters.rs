@@ -25,7 +25,7 @@ impl Run {
         Request::Amend(signed.into())
     }
 
-    /// Only a main member has evidence of edition 0.
+    /// Only a main member is sure to have evidence of main block 0.
     fn assert_rosters_show(&mut self, height: MainHeight) -> Check {
         for node in Vec::from_iter(self.world.roster.nodes()) {
             match self.call(node, Request::Roster)? {
@@ -42,7 +42,7 @@ impl Run {
         let is_signed = |notice: &Notice| matches!(notice, Notice::Cue(Cue::MainSignature, _));
         let signed = self.run_until(self.world.now + seconds(15), is_signed)?;
         assert!(signed.is_none(), "a second block is signed at that height");
-        self.assert_stopped(Committee::Main, "edition 1 of the roster is final")
+        self.assert_stopped(Committee::Main, "edition 3 of the roster is final")
     }
 }
 
@@ -127,7 +127,7 @@ fn an_amendment_is_confirmed_only_once_a_shard_has_it_in_its_log() -> Check {
     let answer = run.call(leader, amendment.clone())?;
     assert!(matches!(answer, Some(Err(Failure::Unknown))), "it says {answer:?}");
     let in_force = run.call(shards[0][4], Request::Roster)?;
-    assert!(matches!(in_force, Some(Ok(Reply::Roster(it))) if it.roster.edition().0 == 1));
+    assert!(matches!(in_force, Some(Ok(Reply::Roster(it))) if it.roster.edition().0 == 3));
 
     run.start_each(&shards[1])?;
     run.insist(leader, amendment).map(drop)
@@ -314,7 +314,7 @@ fn old_main_disks_sign_no_block_at_the_height_of_an_amendment_that_only_one_node
         run.world.network.separate(&informed, &others, Time::MAX);
         let (leader, amendment) = (run.leader(Committee::Main)?, run.amendment());
         run.call(leader, amendment)?;
-        assert_eq!(run.world.status(witness).expect("it is up").edition.0, 1);
+        assert_eq!(run.world.status(witness).expect("it is up").edition.0, 3);
 
         run.cut_power(&informed)?;
         run.put_back(&members, &old);
