@@ -277,6 +277,10 @@ impl Role for MainRole {
         self.replica.is_serving()
     }
 
+    fn is_leading(&self) -> bool {
+        self.member.is_leading()
+    }
+
     fn is_safe_to_stop(&self) -> bool {
         self.replica.committee().is_safe_to_stop()
     }

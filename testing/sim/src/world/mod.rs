@@ -272,7 +272,9 @@ impl World {
 
     /// The member that leads in the highest term, if any does.
     pub(super) fn leader(&self, committee: Committee) -> Option<NodeId> {
-        let statuses = committee.members().into_iter().filter_map(|node| self.status(node));
+        let running =
+            committee.members().into_iter().filter_map(|it| self.machines[&it].process.as_ref());
+        let statuses = running.filter(|it| it.host.is_leading()).map(|it| it.host.status());
         statuses.filter(|it| it.leading).max_by_key(|it| it.term).map(|it| it.node)
     }
 

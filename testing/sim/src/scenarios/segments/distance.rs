@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kedge_service::Request;
+use rayon::prelude::*;
 
 use super::{Check, Mode, Steady, millis, seconds};
 use crate::scenarios::traffic::{PROOF_PERCENT, committees};
@@ -60,10 +61,11 @@ fn a_distant_prover_that_is_a_little_slow_adds_nothing_to_a_credit() -> Check {
 /// The farthest seat is about as late as it takes to sit out, so with some seeds it takes turns.
 #[test]
 fn credits_between_distant_zones_are_no_slower_when_the_farthest_prover_takes_turns() {
-    for (seed, leaders) in (1..=20).flat_map(|seed| [(seed, [0; 3]), (seed, [2; 3])]) {
+    let cases = (1..=20u64).into_par_iter().flat_map(|seed| [(seed, [0; 3]), (seed, [2; 3])]);
+    cases.for_each(|(seed, leaders)| {
         let p99 = Steady::idle_with(Mode::Whole, |plan| plan.setup.seed = seed)
             .and_then(|steady| p99_of(steady, leaders, PROOF_PERCENT))
             .expect("the ledger goes on");
         assert!(p99 <= millis(1780), "the farthest prover held up credits: {p99:?}");
-    }
+    });
 }
