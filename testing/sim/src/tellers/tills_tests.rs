@@ -120,7 +120,8 @@ fn a_lowered_limit_that_is_sent_again_leaves_another_requests_money_in_the_till(
         let mut run = Run::quiet_market()?;
         run.status_of(limit(1, 20))?;
         if is_late {
-            run.cut_short(limit(2, 5))?;
+            // A lower limit needs no money, so it is set at once. The repayment is what is cut short.
+            assert!(matches!(run.chore(limit(2, 5), millis(200))?, Answer::Unfinished(_)));
             run.run_for(Duration::from_secs(35))?;
         }
         run.status_of(limit(2, 5))?;

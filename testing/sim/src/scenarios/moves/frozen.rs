@@ -164,7 +164,8 @@ fn a_bucket_that_needs_a_warrant_arrives_though_both_leaders_die_on_the_way() ->
 /// Either bucket fits the destination, and both do not. Their links carry a parcel or two every 15 s.
 #[test]
 fn two_buckets_that_fit_only_apart_arrive_though_each_takes_minutes_to_fetch() -> Check {
-    const ACCOUNTS: u64 = 12 * 4096;
+    // One parcel gets through between two cuts, and after a cut parcels have 256 accounts.
+    const ACCOUNTS: u64 = 12 * 256;
     let (mut plan, firsts) = (Plan::quiet(3), [0, 2]);
     for first in firsts {
         plan.setup.balances.extend((1..ACCOUNTS).map(|it| (account(it * 4096 + first), Amount(1))));
