@@ -138,7 +138,7 @@ impl Seating {
         }
     }
 
-    fn count_active(self) -> usize {
+    pub(crate) fn count_active(self) -> usize {
         self.duties.iter().filter(|duty| **duty == Duty::Active).count()
     }
 }

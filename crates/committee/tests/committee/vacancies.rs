@@ -123,6 +123,16 @@ fn a_leader_that_does_not_hand_over_is_deposed_and_its_seat_vacated() {
 }
 
 #[test]
+fn a_leader_that_is_one_of_the_last_three_is_not_deposed() {
+    let (mut cluster, three) = (Cluster::led_by_0(0), &[0, 1, 2]);
+    cluster.wait(three, ms(Timing::default().excuse_silent_ms + 3000), among(three));
+    (0..5).for_each(|_| insist(&mut cluster, three, Seat::ALL[0], FIRST));
+    let entry = cluster.propose(0).expect("it still leads");
+    cluster.deliver(among(three));
+    assert!(cluster.is_committed(entry));
+}
+
+#[test]
 fn one_seat_is_vacated_at_a_time() {
     let mut cluster = Cluster::led_by_0(0);
     cluster.machines[0].is_batching = true;
