@@ -61,7 +61,9 @@ def test_the_level_does_not_rise_while_the_store_lacks_a_final_block(thaw: Thaw)
         assert ledger.ask("upgrade")["level_before"] == 4
 
 
-def test_a_ledger_switches_while_two_members_of_each_committee_are_dead(thaw: Thaw) -> None:
+def test_a_ledger_switches_while_two_members_of_each_committee_are_dead_and_replaces_them(
+    thaw: Thaw,
+) -> None:
     ledger = thaw("1858dafc/used")
     with machines_of(ledger) as machines:
         machines.start(*machines.nodes)
@@ -69,6 +71,13 @@ def test_a_ledger_switches_while_two_members_of_each_committee_are_dead(thaw: Th
         dead = [it for it in machines.nodes if it[-1] in "01"]
         machines.kill(*dead)
         assert "--without main-0" in ledger.refusal("upgrade")
+        ledger.ask("pay 1 2 5")
+        assert "kedge upgrade --without" in ledger.refusal("replace --node shard-0-0")
         switch = ledger.ask("upgrade " + " ".join(f"--without {it}" for it in dead))
         assert switch["level_before"] < switch["level"]
         ledger.ask("pay 1 2 5")
+
+        ledger.kedge("replace --node shard-0-0")
+        shutil.rmtree(machines.home / "data/shard-0-0")
+        machines.start("shard-0-0")
+        ledger.kedge("wait shard-0-0 --generation 1")

@@ -98,7 +98,7 @@ def restore(faults, backup, height):
     """A backup that was taken under load becomes a ledger of one shard, whose money is spent."""
     old, new = faults.ledger, NetworkedLedger(faults.ledger.kedge, backup.with_name("restored"))
     try:
-        new.open(1, make=["restore", "--genesis", old.genesis, backup])
+        new.open(1, make=["restore", "--rehearsal", "--genesis", old.genesis, backup])
         rows = [map(int, it.split(",")) for it in new.insist("export").split()[1:]]
         faults.record.write("restored", height=height, reply=[list(it) for it in rows])
         api = Api(new.cluster_file, Record(new.folder / "calls.jsonl"))

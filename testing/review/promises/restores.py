@@ -156,7 +156,7 @@ class Restores(Apart):
             records = [it for shard in SHARDS for it in self.save_feed(shard)]
         new = NetworkedLedger(old.kedge, self.folder / "restored")
         try:
-            new.open(2, make=["restore", "--genesis", old.genesis, backup])
+            new.open(2, make=["restore", "--rehearsal", "--genesis", old.genesis, backup])
             api = Api(new.cluster_file, Record(new.folder / "calls.jsonl"))
             restored = accounts(new, "--at", 0)
             for it in records:
