@@ -20,7 +20,10 @@ def call(ledger: Ledger, line: str, body: Json = None, key: str = "", token: str
         response = requests.request(method, url, headers=headers, json=body, timeout=TIMEOUT_S)
         return response.status_code < 429 and response.json()
 
-    return eventually(f"the teller answers {line}", attempt)
+    answer = eventually(f"the teller answers {line}", attempt)
+    # Releases gave these outcomes of a write as they are, and later builds wrap them in a problem.
+    is_wrapped = answer.get("reason") in ("key_cancelled", "partly_returned")
+    return answer.get("transfer", answer) if is_wrapped else answer
 
 
 def pages(ledger: Ledger, path: str, field: str, cursor: str = "") -> list[Json]:

@@ -14,7 +14,7 @@ Thaw = Callable[[str], Thawed]
 
 
 @pytest.mark.parametrize("name", BELOW_LEVEL_4)
-def test_a_migrated_ledger_finishes_its_work_and_pays_after_the_switch(
+def test_a_migrated_ledger_finishes_its_work_and_pays_only_after_the_switch(
     thaw: Thaw, name: str
 ) -> None:
     ledger = thaw(name)
@@ -27,6 +27,7 @@ def test_a_migrated_ledger_finishes_its_work_and_pays_after_the_switch(
             ledger.ask("retention 64")
         machines.wait()
         settle(ledger)
+        assert "kedge upgrade" in ledger.refusal("pay 1 2 5 --timeout 2")
         assert changes(ledger, *TOPICS) == []
 
         switch = ledger.ask("upgrade")

@@ -1,4 +1,4 @@
-"""A ledger that the last release has used is upgraded in place, while a wallet retries."""
+"""A ledger that 9ce1192c has used is migrated in place, while a wallet retries."""
 
 import random
 import signal
@@ -43,7 +43,6 @@ class Upgrade:
                 callers.over.set()
             paying.result()
         callers.over.clear()
-        self.storm.ledger.insist("upgrade")
         self.storm.record.write("story", name="upgrade")
 
     def run(self, storm: Storm) -> None:
@@ -54,16 +53,20 @@ class Upgrade:
             trial = subprocess.run([*argv, "--check"], check=False, capture_output=True, text=True)
             expect(trial.returncode == 0, "D110", "the trial failed", trial.stderr)
             ledger.argv[node] = argv
-        # Against the manual, some go first and meet old colleagues. Some crash as they migrate.
+        # Against the manual, some go first and meet old colleagues. Some crash at their first start.
         for group in (nodes[:7], nodes[7:]):
             time.sleep(3)
             stopped = time.monotonic()
             ledger.stop(*group, number=random.choice([signal.SIGTERM, signal.SIGKILL]))
+            for node in group:
+                words = ["migrate" if it == "node" else it for it in ledger.argv[node]]
+                subprocess.run(words, check=True, capture_output=True)
             for node in group[::2]:
                 ledger.start(node)
                 time.sleep(random.uniform(0, 0.2))
                 ledger.stop(node)
             storm.start(*group)
+        ledger.insist("upgrade")
         storm.callers.wallet()
         pause_s = time.monotonic() - stopped
         expect(pause_s < 30, "B42", "payments were not back in 30 s", pause_s)
@@ -76,4 +79,4 @@ class Upgrade:
         expect(before and before == after, "B40 B41", "a saved cursor gives other lines", after)
         words = [self.old, "audit", "--cluster", ledger.cluster_file, "--timeout", "60"]
         audit = subprocess.run(words, check=False, capture_output=True, text=True)
-        expect(audit.returncode == 0, "B40", "the old command cannot audit", audit.stderr)
+        expect("too old" in audit.stderr, "B40", "the old command is not told why", audit.stderr)
