@@ -91,7 +91,7 @@ class Ledger:
 
     def refusal(self, line: str) -> str:
         """Runs a command that must fail, and returns all that it said."""
-        return "".join(self._run(line, set(range(1, 6))))
+        return "".join(self._run(line, set(range(1, 7))))
 
     def ask(self, line: str, exit_code: int = 0) -> Json:
         """Runs a command that talks to the ledger, and returns its JSON."""

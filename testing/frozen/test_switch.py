@@ -27,12 +27,13 @@ def test_a_migrated_ledger_finishes_its_work_and_pays_only_after_the_switch(
             ledger.ask("retention 64")
         machines.wait()
         settle(ledger)
-        assert "kedge upgrade" in ledger.refusal("pay 1 2 5 --timeout 2")
+        before = ledger.balance(2)
+        assert "until `kedge upgrade`" in ledger.refusal("status")
+        assert "must run `kedge upgrade`" in ledger.refusal("pay 1 2 5 --timeout 5")
         assert changes(ledger, *TOPICS) == []
 
         switch = ledger.ask("upgrade")
         assert switch["level_before"] < 4 < switch["level"]
-        before = ledger.balance(2)
         ledger.ask("pay 1 2 5")
         assert ledger.balance(2) == before + 5
         assert ledger.ask("audit")["ok"]

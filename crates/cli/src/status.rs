@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
-use kedge_ledger::{Height, MainHeight, NodeId, Roster, ShardId};
+use kedge_ledger::{Height, Level, MainHeight, NodeId, Roster, ShardId};
 use kedge_service::{Build, Gauge, Outlook, Readiness, Status};
 use serde::Serialize;
 
@@ -119,8 +119,13 @@ impl Overview {
         let shards = self.shards.iter().filter(is_admitted);
         let shards = shards.map(|it| (format!("shard {}", it.shard), &it.committee));
         let all = [("the main shard".into(), &self.main)].into_iter().chain(shards);
-        all.filter_map(|(name, committee)| Some(format!("{name} {}", committee.outage()?)))
-            .collect()
+        let outages = all.filter_map(|(name, it)| Some(format!("{name} {}", it.outage()?)));
+        let is_migrated =
+            |it: &Status| it.build.as_ref().is_some_and(|it| it.level > roster.level());
+        let is_paused =
+            is_current && roster.level() < Level::STRICT && statuses(self.nodes()).any(is_migrated);
+        let pause = "the migrated ledger refuses payments until `kedge upgrade` has switched it";
+        outages.chain(is_paused.then(|| pause.into())).collect()
     }
 
     /// A line for each committee, and then one for each thing that needs a look.
