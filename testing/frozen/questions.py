@@ -108,9 +108,14 @@ def verify(ledger: Ledger, file: str) -> Json:
     return pick(report, "ok shard block height") | {"claim": claim}
 
 
+def overview(ledger: Ledger) -> Json:
+    """The status, which is a failure while a migrated ledger waits for its switch."""
+    return json.loads(ledger.kedge(f"status --json --timeout {TIMEOUT_S}", exit_code={0, 1}))
+
+
 def generations(ledger: Ledger) -> Json:
     """Which machine each shard's members take to be in each seat."""
-    members = [member for shard in ledger.ask("status")["shards"] for member in shard["members"]]
+    members = [member for shard in overview(ledger)["shards"] for member in shard["members"]]
     return {member["name"]: member["status"]["seated_generations"] for member in members}
 
 
@@ -186,7 +191,7 @@ def settle(ledger: Ledger) -> int:
 
     def attempt() -> Json:
         report = ledger.ask("audit")
-        status = ledger.ask("status")
+        status = overview(ledger)
         is_anchored = all(shard["sealed"] == shard["anchored"] for shard in status["shards"])
         is_newest = int(report["height"]) == int(status["anchored_height"])
         is_delivered = int(report["receipts"]) == int(report["in_flight"]) == 0
