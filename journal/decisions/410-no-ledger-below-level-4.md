@@ -33,6 +33,7 @@ Only the last was built. The others were rejected from reading the code and the 
 
 ## Wrong guesses
 
+- The roster was at first refused to every caller of the Rust gRPC library that named no level. That took it from callers generated from the schema too. Programs of 249b0461 and earlier cannot be told from those, so only their snapshots are refused.
 - A rebuilt shard's folders were marked with the lowest level, whatever the roster in them said. That was harmless while nothing checked a message's level. With the check, such a member could not have sent its own roster, so a rebuild now marks them with the roster's level.
 - `kedge status` showed a migrated ledger as healthy and "at level 4" while it refused every payment, since it printed the nodes' level and not the roster's. It now exits 1, and names `kedge upgrade`.
 - The teller checks a split's payees before it signs, so the frozen ledger's partly returned split needed a payee that is closed while its leg is on the way.

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from .ledger import Ledger
-from .questions import settle
+from .questions import name_the_dealer, settle
 
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
@@ -28,6 +28,7 @@ class Thawed(Ledger):
         self.has_hole = name.endswith("/holed")
         subprocess.run(["tar", "-xf", HERE / f"{name}.tar.xz", "-C", folder], check=True)
         self.record = json.loads((folder / "record.json").read_text())
+        name_the_dealer(self.record)
 
     @contextmanager
     def resumed(self, teller=False):

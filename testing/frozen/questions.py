@@ -155,7 +155,29 @@ MAY_QUOTE = {"audit", "follow_command", "generations", "statement_command", "ver
 
 def answer(ledger: Ledger, question: list[Json]) -> Json:
     name, *arguments = question
-    return QUESTIONS[name](ledger, *arguments)
+    return with_balances(QUESTIONS[name](ledger, *arguments))
+
+
+def with_balances(answer: Json) -> Json:
+    """Releases called a figure `balance` also where it has lent money in it, and is now `funds`."""
+    if isinstance(answer, list):
+        return [with_balances(it) for it in answer]
+    if not isinstance(answer, dict):
+        return answer
+    renamed = {"balance": answer["funds"]} if "funds" in answer else {}
+    return renamed | {name: with_balances(value) for name, value in answer.items()}
+
+
+def name_the_dealer(record: Json) -> None:
+    """Releases showed an exchange's second leg as paid by the till, and not by its dealer."""
+    sent = record.get("sent", [])
+    opened = {it["call"][1]["name"]: it for it in sent if it["call"][0] == "POST accounts"}
+    answers = [it["answer"] for it in sent + record["answers"].get("teller", [])]
+    for exchange in (it for it in sent if it["call"][0] == "POST exchanges"):
+        dealer = opened[exchange["call"][1]["buy"]["from"].removeprefix("@")]["answer"]["id"]
+        for it in answers:
+            if isinstance(it, dict) and it.get("id") == exchange["answer"]["id"]:
+                it["legs"][1]["from"] = dealer
 
 
 def differences(old: Json, new: Json, where: str, may_quote: bool = False) -> Iterator[str]:

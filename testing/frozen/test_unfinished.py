@@ -4,7 +4,6 @@ import shutil
 from collections.abc import Callable
 
 from .conftest import Thawed
-from .ledger import eventually
 from .machines import machines_of
 from .questions import settle
 from .teller import call, pages
@@ -21,7 +20,11 @@ def test_an_exchange_that_left_money_in_its_till_pays_each_side_once(thaw: Thaw)
         assert (first["status"], second["id"]) == ("credited", first["id"])
         assert call(ledger, "GET accounts/@tourist")["balance"] == "900"
         assert ledger.balance(19) == before + 108
-        eventually("the dealer has paid once", lambda: ledger.balance(dealer) == 1000 - 108)
+        # So old a fill is not used again. It is the dealer's, and a teller returns it in minutes.
+        lines = pages(ledger, f"accounts/{dealer}/statement", "lines")
+        (till,) = {it["to"] for it in lines if it["change"] == "-108"}
+        assert call(ledger, f"GET accounts/{till}")["till_of"] == str(dealer)
+        assert ledger.balance(dealer) + ledger.balance(int(till)) == 1000 - 108
         assert ledger.ask("audit")["ok"]
 
 

@@ -2,7 +2,10 @@
 
 use kedge_api::{
     LEVEL_HEADER, Malformed,
-    proto::{Question, question::Kind},
+    proto::{
+        Question,
+        question::{Feed, Kind},
+    },
 };
 use kedge_client::Network;
 use tonic::Request;
@@ -13,15 +16,19 @@ pub(crate) fn ensure_can_decode(
     request: &Request<Question>,
     network: &Network,
 ) -> Result<(), Malformed> {
-    let kind = &request.get_ref().kind;
-    if !matches!(kind, Some(Kind::Roster(_) | Kind::RosterSoFar(_) | Kind::SnapshotAt(_))) {
+    let header = |name| request.metadata().get(name)?.to_str().ok();
+    let known = || header(LEVEL_HEADER).and_then(|it| it.parse().ok()).unwrap_or(0_u32);
+    let is_guarded = match request.get_ref().kind {
+        // A caller that was generated from the schema names no higher level than this.
+        Some(Kind::Roster(_) | Kind::RosterSoFar(_)) => known() > Feed::WHOLE,
+        Some(Kind::SnapshotAt(_)) => true,
+        _ => false,
+    };
+    if !is_guarded || !header("user-agent").is_some_and(|it| it.starts_with("tonic/")) {
         return Ok(());
     }
-    let header = |name| request.metadata().get(name)?.to_str().ok();
-    let is_own_client = header("user-agent").is_some_and(|it| it.starts_with("tonic/"));
-    let known: u32 = header(LEVEL_HEADER).and_then(|it| it.parse().ok()).unwrap_or(0);
     let level = network.roster().level();
-    if is_own_client && known < level.0.into() {
+    if known() < level.0.into() {
         return Err(Malformed(format!(
             "this program is too old for a ledger at level {level}; give it the nodes' build"
         )));

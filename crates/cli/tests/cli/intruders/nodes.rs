@@ -419,7 +419,9 @@ fn a_half_sent_frame_of_a_colleague_holds_less_than_a_members_budget() {
 fn send_whole(dev: &Dev, to: &'static str, messages: impl Iterator<Item = (Vec<u8>, u32)>) {
     let mut link: Option<Link> = None;
     for (head, zeros) in messages {
-        let head = [&head[..head.len() - 4], &zeros.to_le_bytes()].concat();
+        let mut head = [&head[..head.len() - 4], &zeros.to_le_bytes()].concat();
+        // A frame's version says the level of its sender.
+        head[0] += kedge_ledger::Level::highest().steps();
         let length_bytes = head.len() as u32 + zeros;
         if let Some(link) = &mut link {
             link.write_all(&length_bytes.to_le_bytes()).unwrap();

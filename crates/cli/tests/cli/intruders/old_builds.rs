@@ -29,6 +29,8 @@ fn a_program_below_the_ledgers_level_is_told_that_it_is_too_old() {
             assert!(refusal.message().contains("this program is too old"), "{refusal}");
         }
         node.ask(question(Request::Status, old)).await.unwrap();
+        let mut main = NodeClient::new(channel(&dev, "main-0"));
+        main.ask(question(Request::RosterSoFar, 2)).await.expect("a generated caller is answered");
         node.download(question(snapshot(), new)).await.unwrap();
     });
 }
