@@ -37,9 +37,9 @@ enum Age {
 pub(super) struct OtherBuilds(Mutex<BTreeMap<NodeId, (Age, Instant)>>);
 
 impl OtherBuilds {
-    /// Notes that a message of `peer` has been understood.
+    /// Notes that a message of `peer` has been understood, so it is not too old any more.
     pub(super) fn forget(&self, peer: NodeId) {
-        self.0.lock().remove(&peer);
+        self.0.lock().retain(|it, (age, _)| *it != peer || *age == Age::Newer);
     }
 
     fn note(&self, peer: NodeId, age: Age) {

@@ -81,7 +81,7 @@ fn a_frame_of_a_level_that_this_build_lacks_is_not_heard_and_raises_an_alarm() {
         let mut upgraded = network.start("main-0");
         upgraded.send("shard-0-0", control(3));
         victim.expect_message("main-0", &control(3));
-        assert_eq!(endpoint.other_builds.alarms().count(), 0);
+        assert!(!endpoint.other_builds.alarms().any(|it| it.starts_with(older)));
     }
 }
 
