@@ -8,13 +8,13 @@ A token that one node had been shown opened another node.
 
 ## Cause
 
-A node's token is a bearer token, with no expiry.
+A node's token is a bearer token, and had no expiry.
 
 ## Why it is not fixed
 
 In one history, a client calls a member, and a year later calls a main member with the same header, as the manual's `curl` line does. In the other, a thief on that member makes the second call. The main member gets the same bytes, and a released token is promised to go on working until it is revoked.
 
-Tokens that expire, or that are bound to a key, could be offered beside these. That would be a new feature, and would protect no token that exists. The samples now use each node's own name, which was the other part of this bug.
+`kedge token` now gives tokens that expire, after 30 days by default ([473](../decisions/473-tokens-that-expire.md)). That bounds the harm, but no token is bound to its holder's key, and those that exist last until they are revoked. The samples now use each node's own name, which was the other part of this bug.
 
 ## Tests
 

@@ -164,6 +164,7 @@ impl From<Error> for proto::Failure {
             Error::Token(TokenError::Missing) => (Reason::TokenMissing, 0),
             Error::Token(TokenError::Malformed) => (Reason::TokenMalformed, 0),
             Error::Token(TokenError::NotIssued) => (Reason::TokenNotIssued, 0),
+            Error::Token(TokenError::Expired) => (Reason::TokenExpired, 0),
             Error::Token(TokenError::Revoked) => (Reason::TokenRevoked, 0),
             Error::Token(TokenError::Unsigned { challenge }) => (Reason::Unsigned, *challenge),
             Error::Forbidden(scope) => (Reason::Forbidden, *scope as u64),
@@ -250,6 +251,7 @@ fn understand(failure: proto::Failure) -> Result<Error, Malformed> {
         Reason::TokenMissing => TokenError::Missing.into(),
         Reason::TokenMalformed => TokenError::Malformed.into(),
         Reason::TokenNotIssued => TokenError::NotIssued.into(),
+        Reason::TokenExpired => TokenError::Expired.into(),
         Reason::TokenRevoked => TokenError::Revoked.into(),
         Reason::Unsigned => TokenError::Unsigned { challenge: subject }.into(),
         Reason::Forbidden => Error::Forbidden(match subject {

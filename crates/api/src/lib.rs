@@ -17,7 +17,7 @@ pub use convert::{AccountChunk, Malformed, MaybeBalance, MaybeRequests, list, nu
 pub use error::Error;
 pub use instruction::{Addressee, Authorization, Delegation, Instruction, TokenKey};
 pub use progress::{Outcome, Progress, Stage};
-pub use token::{Grant, Scope, Token, TokenError};
+pub use token::{ExpiringGrant, Expiry, Grant, Scope, Token, TokenError};
 
 /// The messages, clients and servers that are generated from the schema.
 #[allow(missing_docs, unreachable_pub, clippy::too_many_lines, clippy::large_enum_variant)]

@@ -3,11 +3,15 @@
 //! A token opens the door and nothing more: money moves only on its owner's signature, and
 //! a node takes an instruction only on that of a [`TokenKey`](crate::TokenKey).
 
-use std::{fmt, str::FromStr};
+use std::{
+    fmt, io,
+    str::FromStr,
+    time::{Duration, SystemTime},
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
-use kedge_ledger::{Format, Genesis, LedgerId, SecretKey, Signature, formats};
+use kedge_ledger::{Format, Genesis, LedgerId, SecretKey, Signature, Versions, formats};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 const PREFIX: &str = "kedge_";
@@ -48,21 +52,22 @@ pub struct Grant {
     pub scope: Scope,
 }
 
+/// What the operator signs for a token that expires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ExpiringGrant {
+    grant: Grant,
+    /// The first second since 1970 in which it is refused.
+    expires_s: u64,
+}
+
 /// A grant and a signature over it. Its text, which `Display` gives and `Debug` hides, is a secret.
-#[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    SerializeDisplay,
-    DeserializeFromStr,
-)]
+#[derive(Clone, Debug, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
 #[debug("token for {grant:?}")]
 pub struct Token {
     grant: Grant,
     signature: Signature,
+    /// A token of version 1 has none, and lasts until it is revoked.
+    expires_s: Option<u64>,
 }
 
 /// Why a token opens nothing.
@@ -80,6 +85,9 @@ pub enum TokenError {
     /// The operator has withdrawn it.
     #[error("the token has been revoked; ask the operator for another")]
     Revoked,
+    /// Its time is over.
+    #[error("the token has expired; ask the operator for another")]
+    Expired,
     /// The token is good, but the instruction is not signed by its key for an open challenge of this node.
     #[error(
         "an instruction must be signed: the cluster file needs the `operator_key`, or the \
@@ -92,9 +100,20 @@ pub enum TokenError {
 }
 
 impl Token {
-    /// Issues a token for one ledger.
+    /// Issues a token for one ledger, which lasts until it is revoked.
     pub fn issue(ledger: LedgerId, operator: &SecretKey, grant: Grant) -> Self {
-        Self { grant, signature: operator.sign(ledger, &grant) }
+        Self { grant, signature: operator.sign(ledger, &grant), expires_s: None }
+    }
+
+    /// Issues one that is refused from `expires_s` seconds after 1970 on.
+    pub fn expiring(ledger: LedgerId, operator: &SecretKey, grant: Grant, expires_s: u64) -> Self {
+        let signature = operator.sign(ledger, &ExpiringGrant { grant, expires_s });
+        Self { grant, signature, expires_s: Some(expires_s) }
+    }
+
+    /// When it claims to expire, which only [`check`](Self::check) shows to be true.
+    pub fn expiry(&self) -> Expiry {
+        Expiry(self.expires_s.map(Duration::from_secs))
     }
 
     /// The scope that it claims, which only [`check`](Self::check) shows to be true.
@@ -102,10 +121,57 @@ impl Token {
         self.grant.scope
     }
 
-    /// What the token allows, if this ledger's operator issued it.
+    /// What the token allows until its [expiry](Self::expiry), if this ledger's operator issued it.
     pub fn check(&self, genesis: &Genesis) -> Result<Grant, TokenError> {
-        let is_issued = genesis.operator.signed(genesis.id(), &self.grant, self.signature);
+        let (&Self { grant, signature, expires_s }, operator) = (self, genesis.operator);
+        let is_issued = match expires_s {
+            None => operator.signed(genesis.id(), &grant, signature),
+            Some(expires_s) => {
+                operator.signed(genesis.id(), &ExpiringGrant { grant, expires_s }, signature)
+            }
+        };
         is_issued.then_some(self.grant).ok_or(TokenError::NotIssued)
+    }
+}
+
+/// When a token expires, if it does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Expiry(Option<Duration>);
+
+impl Expiry {
+    /// How long it has by this machine's clock, unless that is for ever.
+    pub fn time_left(self) -> Option<Duration> {
+        Some(self.0?.saturating_sub(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()))
+    }
+
+    /// Whether it has come, by this machine's clock.
+    pub fn has_come(self) -> bool {
+        self.time_left() == Some(Duration::ZERO)
+    }
+}
+
+impl BorshSerialize for Token {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.grant, self.signature).serialize(writer)?;
+        self.expires_s.map_or(Ok(()), |it| it.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Token {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (grant, signature, expires_s) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { grant, signature, expires_s: Some(expires_s) })
+    }
+}
+
+impl Versions for Token {
+    fn own_version(&self) -> u8 {
+        if self.expires_s.is_some() { Self::VERSION } else { 1 }
+    }
+
+    fn read_earlier(version: u8, fields: &[u8]) -> Option<io::Result<Self>> {
+        let lasting = |(grant, signature)| Self { grant, signature, expires_s: None };
+        (version == 1).then(|| borsh::from_slice(fields).map(lasting))
     }
 }
 
@@ -124,4 +190,4 @@ impl FromStr for Token {
     }
 }
 
-formats!(Grant = "grant", Token = "token");
+formats!(Grant = "grant", ExpiringGrant = "expiring-grant", Token = "token" versions 2);

@@ -103,6 +103,7 @@ pub const DECODERS: &[Decoder] = &[
     Decoder::of::<kedge_service::Catalog>(),
     Decoder::of::<kedge_service::CatalogReply>(),
     Decoder::of::<kedge_api::MaybeRequests>(),
+    Decoder::of::<kedge_api::ExpiringGrant>(),
 ];
 
 /// The fuzzer's way in. The first byte chooses the decoder, and the rest is given to it.

@@ -3,7 +3,6 @@
 use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result, ensure};
-use jiff::{Span, Timestamp, tz::TimeZone};
 use kedge_client::Client;
 use kedge_ledger::AccountId;
 use kedge_teller_server::{Action, Config, Permit};
@@ -13,6 +12,7 @@ use super::Location;
 use crate::{
     naming::{AccountRef, Names},
     output,
+    tokens::expiry_in,
 };
 
 /// The most accounts and ranges in a token. Each adds 32 characters to a header.
@@ -36,20 +36,18 @@ pub(super) struct Args {
     accounts: Option<Vec<Ranges>>,
     /// How long it lasts, such as 15m, 12h or 90d
     #[arg(long, value_name = "TIME", default_value = "30d")]
-    expires_in: Span,
+    expires_in: String,
     /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
 pub(super) fn run(Args { location, actions, accounts, expires_in, json }: Args) -> Result<()> {
-    ensure!(expires_in.is_positive(), "--expires-in must be a time above zero");
     let accounts = accounts.map(|lists| lists.concat());
     let count = accounts.as_ref().map_or(0, Vec::len);
     ensure!(count <= MAX_RANGES, "a token can name at most {MAX_RANGES} accounts and ranges");
-    let expires = Timestamp::now().to_zoned(TimeZone::UTC).checked_add(expires_in);
-    let expires_s = expires.context("--expires-in is too long")?.timestamp().as_second();
-    let (id, expires) = (rand::random(), Timestamp::from_second(expires_s)?.to_string());
+    let expires = expiry_in(&expires_in)?;
+    let (id, expires_s, expires) = (rand::random(), expires.as_second(), expires.to_string());
 
     let config = Config::load(&location.file()?)?;
     let accounts = accounts.map(|it| numbers(&config, &it)).transpose()?;
