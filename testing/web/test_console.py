@@ -138,7 +138,8 @@ def test_an_account_is_found_by_its_name_with_its_terms_and_each_amount_in_its_c
     detail = search(page, ann)
     number = bank.get(f"accounts/{ann}")["id"]
     expect(detail.locator("h2")).to_have_text(f"Account {number} · {ann}")
-    figures = "Balance −26.55 EUR · held 2.50 EUR · overdraft limit 200.00 EUR · available 170.95 EUR"
+    figures = "Balance −26.55 EUR · owes 26.55 EUR · held 2.50 EUR · overdraft limit 200.00 EUR"
+    figures += " · lent to it 200.00 EUR · available 170.95 EUR"
     expect(detail.locator(".figures")).to_contain_text(f"{figures} · frozen")
     expect(detail.locator(".holds tbody tr")).to_contain_text(["2.50 EURaccount"])
     lines = ["terms changed", "−150.00 EUR170.95 EUR", "held in account", "+123.45 EUR"]
@@ -160,7 +161,7 @@ def test_an_account_is_found_by_its_name_with_its_terms_and_each_amount_in_its_c
 
 
 def test_a_payment_is_found_by_its_key(ledger, teller, page):
-    key, markup = "/order/7?%20#é", "<img src=x onerror=alert(1)>"
+    key, markup = "order/7?%20#é", "<img src=x onerror=alert(1)>"
     assert teller.pay(20, 21, 250, key, metadata=markup).ok
     assert teller.pay(20, legs=[{"to": it, "amount": "5"} for it in ("21", "22")], key="1041").ok
     assert teller.pay(20, 21, 10**15, "dear").status_code == 402
