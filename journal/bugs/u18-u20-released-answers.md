@@ -2,26 +2,26 @@
 
 ## How it showed
 
-**Found by** an independent reading of the journal. **U18 is open, and so is U20 at nodes.**
+**Found by** an independent reading of the journal. Both are fixed.
 
-A teller answers 200 for a payment that came back, and a node does before the stage in `wait_for` (U18). A statement took another account's cursor if it had no mark (U20).
+A teller answered 200 for a payment that came back, and a node did before the stage in `wait_for` (U18). A statement took another account's cursor if it had no mark (U20).
 
 ## Cause
 
-Both are documented behaviour of 249b0461, on which its callers rely.
+Both were documented behaviour of 249b0461, and were kept for its callers.
 
 ## Fix
 
-A teller now takes only a cursor with its account's mark, or the beginning. No teller ever gave another, and its manual allows none.
+A write gets 200 only if its money has got as far as its caller asked ([decision 450](../decisions/450-a-status-says-where-the-money-is.md)). A cursor fits only its own account ([decision 472](../decisions/472-a-cursor-names-its-selection.md)).
 
-## What cannot be fixed
+## A wrong guess
 
-**U20 at a node.** Account 1 pays account 2, and both statements have the same place after that line. One caller read it from account 1's page, and may go on from it, as the manual says. Another read it from account 2's, and sends it for account 1 by mistake. The two calls are the same bytes at the same ledger. The test asserts that.
-
-**U18.** One caller follows the released table, in which 200 `returned` says that the key is used, and every status but 200 and 402 carries a problem. Another takes any 200 for paid. They send the same bytes, and the first must get 200 while the second must not. A header that asks for other statuses would help only a caller who knew already. The same holds for a node's early 200.
+Both were once called impossible to fix, since a caller that follows the released manual and one that is misled send the same bytes. That shows only that the fix must change what the manual promised.
 
 ## Tests
 
-`a_statement_takes_no_cursor_that_could_be_another_accounts`
+`test_no_write_to_a_closed_account_succeeds_on_any_shard`
 
-`a_payment_that_came_back_is_no_success` and `a_node_refuses_another_accounts_cursor_that_has_no_mark` are expected to fail.
+`test_a_call_succeeds_only_if_its_money_got_as_far_as_it_asked`
+
+`a_statement_takes_no_cursor_that_could_be_another_accounts`

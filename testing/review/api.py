@@ -150,7 +150,8 @@ class Api:
             connection.request(method, "/v1" + path, body and json.dumps(body), self.headers(token))
             response = connection.getresponse()
             reply = json.loads(response.read())
-            outcome = "answered" if response.status == 200 else reply.get("outcome", "unknown")
+            is_answer = response.status == 200 or "payments" in reply
+            outcome = "answered" if is_answer else reply.get("outcome", "unknown")
             if connection.sock:
                 connections[node] = connection, time.monotonic()
             self.silent.pop(node, None)

@@ -120,8 +120,10 @@ class Ledger:
 
         def attempt():
             response = self.post(path, body, **options)
-            assert response.ok or "retry_after_ms" in response.json(), response.text
-            return response.ok and response.json()
+            answer = response.json()
+            is_over = response.ok or answer["outcome"] == "acknowledged"
+            assert is_over or "retry_after_ms" in answer, response.text
+            return is_over and answer
 
         return eventually(attempt)
 

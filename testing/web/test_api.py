@@ -92,6 +92,28 @@ def test_every_route_refuses_a_query_parameter_that_it_does_not_know(ledger):
     assert ledger.get("/v1/shards/0/feed/events?limit=1", stream=True).status_code == 400
 
 
+def test_a_call_succeeds_only_if_its_money_got_as_far_as_it_asked(ledger):
+    payer, far = ledger.open(0, funds=10), ledger.open(1).number
+
+    def send(nonces, payee, amount, wait_for="credited", timeout_ms=60_000):
+        body = payer.orders(nonces, payee, amount, wait_for=wait_for, timeout_ms=timeout_ms)
+        response = ledger.post("/v1/payments", body)
+        return response.status_code, [it["state"] for it in response.json().get("payments", [])]
+
+    assert send([0], far, 11) == (402, ["declined"])
+    assert send([1], 999_999, 5) == (402, ["returned"])
+    assert send([1], far, 5) == (409, ["conflict"])
+    assert send([2, 3], far, 6) == (409, ["credited", "declined"])
+    assert (
+        ledger.post("/v1/payments", salted(ledger, payer, payer.key, [4], b"a" * 16)).status_code
+        == 402
+    )
+    with ledger.paused(*(f"shard-1-{seat}" for seat in range(5))):
+        eventually(lambda: send([5], far, 1, "acknowledged") == (200, ["in_flight"]))
+        eventually(lambda: send([5], far, 1, timeout_ms=500) == (504, ["in_flight"]))
+    assert send([5], far, 1) == (200, ["credited"])
+
+
 def test_a_batch_is_not_atomic(ledger):
     near, far = ledger.open(0, funds=10), ledger.open(1)
     batch = near.orders(range(3), far.number, 6)

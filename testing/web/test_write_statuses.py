@@ -126,7 +126,9 @@ def test_a_compressed_body_is_refused_for_its_coding(teller: Teller, coding: str
     assert summary(plain) == (200, "credited")
 
 
-def test_a_payment_that_lacks_its_currency_leaves_its_key_for_the_mended_call(teller: Teller) -> None:
+def test_a_payment_that_lacks_its_currency_leaves_its_key_for_the_mended_call(
+    teller: Teller,
+) -> None:
     issuer = teller.call("GET", "/v1/currencies").json()["currencies"][1]["issuer"]
     for name in ("ann", "ben"):
         assert teller.call("POST", "/v1/accounts", json={"name": name, "currency": "EUR"}).ok

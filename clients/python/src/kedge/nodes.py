@@ -31,6 +31,9 @@ FIRST_PAUSE, LONGEST_PAUSE = 0.01, 0.5
 # No retry begins with less time left. Being cut short would turn a refusal into an unknown.
 LEAST_FOR_RETRY = 0.25
 
+# The reasons of the problems that give each order's state, as a success does.
+WITH_PAYMENTS = ("not_paid", "not_all_paid", "wait_timed_out")
+
 # An address that is listed under any other name, such as a load balancer's, may lead to any node.
 NODE_NAME = re.compile(r"(main|verifier|shard-\d+)-\d+")
 
@@ -132,6 +135,8 @@ class Nodes:
             if response.is_success:
                 return model.model_validate_json(response.content)
             problem = Problem.model_validate_json(response.content)
+            if problem.reason in WITH_PAYMENTS:
+                return model.model_validate_json(response.content)
         except Closed:
             problem = Problem(outcome="refused", reason="closed", detail="the client is closed")
         except Forked as error:

@@ -13,6 +13,7 @@ mod parameters;
 mod problem;
 mod records;
 mod statements;
+mod verdict;
 
 use std::{
     sync::{Arc, LazyLock},

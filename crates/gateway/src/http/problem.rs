@@ -20,16 +20,22 @@ use utoipa::{
     openapi::{self, Content, Ref, RefOr, ResponseBuilder},
 };
 
-use super::records::word;
+use super::{
+    records::{Payment, word},
+    verdict::Shortfall,
+};
 
 const MEDIA_TYPE: &str = "application/problem+json";
 /// The longest explanation that is passed on from the parser. It may quote the request.
 const MAX_DETAIL_BYTES: usize = 1024;
+/// A wait can end at once, if too many calls wait for one shard.
+const RESEND_AFTER_MS: u64 = 100;
 
 /// Each status that an error can have, and the gRPC codes that it stands for.
 const STATUSES: &[(u16, &[Code], &str)] = &[
     (400, &[Code::InvalidArgument], "Malformed, badly signed, or for another ledger."),
     (401, &[Code::Unauthenticated], "The token is missing or no good."),
+    (402, &[], "`not_paid`: each order is declined or returned, so no payee has any of the money."),
     (
         403,
         &[Code::PermissionDenied],
@@ -40,7 +46,7 @@ const STATUSES: &[(u16, &[Code], &str)] = &[
     (
         409,
         &[Code::FailedPrecondition, Code::OutOfRange],
-        "It does not fit the ledger as it stands: a nonce or a height has not been reached or is no longer kept.",
+        "It does not fit the ledger as it stands: a nonce or a height has not been reached or is no longer kept. Or `not_all_paid`: some order did not do what it asked.",
     ),
     (413, &[], "The body is over 1 MiB."),
     (415, &[], "The body is not `application/json`."),
@@ -51,11 +57,15 @@ const STATUSES: &[(u16, &[Code], &str)] = &[
         &[Code::Unavailable],
         "The shard has no majority, or cannot be reached. `Retry-After` says when to try again.",
     ),
-    (504, &[Code::Unknown], "The outcome is unknown. Send the same orders again, or cancel them."),
+    (
+        504,
+        &[Code::Unknown],
+        "The outcome is unknown, or with `wait_timed_out` has not got as far as `wait_for`. Send the same orders again, or cancel them.",
+    ),
 ];
 
 /// Why a call failed. Go by `outcome`, and not by the status, which a proxy could have made.
-#[derive(Debug, Serialize, ToSchema)]
+#[derive(Serialize, ToSchema)]
 pub(crate) struct Problem {
     /// `urn:kedge:problem:` and then the reason.
     r#type: String,
@@ -67,7 +77,8 @@ pub(crate) struct Problem {
     detail: String,
     #[schema(inline)]
     outcome: Outcome,
-    /// A `Failure.Reason` of the gRPC schema, in lower case. More may be added.
+    /// A `Failure.Reason` of the gRPC schema, in lower case. With `payments` it is `not_paid`,
+    /// `not_all_paid` or `wait_timed_out`. More may be added.
     #[schema(examples("nonce_gap", "queue_full", "bad_signature"))]
     reason: String,
     /// How long to wait before sending the same again. It is absent if that will not help.
@@ -81,17 +92,41 @@ pub(crate) struct Problem {
     from: Option<String>,
     /// The account, shard or scope that the reason speaks of, if it speaks of one.
     subject: u64,
+    /// What is known of each order, if the call got that far.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    payments: Vec<Payment>,
 }
 
 /// `refused`: this call had no effect, and never will. `unknown`: its orders may yet take effect.
+/// `acknowledged`: each order's outcome is in `payments`.
 #[derive(Debug, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum Outcome {
     Refused,
     Unknown,
+    Acknowledged,
 }
 
 impl Problem {
+    /// The answer to a call whose orders came to these `payments`.
+    pub(super) fn short(shortfall: Shortfall, payments: Vec<Payment>) -> Self {
+        let (status, reason, detail) = shortfall.describe();
+        let is_over = shortfall != Shortfall::Unfinished;
+        Self {
+            r#type: format!("urn:kedge:problem:{reason}"),
+            title: reason.replace('_', " "),
+            status: status.as_u16(),
+            detail: detail.into(),
+            outcome: if is_over { Outcome::Acknowledged } else { Outcome::Unknown },
+            reason: reason.into(),
+            retry_after_ms: (!is_over).then_some(RESEND_AFTER_MS),
+            nonce: None,
+            from: None,
+            subject: 0,
+            payments,
+        }
+    }
+
     pub(super) fn with_status(self, status: StatusCode) -> Self {
         Self { status: status.as_u16(), ..self }
     }
@@ -119,6 +154,7 @@ impl From<Error> for Problem {
             nonce: (reason == Reason::NonceGap).then_some(failure.nonce),
             from,
             subject: failure.subject,
+            payments: Vec::new(),
         }
     }
 }
