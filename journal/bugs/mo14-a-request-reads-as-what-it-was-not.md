@@ -26,4 +26,6 @@ After a second without the block it goes by the row, since a status check must o
 
 `a_status_check_does_not_take_an_owners_odd_request_for_a_payment_or_a_cancellation`, `crates/teller/src/content_tests.rs`, and `no_signer_passes_a_control_and_every_request_reads_as_what_it_did`
 
-`an_owners_empty_sweep_is_no_cancellation_while_its_block_cannot_be_read` is expected to fail.
+## The end of it
+
+[Decision 452](../decisions/452-a-keys-row.md) put a kind in the row, which members check for payments and cancellations. Any other row waits for its block, and a status check gets 503 without it. `an_owners_empty_sweep_is_no_cancellation_while_its_block_cannot_be_read` passes.

@@ -55,4 +55,8 @@ The comparison with debits at first failed three of the teller's tests. Their sc
 
 `a_resend_is_held_against_its_debits_while_the_store_is_down`
 
-`other_metadata_with_the_same_digest_is_no_replay_while_its_block_cannot_be_read` is expected to fail.
+## The end of it
+
+[Decision 452](../decisions/452-a-keys-row.md) gave rows a 128-bit hash. A row with a short digest now gets no answer without its block, so the comparison with debits, the refund's changed bit and their tests are gone.
+
+`other_metadata_with_the_same_digest_is_no_replay_while_its_block_cannot_be_read` and `a_call_that_shares_only_its_short_digest_with_a_rows_is_no_replay` pass.

@@ -40,6 +40,22 @@ def node(kedge: Path) -> Iterator[Fetch]:
             dev.communicate()
 
 
+def teller_errors() -> list[str]:
+    """Each reason's comment begins with its status."""
+    reasons = comments(body("crates/teller-server/src/http/reason.rs", r"pub\(super\) enum Reason"))
+    rows = [(f"`{snake_case(name)}`", *it.split(": ", 1)) for name, it in reasons.items()]
+    return [
+        "## The teller's reasons",
+        (
+            "A teller's error is an RFC 9457 problem. Send the same request with the same key again "
+            "if it has `retry_after_ms`. If its `outcome` is `refused`, this call had no effect, and "
+            "did not use the key. A 402 is no problem, but "
+            "[a transfer that paid nobody](../integrating/paying.md#read-the-answer)."
+        ),
+        table(("Reason", "Status", "Condition"), sorted(rows, key=lambda it: (it[1], it[0]))),
+    ]
+
+
 def errors_page(fetch: Fetch) -> list[str]:
     responses = json.loads(fetch("/v1/openapi.json"))["paths"]["/v1/payments"]["post"]["responses"]
     statuses = [(code, it["description"]) for code, it in responses.items() if int(code) >= 400]
@@ -47,13 +63,14 @@ def errors_page(fetch: Fetch) -> list[str]:
     rows = ((f"`{name.removeprefix('REASON_').lower()}`", it) for name, it in reasons.items())
     return [
         "# Errors",
+        *teller_errors(),
+        "## The nodes' HTTP statuses",
         (
-            "These are the errors of [the node API](../integrating/api.md#errors). Every reason except "
-            "`unknown` means that the call had no effect."
+            "These are the errors of [the node API](../integrating/api.md#errors). A call whose "
+            "`outcome` is `refused` had no effect."
         ),
-        "## HTTP statuses",
         table(("Status", "Meaning"), statuses),
-        "## Reasons",
+        "## The nodes' reasons",
         "Over gRPC, the reason `nonce_gap` is `REASON_NONCE_GAP`, and so on.",
         table(("Reason", "Meaning"), sorted(rows)),
     ]

@@ -36,7 +36,9 @@ def tidied(path: str) -> str:
 
 
 def by_body(teller: Teller, call: str, key: str) -> requests.Response:
-    return teller.call("POST", f"/v1/keys/{call}", json={"account": "1", "key": key})
+    body = {"account": "1", "key": key}
+    response: requests.Response = teller.call("POST", f"/v1/keys/{call}", json=body)
+    return response
 
 
 @pytest.mark.parametrize("key", ["order-7/capture", "a/cancel", "50%2F50", "Q+z/8==", "a?b#c é"])

@@ -15,7 +15,9 @@ FLAGS = ["--custodial"]
 def write(teller: Teller, line: str, key: str, **body: Any) -> requests.Response:
     method, path = line.split()
     body["timeout_ms"] = 60_000
-    return teller.call(method, f"/v1/{path}", {"Idempotency-Key": key}, json=body)
+    headers = {"Idempotency-Key": key}
+    response: requests.Response = teller.call(method, f"/v1/{path}", headers, json=body)
+    return response
 
 
 def close(teller: Teller, account: int) -> None:

@@ -250,7 +250,7 @@ fn check_newness(key: &str, teller: &Handle) -> Result<(), Problem> {
         "it is not known whether this key was used before the ledger was restored; a request that \
          is known to be missing needs a key that begins with {prefix}"
     );
-    Err(Problem::new(super::problem::Reason::RestoredLedger, detail))
+    Err(Problem::new(Reason::RestoredLedger, detail))
 }
 
 /// A key must be the same in a header, a path and a body. A header loses the spaces at its ends, and

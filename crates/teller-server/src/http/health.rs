@@ -4,10 +4,7 @@ use std::sync::{Arc, atomic::Ordering};
 
 use axum::{extract::State, http::StatusCode};
 
-use super::{
-    App,
-    problem::{Problem, Reason},
-};
+use super::{App, Problem, Reason};
 
 /// A shard that is down does not make a teller unready, since every teller would then be.
 pub(super) async fn readiness(State(app): State<Arc<App>>) -> (StatusCode, String) {

@@ -14,6 +14,7 @@ mod lost_names;
 mod places;
 mod problem;
 mod reads;
+mod reason;
 mod refund_claims;
 mod refunds;
 mod statements;
@@ -46,7 +47,8 @@ pub(crate) use self::events::Events;
 pub use self::transfers::MAX_BATCH_TRANSFERS;
 use self::{
     bodies::{Bodies, discard},
-    problem::{Problem, Reason},
+    problem::Problem,
+    reason::Reason,
 };
 use crate::{
     Action, Handle, Permit, TokenError, TokenSecret, credentials::Credentials,

@@ -12,7 +12,7 @@ use kedge_service::{Cursor, Naming, Refusal};
 use kedge_teller::{Failure, InvalidPayment, Transfer, Unrefundable};
 use serde::{Serialize, Serializer};
 
-use super::{respond, views::TransferView, writes::Names};
+use super::{Reason, respond, views::TransferView, writes::Names};
 use crate::{Action, TokenError, directory::Currencies};
 
 /// The most characters of an explanation. A parser's may quote the request.
@@ -40,77 +40,6 @@ enum Extra {
     Payee(Naming),
     /// Why a leg cannot be refunded.
     Condition(Unrefundable),
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, strum::IntoStaticStr, strum::VariantNames)]
-#[strum(serialize_all = "snake_case")]
-pub(super) enum Reason {
-    Malformed,
-    TooLarge,
-    TokenMissing,
-    TokenInvalid,
-    TokenExpired,
-    TokenRevoked,
-    Forbidden,
-    NotOwner,
-    NotFound,
-    NoSuchAccount,
-    NoSuchPayee,
-    KeyReused,
-    NotKept,
-    RestoredLedger,
-    Overloaded,
-    DestinationBusy,
-    Unavailable,
-    Unknown,
-    WaitTimedOut,
-    NeedsOperator,
-    NameTaken,
-    KeyCancelled,
-    ExceedsHold,
-    ExceedsRefundable,
-    NotCredited,
-    NotRefundable,
-    CannotFund,
-    PartlyReturned,
-    UnsupportedEncoding,
-    LenderUnknown,
-    WrongLender,
-}
-
-impl Reason {
-    pub(super) fn status(self) -> StatusCode {
-        match self {
-            Self::Malformed => StatusCode::BAD_REQUEST,
-            Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
-            Self::UnsupportedEncoding => StatusCode::UNSUPPORTED_MEDIA_TYPE,
-            Self::TokenMissing | Self::TokenInvalid | Self::TokenExpired | Self::TokenRevoked => {
-                StatusCode::UNAUTHORIZED
-            }
-            Self::Forbidden | Self::NotOwner => StatusCode::FORBIDDEN,
-            Self::NotFound | Self::NoSuchAccount | Self::NoSuchPayee => StatusCode::NOT_FOUND,
-            Self::KeyReused
-            | Self::NotKept
-            | Self::RestoredLedger
-            | Self::NameTaken
-            | Self::KeyCancelled
-            | Self::ExceedsHold
-            | Self::ExceedsRefundable
-            | Self::NotCredited
-            | Self::NotRefundable
-            | Self::LenderUnknown
-            | Self::WrongLender
-            | Self::CannotFund
-            | Self::PartlyReturned => StatusCode::CONFLICT,
-            Self::Overloaded | Self::DestinationBusy => StatusCode::TOO_MANY_REQUESTS,
-            Self::Unavailable | Self::NeedsOperator => StatusCode::SERVICE_UNAVAILABLE,
-            Self::Unknown | Self::WaitTimedOut => StatusCode::GATEWAY_TIMEOUT,
-        }
-    }
-
-    pub(super) fn is_transient(self) -> bool {
-        self.status() == StatusCode::TOO_MANY_REQUESTS || self.status().is_server_error()
-    }
 }
 
 impl Problem {
@@ -344,19 +273,5 @@ impl IntoResponse for Problem {
             set(header::WWW_AUTHENTICATE, "Bearer");
         }
         response
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use strum::VariantNames;
-
-    use super::*;
-
-    #[test]
-    fn the_openapi_document_lists_every_reason() {
-        let document: serde_json::Value = serde_json::from_str(crate::http::OPENAPI).unwrap();
-        let listed = &document["components"]["schemas"]["ProblemReason"]["enum"];
-        assert_eq!(*listed, serde_json::json!(Reason::VARIANTS));
     }
 }

@@ -2,8 +2,7 @@
 
 use std::fs;
 
-use kedge_ledger::Record;
-use kedge_service::{Query, Refusal, Reply, Request};
+use kedge_service::{Query, Refusal, Request};
 use serde_json::Value;
 
 use crate::{
@@ -12,9 +11,8 @@ use crate::{
     tellers::Teller,
 };
 
-/// A true pair of requests takes billions of tries to find, so the members' debit is changed instead.
 #[test]
-fn a_resend_is_held_against_its_debits_while_the_store_is_down() {
+fn a_resend_is_told_from_another_call_while_the_store_is_down() {
     let settings = [
         "objects.local_blocks=4",
         "objects.sync_ms=300",
@@ -60,12 +58,9 @@ fn a_resend_is_held_against_its_debits_while_the_store_is_down() {
     assert_eq!(send()["id"], first["id"]);
     assert_eq!(eventually("the split is replayed", || split().get("legs").cloned()), legs);
 
-    proxy.edit_replies(|_, reply| {
-        if let Reply::Record(Some(it)) = reply
-            && let Record::Paid(leg) = &mut it.record
-        {
-            leg.amount.0 = 5;
-        }
-    });
-    eventually("another payment is refused", || (send()["reason"] == "key_reused").then_some(()));
+    let other = body.replace(r#""reference""#, r#""metadata": {}, "reference""#);
+    let refusal = teller.call("POST /v1/transfers", "order", &other).unwrap();
+    assert!(refusal.contains("key_reused"), "{refusal}");
+    let status = teller.call("GET /v1/accounts/1/keys/order", "", "").unwrap();
+    assert!(status.contains("credited"), "{status}");
 }
