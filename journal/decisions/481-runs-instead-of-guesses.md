@@ -14,6 +14,8 @@ The code now only asks whether a spreadsheet can take the reference for a value.
 | Two lines with one payee and amount | Refuse them, or count them | Refusing was built first, and failed six tests whose files are ordinary. They are counted, and need `--total`, which tells them from two copies of a line. |
 | Values that were paid with no run | Keep the guesses, doubt lines that share a term, or doubt all of a run's lines | All, until the user confirms a nonce, as after pruning. It costs one check after an upgrade, and leaves no spelling to miss. |
 
+LibreOffice resaved 146 references in 12 languages, and changed 34. The first rule missed four of those: a day of the week before a date in two languages, `S/ 5`, and the Polish for true. It has them now. Then 1858dafc paid the 31 that fit, and this build was given each resaved form in 156 files, with and without edits and a run. Only the formula `=A1`, which had become a word, got through after an edit of both terms. So a paid formula now puts every new line in doubt.
+
 The guesses about text stay: case, accents, spaces and code pages. A run would cover those too, but every reference with an accent would then need one.
 
 ## A last line with no line break

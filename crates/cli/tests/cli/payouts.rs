@@ -335,7 +335,7 @@ fn a_value_that_was_paid_with_no_run_is_not_paid_again_in_one() {
         assert_eq!(succeed(&mut table(&dev, &paid, flags)).matches(",true,credited").count(), 4);
         for (old, saved, nonce) in [
             (&digits[..], "6.2E+31", 0),
-            ("=A1", "payer", 1),
+            ("12;2;=A1", "19;9;payer", 1),
             ("13;3;000417", "19;9;417", 2),
             ("2027-01-31", "46418", 3),
         ] {

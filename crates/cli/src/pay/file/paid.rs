@@ -25,6 +25,8 @@ pub(super) struct Paid<'a> {
     run: RunLines,
     /// The payments whose references are values, and are not in the file. Any value may be one of those.
     values: BTreeMap<Nonce, Transfer>,
+    /// The payments whose references are formulas, and are not in the file. Any text may be one of those.
+    formulas: BTreeMap<Nonce, Transfer>,
     /// The payments on a line's terms whose references are not in the file.
     unlisted: HashMap<Terms, HashMap<[u8; 16], Transfer>>,
     /// The first payment that is a line's. A file of one line has no such witness, and so has 0 here.
@@ -59,6 +61,7 @@ impl<'a> Paid<'a> {
             exact: references.map(|(reference, line)| (reference.0, (line, Vec::new()))).collect(),
             run: RunLines::new(payouts, run),
             values: BTreeMap::new(),
+            formulas: BTreeMap::new(),
             unlisted: payouts.iter().map(|it| (terms(it), HashMap::new())).collect(),
             first_listed: (payouts.len() == 1).then_some(Nonce(0)),
             checked_below,
@@ -112,6 +115,9 @@ impl<'a> Paid<'a> {
             self.run.count_outside(&transfer, line.needs_run.into());
             return paid.push((transfer, recorded));
         }
+        if as_text(&reference).is_some_and(|text| text.starts_with('=')) {
+            self.formulas.insert(named.nonce, named);
+        }
         if !self.run.is_empty() && is_value(&reference) {
             self.values.insert(named.nonce, named);
         }
@@ -140,8 +146,10 @@ impl<'a> Paid<'a> {
                 }
                 continue;
             }
-            if self.values.get(&named.nonce) == Some(&named) {
-                self.values.remove(&named.nonce);
+            for doubts in [&mut self.values, &mut self.formulas] {
+                if doubts.get(&named.nonce) == Some(&named) {
+                    doubts.remove(&named.nonce);
+                }
             }
             if let Some(unlisted) = self.unlisted.get_mut(&(named.payee, named.amount))
                 && unlisted.get(&reference.0) == Some(&named)
@@ -208,8 +216,9 @@ impl<'a> Paid<'a> {
 
     /// Fails if `payout` may repeat a payment that no line accounts for, and the user has not checked.
     fn ensure_unlike_unchecked(&self, payout: &Payout) -> Result<()> {
-        let value = self.values.range(self.checked_below..).next_back().map(|(_, it)| *it);
-        let (paid, doubt) = match value.filter(|_| payout.needs_run) {
+        let doubts = if payout.needs_run { &self.values } else { &self.formulas };
+        let value = doubts.range(self.checked_below..).next_back().map(|(_, it)| *it);
+        let (paid, doubt) = match value {
             Some(paid) => (paid, "a spreadsheet can turn such a reference into any other"),
             None => match self.paid_cut_short(payout) {
                 Some(paid) => (paid, "that may be this line from a file that was cut short"),
