@@ -144,6 +144,7 @@ def test_an_account_is_found_by_its_name_with_its_terms_and_each_amount_in_its_c
     expect(detail.locator(".holds tbody tr")).to_contain_text(["2.50 EURaccount"])
     lines = ["terms changed", "−150.00 EUR170.95 EUR", "held in account", "+123.45 EUR"]
     expect(detail.locator(".statement tbody tr")).to_contain_text(lines)
+    expect(detail.locator(".statement th").last).to_have_text("Funds")
     expect(detail).not_to_contain_text("USD")
     page.set_viewport_size({"width": 390, "height": 844})
     box = detail.get_by_text("−150.00 EUR").bounding_box()

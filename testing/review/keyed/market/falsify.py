@@ -99,7 +99,7 @@ def an_audit_hides_money(it: Forgery) -> None:
 
 
 def a_false_past_balance(it: Forgery) -> None:
-    next(it.answered("whole balances"))["reply"]["standings"][-1]["balance"] = "1"
+    next(it.answered("whole balances"))["reply"]["standings"][-1] = {"balance": "1"}
 
 
 def half_an_exchange(it: Forgery) -> None:

@@ -108,6 +108,11 @@ def check_readers(case: Market) -> None:
         case.need(ids, count == len(due), "a reader ends elsewhere", (reader, count, len(due)))
 
 
+def on_hand(standing: Json) -> str:
+    """A borrower's money is called its funds."""
+    return str(standing["funds"] if "funds" in standing else standing["balance"])
+
+
 def check_plain_feeds(case: Market) -> None:
     """The whole feeds were copied later, and so may be longer."""
     for feed in case.calls["feed"]:
@@ -122,7 +127,7 @@ def check_plain_feeds(case: Market) -> None:
     for entry in case.calls["plain balances"]:
         if entry["outcome"] == "answered":
             standings = zip(entry["accounts"], entry["reply"]["standings"], strict=True)
-            shown = [it for it, standing in standings if standing["balance"] != "0"]
+            shown = [it for it, standing in standings if on_hand(standing) != "0"]
             is_shown = any(case.whole.currencies[it] for it in shown)
             case.need("D118", not is_shown, "another currency was shown", entry, entry["ended"])
 
@@ -145,5 +150,5 @@ def check_balances(case: Market) -> None:
             height = entry["reply"]["anchored_height"]
             steps = [case.whole.at(it, height) for it in entry["accounts"]]
             due = [str(it.balance if it else 0) for it in steps]
-            holds = due == [it["balance"] for it in entry["reply"]["standings"]]
+            holds = due == [on_hand(it) for it in entry["reply"]["standings"]]
             case.need("B12 B48", holds, "a false balance at a height", entry, entry["ended"])
