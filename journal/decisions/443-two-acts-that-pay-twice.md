@@ -24,7 +24,7 @@ Every other case is guarded, at `kedge bootstrap`:
 
 **The ledger cannot guard this.** An order by nonce has no key, and two payments with equal terms are both valid. Nothing in the second act shows whether it repeats the first. If the old block is lost, not even the restore knows that the payment had a key.
 
-But only the custodian's key can sign for an account that a teller pays from, and that key is in the operator's or the tellers' folders. So the restore writes the lost payments that had keys beside the genesis, `teller init` copies the list, and `kedge pay` refuses a payment with the same payer, payee, amount and reference. Such a payment is truly ambiguous, and another reference settles it, so there is no flag.
+But only the custodian's key can sign for an account that a teller pays from, and that key is in the operator's or the tellers' folders. So the restore writes the lost payments that had keys beside the genesis, `teller init` copies the list, and `kedge pay` refuses a payment with the same payer, payee, amount and reference. Such a payment is truly ambiguous, and another reference settles it, so there is no flag. At first the signer was not compared. That refused the new owner of an account, who is the only one who can still make such a payment.
 
 Having the teller look for an equal payment before it takes an old key was rejected: it would refuse a caller for somebody else's act, and needs a search of history for every key.
 

@@ -2,7 +2,7 @@
 //! See journal/decisions/312-a-restore-reads-what-survives.md.
 
 use std::{
-    collections::{BTreeSet, HashSet},
+    collections::{BTreeSet, HashMap},
     fs::File,
     io::{BufWriter, Write},
 };
@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use kedge_client::payout_keys;
 use kedge_ledger::{
     Anchor, Block, Currency, Delivery, Genesis, Height, Input, Issue, MAX_SHARDS, MainHeight,
-    OrderId, Receipt, Record, ShardId, Summary, Transfer,
+    OrderId, Receipt, Record, Screened, ShardId, Signed, Summary, Transfer,
 };
 use kedge_service::{Entry, Fact, Section};
 
@@ -51,12 +51,12 @@ struct Lists {
 
 impl Lists {
     fn create(folder: &Folder) -> Result<Self> {
-        let create = |name| {
+        let create = |name, more| {
             let mut list = BufWriter::new(File::create(folder.0.join(name))?);
-            writeln!(list, "payer,nonce,payee,amount,reference,outcome,currency")?;
+            writeln!(list, "payer,nonce,payee,amount,reference,outcome,currency{more}")?;
             anyhow::Ok(list)
         };
-        Ok(Self { by_nonce: create(LOST)?, with_keys: create(LOST_WITH_KEYS)? })
+        Ok(Self { by_nonce: create(LOST, "")?, with_keys: create(LOST_WITH_KEYS, ",signer")? })
     }
 }
 
@@ -154,10 +154,18 @@ impl Hindsight {
         (anchored, has_anchor): (MainHeight, bool),
         lost: &mut Lists,
     ) -> Result<()> {
-        let mut payouts = HashSet::new();
+        // Who signed for each key. A payout file's batch has a key of the command's own, and no teller.
+        let mut tellers = HashMap::new();
         for input in block.pieces.iter().flat_map(|it| &it.inputs) {
             if let Input::Requests(batch) = input {
-                payouts.extend(payout_keys(&batch.signed.body));
+                let Signed { body, signer, .. } = &*batch.signed;
+                let ran = body
+                    .requests
+                    .iter()
+                    .zip(&batch.screened)
+                    .filter(|it| *it.1 == Screened::Passed);
+                tellers.extend(ran.map(|(request, _)| (request.id, *signer)));
+                payout_keys(body).for_each(|key| _ = tellers.remove(&key));
             }
         }
         let (height, mut next) = (block.header.height(), Some(0));
@@ -169,20 +177,18 @@ impl Hindsight {
                     let shard = block.header.shard();
                     self.restrictions.take(id, Change { anchored, shard, height, alteration });
                 } else if let Some((transfer, outcome)) = payment(entry, has_anchor) {
-                    // A return does not show how its payment was made, and a payout file's batch
-                    // has a key of the command's own.
-                    let list = match (&entry.cause, &entry.fact) {
-                        (Some(cause), _) if payouts.contains(&cause.key) => &mut lost.by_nonce,
-                        (Some(_), Fact::Paid(_) | Fact::Sent(_)) => &mut lost.with_keys,
-                        (Some(_), _) => continue,
-                        (None, _) => &mut lost.by_nonce,
-                    };
                     let Transfer { payer, nonce, payee, amount, reference, .. } = transfer;
                     let code = self.code(transfer.currency);
-                    writeln!(
-                        list,
-                        "{payer},{nonce},{payee},{amount},{reference},{outcome},{code}"
-                    )?;
+                    let line =
+                        format!("{payer},{nonce},{payee},{amount},{reference},{outcome},{code}");
+                    // A return does not show how its payment was made.
+                    match (entry.cause.as_ref().and_then(|it| tellers.get(&it.key)), &entry.fact) {
+                        (None, _) => writeln!(lost.by_nonce, "{line}")?,
+                        (Some(signer), Fact::Paid(_) | Fact::Sent(_)) => {
+                            writeln!(lost.with_keys, "{line},{signer}")?;
+                        }
+                        (Some(_), _) => {}
+                    }
                 }
             }
             next = (section.next.height == height).then_some(section.next.index);
