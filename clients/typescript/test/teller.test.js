@@ -273,7 +273,9 @@ test("an account is opened, frozen, lent to, closed and rekeyed by its name", as
   assert.equal((await client.updateAccount(from, { frozen: false, limit: 100n })).available, 110n);
   await client.pay({ from, to, amount: 70n, currency: "EUR" });
   assert.deepEqual(await balances(from, to), [-60n, 70n]);
-  const owner = generateKeyPairSync("ed25519").publicKey.export({ format: "der", type: "spki" }).subarray(-32).toString("hex");
+  const digits = generateKeyPairSync("ed25519").publicKey.export({ format: "der", type: "spki" }).subarray(-32).toString("hex");
+  await assert.rejects(client.updateAccount(to, { owner: digits }), /public:/);
+  const owner = `public:${digits}`;
   const changed = await client.updateAccount(to, { closed: true, owner });
   assert.deepEqual([changed.closed, changed.owner], [true, owner]);
 });
