@@ -35,7 +35,7 @@ fn backed_up() -> TempDir {
     dev.ask("pay 3 6 100 --wait final");
     let payees = [0, 1, 2, 3, 4].map(|seat| dev.node(&format!("shard-2-{seat}")));
     payees.iter().for_each(|member| member.signal(Signal::STOP));
-    dev.ask("pay 1 2 7 --wait final");
+    dev.ask("pay 1 2 7 --wait final --allow-in-flight");
     // This command goes on waiting to hear whether there is such a payee.
     let mut stray = dev.command_line("pay 1 1001 9 --wait final");
     let mut stray = Process(stray.stdout(Stdio::piped()).spawn().unwrap());
@@ -215,7 +215,7 @@ fn a_backup_removes_the_draft_of_one_that_was_killed_and_not_of_one_that_runs() 
 fn a_backup_holds_every_payment_that_was_acknowledged_before_it_began() {
     let dev = Dev::start(&["--proof-ms", "500"]);
     dev.ask("pay 1 3 7 --wait acknowledged");
-    dev.ask("pay 2 5 9 --wait acknowledged");
+    dev.ask("pay 2 5 9 --wait acknowledged --allow-in-flight");
     let height = dev.ask("backup backup")["height"].clone();
     let held = succeed(&mut dev.command_line(&format!("export --at {height}")));
     let rows = format!("\n1,{},1", BALANCE - 7);

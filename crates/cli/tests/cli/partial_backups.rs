@@ -408,7 +408,7 @@ fn a_last_backup_passes_a_lost_anchor_whose_receipts_are_in_flight() {
     };
     await_anchors(1, block_of(&old, "1 0", "record"));
     lose(&old, &["shard-1"]);
-    old.ask("pay 6 5 20 --wait final");
+    old.ask("pay 6 5 20 --wait final --allow-in-flight");
     old.ask("pay 8 10 1 --wait final");
     let [before, after] = ["2 0", "8 0"].map(|order| block_of(&old, order, "record"));
     await_anchors(0, after);
