@@ -174,7 +174,8 @@ def test_currencies_are_exchanged_swept_and_followed_from_a_cursor(teller):
     cursor = teller.events("now").next
     euros, dealer_euros = open_account(teller, 100), open_account(teller)
     dollars, dealer_dollars = open_account(teller, 0, "USD"), open_account(teller, 500, "USD")
-    assert failure(kedge.Refused, teller.pay, euros, dealer_euros, 1).reason == "malformed"
+    dollars_from_euros = failure(kedge.Declined, teller.pay, euros, dealer_euros, 1, currency="USD")
+    assert dollars_from_euros.reason == "wrong_currency"
     sell, buy = Side(euros, dealer_euros, 40, "EUR"), Side(dealer_dollars, dollars, 44, "USD")
     assert [it.currency for it in teller.exchange(sell=sell, buy=buy).legs] == ["EUR", "USD"]
     swept = teller.sweep(euros, dealer_euros, currency="EUR", metadata={"last": 2**63})
