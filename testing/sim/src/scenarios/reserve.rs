@@ -202,7 +202,9 @@ fn a_shard_that_is_short_of_disk_settles_what_it_has_credited_so_that_its_source
 
 #[test]
 fn a_retention_and_a_rolling_restart_give_a_full_shard_room_again() -> Check {
-    let mut run = Run::started(Plan { keepers: 0, ..Plan::quiet(2) })?;
+    let mut plan = Plan { keepers: 0, ..Plan::quiet(2) };
+    plan.settings.block.key_window_hours = 0;
+    let mut run = Run::started(plan)?;
     run.run_loaded(seconds(10))?;
     run.calm()?;
     run.make_short(&committee(1).members())?;

@@ -203,6 +203,7 @@ fn a_block_stays_until_its_receipts_and_buckets_have_arrived() -> Check {
 #[test]
 fn payments_and_archiving_go_on_while_pruning_makes_upkeep_outlast_its_interval() -> Check {
     let mut plan = Plan { keepers: 0, ..Plan::quiet(1) };
+    plan.settings.block.key_window_hours = 0;
     plan.settings.disk.checkpoint_log_bytes = 1000;
     plan.settings.limits.unanchored_bytes = 2000;
     let mut run = Run::started(plan)?;

@@ -154,6 +154,7 @@ fn a_period_from_just_before_an_adoption_goes_on_to_the_earlier_home() -> Check 
 #[test]
 fn a_period_has_exactly_its_lines_or_says_that_some_are_pruned_or_lost() -> Check {
     let mut plan = Plan { keepers: 0, ..Plan::quiet(1) };
+    plan.settings.block.key_window_hours = 0;
     plan.settings.disk.checkpoint_log_bytes = 1000;
     let (mut run, members) = (Run::started(plan)?, committee(0).members());
     run.write_lines(30)?;

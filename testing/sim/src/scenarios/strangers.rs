@@ -196,6 +196,13 @@ fn a_batch_that_waits_for_an_adoption_is_refused_when_the_lead_is_lost() -> Chec
     run.begin_move(1);
     run.await_cue(Cue::Anchor, &Committee::Main.members())?;
     run.await_cue(Cue::Delivery, &[leader])?;
+    // The adoption is proposed once the source has told its time, and must not commit.
+    let end = run.world.now + seconds(1);
+    let credits = |run: &Run| Some(run.world.status(leader)?.gauges.get("block.credits")?.used);
+    while credits(&run) == Some(0) {
+        assert!(run.world.now < end, "the adoption is not proposed");
+        run.run_for(millis(1) / 10)?;
+    }
     run.world.network.separate(&[leader], &followers, run.world.now + seconds(5));
     run.run_for(millis(20))?;
 

@@ -45,9 +45,17 @@ impl Traffic {
     }
 }
 
+/// Only some of the keys come at a bad moment, so one ledger could keep the promise by chance.
+fn assert_new_keys_are_prompt(scheduling_delay: Duration, proof_percent: u32) {
+    for seed in 0..6 {
+        let p99 = with_new_keys(seed, scheduling_delay, proof_percent).expect("the ledger goes on");
+        assert!(p99 <= millis(1500), "new keys held up credits: {p99:?}");
+    }
+}
+
 /// The p99 of credits while the members of their source get new keys in turn.
-fn with_new_keys(scheduling_delay: Duration, proof_percent: u32) -> Check<Duration> {
-    let mut traffic = Traffic::new(4, |_| ())?;
+fn with_new_keys(seed: u64, scheduling_delay: Duration, proof_percent: u32) -> Check<Duration> {
+    let mut traffic = Traffic::new(4, |plan| plan.setup.seed = seed)?;
     for node in traffic.run.world.nodes() {
         let machine = traffic.run.world.machine(node);
         (machine.scheduling_delay, machine.proof_percent) = (scheduling_delay, proof_percent);
@@ -65,16 +73,14 @@ fn with_new_keys(scheduling_delay: Duration, proof_percent: u32) -> Check<Durati
 #[test]
 #[should_panic(expected = "new keys held up credits")]
 fn new_keys_keep_credits_within_a_second_and_a_half() {
-    let p99 = with_new_keys(Duration::ZERO, PROOF_PERCENT).expect("the ledger goes on");
-    assert!(p99 <= millis(1500), "new keys held up credits: {p99:?}");
+    assert_new_keys_are_prompt(Duration::ZERO, PROOF_PERCENT);
 }
 
 /// K59.
 #[test]
 #[should_panic(expected = "new keys held up credits")]
 fn new_keys_keep_credits_within_a_second_and_a_half_on_busy_machines() {
-    let p99 = with_new_keys(millis(10), 115).expect("the ledger goes on");
-    assert!(p99 <= millis(1500), "new keys held up credits: {p99:?}");
+    assert_new_keys_are_prompt(millis(10), 115);
 }
 
 /// U49. The payment shares its block, and so its proof, with the flood. Orders are so dear here that
