@@ -18,6 +18,9 @@ PAGE_LIMIT = 40
 
 def get(ledger: Ledger, path: str, body: Json = None) -> Json:
     answer = ledger.http(path, body)
+    if answer.get("terms", {}).get("role") == "till":
+        # Releases had no such role.
+        answer["terms"]["role"] = "plain"
     return {"refused": answer["reason"]} if "outcome" in answer else answer
 
 
