@@ -29,11 +29,13 @@ Only the last was built. The others were rejected from reading the code and the 
 
 `testing/frozen/1858dafc` was written by the real program before any format changed. All six frozen ledgers open whole under `kedge dev`, and the five from below level 4 also by `kedge migrate`.
 
-`python -m testing.review.keyed.rolling OLD NEW --old-tellers --rate 200` rolled a ledger of the real 1858dafc forward, back and forward, switched it through crashes, and then replaced its tellers. Every payment was credited once. That was a debug build on four busy cores, where credit p99 was about 6 s before any node had been restarted, so it says nothing of the limit of 1.5 s.
+`python -m testing.review.keyed.rolling OLD NEW --old-tellers --rate 200` rolled a ledger of the real 1858dafc forward, back and forward, switched it through crashes, and then replaced its tellers. It was run early, and again once the formats of level 5 were in. All 25,874 and 33,587 payments were credited once. That was a debug build on four busy cores, where credit p99 was about 6 s before any node had been restarted, so it says nothing of the limit of 1.5 s.
 
 ## Wrong guesses
 
 - The roster was at first refused to every caller of the Rust gRPC library that named no level. That took it from callers generated from the schema too. Programs of 249b0461 and earlier cannot be told from those, so only their snapshots are refused.
 - A rebuilt shard's folders were marked with the lowest level, whatever the roster in them said. That was harmless while nothing checked a message's level. With the check, such a member could not have sent its own roster, so a rebuild now marks them with the roster's level.
 - `kedge status` showed a migrated ledger as healthy and "at level 4" while it refused every payment, since it printed the nodes' level and not the roster's. It now exits 1, and names `kedge upgrade`.
+- A forgotten node was expected to be only cut off. With the real program it also kept its shard leaderless, since members that have all restarted together wait to hear from the fifth.
+- The frozen exchange at first passed with its old fill. A teller uses a fill again only for about half an hour, so the test now counts the dealer and the till together. Run by hand, the till gave the money back after 139 s.
 - The teller checks a split's payees before it signs, so the frozen ledger's partly returned split needed a payee that is closed while its leg is on the way.
