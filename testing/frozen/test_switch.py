@@ -2,10 +2,12 @@
 
 import shutil
 from collections.abc import Callable
+from functools import partial
 
 import pytest
 
 from .conftest import BELOW_LEVEL_4, Thawed
+from .ledger import TIMEOUT_S, eventually
 from .machines import machines_of
 from .questions import settle
 from .test_frozen import TOPICS, changes
@@ -61,6 +63,32 @@ def test_the_level_does_not_rise_while_the_store_lacks_a_final_block(thaw: Thaw)
         machines.start(*shards)
         machines.wait()
         assert ledger.ask("upgrade")["level_before"] == 4
+
+
+def test_the_level_does_not_rise_while_members_disagree_about_the_store(thaw: Thaw) -> None:
+    ledger = thaw("1858dafc/used")
+    (ledger.folder / "other").mkdir()
+
+    def is_refused_for(cause: str) -> bool:
+        return cause in ledger.refusal("upgrade --timeout 3")
+
+    with machines_of(ledger) as machines:
+        file = machines.home / "nodes/shard-1-4/node.toml"
+        settings = file.read_text()
+        machines.start(*machines.nodes)
+        machines.wait()
+        for url, cause in [("", "is not set at shard-1-4"), ("../../../other", "shard-1-4 cannot")]:
+            machines.stop("shard-1-4")
+            file.write_text(settings.replace("../../objects", url))
+            machines.start("shard-1-4")
+            eventually(cause, partial(is_refused_for, cause))
+        assert {machines.folder_version(it) for it in machines.nodes} == {9}
+
+        file.write_text(settings)
+        machines.restart("shard-1-4")
+        ledger.ask(f"upgrade --timeout {TIMEOUT_S}")
+        store = ledger.ask("policy")["store"]
+        assert list(machines.home.glob(f"objects/*/store/{store}"))
 
 
 def test_a_ledger_switches_while_two_members_of_each_committee_are_dead_and_replaces_them(

@@ -28,6 +28,8 @@ fn restart_with(nodes: Vec<Node>, setting: &str) -> Vec<Process> {
 /// Rebuilds shard 0, whose members have stopped, and gives the balance of account 2 afterwards.
 fn balance_after_rebuild(dev: &Dev) -> u64 {
     take_away(dev);
+    let elsewhere = format!("--set=objects.url={}", dev.path().join("old").display());
+    refuse(rebuild(dev).args([&elsewhere, "--timeout=1"]), "lacks the ledger's id");
     succeed(rebuild(dev).args(["--timeout", "100"]));
     let _members = Vec::from_iter(named(dev, "shard-0").iter().map(Node::restart));
     succeed(&mut dev.command_line("wait"));

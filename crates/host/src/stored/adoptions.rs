@@ -11,7 +11,7 @@ use kedge_shard::AnchoredBlock;
 use kedge_store::objects::{ObjectError, Result, pack};
 
 use super::{Shelf, progress::absent_if_lost, shelf::anchored};
-use crate::kind::{Kind, Record};
+use crate::kind::Kind;
 
 /// A shard, and its block that handed buckets over.
 pub(super) type Source = (ShardId, Height);
@@ -52,10 +52,7 @@ impl Shelf {
 
     fn original(&self, (shard, height): Source) -> Result<AnchoredBlock> {
         let theirs = self.of(shard);
-        match theirs.read_or_mend(&[height.0]).remove(0)?.pop() {
-            Some(Record::Shard(block)) => Ok(block),
-            _ => Err(ObjectError::Corrupt(theirs.head_name(height.0))),
-        }
+        theirs.blocks(theirs.anchors(&[height.0])).remove(0)
     }
 
     fn copy_of(&self, height: Height, source: Source) -> Result<AnchoredBlock> {

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kedge_committee::Moment;
-use kedge_ledger::{Hash, SEATS, Seat, Tag};
+use kedge_ledger::{Hash, MAJORITY, SEATS, Seat, Tag};
 use kedge_store::{Spool, SpoolPlace};
 use kedge_wire::{Deposit, MAX_ITEMS};
 
@@ -17,7 +17,9 @@ use crate::{Lane, effect::Outlet};
 
 /// A request is repeated after this long, and health does not wait for a colleague after a few.
 const PATIENCE: Duration = Duration::from_secs(2);
-const MOST_ASKS: u32 = 3;
+const MOST_ASKS: u32 = 6;
+/// The first request may be lost on a link that is not up yet, so it is repeated sooner at first.
+const FIRST_REPEAT: Duration = Duration::from_millis(125);
 /// An answer stops growing at this size.
 const ANSWER_BYTES: u64 = 4 << 20;
 /// One job reads so much of the member's own spool, since new deposits wait behind it.
@@ -92,9 +94,10 @@ impl Comparison {
         self.sources.iter().any(|it| it.next.is_some() && it.unanswered <= MOST_ASKS)
     }
 
-    /// Whether the comparison that is under way has met any deposit.
-    pub(super) fn has_found_any(&self) -> bool {
-        self.has_found_any
+    /// Whether there may be deposits: the comparison that is under way has met one, or fewer than two
+    /// colleagues have shown all that they have.
+    pub(super) fn may_find_any(&self) -> bool {
+        self.has_found_any || self.sources.iter().filter(|it| it.next.is_none()).count() < MAJORITY
     }
 
     /// What would take the spool beyond its `spare_bytes` waits until there is room.
@@ -104,7 +107,9 @@ impl Comparison {
             if let Some(place) = source.next.filter(|_| source.answer.is_none())
                 && now >= source.ask_at
             {
-                source.ask_at = now + PATIENCE;
+                let repeat = FIRST_REPEAT * 2_u32.pow(source.unanswered.min(MOST_ASKS));
+                let is_first = place == SpoolPlace::default();
+                source.ask_at = now + if is_first { repeat.min(PATIENCE) } else { PATIENCE };
                 source.unanswered = source.unanswered.saturating_add(1);
                 outlet.tell(seat, Deposit::WantCopies(place));
             }

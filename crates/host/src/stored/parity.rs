@@ -77,8 +77,7 @@ impl Shelf {
         Ok(is_whole.then(|| self.parity_object(stripe, &new)))
     }
 
-    /// The same as [`read`](Self::read), but a lost pack is first made again from parity or from
-    /// its deposited parts, if it can be.
+    /// The same as [`read`](Self::read), but a lost pack is first made again from parity, if it can be.
     pub(crate) fn read_or_mend(&self, slots: &[u64]) -> Vec<Result<Records>> {
         let mut packs = self.read(slots);
         let is_lost =
@@ -88,9 +87,7 @@ impl Shelf {
         let parities = self.parities(&lost);
         for (slot, place) in lost.into_iter().zip(places) {
             let parities = parities.as_ref().map_err(Clone::clone);
-            let mended = parities.and_then(|all| self.mend(slot, &all[&self.stripe_of(slot)]));
-            match mended.transpose().or_else(|| self.mend_from_parts(slot).transpose()).transpose()
-            {
+            match parities.and_then(|all| self.mend(slot, &all[&self.stripe_of(slot)])) {
                 Ok(Some(records)) => *place = Ok(records),
                 Ok(None) => {}
                 Err(error) => *place = Err(error),

@@ -1,19 +1,19 @@
 //! A large block as several objects, so that no message and no main member has to hold all of it.
 //!
 //! Main members keep and store the parts as they do any deposit. The block's own members later store
-//! it whole. If they are lost first, whoever [mends](Shelf::read_or_mend) the block joins its parts.
+//! it whole. If they are lost first, whoever [reads](Shelf::blocks) the block joins its parts.
 
 use std::collections::BTreeSet;
 
-use kedge_ledger::Format;
+use kedge_ledger::{Anchor, Format};
+use kedge_shard::AnchoredBlock;
 use kedge_store::objects::{Result, pack, unpack};
 
 use super::{
-    Records, Shelf,
+    Shelf,
     progress::absent_if_lost,
     shelf::{Object, anchored},
 };
-use crate::kind::Record;
 
 const INFIX: &str = "-part-";
 
@@ -40,21 +40,17 @@ pub(super) fn split((name, bytes): Object, most_bytes: usize) -> Vec<Vec<u8>> {
 }
 
 impl Shelf {
-    /// The block at `height`, if the store has its anchor and all its parts. It is written back whole,
-    /// and is given even if the store does not take that.
-    pub(super) fn mend_from_parts(&self, height: u64) -> Result<Option<Records>> {
-        let anchor = self.kind.shard.and_then(|_| self.anchors(&[height]).pop());
-        let Some(anchor) = anchor.map(absent_if_lost).transpose()?.flatten() else {
-            return Ok(None);
-        };
-        let name = self.body_name_at(height, anchor.header.hash());
+    /// The block of `anchor`, if the store has all its parts. It is written back whole, and is given even
+    /// if the store does not take that.
+    pub(super) fn block_from_parts(&self, anchor: &Anchor) -> Result<Option<AnchoredBlock>> {
+        let name = self.body_name_at(anchor.header.height().0, anchor.header.hash());
         let Some(block) = self.joined(&name, |parts| anchored(anchor.clone(), parts))? else {
             return Ok(None);
         };
         if let Err(error) = self.objects.put_all(vec![self.body(&block.block)]) {
             tracing::warn!(%error, "{name} was joined from its parts, and cannot be written back");
         }
-        Ok(Some(vec![Record::Shard(block)]))
+        Ok(Some(block))
     }
 
     /// What `decode` makes of the object `whole`, from any full set of its parts.

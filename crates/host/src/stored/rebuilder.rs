@@ -39,6 +39,11 @@ const BLOCK_HASHES: usize = 1 << 14;
 pub enum RebuildError {
     #[error("objects.url names no object store, so only a restore is left")]
     NoStore,
+    #[error(
+        "objects.url names a store that lacks the ledger's id, {0}. Mount the ledger's store, or \
+         name it with --set objects.url=URL"
+    )]
+    OtherStore(kedge_ledger::StoreId),
     #[error("the object store fails: {0}")]
     Store(#[from] ObjectError),
     #[error(
@@ -127,9 +132,14 @@ impl Rebuilder {
         Ok(self.shelf.words_by_any(&self.keys_ever(roster))?.0.iter().any(Option::is_some))
     }
 
-    /// Fails if the store lacks a block up to the base, which the replay does not need and the new
+    /// Fails if the store is not the ledger's, or lacks a block up to the base, which the replay does not need and the new
     /// members will. One that is pruned, or that the `roster` calls lost, is no gap.
     pub fn check_earlier_blocks(&self, roster: &Roster) -> Result<(), RebuildError> {
+        if let Some(id) = roster.policy().and_then(|it| it.store)
+            && !self.shelf.has_marker(id)?
+        {
+            return Err(RebuildError::OtherStore(id));
+        }
         let words = self.shelf.words_by_any(&self.keys_ever(roster))?;
         let trusted = words.vouched().saturating_sub(REREAD_BLOCKS);
         let first = self.last_gone(&words)?.max(trusted).saturating_add(1);

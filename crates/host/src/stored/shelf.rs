@@ -123,14 +123,19 @@ impl Shelf {
         heights.iter().zip(self.heads(heights)).map(check).collect()
     }
 
-    /// The blocks of `anchors`, which have been checked.
+    /// The blocks of `anchors`, which have been checked. One that is only there in parts is joined.
     pub(crate) fn blocks(&self, anchors: Vec<Result<Anchor>>) -> Vec<Result<AnchoredBlock>> {
         let names = anchors.iter().flatten().map(|it| self.body_name(&it.header));
         let mut bodies = self.fetch(names.collect());
         let check = |anchor: Result<Anchor>| {
-            let (anchor, parts) = (anchor?, bodies.next().expect("one was fetched for each")?);
+            let (anchor, parts) = (anchor?, bodies.next().expect("one was fetched for each"));
             let corrupt = ObjectError::Corrupt(self.body_name(&anchor.header));
-            anchored(anchor, &parts).ok_or(corrupt)
+            match parts.and_then(|parts| anchored(anchor.clone(), &parts).ok_or(corrupt)) {
+                Err(lost @ (ObjectError::Missing(_) | ObjectError::Corrupt(_))) => {
+                    self.block_from_parts(&anchor)?.ok_or(lost)
+                }
+                found => found,
+            }
         };
         anchors.into_iter().map(check).collect()
     }

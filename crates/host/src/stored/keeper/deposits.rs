@@ -54,14 +54,14 @@ impl Keeper {
         self.depot = Some(depot);
     }
 
-    /// Health waits for a comparison if the store is away or refuses writes, or if there are deposits at
+    /// Health waits for a comparison if the store is away or refuses writes, or if there may be deposits at
     /// all, as with a slow store. Otherwise a colleague that is down need not hold it up.
     pub(super) fn report_depot(&self, status: &mut Status) {
         let Some(depot) = &self.depot else { return };
         depot.gauge(&mut status.gauges);
         let is_damaged = depot.scrub.has_found_damage();
         let is_store_away = !self.words.are_shared() || self.is_store_failing();
-        let matters = is_store_away || is_damaged || depot.comparison.has_found_any();
+        let matters = is_store_away || is_damaged || depot.comparison.may_find_any();
         if matters && depot.comparison.is_under_way() && status.readiness == Readiness::Healthy {
             status.readiness = Readiness::FillingHistory;
             status.waiting_for =

@@ -1,6 +1,6 @@
 //! Exchanging words with colleagues through the store, and what a member concludes from them.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use kedge_committee::Moment;
 use kedge_ledger::{Seat, StoreId};
@@ -18,6 +18,9 @@ use crate::{
         sync::{Exchange, Synced},
     },
 };
+
+/// A new ledger's store gets its id within moments, so that is looked for often at first.
+const FIRST_RETRY: Duration = Duration::from_millis(20);
 
 impl Keeper {
     /// Takes what a colleague would have said in its word, if the store had let it write.
@@ -76,8 +79,8 @@ impl Keeper {
                 self.handle_synced(outlet, *synced);
             }
             Ok(None) => {
-                self.syncing.finish(outlet, None, PAUSE.min(self.settings.sync()));
-                self.unmarked_since.get_or_insert(now);
+                let lacked_for = now.since(*self.unmarked_since.get_or_insert(now));
+                self.syncing.finish(outlet, None, (lacked_for / 4).clamp(FIRST_RETRY, PAUSE));
                 self.forget_store();
                 (self.words, self.own_word, self.is_ledgers_store) = Default::default();
             }
