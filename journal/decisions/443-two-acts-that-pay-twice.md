@@ -10,7 +10,7 @@ Every other case is guarded, at `kedge bootstrap`:
 
 | The old ledger | Guard |
 |---|---|
-| Answers the operator | `bootstrap` refuses. |
+| Has a shard's member that answers the operator | `bootstrap` refuses. |
 | Is off, paused or cut off, and later reaches its store | `bootstrap` leaves a mark there. A member looks for it at its start and every 10 s, and exits. |
 | Has no store, or its folder or operator's key is lost | None. `bootstrap` says so. |
 

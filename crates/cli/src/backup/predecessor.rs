@@ -97,7 +97,7 @@ pub(crate) fn retire(folder: &Path, restored: &Genesis) -> Result<()> {
         toml::from_str(&text).with_context(|| format!("cannot read {}", path.display()))?;
     let old = note.open();
     if let Ok((_, cluster)) = &old {
-        let running = Vec::from_iter(running_nodes(cluster)?.iter().map(NodeId::to_string));
+        let running = Vec::from_iter(running_members(cluster)?.iter().map(NodeId::to_string));
         ensure!(
             running.is_empty(),
             "nothing was started, because the old ledger still runs on {}, and both would hold all \
@@ -118,13 +118,14 @@ pub(crate) fn retire(folder: &Path, restored: &Genesis) -> Result<()> {
     Ok(())
 }
 
-/// Only the old ledger's nodes have its certificates, whoever has taken their addresses.
-fn running_nodes(cluster: &Cluster) -> Result<Vec<NodeId>> {
+/// The shards' members that answer, without which nothing is paid. Only the old ledger's nodes have
+/// its certificates, whoever has taken their addresses.
+fn running_members(cluster: &Cluster) -> Result<Vec<NodeId>> {
     let runtime = tokio::runtime::Runtime::new()?;
     let answers = runtime.block_on(async {
         anyhow::Ok(Client::connect(cluster)?.with_timeout(PATIENCE).status().await)
     });
     runtime.shutdown_background();
     let running = answers?.into_iter().filter(|(_, it)| !matches!(it, Err(Error::Unreachable(_))));
-    Ok(running.map(|(node, _)| node).collect())
+    Ok(running.map(|(node, _)| node).filter(|it| matches!(it, NodeId::Shard(..))).collect())
 }
