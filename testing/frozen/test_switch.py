@@ -7,7 +7,7 @@ from functools import partial
 import pytest
 
 from .conftest import BELOW_LEVEL_4, Thawed
-from .ledger import TIMEOUT_S, eventually
+from .ledger import eventually
 from .machines import machines_of
 from .questions import settle
 from .test_frozen import TOPICS, changes
@@ -86,7 +86,7 @@ def test_the_level_does_not_rise_while_members_disagree_about_the_store(thaw: Th
 
         file.write_text(settings)
         machines.restart("shard-1-4")
-        ledger.ask(f"upgrade --timeout {TIMEOUT_S}")
+        ledger.ask("upgrade")
         store = ledger.ask("policy")["store"]
         assert list(machines.home.glob(f"objects/*/store/{store}"))
 
