@@ -338,8 +338,7 @@ test("a follower from now has its cursor once it is awaited, however slow its te
 });
 
 test("a follower from now that gets no cursor fails, whether it is awaited or read", async () => {
-  const refusal = () => globalThis.Response.json({ reason: "malformed", message: "no" }, { status: 400 });
-  const follow = () => faulty(refusal).follow({ cursor: "now" });
+  const follow = () => new Teller({ ...access, token: "no-token" }).follow({ cursor: "now" });
   await failure(errors.ReadFailed, Promise.resolve(follow()));
   await failure(errors.ReadFailed, follow().next());
 });
