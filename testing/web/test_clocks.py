@@ -27,8 +27,8 @@ def wrong(environment, ledger, teller, tmp_path):
 
 def test_a_hold_lasts_as_long_as_was_asked_and_the_past_is_not_called_the_future(wrong):
     body = {"from": "2", "to": "4", "amount": "1", "expires_in_s": 600, "timeout_ms": 60_000}
-    before = datetime.now(UTC) - timedelta(seconds=1)
-    hold = wrong.call("POST", "/v1/holds", {"Idempotency-Key": wrong.url}, json=body).json()
+    key, before = wrong.url.split(":")[-1], datetime.now(UTC) - timedelta(seconds=1)
+    hold = wrong.call("POST", "/v1/holds", {"Idempotency-Key": key}, json=body).json()
     made = datetime.fromisoformat(hold["expires_at"]) - timedelta(seconds=600)
     assert before < made < before + timedelta(minutes=10)
     assert wrong.call("GET", "/v1/events", params={"from": before.isoformat()}).ok
