@@ -107,12 +107,13 @@ def test_a_statement_tells_each_kind_of_line_and_pages_on(ledger, page):
     lines = [
         "opened",
         "from the treasury+10.00 USD10.00 USD",
-        "declined: insufficient funds184,467,440,737,095,516.15 USD10.00 USD",
-        "to account 999999−0.30 USD9.70 USD",
-        "returned from account 999999+0.30 USD10.00 USD",
+        "declined: insufficient fundssixteen bytes ok184,467,440,737,095,516.15 USD10.00 USD",
+        "to account 999999sixteen bytes ok−0.30 USD9.70 USD",
+        "returned from account 999999sixteen bytes ok+0.30 USD10.00 USD",
         "cancelled",
     ]
-    expect(detail.locator("tbody tr").first).to_contain_text("to account 2−0.01 USD9.70 USD")
+    newest = "to account 2sixteen bytes ok−0.01 USD9.70 USD"
+    expect(detail.locator("tbody tr").first).to_contain_text(newest)
     detail.get_by_text("Earlier lines").click()
     expect(detail.locator("tbody tr")).to_contain_text(lines[::-1])
     page.set_viewport_size({"width": 390, "height": 844})
@@ -220,7 +221,7 @@ def test_a_shard_that_is_added_appears_and_an_account_is_followed_there(ledger, 
     assert (again["shard"], again["place"]) == (before[moved]["shard"], before[moved]["place"])
 
     detail = search(page, moved.number)
-    expect(detail).to_contain_text("to account 1−0.20 USD0.70 USD")
+    expect(detail).to_contain_text("to account 1sixteen bytes ok−0.20 USD0.70 USD")
     detail.get_by_text("Earlier lines").click()
-    expect(detail).to_contain_text("to account 1−0.10 USD0.90 USD")
+    expect(detail).to_contain_text("to account 1sixteen bytes ok−0.10 USD0.90 USD")
     expect(search(page, f"{moved.number}/1")).to_contain_text("Acknowledgedshard 2, block")
