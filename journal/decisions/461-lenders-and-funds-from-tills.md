@@ -17,6 +17,8 @@ Only this was built, apart from the first row.
 | Search the borrower's own statement | It is as long as the account is busy. |
 | Find the tills by the floats' names | A statement would need the shards of those names, and would miss other lenders. |
 
-**Cost.** A page of a statement takes one more read, and one for each lending till of its bucket. If the account has moved and its new shard is silent, nobody can say that it had no loan, so its figures are called `funds`.
+**Cost.** A page of a statement takes one more read, and one for each lending till of its bucket. If the account has moved and its new shard is silent, its own lines at its former homes are searched for a loan. If those are pruned too, and the move is old, the read waits for the new shard.
+
+**Two wrong guesses.** At first such an account simply got `funds`, and gRPC's `balance` was left out wherever `funds` was set. Under faults, accounts that had never borrowed then lost their `balance`, and protobuf's readers took it for zero. Now `funds` stands beside `balance` in protobuf.
 
 **What is left.** An export's `balance` is still the money on hand, because its rows must add up to the supply. It has `lent` and `own_balance` beside that with `--all`. A lender is chosen just before the request is written, and not in the same step, so two changes of one limit that race with different lenders can still cross.

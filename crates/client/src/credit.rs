@@ -6,20 +6,19 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::ControlFlow,
-    time::Duration,
 };
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_api::{Error, Malformed};
-use kedge_ledger::{AccountId, Amount, Epoch, Record, Timestamp};
-use kedge_service::{Catalog, CatalogReply, Credit, Line, Refusal, Selection};
-use tokio::time::timeout;
+use kedge_ledger::{AccountId, Amount, Epoch, Nonce, Record, Timestamp};
+use kedge_service::{
+    Catalog, CatalogReply, Credit, Cursor, Line, MAX_PAGE, Recorded, Refusal, Selection,
+};
+use tokio::time::sleep;
 
-use crate::Client;
 use crate::boxed;
+use crate::{Client, homes::SILENCE};
 
-/// How long a figure that a former home has given waits for the account's present home.
-const PATIENCE: Duration = Duration::from_secs(2);
 /// The most tills whose statements are read at once.
 const TILLS_AT_ONCE: usize = 16;
 
@@ -53,6 +52,13 @@ impl Figure {
             Self::Funds => (None, value),
         }
     }
+}
+
+/// A loan or a repayment is a payment within a bucket, whose next record is a change to the borrower.
+fn moves_a_loan(first: &Recorded, next: &Recorded) -> bool {
+    let is_next =
+        first.block() == next.block() && next.place.index.checked_sub(1) == Some(first.place.index);
+    matches!((first.record, next.record), (Record::Paid(it), Record::Changed(_)) if is_next && it.payer.bucket() == it.payee.bucket())
 }
 
 impl Client {
@@ -141,28 +147,89 @@ impl Client {
         Ok(self.figures(&[account], since, has_left).await?[0])
     }
 
-    /// An account has had lent money `since` a time if it still has some, or has dealt with a till that
-    /// lends. If it `has_left` for a shard that is silent, nobody can say that it has had none.
+    /// The accounts' present homes say what to call their money. While those are silent, the former
+    /// homes of an account that `has_left` them can.
     async fn figures(
         &self,
         accounts: &[AccountId],
         since: Option<Timestamp>,
         has_left: impl Fn(AccountId) -> bool,
     ) -> Result<Vec<Figure>, Error> {
-        let (asked, credits) = match timeout(PATIENCE, self.credit_of(accounts)).await {
-            Ok(credits) => (accounts.to_vec(), credits),
-            Err(_) => {
-                let at_home = Vec::from_iter(accounts.iter().copied().filter(|&it| !has_left(it)));
-                let credits = self.credit_of(&at_home).await;
-                (at_home, credits)
+        let one_by_one = async {
+            sleep(SILENCE).await;
+            let left = Vec::from_iter(accounts.iter().map(|&id| (id, has_left(id))));
+            if left.iter().all(|it| !it.1) {
+                return None;
             }
+            let each =
+                stream::iter(left).map(|(id, left)| self.figure_at_any_home(id, since, left));
+            each.buffered(TILLS_AT_ONCE).try_collect().await.ok()
         };
-        let credits = match credits {
+        tokio::select! {
+            found = self.present_figures(accounts, since) => found,
+            Some(found) = Box::pin(one_by_one) => Ok(found),
+        }
+    }
+
+    async fn figure_at_any_home(
+        &self,
+        account: AccountId,
+        since: Option<Timestamp>,
+        has_left: bool,
+    ) -> Result<Figure, Error> {
+        let accounts = [account];
+        tokio::select! {
+            found = self.present_figures(&accounts, since) => Ok(found?[0]),
+            Some(found) = self.figure_before_move(account), if has_left => Ok(found),
+            Some(found) = self.figure_of_idle(account), if has_left => Ok(found),
+        }
+    }
+
+    /// A repayment takes a nonce, so an account that left with none taken still had any loan then.
+    async fn figure_of_idle(&self, account: AccountId) -> Option<Figure> {
+        let left = self.account_before_move(account).await?;
+        (left.nonce == Nonce(0)).then(|| Figure::with_lent(left.terms.role.lent()))
+    }
+
+    /// What the former homes of `account` show of all its time there, if they show enough.
+    async fn figure_before_move(&self, account: AccountId) -> Option<Figure> {
+        let (mut from, mut is_whole) = (Cursor::default(), !self.genesis().is_restored());
+        let mut previous = None;
+        while from.epoch < self.home_of(account).epoch {
+            let page = match self.statement(account, from, MAX_PAGE).await {
+                Err(Error::Refused(Refusal::Pruned(kept))) if kept > from => {
+                    (from, is_whole) = (kept, false);
+                    continue;
+                }
+                page => page.ok()?,
+            };
+            for Line { recorded, .. } in page.items {
+                if previous.replace(recorded).is_some_and(|it| moves_a_loan(&it, &recorded)) {
+                    return Some(Figure::Funds);
+                }
+            }
+            from = page.more.then_some(page.next)?;
+        }
+        if is_whole {
+            return Some(Figure::Balance);
+        }
+        // A loan from before the first line that is kept was still standing when the account left.
+        Some(Figure::with_lent(self.account_before_move(account).await?.terms.role.lent()))
+    }
+
+    /// An account has had lent money `since` a time if it still has some, or has dealt with a till that
+    /// lends.
+    async fn present_figures(
+        &self,
+        accounts: &[AccountId],
+        since: Option<Timestamp>,
+    ) -> Result<Vec<Figure>, Error> {
+        let credits = match self.credit_of(accounts).await {
             // A member that cannot list tills still shows the accounts.
-            Err(Error::Malformed(_)) => self.standing_credit_of(&asked).await?,
+            Err(Error::Malformed(_)) => self.standing_credit_of(accounts).await?,
             credits => credits?,
         };
-        let mut debt_free = BTreeMap::from_iter(asked.into_iter().zip(credits));
+        let mut debt_free = BTreeMap::from_iter(accounts.iter().copied().zip(credits));
         debt_free.retain(|_, it| it.lent == Amount::ZERO && it.tills.len() < Credit::MAX_TILLS);
         let tills = BTreeSet::from_iter(debt_free.values().flat_map(|it| it.tills.clone()));
         let dealings = stream::iter(tills).map(|till| self.borrowers_from(till, since));

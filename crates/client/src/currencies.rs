@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_api::Error;
-use kedge_ledger::{AccountId, Currency, Epoch, Height, Record, Roster};
+use kedge_ledger::{Account, AccountId, Currency, Epoch, Height, Record, Roster};
 use kedge_service::{Cursor, Naming, Query, Refusal, Reply, Request};
 use tokio::time::sleep;
 
@@ -65,7 +65,7 @@ impl Client {
         };
         let by_former_home = async {
             sleep(SILENCE).await;
-            self.currency_before_move(account).await
+            Some(self.account_before_move(account).await?.terms.currency)
         };
         tokio::select! {
             found = self.account(account) => Ok(found?.map(|it| it.terms.currency).unwrap_or_default()),
@@ -75,7 +75,7 @@ impl Client {
     }
 
     /// Members show a whole account only as of their recent blocks.
-    async fn currency_before_move(&self, account: AccountId) -> Option<Currency> {
+    pub(crate) async fn account_before_move(&self, account: AccountId) -> Option<Account> {
         let (access, bucket) = (&self.access, account.bucket());
         let epoch = Epoch(access.network.home(bucket).epoch.0.checked_sub(1)?);
         let former = access.home_in(bucket, epoch, None).await.ok()?;
@@ -84,7 +84,7 @@ impl Client {
         let request = Request::Query(Query::BalanceInclusion { height, account });
         let accept = |reply| if let Reply::BalanceInclusion(it) = reply { Some(it) } else { None };
         let shown = access.read(Committee::Shard(former.shard), request, accept).await.ok()??;
-        (shown.claim.id == account).then_some(shown.claim.account.terms.currency)
+        (shown.claim.id == account).then_some(shown.claim.account)
     }
 
     /// A roster that has `currency`, if any node soon gives one. Nobody is asked about the first.

@@ -146,7 +146,6 @@ fn a_tellers_page_has_its_balance_though_the_shards_first_page_is_empty() {
     assert_eq!(page["brought_forward"], (BALANCE - 1).to_string(), "{page}");
 }
 
-/// It is called `funds`, since only the stopped shard could show that none of it was lent.
 #[test]
 fn a_past_balance_needs_no_shard_that_its_account_moved_to_later() {
     let dev = Dev::with_teller(&[]);
@@ -155,7 +154,7 @@ fn a_past_balance_needs_no_shard_that_its_account_moved_to_later() {
     dev.ask("move 2 --to 1");
     dev.nodes().iter().filter(|it| it.shard == 1).for_each(crate::common::Node::kill);
     let past = dev.ask(&format!("balance 2 --at {height}"));
-    assert_eq!(money(&past["accounts"][0]["funds"]), BALANCE + 777);
+    assert_eq!(money(&past["accounts"][0]["balance"]), BALANCE + 777);
 }
 
 #[test]
@@ -174,7 +173,7 @@ fn a_past_balance_needs_no_later_shard_though_the_first_lines_are_pruned() {
     });
     let said = succeed(&mut proxy.kedge(&format!("balance 2 --at {height} --json")));
     let past: Value = serde_json::from_str(&said).unwrap();
-    assert_eq!(money(&past["accounts"][0]["funds"]), BALANCE + 777);
+    assert_eq!(money(&past["accounts"][0]["balance"]), BALANCE + 777);
 }
 
 /// Reads a past balance of an account that has no line, while the shard that it moved to is stopped.
@@ -196,7 +195,7 @@ fn read_an_idle_accounts_past(is_move_old: bool) {
     drop((proxy, dev));
     assert!(output.status.success(), "the balance is not given: {output:?}");
     let past: Value = serde_json::from_slice(&output.stdout).unwrap();
-    assert_eq!(money(&past["accounts"][0]["funds"]), BALANCE);
+    assert_eq!(money(&past["accounts"][0]["balance"]), BALANCE);
 }
 
 #[test]

@@ -393,7 +393,10 @@ impl From<proto::StatementPage> for StatementPage {
             funds: it.funds.map(Amount),
         };
         Self {
-            brought_forward: page.brought_forward.map(Amount),
+            brought_forward: page
+                .brought_forward
+                .filter(|_| page.funds_brought_forward.is_none())
+                .map(Amount),
             funds_brought_forward: page.funds_brought_forward.map(Amount),
             begins_at_restore: page.begins_at_restore,
             currency: unless_first(page.currency),
