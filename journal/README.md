@@ -226,3 +226,30 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 384 [The checks that were left](decisions/384-the-checks-that-were-left.md)
 - 385 [Live steps that failed by chance](decisions/385-live-steps-that-failed-by-chance.md)
 - 390 [What the fixes cost](decisions/390-what-the-fixes-cost.md)
+
+## One level, and the last wrong answers
+
+- 410 [No ledger runs below level 4](decisions/410-no-ledger-below-level-4.md)
+- 420 [One level in the simulator, and one check in admission](decisions/420-one-level-everywhere.md)
+- 421 [Dice for each part of the simulator](decisions/421-dice-for-each-part.md)
+- 430 [The policy decides the store and the key window](decisions/430-the-policy-decides.md)
+- 431 [Main members witness each stored block](decisions/431-main-members-witness-each-block.md)
+- 432 [Deposits are compared, scrubbed and split](decisions/432-deposits-are-compared-scrubbed-and-split.md)
+- 440 [A seat is vacated before its machine is replaced](decisions/440-vacating-a-seat.md)
+- 441 [A backup is never short in silence](decisions/441-a-backup-is-never-short-in-silence.md)
+- 442 [A loss names the buckets that a silent shard had handed over](decisions/442-the-buckets-of-a-silent-shard.md)
+- 443 [Two acts that pay twice after a restore](decisions/443-two-acts-that-pay-twice.md)
+- 450 [A write's HTTP status says where its money is](decisions/450-a-status-says-where-the-money-is.md)
+- 451 [Keys that a proxy cannot change](decisions/451-keys-that-proxies-cannot-change.md)
+- 452 [A key's row has its call's kind and a 128-bit hash](decisions/452-a-keys-row.md)
+- 460 [A closing is reported as final only once exchanges' legs are in](decisions/460-a-closing-waits-for-exchanges.md)
+- 461 [The tills of a bucket show who lent, and which figures have a loan in them](decisions/461-lenders-and-funds-from-tills.md)
+- 462 [Answers say what history cannot show, and a leg has one id](decisions/462-say-what-history-cannot-show.md)
+- 470 [Now is a cursor](decisions/470-now-is-a-cursor.md)
+- 471 [A shard's time never goes back](decisions/471-a-shards-time-never-goes-back.md)
+- 472 [A cursor names its selection](decisions/472-a-cursor-names-its-selection.md)
+- 473 [Nodes' tokens expire](decisions/473-tokens-that-expire.md)
+- 480 [A salt that is saved with its transfer](decisions/480-a-salt-that-is-saved.md)
+- 481 [Runs, instead of guesses at spreadsheets](decisions/481-runs-instead-of-guesses.md)
+- 482 [Exit 0 means credited, for trial accounts too](decisions/482-exit-0-means-credited.md)
+- 483 [A key's text says which kind it is](decisions/483-marked-keys.md)

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every message's transit came from one stream of random numbers, and every job's time and every node's reaction from another. Two more delays came from a digest of all messages' bytes. So one more message on any link, or one more byte in any format, redrew every scenario. [200](200-tests-that-passed-only-with-their-dice.md) and [385](385-live-steps-that-failed-by-chance.md) list tests that then fail by chance.
+Every message's transit came from one stream of random numbers, and every job's time and every node's reaction from another. Two more delays came from a digest of all messages' bytes. So one more message on any link, or one more byte in any format, redrew every scenario. [200](200-tests-that-hung-on-their-dice.md) and [385](385-live-steps-that-failed-by-chance.md) list tests that then fail by chance.
 
 ## Options
 

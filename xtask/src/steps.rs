@@ -32,8 +32,7 @@ pub(crate) const STEPS: &[Step] = &[
     step("planted", planted),
     step("format", |shell| shell.run("cargo fmt --all --check")).after("lock"),
     step("dependencies", dependencies).after("lock"),
-    step("build", |shell| shell.run("cargo build --workspace --tests --bins --examples"))
-        .after("lock"),
+    step("build", build).after("lock"),
     // The program as users build it, with none of the features that only tests turn on.
     step("release", |shell| shell.run("nice cargo build --release")).after("lock"),
     step("clippy", clippy).after("lock"),
@@ -60,6 +59,10 @@ pub(crate) const STEPS: &[Step] = &[
 
 const fn step(name: &'static str, check: Check) -> Step {
     Step { name, needs: None, check }
+}
+
+fn build(shell: &Shell) -> Result<()> {
+    shell.run("cargo build --workspace --tests --bins --examples --test interop")
 }
 
 /// Checks the types of every file that ruff checks, other than tests. It goes folder by folder,
