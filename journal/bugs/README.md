@@ -1,7 +1,7 @@
 # Every bug that was known at 38db579, or has been found since
 
 A row is one file of this journal, and ids that share a row share a cause. The gaps in the numbering are ids that were merged or not used. TO4 was a fault in the first fix of RE3, which was taken out.
-Those that are not fixed come first. Each of them is in the [known issues](../../README.md#known-issues), and each but SE19 has a test that is expected to fail.
+Those that are not fixed come first. Each of them is in the [known issues](../../docs/reference/known-issues.md) or [the limits of the design](../../docs/reference/design-limits.md), and [most have a test](../../testing/open_bugs/README.md) that is expected to fail.
 
 | End state | Means | Rows |
 |---|---|--:|
@@ -427,7 +427,33 @@ Those that are not fixed come first. Each of them is in the [known issues](../..
 
 ## Bugs of 249b0461
 
-Each file says how far its bug is fixed. The open ones are in [the README](../../README.md#known-issues).
+Each file says how far its bug is fixed. The open ones are in [the known issues](../../docs/reference/known-issues.md).
+
+These were open at 1858dafc, and have ended since. Some were found later than 249b0461, and have no file here. ST1, ST2 and ST4 are of those, and are not the bugs with those ids in the table above.
+
+| Bugs | What ended them |
+|---|---|
+| NW1, K16, K19, K35, K36, K40, K48, K66, K78, AN1, MO1, MO3, MO6, R4, R8, RC1, RV16, TB5, TK2, U22, U33, U38, U39, U44, UM2 | [No ledger runs below level 4](../decisions/410-no-ledger-below-level-4.md), so [the lenient rules only replay old blocks](../decisions/420-one-level-everywhere.md). |
+| UC2, UF5, NW2, U8 | [The ledger's policy](../decisions/430-the-policy-decides.md), and [main members that witness each block](../decisions/431-main-members-witness-each-block.md) |
+| ST1, ST2, ST4 | [Deposits are compared, scrubbed and split](../decisions/432-deposits-are-compared-scrubbed-and-split.md). |
+| UQ1, PB1 | [A backup is never short in silence](../decisions/441-a-backup-is-never-short-in-silence.md). |
+| K17 | [A loss names a silent shard's buckets](../decisions/442-the-buckets-of-a-silent-shard.md). That brought in [SS1](ss1-a-silent-shards-ids-change.md), which is open. |
+| U18 | [A status says where the money is](../decisions/450-a-status-says-where-the-money-is.md). |
+| PB2 | [Keys that a proxy cannot change](../decisions/451-keys-that-proxies-cannot-change.md) |
+| U27, MO14, TM3 | [A key's row](../decisions/452-a-keys-row.md) has its kind and a full hash, and a request notes its names. |
+| TK4 | [A closing waits for exchanges](../decisions/460-a-closing-waits-for-exchanges.md). |
+| R12, U19 | [Lenders and funds come from tills](../decisions/461-lenders-and-funds-from-tills.md). |
+| W33 | [A read says what history cannot show](../decisions/462-say-what-history-cannot-show.md). |
+| U43, UN1, UN4, TU3, UG3 | [`now` is a cursor](../decisions/470-now-is-a-cursor.md). |
+| U11 | [A shard's time never goes back](../decisions/471-a-shards-time-never-goes-back.md). |
+| U20, PB3 | [A cursor names its selection](../decisions/472-a-cursor-names-its-selection.md). |
+| U17, TB2 | [A salt that is saved](../decisions/480-a-salt-that-is-saved.md) |
+| K14, UQ2 | [Runs instead of guesses](../decisions/481-runs-instead-of-guesses.md) |
+| K18 | [Exit 0 means credited](../decisions/482-exit-0-means-credited.md). |
+| K27, K28 | [Marked keys](../decisions/483-marked-keys.md) |
+| C17g, PB4 to PB9 | Small fixes in the relay, the teller's HTTP server and the readers of files |
+
+[Tokens that expire](../decisions/473-tokens-that-expire.md) narrowed U26 and K34.
 
 - [A last backup preferred a damaged copy of the starting accounts to a sound file](a-last-backup-preferred-a-damaged-origin.md)
 - [A new main disk that was short of room gave up its colleagues' deposits for good](a-new-main-disk-that-was-short-of-room-gave-up-deposits.md)
@@ -603,6 +629,7 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [TA2: finality did not wait for `objects.wait_ms`](ta2-finality-did-not-wait-for-the-store.md)
 - [TA3. A lost move ended a bucket's statements](ta3-a-lost-moves-epoch.md)
 - [TB1. A period that had ended later gained lines](tb1-an-ended-period-gains-lines.md)
+- [SS1. A sound shard that is down during another's last resort changes its newest ids (open)](ss1-a-silent-shards-ids-change.md)
 - [TB2. An order by nonce was told of an equal payment by key](tb2-an-order-is-told-of-a-payment-by-key.md)
 - [TB5. A saved cursor skipped final payments after a rebuild](tb5-a-cursor-skipped-final-payments.md)
 - [TB7. The console misread keys](tb7-the-console-misread-keys.md)
@@ -764,8 +791,8 @@ Each file says how far its bug is fixed. The open ones are in [the README](../..
 - [UN4. A shard's wrong clock moved `now`](un4-a-wrong-clock-moved-now.md)
 - [UO1. With one member paused after a move, a write and all its resends got `unknown`](uo1-one-paused-member-after-a-move-gave-unknown.md)
 - [UO2. A refund's cancelled or reused key gets 503 while the leg's shard is down (open)](uo2-a-refunds-cancelled-key-needs-the-legs-shard.md)
-- [UQ1. Some damage to an earlier backup is not named, or not passed over (open)](uq1-some-damage-to-an-earlier-backup-is-not-named.md)
-- [UQ2. Two lines that are both paid can still be refused as one payment (open)](uq2-two-paid-lines-are-still-refused.md)
+- [UQ1. Some damage to an earlier backup was not named](uq1-some-damage-to-an-earlier-backup-is-not-named.md)
+- [UQ2. Two lines that are both paid were refused as one payment](uq2-two-paid-lines-are-still-refused.md)
 - [US1. A checkpoint was built on a parent that had been replaced](us1-a-checkpoint-built-on-a-replaced-parent.md)
 - [US2. A long audit passed for a livelock](us2-an-audit-passed-for-a-livelock.md)
 - [VF1. A lie in the keyed check changed the wrong payment](vf1-a-lie-that-changed-the-wrong-payment.md)
