@@ -270,7 +270,7 @@ impl Admission {
                 }
                 let mut input = submission.input;
                 input.bar(|batch, verdicts| {
-                    custody::bar(context, chain, &self.dealer, batch, verdicts);
+                    custody::bar(chain, batch, verdicts);
                     if self.is_in_arrears {
                         arrears::put_off_closings(&batch.body, verdicts);
                     }

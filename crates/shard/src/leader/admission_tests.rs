@@ -369,7 +369,7 @@ impl Leader {
 }
 
 #[test]
-fn a_custodian_controls_neither_the_accounts_of_another_nor_their_common_issuer() {
+fn one_of_several_custodians_controls_only_the_accounts_that_it_owns() {
     let mut leader = Leader::new();
     let rights = Rights { open: true, freeze: true, recover: false };
     let [own, others, unheld, issuer] =
@@ -393,11 +393,24 @@ fn a_custodian_controls_neither_the_accounts_of_another_nor_their_common_issuer(
     };
     assert_eq!(controls(&mut leader, custodian), [true; 4]);
     let second = leader.appoint(3, 12, rights);
-    assert_eq!(controls(&mut leader, custodian), [true, false, true, false]);
-    assert_eq!(controls(&mut leader, (12, second)), [false, true, true, false]);
+    assert_eq!(controls(&mut leader, custodian), [true, false, false, false]);
+    assert_eq!(controls(&mut leader, (12, second)), [false, true, false, false]);
     assert_eq!(controls(&mut leader, officer), [true; 4]);
     leader.by_operator(Appointment::Dismiss(second));
     assert_eq!(controls(&mut leader, custodian), [true; 4]);
+}
+
+#[test]
+fn a_custodian_cannot_freeze_the_account_of_another_while_its_opening_is_in_the_log() {
+    let mut leader = Leader::new();
+    let rights = Rights { open: true, freeze: true, recover: false };
+    let [lane, _] = [1, 2].map(|it| leader.appoint(it, it.into(), rights));
+    let (ledger, new) = (&leader.rig.ledger, lane.bucket().account(3).unwrap());
+    let opening = Opening { account: new, owner: ledger.keys.owner(account(2)).public() };
+    leader.submit(Input::Openings(ledger.sign(Openings(vec![opening]), &ledger.keys.operator())));
+
+    assert!(!leader.lets((1, lane), Step::Freeze(new, true)));
+    assert!(!leader.rig.chain.account(new).unwrap().unwrap().terms.is_frozen);
 }
 
 #[test]

@@ -1,47 +1,32 @@
 //! Keeping custodians away from each other's accounts.
 //!
-//! A custodian is a key with a lane that may freeze, and has one in every bucket. No account names the
-//! other lanes of its bucket or says that it is an issuer, so no witness could show either. The leader
-//! therefore decides, and the log carries its word.
+//! A custodian is a key with a lane that may freeze but not recover, and has one in every bucket. No
+//! account names the other lanes of its bucket, so no witness could show them. The leader therefore
+//! decides, and the log carries its word.
 
-use std::{cell::LazyCell, collections::BTreeSet};
+use std::cell::LazyCell;
 
-use kedge_ledger::{AccountId, KeyedRequest, Requests, Screened, Signed, Step};
+use kedge_ledger::{Account, AccountId, KeyedRequest, Requests, Screened, Signed, Step};
 
-use super::dealer::Dealer;
-use crate::{Chain, context::Context};
+use crate::Chain;
 
-/// Bars each request that freezes, closes or undoes either on an account of another custodian's, or
-/// on an issuer that another custodian depends on too. A recovery officer is never barred.
-pub(super) fn bar(
-    context: &Context,
-    chain: &Chain,
-    dealer: &Dealer,
-    signed: &Signed<Requests>,
-    verdicts: &mut [Screened],
-) {
+/// Bars each request that freezes, closes or undoes either on an account that may be another
+/// custodian's. A recovery officer is never barred.
+///
+/// An account's owner is all that ties it to a custodian. So one of several custodians controls only
+/// what it owns. That leaves out an account that does not exist, whose opening may be in the log.
+pub(super) fn bar(chain: &Chain, signed: &Signed<Requests>, verdicts: &mut [Screened]) {
     let account = |id| chain.account(id).ok().flatten();
-    let is_confined = LazyCell::new(|| {
-        let lane = account(signed.body.lane.payer);
-        lane.is_some_and(|it| !it.terms.role.rights().recover)
-    });
-    let issuers = LazyCell::new(|| {
-        let named = context.roster.currencies().map(|it| it.issuer.account);
-        BTreeSet::from_iter(named.chain([AccountId::TREASURY]))
-    });
+    let may_recover = |lane: &Account| lane.terms.role.rights().recover;
+    let is_confined =
+        LazyCell::new(|| account(signed.body.lane.payer).is_some_and(|it| !may_recover(&it)));
     let is_off_limits = |id: AccountId| {
         let owner = account(id).map(|it| it.owner);
         let lanes = chain.index().officers(id.bucket()).filter_map(account);
         let mut others =
             lanes.filter(|it| it.owner != signed.signer && it.terms.role.rights().freeze);
-        match owner {
-            Some(owner) if owner == signed.signer => false,
-            Some(owner) => others.any(|lane| {
-                lane.owner == owner || (!lane.terms.role.rights().recover && issuers.contains(&id))
-            }),
-            // It may be another's by the time that the request runs.
-            None => dealer.has_dealt(id) && others.next().is_some(),
-        }
+        owner != Some(signed.signer)
+            && others.any(|lane| !may_recover(&lane) || owner == Some(lane.owner))
     };
     let trespasses = |request: &KeyedRequest| {
         request.steps.iter().any(|step| match *step {

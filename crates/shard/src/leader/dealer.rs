@@ -84,11 +84,6 @@ impl Dealer {
         (0..=u16::MAX).zip(&batch.requests).filter_map(deal).collect()
     }
 
-    /// Whether a request that is not yet applied may make this account.
-    pub(super) fn has_dealt(&self, account: AccountId) -> bool {
-        self.dealt.contains(&account)
-    }
-
     /// The request that was dealt `account` has been applied. If it left the slot empty, another gets it.
     pub(super) fn take_back(&mut self, chain: &Chain, account: AccountId) {
         self.dealt.remove(&account);
