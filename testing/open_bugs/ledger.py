@@ -2,10 +2,12 @@
 
 import json
 import os
+import select
 import signal
 import subprocess
 import tomllib
 from collections.abc import Iterator, Mapping
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from .caller import Caller, Json
@@ -73,10 +75,15 @@ class Ledger:
             self.pids[name] = self.site.spawn(log, self.arguments[name], environment).pid
 
     def kill(self, *names: str, how: signal.Signals = signal.SIGKILL) -> None:
-        pids = [pid for name in names if is_running(pid := self.pids.pop(name))]
-        for pid in pids:
-            os.kill(pid, how)
-        eventually(f"{names} have ended", lambda: not any(map(is_running, pids)))
+        """Goes by descriptors, because a busy machine gives an id away within seconds."""
+        with ExitStack() as stack:
+            processes = []
+            for pid in [self.pids.pop(name) for name in names]:
+                with suppress(OSError):
+                    processes.append(os.pidfd_open(pid))
+                    stack.callback(os.close, processes[-1])
+                    signal.pidfd_send_signal(processes[-1], how)
+            eventually(f"{names} have ended", lambda: all(map(has_ended, processes)))
 
     def stop(self, *names: str) -> None:
         self.kill(*names, how=signal.SIGTERM)
@@ -162,10 +169,6 @@ def is_paused(pid: int) -> bool:
     return {it.rsplit(")", 1)[1].split()[0] for it in stats} == {"T"}
 
 
-def is_running(pid: int) -> bool:
-    """A process holds its ports and locks until its last thread has ended."""
-    try:
-        state = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[0]
-        return state != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
-    except OSError:
-        return False
+def has_ended(process: int) -> bool:
+    """Whether the last thread has ended. Until then a process holds its ports and locks."""
+    return bool(select.select([process], [], [], 0)[0])

@@ -51,6 +51,8 @@ def is_running(pid):
     """A process that has ended may linger unreaped, with one thread, but holds no locks."""
     with suppress(OSError):
         status = Path(f"/proc/{pid}/status").read_text()
+        if f"Tgid:\t{pid}\n" not in status:
+            return False  # Its id has gone to some thread.
         return "State:\tZ" not in status or "Threads:\t1\n" not in status
     return False
 
