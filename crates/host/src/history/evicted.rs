@@ -241,8 +241,10 @@ impl History {
             return found;
         }
         let mut slots = self.evicted.kept.lock().ahead_of(slot);
-        slots.retain(|&it| {
-            self.shard.is_some() && it > self.pruned().0 && self.is_read_from_store(it)
+        // A block that does not exist yet would pass for a lost one, and be looked for in the parity too.
+        let known = self.pruned().0.saturating_add(1)..=self.evicted().max(*self.heights().end());
+        slots.retain(|it| {
+            self.shard.is_some() && known.contains(it) && self.is_read_from_store(*it)
         });
         slots.insert(0, slot);
         let mut ahead = shelf.read_or_mend(&slots);

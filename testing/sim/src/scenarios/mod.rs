@@ -25,6 +25,7 @@ mod moves;
 mod new_keys;
 mod overload;
 mod placement;
+mod read_ahead;
 mod recovery;
 mod regions;
 mod reserve;
