@@ -20,7 +20,7 @@ use object_store::{
 };
 use tokio::runtime::{Builder, Runtime};
 
-use crate::directory;
+use crate::{credentials::Credentials, directory};
 
 /// How long any request may take, and how much longer for each MiB that it carries.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -39,7 +39,7 @@ pub(crate) enum Backend {
         /// The same, with a checksum on each put. Object Lock needs that, and some servers refuse it.
         checksummed: Store,
         needs_checksums: AtomicBool,
-        secrets: Vec<String>,
+        credentials: Arc<Credentials>,
     },
 }
 
@@ -150,8 +150,8 @@ impl Backend {
                 text = format!("{text} {value}");
             }
         }
-        if let Self::S3 { secrets, .. } = self {
-            secrets.iter().for_each(|secret| text = text.replace(secret, "***"));
+        if let Self::S3 { credentials, .. } = self {
+            text = credentials.redact(text);
         }
         // Addresses and names are long, and would crowd the cause out.
         let words =

@@ -1,9 +1,10 @@
 //! The real [`Objects`]: a directory or an S3 bucket, through the `object_store` crate.
 //!
-//! The client goes by its [`Location`] alone. It takes no address or credential from the environment,
-//! uses no proxy, follows no redirect, and never asks a cloud's metadata service.
+//! The client finds the store by its [`Location`] alone, uses no proxy and follows no redirect. Only
+//! credentials can come from the environment, and a metadata service is asked only if that names it.
 
 mod client;
+mod credentials;
 mod directory;
 mod s3;
 #[cfg(test)]
@@ -16,7 +17,10 @@ use std::{
 
 use kedge_store::objects::Objects;
 
-use self::client::{Backend, Client};
+use self::{
+    client::{Backend, Client},
+    credentials::Environment,
+};
 
 /// Where the store is. These are a node's settings in `[objects]`, and each is empty if it is not set.
 #[derive(Clone, Copy, Debug, Default)]
@@ -27,7 +31,7 @@ pub struct Location<'a> {
     pub endpoint: &'a str,
     /// The region that requests are signed for.
     pub region: &'a str,
-    /// The file with the S3 credentials.
+    /// The file with the S3 credentials. Without one, the environment says where they come from.
     pub credentials: &'a str,
 }
 
@@ -46,8 +50,15 @@ pub enum LocationError {
          through this endpoint, also change objects.url from s3://BUCKET/PREFIX to s3://BUCKET/BUCKET/PREFIX"
     )]
     BucketInEndpoint,
-    #[error("objects.credentials must name a file with access_key_id and secret_access_key")]
+    #[error(
+        "there are no credentials for S3: objects.credentials must name a file with access_key_id and \
+         secret_access_key, or the environment must have AWS_ACCESS_KEY_ID and its secret, \
+         or name a role, such as the instance's with AWS_METADATA_ENDPOINT \
+         (see docs/operating/object-store.md#credentials)"
+    )]
     NoCredentials,
+    #[error("the credentials for S3 come from the environment, where {0} {1}")]
+    Variable(&'static str, &'static str),
     #[error(
         "objects.endpoint, objects.region and objects.credentials need an objects.url that begins with s3://"
     )]
@@ -64,9 +75,17 @@ impl Location<'_> {
     /// A client, unless there is no store. Paths are relative to `folder`. The store is not asked, so
     /// a node starts while it is down.
     pub fn open(&self, folder: &Path) -> Result<Option<Arc<dyn Objects>>, LocationError> {
+        self.open_in(folder, &|name| std::env::var_os(name).map(|it| it.to_string_lossy().into()))
+    }
+
+    fn open_in(
+        &self,
+        folder: &Path,
+        environment: Environment,
+    ) -> Result<Option<Arc<dyn Objects>>, LocationError> {
         let is_for_s3 = [self.endpoint, self.region, self.credentials].map(|it| !it.is_empty());
         let backend = match self.url.split_once("://") {
-            Some(("s3", place)) => s3::open(self, place, folder)?,
+            Some(("s3", place)) => s3::open(self, place, folder, environment)?,
             Some(_) => return Err(LocationError::Url),
             None if is_for_s3.contains(&true) => return Err(LocationError::NotS3),
             None if self.url.is_empty() => return Ok(None),

@@ -1,34 +1,28 @@
-//! Making a client for S3 from explicit settings only.
+//! Making a client for S3.
 
 use std::{path::Path, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use object_store::{
-    BackoffConfig, ClientOptions, RetryConfig, StaticCredentialProvider,
-    aws::{AmazonS3Builder, AwsCredential, Checksum},
+    BackoffConfig, ClientOptions, RetryConfig,
+    aws::{AmazonS3Builder, Checksum},
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     },
     prefix::PrefixStore,
 };
 use reqwest::{Url, redirect::Policy};
-use serde::Deserialize;
 
-use crate::{Location, LocationError, client::Backend};
+use crate::{
+    Location, LocationError,
+    client::Backend,
+    credentials::{Credentials, Environment},
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// It has no `Debug`, so that nothing can print it.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Credentials {
-    access_key_id: String,
-    secret_access_key: String,
-    session_token: Option<String>,
-}
-
 #[derive(Clone, Debug)]
-struct Connector(reqwest::Client);
+pub(crate) struct Connector(pub(crate) reqwest::Client);
 
 impl HttpConnector for Connector {
     fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
@@ -62,6 +56,7 @@ pub(crate) fn open(
     location: &Location,
     place: &str,
     folder: &Path,
+    environment: Environment,
 ) -> Result<Backend, LocationError> {
     let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
     let is_name =
@@ -83,54 +78,33 @@ pub(crate) fn open(
     if endpoint.host_str().is_some_and(|host| host.starts_with(&format!("{bucket}.s3"))) {
         return Err(LocationError::BucketInEndpoint);
     }
-    let Credentials { access_key_id, secret_access_key, session_token } = read(location, folder)?;
-    let secrets = [&access_key_id, &secret_access_key].into_iter().chain(&session_token);
-    let secrets = secrets.cloned().collect();
-    let credential = AwsCredential {
-        key_id: access_key_id,
-        secret_key: secret_access_key,
-        token: session_token,
-    };
     // Whoever calls tries again later anyway. This only rides out a server's passing refusals.
     let backoff = BackoffConfig { max_backoff: Duration::from_millis(500), ..Default::default() };
     let retry = RetryConfig { backoff, max_retries: 2, retry_timeout: Duration::from_secs(2) };
     let region = Some(location.region).filter(|it| !it.is_empty()).unwrap_or("us-east-1");
-    // Without a provider of credentials, the library would ask a cloud's metadata service for some.
-    let builder = AmazonS3Builder::new()
-        .with_credentials(Arc::new(StaticCredentialProvider::new(credential)))
+    let builder =
+        AmazonS3Builder::new().with_region(region).with_bucket_name(bucket).with_retry(retry);
+    let credentials = Arc::new(match location.credentials {
+        "" => Credentials::find(environment, builder.clone())?,
+        file => Credentials::read(&folder.join(file))?,
+    });
+    let builder = builder
+        .with_credentials(credentials.clone())
         .with_http_connector(Connector(http_client(endpoint.scheme() == "https")?))
         .with_endpoint(origin)
-        .with_region(region)
-        .with_bucket_name(bucket)
         // Objects are deleted one at a time anyway, and not every server has the call for many.
-        .with_disable_bulk_delete(true)
-        .with_retry(retry);
+        .with_disable_bulk_delete(true);
     let build = |builder: AmazonS3Builder| match builder.build() {
         Ok(store) => Ok(Arc::new(PrefixStore::new(store, prefix.clone()))),
         Err(error) => Err(LocationError::Client(error.to_string())),
     };
     let checksummed = build(builder.clone().with_checksum_algorithm(Checksum::SHA256))?;
-    Ok(Backend::S3 { store: build(builder)?, checksummed, needs_checksums: false.into(), secrets })
-}
-
-fn read(location: &Location, folder: &Path) -> Result<Credentials, LocationError> {
-    if location.credentials.is_empty() {
-        return Err(LocationError::NoCredentials);
-    }
-    let path = folder.join(location.credentials);
-    let text = kedge_text::read_to_string(&path)
-        .map_err(|source| LocationError::Unreadable { path: path.clone(), source })?;
-    let is_fit = |it: &Credentials| {
-        let mut all =
-            [&it.access_key_id, &it.secret_access_key].into_iter().chain(&it.session_token);
-        all.all(|text| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic()))
-    };
-    // The parser's own message would quote the file.
-    toml::from_str(&text).ok().filter(is_fit).ok_or(LocationError::Credentials { path })
+    let store = build(builder)?;
+    Ok(Backend::S3 { store, checksummed, needs_checksums: false.into(), credentials })
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but is easy to build")]
-fn http_client(uses_tls: bool) -> Result<reqwest::Client, LocationError> {
+pub(crate) fn http_client(uses_tls: bool) -> Result<reqwest::Client, LocationError> {
     // It fails only if the process has a provider already.
     drop(rustls::crypto::ring::default_provider().install_default());
     let builder = reqwest::Client::builder()

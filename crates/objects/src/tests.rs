@@ -1,5 +1,7 @@
 //! No test here calls any address but that of a listener which it has opened itself.
 
+mod roles;
+
 use std::{
     fs,
     io::{BufRead, BufReader, Write},
@@ -65,7 +67,7 @@ fn a_directory_keeps_lists_and_removes_objects_and_is_never_made() {
 fn s3_needs_an_endpoint_and_credentials_and_no_message_quotes_them() {
     let endpoint = serve(String::new());
     let open = |location: Location, file: &str| {
-        let refusal = location.open(folder_with(file).path()).map(drop).unwrap_err();
+        let refusal = location.open_in(folder_with(file).path(), &|_| None).map(drop).unwrap_err();
         assert!(!refusal.to_string().contains("42\""), "{refusal}");
         assert!(!refusal.to_string().contains("SECRET"), "{refusal}");
         refusal
