@@ -51,7 +51,7 @@ impl Client {
 
     /// The first of a shard's records from `time` on.
     #[boxed]
-    pub(crate) async fn first_since(
+    pub async fn first_since(
         &self,
         shard: ShardId,
         time: Timestamp,

@@ -45,6 +45,7 @@ mod provision;
 mod proxy;
 mod pruned_payouts;
 mod races;
+mod rebalancing;
 mod recovery;
 mod replacing;
 mod resends;
