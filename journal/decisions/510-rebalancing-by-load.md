@@ -10,6 +10,17 @@ A bucket's load is the number of statement lines that its accounts got in the la
 
 The sample ends at one time for all shards. Sampling between two cuts was rejected, because an overloaded shard's finality lags, and it would look quieter than it is.
 
+## A thin sample flatters its own plan
+
+The first version planned on the raw counts. The trial was `kedge bench --keyed --workload hot-merchant --cross-share 0.9 --rate 400` on three shards, with `--seconds 8`, and was run once for each version.
+
+| Loads | Busiest shard before | Planned | In later samples | Buckets moved |
+|---|--:|--:|---|--:|
+| Raw counts | 1.44 | 1.08 | 1.22 | 329 |
+| Estimated from two halves | 1.42 | 1.07 | 1.12, 1.10, 1.06 | 1,365 |
+
+The plan had moved the buckets that happened to have lines, and left those that happened to have none. At 1.22, a second run was close to moving again. Now each line goes by chance to one of two halves. One half says which of a shard's buckets are alike, and those share their lines of the other half.
+
 ## The planner
 
 These options were weighed on paper. Only the last was built.
