@@ -85,6 +85,7 @@ impl Args {
         note_beside(&self.target.cluster, policy).context(
             "the policy is in force, but the operator's folder does not have it; run this again",
         )?;
+        Ledger::keep_roster_beside(&self.target.cluster, &*client.roster().await?);
         if self.new_store {
             await_store(client, &self.without, *timeout).await?;
         }

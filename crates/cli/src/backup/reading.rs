@@ -10,8 +10,8 @@ use anyhow::{Context, Result, ensure};
 use kedge_client::Cut;
 use kedge_ledger::{
     Account, AccountId, Anchor, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Epoch,
-    Evidence, Genesis, Height, Issue, MainBlock, Receipt, Residents, Roster, RosterEvidence, Scan,
-    Scanned, Sequence, ShardId,
+    Evidence, Genesis, Height, Issue, MainBlock, Policy, Receipt, Residents, Roster,
+    RosterEvidence, Scan, Scanned, Sequence, ShardId,
 };
 use kedge_load::{Audit, Source, audit_uneven, check_final};
 use tokio::task::block_in_place;
@@ -35,6 +35,7 @@ pub(super) struct Contents {
     pub(super) accounts: BTreeMap<AccountId, Account>,
     pub(super) receipts: Vec<Receipt>,
     pub(super) currencies: Vec<Issue>,
+    pub(super) policy: Option<Policy>,
     pub(super) notes: Notes,
     pub(super) anchors: Vec<Anchor>,
     /// Whether it can be of the first release, which had no tellers and so no keys.
@@ -163,7 +164,8 @@ pub(super) async fn check_with(
     }
     let (anchors, currencies) = (cut.anchors, reading.currencies);
     let predates_keys = !has_roster && !kept.has_terms;
-    Ok((found, Contents { receipts, notes, currencies, anchors, predates_keys, ..kept }))
+    let policy = roster.and_then(|it| it.policy());
+    Ok((found, Contents { receipts, notes, currencies, policy, anchors, predates_keys, ..kept }))
 }
 
 /// A main block commits to its roster, and so shows whether that was ever amended.

@@ -109,14 +109,18 @@ impl<'a> Survivors<'a> {
         Ok(found)
     }
 
-    /// The currencies of the newest roster in the operator's folder or in any backup.
+    /// The currencies of the newest roster.
     pub(super) fn currencies(&self) -> Vec<Issue> {
+        self.newest_roster().iter().flat_map(|it| it.currencies()).copied().collect()
+    }
+
+    /// The newest roster in the operator's folder or in any backup.
+    pub(super) fn newest_roster(&self) -> Option<Arc<Roster>> {
         let filed = self.ledger.as_ref().and_then(Ledger::kept_roster);
         let backed_up = self.backups.iter().filter_map(Older::roster);
         let rosters =
             backed_up.chain(filed).filter(|it: &RosterEvidence| it.check(&self.genesis).is_ok());
-        let newest = rosters.max_by_key(|it| it.roster.edition());
-        newest.iter().flat_map(|it| it.roster.currencies()).copied().collect()
+        rosters.map(|it| it.roster).max_by_key(|it| it.edition())
     }
 
     /// The roster of the genesis. It needs no evidence, so any main block stands in for that.
