@@ -10,14 +10,14 @@ Every other case is guarded, at `kedge bootstrap`:
 
 | The old ledger | Guard |
 |---|---|
-| Has a shard's member that answers the operator | `bootstrap` refuses. |
-| Is off, paused or cut off, and later reaches its store | `bootstrap` leaves a mark there. A member looks for it at its start and every 10 s, and exits. |
+| Has a shard's member that answers the operator, directly or through its store | `bootstrap` refuses. |
+| Is off, paused or cut off, and later reaches its store | `bootstrap` leaves a mark there. A member looks for it at its start and every 5 s, and exits. |
 | Has no store, or its folder or operator's key is lost | None. `bootstrap` says so. |
 
 - The guard is not in `kedge restore`, which is run on every backup as a test while the ledger works.
 - The mark bears the old operator's signature. Every node can write to the store, so otherwise one stolen node could stop the ledger.
 - A start waits for the first look for at most 1 s, so a store that hangs delays no recovery by more.
-- The price: a rehearsal that is bootstrapped without `--rehearsal`, out of reach of the nodes and with the right to write to the store, stops the real ledger. That loses nothing, and deleting the mark undoes it. Paying twice cannot be undone.
+- The price: a rehearsal that is bootstrapped without `--rehearsal` stops the real ledger if that is silent both ways just then ([495](495-a-second-try-at-recovery.md)). That loses nothing, and deleting the mark undoes it. Paying twice cannot be undone.
 - Two ledgers that are restored from the same one do not find each other. Neither has the other's key.
 
 ## Signing a teller's payment again by nonce

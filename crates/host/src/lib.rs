@@ -51,5 +51,5 @@ pub use job::{Done, Job, Lane};
 pub use relics::Relics;
 pub use settings::{DiskSettings, LeadershipSettings, ObjectSettings, Settings, VerifierSettings};
 pub use stopping::MAX_STOP;
-pub use stored::{Deposits, RebuildError, Rebuilder, Storage, has_stored_blocks};
+pub use stored::{Deposits, RebuildError, Rebuilder, Storage, has_stored_blocks, name_of_word};
 pub use trial::{check_log, estimate_index_bytes};

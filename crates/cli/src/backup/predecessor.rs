@@ -1,7 +1,8 @@
 //! Ending the ledger that a restored one replaces. Each holds all the money, so only one may run.
 //!
 //! A restore touches no node, and notes where the old ledger is. `kedge bootstrap` then refuses while
-//! that answers, and leaves a mark in its store that stops any node which comes back later.
+//! that answers, directly or through its store, and otherwise leaves a mark there that stops any node
+//! which comes back later.
 
 use std::{
     io,
@@ -13,7 +14,9 @@ use anyhow::{Context, Result, ensure};
 use kedge_client::{Client, Cluster, Error};
 use kedge_files::{PUBLIC, write_file};
 use kedge_ledger::{Genesis, NodeId, Seat};
-use kedge_node::{Assignment, Config, Settings, file, mark_successor, open_store};
+use kedge_node::{
+    Assignment, Config, Settings, file, mark_successor, members_at_store, open_store,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{output, provision::Ledger, target::operator_key};
@@ -63,7 +66,12 @@ impl Predecessor {
         Ok((old, cluster))
     }
 
-    fn leave_mark(&self, (old, cluster): &(Ledger, Cluster), successor: &Genesis) -> Result<()> {
+    /// Leaves the mark, unless members answer through the store. It gives those.
+    fn mark_if_silent(
+        &self,
+        (old, cluster): &(Ledger, Cluster),
+        successor: &Genesis,
+    ) -> Result<Vec<NodeId>> {
         let assign = |(key, value)| Assignment::new(&format!("objects.{key}"), value);
         let set = Vec::from_iter(self.objects.clone().into_iter().map(assign));
         let load = |seat| {
@@ -81,7 +89,12 @@ impl Predecessor {
             }
         };
         let objects = objects.context("it has no object store")?;
-        Ok(mark_successor(&objects, (&old.genesis, operator_key(cluster)?), successor.id())?)
+        output::remark!("Asking through the old ledger's object store whether it still runs.");
+        let running = members_at_store(&objects, &cluster.genesis, cluster.nodes.keys().copied())?;
+        if running.is_empty() {
+            mark_successor(&objects, (&old.genesis, operator_key(cluster)?), successor.id())?;
+        }
+        Ok(running)
     }
 }
 
@@ -95,9 +108,8 @@ pub(crate) fn retire(folder: &Path, restored: &Genesis) -> Result<()> {
     };
     let note: Predecessor =
         toml::from_str(&text).with_context(|| format!("cannot read {}", path.display()))?;
-    let old = note.open();
-    if let Ok((_, cluster)) = &old {
-        let running = Vec::from_iter(running_members(cluster)?.iter().map(NodeId::to_string));
+    let ensure_none = |running: Vec<NodeId>| {
+        let running = Vec::from_iter(running.iter().map(NodeId::to_string));
         ensure!(
             running.is_empty(),
             "nothing was started, because the old ledger still runs on {}, and both would hold all \
@@ -106,9 +118,20 @@ pub(crate) fn retire(folder: &Path, restored: &Genesis) -> Result<()> {
             running.join(", "),
             path.display()
         );
+        Ok(())
+    };
+    let old = note.open();
+    if let Ok((_, cluster)) = &old {
+        ensure_none(running_members(cluster)?)?;
     }
-    match old.and_then(|old| note.leave_mark(&old, restored)) {
-        Ok(()) => output::remark!("The old ledger's object store now stops any of its members."),
+    match old.and_then(|old| note.mark_if_silent(&old, restored)) {
+        Ok(running) => {
+            ensure_none(running)?;
+            output::remark!(
+                "The old ledger's object store now stops any of its members. If this is only a \
+                 rehearsal, see docs/operating/restoring.md#the-old-ledger-was-stopped-by-mistake."
+            );
+        }
         Err(error) => output::remark!(
             "WARNING: nothing stops the old ledger from running again: {error:#}. Wipe its machines, \
              or mend {} and run this again.",

@@ -1,9 +1,9 @@
 //! The two acts that would pay twice after a restore are refused, and a teller that was left behind
 //! says so.
 
-use std::{fs, path::Path, process::Command};
+use std::{fs, net::TcpListener, path::Path, process::Command};
 
-use kedge_ledger::{Format, SecretKey, Signed, Successor};
+use kedge_ledger::{BUCKETS, BucketId, Format, Roster, SecretKey, Signed, Successor};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -34,9 +34,18 @@ fn a_restored_ledger_does_not_start_beside_the_old_one_which_then_never_runs_aga
     let said = String::from_utf8(bootstrap("drill").output().unwrap().stderr).unwrap();
     assert!(!said.contains("old ledger"), "{said}");
 
-    // Any node can write to the store, so only the operator's mark counts.
+    // An idle ledger that is out of the operator's reach answers through its store.
+    let (path, silent) = (folder.join("cluster.toml"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let direct = fs::read(&path).unwrap();
+    let mut file = kedge_client::ClusterFile::load(&path).unwrap();
+    file.nodes.values_mut().for_each(|it| *it = silent.local_addr().unwrap().to_string());
+    file.save(&path).unwrap();
+    refuse(&mut bootstrap("new"), "the old ledger still runs on");
+    fs::write(&path, direct).unwrap();
     let mark = folder.join(format!("objects/{}/successor", genesis.id()));
     assert!(!mark.exists());
+
+    // Any node can write to the store, so only the operator's mark counts.
     let (successor, key) = (Successor { ledger: genesis.id() }, SecretKey::from_seed([9; 32]));
     fs::write(&mark, Signed::new(genesis.id(), successor, &key).encode()).unwrap();
     let (member, paused) = (old.node("shard-0-0"), old.node("shard-0-1"));
@@ -53,14 +62,49 @@ fn a_restored_ledger_does_not_start_beside_the_old_one_which_then_never_runs_aga
         .for_each(|it| it.kill());
     let nodes = fs::read_dir(folder.join("new/nodes")).unwrap().map(|it| it.unwrap().path());
     let start = |config| Process(kedge(["node", "--config"]).arg(config).spawn().unwrap());
-    let _new = Vec::from_iter(nodes.filter(|it| !it.ends_with(&paused.name)).map(start));
+    let new = Vec::from_iter(nodes.filter(|it| !it.ends_with(&paused.name)).map(start));
+    // A mark on an empty mount point would stop nobody.
+    let (store, away) = (folder.join("objects"), folder.join("away"));
+    fs::rename(&store, &away).unwrap();
+    fs::create_dir(&store).unwrap();
+    let said = String::from_utf8(bootstrap("new").output().unwrap().stderr).unwrap();
+    assert!(said.contains("nothing stops the old ledger"), "{said}");
+    let ledger = genesis.id().to_string();
+    fs::rename(away.join(&ledger), store.join(&ledger)).unwrap();
     let said = String::from_utf8(bootstrap("new").output().unwrap().stderr).unwrap();
     assert!(said.contains("now stops any of its members"), "{said}");
 
     paused.signal(Signal::CONT);
     eventually("the machine that wakes stops", || (!paused.is_alive()).then_some(()));
     refuse(&mut paused.command(), "this ledger has been restored as ledger");
+
+    // A mark that was left by mistake costs nothing once it is deleted.
+    drop(new);
+    fs::remove_file(&mark).unwrap();
+    let _old = Vec::from_iter(old.nodes().iter().map(|it| it.restart()));
+    succeed(&mut old.command_line("wait"));
+    old.ask("pay 1 2 5 --wait final");
+    assert_eq!(balance(&old, "2"), BALANCE + 5);
     old.stop(Signal::TERM);
+}
+
+#[test]
+fn a_restore_keeps_the_old_policy_though_its_topology_does_not_have_it() {
+    const FIRST_DEALT: u64 = BUCKETS as u64 * BucketId::SLOTS as u64 / 2;
+    let old = Dev::start(&["--shards", "1"]);
+    let topology = fs::read(old.path().join("operator/topology.toml")).unwrap();
+    old.ask(&format!("policy --first-dealt {FIRST_DEALT}"));
+    old.ask("backup backup");
+    old.ask("policy --key-window-hours 720");
+    let old = old.into_folder();
+    fs::write(old.path().join("new.toml"), topology).unwrap();
+    let restore = "restore backup new.toml --genesis operator/genesis.bin --dir new";
+    succeed(&mut run_in(old.path(), restore));
+
+    let genesis = kedge_client::read_genesis(&old.path().join("new/operator/genesis.bin")).unwrap();
+    let policy = Roster::origin(&genesis).policy().unwrap();
+    assert_eq!(policy.key_window_hours, 720);
+    assert!(policy.first_dealt > FIRST_DEALT);
 }
 
 #[test]

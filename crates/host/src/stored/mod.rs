@@ -32,7 +32,7 @@ mod witnesses;
 
 use std::sync::Arc;
 
-use kedge_ledger::{Genesis, ShardId};
+use kedge_ledger::{Genesis, Seat, ShardId};
 use kedge_store::{
     Disk,
     objects::{self, Objects},
@@ -66,6 +66,11 @@ pub fn has_stored_blocks(
 ) -> objects::Result<bool> {
     let shelf = Shelf::new(Kind { genesis, shard }, objects);
     Ok(!shelf.objects.folders(&shelf.name("blocks"))?.is_empty())
+}
+
+/// The object in which a shard's member reports its progress. Only that member changes it.
+pub fn name_of_word(genesis: Arc<Genesis>, shard: ShardId, seat: Seat) -> String {
+    format!("{}/members/{seat}", shelf::root_of(&Kind { genesis, shard: Some(shard) }))
 }
 
 impl From<Arc<dyn Disk>> for Storage {

@@ -201,7 +201,7 @@ pub(super) fn body_of(kind: &Kind, block: &Block) -> Object {
     (name, bytes)
 }
 
-fn root_of(kind: &Kind) -> String {
+pub(super) fn root_of(kind: &Kind) -> String {
     let committee = kind.shard.map_or("main".into(), |shard| format!("shard-{shard}"));
     format!("{}/{committee}", kind.genesis.id())
 }
