@@ -67,6 +67,9 @@ def switch_through_crashes(machines):
         machines.kill(*victims)
     machines.start(*victims)
     ledger.kedge(f"wait {' '.join(victims)} --timeout {TIMEOUT_S}")
+    # The command has nearly always died between the level and the policy.
+    has_policy = "key window" in ledger.kedge("policy", exit_code={0, 1})
+    assert has_policy or "run `kedge upgrade` again" in ledger.kedge("status")
     assert ledger.ask(f"upgrade {WITHOUT_LATE}")["level"] == 5
 
 

@@ -20,6 +20,8 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 const TIGHTEST: usize = 3;
 const LEGEND: &str =
     "L leads, + healthy, h filling history, c catching up, w waiting, e empty, - down";
+const HALF_SWITCHED: &str =
+    "\nALARM: the switch is unfinished, and the ledger has no policy; run `kedge upgrade` again";
 
 #[derive(clap::Args)]
 #[command(after_help = "It always prints its answer. It exits 1 if the main shard or any shard \
@@ -71,13 +73,17 @@ pub(crate) fn run(args: Args) -> Result<()> {
             error: answer.as_ref().err().map(ToString::to_string),
             status: answer.ok(),
         }));
-        output::print(args.target.json, &overview, || overview.for_people())?;
+        let roster = connection.client.known_roster();
+        let is_half_switched = roster.level() >= Level::VERSIONED && roster.policy().is_none();
+        output::print(args.target.json, &overview, || {
+            overview.for_people() + if is_half_switched { HALF_SWITCHED } else { "" }
+        })?;
         let why = overview.nodes().find_map(|node| node.error.as_deref()).unwrap_or_default();
         ensure!(
             overview.anchored_height.is_some(),
             "no node answered ({why}); is the ledger running?"
         );
-        let outages = overview.outages(&connection.client.known_roster());
+        let outages = overview.outages(&roster);
         ensure!(outages.is_empty(), "{}; see docs/operating/runbook.md", outages.join("; "));
         Ok(())
     })
