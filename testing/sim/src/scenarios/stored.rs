@@ -319,18 +319,26 @@ fn only_a_signed_retention_that_all_five_follow_deletes_from_the_store() -> Chec
     Ok(())
 }
 
+/// The leader writes the block, and then main members look for it, so storing takes two round trips.
+/// If those outlast `objects.wait_ms`, the block is deposited at that time, and no sooner.
 #[test]
 fn a_candidate_waits_until_its_block_is_stored() -> Check {
-    let mut run = Run::started(plan(1))?;
-    // The leader writes the block, and then main members look for it.
-    run.set_round_trip(millis(350));
-    let (paid, began) = (run.pay(0, 1)?, run.world.now);
-    run.wait_for(|run| {
-        (run.world.oracle.final_height(shard(0)) < paid.place.height).then(String::new)
-    })?;
-    assert!(run.world.now - began >= millis(700));
-    assert_eq!(run.count(Counter::StoreWaitsGivenUp), 0);
-    run.finish()
+    for (round_trip_ms, wait_ms) in [(350, 1000), (700, 2000), (700, 1000)] {
+        let mut plan = plan(1);
+        plan.settings.objects.wait_ms = wait_ms;
+        let mut run = Run::started(plan)?;
+        run.set_round_trip(millis(round_trip_ms.into()));
+        let (paid, began) = (run.pay(0, 1)?, run.world.now);
+        run.wait_for(|run| {
+            (run.world.oracle.final_height(shard(0)) < paid.place.height).then(String::new)
+        })?;
+        let storing_ms = 2 * round_trip_ms;
+        assert!(run.world.now - began >= millis(storing_ms.min(wait_ms).into()));
+        assert_eq!(run.count(Counter::StoreWaitsGivenUp), u64::from(storing_ms > wait_ms));
+        assert_eq!(run.count(Counter::DepositsFailed), 0);
+        run.finish()?;
+    }
+    Ok(())
 }
 
 #[test]

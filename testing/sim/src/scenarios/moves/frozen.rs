@@ -397,6 +397,30 @@ fn no_bucket_leaves_for_disks_that_filled_while_its_order_waited_for_a_block() -
     run.finish()
 }
 
+/// Until a member's first words are due, such a bucket may stay or leave, and either must do.
+#[test]
+fn a_move_to_a_silent_shard_just_after_the_start_freezes_no_bucket() -> Check {
+    for (wait_ms, fills) in (0..3000).step_by(500).flat_map(|it| [(it, false), (it, true)]) {
+        let mut run = Run::started(Plan::quiet(2))?;
+        let (source, destination) = (committee(0).members(), committee(1).members());
+        run.world.network.cut(&source, &destination, run.world.now + seconds(5));
+        run.run_for(millis(wait_ms))?;
+        run.begin_move(1);
+        run.run_for(seconds(2))?;
+        if fills {
+            leave_room(&mut run, &destination, RESERVE_BYTES - 1);
+        }
+        run.run_for(seconds(30))?;
+        let mut is_answered = false;
+        for side in [0, 1] {
+            let leader = run.leader(committee(side))?;
+            is_answered |= matches!(run.call(leader, Request::Account(account(0)))?, Some(Ok(_)));
+        }
+        require!(is_answered, "liveness", "a move ordered after {wait_ms} ms has frozen account 0");
+    }
+    Ok(())
+}
+
 /// The bucket has left, and a lost link holds it up until the disks have filled.
 fn fill_during_the_move(free_bytes: u64) {
     let mut run = Run::started(Plan::quiet(2)).unwrap();
