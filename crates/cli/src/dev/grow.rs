@@ -46,14 +46,16 @@ pub(crate) fn run(Args { dir, shards }: Args) -> Result<()> {
 
     let mut topology = ledger.topology.clone();
     topology.shards.resize(shards.into(), array::from_fn(|_| Address::loopback(0)));
-    ports::claim(topology.shards[had..].iter_mut().flatten())?;
+    let claim = ports::claim(topology.shards[had..].iter_mut().flatten())?;
     super::regions::name_zones(&mut topology);
     ledger.extend(topology)?;
     kill_process(dev, Signal::USR1)?;
 
     office.run(&mut ledger, async |session| {
         session.admit_all().await?;
-        drop(lock);
+        // The new nodes listen by now, so no other ledger takes their ports while the claim changes hands.
+        drop((claim, lock));
+        kill_process(dev, Signal::USR1)?;
         rebalance::even_out(&session.client, &session.operator).await
     })
 }
