@@ -3,7 +3,6 @@
 use anyhow::Result;
 use kedge_load::Part;
 
-use super::QUIET_WITHIN;
 use crate::{
     output, reconcile,
     target::{LONG_TIMEOUT, Target},
@@ -20,7 +19,7 @@ pub(crate) struct Args {
 
 pub(crate) fn run(args: Args) -> Result<()> {
     args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
-        let cut = reconcile::at_rest(&connection.client, QUIET_WITHIN).await?;
+        let cut = reconcile::at_rest(&connection.client, connection.timeout).await?;
         output::print_json(&kedge_load::share(&connection.client, &cut, args.part).await?)
     })
 }

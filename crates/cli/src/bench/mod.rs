@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use kedge_client::{Client, Cluster, Trial};
+use kedge_client::{Cluster, Trial};
 use kedge_files::{OutputKind, starts_with};
 use kedge_load::{
     Bench, Counts, Coverage, Expected, Keyed, KeyedBench, Market, Measurements, OUTCOMES, Options,
@@ -28,8 +28,6 @@ use crate::{
     target::{Connection, LONG_TIMEOUT, Target, seconds},
 };
 
-/// How long `--check` waits for earlier payments to be anchored and delivered.
-const QUIET_WITHIN: Duration = Duration::from_secs(60);
 /// The named workloads are meant to stay below this share of declines.
 const USUAL_DECLINES: f64 = 0.001;
 
@@ -143,13 +141,12 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let scratch =
             (args.check && args.outcomes.is_none()).then(NamedTempFile::new).transpose()?;
         let outcomes = args.outcomes.as_deref().or(scratch.as_ref().map(NamedTempFile::path));
-        let before =
-            if args.check { Some(at_rest(&connection.client, coverage).await?) } else { None };
+        let before = if args.check { Some(at_rest(&connection, coverage).await?) } else { None };
         let before = before.map(if args.keyed.is_on() { Expected::keyed } else { Expected::new });
         let report = args.measure(&connection, plan, keyed, outcomes).await?.report();
         let check = match before.zip(outcomes) {
             Some((before, outcomes)) => {
-                Some(check(&connection.client, (before, coverage), outcomes).await)
+                Some(check(&connection, (before, coverage), outcomes).await)
             }
             None => None,
         };
@@ -264,12 +261,18 @@ fn trial(cluster: &Cluster) -> Result<Trial> {
     )
 }
 
-async fn at_rest(client: &Client, coverage: Coverage) -> Result<Standings> {
-    audit::standings(client, &reconcile::at_rest(client, QUIET_WITHIN).await?, coverage).await
+async fn at_rest(connection: &Connection, coverage: Coverage) -> Result<Standings> {
+    let Connection { client, timeout, .. } = connection;
+    audit::standings(client, &reconcile::at_rest(client, *timeout).await?, coverage).await
 }
 
-async fn check(client: &Client, before: (Expected, Coverage), outcomes: &Path) -> Result<Check> {
-    let cut = reconcile::at_rest(client, QUIET_WITHIN).await?;
+async fn check(
+    connection: &Connection,
+    before: (Expected, Coverage),
+    outcomes: &Path,
+) -> Result<Check> {
+    let Connection { client, timeout, .. } = connection;
+    let cut = reconcile::at_rest(client, *timeout).await?;
     let accounts = reconcile::compare(client, &cut, before, &[outcomes]).await?;
     let audit = audit::audit(client, &cut).await?;
     Ok(Check { ok: accounts.mismatches == 0 && audit.ok, accounts, audit })

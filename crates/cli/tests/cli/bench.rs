@@ -319,7 +319,7 @@ fn a_check_goes_by_payments_that_the_drain_did_not_see_anchored() {
     let dev = Dev::start(&["--shards", "1"]);
     fs::write(dev.path().join("trace.csv"), "at_us,from,to,amount\n0,1,3,5\n").unwrap();
     dev.ask("proof-cost 8000");
-    let report = ask(&dev, "bench --trace trace.csv --drain-seconds 5 --check");
+    let report = ask(&dev, "bench --trace trace.csv --drain-seconds 5 --check --timeout 120");
     assert_eq!((&report["credited"], &report["check"]["ok"]), (&json!(1), &json!(true)));
 }
 
