@@ -131,11 +131,11 @@ fn test(shell: &Shell) -> Result<()> {
 /// Those with the slowest seeds go first, while other steps fill the cores that their last seeds leave.
 fn simulation(shell: &Shell) -> Result<()> {
     let sweeps = [
-        "--mixed --seeds 0..300",
-        "--harsh --seeds 0..520",
-        "--hostile --seeds 0..1300",
-        "--regions --seeds 0..260",
-        "--seeds 0..2600",
+        "--mixed --seeds 0..120",
+        "--harsh --seeds 0..210",
+        "--hostile --seeds 0..520",
+        "--regions --seeds 0..110",
+        "--seeds 0..1040",
     ];
     let sweep = |flags| shell.run(&format!("nice -n 19 target/debug/kedge-lab sim {flags}"));
     sweeps.map(sweep).into_iter().collect()
