@@ -18,16 +18,17 @@ def resume(pid):
         os.kill(pid, signal.SIGCONT)
 
 
-def test_it_outlasts_a_main_shard_that_stalls_in_the_first_switch_of_level(tmp_path):
+def test_it_outlasts_a_main_shard_that_stalls_before_its_first_block(tmp_path):
     def has_begun():
-        return any("level 4 from now on" in it.read_text() for it in tmp_path.glob("logs/*"))
+        return any("serves peers" in it.read_text() for it in tmp_path.glob("logs/main-*"))
 
     command = [KEDGE, "dev", "--dir", tmp_path, "--shards", "1", "--accounts", "1", "--no-teller"]
-    # Slow rounds keep the switch under way until the pause. If it ends sooner, the test just passes.
+    # Slow rounds keep that block under way until the pause. If it ends sooner, the test just passes.
     command += ["--set", "block.group_commit_us=500000"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dev, ExitStack() as stack:
         stack.callback(dev.terminate)
         eventually(has_begun)
+        eventually((tmp_path / "nodes.json").exists)
         with ExitStack() as paused:
             for node in json.loads((tmp_path / "nodes.json").read_text()):
                 if node["shard"] == "main":

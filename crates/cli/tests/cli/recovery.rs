@@ -785,12 +785,12 @@ fn the_old_machine_is_fenced_once_the_wait_that_replace_names_has_returned() {
     succeed(&mut dev.command_line("lead shard-0-0"));
     let old = dev.node("shard-0-4");
     old.signal(Signal::STOP);
-    let mut replace = kedge(["replace", "--node", "shard-0-4", "--fence", "--dir"]);
+    let mut replace = kedge(["replace", "--node", "shard-0-4", "--dir"]);
     let advice = said(&replace.arg(dev.path()).output().unwrap());
     // It wakes before the new machine has taken its address over.
     old.signal(Signal::CONT);
 
-    let (_, rest) = advice.split_once("is fenced once `kedge ").expect(&advice);
+    let (_, rest) = advice.split_once("five members again once `kedge ").expect(&advice);
     let wait = Vec::from_iter(rest.split('`').next().unwrap().split(' '));
     let waited = dev.kedge(&wait).args(["--timeout", "10"]).output().unwrap();
     let seat = dev.ask("status")["shards"][0]["members"][4]["status"].clone();

@@ -202,9 +202,9 @@ fn the_console_calls_no_key_unused_that_may_be_from_before_the_restore() {
     assert!(answer.contains("only a teller can say"), "{answer}");
 }
 
-/// Backs up at a height where `body` has left shard 1, and where shard 0 has yet to run `line` and
-/// then take the money in. Gives how the transfer ended, and the ledger.
-fn backed_up_in_flight(body: &Value, line: &str) -> (Value, Dev) {
+/// Backs up at a height where `body` has left shard 1, and where shard 0 has yet to close account 2
+/// and then take the money in. Gives how the transfer ended, and the ledger.
+fn backed_up_in_flight(body: &Value) -> (Value, Dev) {
     let old = Dev::with_teller(&["--custodial"]);
     let teller = teller_of(&old);
     let members = |shard| [0, 1, 2, 3, 4].map(|seat| old.node(&format!("shard-{shard}-{seat}")));
@@ -216,7 +216,14 @@ fn backed_up_in_flight(body: &Value, line: &str) -> (Value, Dev) {
     let height = old.ask("balance 1 --anchored")["height"].clone();
     payers.iter().for_each(|member| member.signal(Signal::STOP));
     let restarted = payees.each_ref().map(Node::restart);
-    old.ask(line);
+    // The command cannot call the closing complete while the payer's shard is stopped.
+    let close = "account close 2 --config teller --idempotency-key close --timeout 3";
+    let mut close = old.kedge(&Vec::from_iter(close.split(' ')));
+    eventually("the account is closed", || {
+        let said = close.current_dir(old.path()).output().unwrap().stderr;
+        let said = String::from_utf8(said).unwrap();
+        said.contains("the account is closed, but").then_some(())
+    });
     payers.iter().for_each(|member| member.signal(Signal::CONT));
     let ending = send(&teller, "invoice", body);
     old.ask(&format!("backup backup --at {height}"));
@@ -228,7 +235,7 @@ fn backed_up_in_flight(body: &Value, line: &str) -> (Value, Dev) {
 #[test]
 fn a_payment_in_flight_that_came_back_is_not_credited_by_the_restore() {
     let body = json!({ "from": "1", "to": "2", "amount": "400" });
-    let (ending, old) = backed_up_in_flight(&body, "account close 2 --config teller");
+    let (ending, old) = backed_up_in_flight(&body);
     assert_eq!(ending, "returned");
     let old = old.into_folder();
     let books = |flags| {

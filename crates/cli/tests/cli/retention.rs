@@ -254,10 +254,7 @@ fn an_account_is_followed_through_homes_whose_trail_is_pruned() {
     // Its first home has forgotten both its orders and where it went. The second has not.
     refuse(&mut dev.command_line("payment 5 0"), "no longer kept");
     assert_eq!(dev.ask("payment 5 2")["outcome"], "credited");
-    assert!(
-        succeed(&mut dev.command_line("statement 5 --from 1:0 --limit 2"))
-            .contains("3 from 5 to 6")
-    );
+    assert!(what_is_left(&dev, "statement 5 --limit 2").contains("3 from 5 to 6"));
 
     // A neighbour that was opened in the second home has lost nothing with the first.
     refuse(&mut dev.command_line("statement 5"), "no longer kept");

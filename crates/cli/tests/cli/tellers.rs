@@ -175,7 +175,7 @@ fn init_takes_no_public_key_overwrites_no_key_and_its_files_can_be_saved_by_wind
     let (folder, init) = (dev.path().join("custody"), "teller init custody --rows 1 --key");
     let public = succeed(kedge(["key", "new", "bank.key"]).current_dir(dev.path()));
     fs::write(dev.path().join("bank.pub"), public).unwrap();
-    refuse(&mut dev.command_line(&format!("{init} bank.pub")), "seems to hold a public key");
+    refuse(&mut dev.command_line(&format!("{init} bank.pub")), "holds a public key");
     succeed(&mut dev.command_line(&format!("{init} bank.key")));
 
     let read = |name| fs::read_to_string(folder.join(name)).unwrap();
