@@ -1,12 +1,12 @@
 # 501. Keeping custodians' reads apart
 
-**This is a design, and none of it is built.** One custodian can read another's accounts ([U25](../bugs/u25-custodians-freeze-each-other.md)). Two expected failures show it: one with a teller's token, and one with the token for the nodes that is in every teller's folder.
+**This is a design, and none of it is built.** One custodian can read another's accounts ([U25](../bugs/u25-custodians-freeze-each-other.md)). [A teller withholds](502-a-teller-keeps-to-its-own.md) what another custodian's key owns. Two expected failures show the rest: the token for the nodes that is in every teller's folder, and a customer that signs for itself.
 
 ## What was rejected
 
 | Option | Why not |
 |---|---|
-| The teller filters | The custodian holds the folder, and can ask the nodes itself. |
+| The teller filters, and nothing more | That stops only its callers. The custodian holds the folder, and can ask the nodes itself. |
 | Nodes refuse a custodian's token whatever its key does not own | The teller reads an account back after it opens it for a customer's key or gives it away, so a change that was made would be reported as refused. An import reads accounts that its staging key owns. |
 | Nodes hide only what another custodian's key owns | Customers that sign for themselves stay readable by all. |
 | Nodes filter history by today's owner | A change of owner would change pages that are final. Members that are asked at different moments would disagree, and readers compare their answers. |

@@ -1,12 +1,18 @@
-"""One custodian cannot stop the money of another's customers."""
+"""One custodian cannot stop the money of another's customers, or show it to its callers."""
 
-from testing.open_bugs.caller import Caller, terms
+import json
+from contextlib import closing
+from http.client import HTTPConnection
+
+from testing.open_bugs.caller import Caller, Json, terms
 from testing.open_bugs.dev import Dev
 from testing.open_bugs.ledger import BUCKETS
 from testing.open_bugs.site import Site
+from testing.open_bugs.waiting import TIMEOUT_S, eventually
 
 OTHER_LANES = 1 << 33
 TRIAL_ACCOUNT = "7"
+SECOND = ["--config", "second"]
 
 
 def controls(teller: Caller, account: str) -> bool:
@@ -47,3 +53,77 @@ def test_one_of_several_custodians_controls_only_the_accounts_that_it_owns(site:
 
     ledger.ask("teller", "dismiss", OTHER_LANES)
     assert all(controls(first, it) for it in accounts)
+
+
+def events_of(teller: Caller) -> list[Json]:
+    """Small pages make the reader stop and go on among events that it leaves out."""
+    events, cursor = [], "beginning"
+    while True:
+        page = teller.get(f"events?from={cursor}&limit=50").ok()
+        events += page["events"]
+        cursor = page["next"]
+        if not page["more"]:
+            return events
+
+
+def streamed_accounts(teller: Caller, until: str) -> set[str]:
+    """The accounts in the stream of events, up to the event with the id `until`."""
+    accounts = set()
+    with closing(HTTPConnection(teller.address, timeout=TIMEOUT_S)) as connection:
+        headers = {"Authorization": f"Bearer {teller.token}"}
+        connection.request("GET", "/v1/events/stream", headers=headers)
+        for line in connection.getresponse():
+            if line.startswith(b"data: "):
+                event = json.loads(line.removeprefix(b"data: "))
+                accounts.add(event["data"]["account"])
+                if event["id"] == until:
+                    return accounts
+    raise AssertionError("the stream ended")
+
+
+def test_a_teller_shows_nothing_of_an_account_that_another_custodian_owns(site: Site) -> None:
+    ledger = Dev(site, shards=2)
+    first, officer = ledger.teller, ledger.custodian("officer", "--recover")
+    second = ledger.custodian("second", "--first-lane", OTHER_LANES)
+    payer, shop = first.open("payer"), ledger.open(shard=1)
+    seconds = second.open("seconds")
+    ledger.fund(payer, 1000)
+    sale = first.post("transfers", terms(payer, shop, 40), "sale").ok()["id"]
+    first.post(f"transfers/{sale}/refunds", {"amount": "1"}).ok()
+    hold = first.post("holds", terms(payer, shop, 5)).ok()["id"]
+    across = first.post("transfers", terms(payer, seconds, 30)).ok()["id"]
+    second.post("transfers", terms(seconds, "@payer", 7, wait_for="settled")).ok()
+
+    paths = [f"accounts/{payer}{it}" for it in ("", "/statement", "/holds", "/metadata")]
+    paths += ["accounts/@payer", f"accounts/{payer}/keys/sale", f"holds/{hold}"]
+    paths += [f"transfers/{sale}", f"transfers/{sale}/refunds"]
+    ours = {payer, shop, seconds}
+    key = {"account": payer, "key": "sale"}
+    posts = [("keys/read", key), ("keys/cancel", key), (f"holds/{hold}/release", {})]
+    posts += [("accounts", {"name": "payer", "owner": first.account(payer)["owner"]})]
+
+    def check_who_sees_what() -> None:
+        assert all(teller.get(it).ok() for teller in (first, officer) for it in paths)
+        refusals = [second.get(it) for it in paths] + [second.post(*it) for it in posts]
+        assert {(it.code, it.get("reason")) for it in refusals} == {(403, "forbidden")}, refusals
+        assert second.get(f"transfers/{across}").ok()["legs"][0]["amount"] == "30"
+        assert second.balance(seconds) == officer.balance(seconds) == 23
+
+        everything = events_of(officer)
+        for teller, hidden in [(first, {seconds}), (second, {payer, shop})]:
+            shown = [it for it in events_of(teller) if it["data"]["account"] in ours]
+            assert shown == [it for it in everything if it["data"]["account"] in ours - hidden]
+            assert streamed_accounts(teller, shown[-1]["id"]) & ours == ours - hidden
+
+    eventually("the first teller has heard", lambda: first.get(f"accounts/{seconds}").code == 403)
+    check_who_sees_what()
+    assert "another custodian's" in ledger.attempt("account", "show", payer, *SECOND).stderr
+    ledger.ask("account", "show", seconds, *SECOND)
+
+    for bucket in {int(it) % BUCKETS for it in ours}:
+        ledger.ask("move", bucket, "--to", 1 - ledger.shard_of(bucket))
+    check_who_sees_what()
+
+    ledger.ask("teller", "dismiss", OTHER_LANES)
+    eventually("the first teller is alone", lambda: first.get(f"accounts/{seconds}").code == 200)
+    assert second.get(f"accounts/{payer}").code == 403

@@ -242,22 +242,24 @@ def test_forked_processes_each_get_their_own_answers(teller):
 
 def test_a_tellers_own_certificate_is_trusted_only_once_it_is_named(ledger, tmp_path):
     key, folder = tmp_path / "custodian.key", tmp_path / "secure"
-    subprocess.run([KEDGE, "key", "new", key], check=True)
+    own, owner = 70_000, subprocess.check_output([KEDGE, "key", "new", key], text=True).strip()
+    ledger.kedge("open", own, "--owner", owner, "--timeout", PATIENCE)
+    ledger.kedge("pay", 0, own, 70, "--timeout", PATIENCE)
     ledger.kedge("teller", "init", folder, "--key", key, "--rows", 1, "--timeout", PATIENCE)
     token = subprocess.check_output([KEDGE, "teller", "token", "read", "--config", folder], text=True)
 
     async def read_async(url, **options):
         async with kedge.AsyncTeller(url, token, **options) as client:
-            return await client.account(70)
+            return await client.account(own)
 
     def read_blocking(url, **options):
         with kedge.Teller(url, token, **options) as client:
-            return client.account(70)
+            return client.account(own)
 
     with another_teller(folder) as secure:
         for read in [read_blocking, lambda url, **it: asyncio.run(read_async(url, **it))]:
             assert failure(kedge.ReadFailed, read, secure.url).reason == "untrusted"
-            assert read(secure.url, authority=folder / "teller.pem").balance == BALANCE
+            assert read(secure.url, authority=folder / "teller.pem").balance == 70
 
         # One file can name its certificate and the next, in either order.
         old = (folder / "teller.pem").read_text()
@@ -267,4 +269,4 @@ def test_a_tellers_own_certificate_is_trusted_only_once_it_is_named(ledger, tmp_
         new = (folder / "teller.pem").read_text()
         for both in old + new, new + old:
             (folder / "both.pem").write_text(both)
-            assert read_blocking(secure.url, authority=folder / "both.pem").balance == BALANCE
+            assert read_blocking(secure.url, authority=folder / "both.pem").balance == 70

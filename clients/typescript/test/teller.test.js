@@ -176,8 +176,8 @@ test("a teller's own certificate is trusted only once it is named", async () => 
   kedge("teller", "init", "secure", "--key", "custodian.key", "--rows", "1", "--timeout", "120");
   const token = kedge("teller", "token", "read", "--config", "secure");
   const secure = { ...access, url: (await startTeller("--config", "secure")).url, token };
-  assert.equal((await failure(errors.ReadFailed, new Teller(secure).account(60))).reason, "untrusted");
-  const script = `import { Teller } from "kedge"; await new Teller(${JSON.stringify(secure)}).account(60);`;
+  assert.equal((await failure(errors.ReadFailed, new Teller(secure).account(0))).reason, "untrusted");
+  const script = `import { Teller } from "kedge"; await new Teller(${JSON.stringify(secure)}).account(0);`;
   const env = { NODE_EXTRA_CA_CERTS: "secure/teller.pem" };
   execFileSync(process.execPath, ["--input-type=module", "--eval", script], { env });
 });

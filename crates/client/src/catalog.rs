@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
 use kedge_api::Error;
-use kedge_ledger::{AccountId, BucketId, OrderId, ShardId};
+use kedge_ledger::{AccountId, BucketId, OrderId, PublicKey, Rights, ShardId};
 use kedge_service::{
     Catalog, CatalogReply, Cursor, HoldPage, HoldState, Holder, List, MAX_BULK, Naming, Refusal,
     Reply, Request,
@@ -26,6 +26,17 @@ impl Client {
     pub async fn final_holders(&self, accounts: &[Naming]) -> Result<Vec<Option<Holder>>, Error> {
         let unpack = |reply| if let CatalogReply::Accounts(it) = reply { Some(it) } else { None };
         self.ask_homes(accounts, Naming::bucket, Catalog::FinalAccounts, unpack).await
+    }
+
+    /// The keys that may freeze accounts of `bucket`, with their rights. Nodes are sure to answer only
+    /// from [level 5](kedge_ledger::Level::VERSIONED).
+    #[boxed]
+    pub async fn officers(&self, bucket: BucketId) -> Result<Vec<(PublicKey, Rights)>, Error> {
+        let accept = |reply| match reply {
+            Reply::Catalog(CatalogReply::Officers(all)) => Some(all),
+            _ => None,
+        };
+        self.access.read_at_home(bucket, Request::Catalog(Catalog::Officers(bucket)), accept).await
     }
 
     /// What has become of some holds, on any shards.

@@ -47,7 +47,7 @@ pub use json::Wording;
 pub use ledger::Ledger;
 pub use merge::Horizon;
 pub use metadata::decode_metadata;
-pub use reader::Reader;
+pub use reader::{Reader, Sieve};
 pub use refunds::claimed_leg;
 pub use stream::{Source, Stream};
 pub use tally::{Claim, Past, Tally};

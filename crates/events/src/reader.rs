@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use kedge_ledger::{Place, ShardId};
 
 use crate::{
@@ -15,6 +15,12 @@ use crate::{
 /// The most records that one call looks at, so that a narrow filter cannot hold a thread for long.
 const STEP_ENTRIES: usize = 4096;
 
+/// A filter that may have to ask the ledger.
+pub trait Sieve: Send + Sync {
+    /// Removes the events that are not to be given. If it fails, the reader stays where it was.
+    fn sift<'a>(&'a self, events: &'a mut Vec<Event>) -> BoxFuture<'a, Result<(), Error>>;
+}
+
 /// Gives each event that passes its filter once, in order.
 ///
 /// A call that fails or is dropped has given nothing, and leaves the reader where it was.
@@ -22,11 +28,18 @@ pub struct Reader<S> {
     stream: Arc<Stream<S>>,
     merge: Merge,
     filter: Filter,
+    sieve: Option<Arc<dyn Sieve>>,
 }
 
 impl<S: Source> Reader<S> {
     pub(crate) fn new(stream: Arc<Stream<S>>, merge: Merge, filter: Filter) -> Self {
-        Self { stream, merge, filter }
+        Self { stream, merge, filter, sieve: None }
+    }
+
+    /// Gives only the events that also pass `sieve`.
+    #[must_use]
+    pub fn through(self, sieve: Arc<dyn Sieve>) -> Self {
+        Self { sieve: Some(sieve), ..self }
     }
 
     /// Where a new reader would go on from. It moves past events that the filter leaves out too.
@@ -108,6 +121,9 @@ impl<S: Source> Reader<S> {
                 }
                 reached = next;
             }
+        }
+        if let Some(sieve) = &self.sieve {
+            sieve.sift(&mut events).await?;
         }
         // The events before a credit whose debit cannot be read are given, and then the error.
         let complete = self.find_origins(&mut events).await?;

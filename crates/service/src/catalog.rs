@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::From;
 pub use kedge_ledger::Till;
 use kedge_ledger::{
-    Account, AccountId, AccountName, Amount, BucketId, Currency, Home, OrderId, Role, Timestamp,
-    at_most, formats,
+    Account, AccountId, AccountName, Amount, BucketId, Currency, Home, OrderId, PublicKey, Rights,
+    Role, Timestamp, at_most, formats,
 };
 
 use crate::MAX_BULK;
@@ -44,6 +44,8 @@ pub enum Catalog {
     FinalAccounts(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<Naming>),
     /// What these accounts have on credit, and who can have lent to them. Gives [`CatalogReply::Credit`].
     Credit(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<AccountId>),
+    /// Who may freeze accounts of this bucket. Gives [`CatalogReply::Officers`].
+    Officers(BucketId),
 }
 
 /// The answer to a [`Catalog`] question. A [`Home`] says that the bucket lives on another shard.
@@ -61,6 +63,8 @@ pub enum CatalogReply {
     Tills(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<Holder>),
     /// One for each account, in order. One that does not exist has been lent nothing.
     Credit(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<Result<Credit, Home>>),
+    /// The owners of the bucket's lanes that may freeze, each with those lanes' rights.
+    Officers(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<(PublicKey, Rights)>),
 }
 
 /// What an account has on credit, and where the history of its overdrafts is.

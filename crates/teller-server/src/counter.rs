@@ -12,6 +12,7 @@ use tower::Service;
 
 use crate::{
     Acceptance, Action, ConfigError, Handle, Permit, TokenSecret,
+    custodians::Custodians,
     http::{self, App, Events},
 };
 
@@ -29,11 +30,13 @@ impl Counter {
         keyring: Keyring,
         acceptance: Acceptance,
     ) -> Result<Self, ConfigError> {
+        let custodians = Custodians::beside(&keyring);
         let teller = Handle::start(client, keyring, acceptance).await;
         let secret = TokenSecret::new(rand::random(), client.genesis().id());
         let actions = Action::VARIANTS.into();
         let token = secret.issue(&Permit { id: 0, expires_s: i64::MAX, actions, accounts: None });
-        let app = App::new(client.clone(), teller, Events::start(cluster)?, secret, Arc::default());
+        let events = Events::start(cluster, custodians.clone())?;
+        let app = App::new(client.clone(), teller, events, custodians, secret, Arc::default());
         // Without the roster, answers leave the first currency's code out, and mean the same.
         _ = app.directory.refresh().await;
         Ok(Self { routes: http::routes(Arc::new(app)), token })

@@ -22,6 +22,7 @@ mod closings;
 mod config;
 mod counter;
 mod credentials;
+mod custodians;
 mod directory;
 mod driver;
 mod expiry;

@@ -26,6 +26,7 @@ use tower::Service;
 use crate::{
     Config, ConfigError, Handle,
     credentials::Credentials,
+    custodians::Custodians,
     expiry,
     http::{self, App, Events, MAX_TIMEOUT},
     intake::{Backlog, Intake, Paced},
@@ -84,10 +85,11 @@ impl Server {
         let address = config.file.listen;
         let listener = listen(address).map_err(|error| ConfigError::Listen(address, error))?;
         let client = Client::connect(&config.cluster)?;
+        let custodians = Custodians::beside(&keyring);
         let teller = Handle::start(&client, keyring, config.acceptance()?).await;
-        let events = Events::start(&config.cluster)?;
+        let events = Events::start(&config.cluster, custodians.clone())?;
         let secret = config.token_secret.clone();
-        let app = App::new(client, teller, events, secret, credentials);
+        let app = App::new(client, teller, events, custodians, secret, credentials);
         Ok(Self { listener, config: config.into(), app: Arc::new(app) })
     }
 
@@ -110,6 +112,7 @@ impl Server {
             () = accept(listener, door) => {}
             () = stop => {}
             _ = app.directory.keep_fresh() => {}
+            () = app.custodians.keep_fresh(&app.client) => {}
             _ = app.credentials.clone().keep_fresh(config) => {}
             _ = expiry::release_due_holds(&app.teller, &app.client) => {}
             () = app.teller.failure() => panic!("the teller's loop has stopped"),

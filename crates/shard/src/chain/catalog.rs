@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kedge_ledger::{
     AccountId, AccountName, Accounts, Amount, Appointment, BucketId, Checked, Home, Input, OrderId,
-    Piece, Record, Residents, Screened, Step,
+    Piece, PublicKey, Record, Residents, Rights, Screened, Step,
 };
 use kedge_service::{
     Catalog, CatalogReply, Credit, Hold, HoldPage, HoldState, Holder, MAX_BULK, Naming, Refusal,
@@ -39,6 +39,7 @@ impl Chain {
             Catalog::Credit(ref all) => {
                 CatalogReply::Credit(all.iter().map(|&id| self.credit(id)).collect())
             }
+            Catalog::Officers(bucket) => CatalogReply::Officers(self.officers(bucket)?),
             Catalog::Tills { after } => {
                 let tills = self.index.tills(after).filter_map(|id| self.holder(id.into()).ok()?);
                 let filled = tills.filter(|till| till.account.balance != Amount::ZERO);
@@ -137,6 +138,20 @@ impl Chain {
             lent: account.terms.role.lent(),
             tills: tills.take(Credit::MAX_TILLS).collect(),
         })
+    }
+
+    fn officers(&self, bucket: BucketId) -> Result<Vec<(PublicKey, Rights)>, Refusal> {
+        if !self.books().holds(bucket) {
+            return Err(Refusal::Elsewhere(self.map().home(bucket)));
+        }
+        let mut found = Vec::new();
+        for lane in self.index.officers(bucket).filter_map(|id| self.executor.account(id)) {
+            let officer = (lane.owner, lane.terms.role.rights());
+            if officer.1.freeze && found.len() < MAX_BULK && !found.contains(&officer) {
+                found.push(officer);
+            }
+        }
+        Ok(found)
     }
 
     fn hold(&self, id: OrderId) -> Result<HoldState, Home> {

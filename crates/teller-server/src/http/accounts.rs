@@ -144,6 +144,9 @@ pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
     let result = caller.run(Task::open(NewAccount { name, currency, owner, metadata })?).await;
     caller.app.metrics.note_writes(result_word(&result), 1);
     let Answer::Changed { holder, replayed } = result? else { unreachable!("it opens an account") };
+    if replayed {
+        Box::pin(caller.ensure_shows(holder.id, &holder.account)).await?;
+    }
     let awaits_finality = matches!(caller.wait_for, WaitFor::Final | WaitFor::Settled);
     // Somebody else may have opened it, under a key that this teller cannot follow.
     if replayed && awaits_finality {
@@ -258,7 +261,8 @@ impl Caller {
         holder.ok_or_else(|| Problem::new(Reason::WaitTimedOut, why))
     }
 
-    /// An account that is no hold. A hold's money is its payer's, and can be spent by nobody.
+    /// An account that the caller may see, and that is no hold. A hold's money is its payer's, and can be
+    /// spent by nobody.
     pub(super) async fn customer(&self, id: AccountId) -> Result<Holder, Problem> {
         let holder = self.holder(id).await?;
         if holder.account.terms.role.is_hold() {
@@ -266,6 +270,7 @@ impl Caller {
                 format!("{id} is where holds are kept, and is no account; see /v1/holds/{{id}}");
             return Err(Problem::new(Reason::NoSuchAccount, why));
         }
+        self.ensure_shows(id, &holder.account).await?;
         Ok(holder)
     }
 

@@ -25,8 +25,9 @@ use tokio::{
 use super::{
     Caller, JSON, Problem, Reason,
     places::{Place, Places},
+    privacy::OwnEvents,
 };
-use crate::ConfigError;
+use crate::{ConfigError, custodians::Custodians};
 
 const THREADS: usize = 2;
 const DEFAULT_EVENTS: usize = 100;
@@ -56,6 +57,7 @@ const STREAM_HEADERS: [(&str, &str); 3] = [
 pub(crate) struct Events {
     runtime: Option<Runtime>,
     stream: Arc<Stream<Ledger>>,
+    sieve: Arc<OwnEvents>,
     places: Places,
     is_stopping: watch::Sender<bool>,
 }
@@ -75,7 +77,10 @@ struct Page {
 }
 
 impl Events {
-    pub(crate) fn start(cluster: &Cluster) -> Result<Self, ConfigError> {
+    pub(crate) fn start(
+        cluster: &Cluster,
+        custodians: Arc<Custodians>,
+    ) -> Result<Self, ConfigError> {
         let mut builder = runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(THREADS).thread_name("events").enable_all().build();
         let runtime = runtime.expect("a process that is starting can have two more threads");
@@ -92,7 +97,8 @@ impl Events {
         };
         Ok(Self {
             runtime: Some(runtime),
-            stream: Stream::of(client),
+            stream: Stream::of(client.clone()),
+            sieve: Arc::new(OwnEvents { custodians, client }),
             places: Places::default(),
             is_stopping: watch::Sender::new(false),
         })
@@ -163,7 +169,11 @@ pub(super) async fn page(caller: Caller) -> Result<Response, Problem> {
         return Err(Problem::malformed(format!("`limit` must be from 1 to {MAX_EVENTS}")));
     }
     let (place, stream) = (events.places.take(caller.permit.id)?, events.stream.clone());
-    let fill = async move { fill_page(&stream, stream.open(start, filter).await?, limit).await };
+    let sieve = events.sieve.clone();
+    let fill = async move {
+        let reader = stream.open(start, filter).await?.through(sieve);
+        fill_page(&stream, reader, limit).await
+    };
     let bytes = events.run(fill).await?;
     let body = Bytes::from_owner(Page { bytes, _place: place });
     Ok(([(header::CONTENT_TYPE, JSON)], body).into_response())
@@ -225,9 +235,10 @@ async fn open_stream(caller: &Caller, start: Start, filter: Filter) -> Result<Re
     let events = &caller.app.events;
     let (place, stream) = (events.places.take(caller.permit.id)?, events.stream.clone());
     let needs_starting_point = start == Start::Now && caller.is_event_source();
+    let sieve = events.sieve.clone();
     // Missing history gets its status, which stops a browser from connecting again and again.
     let begin = async move {
-        let mut reader = stream.open(start, filter).await?;
+        let mut reader = stream.open(start, filter).await?.through(sieve);
         let mut first = heartbeat(&stream.wording(), &reader, "open");
         if needs_starting_point {
             first.extend(starting_point(stream.wording().cursor(reader.position())).bytes());

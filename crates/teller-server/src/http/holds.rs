@@ -219,6 +219,7 @@ pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
 
 pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
     let (payer, Paging { from, limit }) = (caller.account_in_path().await?, caller.query()?);
+    caller.ensure_shown(payer).await?;
     // A cursor names its payer, so that no other payer's list goes on from it.
     let prefix = format!("{payer}-");
     let read = |text: String| {
@@ -248,7 +249,7 @@ pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
 impl Caller {
     async fn hold_in_path(&mut self) -> Result<HoldId, Problem> {
         let Text(id) = self.path::<Text<Marked<HoldId>>>().await?;
-        self.subject(id.0.payer.into()).await?;
+        self.ensure_shown(self.subject(id.0.payer.into()).await?).await?;
         Ok(id.on(self.app.mark())?)
     }
 

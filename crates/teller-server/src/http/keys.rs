@@ -91,7 +91,9 @@ pub(super) fn wrong_method(uri: &Uri) -> Response {
 impl Caller {
     async fn scoped_key(&self, account: Naming, text: &str) -> Result<ScopedKey, Problem> {
         let key = fields::key(text, &self.app.teller)?;
-        Ok(ScopedKey { scope: self.subject(account).await?, key })
+        let scope = self.subject(account).await?;
+        self.ensure_shown(scope).await?;
+        Ok(ScopedKey { scope, key })
     }
 
     /// The account and the key in a path that must have this `ending` after them.

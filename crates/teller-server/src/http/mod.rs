@@ -12,6 +12,7 @@ mod ids;
 mod keys;
 mod lost_names;
 mod places;
+mod privacy;
 mod problem;
 mod reads;
 mod reason;
@@ -52,7 +53,7 @@ use self::{
 };
 use crate::{
     Action, Handle, Permit, TokenError, TokenSecret, credentials::Credentials,
-    directory::Directory, metrics::Metrics,
+    custodians::Custodians, directory::Directory, metrics::Metrics,
 };
 
 /// How long a call waits, unless it says otherwise.
@@ -68,6 +69,7 @@ const OPENAPI: &str = include_str!("../../openapi.json");
 pub(crate) struct App {
     pub(crate) client: Client,
     pub(crate) directory: Directory,
+    pub(crate) custodians: Arc<Custodians>,
     pub(crate) teller: Handle,
     pub(crate) events: Events,
     pub(crate) metrics: Metrics,
@@ -193,6 +195,7 @@ impl App {
         client: Client,
         teller: Handle,
         events: Events,
+        custodians: Arc<Custodians>,
         token_secret: TokenSecret,
         credentials: Arc<Credentials>,
     ) -> Self {
@@ -201,6 +204,7 @@ impl App {
         Self {
             client,
             directory,
+            custodians,
             teller,
             events,
             metrics,

@@ -7,7 +7,8 @@ use super::{Caller, Problem, fields::Text, writes::transfer_in};
 
 pub(super) async fn transfer(mut caller: Caller) -> Result<Response, Problem> {
     let Text(id) = caller.path::<Text<Marked<FullId>>>().await?;
-    let is_covered = caller.permit.covers(id.0.id.payer());
+    let payer = id.0.id.payer();
+    let is_covered = caller.permit.covers(payer);
     let read = async {
         let id = id.on(caller.app.mark())?;
         let order = match id.id {
@@ -27,8 +28,13 @@ pub(super) async fn transfer(mut caller: Caller) -> Result<Response, Problem> {
         Ok(Answer::Transfer(it)) if !caller.permit.covers(it.id.payer()) => {
             Err(Problem::uncovered())
         }
-        Ok(answer) => caller.show(answer).await,
-        Err(problem) if is_covered => Err(problem),
-        Err(problem) => Err(caller.conceal(problem)),
+        Ok(answer) => {
+            if let Answer::Transfer(transfer) = &answer {
+                caller.ensure_shows_transfer(transfer).await?;
+            }
+            caller.show(answer).await
+        }
+        Err(problem) if is_covered => Err(caller.censor(payer, problem).await),
+        Err(problem) => Err(caller.censor(payer, caller.conceal(problem)).await),
     }
 }

@@ -117,7 +117,7 @@ pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
     let Answer::Refunds(mut found) = caller.run(Task::read_refunds(leg)).await? else {
         unreachable!("refunds were asked for")
     };
-    if !caller.permit.covers(leg.payment.payee) {
+    if !caller.permit.covers(leg.payment.payee) || caller.is_hidden(leg.payment.payee).await? {
         // The payer sees what its statement shows. The rest is the payee's own business.
         found.all.retain(|refund| !refund.legs.is_empty());
         found.all.iter_mut().flat_map(|it| &mut it.content).for_each(|it| it.metadata.clear());
@@ -263,6 +263,11 @@ impl Caller {
         };
         match found {
             Ok(Answer::Leg(leg)) if parties(&leg).iter().any(|&it| self.permit.covers(it)) => {
+                let hidden = self.hidden(parties(&leg).into()).await?;
+                let is_shown = |it: &AccountId| self.permit.covers(*it) && !hidden.contains(it);
+                if !parties(&leg).iter().any(is_shown) {
+                    return Err(super::privacy::another_custodians());
+                }
                 self.ensure_names(id, &leg.debit).await?;
                 Ok(*leg)
             }

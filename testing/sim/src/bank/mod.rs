@@ -137,7 +137,10 @@ impl Bank {
             CatalogReply::Accounts(found) => {
                 found.iter().flatten().flatten().for_each(|it| self.book.note(it.id, &it.account));
             }
-            CatalogReply::Holds(_) | CatalogReply::Tills(_) | CatalogReply::Credit(_) => {}
+            CatalogReply::Holds(_)
+            | CatalogReply::Tills(_)
+            | CatalogReply::Credit(_)
+            | CatalogReply::Officers(_) => {}
         }
     }
 
