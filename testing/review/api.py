@@ -152,6 +152,8 @@ class Api:
             reply = json.loads(response.read())
             is_answer = response.status == 200 or "payments" in reply
             outcome = "answered" if is_answer else reply.get("outcome", "unknown")
+            if "payments" in reply:
+                about |= {"code": response.status, "wait_for": body.get("wait_for")}
             if connection.sock:
                 connections[node] = connection, time.monotonic()
             self.silent.pop(node, None)

@@ -2,7 +2,7 @@
 
 import multiprocessing
 
-from ..api import payments
+from ..api import payments, states
 from .cast import SAVER, TREASURY
 from .judge import AT_A_LIMIT, Judge
 
@@ -65,6 +65,12 @@ def a_credit_before_its_debit_is_final():
 @lie("B5 B19")
 def an_acknowledgement_taken_back():
     payments(payment())[0]["record"]["transfer"]["reference"] = "00" * 16
+
+
+@lie("D96")
+def a_success_before_the_credit():
+    entry = middle(found("pay", lambda it: it.get("code") == 200 and "in_flight" in states(it)))
+    entry["wait_for"] = "credited"
 
 
 @lie("D1")

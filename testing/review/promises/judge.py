@@ -3,11 +3,14 @@
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from math import inf
+from typing import Any
 
 from ..api import UNDECIDED, payments, unrefused
 from ..books import order_of, place
 from .case import Case, digest
 from .cast import CROWD, EVERYONE
+
+Json = dict[str, Any]
 
 #: What a valid call may be told while there are faults.
 PASSING = {
@@ -32,6 +35,27 @@ def signed(order):
         order.get("amount"),
         order.get("reference"),
     )
+
+
+def due_codes(told: list[Json], orders: list[Json], wait_for: str) -> set[int]:
+    """The HTTP statuses that fit what a node has `told` of each order."""
+
+    def code(payment: Json, order: Json) -> int:
+        state = payment["state"]
+        is_unpaid = state in ("declined", "returned")
+        done = "credited" if "payee" in order else "cancelled"
+        if not is_unpaid and state not in ("unknown", "in_flight", done):
+            return 409
+        is_early = state == "unknown" or (state == "in_flight" and wait_for == "credited")
+        if is_early or (wait_for == "final" and not payment["is_final"]):
+            return 504
+        return 402 if is_unpaid else 200
+
+    codes = set(map(code, told, orders))
+    if len(codes) == 1:
+        return codes
+    # A batch that has both failed and run out of time may say either.
+    return {504} if codes == {200, 504} else {409} | (codes & {504})
 
 
 class Judge(Case):
@@ -232,6 +256,9 @@ class Judge(Case):
         self.right(
             "D15", len(payments(entry)) == len(entry["orders"]), "not one answer an order", entry
         )
+        if entry.get("wait_for"):
+            due = due_codes(payments(entry)[: len(orders)], orders, entry["wait_for"])
+            self.right("D96", entry["code"] in due, "the wrong HTTP status", entry)
         for order, payment in zip(orders, payments(entry)):
             fact, state = self.orders.get((order["payer"], order["nonce"])), payment["state"]
             if state == "refused":
