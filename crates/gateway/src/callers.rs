@@ -1,7 +1,7 @@
 //! Refusing a program that is too old for the ledger. It would otherwise blame the node's bytes.
 
 use kedge_api::{
-    LEVEL_HEADER, Malformed,
+    Error, LEVEL_HEADER,
     proto::{
         Question,
         question::{Feed, Kind},
@@ -15,7 +15,7 @@ use tonic::Request;
 pub(crate) fn ensure_can_decode(
     request: &Request<Question>,
     network: &Network,
-) -> Result<(), Malformed> {
+) -> Result<(), Error> {
     let header = |name| request.metadata().get(name)?.to_str().ok();
     let known = || header(LEVEL_HEADER).and_then(|it| it.parse().ok()).unwrap_or(0_u32);
     let is_guarded = match request.get_ref().kind {
@@ -29,7 +29,8 @@ pub(crate) fn ensure_can_decode(
     }
     let level = network.roster().level();
     if known() < level.0.into() {
-        return Err(Malformed(format!(
+        // A teller passes a malformed request's error on as a 400, even for a write that it has made.
+        return Err(Error::BadReply(format!(
             "this program is too old for a ledger at level {level}; give it the nodes' build"
         )));
     }

@@ -27,6 +27,8 @@ fn a_program_below_the_ledgers_level_is_told_that_it_is_too_old() {
         ];
         for refusal in refusals {
             assert!(refusal.message().contains("this program is too old"), "{refusal}");
+            let error = kedge_api::Error::in_status(&refusal).unwrap();
+            assert!(error.retry_after().is_some(), "an old teller would call its write refused");
         }
         node.ask(question(Request::Status, old)).await.unwrap();
         let mut main = NodeClient::new(channel(&dev, "main-0"));
