@@ -8,6 +8,7 @@ fn whatever_a_spreadsheet_can_rewrite_is_a_value() {
         "2027-01-31|46418|1/31/2027|31.01.27|2027-01|3-4|4711-01|2027-01-31T10:30Z|2027年1月",
         "Jan-27|31-Jan-27|MAR1|SEPT2|sty-11|янв.11|März-7|14-maalis-85|jan/17|Mon Jan 5 2027",
         "5 de enero|31 мая 2027 г.|31-Jan-2027 10:30|Mo 31.01.27|H27.1.31|9:30|3pm|02:30:00 PM",
+        "12 a|9 P|9:30a|1/31/27 9:00 p",
         "5 €|$5|R$ 5|EUR 5|eur5|5 kr|R17|12 zł|S/ 5",
         "=A1|=\"000417\"|+A1|-bonus|@sum|#NAME?|Err:509|true|WAHR|prawda",
     ] {
@@ -18,7 +19,7 @@ fn whatever_a_spreadsheet_can_rewrite_is_a_value() {
 #[test]
 fn what_a_spreadsheet_keeps_is_no_value() {
     for kind in [
-        "rent|june|März|e17|run-1|INV-4711|invoice-17|wage of 10|4QNJD67RTT|Büro-7",
+        "rent|june|März|e17|run-1|INV-4711|invoice-17|wage of 10|4QNJD67RTT|12a|Büro-7",
         "jan/e17|2027-01/e17|2027-01/R17|wage 2027-01-31|run/2027-01|run/jan 5 2027|123-456-789",
         "62000000-0000-0000-0000-000000000000|12e45e78901234567890123456789012|ACME-20270131-000417",
     ] {

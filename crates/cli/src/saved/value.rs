@@ -46,6 +46,7 @@ pub(crate) fn may_be_value(text: &str) -> bool {
     match words_of(text)[..] {
         [] => true,
         [word] if is_month(word) || is_unit_of(text, word) => true,
+        [word] if is_half_of_day(text, word) => true,
         // A date can begin with its day of the week.
         [word] => numbers > 1 && text.starts_with(word) && is_weekday(&word.to_lowercase()),
         [_, word] => is_month(word) && numbers > 1 && text.contains(' ') && !text.contains('/'),
@@ -84,6 +85,12 @@ fn words_of(text: &str) -> Vec<&str> {
         rest = after;
     }
     words
+}
+
+/// Whether `word` can stand for a.m. or p.m. after the time that `text` is, as in `9 a` and `9:30p`.
+fn is_half_of_day(text: &str, word: &str) -> bool {
+    matches!(word, "a" | "A" | "p" | "P")
+        && text.strip_suffix(word).is_some_and(|time| time.ends_with(' ') || time.contains(':'))
 }
 
 /// Whether `word` can be the currency of an amount that `text` is, as in `5 kr` and `R$ 5`.
