@@ -14,7 +14,7 @@ use kedge_service::{Line, Refusal, Selection};
 use kedge_teller::EXCHANGE_LIFETIME;
 use tokio::{sync::watch, time::sleep};
 
-/// How far a shard's time may be behind the time that tellers go by.
+/// How far another teller's time may be ahead of this one's.
 const CLOCK_MARGIN: Duration = Duration::from_secs(1);
 /// An exchange that saw an account before a change of this age has long lapsed.
 const LONG_AGO_US: u64 = 60_000_000;
@@ -52,7 +52,8 @@ impl Closings {
         Arc::new(Self { client: client.clone(), progress: watch::Sender::default() })
     }
 
-    /// Waits until the closing of `account` is complete. That takes as long as any shard is down.
+    /// Waits until the closing of `account` is complete. That takes as long as any shard is down,
+    /// or has slow clocks.
     pub(crate) async fn await_complete(self: &Arc<Self>, account: AccountId) {
         while !self.completes(account).await {
             sleep(POLL_INTERVAL).await;
@@ -126,6 +127,8 @@ async fn drain(client: &Client, height: MainHeight, is_old: bool) -> Result<Main
     if !is_old {
         sleep(EXCHANGE_LIFETIME + CLOCK_MARGIN).await;
     }
+    // Shards judge deadlines, and date closings, by their own clocks.
+    client.await_clocks(client.time().await?).await?;
     let mut sent = books_at(client, &cut_with_all_acknowledged(client).await?).await?;
     let mut hops = 0;
     while hops <= most_forwardings(&sent) {

@@ -1,5 +1,6 @@
 //! Tellers as processes. `testing/web/test_teller.py` covers their API.
 
+mod closings;
 mod events;
 mod refunds;
 

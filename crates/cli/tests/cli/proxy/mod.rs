@@ -20,7 +20,7 @@ use kedge_api::{
     },
 };
 use kedge_client::{Client, Cluster, ClusterFile, Stage};
-use kedge_ledger::{Height, NodeId, Orders, Signed};
+use kedge_ledger::{Height, Input, NodeId, Orders, Signed};
 use kedge_service::{Overload, Refusal, Reply, Request};
 use tokio::{net::TcpListener, runtime::Runtime, sync::mpsc, task::block_in_place};
 use tonic::{
@@ -47,6 +47,7 @@ type OnOrders = dyn Fn(&Orders) -> Treatment + Send + Sync;
 type OnQuestion = dyn Fn(NodeId, &mut Request) + Send + Sync;
 type OnReply = dyn Fn(NodeId, &mut Reply) + Send + Sync;
 type Excuse = dyn Fn(NodeId, &Request) -> Option<Error> + Send + Sync;
+type HeldBatch = (NodeClient<Channel>, Call<proto::Submission>);
 
 #[derive(Default)]
 struct Script {
@@ -56,6 +57,8 @@ struct Script {
     excuse: Mutex<Option<Arc<Excuse>>>,
     download_excuse: Mutex<Option<Arc<Excuse>>>,
     held: Mutex<Vec<Signed<Orders>>>,
+    /// The batches with an exchange that are delayed, each with its member, once there are to be any.
+    held_exchanges: Mutex<Option<Vec<HeldBatch>>>,
     frozen: OnceLock<(NodeId, proto::Reply)>,
     boaster: OnceLock<NodeId>,
     old_roster: OnceLock<proto::Reply>,
@@ -189,14 +192,24 @@ impl Proxy {
         self.script.time_per_byte.set(Duration::from_secs(1) / bytes_per_s).unwrap();
     }
 
+    /// Delays each keyed request of two steps, until [`Proxy::release`].
+    pub(crate) fn hold_exchanges(&self) {
+        *self.script.held_exchanges.lock().unwrap() = Some(Vec::new());
+    }
+
     pub(crate) fn is_holding(&self) -> bool {
         !self.script.held.lock().unwrap().is_empty()
+            || self.script.held_exchanges.lock().unwrap().as_ref().is_some_and(|it| !it.is_empty())
     }
 
     /// Lets the orders that were held arrive at last, and waits for their answers.
     pub(crate) fn release(&self) {
         let held = std::mem::take(&mut *self.script.held.lock().unwrap());
+        let exchanges = self.script.held_exchanges.lock().unwrap().take();
         self.runtime.block_on(async {
+            for (mut member, batch) in exchanges.into_iter().flatten() {
+                _ = member.submit(batch).await;
+            }
             let client = Client::connect(&self.direct).unwrap().with_timeout(PATIENCE);
             for orders in held {
                 client.with_patience(PATIENCE).submit(orders, Stage::Credited).await;
@@ -281,7 +294,15 @@ impl Node for Front {
     }
 
     async fn submit(&self, call: Call<proto::Submission>) -> Answer<proto::Reply> {
-        self.behind.clone().submit(like(&call, call.get_ref().clone())).await
+        let (mut behind, onward) = (self.behind.clone(), like(&call, call.get_ref().clone()));
+        if let Some(held) = &mut *self.script.held_exchanges.lock().unwrap()
+            && let Ok(Input::Requests(batch)) = Input::try_from(call.into_inner())
+            && batch.signed.body.requests.iter().any(|it| it.steps.len() == 2)
+        {
+            held.push((behind, onward));
+            return Err(Error::Unknown.into());
+        }
+        behind.submit(onward).await
     }
 
     async fn ask(&self, call: Call<proto::Question>) -> Answer<proto::Reply> {
