@@ -17,3 +17,5 @@ def test_a_refund_reads_as_unknown_while_its_payees_former_home_is_down(ledger, 
     shown = bank.get(paths[1])
     assert (shown["status"], shown["refund_unknown"]) == ("credited", True)
     assert "refund_of" not in shown and "kind" not in shown
+    first = bank.get(paths[0])
+    assert first.get("refund_of") == sale or first["refund_unknown"]
