@@ -21,4 +21,4 @@ Only this was built, apart from the first row.
 
 **Two wrong guesses.** At first such an account simply got `funds`, and gRPC's `balance` was left out wherever `funds` was set. Under faults, accounts that had never borrowed then lost their `balance`, and protobuf's readers took it for zero. Now `funds` stands beside `balance` in protobuf.
 
-**What is left.** An export's `balance` is still the money on hand, because its rows must add up to the supply. It has `lent` and `own_balance` beside that with `--all`. A lender is chosen just before the request is written, and not in the same step, so two changes of one limit that race with different lenders can still cross.
+**What is left.** An export's `balance` is still the money on hand, because its rows must add up to the supply. It has `lent` and `own_balance` beside that with `--all`. Lines with several lenders were mended in [491](491-a-repayment-names-its-share.md).

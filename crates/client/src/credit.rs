@@ -105,36 +105,36 @@ impl Client {
         self.figures(accounts, None, |id| self.home_of(id).epoch > Epoch(0)).await
     }
 
-    /// The accounts that kept history shows to be owed at least `amount` by `borrower`, beginning with
-    /// the one that dealt with it last.
+    /// The accounts that kept history shows `borrower` to owe money, beginning with the one that dealt
+    /// with it last. Each comes with its debt, which is counted only until it has reached `enough`.
     #[boxed]
     pub async fn lenders_of(
         &self,
         borrower: AccountId,
-        amount: Amount,
-    ) -> Result<Vec<AccountId>, Error> {
+        enough: Amount,
+    ) -> Result<Vec<(AccountId, Amount)>, Error> {
         let (careful, mut lenders) = (self.corroborating(), Vec::new());
         for (till, source) in self.credit_of(&[borrower]).await?.remove(0).tills {
-            let (mut owed, mut last_dealing) = (0i128, None);
+            let (mut net, mut owed, mut last_dealing) = (0i128, Amount::ZERO, None);
             let count = |Line { recorded, .. }: &Line| {
                 if recorded.record.concerns(borrower) {
                     last_dealing.get_or_insert((recorded.time, recorded.place));
-                    owed = owed.saturating_add(recorded.record.change_to(borrower));
+                    net = net.saturating_add(recorded.record.change_to(borrower));
+                    // An older repayment may be of a loan that history does not show.
+                    owed = owed.max(u64::try_from(net).map(Amount).unwrap_or_default());
                 }
-                if owed >= amount.0.into() {
-                    ControlFlow::Break(())
-                } else {
-                    ControlFlow::Continue(())
-                }
+                if owed >= enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
             };
             match careful.search_back(till, Selection::default(), count).await {
-                Ok(Some(())) => lenders.push((last_dealing, source)),
-                Ok(None) | Err(Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) => {}
+                Ok(_) | Err(Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) => {}
                 Err(error) => return Err(error),
+            }
+            if owed != Amount::ZERO {
+                lenders.push((last_dealing, source, owed));
             }
         }
         lenders.sort_unstable();
-        Ok(lenders.into_iter().rev().map(|(_, source)| source).collect())
+        Ok(lenders.into_iter().rev().map(|(_, source, owed)| (source, owed)).collect())
     }
 
     async fn figure_since(

@@ -1,10 +1,10 @@
 //! Choosing the account that a change of limit borrows from or repays.
 //!
 //! No account records its lender. So a line is repaid only to an account that history shows to be owed
-//! that much, or to the one that the caller names where history shows none.
+//! that much, or to the one that the caller names, as far as history shows nobody else to be owed it.
 
 use kedge_client::{Client, Error};
-use kedge_ledger::{Account, AccountId, Amount};
+use kedge_ledger::{Account, AccountId, Amount, LoanShare};
 use kedge_service::{Holder, Refusal};
 
 /// How often history is searched while the borrower's account keeps changing.
@@ -27,18 +27,20 @@ pub(crate) enum Unpayable {
     )]
     LenderUnknown,
     #[error(
-        "the history shows that another account than `lender` has lent this; leave `lender` out"
+        "the history shows that another account than `lender` has lent some of this; leave `lender` \
+         out, and if several accounts have lent, lower the limit by one loan at a time"
     )]
     WrongLender,
 }
 
-/// The lender for setting the limit of `borrower`, given the one that the caller has `named`.
+/// The lender for setting the limit of `borrower`, given the one that the caller has `named`, and the
+/// part of the loan that it may be repaid.
 pub(crate) async fn choose_lender(
     client: &Client,
     borrower: &Holder,
     limit: Amount,
     named: Option<AccountId>,
-) -> Result<Result<Lender, Unpayable>, Error> {
+) -> Result<Result<(Lender, LoanShare), Unpayable>, Error> {
     let mut account = borrower.account;
     let mut choice = choose_for(client, (borrower.id, &account), limit, named).await?;
     for _ in 1..MAX_SEARCHES {
@@ -61,15 +63,27 @@ async fn choose_for(
     (borrower, account): (AccountId, &Account),
     limit: Amount,
     named: Option<AccountId>,
-) -> Result<Result<Lender, Unpayable>, Error> {
-    let repayment = account.terms.role.lent().saturating_sub(limit);
-    if repayment == Amount::ZERO {
-        return Ok(Ok(named.map_or(Lender::Float, Lender::Account)));
+) -> Result<Result<(Lender, LoanShare), Unpayable>, Error> {
+    let lent = account.terms.role.lent();
+    let due = lent.saturating_sub(limit);
+    if due == Amount::ZERO {
+        return Ok(Ok((named.map_or(Lender::Float, Lender::Account), LoanShare::default())));
     }
-    let shown = client.lenders_of(borrower, repayment).await?;
-    Ok(match (named, shown.first()) {
-        (Some(named), Some(_)) if !shown.contains(&named) => Err(Unpayable::WrongLender),
-        (Some(lender), _) | (None, Some(&lender)) => Ok(Lender::Account(lender)),
+    let debts = client.lenders_of(borrower, due).await?;
+    let repay = |lender, owed| {
+        Ok((Lender::Account(lender), LoanShare { lent, rest: lent.saturating_sub(owed) }))
+    };
+    let owed_all = Vec::from_iter(debts.iter().filter(|it| it.1 >= due).map(|it| it.0));
+    Ok(match (named, owed_all.first()) {
+        (Some(named), Some(_)) if !owed_all.contains(&named) => Err(Unpayable::WrongLender),
+        (Some(lender), Some(_)) | (None, Some(&lender)) => repay(lender, due),
         (None, None) => Err(Unpayable::LenderUnknown),
+        // The caller's word counts for whatever history does not show to be another's.
+        (Some(named), None) => {
+            let others = debts.iter().filter(|it| it.0 != named);
+            let owed = others.fold(lent, |left, it| left.saturating_sub(it.1));
+            let is_owed = owed >= due.min(account.balance);
+            if is_owed { repay(named, owed) } else { Err(Unpayable::WrongLender) }
+        }
     })
 }

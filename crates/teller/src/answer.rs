@@ -213,6 +213,9 @@ pub enum Failure {
     /// A call named no currency, and its payer does not hold the first.
     #[error("the payer does not hold the ledger's first currency, so give `currency`")]
     CurrencyNeeded,
+    /// A change of limit would now repay its lender what may be another's.
+    #[error("the account's loan has just changed, so nothing was done; send the request again")]
+    LoanChanged,
     /// The dealer of an exchange, or the lender of an overdraft, cannot pay its part.
     #[error("account {0} is short of that currency, frozen or closed, so it cannot pay its part")]
     CannotFund(AccountId),

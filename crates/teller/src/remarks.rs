@@ -1,6 +1,6 @@
 //! What a call said that its steps do not show, and how a request is signed with that.
 
-use kedge_ledger::{Key, KeyedRequest, Level, Remarks, Spelling};
+use kedge_ledger::{Assumption, Key, KeyedRequest, Level, Remarks, Spelling};
 use kedge_service::Naming;
 
 use crate::{
@@ -47,8 +47,8 @@ impl Task {
     /// free, and fails with [`CurrencyNeeded`](crate::Failure::CurrencyNeeded).
     #[must_use]
     pub fn assuming_currency(mut self, is_assumed: bool) -> Self {
-        if let Work::Write(request) = &mut self.0 {
-            request.remarks.assumes_currency = is_assumed;
+        if is_assumed && let Work::Write(request) = &mut self.0 {
+            request.remarks.assumes = Assumption::Currency;
         }
         self
     }

@@ -290,6 +290,7 @@ impl Teller {
             Unused::NotAllowed(account) => Failure::NotOwner(account),
             Unused::OtherBucket(account) => Failure::NotAllowed(account),
             Unused::OtherCurrency => Failure::CurrencyNeeded,
+            Unused::OtherLoan => Failure::LoanChanged,
             Unused::ZeroAmount => Failure::Refused(Refusal::ZeroAmount),
         };
         self.calls.fail(id, failure);

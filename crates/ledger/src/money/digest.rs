@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Debug;
 
 use super::key::shortened;
-use crate::{Key, KeyedRequest, ScopedKey, Step, Steps, Tag, Timestamp};
+use crate::{Amount, Key, KeyedRequest, ScopedKey, Step, Steps, Tag, Timestamp};
 
 const TAG: Tag = Tag::new("kedge/request-digest");
 
@@ -54,9 +54,36 @@ pub enum CallKind {
 pub struct Remarks {
     /// How the call gave its payees, if it gave any by name. No rule reads it.
     pub spelling: Option<Spelling>,
-    /// Whether the call named no currency. If its payer has another, it is then
-    /// [void](crate::Unused::OtherCurrency), so that the mended call can have the same key.
-    pub assumes_currency: bool,
+    /// What its signer took for granted.
+    pub assumes: Assumption,
+}
+
+/// A request whose assumption turns out false is void, so that another attempt can have the same key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Assumption {
+    /// It runs whatever it finds.
+    #[default]
+    Nothing,
+    /// The call named no currency, and its payer does not hold [another](crate::Unused::OtherCurrency).
+    Currency,
+    /// A change of limit repays [no other](crate::Unused::OtherLoan) part of the loan than this.
+    Repays(LoanShare),
+}
+
+/// The part of a borrower's loan that is owed to one lender. The default is none of it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LoanShare {
+    /// The whole loan, when the lender was chosen.
+    pub lent: Amount,
+    /// What is left of the loan once that lender is repaid.
+    pub rest: Amount,
+}
+
+impl LoanShare {
+    /// Whether a repayment that takes the loan from `before` to `after` is within this share.
+    pub fn covers(self, before: Amount, after: Amount) -> bool {
+        before <= self.lent && after >= self.rest
+    }
 }
 
 /// A hash of the names and numbers by which a call gave its payees.

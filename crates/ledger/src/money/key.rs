@@ -236,7 +236,10 @@ pub enum Unused {
     /// An account has the name already, or an earlier request in the same piece asked for it.
     #[error("an account has that name already")]
     NameTaken,
-    /// The request [assumes its currency](crate::Remarks::assumes_currency), and its payer has another.
+    /// The request [assumes its currency](crate::Assumption::Currency), and its payer has another.
     #[error("the payer holds another currency than the one that was assumed")]
     OtherCurrency,
+    /// A change of limit would repay more than the share that it [assumes](crate::Assumption::Repays).
+    #[error("the loan has changed since its lender was chosen")]
+    OtherLoan,
 }

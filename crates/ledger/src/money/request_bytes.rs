@@ -105,7 +105,7 @@ fn bytes<const COUNT: usize>(reader: &mut impl Read) -> io::Result<[u8; COUNT]> 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{CallKind, Digest, Epoch, Spelling, Timestamp, testing::account};
+    use crate::{Assumption, CallKind, Digest, Epoch, Spelling, Timestamp, testing::account};
 
     #[test]
     fn every_shape_of_request_is_its_fields_in_order() {
@@ -131,7 +131,8 @@ mod tests {
                 assert_eq!(borsh::from_slice::<KeyedRequest>(&bytes).unwrap(), request);
                 assert!(borsh::from_slice::<KeyedRequest>(&bytes[..bytes.len() - 1]).is_err());
 
-                let remarks = Remarks { spelling: Some(Spelling([5; 16])), assumes_currency: true };
+                let remarks =
+                    Remarks { spelling: Some(Spelling([5; 16])), assumes: Assumption::Currency };
                 let digest = Digest::Full(CallKind::Hold, [6; 16]);
                 let full = KeyedRequest { digest, remarks, ..request };
                 let bytes = match second_key {

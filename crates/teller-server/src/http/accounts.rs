@@ -2,10 +2,10 @@
 
 use axum::{http::StatusCode, response::Response};
 use kedge_events::decode_metadata;
-use kedge_ledger::{AccountId, AccountName, Amount, Currency, PublicKey, ScopedKey};
+use kedge_ledger::{AccountId, AccountName, Amount, Currency, LoanShare, PublicKey, ScopedKey};
 use kedge_service::{Holder, Naming};
 use kedge_teller::{
-    Answer, Call, Change, CreditLine, Failure, NewAccount, Task, Transfer, WaitFor,
+    Answer, Call, Change, CreditLine, Failure, Keyed, NewAccount, Task, Transfer, WaitFor,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -27,6 +27,8 @@ use crate::{
 
 /// How the name of a currency's lender begins.
 const FLOAT: &str = "float:";
+/// How often one call chooses a lender while racing calls keep changing the loan.
+const MAX_CHOICES: usize = 16;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -178,25 +180,13 @@ pub(super) async fn update(mut caller: Caller) -> Result<Response, Problem> {
         Some(Text(lender)) => Some(caller.subject(lender).await?),
         None => None,
     };
-    let lender = match limit {
-        Some(Text(limit)) => {
-            timeout(caller.time_left() * 3 / 4, Box::pin(caller.lender_for(id.scope, limit, named)))
-                .await
-        }
-        None => Ok(Ok(None)),
+    let change = Change { is_frozen, is_closed, owner: owner.map(|it| it.0), limit: None };
+    let answer = match limit {
+        Some(Text(limit)) => Box::pin(caller.set_limit(id, (limit, named), change, keyed)).await?,
+        None => caller.write(id, Ok(Task::update(id.scope, change, keyed)?)).await?,
     };
-    // A resend needs no lender, so the key's outcome comes before the reason why there is none.
-    let (lender, setback) = match lender.unwrap_or(Err(Failure::Unavailable(None).into())) {
-        Err(problem) if problem.reason.is_transient() || is_about_lender(&problem) => {
-            (None, Some(problem))
-        }
-        found => (found?, None),
-    };
-    let limit = limit.map(|Text(amount)| CreditLine { amount, lender, named });
-    let change = Change { is_frozen, is_closed, owner: owner.map(|it| it.0), limit };
-    let result = caller.write(id, Ok(Task::update(id.scope, change, keyed)?)).await;
     let awaits_finality = matches!(caller.wait_for, WaitFor::Final | WaitFor::Settled);
-    match result.map_err(|it| setback.filter(|_| it.reason == Reason::CannotFund).unwrap_or(it))? {
+    match answer {
         Answer::Changed { holder, replayed }
             if is_closed == Some(true) && awaits_finality && holder.account.terms.is_closed =>
         {
@@ -303,23 +293,55 @@ impl Caller {
         Ok(*holder)
     }
 
-    /// The account that lends or is repaid when `borrower` gets this `limit`, if it exists. The token
-    /// must cover it.
+    /// Makes `change`, and sets a limit with it. The lender is chosen anew if the loan changes meanwhile.
+    async fn set_limit(
+        &self,
+        id: ScopedKey,
+        (amount, named): (Amount, Option<AccountId>),
+        change: Change,
+        keyed: Keyed,
+    ) -> Result<Answer, Problem> {
+        let mut choices = 1;
+        loop {
+            let choice = Box::pin(self.lender_for(id.scope, amount, named));
+            let choice = timeout(self.time_left() * 3 / 4, choice).await;
+            // A resend needs no lender, so the key's outcome comes before the reason why there is none.
+            let (chosen, setback) = match choice.unwrap_or(Err(Failure::Unavailable(None).into())) {
+                Err(problem) if problem.reason.is_transient() || is_about_lender(&problem) => {
+                    (None, Some(problem))
+                }
+                found => (found?, None),
+            };
+            let (lender, share) = chosen.unzip();
+            let limit = Some(CreditLine { amount, lender, named, share });
+            let task = Task::update(id.scope, Change { limit, ..change }, keyed.clone())?;
+            let result = self.write(id, Ok(task)).await;
+            let may_choose_again = choices < MAX_CHOICES && !self.time_left().is_zero();
+            match result {
+                Err(it) if it.reason == Reason::CannotFund => return Err(setback.unwrap_or(it)),
+                Err(it) if it.reason == Reason::Unavailable && may_choose_again => choices += 1,
+                result => return result,
+            }
+        }
+    }
+
+    /// The account that lends or is repaid when `borrower` gets this `limit`, if it exists, and its
+    /// share of the loan. The token must cover it.
     async fn lender_for(
         &self,
         borrower: AccountId,
         limit: Amount,
         named: Option<AccountId>,
-    ) -> Result<Option<AccountId>, Problem> {
+    ) -> Result<Option<(AccountId, LoanShare)>, Problem> {
         let borrower = self.holder(borrower).await?;
         let chosen = choose_lender(&self.app.client, &borrower, limit, named).await;
-        let lender = match chosen.or(Err(Failure::Unavailable(None)))? {
-            Ok(Lender::Account(id)) => id.into(),
-            Ok(Lender::Float) => {
+        let (lender, share) = match chosen.or(Err(Failure::Unavailable(None)))? {
+            Ok((Lender::Account(id), share)) => (id.into(), share),
+            Ok((Lender::Float, share)) => {
                 // A teller that has yet to hear the currency's code would name another float.
                 let currency = borrower.account.terms.currency;
                 let known = self.app.directory.currencies(|it| it.has_code_of(currency)).await?;
-                known.lender(currency).ok_or(Failure::Unavailable(None))?.into()
+                (known.lender(currency).ok_or(Failure::Unavailable(None))?.into(), share)
             }
             Err(why @ Unpayable::LenderUnknown) => {
                 return Err(Problem::new(Reason::LenderUnknown, why));
@@ -330,7 +352,7 @@ impl Caller {
         };
         match self.subject(lender).await {
             Err(problem) if problem.reason == Reason::NoSuchAccount => Ok(None),
-            lender => lender.map(Some),
+            lender => Ok(Some((lender?, share))),
         }
     }
 

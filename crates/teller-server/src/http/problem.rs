@@ -176,7 +176,9 @@ impl From<Failure> for Problem {
                 Reason::RestoredLedger
             }
             Failure::Refused(refusal) => return Error::Refused(refusal).into(),
-            Failure::BadLane(_) | Failure::Unavailable(_) => Reason::Unavailable,
+            Failure::BadLane(_) | Failure::LoanChanged | Failure::Unavailable(_) => {
+                Reason::Unavailable
+            }
             Failure::Unknown | Failure::Overtaken => Reason::Unknown,
         };
         Self::new(reason, failure)

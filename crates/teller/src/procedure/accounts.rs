@@ -4,8 +4,8 @@ use std::{io, time::Duration};
 
 use borsh::BorshSerialize;
 use kedge_ledger::{
-    AccountId, AccountName, Amount, Currency, Digest, KeyedRequest, PublicKey, Reference,
-    ScopedKey, Step, Steps, Till,
+    AccountId, AccountName, Amount, Assumption, Currency, Digest, KeyedRequest, LoanShare,
+    PublicKey, Reference, Remarks, ScopedKey, Step, Steps, Till,
 };
 use kedge_service::Holder;
 
@@ -58,6 +58,8 @@ pub struct CreditLine {
     pub lender: Option<AccountId>,
     /// The lender that the caller asked for, if it did.
     pub named: Option<AccountId>,
+    /// The part of the loan that the lender may be repaid, or `None` for any.
+    pub share: Option<LoanShare>,
 }
 
 /// A lender that the teller found is no part of what the caller asked for.
@@ -145,7 +147,9 @@ async fn update(
     let id = ScopedKey { scope: account, key: keyed.key };
     let digest = Kind::Update.digest(&(change, keyed.deadline, &keyed.metadata));
     let twin = desk.twin_of(id);
+    let assumes = change.limit.and_then(|it| it.share).map(Assumption::Repays).unwrap_or_default();
     let with_till = |till| KeyedRequest {
+        remarks: Remarks { assumes, spelling: None },
         second_key: twin.map(|twin| twin.key),
         ..request(account, digest, change.steps(account, till), keyed.clone())
     };

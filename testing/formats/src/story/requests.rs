@@ -1,10 +1,10 @@
 //! The part of the story that has keyed requests, with every kind of step and of terms.
 
 use kedge_ledger::{
-    AccountName, Accounts, Amount, Appointment, Appointments, BUCKETS, Batch, CallKind, Clause,
-    Currency, Debit, Digest, Epoch, Height, Home, Input, Issue, Key, KeyUse, KeyedRequest, Leg,
-    Nonce, Opening, Outcome, Place, Record, Remarks, Requests, Rights, Screened, Seen, Sequence,
-    Spelling, State, Step, Steps, Timestamp, Unused,
+    AccountName, Accounts, Amount, Appointment, Appointments, Assumption, BUCKETS, Batch, CallKind,
+    Clause, Currency, Debit, Digest, Epoch, Height, Home, Input, Issue, Key, KeyUse, KeyedRequest,
+    Leg, LoanShare, Nonce, Opening, Outcome, Place, Record, Remarks, Requests, Rights, Screened,
+    Seen, Sequence, Spelling, State, Step, Steps, Timestamp, Unused,
     testing::{account, key, leg, request, shard, transfer},
 };
 use kedge_service::{BatchAnswer, Fate, Finality, KeyReport, KeyStatus, Ran};
@@ -62,7 +62,7 @@ impl Story {
         use CallKind::{Capture, Exchange, Hold, Refund, Release, Sweep, Update};
         let steps = [Step::Pay(leg(0, 1, 3))][..].into();
         let payment = KeyedRequest {
-            remarks: Remarks { spelling: Some(Spelling([8; 16])), assumes_currency: true },
+            remarks: Remarks { spelling: Some(Spelling([8; 16])), assumes: Assumption::Currency },
             ..KeyedRequest::payment(key(0, "paid"), steps, None, b"order 42".into())
         };
         let cancellation = KeyedRequest::payment(key(0, "late"), Steps::new(), None, Vec::new());
@@ -96,6 +96,16 @@ impl Story {
         let ran = Some(Ran { time: Timestamp(9), replayed: false, fates });
         self.keep(&BatchAnswer { next_nonce: Nonce(3), ran });
         self.keep(&Requests { lane: transfer(OFFICER, 2, 0, 0).id(), seen, requests });
+
+        let assumes = Assumption::Repays(LoanShare { lent: Amount(150), rest: Amount(100) });
+        let requests = vec![KeyedRequest {
+            remarks: Remarks { spelling: None, assumes },
+            ..KeyedRequest::new(key(0, "limit"), Digest::of_call(Update, b"content"), [])
+        }];
+        self.keep(&Requests { lane: transfer(OFFICER, 3, 0, 0).id(), seen, requests });
+        let fates = vec![Fate::Unused(Unused::OtherLoan)];
+        let ran = Some(Ran { time: Timestamp(9), replayed: false, fates });
+        self.keep(&BatchAnswer { next_nonce: Nonce(4), ran });
     }
 }
 

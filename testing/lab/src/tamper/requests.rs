@@ -4,9 +4,9 @@
 //! the committee's missing signatures reject it.
 
 use kedge_ledger::{
-    Amount, Batch, CallKind, Currency, Decline, Digest, Input, Key, KeyedRequest, Leg, Order,
-    OrderId, Outcome, Piece, Record, Reference, Remarks, Requested, Requests, ScopedKey, Screened,
-    Seen, ShardId, Signed, Step, Timestamp, Transfer,
+    Amount, Assumption, Batch, CallKind, Currency, Decline, Digest, Input, Key, KeyedRequest, Leg,
+    Order, OrderId, Outcome, Piece, Record, Reference, Remarks, Requested, Requests, ScopedKey,
+    Screened, Seen, ShardId, Signed, Step, Timestamp, Transfer,
 };
 use rand::{RngExt, seq::IteratorRandom};
 
@@ -29,7 +29,12 @@ pub(super) const KINDS: &[Kind] = &[
     Kind::crooked("requests/digest changed", |it| it.misquote_split(|it| spoil(&mut it.digest))),
     Kind::crooked("requests/kind changed", |it| it.misquote_split(|it| relabel(&mut it.digest))),
     Kind::crooked("requests/remarks changed", |it| {
-        it.misquote_split(|it| it.remarks.assumes_currency ^= true)
+        it.misquote_split(|it| {
+            it.remarks.assumes = match it.remarks.assumes {
+                Assumption::Nothing => Assumption::Currency,
+                _ => Assumption::Nothing,
+            }
+        })
     }),
     Kind::crooked("requests/false digest of a payment", |it| {
         it.obey_unlawful(|it| split(it).digest = Digest::of_call(CallKind::Payment, b"another"))

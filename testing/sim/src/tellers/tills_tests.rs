@@ -64,7 +64,8 @@ impl Run {
 fn money_comes_back_from_tills_with_no_resend_and_a_late_resend_pays_once() -> Check {
     let mut run = Run::quiet_market()?;
     let before = [run.funds_of(issuer())?, run.funds_of(id(LENDER))?];
-    let limit = Some(CreditLine { amount: Amount(20), lender: Some(id(LENDER)), named: None });
+    let limit =
+        Some(CreditLine { amount: Amount(20), lender: Some(id(LENDER)), named: None, share: None });
     let lend = update(3, BORROWER, Change { limit, ..Change::default() });
     let calls = [exchange(1, 500), exchange(2, 70), lend];
     calls.iter().try_for_each(|task| run.cut_short(task.clone()))?;
@@ -112,8 +113,12 @@ fn a_till_that_is_always_in_use_gives_back_what_was_left_and_no_exchange_is_decl
 #[test]
 fn a_lowered_limit_that_is_sent_again_leaves_another_requests_money_in_the_till() -> Check {
     let limit = |key, amount| {
-        let limit =
-            Some(CreditLine { amount: Amount(amount), lender: Some(id(LENDER)), named: None });
+        let limit = Some(CreditLine {
+            amount: Amount(amount),
+            lender: Some(id(LENDER)),
+            named: None,
+            share: None,
+        });
         update(key, BORROWER, Change { limit, ..Change::default() })
     };
     for is_late in [false, true] {
@@ -135,7 +140,12 @@ fn a_lowered_limit_that_is_sent_again_leaves_another_requests_money_in_the_till(
 }
 
 fn limit(key: u8, amount: u64) -> Task {
-    let limit = Some(CreditLine { amount: Amount(amount), lender: Some(id(LENDER)), named: None });
+    let limit = Some(CreditLine {
+        amount: Amount(amount),
+        lender: Some(id(LENDER)),
+        named: None,
+        share: None,
+    });
     update(key, BORROWER, Change { limit, ..Change::default() })
 }
 
@@ -252,7 +262,8 @@ fn a_dealers_debit_has_the_reference_and_metadata_of_its_exchange() -> Check {
 #[test]
 fn a_teller_opens_no_till_for_a_source_that_it_cannot_pay_from() -> Check {
     let (mut run, source) = (Run::quiet_market()?, kedge_ledger::testing::account(1));
-    let limit = Some(CreditLine { amount: Amount(1), lender: Some(source), named: None });
+    let limit =
+        Some(CreditLine { amount: Amount(1), lender: Some(source), named: None, share: None });
     let lend = update(1, BORROWER, Change { limit, ..Change::default() });
     assert_eq!(run.chore(lend, MAX_TIMEOUT)?, Answer::Failed(Failure::NotOwner(source)));
     let name = kedge_ledger::Till { source, is_for_credit: true }.name_in(id(BORROWER).bucket());

@@ -4,8 +4,8 @@ use derive_more::From;
 
 use super::{Execution, PriorState, Void};
 use crate::{
-    Account, AccountId, Batch, BatchRun, Decline, Home, KeyedRequest, Order, OrderId, Outcome,
-    PublicKey, Receipt, Record, Rights, Screened, Step, Timestamp, Transfer, Unused,
+    Account, AccountId, Assumption, Batch, BatchRun, Decline, Home, KeyedRequest, Order, OrderId,
+    Outcome, PublicKey, Receipt, Record, Rights, Screened, Step, Timestamp, Transfer, Unused,
 };
 
 /// Why a step could not be done. Only a decline uses the request's key.
@@ -23,6 +23,7 @@ pub(super) struct Running {
     pub(super) scope: AccountId,
     /// Whether any of its steps reopens the scope.
     pub(super) reopens: bool,
+    pub(super) assumes: Assumption,
     /// The slot that the leader has dealt, until a step takes it.
     pub(super) slot: Option<u32>,
     /// The account in that slot, and its nonce, once a step has taken it.
@@ -54,6 +55,7 @@ impl<A: PriorState> Execution<'_, A> {
             time,
             scope: body.lane.payer,
             reopens: false,
+            assumes: Assumption::Nothing,
             slot: None,
             made: None,
             saved: Vec::new(),
@@ -65,6 +67,7 @@ impl<A: PriorState> Execution<'_, A> {
             running.scope = request.id.scope;
             running.slot = slots.next_if(|dealt| dealt.0 == position).map(|dealt| dealt.1);
             running.reopens = request.steps.contains(&Step::Close(request.id.scope, false));
+            running.assumes = request.remarks.assumes;
             running.saved.clear();
             let result = match screened {
                 Screened::Passed => self.request(&mut running, request),
@@ -143,7 +146,9 @@ impl<A: PriorState> Execution<'_, A> {
             self.block.books.balances = balances;
             return match stop {
                 Stop::Unused(why) => Err(why),
-                Stop::Declined(Decline::WrongCurrency) if request.remarks.assumes_currency => {
+                Stop::Declined(Decline::WrongCurrency)
+                    if running.assumes == Assumption::Currency =>
+                {
                     Err(Unused::OtherCurrency)
                 }
                 Stop::Declined(why) => Ok(Outcome::Declined { step: position, why }),

@@ -8,8 +8,8 @@ use super::{
     requests::{Running, Stop},
 };
 use crate::{
-    Account, AccountId, Amount, Decline, Leg, Opening, OrderId, Record, Reference, Role, Sequence,
-    Step, Terms, Ticket, Timestamp, Transfer, Unused,
+    Account, AccountId, Amount, Assumption, Decline, Leg, Opening, OrderId, Record, Reference,
+    Role, Sequence, Step, Terms, Ticket, Timestamp, Transfer, Unused,
 };
 
 impl<A: PriorState> Execution<'_, A> {
@@ -158,6 +158,9 @@ impl<A: PriorState> Execution<'_, A> {
             lender.can_pay(currency, amount).map_err(|why| self.blame(till, &lender, why))?;
             self.pay_here(Leg { payer: till, payee: borrower, currency, amount, reference });
         } else if lent < before {
+            if let Assumption::Repays(share) = running.assumes {
+                require(share.covers(before, lent), Unused::OtherLoan)?;
+            }
             let amount = before.saturating_sub(lent);
             self.pay_here(Leg { payer: borrower, payee: till, currency, amount, reference });
         }

@@ -175,7 +175,12 @@ impl Market {
     /// Most leave the account in use.
     fn any_change(&mut self) -> Change {
         let (amount, lender) = (Amount(self.dice.pick(&[0, 5, 20])), Some(account(LENDER)));
-        let limit = self.dice.percent(50).then_some(CreditLine { amount, lender, named: None });
+        let limit = self.dice.percent(50).then_some(CreditLine {
+            amount,
+            lender,
+            named: None,
+            share: None,
+        });
         let [is_frozen, is_closed] = [(); 2].map(|()| Some(self.dice.percent(10)));
         Change { is_frozen, is_closed, owner: None, limit }
     }
