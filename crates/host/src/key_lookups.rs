@@ -5,7 +5,7 @@
 //!
 //! A block leaves the window only when both a count of blocks and the clock say so. The count is too
 //! low once the block interval has been raised, and the clocks can be wrong. The window's length is the
-//! [ledger's](crate::policy), and the time is the [committee's](crate::accord).
+//! [ledger's](crate::policy), and the time is the [committee's](crate::committee_clock).
 
 mod queue;
 

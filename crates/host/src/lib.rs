@@ -17,10 +17,10 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
-mod accord;
 mod archive;
 mod budget;
 mod checkpoint;
+mod committee_clock;
 mod effect;
 mod effort;
 mod history;
@@ -32,13 +32,13 @@ mod leadership;
 mod main_role;
 mod policy;
 mod registrar;
-mod relics;
 mod replica;
 mod roster_room;
 mod settings;
 mod shard_role;
 mod stopping;
 mod stored;
+mod surviving_data;
 mod suspension_note;
 mod trial;
 mod verifying;
@@ -48,8 +48,8 @@ pub use checkpoint::StateSource;
 pub use effect::{Effect, Event, Halt, Now, Segments, Vitals};
 pub use host::{Host, Identity, OpenError};
 pub use job::{Done, Job, Lane};
-pub use relics::Relics;
 pub use settings::{DiskSettings, LeadershipSettings, ObjectSettings, Settings, VerifierSettings};
 pub use stopping::MAX_STOP;
 pub use stored::{Deposits, RebuildError, Rebuilder, Storage, has_stored_blocks, name_of_word};
+pub use surviving_data::SurvivingData;
 pub use trial::{check_log, estimate_index_bytes};

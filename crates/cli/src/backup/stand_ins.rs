@@ -16,7 +16,8 @@ pub(super) fn is_stand_in(anchor: &Anchor) -> bool {
 /// The block just before that of `later`, if its body has survived.
 pub(super) fn block_before(later: &Anchor, blocks: &Blocks) -> Result<Option<AnchoredBlock>> {
     let height = Height(later.header.height().0.saturating_sub(1));
-    let found = take_fitting(&mut blocks.relics.sealed_at(height)?, later.header.prior_root);
+    let found =
+        take_fitting(&mut blocks.surviving_data.sealed_at(height)?, later.header.prior_root);
     Ok(found.map(|it| with_stand_in(it, later)))
 }
 

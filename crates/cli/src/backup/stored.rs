@@ -59,15 +59,15 @@ impl StoredShard {
             block.key_window_hours.max(planned.host.block.key_window_hours).max(ledgers_hours);
         let blocks = survivors.blocks(shard)?;
         block.key_window_hours = block.key_window_hours.max(blocks.settings.key_window_hours);
-        let mut replay = if blocks.relics.has_store() {
+        let mut replay = if blocks.surviving_data.has_store() {
             begin_rebuild(&config, shard)?
         } else {
             blocks
-                .relics
+                .surviving_data
                 .rebuilder(Height(0))
                 .context("none is in reach, and no data folder is either")?
         };
-        blocks.relics.learn(&shown);
+        blocks.surviving_data.learn(&shown);
         replay.learn(shown);
         if let Some(obstacle) = replay_all(&mut replay, search, &blocks)? {
             let height = replay.height();
@@ -186,7 +186,7 @@ impl StoredShard {
 fn replay_all(replay: &mut Rebuilder, search: &Search, blocks: &Blocks) -> Result<Option<String>> {
     loop {
         let Some(obstacle) = replay_unbroken(replay, search, blocks)? else { return Ok(None) };
-        let past_it = || blocks.relics.rebuilder(replay.height().next());
+        let past_it = || blocks.surviving_data.rebuilder(replay.height().next());
         let Some(later) = search.passes_gaps.then(past_it).flatten() else {
             return Ok(Some(obstacle));
         };
@@ -202,11 +202,12 @@ fn replay_unbroken(
     let mut obstacle = replay.go_as_far_as_stored()?.map(|it| it.to_string());
     let mut others = BTreeMap::new();
     let mut elsewhere = |(source, height): (ShardId, Height), due: &[HandOver]| {
-        let logged = due.iter().map(|it| blocks.relics.arrived(it)).collect::<Option<Vec<_>>>();
+        let logged =
+            due.iter().map(|it| blocks.surviving_data.arrived(it)).collect::<Option<Vec<_>>>();
         logged.or_else(|| {
             let theirs =
                 others.entry(source).or_insert_with(|| search.survivors.blocks(source).ok());
-            let block = theirs.as_ref()?.relics.blocks(&[height.0]).ok()?.pop()??.block;
+            let block = theirs.as_ref()?.surviving_data.blocks(&[height.0]).ok()?.pop()??.block;
             let find = |due: &HandOver| Some(block.hand_overs().find(|it| it.0 == *due)?.2.clone());
             due.iter().map(find).collect()
         })
@@ -249,10 +250,10 @@ fn with_new_anchors(
 ) -> Result<Vec<AnchoredBlock>> {
     let (gap, mut found) = (height.next().0..later.header.height().0, Vec::new());
     if !gap.is_empty() {
-        blocks.relics.learn(&search.survivors.anchors_before(later, height.next())?);
+        blocks.surviving_data.learn(&search.survivors.anchors_before(later, height.next())?);
     }
     for height in gap {
-        let Some(block) = blocks.relics.blocks(&[height])?.pop().flatten() else { break };
+        let Some(block) = blocks.surviving_data.blocks(&[height])?.pop().flatten() else { break };
         found.push(block);
     }
     Ok(found)

@@ -16,7 +16,8 @@ use kedge_ledger::{
     RosterEvidence, Seat, ShardId, Summary,
 };
 use kedge_node::{
-    Assignment, Config, Deposits, Relics, Settings, add_data_folder, add_deposits, file, open_store,
+    Assignment, Config, Deposits, Settings, SurvivingData, add_data_folder, add_deposits, file,
+    open_store,
 };
 use kedge_shard::{AnchoredBlock, BlockSettings};
 
@@ -43,7 +44,7 @@ pub(super) struct Survivors<'a> {
 
 /// One shard's blocks, as far as they have survived.
 pub(super) struct Blocks {
-    pub(super) relics: Relics,
+    pub(super) surviving_data: SurvivingData,
     /// No block is outside these heights.
     heights: Option<RangeInclusive<u64>>,
     /// They have the longest key window that is known.
@@ -79,14 +80,14 @@ impl<'a> Survivors<'a> {
 
     /// A roster that has the currencies up to the block `main`.
     pub(super) fn roster(&self, main: &MainBlock) -> Result<Option<Arc<Roster>>> {
-        let (relics, _) = self.relics(None)?;
+        let (surviving_data, _) = self.surviving_data(None)?;
         let filed = self.ledger.as_ref().and_then(Ledger::kept_roster);
         let backed_up = self.backups.iter().rev().filter_map(Older::roster);
         let is_recent = |it: &RosterEvidence| {
             (it.main.block.height >= main.height || it.main.block.registry == main.registry)
                 && it.check(&self.genesis).is_ok()
         };
-        let mut found = relics.rosters().iter().cloned().chain(filed).chain(backed_up);
+        let mut found = surviving_data.rosters().iter().cloned().chain(filed).chain(backed_up);
         if let Some(recent) = found.find(is_recent) {
             return Ok(Some(recent.roster));
         }
@@ -94,17 +95,17 @@ impl<'a> Survivors<'a> {
         let will_do = |it: &RosterEvidence| {
             it.roster.currencies().any(|it| it.currency == Currency::FIRST) || is_recent(it)
         };
-        Ok(relics.stored_roster(main.height)?.filter(will_do).map(|it| it.roster))
+        Ok(surviving_data.stored_roster(main.height)?.filter(will_do).map(|it| it.roster))
     }
 
     /// The rosters that the main shard's data folders and the store have. A store that fails partway
     /// would give one that lacks shards, so that is an error.
     pub(super) fn rosters(&self) -> Result<Vec<RosterEvidence>> {
-        let (relics, _) = self.relics(None)?;
-        let mut found = relics.rosters().to_vec();
-        if let Some(folders) = relics.stored_heights()? {
+        let (surviving_data, _) = self.surviving_data(None)?;
+        let mut found = surviving_data.rosters().to_vec();
+        if let Some(folders) = surviving_data.stored_heights()? {
             let last = MainHeight(folders.end().saturating_add(FOLDER_BLOCKS));
-            found.extend(relics.stored_roster(last)?);
+            found.extend(surviving_data.stored_roster(last)?);
         }
         Ok(found)
     }
@@ -133,28 +134,28 @@ impl<'a> Survivors<'a> {
 
     /// As many of the anchors from block `first` up to `later` as can be made anew.
     pub(super) fn anchors_before(&self, later: &Anchor, first: Height) -> Result<Vec<Anchor>> {
-        Ok(self.relics(None)?.0.anchors_before(later, first)?)
+        Ok(self.surviving_data(None)?.0.anchors_before(later, first)?)
     }
 
     pub(super) fn blocks(&self, shard: ShardId) -> Result<Blocks> {
-        let (mut relics, configured) = self.relics(Some(shard))?;
-        for error in relics.replay_logs() {
+        let (mut surviving_data, configured) = self.surviving_data(Some(shard))?;
+        for error in surviving_data.replay_logs() {
             output::remark!("A log of shard {shard} cannot be read: {error}.");
         }
-        let stored = relics.stored_heights()?;
+        let stored = surviving_data.stored_heights()?;
         let stored = stored.map(|it| *it.start()..=it.end().saturating_add(FOLDER_BLOCKS));
-        let stored_hours = relics.key_window_hours()?;
+        let stored_hours = surviving_data.key_window_hours()?;
         let settings = with_stored_window(configured, stored_hours);
         let hours = configured.key_window_hours;
         let is_named = self.ledger.is_some() || hours != BlockSettings::default().key_window_hours;
         let named_window_hours = is_named.then_some(hours).max(stored_hours);
-        let spans = relics.archived_heights().chain(stored);
+        let spans = surviving_data.archived_heights().chain(stored);
         let heights =
             spans.reduce(|all, it| *all.start().min(it.start())..=*all.end().max(it.end()));
-        Ok(Blocks { relics, heights, settings, named_window_hours })
+        Ok(Blocks { surviving_data, heights, settings, named_window_hours })
     }
 
-    fn relics(&self, shard: Option<ShardId>) -> Result<(Relics, BlockSettings)> {
+    fn surviving_data(&self, shard: Option<ShardId>) -> Result<(SurvivingData, BlockSettings)> {
         let configs = self.configs(shard);
         let mut planned =
             self.ledger.as_ref().map(|it| it.topology.settings.clone()).unwrap_or_default();
@@ -163,9 +164,9 @@ impl<'a> Survivors<'a> {
         let first = (&planned, member(shard, Seat::ALL[0]));
         let (settings, node) = configs.first().map_or(first, |it| (&it.settings, it.node));
         let folder = &self.ledger.as_ref().map(|it| it.node_folder(node)).unwrap_or_default();
-        let mut relics = self.in_store(shard, settings, folder);
+        let mut surviving_data = self.in_store(shard, settings, folder);
         for config in configs.iter().filter(|it| has_files(it)) {
-            if let Err(error) = add_data_folder(&mut relics, config) {
+            if let Err(error) = add_data_folder(&mut surviving_data, config) {
                 output::remark!("The data folder of {} cannot be read: {error}.", config.node);
             }
         }
@@ -173,13 +174,19 @@ impl<'a> Survivors<'a> {
         let known = configs.iter().map(|it| &it.settings).chain([&planned]).map(|it| it.host.block);
         let hours = known.map(|it| it.key_window_hours);
         let key_window_hours = hours.max().unwrap_or(0);
-        Ok((relics, BlockSettings { key_window_hours, ..settings.host.block }))
+        Ok((surviving_data, BlockSettings { key_window_hours, ..settings.host.block }))
     }
 
-    /// The relics among the deposits, and in the store that `settings` name if that answers.
-    fn in_store(&self, shard: Option<ShardId>, settings: &Settings, folder: &Path) -> Relics {
+    /// What survives among the deposits, and in the store that `settings` name if that answers.
+    fn in_store(
+        &self,
+        shard: Option<ShardId>,
+        settings: &Settings,
+        folder: &Path,
+    ) -> SurvivingData {
         let deposits = self.deposits.get_or_init(|| self.read_deposits().into());
-        let with = |store| Relics::new((self.genesis.clone(), shard), store, deposits.clone());
+        let with =
+            |store| SurvivingData::new((self.genesis.clone(), shard), store, deposits.clone());
         let place = (settings.host.objects.endpoint.clone(), settings.host.objects.url.clone());
         let mut silent_stores = self.silent_stores.lock().expect("no holder panics");
         if silent_stores.contains(&place) {
@@ -187,9 +194,9 @@ impl<'a> Survivors<'a> {
         }
         let start = Instant::now();
         let reach = || {
-            let relics = with(open_store(settings, folder)?);
-            relics.key_window_hours()?;
-            anyhow::Ok(relics)
+            let surviving_data = with(open_store(settings, folder)?);
+            surviving_data.key_window_hours()?;
+            anyhow::Ok(surviving_data)
         };
         reach().unwrap_or_else(|error| {
             output::remark!("WARNING: the old ledger's object store cannot be read: {error}.");
@@ -265,7 +272,7 @@ impl Blocks {
     pub(super) fn sealed_after(&self, state: &Summary, end: Height) -> Result<Vec<Block>> {
         let (mut found, mut roots) = (Vec::new(), vec![state.root()]);
         for height in state.height.next().0..end.0 {
-            let mut sealed = self.relics.sealed_at(Height(height))?;
+            let mut sealed = self.surviving_data.sealed_at(Height(height))?;
             sealed.retain(|it| roots.contains(&it.header.prior_root));
             if sealed.is_empty() {
                 break;
@@ -289,9 +296,11 @@ impl Blocks {
         mut heights: impl Iterator<Item = u64>,
     ) -> impl Iterator<Item = Result<Option<AnchoredBlock>>> {
         let steps = iter::repeat_with(move || Vec::from_iter(heights.by_ref().take(STEP_BLOCKS)));
-        steps.take_while(|it| !it.is_empty()).flat_map(|step| match self.relics.blocks(&step) {
-            Ok(blocks) => blocks.into_iter().map(Ok).collect(),
-            Err(error) => vec![Err(error.into())],
+        steps.take_while(|it| !it.is_empty()).flat_map(|step| {
+            match self.surviving_data.blocks(&step) {
+                Ok(blocks) => blocks.into_iter().map(Ok).collect(),
+                Err(error) => vec![Err(error.into())],
+            }
         })
     }
 }

@@ -33,7 +33,7 @@ use self::{
     reach::Surveys,
     speed::Speedometer,
 };
-use crate::{Settings, Vitals, accord::Accord, effect::Outlet, policy::Terms};
+use crate::{Settings, Vitals, committee_clock::CommitteeClock, effect::Outlet, policy::Terms};
 
 /// The time between rounds of probes: while the log stands still, while it grows, and while the
 /// leader is weighing a transfer.
@@ -85,7 +85,7 @@ pub(crate) struct Leadership {
     /// Since when it has known no leader, or has not served.
     pub(crate) out_since: Option<Moment>,
     colleagues: Colleagues,
-    pub(crate) accord: Accord,
+    pub(crate) committee_clock: CommitteeClock,
     /// Its own settings, as its replies tell them.
     readings: Readings,
     terms: Terms,
@@ -129,7 +129,7 @@ impl Leadership {
             probation: Probation::default(),
             out_since: None,
             colleagues: Colleagues::default(),
-            accord: Accord::default(),
+            committee_clock: CommitteeClock::default(),
             readings: Readings {
                 time: Default::default(),
                 key_window_hours: settings.block.key_window_hours,
@@ -161,12 +161,12 @@ impl Leadership {
 
     /// Whether blocks need a copy outside their committee, once that is known.
     pub(crate) fn needs_copies(&self) -> Option<bool> {
-        self.terms.needs_copies(self.accord.readings())
+        self.terms.needs_copies(self.committee_clock.readings())
     }
 
     /// How many hours a key is honoured for, once that is known.
     pub(crate) fn key_window(&self) -> Option<u32> {
-        self.terms.key_window(self.accord.readings())
+        self.terms.key_window(self.committee_clock.readings())
     }
 
     /// A leader that does not hear this member soon sends it no more entries.
@@ -266,7 +266,7 @@ impl Leadership {
         let answers = |&seat: &Seat| {
             self.meter.is_linked(seat)
                 && self.colleagues.report(now, seat).is_some_and(|it| !it.condition.is_stopping)
-                && !self.accord.lacks_history(seat)
+                && !self.committee_clock.lacks_history(seat)
         };
         self.seat.others().filter(answers).count() >= 2
     }
@@ -466,7 +466,7 @@ impl Leadership {
     ) {
         let sent_at = Moment(Duration::from_micros(sent_at_us));
         self.meter.note_reply(now, seat, sent_at);
-        readings.into_iter().for_each(|it| self.accord.hear(now, seat, sent_at, it));
+        readings.into_iter().for_each(|it| self.committee_clock.hear(now, seat, sent_at, it));
     }
 
     fn send_probes(&mut self, outlet: &mut Outlet) {

@@ -5,10 +5,10 @@ mod faults;
 mod identity;
 mod parity;
 mod rebuilds;
-mod relics;
 mod retention;
 mod sharing;
 mod spools;
+mod surviving_data;
 
 use std::time::Duration;
 

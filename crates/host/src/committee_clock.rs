@@ -13,7 +13,7 @@ use crate::Now;
 
 /// What each colleague last replied.
 #[derive(Default)]
-pub(crate) struct Accord([Option<Reply>; SEATS]);
+pub(crate) struct CommitteeClock([Option<Reply>; SEATS]);
 
 #[derive(Clone, Copy)]
 struct Reply {
@@ -22,7 +22,7 @@ struct Reply {
     readings: Readings,
 }
 
-impl Accord {
+impl CommitteeClock {
     /// Takes the reply to a probe that was sent at `asked_at`.
     pub(crate) fn hear(&mut self, now: Moment, seat: Seat, asked_at: Moment, readings: Readings) {
         let last = &mut self.0[seat.index()];
@@ -102,8 +102,8 @@ mod tests {
     }
 
     /// Colleagues with these clocks, which were asked at 0 and heard at 10.
-    fn heard(clocks: &[u64]) -> Accord {
-        let mut accord = Accord::default();
+    fn heard(clocks: &[u64]) -> CommitteeClock {
+        let mut committee_clock = CommitteeClock::default();
         for (seat, &time) in Seat::ALL.into_iter().zip(clocks) {
             let readings = Readings {
                 time: Timestamp(time),
@@ -112,9 +112,9 @@ mod tests {
                 lacks_history: false,
                 has_store: false,
             };
-            accord.hear(at(10), seat, at(0), readings);
+            committee_clock.hear(at(10), seat, at(0), readings);
         }
-        accord
+        committee_clock
     }
 
     #[test]

@@ -7,7 +7,7 @@ use kedge_ledger::{HandOver, Height, Residents, Seat, SecretKey, ShardId};
 use kedge_shard::{Chain, Member, SealedBlock};
 use kedge_store::{Checkpoints, Disk, Log, Settings};
 
-use super::Relics;
+use super::SurvivingData;
 use crate::{OpenError, Rebuilder, StateSource, checkpoint::Loader, kind::Loaded};
 
 /// A member's disk, with what it takes to load its state.
@@ -17,7 +17,7 @@ pub(super) struct MemberDisk {
     pub(super) source: StateSource,
 }
 
-impl Relics {
+impl SurvivingData {
     /// Executes the most recent log, which has every committed entry if three disks are left. Another
     /// follows only if it fails, is cut short by damage, or no archive has the block that it starts
     /// from. Gives the failures.

@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// The places that may have one committee's records.
-pub struct Relics {
+pub struct SurvivingData {
     kind: Kind,
     salvage: Arc<Salvage>,
     /// It reads the salvage.
@@ -39,7 +39,7 @@ pub struct Relics {
     arrived: Vec<(HandOver, Residents)>,
 }
 
-impl Relics {
+impl SurvivingData {
     /// Those of `shard`, or with `None`, of the main shard.
     pub fn new(
         (genesis, shard): (Arc<Genesis>, Option<ShardId>),

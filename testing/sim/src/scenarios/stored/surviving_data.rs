@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kedge_host::{Relics, StateSource};
+use kedge_host::{StateSource, SurvivingData};
 use kedge_ledger::ThisThread;
 
 use super::*;
@@ -20,16 +20,17 @@ fn a_log_is_replayed_from_any_sound_copy_of_the_starting_accounts() -> Check {
         let empty = StateSource::in_memory(std::iter::empty(), Arc::new(ThisThread));
 
         let genesis = Arc::new(run.world.fixture.genesis.clone());
-        let mut relics = Relics::new((genesis, Some(shard(0))), None, Arc::default());
+        let mut surviving_data =
+            SurvivingData::new((genesis, Some(shard(0))), None, Arc::default());
         for node in members {
             let disk = run.world.machine(node).disk.shared();
             disk.create("origin").unwrap().write_at(0, b"rot").unwrap();
             let own = if is_own_sound || node == members[4] { &sound } else { &empty };
-            relics.add_disk(disk, &run.world.settings.store, own.clone()).unwrap();
+            surviving_data.add_disk(disk, &run.world.settings.store, own.clone()).unwrap();
         }
-        let failures = relics.replay_logs();
+        let failures = surviving_data.replay_logs();
         assert!(failures.is_empty(), "{failures:?}");
-        assert!(relics.rebuilder(Height(0)).is_some());
+        assert!(surviving_data.rebuilder(Height(0)).is_some());
     }
     Ok(())
 }

@@ -1,8 +1,8 @@
-//! What [`Relics`] need of real machines: their store and their data folders.
+//! What [`SurvivingData`] needs of real machines: their store and their data folders.
 
 use std::{path::Path, sync::Arc};
 
-use kedge_host::{Deposits, ObjectSettings, Relics};
+use kedge_host::{Deposits, ObjectSettings, SurvivingData};
 use kedge_objects::Location;
 use kedge_store::{FolderDisk, OverlayDisk, objects::Objects};
 
@@ -21,12 +21,15 @@ pub fn open_store(
     Ok(Location { url, endpoint, region, credentials }.open(folder)?)
 }
 
-/// Adds a member's data folder to `relics`. That member may be running.
-pub fn add_data_folder(relics: &mut Relics, config: &Config) -> Result<(), NodeError> {
+/// Adds a member's data folder to `surviving_data`. That member may be running.
+pub fn add_data_folder(
+    surviving_data: &mut SurvivingData,
+    config: &Config,
+) -> Result<(), NodeError> {
     let folder = FolderDisk::open_read_only(&config.data, &owner(config))?;
     let disk = Arc::new(OverlayDisk::over(Arc::new(folder))?);
     let threads = Arc::new(Checkers::new(config.settings.runtime.signature_threads.get()));
-    Ok(relics.add_disk(disk, &config.settings.host.store, source(config, threads))?)
+    Ok(surviving_data.add_disk(disk, &config.settings.host.store, source(config, threads))?)
 }
 
 /// Adds those in a main member's data folder to `deposits`. That member may be running.
