@@ -229,6 +229,7 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 
 ## One level, and the last wrong answers
 
+- 400 [The level and the policy are in the genesis](decisions/400-the-level-is-in-the-genesis.md)
 - 410 [No ledger runs below level 4](decisions/410-no-ledger-below-level-4.md)
 - 420 [One level in the simulator, and one check in admission](decisions/420-one-level-everywhere.md)
 - 421 [Dice for each part of the simulator](decisions/421-dice-for-each-part.md)
@@ -253,3 +254,8 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 481 [Runs, instead of guesses at spreadsheets](decisions/481-runs-instead-of-guesses.md)
 - 482 [Exit 0 means credited, for trial accounts too](decisions/482-exit-0-means-credited.md)
 - 483 [A key's text says which kind it is](decisions/483-marked-keys.md)
+- 495 [A second try at the store, recovery and the upgrade](decisions/495-a-second-try-at-recovery.md)
+- 500 [One of several custodians controls only what it owns](decisions/500-a-custodian-controls-what-it-owns.md)
+- 501 [Keeping custodians' reads apart](decisions/501-keeping-reads-apart.md)
+- 510 [Rebalancing by load](decisions/510-rebalancing-by-load.md)
+- 511 [Credentials from the environment](decisions/511-credentials-from-the-environment.md)
