@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use kedge_ledger::{Anchor, Height, Place, ShardId};
-use kedge_service::Refusal;
+use kedge_service::{Refusal, Reply, Request};
 
-use crate::{Client, Cut, Error, boxed};
+use crate::{Client, Cut, Error, boxed, network::Committee};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -27,6 +27,16 @@ pub async fn cut_with_all_acknowledged(client: &Client) -> Result<Cut, Error> {
         }
         tokio::time::sleep(POLL_INTERVAL).await;
         cut = client.cut(None).await?;
+    }
+}
+
+impl Client {
+    /// Has `shard` run no exchange whose key was looked up before now. Any that it does run has been
+    /// acknowledged when this returns.
+    #[boxed]
+    pub async fn fence_exchanges(&self, shard: ShardId) -> Result<(), Error> {
+        let done = |reply| matches!(reply, Reply::Done).then_some(());
+        self.access.read(Committee::Shard(shard), Request::FenceExchanges, done).await
     }
 }
 

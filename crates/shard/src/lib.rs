@@ -56,7 +56,6 @@ mod entry;
 mod flawless;
 #[allow(clippy::arithmetic_side_effects, reason = "its numbers are this member's own")]
 mod hearing;
-mod late_exchanges;
 mod leader;
 mod member;
 mod outbox;

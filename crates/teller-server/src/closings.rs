@@ -1,22 +1,19 @@
 //! Finding out that no exchange can pay a closed account any more.
 //!
-//! A closed account still takes the leg of an exchange whose teller saw it open. Such an exchange is
-//! debited within its [lifetime](EXCHANGE_LIFETIME) or never. So a closing is **complete** once that time
-//! has passed, and all that any shard had sent by then has arrived. One such **drain** serves every
-//! closing that was final when it began.
+//! A closed account still takes the leg of an exchange whose teller saw it open. So a closing is
+//! **complete** once every shard has [fenced](Client::fence_exchanges) such exchanges off, and all that
+//! any shard had sent by then has arrived. One such **drain** serves every closing that was final when
+//! it began.
 
 use std::{collections::BTreeSet, ops::ControlFlow, sync::Arc, time::Duration};
 
 use futures_util::future::try_join_all;
 use kedge_client::{Client, Cut, Error, cut_with_all_acknowledged};
-use kedge_ledger::{AccountId, Books, Currency, MainHeight, Record};
+use kedge_ledger::{AccountId, Books, Currency, Level, MainHeight, Record};
 use kedge_service::{Line, Refusal, Selection};
-use kedge_teller::EXCHANGE_LIFETIME;
 use tokio::{sync::watch, time::sleep};
 
-/// How far another teller's time may be ahead of this one's.
-const CLOCK_MARGIN: Duration = Duration::from_secs(1);
-/// An exchange that saw an account before a change of this age has long lapsed.
+/// The search for a closing ends at a line of this age, which stands in for it.
 const LONG_AGO_US: u64 = 60_000_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The most drains at once. A further closing waits until one has ended.
@@ -39,10 +36,7 @@ struct Progress {
 enum LastChange {
     Unfinal,
     /// It was anchored no later than this.
-    Final {
-        by: MainHeight,
-        is_old: bool,
-    },
+    Final(MainHeight),
     /// It is older than all history that is kept.
     Forgotten,
 }
@@ -52,8 +46,7 @@ impl Closings {
         Arc::new(Self { client: client.clone(), progress: watch::Sender::default() })
     }
 
-    /// Waits until the closing of `account` is complete. That takes as long as any shard is down,
-    /// or has slow clocks.
+    /// Waits until the closing of `account` is complete. That takes as long as any shard is down.
     pub(crate) async fn await_complete(self: &Arc<Self>, account: AccountId) {
         while !self.completes(account).await {
             sleep(POLL_INTERVAL).await;
@@ -67,8 +60,8 @@ impl Closings {
             let through = progress.borrow_and_update().through;
             match self.last_change(account).await {
                 Ok(LastChange::Forgotten) => return true,
-                Ok(LastChange::Final { by, .. }) if Some(by) <= through => return true,
-                Ok(LastChange::Final { by, is_old }) => self.begin_drain(by, is_old),
+                Ok(LastChange::Final(by)) if Some(by) <= through => return true,
+                Ok(LastChange::Final(by)) => self.begin_drain(by),
                 Ok(LastChange::Unfinal) | Err(_) => return false,
             }
             progress.changed().await.expect("the sender is in `self`");
@@ -82,7 +75,7 @@ impl Closings {
             if !is_old && !matches!(recorded.record, Record::Changed(_)) {
                 return ControlFlow::Continue(());
             }
-            let anchored = recorded.anchored.map(|by| LastChange::Final { by, is_old });
+            let anchored = recorded.anchored.map(LastChange::Final);
             ControlFlow::Break(anchored.unwrap_or(LastChange::Unfinal))
         };
         match self.client.corroborating().search_back(account, Selection::default(), find).await {
@@ -92,7 +85,7 @@ impl Closings {
     }
 
     /// A drain outlasts the call that began it, so a caller with a short timeout gets there too.
-    fn begin_drain(self: &Arc<Self>, height: MainHeight, is_old: bool) {
+    fn begin_drain(self: &Arc<Self>, height: MainHeight) {
         let mut begins = false;
         self.progress.send_if_modified(|Progress { draining, .. }| {
             begins = draining.last() < Some(&height)
@@ -105,7 +98,7 @@ impl Closings {
         }
         let this = self.clone();
         tokio::spawn(async move {
-            let drained = drain(&this.client, height, is_old).await.ok();
+            let drained = drain(&this.client, height).await.ok();
             if drained.is_none() {
                 sleep(POLL_INTERVAL).await;
             }
@@ -118,17 +111,17 @@ impl Closings {
 }
 
 /// Completes the closings up to `height` at least, and gives the height up to which it has.
-async fn drain(client: &Client, height: MainHeight, is_old: bool) -> Result<MainHeight, Error> {
-    let newest = client.cut(None).await?.height.max(height);
+async fn drain(client: &Client, height: MainHeight) -> Result<MainHeight, Error> {
+    let cut = client.cut(None).await?;
+    let (newest, roster) = (cut.height.max(height), &client.roster().await?.roster);
     // An exchange takes two currencies.
-    if client.roster().await?.roster.currencies().all(|it| it.currency == Currency::FIRST) {
+    if roster.currencies().all(|it| it.currency == Currency::FIRST) {
         return Ok(newest);
     }
-    if !is_old {
-        sleep(EXCHANGE_LIFETIME + CLOCK_MARGIN).await;
+    if roster.level() >= Level::VERSIONED {
+        try_join_all(cut.anchors.iter().map(|it| client.fence_exchanges(it.header.shard())))
+            .await?;
     }
-    // Shards judge deadlines, and date closings, by their own clocks.
-    client.await_clocks(client.time().await?).await?;
     let mut sent = books_at(client, &cut_with_all_acknowledged(client).await?).await?;
     let mut hops = 0;
     while hops <= most_forwardings(&sent) {
@@ -139,7 +132,7 @@ async fn drain(client: &Client, height: MainHeight, is_old: bool) -> Result<Main
             sleep(POLL_INTERVAL).await;
         }
     }
-    Ok(if is_old { height } else { newest })
+    Ok(newest)
 }
 
 async fn books_at(client: &Client, cut: &Cut) -> Result<Vec<Books>, Error> {

@@ -27,7 +27,8 @@ impl Teller {
             |step: &Step| matches!(step, Step::Hold { .. }) || (is_split && step.payee().is_some());
         let steps = (0..).zip(&request.steps);
         let doubtful = Vec::from_iter(steps.filter(|(_, it)| is_doubtful(it)).map(|(at, _)| at));
-        (item.asking, item.has_checked_payees) = (doubtful.len() as u8, true);
+        // A closing stops an exchange by the height of its lookup, so each lookup needs a later look.
+        (item.asking, item.has_checked_payees) = (doubtful.len() as u8, !request.is_exchange());
         if doubtful.is_empty() {
             return self.post(id);
         }

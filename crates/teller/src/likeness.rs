@@ -103,8 +103,7 @@ impl Likeness {
     }
 
     pub(crate) fn of_exchange(sell: Leg, buy: Leg, keyed: &Keyed) -> Self {
-        // Each attempt has a deadline of its own.
-        Self::with_any_deadline(keyed, move |Executed { request, .. }| {
+        Self::new(keyed, move |request| {
             let [Step::Pay(sold), Step::Pay(bought)] = request.steps[..] else { return false };
             (sold, Leg { payer: buy.payer, ..bought }) == (sell, buy)
         })

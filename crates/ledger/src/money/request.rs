@@ -103,6 +103,12 @@ impl KeyedRequest {
         self.id.and(self.second_key)
     }
 
+    /// Whether it is two payers' payments in two currencies.
+    pub fn is_exchange(&self) -> bool {
+        let [Step::Pay(sell), Step::Pay(buy)] = &self.steps[..] else { return false };
+        sell.payer != buy.payer && sell.currency != buy.currency
+    }
+
     /// The record that it leaves if it comes to `outcome`.
     pub fn ended(&self, outcome: Outcome) -> Requested {
         Requested { id: self.id, second_key: self.second_key, digest: self.digest, outcome }

@@ -41,6 +41,14 @@ impl Member {
         }
     }
 
+    /// Answers once no exchange can run whose key was looked up before now.
+    pub fn fence_exchanges(&mut self, committee: &Committee, id: RequestId) {
+        match &mut self.leader {
+            Some(leader) => leader.fence.ask(&mut self.context, id),
+            None => self.context.fail(id, not_leading(committee, self.context.seat)),
+        }
+    }
+
     /// Has the shard's time catch up with the clocks. The reader that needs this gets the refusal, and asks again.
     pub fn close_periods(&mut self, committee: &Committee) -> Refusal {
         let Some(leader) = &mut self.leader else {

@@ -1,6 +1,6 @@
 //! Opening accounts by name, and changing them.
 
-use std::{io, time::Duration};
+use std::io;
 
 use borsh::BorshSerialize;
 use kedge_ledger::{
@@ -190,8 +190,7 @@ async fn set_limit(
     };
     let currency = desk.account(id.scope).await?.account.terms.currency;
     let till = Till { source, is_for_credit: true };
-    let (reference, lifetime) = (Reference::default(), Duration::MAX);
-    let errand = Errand { id, digest, till, currency, reference, metadata, lifetime };
+    let errand = Errand { id, digest, till, currency, reference: Reference::default(), metadata };
     let need = || async {
         let borrower = desk.account(id.scope).await?.account;
         if !desk.custodian().is_ok_and(|custodian| borrower.obeys(custodian)) {

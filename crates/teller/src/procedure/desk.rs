@@ -9,7 +9,7 @@ use std::{
 };
 
 use kedge_ledger::{
-    AccountId, BUCKETS, BucketId, Digest, KeyedRequest, Level, OrderId, PublicKey, ScopedKey, Seen,
+    AccountId, BUCKETS, BucketId, Digest, KeyedRequest, OrderId, PublicKey, ScopedKey, Seen,
     ShardId, Timestamp,
 };
 use kedge_service::{
@@ -46,8 +46,6 @@ pub(super) struct Desk {
     pub(super) wait_for: WaitFor,
     /// When the procedure began, by the teller's wall clock.
     pub(super) began: Timestamp,
-    /// The ledger's level when the procedure began.
-    pub(super) level: Level,
     custodian: Option<(PublicKey, Range<u64>)>,
     shards: usize,
     /// How long keys and records are waited for, if the procedure has so long.
@@ -60,8 +58,6 @@ struct Tray {
     order: Option<Order>,
     answers: Option<Answers>,
     is_late: bool,
-    /// When those answers came, by the teller's wall clock.
-    now: Timestamp,
     /// A payer whose signer the procedure wants to know, and then that signer.
     payer: Option<AccountId>,
     signer: Option<PublicKey>,
@@ -79,14 +75,13 @@ impl Desk {
     pub(super) fn new(
         wait_for: WaitFor,
         custodian: Option<(PublicKey, Range<u64>)>,
-        (shards, level): (usize, Level),
+        shards: usize,
         began: Timestamp,
     ) -> Self {
         Self {
             tray: Arc::default(),
             wait_for,
             began,
-            level,
             custodian,
             shards,
             patience: Duration::MAX,
@@ -98,18 +93,8 @@ impl Desk {
         self.tray().order.take().expect("a procedure waits only for its desk")
     }
 
-    pub(super) fn deliver(&self, answers: Answers, now: Timestamp, is_late: bool) {
-        *self.tray() = Tray { answers: Some(answers), is_late, now, ..Tray::default() };
-    }
-
-    /// The time by the teller's wall clock.
-    pub(super) fn now(&self) -> Timestamp {
-        self.tray().now.max(self.began)
-    }
-
-    /// Whether the procedure's time is up.
-    pub(super) fn is_late(&self) -> bool {
-        self.tray().is_late
+    pub(super) fn deliver(&self, answers: Answers, is_late: bool) {
+        *self.tray() = Tray { answers: Some(answers), is_late, ..Tray::default() };
     }
 
     /// Answers [`signs_for`](Self::signs_for), if that is what the procedure waits for.
@@ -285,7 +270,7 @@ impl Desk {
                 }
             }
             match obstacle {
-                Some(Failure::Unavailable(_)) if !self.is_late() => patience *= 2,
+                Some(Failure::Unavailable(_)) if !self.tray().is_late => patience *= 2,
                 other => return Err(other.unwrap_or(Failure::Refused(Refusal::NotKept))),
             }
         }

@@ -1,11 +1,10 @@
 //! Exchanges: two payments in two currencies, of which both are made or neither.
 //!
 //! A payee that is closed after the teller has looked still takes its leg, or one side would be paid
-//! alone. So each attempt has a short deadline, and a closing need wait only that long for late ones.
+//! alone. So the teller looks again for each attempt, and a closing has every shard skip the attempts
+//! that were made before it.
 
-use std::time::Duration;
-
-use kedge_ledger::{AccountId, Amount, Leg, Level, ScopedKey, Step, Till, Timestamp};
+use kedge_ledger::{AccountId, Amount, Leg, ScopedKey, Step, Till};
 use kedge_service::{Catalog, CatalogReply, Reply, Request};
 
 use super::{
@@ -18,9 +17,6 @@ use crate::{
     likeness::Likeness,
     task::{Target, request},
 };
-
-/// An exchange is debited within this time of a look that found both its payees open.
-pub const EXCHANGE_LIFETIME: Duration = Duration::from_secs(3);
 
 impl Task {
     /// Has a customer pay `sell` and a dealer pay `buy`: both or neither. The customer is the scope of
@@ -59,31 +55,10 @@ async fn exchange(desk: Desk, (sell, buy, keyed): (Leg, Leg, Keyed)) -> Result<A
     };
     let till = Till { source: buy.payer, is_for_credit: false };
     let Leg { currency, reference, .. } = buy;
-    let (metadata, lifetime) = (&keyed.metadata, EXCHANGE_LIFETIME);
-    let errand = Errand { id, digest, till, currency, reference, metadata, lifetime };
+    let errand = Errand { id, digest, till, currency, reference, metadata: &keyed.metadata };
     let steps = |payer| [sell, Leg { payer, ..buy }].map(Step::Pay);
-    // The teller looks at the payees once more when it is given the request, so after this time is set.
-    let with_till = |till| {
-        let deadline = deadline_of_attempt(&desk, keyed.deadline);
-        request(id.scope, digest, steps(till), Keyed { deadline, ..keyed.clone() })
-    };
+    let with_till = |till| request(id.scope, digest, steps(till), keyed.clone());
     Ok(Answer::Transfer(errand.run(&desk, need, with_till).await?))
-}
-
-/// Leaders put off an exchange whose deadline has just passed, so that its key stays free for the next
-/// attempt. One that is past the `callers` deadline is to be declined, so it gets one of long ago.
-fn deadline_of_attempt(desk: &Desk, callers: Option<Timestamp>) -> Option<Timestamp> {
-    // Tellers of a lower level would take a request with another deadline for another request.
-    if desk.level < Level::VERSIONED {
-        return callers;
-    }
-    let now = desk.now();
-    let own = Timestamp(now.0.saturating_add(EXCHANGE_LIFETIME.as_micros() as u64));
-    Some(match callers {
-        Some(deadline) if deadline < now => Timestamp(0),
-        Some(deadline) => deadline.min(own),
-        None => own,
-    })
 }
 
 /// Waits until no loss of blocks can take the opening of `payee` and leave the customer's exchange,

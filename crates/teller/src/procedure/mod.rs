@@ -27,7 +27,6 @@ use kedge_ledger::{Key, Seen, Timestamp};
 use self::desk::{Desk, Halt, Order};
 pub use self::{
     accounts::{Change, CreditLine, NewAccount, account_name},
-    exchanges::EXCHANGE_LIFETIME,
     holds::{Capture, Ending, HoldId, HoldReport},
     leftovers::Leftovers,
     refunds::{FoundLeg, LegId, MAX_REFUNDS, Refund, Refunds, Unrefundable},
@@ -116,8 +115,7 @@ impl Task {
 impl Teller {
     pub(crate) fn start(&mut self, id: ItemId, wait_for: WaitFor, expires: Time) {
         let Some(Work::Run(procedure)) = self.calls.get(id).map(|item| &item.work) else { return };
-        let ledger = (self.shard_count, self.level);
-        let desk = Desk::new(wait_for, self.lanes.custodian(), ledger, self.wall_clock);
+        let desk = Desk::new(wait_for, self.lanes.custodian(), self.shard_count, self.wall_clock);
         let (body, is_write) = ((procedure.start)(desk.clone()), procedure.is_write);
         let (call, premise) = (None, None);
         self.proceed(
@@ -150,7 +148,7 @@ impl Teller {
     fn resume(&mut self, id: ItemId, answers: Answers) {
         let mut running = self.procedures.remove(&id).expect("it waits for its call");
         running.has_written |= answers.may_have_written();
-        running.desk.deliver(answers, self.wall_clock, self.now >= running.expires);
+        running.desk.deliver(answers, self.now >= running.expires);
         self.proceed(id, running);
     }
 

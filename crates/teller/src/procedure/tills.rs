@@ -42,8 +42,6 @@ pub(super) struct Errand<'a> {
     pub(super) reference: Reference,
     /// The caller's, which those payments carry too.
     pub(super) metadata: &'a [u8],
-    /// How long one attempt at the request can take effect. It is then made anew.
-    pub(super) lifetime: Duration,
 }
 
 /// One of an errand's payments into its till.
@@ -93,29 +91,12 @@ impl Errand<'_> {
         for _ in 0..MAX_TRIES {
             let filled = async { self.fill(desk, need().await?).await }.await;
             let till = filled.as_ref().ok().copied();
-            let (asked, made) = ((self.id, self.digest), filled.map(&with_till));
-            let has_time = || self.lifetime < Duration::MAX && !desk.is_late();
-            match desk.within(self.lifetime).write_or_replay(asked, made).await {
+            match desk.write_or_replay((self.id, self.digest), filled.map(&with_till)).await {
                 Err(halt) if till.is_some_and(|till| halt.blames(till)) => {}
-                Err(Halt::Failed(Failure::Unknown | Failure::Unavailable(_))) if has_time() => {}
-                Err(Halt::Unfinished(made)) if has_time() => return self.follow(desk, made).await,
                 outcome => return outcome,
             }
         }
         Err(Failure::Unavailable(None).into())
-    }
-
-    /// Goes on waiting for the request, which has been `made`.
-    async fn follow(self, desk: &Desk, made: Box<Transfer>) -> Result<Transfer, Halt> {
-        let replayed = made.replayed;
-        match desk.replay(self.id, self.digest).await {
-            Ok(Some(it)) => Ok(Transfer { replayed, ..it }),
-            // Its block has been lost.
-            Ok(None) => Err(Failure::Unknown.into()),
-            Err(Halt::Unfinished(it)) => Err(Halt::Unfinished(Transfer { replayed, ..*it }.into())),
-            Err(Halt::Failed(Failure::Unavailable(_))) => Err(Halt::Unfinished(made)),
-            Err(halt) => Err(halt),
-        }
     }
 
     /// Gives the till, once the money is in it or another attempt has used the caller's key.

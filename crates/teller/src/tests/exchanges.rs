@@ -1,9 +1,6 @@
 //! Exchanges whose attempts are slow.
 
-use std::collections::BTreeSet;
-
 use super::*;
-use crate::EXCHANGE_LIFETIME;
 
 const CUSTOMER: u64 = 2;
 const PAYEE: u64 = 3;
@@ -40,25 +37,23 @@ fn put_off(_: NodeId, batch: &Requests) -> Reaction {
 }
 
 #[test]
-fn no_attempt_at_an_exchange_outlasts_a_closing_by_more_than_its_lifetime() {
+fn each_attempt_at_an_exchange_looks_at_its_payees_again() {
     let mut rig = Rig::new();
     rig.teller.handle_level(Level::highest());
-    rig.timeout = Duration::from_secs(20);
     let buy = Leg { currency: EUROS, ..testing::leg(8, 6, 4) };
     let task = Task::exchange(testing::leg(CUSTOMER, PAYEE, 5), buy, Key([1; 16]).into()).unwrap();
     let call = rig.call([task], WaitFor::Settled);
-    let closed_at = EXCHANGE_LIFETIME + Duration::from_secs(1);
+    let is_closed = std::cell::Cell::new(false);
+    let close_and_put_off = |node, batch: &Requests| {
+        is_closed.set(true);
+        put_off(node, batch)
+    };
     while rig.answers.is_empty() {
-        rig.teller.handle_wall_clock(Timestamp(rig.now.as_micros() as u64));
-        let is_closed = rig.now >= closed_at;
-        rig.run(1, |node, request| read(node, request, is_closed), put_off);
+        rig.run(1, |node, request| read(node, request, is_closed.get()), close_and_put_off);
     }
 
     assert_eq!(rig.outcome(call), Err(Failure::NoSuchPayee(account(PAYEE))));
     let sent = rig.sent.iter().flat_map(|(_, batch)| &batch.requests);
-    let deadlines =
-        BTreeSet::from_iter(sent.map(|it| it.deadline.expect("it could run at any time")));
-    assert_eq!(deadlines.len(), 2, "the first attempt lapses, and one more is made");
-    let latest = Timestamp((closed_at + EXCHANGE_LIFETIME).as_micros() as u64);
-    assert!(deadlines.last() <= Some(&latest), "{deadlines:?}");
+    let deadlines = Vec::from_iter(sent.map(|it| it.deadline));
+    assert_eq!(deadlines, [None], "one attempt is made, and no clock can decline it");
 }

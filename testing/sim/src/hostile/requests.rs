@@ -282,7 +282,8 @@ impl<'a> Attacker<'a> {
             0..3 => Request::Account(id),
             3..7 => Request::Order(self.order_id(id)),
             7..10 => Request::Delivery(self.ticket(world, home)),
-            10..13 => Request::AwaitDelivery(self.ticket(world, home)),
+            10..12 => Request::AwaitDelivery(self.ticket(world, home)),
+            12 => Request::FenceExchanges,
             13..16 => {
                 let height = MainHeight(self.choices.around(world.oracle.main_height().0));
                 Request::Cut(Some(height).filter(|_| !self.choices.one_in(8)))
@@ -453,7 +454,8 @@ fn astray(choices: &mut Choices, likely: u64) -> u64 {
 pub(crate) const NAMES: &str = "orders openings move await_delivery account order delivery statement \
     feed accounts_at snapshot_at in_flight_at map departure taken included salted record_evidence \
     balance_inclusion cut roster amend inform status force_start stop_waiting bootstrap excuse \
-    switched_off hand_over take_lead accept_clocks drain set_proof_cost batch appointments keys catalog";
+    switched_off hand_over take_lead accept_clocks drain set_proof_cost batch appointments keys catalog \
+    fence_exchanges";
 
 /// What a request that reaches a node is counted as.
 pub(super) fn name(request: &Request) -> &'static str {
@@ -497,6 +499,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::Suspend(_) => "suspend",
         Request::StopWaiting => "stop_waiting",
         Request::AcceptClocks => "accept_clocks",
+        Request::FenceExchanges => "fence_exchanges",
         Request::Bootstrap => "bootstrap",
         Request::Excuse(_) => "excuse",
         Request::Vacate(_) => "vacate",

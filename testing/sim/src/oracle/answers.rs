@@ -122,6 +122,7 @@ impl Judge<'_> {
                 | Request::HandOver
                 | Request::TakeLead
                 | Request::AcceptClocks
+                | Request::FenceExchanges
                 | Request::Drain(_)
                 | Request::SetProofCost { .. },
                 Reply::Done,
