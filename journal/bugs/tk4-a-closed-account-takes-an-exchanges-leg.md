@@ -23,10 +23,12 @@ B sees the same in both, so its closing cannot promise that nothing more will co
 
 ## Fix
 
-That argument assumes that B must report the closing as final without A. It need not: B closes the account at once, and the report waits ([460](../decisions/460-a-closing-waits-for-exchanges.md)).
+That argument assumes that B must report the closing as final without A. It need not: B closes the account at once, and the report waits ([460](../decisions/460-a-closing-waits-for-exchanges.md)). That wait first trusted clocks, and now goes by heights ([515](../decisions/515-a-fence-for-exchanges.md)).
 
 ## Tests
 
 - `test_a_closing_is_final_only_once_an_exchanges_leg_is_in`
-- `no_attempt_at_an_exchange_outlasts_a_closing_by_more_than_its_lifetime`
-- `only_an_exchange_that_has_just_missed_its_deadline_is_put_off`
+- `a_delayed_exchange_pays_no_account_whose_closing_is_final`
+- `test_fast_clocks_stop_no_exchange_and_no_closing`
+- `each_attempt_at_an_exchange_looks_at_its_payees_again`
+- `a_new_leader_skips_the_exchanges_that_were_looked_up_before_its_first_block`
