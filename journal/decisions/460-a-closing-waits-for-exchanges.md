@@ -24,6 +24,8 @@ Only this was built. The others were reasoned.
 
 **Cost.** A closing at `final` takes about four seconds more, and cannot be reported while any shard is down. A ledger with one currency has no exchanges, and does not wait.
 
-**What it rests on.** Tellers must agree on the time to within a second, and [the wait goes by each shard's clocks too](490-trying-to-break-the-answers.md). If a shard's time is over three seconds ahead, that shard makes no exchanges. The event `account.closed` still marks the start of the wait. A custodian that signs its own two-legged request can leave the deadline out.
+**Later.** [515](515-a-fence-for-exchanges.md) replaced the deadline and the four seconds, since both trusted clocks.
+
+**What it rested on.** Tellers must agree on the time to within a second, and [the wait goes by each shard's clocks too](490-trying-to-break-the-answers.md). If a shard's time is over three seconds ahead, that shard makes no exchanges. The event `account.closed` still marks the start of the wait. A custodian that signs its own two-legged request can leave the deadline out.
 
 **A wrong guess.** The wait was first to be counted from the closing's own time. But a piece is stamped before it commits, and with slow disks an exchange can see the account open well after that stamp. So it is counted from when the teller has seen the closing final, unless that is over a minute old.

@@ -8,7 +8,7 @@ Somebody who wrote none of the fixes of 450 to 483 tried them on real processes,
 |---|---|---|
 | A line has two lenders, and the caller names one, or two raises race. | One lender got the other's money. | [491](491-a-repayment-names-its-share.md) |
 | A teller of 1858dafc outlives the switch, and a refund is resent to it. | 400 and `refused`, though the refund had been made. Nodes refused its read of the roster as malformed. | The refusal is one that it gives as 503. An old command says that it is too old only at its timeout. |
-| An exchange is delayed on its way to a shard whose clocks are slow, and its payee is closed. | The exchange is still alive when the closing's four seconds are over. By the code, a slow shard of the payee's also made the closing look old, which skips that wait. | The wait also lasts until every shard's clocks have reached the teller's time. Tellers that disagree, and clocks that step back, were not covered by this. |
+| An exchange is delayed on its way to a shard whose clocks are slow, and its payee is closed. | The exchange is still alive when the closing's four seconds are over. By the code, a slow shard of the payee's also made the closing look old, which skips that wait. | The wait also lasts until every shard's clocks have reached the teller's time. Tellers that disagree, and clocks that step back, were not covered by this, so [515](515-a-fence-for-exchanges.md) replaced it. |
 | A payout's reference is `12 a`, and comes back as `12:00 AM`. | It was paid twice. That respelling was made by hand, after Excel's rule for times. LibreOffice keeps the text. | It is a value, and needs a run. |
 
 For the closing, leaders could have put off any exchange whose deadline is too far ahead. That stops all exchanges on a slow shard, and still lets one in that is delayed by just the clocks' error. `1d2`, `001-2027` and `2027-001` were tried as values too, but LibreOffice keeps them, and so they stay text.

@@ -9,7 +9,7 @@ use jiff::{
     fmt::temporal::Pieces,
 };
 use kedge_api::{Error, Malformed};
-use kedge_ledger::{MAJORITY, NodeId, Seat, Timestamp};
+use kedge_ledger::{NodeId, Seat, Timestamp};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Client;
@@ -69,23 +69,6 @@ impl Client {
         };
         let time_us = self.access.network.skew.lock().map(counted_on)?;
         Some(Timestamp(time_us.try_into().unwrap_or(0)))
-    }
-
-    /// Waits until most of the members of each shard say that their committee's clocks have reached `time`.
-    #[boxed]
-    pub async fn await_clocks(&self, time: Timestamp) -> Result<(), Error> {
-        let reach = |node| async move {
-            while !self.access.member(node).status().await.is_ok_and(|it| it.time >= Some(time)) {
-                sleep(RETRY_PAUSE).await;
-            }
-        };
-        let majority = |shard| {
-            let members = Seat::ALL.map(|seat| reach(NodeId::Shard(shard, seat)));
-            FuturesUnordered::from_iter(members).take(MAJORITY).count()
-        };
-        let shards = FuturesUnordered::from_iter(self.access.network.shards().map(majority));
-        let reached = timeout(self.access.timeout, shards.count()).await;
-        reached.map(drop).map_err(|_| Error::Unreachable("a shard's clocks are behind".into()))
     }
 
     async fn compare_clocks(&self) -> i64 {

@@ -14,7 +14,6 @@ fn slow_down(dev: &Dev) -> [Process; 5] {
             "env".into(),
             format!("LD_PRELOAD={}", library.display()),
             "CLOCK_OFFSET_S=-3600".into(),
-            format!("CLOCK_CORRECTED={}", dev.path().join("corrected").display()),
         ];
         node.argv.splice(..0, setting);
         node.restart()
@@ -69,15 +68,18 @@ fn a_delayed_exchange_pays_no_account_whose_closing_is_final() {
 }
 
 #[test]
-fn no_closing_is_final_while_slow_clocks_keep_an_exchange_alive() {
+fn slow_clocks_let_no_delayed_exchange_pay_a_closed_account() {
     let dev = Dev::with_teller(&["--shards", "2", "--custodial"]);
     let _members = slow_down(&dev);
     let proxy = delay_exchange(&dev);
-    let early = dev.kedge(&["account", "close", "2", "--timeout", "10"]).output().unwrap();
-    deliver(&dev, &proxy);
-    assert_eq!(balance(&dev, 2), BALANCE + 5);
-    assert!(!early.status.success(), "the account was paid after its closing was final");
-
-    fs::write(dev.path().join("corrected"), "").unwrap();
     dev.ask("account close 2");
+    deliver(&dev, &proxy);
+    assert_eq!(balance(&dev, 2), BALANCE);
+}
+
+#[test]
+fn a_delayed_exchange_pays_an_account_that_stays_open() {
+    let dev = Dev::with_teller(&["--shards", "2", "--custodial"]);
+    deliver(&dev, &delay_exchange(&dev));
+    assert_eq!(balance(&dev, 2), BALANCE + 5);
 }
