@@ -8,12 +8,13 @@ use bytes::Bytes;
 use kedge_committee::{Position, Seating};
 use kedge_ledger::{
     Account, Amount, Anchor, BucketSummary, Format, Genesis, Header, Height, Input, NodeId, Order,
-    Parcel, Receipt, Record, Residents, ShardId, Snapshot, Staging, State, ThisThread,
+    Parcel, Receipt, Record, Residents, ShardId, Signature, Snapshot, Staging, State, ThisThread,
+    Timestamp,
     testing::{Fixture, Keys},
 };
 use kedge_merkle::Tree;
 use kedge_proof::{Proof, Segment};
-use kedge_shard::{AnchoredBlock, CheckpointReader, Outbox};
+use kedge_shard::{AnchoredBlock, CheckpointReader, Outbox, RecentKeys};
 use kedge_wire::{CatchUp, Message, Moving, Receipts, ToShard, ToVerifier};
 
 use crate::{coverage::Injected, dice::Dice};
@@ -43,7 +44,9 @@ pub(super) struct Forger {
     chunks: BTreeMap<NodeId, BTreeMap<u64, Bytes>>,
 }
 
-/// The fields of a shard's checkpoint, after its version.
+/// How a shard's checkpoint begins: its version, its time, a rebuild's signature and its recent keys.
+type Preamble = (u8, Timestamp, Option<Signature>, RecentKeys);
+/// The fields after those.
 type Checkpoint =
     (Position, (Seating, Height, Vec<u64>), Staging, Anchor, Outbox, Vec<Residents>, State);
 
@@ -144,7 +147,7 @@ impl Forger {
 
     /// A state in which a unit has been stolen, or the true state under a later position.
     fn checkpoint(&mut self, named: &mut Position, head: &[u8]) -> Option<Vec<u8>> {
-        let (version, checkpoint) = <(u8, Checkpoint)>::try_from_slice(head).ok()?;
+        let (preamble, checkpoint) = <(Preamble, Checkpoint)>::try_from_slice(head).ok()?;
         let (mut position, seating, staging, mut anchor, outbox, departed, mut state) = checkpoint;
         if self.dice.percent(25) {
             position.index.0 += 1;
@@ -157,7 +160,7 @@ impl Forger {
             self.reanchor(&mut anchor, header)?;
         }
         let fields =
-            (version, position, seating, staging, anchor, outbox, departed, state.sealed());
+            (preamble, position, seating, staging, anchor, outbox, departed, state.sealed());
         borsh::to_vec(&fields).ok()
     }
 
