@@ -16,14 +16,21 @@ fn a_lost_region_costs_under_five_seconds_and_its_return_nothing() {
         let [calm, onset, away, after] = drill(&format!("{line} --seconds 6"));
         assert!(calm.credited_p99_ms <= 1200 && calm.worst_shard_p99_ms <= 1300);
         assert!(calm.acknowledged_p99_ms <= 20 + 30);
-        let crossed = |kind| calm.wide_bytes_by_kind.get(kind).copied().unwrap_or_default();
-        assert!(5 * crossed("Proof") < crossed("Segment"), "proofs are not verified at home");
 
         assert!(onset.credited_longest_ms <= 5000 && onset.most_moves <= 1);
         assert!(away.credited_p99_ms <= 1700 && away.most_moves == 0);
         assert!(after.credited_p99_ms <= away.credited_p99_ms);
         assert!(after.most_moves == onset.most_moves && after.acknowledged_longest_ms <= 200);
     }
+}
+
+/// A few proofs go to distant verifiers by chance, so a calm of seconds is too small a sample.
+#[test]
+fn proofs_are_verified_at_home() {
+    let timings = run(&Options::parse_from("regions none --seconds 40".split(' '))).unwrap();
+    let crossed =
+        |kind| timings.phases[0].wide_bytes_by_kind.get(kind).copied().unwrap_or_default();
+    assert!(5 * crossed("Proof") < crossed("Segment"), "proofs are not verified at home");
 }
 
 /// The costs are those of 4,700 payments a second. A member that returns then has the log long before
