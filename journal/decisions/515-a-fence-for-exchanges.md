@@ -20,8 +20,8 @@ Only this was built. The others were reasoned.
 | The leader counts three seconds from the end of block `seen`. | An idle shard's block never ends, and it still trusts a clock's rate. |
 | Keep the fence in the log and in checkpoints. | It takes two new formats, to save one block's wait after an election. |
 
-**Cost.** After an election or a closing, a shard's exchanges can wait for its next block. So while its provers are stalled, they can get no acknowledgement either. An exchange whose lookup and submission take over two seconds can be skipped again and again, but only while closings follow each other. In return, a closing has lost its wait of four seconds.
+**Cost.** After an election or a closing, a shard's exchanges can wait for its next block. So while its provers are stalled, they can get no acknowledgement either. A teller looks a key up again after two seconds, and now the payees too. So an exchange gets nowhere for as long as every read of a payee takes that long, though its key stays free. In return, a closing has lost its wait of four seconds. With blocks of 50 ms on a debug build, 48 closings under 779 exchanges took 0.2 to 2.2 s, no exchange took over 0.3 s, and no closed account gained.
 
-**What it rests on.** The leader alone gives the verdict, as it alone gave the piece's time before. A custodian that signs its own exchanges must look at the payees after its lookup. Below level 5 no fence is raised, since older members do not know the request.
+**What it rests on.** The leader alone gives the verdict, as it alone gave the piece's time before. A custodian that signs its own exchanges must look at the payees after its lookup. A teller of 1858dafc looks only once, so its retry passes the fence. Below level 5 no fence is raised, since older members do not know the request.
 
 **A wrong guess.** The fence first seemed to need an empty block on each idle shard, or exchanges would never pass it. But a skipped batch takes its lane's nonce, and that record makes the block.
