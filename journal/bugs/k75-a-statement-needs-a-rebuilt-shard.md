@@ -22,7 +22,9 @@ The bundle of a forwarded credit says nothing of its debit. At first every credi
 
 After a second of silence, `Client::direct_senders` tells more, at the cost of a map from each other shard. A credit is direct after any number of moves if its sender was never the payee's home. So is one from the payee's first home, if no other shard has ever held the payer.
 
-The payer's shard is still needed for a credit that was forwarded or may have been: one from a home between the first and the present, or from the first home if a payer on the page has moved. It is also needed if the shards that would tell are stopped too.
+Any other credit is followed back by `Client::debit_block`. It reads the block that sent the credit, and finds there either the debit or the arrival that was forwarded, and goes on from that arrival. This costs the feed of one block for each home on the way.
+
+The payer's shard is still needed if it may itself have forwarded the credit: if it was a home of the payee between the first and the present, or was the first home and the payer has moved. It is also needed if the shards that would tell are stopped too.
 
 ## Tests
 
@@ -31,5 +33,7 @@ The payer's shard is still needed for a credit that was forwarded or may have be
 `a_moved_accounts_statement_does_not_need_a_payers_shard_that_was_once_rebuilt`
 
 `a_credit_that_cannot_have_been_forwarded_needs_no_rebuilt_shard`
+
+`a_forwarded_credit_keeps_its_id_while_the_rebuilt_shard_is_stopped`
 
 `a_credit_from_a_second_home_is_shown_while_that_rebuilt_shard_is_stopped` is expected to fail.

@@ -21,4 +21,6 @@ Only this was built, apart from the first row.
 
 **Two wrong guesses.** At first such an account simply got `funds`, and gRPC's `balance` was left out wherever `funds` was set. Under faults, accounts that had never borrowed then lost their `balance`, and protobuf's readers took it for zero. Now `funds` stands beside `balance` in protobuf.
 
+**A failure that was blamed on this.** After this change, the statement of an account that had moved twice sometimes got 503 while its payer's rebuilt shard was down. The tills had no part in it, since they are all on the account's own shard. The store of a failed run showed one more block at the middle home, between the debit and the credit. `kedge move` returns before other shards have heard of the move, so the payer's shard had sent the credit to that home, which forwarded it. The id of a forwarded credit had always needed the payer's shard ([K75](../bugs/k75-a-statement-needs-a-rebuilt-shard.md)). The teller now follows such a credit back through the homes that forwarded it. Making `kedge move` wait would only have hidden this, because a payment during the move is forwarded too.
+
 **What is left.** An export's `balance` is still the money on hand, because its rows must add up to the supply. It has `lent` and `own_balance` beside that with `--all`. Lines with several lenders were mended in [491](491-a-repayment-names-its-share.md).

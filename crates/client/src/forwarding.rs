@@ -1,4 +1,4 @@
-//! Telling that a credit was not forwarded, without the shard that it came from.
+//! Telling which block debited a credit, without the shard that it came from.
 //!
 //! Only a former home of the payee forwards a credit. Its first home forwards only what another shard
 //! has debited, since its own debits go to later homes.
@@ -6,8 +6,10 @@
 use std::collections::BTreeSet;
 
 use kedge_api::Error;
-use kedge_ledger::{AccountId, BucketId, Epoch, Home, Receipt, Record, ShardId};
-use kedge_service::Recorded;
+use kedge_ledger::{
+    AccountId, BucketId, Epoch, Height, Home, Place, Receipt, Record, ShardId, Ticket,
+};
+use kedge_service::{MAX_PAGE, Recorded, Refusal};
 
 use crate::{Client, access::Access, boxed};
 
@@ -43,6 +45,43 @@ impl Client {
             senders.remove(&first.shard);
         }
         Ok(senders)
+    }
+
+    /// The block that debited `credit`, found by way of each former home that forwarded it. The payer's
+    /// shard is asked only if it may have been one of those. A record that is no credit has none.
+    #[boxed]
+    pub async fn debit_block(&self, credit: Recorded) -> Result<Option<(ShardId, Height)>, Error> {
+        let (remaining, mut arrival) = (self.countdown(), credit);
+        while let Record::Received(Receipt::Credit(transfer), ticket, _) = arrival.record {
+            let height = remaining().sender_of(&arrival).await?;
+            let direct = remaining().direct_senders(transfer.payee, &[arrival]).await?;
+            if direct.contains(&ticket.source) {
+                return Ok(Some((ticket.source, height)));
+            }
+            arrival = remaining().dispatch_of(ticket, height).await?;
+        }
+        Ok(matches!(arrival.record, Record::Sent(..)).then(|| arrival.block()))
+    }
+
+    /// The record with which `ticket` left its source, in the block at `height`.
+    async fn dispatch_of(&self, ticket: Ticket, height: Height) -> Result<Recorded, Error> {
+        let (remaining, shard) = (self.countdown(), ticket.source);
+        let is_it = |it: &Recorded| it.record.departure().is_some_and(|(left, _)| left == ticket);
+        let mut from = self.cursor(shard, Place { height, index: 0 });
+        while from.place.height == height {
+            let page = remaining().whole_feed(shard, from, MAX_PAGE).await?;
+            if let Some(found) = page.items.into_iter().find(is_it) {
+                return Ok(found);
+            }
+            // The block is final, but the member that answered may not have all of it yet.
+            if !page.more {
+                return Err(Refusal::NotYet.into());
+            }
+            from = page.next;
+        }
+        Err(Error::BadReply(format!(
+            "block {height} of shard {shard} lacks a receipt that it sent"
+        )))
     }
 }
 

@@ -88,8 +88,8 @@ impl Caller {
         ids.buffered(LOOKUPS_AT_ONCE).try_collect().await
     }
 
-    /// The ids of `lines` while a payer's shard is silent, if the history of moves shows that more of
-    /// them are direct than the `known` ones.
+    /// The ids of `lines` while a payer's shard is silent, if more than the `known` direct ones have
+    /// arrived. The history of moves shows which of the others are direct, and the rest are traced back.
     async fn ids_by_moves(
         &self,
         account: AccountId,
@@ -102,13 +102,38 @@ impl Caller {
         if arrivals(known) == arrivals(lines) {
             return None;
         }
-        let senders = self.app.client.direct_senders(account, lines).await.ok()?;
+        let sources = self.app.client.direct_senders(account, lines).await.ok()?;
         let mut direct = lines.to_vec();
-        direct.retain(|it| it.record.arrival().is_some_and(|it| senders.contains(&it.source)));
-        if arrivals(&direct) <= arrivals(known) {
-            return None;
+        direct.retain(|it| it.record.arrival().is_some_and(|it| sources.contains(&it.source)));
+        let senders = self.senders(&direct, rebuilds).await.ok()?;
+        let ids = stream::iter(lines.to_vec()).map(|it| self.traced_id(it, rebuilds, &senders));
+        ids.buffered(LOOKUPS_AT_ONCE).try_collect().await.ok()
+    }
+
+    /// As [`id_of`](Self::id_of), but a credit from none of the direct `senders` is also followed back
+    /// through the homes that forwarded it.
+    async fn traced_id(
+        &self,
+        line: Recorded,
+        rebuilds: &Rebuilds,
+        senders: &Senders,
+    ) -> Result<Option<FullId>, Problem> {
+        let looked_up = self.id_of(line, rebuilds, senders);
+        let transfer = match line.record {
+            Record::Received(Receipt::Credit(it), ticket, _)
+                if !senders.contains_key(&ticket.source) =>
+            {
+                it
+            }
+            _ => return looked_up.await,
+        };
+        tokio::select! {
+            id = looked_up => id,
+            Ok(Some(block)) = self.app.client.debit_block(line) => {
+                let rebuild = rebuilds.behind(block, transfer.payer);
+                Ok(Some(FullId { id: TransferId::Nonce(transfer.id()), rebuild }))
+            }
         }
-        self.ids_given(lines, &direct, rebuilds).await.ok()
     }
 
     /// Those of `account`'s `lines` at `shard` that came from none of its former homes. Only such a home
