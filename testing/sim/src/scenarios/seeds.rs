@@ -9,9 +9,7 @@ use crate::{
     Options,
     agenda::{Time, seconds},
     coverage::Path,
-    hostile,
-    nemesis::Fault,
-    play_harsh, play_hostile, play_mixed, play_storm, run,
+    hostile, play_harsh, play_hostile, play_mixed, play_storm, run,
 };
 
 #[test]
@@ -69,14 +67,12 @@ fn tellers_pay_each_key_once_in_a_dozen_storms() {
     assert_eq!(outcomes[0], play(0));
 }
 
-/// Resends alone must empty the tills, unless a clock that has jumped by years makes them late.
+/// The clocks stand still, so resends alone must empty the tills.
 #[test]
 fn a_marketplaces_calls_each_happen_once_in_a_dozen_storms() {
     let play = |seed| {
-        let plan = Plan::draw(seed).with_market(100);
-        let has_late_resends = plan.faults.contains(&Fault::ClockJump);
-        let mut run = Run::new(plan, false);
-        run.tellers.sweeps_tills = has_late_resends;
+        let mut run = Run::new(Plan::draw(seed).with_market(100), false);
+        run.tellers.are_clocks_still = true;
         run.play()
     };
     let outcomes = Vec::from_iter((0..12).map(play));

@@ -74,8 +74,8 @@ pub(super) struct Tellers {
     calls: BTreeMap<(Process, CallId), Wish>,
     /// The answer to the last chore.
     chore: Option<Answer>,
-    /// Whether a market ends with a sweep of its tills. Without one, resends alone must empty them.
-    pub(super) sweeps_tills: bool,
+    /// Whether their wall clocks stand still. No resend is late then, so resends alone must empty the tills.
+    pub(super) are_clocks_still: bool,
     dice: Dice,
 }
 
@@ -110,7 +110,7 @@ impl Tellers {
             questions: BTreeMap::new(),
             calls: BTreeMap::new(),
             chore: None,
-            sweeps_tills: true,
+            are_clocks_still: false,
             dice,
         }
     }
@@ -204,7 +204,9 @@ impl Tellers {
                 };
                 let teller = self.running.get_mut(&process).expect("it was just picked");
                 teller.handle_level(world.roster.level());
-                teller.handle_wall_clock(market::wall_clock(world));
+                if !self.are_clocks_still {
+                    teller.handle_wall_clock(market::wall_clock(world));
+                }
                 self.calls.insert((process, teller.handle_call(now, call)), wish);
                 woken = Some(process);
             }
@@ -355,7 +357,7 @@ impl Run {
             self.tellers.schedule_errands();
             self.calm()?;
         }
-        if self.tellers.sweeps_tills {
+        if !self.tellers.are_clocks_still {
             self.empty_tills()?;
         }
         self.await_all_final()?;
