@@ -161,16 +161,26 @@ fn a_bucket_that_needs_a_warrant_arrives_though_both_leaders_die_on_the_way() ->
     Ok(())
 }
 
-/// Either bucket fits the destination, and both do not. Their links carry a parcel or two every 15 s.
+/// One parcel gets through between two cuts, and after a cut parcels have 256 accounts.
 #[test]
 fn two_buckets_that_fit_only_apart_arrive_though_each_takes_minutes_to_fetch() -> Check {
-    // One parcel gets through between two cuts, and after a cut parcels have 256 accounts.
-    const ACCOUNTS: u64 = 12 * 256;
+    fetch_two_buckets_between_cuts(12 * 256)
+}
+
+/// K130. Parcels never grow between the cuts, so each bucket needs 192 of them.
+#[test]
+#[should_panic(expected = "they are frozen after half an hour")]
+fn two_large_buckets_cross_a_link_that_keeps_breaking_within_half_an_hour() {
+    fetch_two_buckets_between_cuts(12 * 4096).unwrap();
+}
+
+/// Either bucket fits the destination, and both do not. Their links carry a parcel or two every 15 s.
+fn fetch_two_buckets_between_cuts(accounts: u64) -> Check {
     let (mut plan, firsts) = (Plan::quiet(3), [0, 2]);
     for first in firsts {
-        plan.setup.balances.extend((1..ACCOUNTS).map(|it| (account(it * 4096 + first), Amount(1))));
+        plan.setup.balances.extend((1..accounts).map(|it| (account(it * 4096 + first), Amount(1))));
     }
-    plan.settings.limits.staged_accounts = ACCOUNTS;
+    plan.settings.limits.staged_accounts = accounts;
     let mut run = Run::started(plan)?;
     let (sources, destination) = (firsts.map(|it| committee(it).members()), committee(1).members());
     for &from in sources.as_flattened() {
