@@ -9,7 +9,7 @@
 
 | Test | Verdict |
 |---|---|
-| `two_buckets_that_fit_only_apart…` | Weaker. Its old size passed only below level 4, so the product has been that slow since then. The old case is back as the expected failure K130. Larger parcels after a silence are no safe fix, as [421](421-dice-for-each-part.md) says. |
+| `two_buckets_that_fit_only_apart…` | Weaker. Its old size passed only below level 4, so the product has been that slow since then. The old case is back as the expected failure K130. The small case still fails if the fetches are not staggered. Larger parcels after a silence are no safe fix, as [421](421-dice-for-each-part.md) says. |
 | `a_marketplaces_calls…` | Weaker, for a reason that has gone: exchanges no longer have deadlines by the teller's clock. The clocks stand still again, and no seed ends with a sweep. |
 | `proofs_are_verified_at_home` | As strict. The limit is the same, and the 40 s include the first six. Over six seconds 1858dafc itself has ratios from 0 to 0.22 in twenty seeds, and one of them breaks the limit of 0.2. |
 | `an_empty_disk_takes_no_forged…` | As strict. Only the liar's parser changed, and the test still demands that the lie was told. The seal commits to the new time, and a unit test forges that. |
