@@ -28,4 +28,6 @@ The share is a third value of the byte that said whether a payment's currency wa
 ## What is left
 
 - Before level 5 a request has no remarks, so the race remains there.
-- A repayment can still cross if, while it is on its way, one other call repays its lender and a second borrows the same part from another.
+- A repayment can still cross if, while it is on its way, one other call repays its lender and a second borrows the same part from another. `testing/open_bugs/test_lenders.py` shows that on real processes. A second teller chooses its lender, and is then cut off from that lender's shard while the two other calls run. The lender got 200 for a loan of 100, and the other lender got nothing back.
+
+Racing changes of one limit could meet on a second key, as refunds do. That was not built: a request has only one second key, which a change already uses so that it can be cancelled, and nothing counts an account's changes of limit to give that key a position.
