@@ -14,7 +14,7 @@ use clap::{Parser, builder::PossibleValuesParser};
 use crate::{shell::Shell, steps::STEPS};
 
 /// CI runs one step at a time for every so many cores, so that no ledger under test is starved.
-const CORES_PER_STEP: usize = 2;
+const CORES_PER_STEP: usize = 3;
 
 /// The tests that start no ledger, real or simulated, as a nextest filter.
 const QUICK_TESTS: &str = "not (binary_id(kedge-cli::cli) | package(kedge-sim) | package(kedge-lab) \

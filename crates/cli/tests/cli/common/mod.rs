@@ -1,6 +1,7 @@
 //! Runs the real `kedge` binary, and whole ledgers with cheap proofs.
 
 mod http;
+mod turns;
 
 use std::{
     ffi::OsStr,
@@ -235,6 +236,7 @@ impl Dev {
 
     /// A folder with nothing in it yet.
     pub(crate) fn empty() -> Self {
+        turns::await_turn();
         Self {
             process: None,
             has_teller: false,
