@@ -414,6 +414,14 @@ class Stories(Faults):
                         self.goes_on()
                     hardware.turn(nodes, "clock_offset_s", 0)
                     self.heal()
+        self.heal()
+        self.expect("", self.within(HEALS_S, self.accept_clocks), "a shard's time stays ahead")
+
+    def accept_clocks(self) -> bool:
+        """Says if that ends the alarms. A bucket that moves meanwhile can raise one again."""
+        codes: list[int] = []
+        at_once(lambda it: codes.append(self.cli("accept-clocks", it).returncode), SHARDS)
+        return not any(codes) and "accept-clocks" not in self.report()
 
     @story("D32")
     def storm(self):
