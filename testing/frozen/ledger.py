@@ -61,11 +61,11 @@ class Ledger:
             yield self
 
     @contextmanager
-    def restored(self) -> Iterator["Ledger"]:
+    def restored(self, tables: str = "") -> Iterator["Ledger"]:
         """Restores the folder `backup` into a new ledger of one shard, and runs that."""
         with TemporaryDirectory(dir=self.folder) as name:
             new = Path(name).name
-            (self.folder / new / "topology.toml").write_text(RESTORED_TOPOLOGY)
+            (self.folder / new / "topology.toml").write_text(RESTORED_TOPOLOGY + tables)
             self.kedge(
                 f"restore backup {new}/topology.toml --dir {new}/ledger"
                 " --genesis ledger/operator/genesis.bin"

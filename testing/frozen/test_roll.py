@@ -67,10 +67,12 @@ def switch_through_crashes(machines):
         machines.kill(*victims)
     machines.start(*victims)
     ledger.kedge(f"wait {' '.join(victims)} --timeout {TIMEOUT_S}")
-    # The command has nearly always died between the level and the policy.
+    # The command has nearly always died between the level and the policy, or just before both.
     has_policy = "key window" in ledger.kedge("policy", exit_code={0, 1})
-    assert has_policy or "run `kedge upgrade` again" in ledger.kedge("status")
-    assert ledger.ask(f"upgrade {WITHOUT_LATE}")["level"] == 5
+    has_alarm = "run `kedge upgrade` again" in ledger.kedge("status")
+    rerun = ledger.ask(f"upgrade {WITHOUT_LATE}")
+    assert rerun["level"] == 5
+    assert has_policy or has_alarm or rerun["level_before"] == 4
 
 
 def test_a_used_ledger_rolls_and_switches_while_exchanges_and_refunds_go_on(thaw):

@@ -12,6 +12,9 @@ from .teller import call
 from .test_frozen import changes
 from .used import terms
 
+#: With the old ledger's trial keys, the teller of `kedge dev` is its customers' custodian again.
+SAME_CUSTODIAN = "[trial]\naccounts = 24\nbalance = 1000000\ncustodial = true\n"
+
 
 @pytest.fixture(scope="class", params=USED)
 def used(request, thaw):
@@ -109,7 +112,7 @@ def test_an_old_backup_keeps_currencies_names_limits_and_controls(thaw, name):
     asked = [it for it in ledger.record["answers"]["teller"] if it["question"][0] == "teller_get"]
     kept = [it for it in asked if {"currencies", "available"} & it["answer"].keys()]
     assert len(kept) > 10
-    with ledger.restored() as restored:
+    with ledger.restored(SAME_CUSTODIAN) as restored:
         for it in kept:
             assert list(differences(it["answer"], answer(restored, it["question"]), "")) == []
 
@@ -132,5 +135,5 @@ def test_the_old_store_or_disks_give_the_roster_that_an_old_backup_has_lost(thaw
     ledger = thaw("249b0461/used")
     (ledger.folder / "backup/roster.bin").unlink()
     shutil.rmtree(ledger.folder / "ledger" / lost)
-    with ledger.restored() as restored:
+    with ledger.restored(SAME_CUSTODIAN) as restored:
         assert call(restored, "GET accounts/@alice-eur")["currency"] == "EUR"

@@ -39,8 +39,18 @@ class Market(Case):
         for it in self.happenings:
             self.of_account[it.account].append(it)
             self.of_deal[it.deal].append(it)
-        #: Only a hold's account is opened with no event.
-        self.escrows = set(self.whole.histories) - set(self.of_account) - {0}
+        #: A teller withholds the events of another custodian, such as that of `kedge dev`.
+        self.withheld = self.of_other_custodians()
+        #: Only a hold's account is otherwise opened with no event.
+        self.escrows = set(self.whole.histories) - set(self.of_account) - self.withheld - {0}
+
+    def of_other_custodians(self) -> set[int]:
+        """A custodian owns a lane in every bucket."""
+        owned = defaultdict(set)
+        for account, steps in self.whole.histories.items():
+            owned[steps[0].fact.record.get("owner")].add(account)
+        others = (it for it in owned.values() if self.numbers[DOOR] not in it)
+        return {account for it in others if len(it) >= BUCKETS for account in it}
 
 
 def check(case: Market) -> None:
@@ -54,7 +64,10 @@ def check(case: Market) -> None:
 
 
 def check_events(case: Market) -> None:
-    for account in case.whole.histories.keys() - case.escrows | case.of_account.keys():
+    leaked = case.withheld & case.of_account.keys()
+    case.need("B52", not leaked, "another custodian's events were shown", sorted(leaked)[:5])
+    shown = case.whole.histories.keys() - case.escrows - case.withheld
+    for account in shown | case.of_account.keys():
         steps, events = case.whole.histories.get(account, []), case.of_account[account]
         due = [(it.fact.height, it.balance - before.balance) for before, it in pairwise(steps)]
         got = [(it.height, int(it.data.get("change", 0))) for it in events]
