@@ -21,6 +21,8 @@
 //! A seed replays exactly, so `--trace` shows all that led to a failure. Schedules that are too
 //! deep for chance are written out in `scenarios`, and judged by the same oracle.
 
+#[cfg(test)]
+mod ageing_tests;
 mod agenda;
 mod audit;
 mod bank;

@@ -348,7 +348,7 @@ fn has_status_of(deed: Deed, status: Status) -> bool {
     }
 }
 
-fn outlast_the_window(seed: u64, is_rich: bool) -> Check {
+pub(crate) fn outlast_the_window(seed: u64, is_rich: bool) -> Check {
     let mut story = Story::begin(seed, is_rich)?;
     (0..ROUNDS).try_for_each(|round| story.play_round(round))?;
     story.run.run_for(PATIENCE)?;
@@ -366,14 +366,4 @@ fn outlast_the_window(seed: u64, is_rich: bool) -> Check {
         assert!(status.counters.get(Counter::BlocksPruned) > 0, "{node} has pruned nothing");
     }
     run.audit_the_present()
-}
-
-#[test]
-fn keys_hold_for_their_window_and_then_lapse_through_pruning_moves_and_wrong_clocks() -> Check {
-    outlast_the_window(1, false)
-}
-
-#[test]
-fn holds_captures_and_events_agree_with_the_answers_while_keys_lapse() -> Check {
-    outlast_the_window(2, true)
 }

@@ -3,7 +3,7 @@
 mod callers;
 mod check;
 #[cfg(test)]
-mod lapses_tests;
+pub(crate) mod lapses_tests;
 mod market;
 mod tills;
 
