@@ -442,7 +442,7 @@ These were open at 1858dafc, and have ended since. Some were found later than 24
 | PB2 | [Keys that a proxy cannot change](../decisions/451-keys-that-proxies-cannot-change.md) |
 | U27, MO14, TM3 | [A key's row](../decisions/452-a-keys-row.md) has its kind and a full hash, and a request notes its names. |
 | TK4 | [A closing waits for exchanges](../decisions/460-a-closing-waits-for-exchanges.md). |
-| R12, U19 | [Lenders and funds come from tills](../decisions/461-lenders-and-funds-from-tills.md). [One race of R12](ld9-the-wrong-float.md#still-open) is open. |
+| R12, U19 | [Lenders and funds come from tills](../decisions/461-lenders-and-funds-from-tills.md). |
 | W33 | [A read says what history cannot show](../decisions/462-say-what-history-cannot-show.md). |
 | U43, UN1, UN4, TU3, UG3 | [`now` is a cursor](../decisions/470-now-is-a-cursor.md). |
 | U11 | [A shard's time never goes back](../decisions/471-a-shards-time-never-goes-back.md). |

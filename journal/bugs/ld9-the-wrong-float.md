@@ -24,10 +24,6 @@ No account records its lender. So a line from an import, or from history that is
 
 TH6 has `test_a_limit_is_taken_away_while_only_the_shard_of_its_borrower_and_float_runs`.
 
-## Still open
-
-A repayment that two other changes of its limit overtake can reach the wrong lender ([491](../decisions/491-a-repayment-names-its-share.md#what-is-left)). `test_a_repayment_that_two_changes_overtake_gives_its_lender_no_other_loan` is its expected failure.
-
 ## What cannot be told
 
 An account has 1,000 on credit, and both floats have a till in its bucket. In one history the older float lent it. In another the newer did, and in a third an import. Once those blocks are pruned, the account and the tills are the same in all three, and ordinary payments can make the floats' balances the same too. 249b0461 stored no lender, so no fix can reach its lines.

@@ -28,6 +28,13 @@ The share is a third value of the byte that said whether a payment's currency wa
 ## What is left
 
 - Before level 5 a request has no remarks, so the race remains there.
-- A repayment can still cross if, while it is on its way, one other call repays its lender and a second borrows the same part from another. `testing/open_bugs/test_lenders.py` shows that on real processes. A second teller chooses its lender, and is then cut off from that lender's shard while the two other calls run. The lender got 200 for a loan of 100, and the other lender got nothing back.
 
-Racing changes of one limit could meet on a second key, as refunds do. That was not built: a request has only one second key, which a change already uses so that it can be cancelled, and nothing counts an account's changes of limit to give that key a position.
+## Two changes that bring the loan back to its size
+
+The share alone was not enough. While a repayment was on its way, one call could repay its lender and another borrow the same amount from somebody else. `testing/losses/test_lenders.py` showed that on real processes: the first lender got 200 for a loan of 100, and the second got nothing back.
+
+| Option | Verdict |
+|---|---|
+| Racing changes meet on a second key, as refunds do | Not built. A change already uses its one second key so that it can be cancelled. |
+| The share names the borrower's nonce | Not built. It is exact, but every payment takes that nonce, so a busy borrower's limit could never be lowered. |
+| **The share names the nonce and balance of the lender's till** | Chosen. Every repayment passes through that till, and only changes of limits in one bucket touch it. The test passes with it. |

@@ -10,7 +10,7 @@ use std::{
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_api::{Error, Malformed};
-use kedge_ledger::{AccountId, Amount, Epoch, Nonce, Record, Timestamp};
+use kedge_ledger::{Account, AccountId, Amount, Epoch, Nonce, Record, Timestamp};
 use kedge_service::{
     Catalog, CatalogReply, Credit, Cursor, Line, MAX_PAGE, Recorded, Refusal, Selection,
 };
@@ -103,6 +103,19 @@ impl Client {
     #[boxed]
     pub async fn past_figures(&self, accounts: &[AccountId]) -> Result<Vec<Figure>, Error> {
         self.figures(accounts, None, |id| self.home_of(id).epoch > Epoch(0)).await
+    }
+
+    /// The tills that lend in the bucket of `borrower`, each after the account that it lends for.
+    #[boxed]
+    pub async fn lending_tills(
+        &self,
+        borrower: AccountId,
+    ) -> Result<Vec<(AccountId, Account)>, Error> {
+        let mut tills = Vec::new();
+        for (till, source) in self.credit_of(&[borrower]).await?.remove(0).tills {
+            tills.extend(self.account(till).await?.map(|till| (source, till)));
+        }
+        Ok(tills)
     }
 
     /// The accounts that kept history shows `borrower` to owe money, beginning with the one that dealt

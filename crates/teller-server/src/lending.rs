@@ -69,9 +69,17 @@ async fn choose_for(
     if due == Amount::ZERO {
         return Ok(Ok((named.map_or(Lender::Float, Lender::Account), LoanShare::default())));
     }
+    // A repayment that the history below lacks then changes its till.
+    let tills = client.lending_tills(borrower).await?;
     let debts = client.lenders_of(borrower, due).await?;
     let repay = |lender, owed| {
-        Ok((Lender::Account(lender), LoanShare { lent, rest: lent.saturating_sub(owed) }))
+        let is_used = |(source, till): &&(AccountId, Account)| {
+            (*source, till.owner, till.terms.currency)
+                == (lender, account.owner, account.terms.currency)
+        };
+        let till = tills.iter().find(is_used).map(|(_, till)| (till.nonce, till.balance));
+        let (rest, till) = (lent.saturating_sub(owed), till.unwrap_or_default());
+        Ok((Lender::Account(lender), LoanShare { lent, rest, till }))
     };
     let owed_all = Vec::from_iter(debts.iter().filter(|it| it.1 >= due).map(|it| it.0));
     Ok(match (named, owed_all.first()) {

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Debug;
 
 use super::key::shortened;
-use crate::{Amount, Key, KeyedRequest, ScopedKey, Step, Steps, Tag, Timestamp};
+use crate::{Account, Amount, Key, KeyedRequest, Nonce, ScopedKey, Step, Steps, Tag, Timestamp};
 
 const TAG: Tag = Tag::new("kedge/request-digest");
 
@@ -77,12 +77,15 @@ pub struct LoanShare {
     pub lent: Amount,
     /// What is left of the loan once that lender is repaid.
     pub rest: Amount,
+    /// The nonce and the balance of that lender's till, from before the lender was chosen. Every
+    /// repayment passes through the till and changes one of them, so no other has come between.
+    pub till: (Nonce, Amount),
 }
 
 impl LoanShare {
     /// Whether a repayment that takes the loan from `before` to `after` is within this share.
-    pub fn covers(self, before: Amount, after: Amount) -> bool {
-        before <= self.lent && after >= self.rest
+    pub fn covers(self, before: Amount, after: Amount, till: &Account) -> bool {
+        before <= self.lent && after >= self.rest && self.till == (till.nonce, till.balance)
     }
 }
 

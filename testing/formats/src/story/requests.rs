@@ -97,7 +97,11 @@ impl Story {
         self.keep(&BatchAnswer { next_nonce: Nonce(3), ran });
         self.keep(&Requests { lane: transfer(OFFICER, 2, 0, 0).id(), seen, requests });
 
-        let assumes = Assumption::Repays(LoanShare { lent: Amount(150), rest: Amount(100) });
+        let assumes = Assumption::Repays(LoanShare {
+            lent: Amount(150),
+            rest: Amount(100),
+            till: (Nonce(2), Amount(3)),
+        });
         let requests = vec![KeyedRequest {
             remarks: Remarks { spelling: None, assumes },
             ..KeyedRequest::new(key(0, "limit"), Digest::of_call(Update, b"content"), [])

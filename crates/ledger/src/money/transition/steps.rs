@@ -159,7 +159,7 @@ impl<A: PriorState> Execution<'_, A> {
             self.pay_here(Leg { payer: till, payee: borrower, currency, amount, reference });
         } else if lent < before {
             if let Assumption::Repays(share) = running.assumes {
-                require(share.covers(before, lent), Unused::OtherLoan)?;
+                require(share.covers(before, lent, &lender), Unused::OtherLoan)?;
             }
             let amount = before.saturating_sub(lent);
             self.pay_here(Leg { payer: borrower, payee: till, currency, amount, reference });

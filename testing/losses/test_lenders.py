@@ -3,26 +3,22 @@
 import tomllib
 from concurrent.futures import ThreadPoolExecutor, wait
 
-from .caller import Caller
-from .deployed import Deployed
-from .site import Site
-from .test_rebuilds import cut_off_from
-from .verdict import open_bug, promise
-from .waiting import eventually
+from testing.open_bugs.caller import Caller
+from testing.open_bugs.deployed import Deployed
+from testing.open_bugs.site import Site
+from testing.open_bugs.test_rebuilds import cut_off_from
+from testing.open_bugs.waiting import eventually
 
 # Nothing shows when a teller has chosen its lender. If it has yet to, the call is rightly refused,
 # so the race is run again with a longer head start.
 HEAD_STARTS_S = [2, 8, 30]
 
 
-@open_bug("R12")
-def test_a_repayment_that_two_changes_overtake_gives_its_lender_no_other_loan(
-    site: Site, trigger: bool
-) -> None:
+def test_a_repayment_that_two_changes_overtake_gives_its_lender_no_other_loan(site: Site) -> None:
     ledger = Deployed(site, shards=2).init().boot()
     teller, cut = ledger.custodian(), site.root / "cut"
     far_nodes = tomllib.loads(ledger.topology.read_text())["shards"][1]
-    environment = cut_off_from(site, far_nodes)  # type: ignore[no-untyped-call]
+    environment = cut_off_from(site, far_nodes)
     opened = (teller.open(f"customer-{number}") for number in range(1000))
 
     def open_on(shard: int) -> str:
@@ -40,19 +36,17 @@ def test_a_repayment_that_two_changes_overtake_gives_its_lender_no_other_loan(
             late = pool.submit(slow.update, borrower, limit="0", lender=far, timeout_ms=60_000)
             assert not wait([late], head_start_s).done, late.result()
             teller.update(borrower, limit="0").ok()
-            if trigger:
-                lend(borrower, near)
+            lend(borrower, near)
             cut.unlink()
             answer = late.result()
         if answer.code != 200:
             assert answer.get("reason") == "wrong_lender", answer
             teller.update(borrower, limit="0").ok()
-        repaid = 200 if trigger else 100
-        eventually("all is repaid", lambda: teller.balance(near) + teller.balance(far) == repaid)
+        eventually("all is repaid", lambda: teller.balance(near) + teller.balance(far) == 200)
         balances = {"near": teller.balance(near), "far": teller.balance(far)}
-        promise(balances["far"] == 100, (balances, answer))
+        assert balances["far"] == 100, (balances, answer)
 
-    for head_start_s in HEAD_STARTS_S if trigger else HEAD_STARTS_S[:1]:
+    for head_start_s in HEAD_STARTS_S:
         cut.touch()
         race(ledger.serve(name="slow-teller", environment=environment), head_start_s)
         ledger.kill("slow-teller")
