@@ -34,7 +34,7 @@ pub(crate) const STEPS: &[Step] = &[
     step("dependencies", dependencies).after("lock"),
     step("build", build).after("lock"),
     // The program as users build it, with none of the features that only tests turn on.
-    step("release", |shell| shell.run("nice cargo build --release")).after("lock"),
+    step("release", |shell| shell.run("cargo build --release")).after("lock"),
     step("clippy", clippy).after("lock"),
     step("docs", docs).after("clippy"),
     step("test", test).after("build"),
