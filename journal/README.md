@@ -254,8 +254,14 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 481 [Runs, instead of guesses at spreadsheets](decisions/481-runs-instead-of-guesses.md)
 - 482 [Exit 0 means credited, for trial accounts too](decisions/482-exit-0-means-credited.md)
 - 483 [A key's text says which kind it is](decisions/483-marked-keys.md)
+- 490 [Trying to break the answers](decisions/490-trying-to-break-the-answers.md)
+- 491 [A repayment names its share of the loan](decisions/491-a-repayment-names-its-share.md)
 - 495 [A second try at the store, recovery and the upgrade](decisions/495-a-second-try-at-recovery.md)
 - 500 [One of several custodians controls only what it owns](decisions/500-a-custodian-controls-what-it-owns.md)
 - 501 [Keeping custodians' reads apart](decisions/501-keeping-reads-apart.md)
+- 502 [A teller withholds other custodians' accounts](decisions/502-a-teller-keeps-to-its-own.md)
+- 505 [The promises after level 5](decisions/505-the-promises-after-level-5.md)
 - 510 [Rebalancing by load](decisions/510-rebalancing-by-load.md)
 - 511 [Credentials from the environment](decisions/511-credentials-from-the-environment.md)
+- 515 [A fence of heights stops late exchanges](decisions/515-a-fence-for-exchanges.md)
+- 520 [A second reading of the fence and of changed fault tests](decisions/520-a-second-reading.md)
