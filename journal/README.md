@@ -230,6 +230,8 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 ## One level, and the last wrong answers
 
 - 400 [The level and the policy are in the genesis](decisions/400-the-level-is-in-the-genesis.md)
+- 401 [Half the release build, and a shorter CI](decisions/401-half-the-build.md)
+- 402 [What level 5 costs the main job](decisions/402-what-this-round-cost.md)
 - 410 [No ledger runs below level 4](decisions/410-no-ledger-below-level-4.md)
 - 420 [One level in the simulator, and one check in admission](decisions/420-one-level-everywhere.md)
 - 421 [Dice for each part of the simulator](decisions/421-dice-for-each-part.md)
