@@ -30,11 +30,11 @@ So the CPU time is halved, and **on 32 cores the build is no quicker,** since a 
 - The simulator's sweeps use the tests' build, which has its assertions on. That saves a second release build.
 - There are no stages. Work that reads no clock is niced, and fills the cores that ledgers leave.
 - Four folders of Python tests are spread over processes.
-- **CI runs 2,000 seeds, where it ran 4,980.** All are now at the highest level, where 1,080 were. All 4,980 ran once at that level, on 3bcbfb9b, and none failed. They take about 200 CPU-minutes, which do not fit.
+- **CI runs 2,000 seeds, where it ran 4,980.** All are now at the highest level, where 1,080 were. All 4,980 ran once at that level, on 3bcbfb9b, and none failed. They take an estimated 200 CPU-minutes, which do not fit.
 
 ## What failed
 
-- With a ledger for every core beside the other steps, the machine ran out of its 32,768 process ids. Seventeen tests failed for that, and one checker hung. Tests of the command line now take turns, and fewer steps run at once.
+- With a ledger for every core beside the other steps, the machine ran out of its 32,768 process ids. Over a dozen tests failed for that, and one checker hung, probably for the same reason. Tests of the command line now take turns, and fewer steps run at once.
 - Ids also wrapped within seconds, so a test waited for a stranger's thread to end. It now goes by descriptors.
 - `kedge dev-grow` let go of its new ports before `kedge dev` claimed them, and another ledger took one.
 - `cargo test` starts tests in the order of their names, and the two longest, of 200 s each, came last. They now come first.
