@@ -30,7 +30,17 @@ So the CPU time is halved, and **on 32 cores the build is no quicker,** since a 
 - The simulator's sweeps use the tests' build, which has its assertions on. That saves a second release build.
 - There are no stages. Work that reads no clock is niced, and fills the cores that ledgers leave.
 - Four folders of Python tests are spread over processes.
-- **CI runs 2,000 seeds, where it ran 4,980.** All are now at the highest level, where 1,080 were. All 4,980 ran once at that level, on 3bcbfb9b, and none failed. They take an estimated 200 CPU-minutes, which do not fit.
+- **CI runs 2,000 seeds, where it ran 4,980.** All are now at the highest level, where 1,080 were. All 4,980 ran at that level on 3bcbfb9b and on 55397888, and none failed. The other 2,980 take 111 CPU-minutes, which would use up all the time that is left under 15 minutes.
+
+From a fresh clone of 55397888 on 32 quiet cores, CI took 13:58 and 327 CPU-minutes, with the system's packages already installed. The steps' gains were not measured one by one.
+
+| Part | Ends at minute |
+|---|--:|
+| Tools | 0.6 |
+| The tests' build | 3.3 |
+| Every step on real processes, and the release build | 8.7 |
+| The sweeps | 9.2 |
+| `cargo test`, whose programs run one after another | 13.9 |
 
 ## What failed
 

@@ -37,3 +37,7 @@ The load was `scripts/keyed.py batches=200000 --seconds 8`.
 | Dist | 50.6, 52.0, 49.5 | 6.1, 5.8, 5.7 | 1993, 2335, 1928 |
 
 The single pair showed 15% more at the nodes. The medians of three show 9%, and 3% with dist, but both lie within the range of 1858dafc. So batches are probably somewhat dearer, and these runs cannot say by how much. The suspect is that each member now hashes each payment to check its digest.
+
+## The roll
+
+`python -m testing.review.keyed.rolling --old-tellers` took a ledger of the real 1858dafc to 55397888, back, forward again and through the switch, at 1,000 payments a second. On a quiet machine all 149,293 payments were credited once, and the worst step's p99 was 1.40 s, for new keys. A run just before it shared the machine with the simulator, at a load of 145. It also credited every payment once, but its p99 was 8.6 s before any node had restarted, so it failed its limit.
