@@ -48,4 +48,5 @@ From a fresh clone of 55397888 on 32 quiet cores, CI took 13:58 and 327 CPU-minu
 - Ids also wrapped within seconds, so a test waited for a stranger's thread to end. It now goes by descriptors.
 - `kedge dev-grow` let go of its new ports before `kedge dev` claimed them, and another ledger took one.
 - `cargo test` starts tests in the order of their names, and the two longest, of 200 s each, came last. They now come first.
+- Under `cargo test`, tests share a process. A child that one test was starting held another's folder lock for a moment, which failed the second full run. A folder now unlocks itself before it closes.
 - `git describe` refreshed the index in mid-build, and the program was compiled twice.

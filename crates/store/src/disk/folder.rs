@@ -135,6 +135,13 @@ impl FolderDisk {
     }
 }
 
+impl Drop for FolderDisk {
+    /// Closing would not end the lock while a child that another thread is starting has the descriptor.
+    fn drop(&mut self) {
+        drop(self.folder.unlock());
+    }
+}
+
 /// Makes the folder if need be, and locks it for as long as the result is kept.
 fn lock_folder(path: &Path) -> Result<File> {
     let shown = path.display().to_string();
@@ -270,5 +277,20 @@ impl DiskFile for FolderFile {
             let advice = rustix::fs::Advice::DontNeed;
             let _ = rustix::fs::fadvise(&self.0, range.start, Some(length), advice);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_is_free_once_it_is_dropped_though_its_descriptor_has_a_copy() {
+        let path = tempfile::tempdir().unwrap();
+        let disk = FolderDisk::open(path.path(), "node").unwrap();
+        let _inherited = disk.folder.try_clone().unwrap();
+        assert!(matches!(FolderDisk::open(path.path(), "node"), Err(StoreError::InUse { .. })));
+        drop(disk);
+        FolderDisk::open(path.path(), "node").unwrap();
     }
 }
