@@ -102,6 +102,8 @@ def test_a_crash_and_a_failing_receiver_lose_no_event_and_keep_each_accounts_ord
     ledger, teller, tmp_path
 ):
     with receiver(lambda _: (204, {}) if len(shop.accepted) < 15 else (500, {})) as shop:
+        # The relay takes a `now` of its own, so nothing else may become final between the two.
+        ledger.kedge("backup", tmp_path / "backup")
         start = now(teller)
         command = set_up(configure(tmp_path, ledger, shop={"url": shop.url}))
         cursor = tmp_path / "state/shop.cursor"
