@@ -12,16 +12,18 @@ use kedge_client::{Client, Error};
 use kedge_ledger::NodeId;
 use kedge_service::{Counters, Failure};
 use kedge_teller::{
-    Answers, Call, CallId, Event, Keyring, Output, Question, QuestionId, Response, Setup, Teller,
+    Answers, Call, Event, Keyring, Output, Question, QuestionId, Response, Setup, Teller,
 };
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::{
-    sync::{mpsc, oneshot},
+    sync::mpsc,
     time::{Instant, sleep_until},
 };
 
-use crate::Acceptance;
+use crate::{
+    Acceptance,
+    handover::{self, Callers, Handover},
+};
 
 /// How long a node may take over one question.
 const NODE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -58,7 +60,7 @@ pub(crate) struct Vitals {
 
 #[derive(Debug)]
 enum Message {
-    Call(Call, oneshot::Sender<Answers>),
+    Calls(Handover),
     Response(QuestionId, Result<kedge_service::Reply, Error>),
 }
 
@@ -67,7 +69,7 @@ struct Driver {
     client: Client,
     start: Instant,
     inbox: mpsc::WeakUnboundedSender<Message>,
-    callers: FxHashMap<CallId, oneshot::Sender<Answers>>,
+    callers: Callers,
     vitals: Arc<Vitals>,
     next_vitals: Instant,
     next_warning: Instant,
@@ -97,7 +99,7 @@ impl Handle {
             client: client.with_timeout(NODE_TIMEOUT),
             start,
             inbox: inbox.downgrade(),
-            callers: FxHashMap::default(),
+            callers: Callers::default(),
             vitals: vitals.clone(),
             next_vitals: start,
             next_warning: start,
@@ -108,11 +110,11 @@ impl Handle {
 
     /// Makes a call. Dropping the future does not take the call back.
     pub async fn call(&self, call: Call) -> Answers {
-        let (way_back, answers) = oneshot::channel();
-        self.inbox
-            .send(Message::Call(call, way_back))
-            .expect("the loop runs while it has a handle");
-        answers.await.expect("the loop answers every call")
+        handover::call(self, call).await
+    }
+
+    pub(crate) fn hand_over(&self, calls: Handover) {
+        self.inbox.send(Message::Calls(calls)).expect("the loop runs while it has a handle");
     }
 
     /// Ends if the loop has panicked.
@@ -142,10 +144,10 @@ impl Driver {
             while let Some(output) = self.teller.poll() {
                 match output {
                     Output::Ask(id, node, question) => self.ask(id, node, question),
-                    // A caller that has gone needs no answer.
-                    Output::Answer(id, it) => _ = self.callers.remove(&id).map(|to| to.send(it)),
+                    Output::Answer(id, answers) => self.callers.answer(id, answers),
                 }
             }
+            self.callers.flush();
             self.vitals.is_nearly_full.store(self.teller.is_nearly_full(), Ordering::Relaxed);
             if now >= self.next_vitals || self.teller.deadline().is_none() {
                 self.note_vitals(now, deadline.map(|it| now - it).unwrap_or_default());
@@ -157,8 +159,8 @@ impl Driver {
 
     fn handle(&mut self, now: Instant, message: Message) {
         match message {
-            Message::Call(call, way_back) => {
-                self.callers.insert(self.teller.handle_call(now - self.start, call), way_back);
+            Message::Calls(calls) => {
+                self.callers.admit(calls, |call| self.teller.handle_call(now - self.start, call));
             }
             Message::Response(id, result) => {
                 let response = self.interpret(now, result);

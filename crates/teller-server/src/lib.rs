@@ -26,6 +26,8 @@ mod custodians;
 mod directory;
 mod driver;
 mod expiry;
+#[expect(dead_code, reason = "no thread has a clerk yet")]
+mod handover;
 mod http;
 mod intake;
 mod lending;
