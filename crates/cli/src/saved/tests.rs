@@ -11,6 +11,7 @@ fn whatever_a_spreadsheet_can_rewrite_is_a_value() {
         "12 a|9 P|9:30a|1/31/27 9:00 p",
         "5 €|$5|R$ 5|EUR 5|eur5|5 kr|R17|12 zł|S/ 5",
         "=A1|=\"000417\"|+A1|-bonus|@sum|#NAME?|Err:509|true|WAHR|prawda",
+        "tõene|VÄÄR|adevărat|Benar|YANLIŞ|λάθος|ΛΑΘΟΣ|вярно|đúng|net wier|真|거짓",
     ] {
         kind.split('|').for_each(|text| assert!(may_be_value(text), "{text}"));
     }

@@ -9,14 +9,19 @@ use super::months::{is_month_anywhere, is_weekday};
 
 /// The significant digits that a spreadsheet keeps of a number.
 pub(crate) const KEPT_DIGITS: u32 = 15;
-/// What spreadsheets write for true and false. No form tells these from other words.
+/// The commonest words for true and false. It cannot grow, since imports have chosen tills by it.
 pub(super) const TRUTHS: &str =
     "true false wahr falsch vrai faux verdadero vero verdadeiro falso waar onwaar";
-/// The same in more languages. [`TRUTHS`] cannot grow, since imports have chosen tills by it.
-const MORE_TRUTHS: &str = "prawda fałsz pravda nepravda истина ложь igaz hamis sant falskt usann \
-    tosi epätosi doğru yanlış";
+/// Forms that LibreOffice's locales lack: other programs' words, and capitals that drop or add a mark.
+const MORE_TRUTHS: &str = "cert шын хибність ΛΑΘΟΣ ΣΩΣΤΟ";
 /// The words, other than a month, that dates and times have.
 const FILLERS: [&str; 6] = ["am", "pm", "de", "del", "of", "uhr"];
+
+/// What spreadsheets write for true and false, in capitals. No form tells these from other words.
+static ALL_TRUTHS: LazyLock<HashSet<String>> = LazyLock::new(|| {
+    let words = include_str!("truths.txt").lines().filter(|it| !it.starts_with('#'));
+    words.chain(MORE_TRUTHS.split(' ')).map(str::to_uppercase).collect()
+});
 
 /// The codes and symbols of currencies. Those of more than one letter are in lower case too.
 static CURRENCIES: LazyLock<HashSet<String>> = LazyLock::new(|| {
@@ -57,11 +62,7 @@ pub(crate) fn may_be_value(text: &str) -> bool {
 /// Whether a spreadsheet can save `text` as other words, which are no value then.
 pub(super) fn is_computed(text: &str) -> bool {
     let is_reference = text.strip_prefix('+').is_some_and(|it| it.starts_with(char::is_alphabetic));
-    let plain = text.to_lowercase();
-    text.starts_with('=')
-        || is_reference
-        || is_truth(&plain)
-        || MORE_TRUTHS.split(' ').any(|it| it == plain)
+    text.starts_with('=') || is_reference || ALL_TRUTHS.contains(&text.to_uppercase())
 }
 
 /// The words of `text`, less those that any number, date or time can have.
