@@ -9,6 +9,7 @@ from .machine import Machine
 from .plan import FULL_ACCOUNTS, FULL_SHARDS, SEATS, Plan
 from .report import report
 from .runs import RUNS, count, send
+from .times import print_times
 
 
 def parse() -> argparse.Namespace:
@@ -22,6 +23,7 @@ def parse() -> argparse.Namespace:
     add("--members", nargs="+", required=True, metavar="HOST@ZONE", help="zone by zone")
     add("--verifiers", nargs="*", default=[], metavar="HOST@ZONE")
     add("--fronts", nargs="+", required=True, metavar="HOST", help="for tellers and generators")
+    add("--stores", nargs="+", required=True, metavar="HOST", help="for the object store")
     add("--tellers-per-front", type=int, default=1)
     add("--accounts", type=int, help="default: a billion for 64 shards, and in proportion")
     add("--force", action="store_true", help="allow several seats of a committee on one host")
@@ -30,6 +32,7 @@ def parse() -> argparse.Namespace:
     machine.add_argument("folder", type=Path, help="this machine's copy")
     machine.add_argument("host", help="this machine, as the plan names it")
     machine.add_argument("--out", type=Path, required=True, help="for logs and results")
+    steps.add_parser("store", parents=[machine], help="run its part of the object store")
     add = steps.add_parser("nodes", parents=[machine], help="run its nodes").add_argument
     add("--set", action="append", default=[], metavar="KEY=VALUE")
     steps.add_parser("bootstrap", parents=[machine], help="on one front: start the ledger")
@@ -45,6 +48,8 @@ def parse() -> argparse.Namespace:
 
     add = steps.add_parser("report", help="print each run's figures").add_argument
     add("results", type=Path, help="holds every machine's --out folder")
+    add = steps.add_parser("times", help="print where each run's time went").add_argument
+    add("results", type=Path, help="as for `report`")
     options = parser.parse_args()
     if options.step == "plan" and len(options.members) % SEATS:
         parser.error(f"give {SEATS} members for each shard")
@@ -54,14 +59,18 @@ def parse() -> argparse.Namespace:
 def main() -> None:
     it = parse()
     if it.step == "plan":
-        plan = Plan(it.main, it.members, it.verifiers, it.fronts, it.tellers_per_front)
+        plan = Plan(it.main, it.members, it.verifiers, it.fronts, it.tellers_per_front, it.stores)
         accounts = it.accounts or FULL_ACCOUNTS * len(plan.shards) // FULL_SHARDS
         return plan.write(it.folder, it.kedge, accounts, ["--force"] * it.force)
+    if it.step == "times":
+        return print_times(it.results)
     if it.step == "report":
         sys.exit(0 if report(it.kedge, it.results) else "some balances were wrong, or not checked")
     it.out.mkdir(parents=True, exist_ok=True)
     machine = Machine(it.kedge, it.folder, it.host, it.out)
     match it.step:
+        case "store":
+            machine.run_store()
         case "nodes":
             machine.run_nodes(it.set)
         case "bootstrap":

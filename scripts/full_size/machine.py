@@ -7,11 +7,14 @@ import signal
 import subprocess
 import sys
 import time
+import zlib
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 
+from . import store
 from .plan import Plan
+from .usage import sample
 
 SAMPLE_EVERY_S = 2
 
@@ -40,8 +43,15 @@ class Machine:
         nodes = self.plan.nodes_on(self.host)
         for shard in {it.split("-")[1] for it in nodes if it.startswith("shard-")}:
             self.ask(f"seed --dir {self.folder}/ledger --shard {shard}")
-        flags = "".join(f" --set {it}" for it in settings)
-        self.serve({it: f"node --config {self.folder}/ledger/nodes/{it}{flags}" for it in nodes})
+        stores = self.plan.stores
+        endpoint = store.endpoint(stores[zlib.crc32(self.host.encode()) % len(stores)])
+        flags = "".join(f" --set {it}" for it in [f"objects.endpoint={endpoint}", *settings])
+        os.environ.update(store.environment(self.folder))
+        line = f"{self.kedge} node --config {self.folder}/ledger/nodes"
+        self.serve({it: f"{line}/{it}{flags}" for it in nodes})
+
+    def run_store(self) -> None:
+        self.serve(store.commands(self.folder, self.host, self.plan.stores[0]))
 
     def bootstrap(self) -> None:
         self.ask(f"bootstrap --dir {self.folder}/ledger --never-started --timeout 300")
@@ -65,7 +75,7 @@ class Machine:
                 (teller / f"{front}-{port}.json").write_text(json.dumps(address))
         # The generator needs the other half.
         threads = max(1, len(os.sched_getaffinity(0)) // 2 // len(plan.ports))
-        line = f"teller --config {teller} --threads {threads} --listen 0.0.0.0"
+        line = f"{self.kedge} teller --config {teller} --threads {threads} --listen 0.0.0.0"
         self.serve({f"teller-{self.host}-{port}": f"{line}:{port}" for port in plan.ports})
 
     def serve(self, lines: dict[str, str]) -> None:
@@ -75,7 +85,7 @@ class Machine:
             running = {}
             for name, line in lines.items():
                 log = stack.enter_context((self.out / f"{name}.log").open("ab"))
-                process = subprocess.Popen([self.kedge, *line.split()], stdout=log, stderr=log)
+                process = subprocess.Popen(line.split(), stdout=log, stderr=log)
                 stack.enter_context(process)
                 stack.callback(process.terminate)
                 running[name] = process
@@ -83,20 +93,6 @@ class Machine:
                 for name, process in running.items():
                     if process.poll() is None:
                         with (self.out / f"{name}.usage").open("a") as file:
-                            print(json.dumps(usage(process.pid)), file=file)
+                            print(json.dumps(sample(process.pid)), file=file)
                 time.sleep(SAMPLE_EVERY_S)
         sys.exit(f"{', '.join(lines)} stopped; see the logs in {self.out}")
-
-
-def usage(pid: int) -> dict[str, float]:
-    """A process's CPU time and memory, and its machine's cores and their idle time."""
-    ticks = os.sysconf("SC_CLK_TCK")
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    idle = Path("/proc/stat").read_text().split()[4:6]
-    return {
-        "at": round(time.time(), 2),
-        "cpu_s": (int(fields[11]) + int(fields[12])) / ticks,
-        "mb": int(fields[21]) * os.sysconf("SC_PAGE_SIZE") >> 20,
-        "cores": os.cpu_count() or 1,
-        "idle_s": sum(map(int, idle)) / ticks,
-    }

@@ -6,6 +6,8 @@ import subprocess
 from dataclasses import asdict, dataclass
 from pathlib import Path
 
+from . import store
+
 FULL_SHARDS = 64
 FULL_ACCOUNTS = 1_000_000_000
 #: Enough for the busiest payer of every run.
@@ -23,6 +25,8 @@ class Plan:
     verifiers: list[str]
     fronts: list[str]
     tellers_per_front: int
+    #: The hosts of the object store, which is SeaweedFS. The first also holds its index.
+    stores: list[str]
 
     @staticmethod
     def load(folder: Path) -> "Plan":
@@ -59,8 +63,11 @@ class Plan:
         topology.write_text(
             "".join(f"{name} = {json.dumps(value)}\n" for name, value in lists.items())
             + f"[trial]\naccounts = {accounts}\nbalance = {BALANCE}\ncustodial = true\n"
+            + f'[settings.objects]\nurl = "s3://{store.BUCKET}/history"\n'
+            + f'endpoint = "{store.endpoint(self.stores[0])}"\n'
         )
-        init = [kedge, "init", str(topology), "--allow-no-store", "--dir", str(folder / "ledger")]
+        store.write_keys(folder)
+        init = [kedge, "init", str(topology), "--dir", str(folder / "ledger")]
         subprocess.run([*init, "--no-accounts-files", *init_flags], check=True)
 
         shared = folder / "tellers"

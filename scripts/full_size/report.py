@@ -3,6 +3,7 @@
 import json
 import subprocess
 from collections import defaultdict
+from collections.abc import Iterator
 from pathlib import Path
 from statistics import mean
 from typing import Any
@@ -26,17 +27,24 @@ def fingerprint(parts: list[Json]) -> int | None:
     return None
 
 
-def machines(results: Path, start: float, end: float) -> Json:
-    """For each role, what its processes used and how full their machines were."""
-    roles = defaultdict(list)
+def samples_between(results: Path, start: float, end: float) -> Iterator[tuple[Path, list[Json]]]:
+    """Each process's file with its samples in that time, if it has at least two."""
     for path in results.rglob("*.usage"):
         samples = [json.loads(it) for it in path.read_text().split("\n")[:-1]]
         if len(during := [it for it in samples if start <= it["at"] <= end]) > 1:
-            first, last = during[0], during[-1]
-            seconds = last["at"] - first["at"]
-            used = (last["cpu_s"] - first["cpu_s"]) / seconds
-            busy = 1 - (last["idle_s"] - first["idle_s"]) / seconds / last["cores"]
-            roles[path.name.partition("-")[0]].append((used, busy, max(it["mb"] for it in during)))
+            yield path, during
+
+
+def machines(results: Path, start: float, end: float) -> Json:
+    """For each role, what its processes used and how full their machines were."""
+    roles = defaultdict(list)
+    for path, during in samples_between(results, start, end):
+        first, last = during[0], during[-1]
+        seconds = last["at"] - first["at"]
+        used = (last["cpu_s"] - first["cpu_s"]) / seconds
+        idle = sum(last["machine"][it] - first["machine"][it] for it in ("idle", "iowait"))
+        busy = 1 - idle / seconds / last["cores"]
+        roles[path.name.partition("-")[0]].append((used, busy, max(it["mb"] for it in during)))
     return {
         role: {
             "processes": len(rows),
@@ -64,10 +72,10 @@ def merged(kedge: str, files: list[Path]) -> list[Json]:
 
 
 def costs(results: Path, start: int, loads: list[Json]) -> Json:
-    """Generators are left out. Provers, verifiers and tellers are counted."""
+    """Generators and the object store are left out. Provers, verifiers and tellers are counted."""
     used = machines(results, start, start + loads[0]["run"]["recipe"]["seconds"])
     cores, rate = (
-        sum(it["cores_used"] for it in used.values()),
+        sum(it["cores_used"] for role, it in used.items() if role != "store"),
         sum(it["final_per_s"] for it in loads),
     )
     return {"machines": used, "final_per_s_per_core_used": round(rate / cores) if cores else None}

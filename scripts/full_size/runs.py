@@ -2,6 +2,7 @@
 
 import subprocess
 from dataclasses import dataclass
+from pathlib import Path
 
 from .machine import Machine
 from .plan import FULL_SHARDS
@@ -61,14 +62,20 @@ def send(machine: Machine, run: Run, start: int, *, is_routed: bool) -> None:
         line += f" --timeline-ms {1000 if run.seconds < LONG_S else 10_000}"
         line += f" --histograms {out}/load-{index}-part-{number}.json"
         benches.append(subprocess.Popen([machine.kedge, *line.split()], stdout=subprocess.DEVNULL))
+    if number == 1:
+        save_status(machine, out / "status-before.json")
     failures = [it.args for it in benches if it.wait()]
     if number == 1:
-        # It exits 1 if a node is unwell, and that is worth keeping too.
-        with (out / "status.json").open("wb") as file:
-            status = f"{machine.kedge} status --json {machine.cluster}"
-            subprocess.run(status.split(), stdout=file, check=False)
+        save_status(machine, out / "status.json")
     if failures:
         raise RuntimeError(f"a generator failed: {failures}")
+
+
+def save_status(machine: Machine, path: Path) -> None:
+    # It exits 1 if a node is unwell, and that is worth keeping too.
+    with path.open("wb") as file:
+        status = f"{machine.kedge} status --json {machine.cluster}"
+        subprocess.run(status.split(), stdout=file, check=False)
 
 
 def count(machine: Machine) -> None:

@@ -1,0 +1,47 @@
+"""The run's object store: SeaweedFS, with a volume server and an S3 gateway on each of its hosts."""
+
+import json
+import secrets
+from pathlib import Path
+
+BUCKET = "kedge"
+S3_PORT = 8333
+VOLUME_PORT = 8080
+FILER_PORT = 8888
+MASTER_PORT = 9333
+
+
+def endpoint(host: str) -> str:
+    return f"http://{host}:{S3_PORT}"
+
+
+def write_keys(folder: Path) -> None:
+    keys = {"accessKey": secrets.token_hex(8), "secretKey": secrets.token_hex(16)}
+    identity = {"name": "kedge", "credentials": [keys], "actions": ["Admin"]}
+    (folder / "s3.json").write_text(json.dumps({"identities": [identity]}))
+
+
+def environment(folder: Path) -> dict[str, str]:
+    """What gives a node the store's keys."""
+    keys = json.loads((folder / "s3.json").read_text())["identities"][0]["credentials"][0]
+    return {"AWS_ACCESS_KEY_ID": keys["accessKey"], "AWS_SECRET_ACCESS_KEY": keys["secretKey"]}
+
+
+def commands(folder: Path, host: str, first: str) -> dict[str, str]:
+    """What `host` runs, by name. Each service has its gRPC on the port after its own."""
+    data = folder / "store"
+    data.mkdir(exist_ok=True)
+    master, filer = (f"{first}:{it}.{it + 1}" for it in (MASTER_PORT, FILER_PORT))
+
+    def listen(port: int) -> str:
+        return f"-ip.bind=0.0.0.0 -port={port} -port.grpc={port + 1}"
+
+    lines = {
+        "volume": f"{listen(VOLUME_PORT)} -ip={host} -master={master} -dir={data} -max=100",
+        "s3": f"{listen(S3_PORT)} -port.iceberg=0 -filer={filer} -config={folder}/s3.json",
+    }
+    if host == first:
+        lines["master"] = f"{listen(MASTER_PORT)} -ip={host} -mdir={data} -peers=none"
+        lines["master"] += " -volumeSizeLimitMB=1000 -telemetry=false"
+        lines["filer"] = f"{listen(FILER_PORT)} -ip={host} -master={master} -defaultStoreDir={data}"
+    return {f"store-{name}-{host}": f"weed {name} {flags}" for name, flags in lines.items()}
