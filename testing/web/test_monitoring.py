@@ -192,3 +192,10 @@ def test_a_member_is_alive_but_not_ready_until_it_has_caught_up_and_can_log_json
         assert {"timestamp", "level", "message", "target"} <= first.keys()
         second = subprocess.run(command, check=False, stderr=subprocess.PIPE)
         assert (second.returncode, json.loads(second.stderr)["level"]) == (1, "ERROR")
+
+
+def test_every_step_from_an_order_to_its_credit_is_timed(ledger, query):
+    payer, payee = ledger.open(1, funds=100), ledger.open(0)
+    batch = payer.orders(range(5), payee.number, 1, wait_for="credited", timeout_ms=60_000)
+    ledger.settle("/v1/payments", batch)
+    eventually(lambda: query("count(sum by (step) (kedge_step_seconds_count) > 0) == 7"))

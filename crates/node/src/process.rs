@@ -110,9 +110,24 @@ pub(crate) fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().expect("CPU time is not negative")
 }
 
+/// How long this thread has been ready to run with no processor, or zero if the system does not tell.
+pub(crate) fn thread_queued_time() -> Duration {
+    Duration::from_nanos(number_in("/proc/thread-self/schedstat", 1).unwrap_or(0))
+}
+
+/// The time that a hypervisor has taken from all of this machine's processors, or zero if the system
+/// does not tell.
+pub(crate) fn stolen_time() -> Duration {
+    let ticks = number_in("/proc/stat", 8).unwrap_or(0);
+    Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64)
+}
+
+/// The word at `index` of a file, as a number.
+fn number_in(path: &str, index: usize) -> Option<u64> {
+    fs::read_to_string(path).ok()?.split_whitespace().nth(index)?.parse().ok()
+}
+
 /// How much memory the process holds, where the system tells.
 pub(crate) fn resident_bytes() -> Option<u64> {
-    let pages: u64 =
-        fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
-    Some(pages * rustix::param::page_size() as u64)
+    Some(number_in("/proc/self/statm", 1)? * rustix::param::page_size() as u64)
 }

@@ -5,6 +5,9 @@ use std::{collections::VecDeque, time::Duration};
 use kedge_committee::Moment;
 use kedge_ledger::{Decline, Height, Place, Record, Unused};
 use kedge_service::{Answer, BatchAnswer, Counter, Fate, Status, Waits};
+use kedge_shard::Chain;
+
+use crate::step_timer::StepTimer;
 
 /// Orders of one block that arrive this close together share one entry until they are final.
 const GRAIN: Duration = Duration::from_millis(5);
@@ -12,6 +15,7 @@ const GRAIN: Duration = Duration::from_millis(5);
 #[derive(Default)]
 pub(crate) struct Stopwatch {
     waits: Waits,
+    pub(crate) steps: StepTimer,
     newest: Place,
     /// The limits on unanchored work bound it.
     unanchored: VecDeque<Group>,
@@ -72,6 +76,18 @@ impl Stopwatch {
         true
     }
 
+    /// Notes the seals, anchors and credits that have executed since it last looked.
+    pub(crate) fn observe(&mut self, chain: &Chain, now: Moment) {
+        let (before, sealed) = (self.steps.sealed(), chain.sealed());
+        if sealed > before {
+            let groups =
+                self.unanchored.iter().filter(|it| before < it.height && it.height <= sealed);
+            groups.for_each(|it| self.steps.times.sealing.record(now.since(it.arrived), it.orders));
+        }
+        self.steps.note_heights(sealed, chain.finality().height, now);
+        self.steps.note_credits(|source| chain.books().channel(source).received.count, now);
+    }
+
     pub(crate) fn finalize(&mut self, height: Height, now: Moment) {
         while let Some(group) = self.unanchored.pop_front_if(|group| group.height <= height) {
             self.waits.finality.record(now.since(group.arrived), group.orders);
@@ -79,7 +95,7 @@ impl Stopwatch {
     }
 
     pub(crate) fn report(&self, status: &mut Status) {
-        status.waits = self.waits;
+        status.waits = Waits { steps: self.steps.times, ..self.waits };
         status.counters.add(Counter::DeclinedBusy, self.declined_busy);
         status.counters.add(Counter::RequestsRepeated, self.repeated);
         status.counters.add(Counter::RequestsStale, self.stale);

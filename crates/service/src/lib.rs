@@ -44,4 +44,4 @@ pub use reply::{Answer, Finality, Line, Opened, Page, Recorded, Reply};
 pub use request::{MAX_ACCOUNTS, MAX_PAGE, Query, Request, RequestId};
 pub use selection::Selection;
 pub use status::{Build, Gauge, Gauges, Readiness, Status};
-pub use waits::{Histogram, WAIT_BOUNDS_MS, Waits};
+pub use waits::{Histogram, Steps, WAIT_BOUNDS_MS, Waits};

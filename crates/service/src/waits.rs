@@ -17,6 +17,43 @@ pub struct Waits {
     pub acknowledged: Histogram,
     /// Until they were final.
     pub finality: Histogram,
+    /// The parts of those waits, and of the wait for a credit.
+    #[serde(default)]
+    pub steps: Steps,
+}
+
+/// How long each step from an order to its credit took, on the node where the step ends.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Steps {
+    /// For each order, from its arrival at the leader to the seal of its block.
+    pub sealing: Histogram,
+    /// For each block, from its seal until its proof left for the verifiers.
+    pub proving: Histogram,
+    /// From then to the second verdict.
+    pub verifying: Histogram,
+    /// From then until the candidate left, which needs endorsements, and a copy outside the shard.
+    pub storing: Histogram,
+    /// From then until the block's anchor was in the log.
+    pub anchoring: Histogram,
+    /// For each receipt, from then until it left for its destination.
+    pub sending: Histogram,
+    /// From its arrival there until it was credited.
+    pub crediting: Histogram,
+}
+
+impl Steps {
+    /// Each step with its name, in the order in which they are taken.
+    pub fn by_name(&mut self) -> [(&'static str, &mut Histogram); 7] {
+        [
+            ("sealing", &mut self.sealing),
+            ("proving", &mut self.proving),
+            ("verifying", &mut self.verifying),
+            ("storing", &mut self.storing),
+            ("anchoring", &mut self.anchoring),
+            ("sending", &mut self.sending),
+            ("crediting", &mut self.crediting),
+        ]
+    }
 }
 
 /// Some waits. The counts may be another node's word, so every sum of them stops at `u64::MAX`.

@@ -9,7 +9,7 @@ use kedge_ledger::{
 use kedge_service::{
     Answer, BatchAnswer, Build, CatalogReply, Counters, Cursor, Executed, Gauge, Gauges, Histogram,
     KeyReport, Line, MAX_ACCOUNTS, MAX_PAGE, MAX_PLACES, Opened, Page, Readiness, Recorded, Reply,
-    Status, Waits,
+    Status, Steps, Waits,
 };
 
 use super::{Malformed, each, list, missing, number, optional, required};
@@ -238,6 +238,8 @@ impl From<Status> for proto::NodeStatus {
             Readiness::Healthy => node_status::Readiness::Healthy,
         };
         let gauge = |(name, Gauge { used, limit })| (name, node_status::Gauge { used, limit });
+        let mut steps = status.waits.steps;
+        let taken = steps.by_name().into_iter().filter(|(_, it)| it.count() > 0);
         Self {
             node: status.node.to_string(),
             readiness: readiness.into(),
@@ -276,6 +278,7 @@ impl From<Status> for proto::NodeStatus {
             gauges: status.gauges.0.into_iter().map(gauge).collect(),
             acknowledged_waits: Some(status.waits.acknowledged.into()),
             final_waits: Some(status.waits.finality.into()),
+            steps: taken.map(|(name, it)| (name.into(), (*it).into())).collect(),
             time_us: status.time.map(|time| time.0),
             certificate_expiry_us: status.certificate_expiry.map(|time| time.0),
             build: status.build.map(Into::into),
@@ -290,6 +293,10 @@ impl TryFrom<proto::NodeStatus> for Status {
         let gauge = |(name, node_status::Gauge { used, limit })| (name, Gauge { used, limit });
         // A newer node may count things that this build has no name for.
         let known = |(name, count): (String, u64)| Some((name.parse().ok()?, count));
+        let mut steps = Steps::default();
+        for (name, step) in steps.by_name() {
+            *step = status.steps.get(name).cloned().map(Into::into).unwrap_or_default();
+        }
         Ok(Self {
             node: status.node.parse().map_err(|_| Malformed("`node` names no node".into()))?,
             readiness: match status.readiness() {
@@ -330,6 +337,7 @@ impl TryFrom<proto::NodeStatus> for Status {
             waits: Waits {
                 acknowledged: status.acknowledged_waits.map(Into::into).unwrap_or_default(),
                 finality: status.final_waits.map(Into::into).unwrap_or_default(),
+                steps,
             },
             time: status.time_us.map(Timestamp),
             certificate_expiry: status.certificate_expiry_us.map(Timestamp),

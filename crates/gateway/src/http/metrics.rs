@@ -16,7 +16,7 @@ use kedge_api::{
 };
 use kedge_ledger::NodeId;
 use kedge_service::{
-    Build, Counter, Counters, Histogram, Readiness, Reply, Request, Status, WAIT_BOUNDS_MS,
+    Build, Counter, Counters, Histogram, Readiness, Reply, Request, Status, WAIT_BOUNDS_MS, Waits,
 };
 use prometheus_client::{
     collector::Collector,
@@ -143,21 +143,29 @@ impl Collector for Reading {
         limits(&mut out, status)?;
         counters(&mut out, &status.counters)?;
         let help = "From when an order reached this node, as leader, until it came to a stage.";
-        let mut waits =
-            out.encode_descriptor("kedge_wait_seconds", help, None, MetricType::Histogram)?;
-        for (stage, it) in
-            [("acknowledged", status.waits.acknowledged), ("final", status.waits.finality)]
-        {
-            let sum = it.sum_us as f64 / 1e6;
-            waits.encode_family(&[("stage", stage)])?.encode_histogram::<NoLabelSet>(
-                sum,
-                it.count(),
-                &buckets(&it),
-                None,
-            )?;
-        }
-        Ok(())
+        let Waits { acknowledged, finality, mut steps } = status.waits;
+        let stages = [("acknowledged", acknowledged), ("final", finality)];
+        histograms(&mut out, ("kedge_wait_seconds", help), "stage", &stages)?;
+        let help = "How long each step from an order to its credit took, where that step ends.";
+        let steps = steps.by_name().map(|(name, it)| (name, *it));
+        histograms(&mut out, ("kedge_step_seconds", help), "step", &steps)
     }
+}
+
+fn histograms(
+    out: &mut DescriptorEncoder,
+    (name, help): (&str, &str),
+    label: &str,
+    series: &[(&str, Histogram)],
+) -> fmt::Result {
+    let mut family = out.encode_descriptor(name, help, None, MetricType::Histogram)?;
+    for (key, it) in series {
+        let sum = it.sum_us as f64 / 1e6;
+        let labels = [(label, *key)];
+        let mut one = family.encode_family(&labels)?;
+        one.encode_histogram::<NoLabelSet>(sum, it.count(), &buckets(it), None)?;
+    }
+    Ok(())
 }
 
 fn build(out: &mut DescriptorEncoder, build: &Build) -> fmt::Result {
@@ -219,9 +227,24 @@ fn counters(out: &mut DescriptorEncoder, counters: &Counters) -> fmt::Result {
                 .encode_counter::<NoLabelSet, _, u64>(&value, None)?;
         }
     }
-    let seconds = counters.get(Counter::ProcessCpuUs) as f64 / 1e6;
-    out.encode_descriptor("process_cpu_seconds", "Processor time used.", None, MetricType::Counter)?
-        .encode_counter::<NoLabelSet, _, u64>(&seconds, None)
+    for (name, help, counter) in [
+        ("process_cpu_seconds", "Processor time used.", Counter::ProcessCpuUs),
+        (
+            "process_queued_seconds",
+            "Time for which the core thread was ready and had no processor.",
+            Counter::ProcessQueuedUs,
+        ),
+        (
+            "process_stolen_seconds",
+            "Processor time that the host of this virtual machine has taken from it.",
+            Counter::ProcessStolenUs,
+        ),
+    ] {
+        let seconds = counters.get(counter) as f64 / 1e6;
+        out.encode_descriptor(name, help, None, MetricType::Counter)?
+            .encode_counter::<NoLabelSet, _, u64>(&seconds, None)?;
+    }
+    Ok(())
 }
 
 fn buckets(histogram: &Histogram) -> Vec<(f64, u64)> {
