@@ -3,7 +3,29 @@
 import json
 import re
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
+
+
+class Thread(NamedTuple):
+    """What one thread has used. Its name is cut at the first character that is no letter."""
+
+    id: int
+    name: str
+    cpu_us: int
+    wakes: int
+
+
+def of_process(pid: int) -> Iterator[Thread]:
+    """The threads that a process has now."""
+    for task in Path("/proc", str(pid), "task").iterdir():
+        try:
+            name = re.split(r"[^a-z]", (task / "comm").read_text())[0]
+            time_ns, _, slices = map(int, (task / "schedstat").read_text().split())
+        except OSError:
+            continue
+        yield Thread(int(task.name), name, time_ns // 1000, slices)
 
 
 def used(folder: Path, leaders: set[str]) -> dict[str, float]:
@@ -17,14 +39,9 @@ def used(folder: Path, leaders: set[str]) -> dict[str, float]:
         role = role if isinstance(node["shard"], int) else "main"
         process = Path("/proc", str(node["pid"]))
         totals["faults"] += int((process / "stat").read_text().rpartition(")")[2].split()[7])
-        for task in (process / "task").iterdir():
-            try:
-                name = re.split(r"[^a-z]", (task / "comm").read_text())[0]
-                time_ns = int((task / "schedstat").read_text().split()[0])
-            except OSError:
-                continue
-            if name != "prove":
-                totals[f"{role}.{name}"] += time_ns // 1000
+        for thread in of_process(node["pid"]):
+            if thread.name != "prove":
+                totals[f"{role}.{thread.name}"] += thread.cpu_us
     return dict(totals)
 
 
