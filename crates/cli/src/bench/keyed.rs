@@ -36,14 +36,6 @@ impl Flags {
         self.keyed
     }
 
-    /// How many threads the calls to tellers need.
-    pub(super) fn workers(&self, plan: &Plan) -> usize {
-        const WORKER_CALLS_PER_S: f64 = 15_000.0;
-        let rate = plan.recipe().filter(|_| self.keyed).map_or(0.0, |recipe| recipe.rate);
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        cores.min((rate / self.batch(plan) as f64 / WORKER_CALLS_PER_S).ceil() as usize)
-    }
-
     fn batch(&self, plan: &Plan) -> usize {
         self.batch.map_or(if plan.is_bulk() { MAX_BATCH_TRANSFERS } else { 1 }, usize::from)
     }

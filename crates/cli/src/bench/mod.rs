@@ -125,9 +125,10 @@ pub(crate) fn run(args: Args) -> Result<()> {
     args.check_outputs()?;
     let settings = args.settings.read()?;
     let (plan, shards) = (args.plan()?, args.target.load()?.genesis.map().shards());
-    let workers =
-        plan.workers(args.part.unwrap_or(Part::WHOLE), shards).max(args.keyed.workers(&plan));
-    let workers = workers + args.reads.map_or(0, |reads| reads.workers(&plan));
+    // Calls to tellers have threads of their own.
+    let reads = args.reads.filter(|_| !args.keyed.is_on());
+    let workers = plan.workers(args.part.unwrap_or(Part::WHOLE), shards)
+        + reads.map_or(0, |reads| reads.workers(&plan));
     let runtime =
         runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
     args.target.run_on(runtime, LONG_TIMEOUT, async |connection| {

@@ -92,6 +92,9 @@ pub enum BenchError {
     /// A teller cannot be reached, or turns the token away.
     #[error("cannot use the teller at {0}")]
     Teller(String, #[source] Box<dyn std::error::Error + Send + Sync>),
+    /// The system has no room for another thread.
+    #[error("cannot start a thread")]
+    Thread(#[source] io::Error),
     /// The time to start is more than a drain ago.
     #[error("the time to start had passed {0:.1?} before all was ready; start later")]
     Late(Duration),

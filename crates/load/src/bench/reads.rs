@@ -2,6 +2,8 @@
 //! fails counts as infinitely late.
 
 use std::{
+    collections::VecDeque,
+    iter,
     str::FromStr,
     sync::Arc,
     thread,
@@ -15,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
     task::{JoinHandle, spawn_blocking},
-    time::{sleep_until, timeout_at},
+    time::timeout_at,
 };
 
 use super::{Plan, clock::Clock, driver::LAST_WORDS, plan::Payments};
@@ -29,8 +31,8 @@ const STATUS_DELAY_US: u64 = 1_000_000;
 const MAX_OPEN: u32 = 1 << 20;
 /// The most reads of one kind for each payment.
 const MAX_SHARE: f64 = 1000.0;
-/// The generator looks for reads that have fallen due no more often than this.
-const TICK: Duration = Duration::from_micros(500);
+/// The generator looks for calls that have fallen due no more often than this.
+pub(super) const TICK: Duration = Duration::from_micros(500);
 
 /// How many balance reads, status checks and statement pages come with each payment.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -42,12 +44,17 @@ pub struct Reads([f64; 3]);
 pub struct BadReads;
 
 impl Reads {
-    /// How many more of the runtime's threads they need.
+    /// How many more of the runtime's threads they need, if they go to the nodes.
     pub fn workers(self, plan: &Plan) -> usize {
         const WORKER_READS_PER_S: f64 = 15_000.0;
-        let rate = plan.recipe().map_or(0.0, |recipe| recipe.rate) * self.0.iter().sum::<f64>();
+        let rate = plan.recipe().map_or(0.0, |recipe| recipe.rate) * self.total();
         let cores = thread::available_parallelism().map_or(1, usize::from);
         cores.min((rate / WORKER_READS_PER_S).ceil() as usize)
+    }
+
+    /// How many there are of all kinds for each payment.
+    pub(super) fn total(self) -> f64 {
+        self.0.iter().sum()
     }
 }
 
@@ -78,112 +85,158 @@ pub(super) struct Schedule {
     pub(super) deadline: Instant,
 }
 
+/// A read, and when it is due.
+#[derive(Clone, Copy)]
+pub(super) struct DueRead<N> {
+    pub(super) due_us: u64,
+    pub(super) payer: AccountId,
+    pub(super) read: Read<N>,
+}
+
+/// The reads that are unanswered, and the waits of the others.
+pub(super) struct Tally {
+    map: BucketMap,
+    clock: Clock,
+    deadline: Instant,
+    open: Arc<Semaphore>,
+    waits: Mutex<Vec<ReadWaits>>,
+}
+
 /// Reads that are being sent. They stop when this is dropped.
 pub(super) struct Reading {
     pacer: JoinHandle<Result<(), FileError>>,
-    open: Arc<Semaphore>,
-    waits: Arc<Mutex<Vec<ReadWaits>>>,
+    tally: Arc<Tally>,
 }
 
 impl Schedule {
     /// Reads through the ledger's own client. `nonces` has each payer's next, by account number.
     pub(super) fn start_by_nonce(self, client: Client, mut nonces: Vec<u64>) -> Reading {
-        let name = move |payment: &Payment| {
+        let (reads, tally) = self.list(move |payment: &Payment| {
             let next = &mut nonces[payment.payer.index()];
             Nonce(std::mem::replace(next, *next + 1))
-        };
-        self.start(name, move |payer, read| {
-            let client = client.clone();
-            async move {
-                match read {
-                    Read::Balance => client.account(payer).await.is_ok(),
-                    Read::Status(nonce) => {
-                        Box::pin(client.payment(OrderId { payer, nonce })).await.is_ok()
-                    }
-                    Read::Statement => {
-                        let newest = Selection { newest_first: true, ..Selection::default() };
-                        let page =
-                            client.selected_statement(payer, newest, newest.start(), PAGE_LINES);
-                        Box::pin(page).await.is_ok()
-                    }
-                }
-            }
-        })
-    }
-
-    /// `name` is shown every payment in order. `send` tells whether a read was answered.
-    pub(super) fn start<N: Copy, F: Future<Output = bool> + Send + 'static>(
-        self,
-        mut name: impl FnMut(&Payment) -> N + Send + 'static,
-        mut send: impl FnMut(AccountId, Read<N>) -> F + Send + 'static,
-    ) -> Reading {
-        let Self { reads: Reads(shares), payments, map, clock, deadline } = self;
-        let waits = Arc::new(Mutex::new(vec![ReadWaits::default(); map.shards()]));
-        let open = Arc::new(Semaphore::new(MAX_OPEN as usize));
-        let (all_waits, room) = (waits.clone(), open.clone());
+        });
+        let shared = tally.clone();
         let pace = move || {
-            let mut sent = [0_u64; 3];
-            for (count, payment) in (1_u64..).zip(payments).take_while(|_| !room.is_closed()) {
-                let payment = payment?;
-                let due = clock.instant(payment.due_us);
+            for read in reads.take_while(|_| !tally.open.is_closed()) {
+                let read = read?;
+                let due = tally.clock.instant(read.due_us);
                 while let Some(wait) = due.checked_duration_since(Instant::now())
-                    && !room.is_closed()
+                    && !tally.open.is_closed()
                 {
                     thread::sleep(wait.clamp(TICK, LAST_WORDS));
                 }
-                let (status, shard) = (Read::Status(name(&payment)), map.shard_of(payment.payer));
-                let kinds = [(Read::Balance, 0), (status, STATUS_DELAY_US), (Read::Statement, 0)];
-                for (kind, (read, delay_us)) in kinds.into_iter().enumerate() {
-                    while sent[kind] < (count as f64 * shares[kind]).round() as u64 {
-                        sent[kind] += 1;
-                        let (due_us, waits) = (payment.due_us + delay_us, all_waits.clone());
-                        let record =
-                            move |wait_us| waits.lock()[shard.index()][kind].record(wait_us);
-                        let Ok(place) = room.clone().try_acquire_owned() else {
-                            record(None);
-                            continue;
-                        };
-                        let call = send(payment.payer, read);
-                        tokio::spawn(async move {
-                            record(time(call, clock, due_us, deadline).await);
-                            drop(place);
-                        });
-                    }
-                }
+                let client = client.clone();
+                let call = async move |end: Instant| {
+                    timeout_at(end.into(), read_by_nonce(&client, read)).await == Ok(true)
+                };
+                tally.time(read, call).map(tokio::spawn);
             }
             Ok(())
         };
-        Reading { pacer: spawn_blocking(pace), open, waits }
+        Reading { pacer: spawn_blocking(pace), tally: shared }
+    }
+
+    /// All the reads in the order that they are due. `name` is shown every payment in order.
+    pub(super) fn list<N: Copy>(
+        self,
+        mut name: impl FnMut(&Payment) -> N,
+    ) -> (impl Iterator<Item = Result<DueRead<N>, FileError>>, Arc<Tally>) {
+        let Self { reads: Reads(shares), payments, map, clock, deadline } = self;
+        let waits = Mutex::new(vec![ReadWaits::default(); map.shards()]);
+        let open = Arc::new(Semaphore::new(MAX_OPEN as usize));
+        let (mut payments, mut listed) = ((1_u64..).zip(payments).fuse(), [0_u64; 3]);
+        let (mut prompt, mut delayed) = (VecDeque::<DueRead<N>>::new(), VecDeque::new());
+        let mut last_due_us = 0;
+        let next = move || loop {
+            let is_due = |it: &mut DueRead<N>| it.due_us <= last_due_us;
+            if let Some(read) = delayed.pop_front_if(is_due).or_else(|| prompt.pop_front()) {
+                return Some(Ok(read));
+            }
+            let (count, payment) = match payments.next() {
+                Some((count, Ok(payment))) => (count, payment),
+                Some((_, Err(error))) => return Some(Err(error)),
+                None => return delayed.pop_front().map(Ok),
+            };
+            let Payment { due_us, payer, .. } = payment;
+            last_due_us = due_us;
+            for read in [Read::Balance, Read::Status(name(&payment)), Read::Statement] {
+                let (line, due_us) = match read {
+                    Read::Status(_) => (&mut delayed, due_us + STATUS_DELAY_US),
+                    Read::Balance | Read::Statement => (&mut prompt, due_us),
+                };
+                while listed[read.kind()] < (count as f64 * shares[read.kind()]).round() as u64 {
+                    listed[read.kind()] += 1;
+                    line.push_back(DueRead { due_us, payer, read });
+                }
+            }
+        };
+        (iter::from_fn(next), Arc::new(Tally { map, clock, deadline, open, waits }))
     }
 }
 
-/// Makes `call` when it is due, and gives how long after that it was answered.
-async fn time(
-    call: impl Future<Output = bool>,
-    clock: Clock,
-    due_us: u64,
-    deadline: Instant,
-) -> Option<u64> {
-    let due = clock.instant(due_us);
-    if due > Instant::now() {
-        sleep_until(due.into()).await;
+impl<N> Read<N> {
+    /// Its place in [`Reads`] and [`ReadWaits`].
+    fn kind(&self) -> usize {
+        match self {
+            Self::Balance => 0,
+            Self::Status(_) => 1,
+            Self::Statement => 2,
+        }
     }
-    let answer = timeout_at(deadline.max(due + LAST_WORDS).into(), call).await;
-    (answer == Ok(true)).then(|| clock.now_us().saturating_sub(due_us))
+}
+
+async fn read_by_nonce(client: &Client, DueRead { payer, read, .. }: DueRead<Nonce>) -> bool {
+    match read {
+        Read::Balance => client.account(payer).await.is_ok(),
+        Read::Status(nonce) => Box::pin(client.payment(OrderId { payer, nonce })).await.is_ok(),
+        Read::Statement => {
+            let newest = Selection { newest_first: true, ..Selection::default() };
+            let page = client.selected_statement(payer, newest, newest.start(), PAGE_LINES);
+            Box::pin(page).await.is_ok()
+        }
+    }
+}
+
+impl Tally {
+    /// Gives the task that makes a read and times it, if there is room for one. `call` is given the
+    /// time to give up at, and tells whether it was answered.
+    pub(super) fn time<N, C: FnOnce(Instant) -> F, F: Future<Output = bool>>(
+        self: &Arc<Self>,
+        DueRead { due_us, payer, read }: DueRead<N>,
+        call: C,
+    ) -> Option<impl Future<Output = ()> + use<N, C, F>> {
+        let (tally, shard, kind) = (self.clone(), self.map.shard_of(payer), read.kind());
+        let Ok(place) = self.open.clone().try_acquire_owned() else {
+            self.waits.lock()[shard.index()][kind].record(None);
+            return None;
+        };
+        Some(async move {
+            let is_answered =
+                call(tally.deadline.max(tally.clock.instant(due_us) + LAST_WORDS)).await;
+            let wait_us = is_answered.then(|| tally.clock.now_us().saturating_sub(due_us));
+            tally.waits.lock()[shard.index()][kind].record(wait_us);
+            drop(place);
+        })
+    }
+
+    /// Waits for the last answers, and gives the waits by the payer's shard.
+    pub(super) async fn finish(&self) -> Vec<ReadWaits> {
+        drop(self.open.acquire_many(MAX_OPEN).await);
+        std::mem::take(&mut self.waits.lock())
+    }
 }
 
 impl Reading {
-    /// Waits for the last answers, and gives the waits by the payer's shard.
+    /// As [`Tally::finish`], once all have been sent.
     pub(super) async fn finish(mut self) -> Result<Vec<ReadWaits>, FileError> {
         (&mut self.pacer).await.expect("the pacer does not panic")?;
-        drop(self.open.acquire_many(MAX_OPEN).await);
-        Ok(std::mem::take(&mut self.waits.lock()))
+        Ok(self.tally.finish().await)
     }
 }
 
 impl Drop for Reading {
     fn drop(&mut self) {
-        self.open.close();
+        self.tally.open.close();
     }
 }
 

@@ -1,19 +1,16 @@
 //! One group of payments, from its first call to its last answer.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering},
-    },
+    sync::atomic::{AtomicU64, AtomicUsize, Ordering},
     time::{Duration, Instant},
 };
 
-use hyper::{StatusCode, body::Bytes};
+use hyper::body::Bytes;
 use kedge_ledger::AccountId;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::Deserialize;
 
-use super::connections::{Lost, Tellers};
+use super::connections::{Lost, Request, Tellers};
 use crate::{
     Outcome, Payment, Row,
     bench::{
@@ -87,7 +84,7 @@ impl Caller {
     }
 
     /// Tells whether a teller answered. That it does not know a key yet is an answer too.
-    pub(super) async fn read(self: Arc<Self>, payer: AccountId, read: Read<Key>) -> bool {
+    pub(super) async fn read(&self, payer: AccountId, read: Read<Key>, end: Instant) -> bool {
         let path = match read {
             Read::Balance => format!("/v1/accounts/{payer}"),
             Read::Status(key) => format!("/v1/accounts/{payer}/keys/{}", key.as_str()),
@@ -96,13 +93,14 @@ impl Caller {
             }
         };
         let turn = self.reads.fetch_add(1, Ordering::Relaxed);
-        match self.tellers.get(turn, &path, Instant::now() + CALL_TIMEOUT).await {
-            Ok(StatusCode::NOT_FOUND) => matches!(read, Read::Status(_)),
-            answer => matches!(answer, Ok(StatusCode::OK)),
+        let end = end.min(Instant::now() + CALL_TIMEOUT);
+        match self.tellers.call(turn, Request::get(&path), end).await.map(|it| it.status) {
+            Ok(404) => matches!(read, Read::Status(_)),
+            status => status == Ok(200),
         }
     }
 
-    pub(super) async fn pay(self: Arc<Self>, payments: Vec<(Payment, Key)>) -> Vec<Row> {
+    pub(super) async fn pay(&self, payments: Vec<(Payment, Key)>) -> Vec<Row> {
         let begin = |(row, (payment, key))| (Row::unsent(payment), Open { row, key });
         let (mut rows, open): (Vec<_>, Vec<_>) =
             payments.into_iter().enumerate().map(begin).unzip();
@@ -140,7 +138,8 @@ impl Caller {
             let end = self.deadline.min(Instant::now() + CALL_TIMEOUT);
             let key = if let [only] = &open[..] { Some(only.key.as_str()) } else { None };
             let (path, body) = request(&open, rows);
-            let response = self.tellers.post(turn, (path, key), body, end).await;
+            let response = self.tellers.call(turn, Request { path, key, body: Some(&body) }, end);
+            let response = response.await.map(|it| it.body);
             let mut answers =
                 read(response.as_deref().map_err(|lost| *lost), open.len()).into_iter();
             let at_us = self.clock.now_us();
@@ -225,7 +224,7 @@ fn read(response: Result<&[u8], Lost>, count: usize) -> Vec<Answer<'_>> {
     let lost = |outcome| Problem { outcome, retry_after_ms: Some(0) };
     let text = match response.map(str::from_utf8) {
         Ok(Ok(text)) => text,
-        Err(Lost::Unsent) => return for_all(lost("refused")),
+        Err(Lost::Unsent | Lost::TurnedAway) => return for_all(lost("refused")),
         Err(Lost::Unanswered) | Ok(Err(_)) => return for_all(lost("unknown")),
     };
     let answers = match count {

@@ -1,16 +1,17 @@
-//! A fixed number of connections to each teller, all made before the run starts.
+//! One thread's connections to the tellers, which are made before the run starts.
 
 use std::{error::Error, path::PathBuf, sync::Arc, time::Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use http_body_util::BodyExt;
 use hyper::{
-    Method, Request, Response, StatusCode, Uri,
-    body::{Bytes, Incoming},
-    client::conn::{http1, http2},
+    Method, Uri,
+    body::Bytes,
+    client::conn::http1,
     header::{AUTHORIZATION, CONTENT_TYPE, HOST, HeaderValue},
 };
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use rustls::{
     ClientConfig, RootCertStore,
     pki_types::{CertificateDer, pem::PemObject},
@@ -23,10 +24,15 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 
+use super::http2;
 use crate::BenchError;
 
-/// How many connections of HTTP/2 each teller gets. Each carries 4,096 calls at once.
+/// How many connections of HTTP/2 each teller gets from all threads together.
 const HTTP_2_CONNECTIONS: usize = 32;
+/// A thread opens more while all are full, up to this many. Beyond that, calls are not sent.
+const MAX_HTTP_2_CONNECTIONS: usize = 256;
+/// How many connections a call is tried on, while the teller turns it away unread.
+const MAX_TRIES: usize = 4;
 /// How many connections are made at once before the run.
 const CONNECTING: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,32 +51,63 @@ pub struct TellerAddress {
     pub authority: Option<PathBuf>,
 }
 
-/// Why a call has no answer.
+/// A `POST` if it has a body, and otherwise a `GET`.
 #[derive(Clone, Copy)]
+pub(super) struct Request<'a> {
+    pub(super) path: &'a str,
+    pub(super) key: Option<&'a str>,
+    pub(super) body: Option<&'a str>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) struct Response {
+    pub(super) status: u16,
+    pub(super) body: Bytes,
+}
+
+/// Why a call has no answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Lost {
     Unsent,
+    /// The teller has said that it did not read the call, by GOAWAY or REFUSED_STREAM.
+    TurnedAway,
     Unanswered,
 }
 
 pub(super) struct Tellers(Vec<Teller>);
 
 struct Teller {
+    dialer: Dialer,
+    pool: Pool,
+}
+
+#[derive(Clone)]
+struct Dialer {
     url: Uri,
+    tls: Option<TlsConnector>,
+}
+
+enum Pool {
+    Http1(Http1Pool),
+    /// The connections, and the one that was last used.
+    Http2(http2::Origin, Mutex<(Vec<http2::Connection>, usize)>),
+}
+
+struct Http1Pool {
     host: HeaderValue,
     authorization: HeaderValue,
-    tls: Option<TlsConnector>,
-    is_http_2: bool,
     /// The connections that can take a call. One that has broken is `None`, and is made again when needed.
-    free: (flume::Sender<Option<Connection>>, flume::Receiver<Option<Connection>>),
+    free: (flume::Sender<Option<Http1>>, flume::Receiver<Option<Http1>>),
 }
 
-enum Connection {
-    Http1(http1::SendRequest<String>),
-    Http2(http2::SendRequest<String>),
-}
+type Http1 = http1::SendRequest<String>;
 
 /// A connection that goes back to its teller's free ones when this is dropped.
-struct Lease<'a>(&'a Teller, Option<Connection>);
+struct Lease<'a>(&'a Http1Pool, Option<Http1>);
+
+trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
 impl Drop for Lease<'_> {
     fn drop(&mut self) {
@@ -78,80 +115,36 @@ impl Drop for Lease<'_> {
     }
 }
 
+impl<'a> Request<'a> {
+    pub(super) fn get(path: &'a str) -> Self {
+        Self { path, key: None, body: None }
+    }
+}
+
 impl Tellers {
+    /// Makes the share of one of so many `threads`.
     pub(super) async fn connect(
         all: &[TellerAddress],
         http_1: Option<usize>,
+        threads: usize,
     ) -> Result<Self, BenchError> {
         let mut tellers = Vec::new();
         for address in all {
             let count = http_1.map_or(HTTP_2_CONNECTIONS, |count| count.div_ceil(all.len()));
-            let teller = Teller::connect(address, http_1.is_none(), count).await;
+            let teller = Teller::connect(address, http_1.is_none(), count.div_ceil(threads)).await;
             tellers.push(teller.map_err(|error| BenchError::Teller(address.url.clone(), error))?);
         }
         Ok(Self(tellers))
     }
 
-    /// Sends a write to the teller whose `turn` it is.
-    pub(super) async fn post(
+    /// Calls the teller whose `turn` it is, and reads the whole answer.
+    pub(super) async fn call(
         &self,
         turn: usize,
-        (path, key): (&str, Option<&str>),
-        body: String,
+        request: Request<'_>,
         end: Instant,
-    ) -> Result<Bytes, Lost> {
-        let request = |teller: &Teller| {
-            let mut request = teller.request(Method::POST, path, body)?;
-            if let Some(key) = key {
-                request.headers_mut().insert("idempotency-key", key.parse()?);
-            }
-            Ok(request)
-        };
-        self.call(turn, request, end).await.map(|(_, body)| body)
-    }
-
-    /// Reads the whole answer from `path` at the teller whose `turn` it is, and gives its status.
-    pub(super) async fn get(
-        &self,
-        turn: usize,
-        path: &str,
-        end: Instant,
-    ) -> Result<StatusCode, Lost> {
-        let request = |teller: &Teller| teller.request(Method::GET, path, String::new());
-        self.call(turn, request, end).await.map(|(status, _)| status)
-    }
-
-    async fn call(
-        &self,
-        turn: usize,
-        request: impl FnOnce(&Teller) -> Fallible<Request<String>>,
-        end: Instant,
-    ) -> Result<(StatusCode, Bytes), Lost> {
-        let teller = &self.0[turn % self.0.len()];
-        let mut lost = Lost::Unsent;
-        let call = async {
-            let request = request(teller)?;
-            let mut lease = Lease(teller, teller.free.1.recv_async().await?);
-            let mut connection = teller.mend(lease.1.take()).await?;
-            // Others can use a connection of HTTP/2 meanwhile.
-            let lease = match &connection {
-                Connection::Http1(_) => Some(lease),
-                Connection::Http2(shared) => {
-                    lease.1 = Some(Connection::Http2(shared.clone()));
-                    drop(lease);
-                    None
-                }
-            };
-            lost = Lost::Unanswered;
-            let response = connection.send(request).await?;
-            let answer = (response.status(), response.collect().await?.to_bytes());
-            if let Some(mut lease) = lease {
-                lease.1 = Some(connection);
-            }
-            Fallible::Ok(answer)
-        };
-        let answer = timeout_at(end.into(), call).await;
-        answer.ok().and_then(Result::ok).ok_or(lost)
+    ) -> Result<Response, Lost> {
+        self.0[turn % self.0.len()].call(request, end).await
     }
 }
 
@@ -159,92 +152,146 @@ impl Teller {
     async fn connect(address: &TellerAddress, is_http_2: bool, count: usize) -> Fallible<Self> {
         let url: Uri = address.url.parse()?;
         let is_secure = url.scheme_str() == Some("https");
-        let teller = Self {
-            host: url.authority().ok_or("the URL names no host")?.as_str().parse()?,
-            authorization: format!("Bearer {}", address.token).parse()?,
-            tls: is_secure.then(|| connector(address, is_http_2)).transpose()?,
-            url,
-            is_http_2,
-            free: flume::unbounded(),
+        let host = url.authority().ok_or("the URL names no host")?.to_string();
+        let authorization: HeaderValue = format!("Bearer {}", address.token).parse()?;
+        let tls = is_secure.then(|| connector(address, is_http_2)).transpose()?;
+        let dialer = Dialer { url, tls };
+        // Only this tells why a teller cannot be reached.
+        drop(dialer.clone().dial().await?);
+        let pool = if is_http_2 {
+            let origin = http2::Origin::new(is_secure, &host, authorization.to_str()?);
+            Pool::Http2(origin, Mutex::new(((0..count).map(|_| dialer.open()).collect(), 0)))
+        } else {
+            let pool = Http1Pool { host: host.parse()?, authorization, free: flume::unbounded() };
+            (0..count).for_each(|_| drop(Lease(&pool, None)));
+            Pool::Http1(pool)
         };
-        // Each shows the token, or the teller would close it after a while.
-        let greet = async |_| {
-            let mut connection = teller.mend(None).await?;
-            let request = teller.request(Method::GET, "/v1/accounts/1", String::new())?;
-            let response = connection.send(request).await?;
-            let is_barred = matches!(response.status().as_u16(), 401 | 403);
-            let body = response.collect().await?.to_bytes();
-            if is_barred {
-                return Err(String::from_utf8_lossy(&body).into());
-            }
-            drop(Lease(&teller, Some(connection)));
-            Fallible::Ok(())
-        };
-        stream::iter(0..count).map(Ok).try_for_each_concurrent(CONNECTING, greet).await?;
+        let teller = Self { dialer, pool };
+        stream::iter(0..count)
+            .map(Ok)
+            .try_for_each_concurrent(CONNECTING, |_| teller.greet())
+            .await?;
         Ok(teller)
     }
 
-    fn request(&self, method: Method, path: &str, body: String) -> Fallible<Request<String>> {
-        let request = Request::builder().method(method).header(AUTHORIZATION, &self.authorization);
-        let request = request.header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
-        let request = if self.is_http_2 {
-            request.uri(
-                hyper::http::uri::Builder::from(self.url.clone()).path_and_query(path).build()?,
-            )
-        } else {
-            request.uri(path).header(HOST, &self.host)
-        };
-        Ok(request.body(body)?)
-    }
-
-    /// The same connection if it still works, and otherwise a new one.
-    async fn mend(&self, mut connection: Option<Connection>) -> Fallible<Connection> {
-        let works = match &mut connection {
-            Some(Connection::Http1(sender)) => sender.ready().await.is_ok(),
-            Some(Connection::Http2(sender)) => sender.ready().await.is_ok(),
-            None => false,
-        };
-        match connection.filter(|_| works) {
-            Some(connection) => Ok(connection),
-            None => Box::pin(timeout(CONNECT_TIMEOUT, self.dial())).await?,
+    /// Shows the token on the next connection, or the teller would close that after a while.
+    async fn greet(&self) -> Fallible<()> {
+        let end = Instant::now() + 3 * CONNECT_TIMEOUT;
+        match self.call(Request::get("/v1/accounts/1"), end).await {
+            Ok(Response { status: 401 | 403, body }) => Err(String::from_utf8_lossy(&body).into()),
+            Ok(_) | Err(Lost::TurnedAway) => Ok(()),
+            Err(Lost::Unsent | Lost::Unanswered) => Err("it gives no answer in HTTP".into()),
         }
     }
 
-    async fn dial(&self) -> Fallible<Connection> {
-        let host = self.url.host().unwrap_or_default().trim_matches(['[', ']']);
-        let port = self.url.port_u16().unwrap_or(if self.tls.is_some() { 443 } else { 80 });
-        let socket = TcpStream::connect((host, port)).await?;
-        socket.set_nodelay(true)?;
-        match &self.tls {
-            Some(tls) => {
-                self.shake_hands(tls.connect(host.to_owned().try_into()?, socket).await?).await
+    async fn call(&self, request: Request<'_>, end: Instant) -> Result<Response, Lost> {
+        let (origin, connections) = match &self.pool {
+            Pool::Http1(pool) => return Box::pin(pool.call(&self.dialer, request, end)).await,
+            Pool::Http2(origin, connections) => (origin, connections),
+        };
+        for _ in 0..MAX_TRIES {
+            let pending =
+                self.send(origin, &mut connections.lock(), request).ok_or(Lost::Unsent)?;
+            match timeout_at(end.into(), pending.answer()).await {
+                Ok(Err(Lost::TurnedAway)) => {}
+                answer => return answer.unwrap_or(Err(Lost::Unanswered)),
             }
-            None => self.shake_hands(socket).await,
         }
+        Err(Lost::TurnedAway)
     }
 
-    async fn shake_hands(
+    /// Begins a call on the next connection of HTTP/2 that has room.
+    fn send(
         &self,
-        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
-    ) -> Fallible<Connection> {
-        if self.is_http_2 {
-            let (sender, work) =
-                http2::handshake(TokioExecutor::new(), TokioIo::new(stream)).await?;
-            tokio::spawn(work);
-            return Ok(Connection::Http2(sender));
+        origin: &http2::Origin,
+        (connections, last): &mut (Vec<http2::Connection>, usize),
+        request: Request,
+    ) -> Option<http2::Pending> {
+        for _ in 0..connections.len() {
+            *last = (*last + 1) % connections.len();
+            let connection = &mut connections[*last];
+            if connection.is_closing() {
+                *connection = self.dialer.open();
+            }
+            if let Some(pending) = connection.send(origin, request) {
+                return Some(pending);
+            }
         }
-        let (sender, work) = http1::handshake(TokioIo::new(stream)).await?;
-        tokio::spawn(work);
-        Ok(Connection::Http1(sender))
+        if connections.len() >= MAX_HTTP_2_CONNECTIONS {
+            return None;
+        }
+        connections.push(self.dialer.open());
+        connections.last()?.send(origin, request)
     }
 }
 
-impl Connection {
-    async fn send(&mut self, request: Request<String>) -> hyper::Result<Response<Incoming>> {
-        match self {
-            Self::Http1(sender) => sender.send_request(request).await,
-            Self::Http2(sender) => sender.send_request(request).await,
+impl Http1Pool {
+    async fn call(
+        &self,
+        dialer: &Dialer,
+        request: Request<'_>,
+        end: Instant,
+    ) -> Result<Response, Lost> {
+        let mut lost = Lost::Unsent;
+        let call = async {
+            let request = self.encode(request)?;
+            let mut lease = Lease(self, self.free.1.recv_async().await?);
+            let mut connection = dialer.mend(lease.1.take()).await?;
+            lost = Lost::Unanswered;
+            let response = connection.send_request(request).await?;
+            let status = response.status().as_u16();
+            let body = response.collect().await?.to_bytes();
+            lease.1 = Some(connection);
+            Fallible::Ok(Response { status, body })
+        };
+        let answer = timeout_at(end.into(), call).await;
+        answer.ok().and_then(Result::ok).ok_or(lost)
+    }
+
+    fn encode(&self, Request { path, key, body }: Request) -> Fallible<hyper::Request<String>> {
+        let mut request = hyper::Request::builder()
+            .method(if body.is_some() { Method::POST } else { Method::GET })
+            .uri(path)
+            .header(HOST, &self.host)
+            .header(AUTHORIZATION, &self.authorization)
+            .header(CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if let Some(key) = key {
+            request = request.header("idempotency-key", key);
         }
+        Ok(request.body(body.unwrap_or_default().to_owned())?)
+    }
+}
+
+impl Dialer {
+    fn open(&self) -> http2::Connection {
+        http2::Connection::open(self.clone().dial())
+    }
+
+    /// The same connection if it still works, and otherwise a new one.
+    async fn mend(&self, connection: Option<Http1>) -> Fallible<Http1> {
+        if let Some(mut connection) = connection
+            && connection.ready().await.is_ok()
+        {
+            return Ok(connection);
+        }
+        let socket = Box::pin(self.clone().dial()).await?;
+        let (sender, work) = http1::handshake(TokioIo::new(socket)).await?;
+        tokio::spawn(work);
+        Ok(sender)
+    }
+
+    async fn dial(self) -> Fallible<Box<dyn Socket>> {
+        let host = self.url.host().unwrap_or_default().trim_matches(['[', ']']);
+        let port = self.url.port_u16().unwrap_or(if self.tls.is_some() { 443 } else { 80 });
+        let dial = async {
+            let socket = TcpStream::connect((host, port)).await?;
+            socket.set_nodelay(true)?;
+            Fallible::<Box<dyn Socket>>::Ok(match &self.tls {
+                Some(tls) => Box::new(tls.connect(host.to_owned().try_into()?, socket).await?),
+                None => Box::new(socket),
+            })
+        };
+        timeout(CONNECT_TIMEOUT, dial).await?
     }
 }
 

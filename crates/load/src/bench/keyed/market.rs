@@ -3,10 +3,7 @@
 //! An order is four rows. The first is the hold, as a payment to its own payer, which takes a nonce
 //! and in the end changes no balance. The others are the capture's legs, and are due when that is.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::{Client, Trial};
@@ -53,7 +50,7 @@ impl Market {
         else {
             return Err(BenchError::SecondCurrency("the ledger has only one".into()));
         };
-        let tellers = Tellers::connect(&keyed.tellers, keyed.connections).await?;
+        let tellers = Tellers::connect(&keyed.tellers, keyed.connections, 1).await?;
         let start = Instant::now();
         let caller =
             Caller::new(tellers, "settled".into(), Clock { start }, start + OPENING.1, None);
@@ -75,11 +72,7 @@ impl Market {
     }
 
     /// Makes the order that has these `legs`, each with a key that it may use.
-    pub(super) async fn order(
-        self: Arc<Self>,
-        caller: Arc<Caller>,
-        legs: Vec<(Payment, Key)>,
-    ) -> Vec<Row> {
+    pub(super) async fn order(&self, caller: &Caller, legs: Vec<(Payment, Key)>) -> Vec<Row> {
         let (hold_key, capture_key) = (legs[0].1, legs[1].1);
         let is_second = legs[0].0.due_us % 2 == 1;
         let in_currency =

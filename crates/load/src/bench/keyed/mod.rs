@@ -5,7 +5,10 @@
 
 mod call;
 mod connections;
+mod crew;
+mod http2;
 mod market;
+mod pacer;
 
 use std::{
     io::Write,
@@ -14,33 +17,34 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures_util::future::try_join_all;
 use kedge_client::{Client, Trial};
-use tokio::{runtime, task::JoinHandle};
+use kedge_ledger::BucketMap;
 
 use self::{
     call::{Caller, Keys},
     connections::Tellers,
+    crew::{Crew, Ended, Worker},
+    pacer::{DueReads, Pacer},
 };
 pub use self::{connections::TellerAddress, market::Market};
 use super::{
-    BenchError, MAX_UNWRITTEN, MIN_DRAIN, Options, Plan, SHORT_LEAD,
-    clock::Clock,
-    describe,
+    BenchError, MAX_UNWRITTEN, MIN_DRAIN, Options, Plan, Reads, SHORT_LEAD, describe,
     driver::LAST_WORDS,
-    plan::{Drawn, Payments},
+    plan::Drawn,
     reads::Schedule,
     set_clock,
     watch::{self, Watch},
     write_rows,
 };
-use crate::{Counts, FileError, Measurements, ORDER_LEGS, Outcome, Part, Row, Waits, quiet_cut};
+use crate::{Counts, Measurements, ORDER_LEGS, Outcome, Part, Row, quiet_cut};
 
-/// How long a batch waits to be filled.
-const BATCH_WAIT_US: u64 = 5_000;
-/// The generator looks for payments that have fallen due no more often than this.
-const TICK: Duration = Duration::from_micros(500);
-/// The most calls that are unanswered, and the most payments in them. Beyond that the generator waits.
-const MAX_OPEN: (usize, usize) = (1 << 18, 1 << 24);
+/// What one thread is given. That takes about half of a core, which leaves it time for bursts.
+const WORKER_CALLS_PER_S: f64 = 50_000.0;
+/// What a call of HTTP/1.1 counts as in that, and each payment in a call.
+const HTTP_1_WEIGHT: f64 = 2.0;
+const PAYMENT_WEIGHT: f64 = 0.1;
+const MAX_WORKERS: usize = 16;
 
 /// How to reach the tellers, and what to ask of them.
 #[derive(Clone, Debug)]
@@ -65,7 +69,7 @@ pub struct KeyedBench {
     options: Options,
     keyed: Keyed,
     drawn: Drawn,
-    tellers: Tellers,
+    workers: Vec<(Worker, Tellers)>,
     nodes: usize,
 }
 
@@ -87,8 +91,9 @@ impl KeyedBench {
         }
         let drawn = plan.draw(client, trial, options.part).await?;
         let nodes = client.with_timeout(watch::PATIENCE).status().await.len();
-        let tellers = Tellers::connect(&keyed.tellers, keyed.connections).await?;
-        Ok(Self { client: client.clone(), trial, plan, options, keyed, drawn, tellers, nodes })
+        let threads = threads(&plan, &options, &keyed);
+        let workers = try_join_all((0..threads).map(|_| Worker::start(&keyed, threads))).await?;
+        Ok(Self { client: client.clone(), trial, plan, options, keyed, drawn, workers, nodes })
     }
 
     /// How many payments it will offer.
@@ -104,7 +109,7 @@ impl KeyedBench {
         outcomes: impl Write + Send + 'static,
         mut progress: impl FnMut(&Counts),
     ) -> Result<Measurements, BenchError> {
-        let Self { client, trial, plan, options, keyed, drawn, tellers, nodes } = self;
+        let Self { client, trial, plan, options, keyed, drawn, workers, nodes } = self;
         let Drawn { payments, for_reads, length_us, map, .. } = drawn;
         let watch = if options.part.is_first() { Some(Watch::new(&client).await) } else { None };
         let (clock, start_at) = set_clock(&options, SHORT_LEAD)?;
@@ -117,53 +122,45 @@ impl KeyedBench {
         let mut measurements = Measurements::new(run, options.part);
 
         let batch = if market.is_some() { ORDER_LEGS } else { keyed.batch.max(1) };
-        let caller =
-            Arc::new(Caller::new(tellers, keyed.wait_for, clock, deadline, options.give_up));
-        let (started, calls) = flume::bounded(MAX_OPEN.0.min(MAX_OPEN.1 / batch));
-        let (runtime, shared) = (runtime::Handle::current(), caller.clone());
-        let seed = rand::random();
-        let mut keys = Keys::new(seed);
-        let start_call = move |payments: Vec<_>| {
-            let payments = payments.into_iter().map(|payment| (payment, keys.draw())).collect();
-            let call = match &market {
-                Some(market) => runtime.spawn(market.clone().order(shared.clone(), payments)),
-                None => runtime.spawn(shared.clone().pay(payments)),
-            };
-            started.send(call).is_ok()
+        let (workers, tellers): (Vec<_>, Vec<_>) = workers.into_iter().unzip();
+        let caller = |tellers| {
+            Arc::new(Caller::new(tellers, keyed.wait_for.clone(), clock, deadline, options.give_up))
         };
-        let reading = options.reads.map(|reads| {
-            let (mut keys, caller) = (Keys::new(seed), caller.clone());
+        let callers = Vec::from_iter(tellers.into_iter().map(caller));
+        let seed = rand::random();
+        let reads = options.reads.map(|reads| {
             let schedule =
                 Schedule { reads, payments: for_reads, map: map.clone(), clock, deadline };
-            schedule.start(move |_| keys.draw(), move |payer, it| caller.clone().read(payer, it))
+            let mut keys = Keys::new(seed);
+            let (reads, tally) = schedule.list(move |_| keys.draw());
+            (Box::new(reads) as DueReads, tally)
         });
-        let pacer = thread::spawn(move || pace(payments, batch, clock, start_call));
+        let tally = reads.as_ref().map(|(_, tally)| tally.clone());
+        let ended = Arc::new(Ended::default());
+        let crew = Crew::new(workers.iter().zip(callers.clone()), market, ended.clone());
+        let pacer = Pacer { payments, keys: Keys::new(seed), batch, reads, clock, crew };
+        let pacer = thread::Builder::new().name("pacer".into()).spawn(move || pacer.run());
+        let pacer = pacer.map_err(BenchError::Thread)?;
 
         let (rows, unwritten) = flume::bounded(MAX_UNWRITTEN);
         let writer = thread::spawn(move || write_rows(&unwritten, outcomes));
-        while let Some(group) = next_rows(&calls).await {
-            for row in &group {
-                let (shard, effect) = (map.shard_of(row.payment.payer), measurements.effect);
-                row.acked_us.inspect(|&at_us| measurements.note_ack(shard, at_us));
-                measurements.record(row, shard, map.shard_of(row.payment.payee) != shard);
-                // Unlike an order, a request that is declined takes no nonce.
-                if row.outcome == Outcome::Declined {
-                    measurements.effect = effect;
-                }
-            }
+        while let Some(group) = ended.next_rows().await {
+            group.iter().for_each(|row| record(&mut measurements, &map, row));
             progress(&measurements.counts);
             if rows.send_async(group).await.is_err() {
                 break;
             }
         }
-        drop((rows, calls));
+        drop(rows);
+        ended.abandon();
         writer.join().expect("the writer does not panic").map_err(BenchError::Outcomes)?;
         measurements.lag = pacer.join().expect("the pacer does not panic")?;
-        measurements.counts.refusals = caller.refusals.load(Ordering::Relaxed);
+        measurements.counts.refusals =
+            callers.iter().map(|caller| caller.refusals.load(Ordering::Relaxed)).sum();
         let patience = deadline.saturating_duration_since(Instant::now()).max(LAST_WORDS);
         measurements.settled = quiet_cut(&client, patience).await.is_ok_and(|cut| cut.is_some());
-        if let Some(reading) = reading {
-            measurements.reads = reading.finish().await?;
+        if let Some(tally) = tally {
+            measurements.reads = tally.finish().await;
         }
         if let Some(watch) = watch {
             measurements.observed = watch.await.expect("the watch does not panic").finish().await;
@@ -172,43 +169,24 @@ impl KeyedBench {
     }
 }
 
-/// Starts a call for each group of payments once the last of them is due, and gives how late it was.
-fn pace(
-    payments: Payments,
-    batch: usize,
-    clock: Clock,
-    mut start_call: impl FnMut(Vec<crate::Payment>) -> bool,
-) -> Result<Waits, FileError> {
-    let (mut payments, mut lag) = (payments.peekable(), Waits::default());
-    while let Some(first) = payments.next().transpose()? {
-        let mut group = Vec::with_capacity(batch);
-        group.push(first);
-        let is_near = |due_us| due_us < first.due_us + BATCH_WAIT_US;
-        while let Some(next) = payments
-            .next_if(|it| group.len() < batch && it.as_ref().is_ok_and(|it| is_near(it.due_us)))
-        {
-            group.push(next?);
-        }
-        let due_us = group[group.len() - 1].due_us;
-        if let Some(wait) = clock.instant(due_us).checked_duration_since(Instant::now()) {
-            thread::sleep(wait.max(TICK));
-        }
-        lag.record(Some(clock.now_us().saturating_sub(due_us)));
-        if !start_call(group) {
-            break;
-        }
-    }
-    Ok(lag)
+/// How many threads make one part's calls. A trace is taken to need as many as any run can.
+fn threads(plan: &Plan, options: &Options, keyed: &Keyed) -> usize {
+    let most = thread::available_parallelism().map_or(1, usize::from).min(MAX_WORKERS);
+    let Some(recipe) = plan.recipe() else { return most };
+    let per_call = if keyed.connections.is_some() { HTTP_1_WEIGHT } else { 1.0 };
+    let calls = 1.0 / keyed.batch.max(1) as f64 + options.reads.map_or(0.0, Reads::total);
+    let load =
+        recipe.rate * (calls * per_call + PAYMENT_WEIGHT) / options.part.siblings().count() as f64;
+    let most = keyed.connections.map_or(most, |count| most.min(count / keyed.tellers.len().max(1)));
+    ((load / WORKER_CALLS_PER_S).ceil() as usize).min(most).max(1)
 }
 
-/// The rows of the oldest calls, once those have ended.
-async fn next_rows(calls: &flume::Receiver<JoinHandle<Vec<Row>>>) -> Option<Vec<Row>> {
-    const GROUP_ROWS: usize = 1000;
-    let mut rows = Vec::new();
-    while rows.len() < GROUP_ROWS
-        && let Ok(call) = calls.recv_async().await
-    {
-        rows.append(&mut call.await.expect("a call does not panic"));
+fn record(measurements: &mut Measurements, map: &BucketMap, row: &Row) {
+    let (shard, effect) = (map.shard_of(row.payment.payer), measurements.effect);
+    row.acked_us.inspect(|&at_us| measurements.note_ack(shard, at_us));
+    measurements.record(row, shard, map.shard_of(row.payment.payee) != shard);
+    // Unlike an order, a request that is declined takes no nonce.
+    if row.outcome == Outcome::Declined {
+        measurements.effect = effect;
     }
-    (!rows.is_empty()).then_some(rows)
 }

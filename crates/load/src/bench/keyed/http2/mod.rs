@@ -1,0 +1,137 @@
+//! A client's connection of HTTP/2, at a fraction of what a general library spends on a call.
+//!
+//! The generator shares its cores with what it measures. See journal/decisions/530-a-cheaper-keyed-generator.md.
+
+mod fields;
+mod session;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    future::poll_fn,
+    io,
+    pin::{Pin, pin},
+    sync::Arc,
+    task::{Context, Poll, Waker, ready},
+};
+
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    sync::oneshot,
+};
+
+pub(super) use self::fields::Origin;
+use self::session::{Session, StreamId};
+use super::connections::{Lost, Request, Response};
+
+const READ_BYTES: usize = 16 << 10;
+
+/// Dropping it closes the connection, once its calls have ended.
+pub(super) struct Connection(Arc<Mutex<Shared>>);
+
+struct Shared {
+    session: Session,
+    /// Of the task that owns the socket, while that has nothing to write.
+    writer: Option<Waker>,
+}
+
+/// A call that has no answer yet. Dropping it cancels the call.
+pub(super) struct Pending {
+    shared: Arc<Mutex<Shared>>,
+    stream: Option<StreamId>,
+    answer: oneshot::Receiver<Result<Response, Lost>>,
+}
+
+impl Connection {
+    /// It takes calls at once, and sends them when `dial` has given it a socket.
+    pub(super) fn open<S: AsyncRead + AsyncWrite + Send, E: Send>(
+        dial: impl Future<Output = Result<S, E>> + Send + 'static,
+    ) -> Self {
+        let shared = Arc::new(Mutex::new(Shared { session: Session::new(), writer: None }));
+        let connection = Self(shared.clone());
+        tokio::spawn(async move {
+            let Ok(socket) = dial.await else { return shared.lock().session.end(Lost::Unsent) };
+            let (mut socket, mut buffer) = (pin!(socket), vec![0; READ_BYTES]);
+            // However it ends, its callers can only try again.
+            _ = poll_fn(|context| shared.lock().exchange(context, socket.as_mut(), &mut buffer))
+                .await;
+            shared.lock().session.end(Lost::Unanswered);
+        });
+        connection
+    }
+
+    /// Whether it will never take another call.
+    pub(super) fn is_closing(&self) -> bool {
+        self.0.lock().session.is_closing()
+    }
+
+    /// Begins a call, if there is room for one.
+    pub(super) fn send(&self, origin: &Origin, request: Request) -> Option<Pending> {
+        let mut shared = self.0.lock();
+        let (stream, answer) = shared.session.send(origin, request)?;
+        shared.wake_writer();
+        Some(Pending { shared: self.0.clone(), stream: Some(stream), answer })
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        let mut shared = self.0.lock();
+        shared.session.close();
+        shared.wake_writer();
+    }
+}
+
+impl Pending {
+    pub(super) async fn answer(mut self) -> Result<Response, Lost> {
+        let answer = (&mut self.answer).await;
+        self.stream = None;
+        answer.unwrap_or(Err(Lost::Unanswered))
+    }
+}
+
+impl Drop for Pending {
+    fn drop(&mut self) {
+        if let Some(stream) = self.stream {
+            let mut shared = self.shared.lock();
+            shared.session.cancel(stream);
+            shared.wake_writer();
+        }
+    }
+}
+
+impl Shared {
+    fn wake_writer(&mut self) {
+        self.writer.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// Reads and writes all that it can. It is ready when the connection is over.
+    fn exchange(
+        &mut self,
+        context: &mut Context,
+        mut socket: Pin<&mut (impl AsyncRead + AsyncWrite)>,
+        buffer: &mut [u8],
+    ) -> Poll<io::Result<()>> {
+        let mut read = ReadBuf::new(buffer);
+        while socket.as_mut().poll_read(context, &mut read)?.is_ready() {
+            if read.filled().is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+            self.session.receive(read.filled()).ok_or(io::ErrorKind::InvalidData)?;
+            read.clear();
+        }
+        if self.session.is_over() {
+            return Poll::Ready(Ok(()));
+        }
+        self.writer = Some(context.waker().clone());
+        while !self.session.output.is_empty() {
+            match ready!(socket.as_mut().poll_write(context, &self.session.output))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => drop(self.session.output.drain(..written)),
+            }
+        }
+        ready!(socket.poll_flush(context))?;
+        Poll::Pending
+    }
+}
