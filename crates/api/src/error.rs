@@ -257,6 +257,7 @@ fn understand(failure: proto::Failure) -> Result<Error, Malformed> {
         Reason::Forbidden => Error::Forbidden(match subject {
             0 => Scope::Read,
             1 => Scope::Pay,
+            3 => Scope::Heal,
             _ => Scope::Operate,
         }),
         Reason::NotLeader => Refusal::NotLeader(number(subject)?).into(),

@@ -4,6 +4,7 @@
 //! a node takes an instruction only on that of a [`TokenKey`](crate::TokenKey).
 
 use std::{
+    cmp::Ordering,
     fmt, io,
     str::FromStr,
     time::{Duration, SystemTime},
@@ -16,7 +17,7 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 const PREFIX: &str = "kedge_";
 
-/// What a token allows. Each scope includes those before it.
+/// What a token allows. A scope is greater than those that it includes.
 #[derive(
     Clone,
     Copy,
@@ -24,8 +25,6 @@ const PREFIX: &str = "kedge_";
     Display,
     PartialEq,
     Eq,
-    PartialOrd,
-    Ord,
     Hash,
     BorshSerialize,
     BorshDeserialize,
@@ -41,6 +40,20 @@ pub enum Scope {
     /// Opening accounts, and with a [`TokenKey`](crate::TokenKey), giving nodes instructions.
     #[display("operate")]
     Operate,
+    /// Reading, and giving spares the seats of machines that are gone. Only `operate` includes it.
+    #[display("heal")]
+    Heal,
+}
+
+impl PartialOrd for Scope {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        match (self, other) {
+            _ if self == other => Some(Ordering::Equal),
+            (Self::Read, _) | (_, Self::Operate) => Some(Ordering::Less),
+            (_, Self::Read) | (Self::Operate, _) => Some(Ordering::Greater),
+            _ => None,
+        }
+    }
 }
 
 /// What the operator signs.

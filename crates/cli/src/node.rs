@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use kedge_node::{Assignment, Config, Trial};
+use kedge_node::{Assignment, Config, IdleSpare, Trial};
 
 use crate::{dev::tether, logging::Logging, output};
 
@@ -22,10 +22,12 @@ pub(crate) struct Machine {
 }
 
 impl Machine {
+    fn file(&self) -> PathBuf {
+        if self.config.is_dir() { self.config.join("node.toml") } else { self.config.clone() }
+    }
+
     pub(crate) fn load(&self) -> Result<Config> {
-        let file =
-            if self.config.is_dir() { self.config.join("node.toml") } else { self.config.clone() };
-        let mut config = Config::load(&file, &self.set)?;
+        let mut config = Config::load(&self.file(), &self.set)?;
         if let Some(data) = &self.data {
             kedge_node::check_data_override(&config, data)?;
             config.data.clone_from(data);
@@ -55,11 +57,23 @@ pub(crate) fn run(args: Args) -> Result<()> {
 }
 
 fn start(args: &Args) -> Result<()> {
+    let claim = || args.pid_file.as_deref().map(tether::claim).transpose();
+    if let Some(spare) = IdleSpare::load(&args.machine.file(), &args.machine.set)? {
+        if args.check {
+            return output::print_line(format!("ok: this build can start {}.", spare.id));
+        }
+        claim()?;
+        return if spare.await_seat()? {
+            Ok(kedge_node::run(args.machine.load()?)?)
+        } else {
+            Ok(())
+        };
+    }
     let config = args.machine.load()?;
     if args.check {
         return check(config);
     }
-    args.pid_file.as_deref().map(tether::claim).transpose()?;
+    claim()?;
     Ok(kedge_node::run(config)?)
 }
 

@@ -92,7 +92,7 @@ impl Target {
                 client = client.with_lone_member_bytes((mib as usize) << 20);
             }
             client.discover().await;
-            client.catch_up(cluster.edition).await;
+            client.catch_up(cluster.complete_through()).await;
             let lost_with_keys = LostWithKeys::of(&cluster.genesis, &self.cluster);
             work(Connection { cluster, client, timeout, lost_with_keys }).await
         });

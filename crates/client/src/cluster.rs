@@ -164,6 +164,12 @@ impl Cluster {
         })
     }
 
+    /// The edition up to which a client needs no roster beside this. Only the roster says whether a
+    /// seat's new machine is a spare, whose certificate has another name.
+    pub fn complete_through(&self) -> Edition {
+        if self.retired.is_empty() { self.edition } else { Edition(0) }
+    }
+
     /// The seeded accounts, if the ledger was made with trial accounts and so holds no real money.
     /// Load generators get their keys here. A cluster file cannot overrule the genesis in this.
     pub fn for_trials(&self) -> Option<Trial> {

@@ -79,5 +79,5 @@ pub use resolver::Resolver;
 pub use statement_csv::{csv_header, csv_rows};
 pub use survey::Survey;
 pub use times::{format_time, parse_time};
-pub use trust::{REVOKED, certified_generation};
+pub use trust::{REVOKED, certified_generation, certified_seat, certified_spare};
 pub use wallet::{PayError, Payment, Wallet};

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use kedge_ledger::{Generation, MAJORITY};
+use kedge_ledger::{Generation, MAJORITY, NodeId, Roster, SpareId};
 use parking_lot::Mutex;
 use rustls::{
     CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
@@ -33,6 +33,21 @@ pub fn certified_generation(certificate: &CertificateDer<'_>) -> Generation {
     Generation(bytes.map_or(0, u64::from_be_bytes))
 }
 
+/// The spare that a certificate is issued to, if it is a spare's.
+pub fn certified_spare(certificate: &CertificateDer<'_>) -> Option<SpareId> {
+    let certificate = webpki::EndEntityCert::try_from(certificate).ok()?;
+    certificate.valid_dns_names().find_map(|name| name.parse().ok())
+}
+
+/// The seat and the generation that a spare's certificate is good for, once `roster` has seated it.
+/// Whether it is genuine is for the handshake to check.
+pub fn certified_seat(
+    certificate: &CertificateDer<'_>,
+    roster: &Roster,
+) -> Option<(NodeId, Generation)> {
+    roster.seat_of_spare(certified_spare(certificate)?)
+}
+
 /// What the checks of all nodes' certificates share.
 #[derive(Debug)]
 pub(crate) struct Trust {
@@ -40,6 +55,8 @@ pub(crate) struct Trust {
     authority: Result<Arc<WebPkiServerVerifier>, Error>,
     /// What tells the time, if the machine's clock does not.
     pub(crate) clock: OnceLock<Arc<dyn TimeProvider>>,
+    /// What says which seats the spares have taken.
+    pub(crate) roster: Mutex<Option<Arc<Roster>>>,
     /// By the name of each node that has shown a certificate, why its last one was refused, if it was.
     refusals: Mutex<BTreeMap<String, Option<Error>>>,
 }
@@ -55,7 +72,8 @@ impl Trust {
         let authority = WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build();
         let unusable = |_| Error::General("the authority's certificate is unusable".into());
         let authority = authority.map_err(unusable);
-        Arc::new(Self { authority, clock: OnceLock::new(), refusals: Mutex::default() })
+        let (clock, roster, refusals) = Default::default();
+        Arc::new(Self { authority, clock, roster, refusals })
     }
 
     /// Why certificates are refused, if those of most nodes are, and of three at least.
@@ -64,6 +82,21 @@ impl Trust {
         let refused = refusals.values().flatten().count();
         let is_general = refused >= MAJORITY && refused > refusals.len() / 2;
         refusals.values().flatten().next().filter(|_| is_general).cloned()
+    }
+
+    /// The name and the generation that `certificate` must be judged by, for the node called `name`.
+    fn claim<'a>(
+        &self,
+        certificate: &CertificateDer<'_>,
+        name: &ServerName<'a>,
+    ) -> (ServerName<'a>, Generation) {
+        let as_spare = || {
+            let roster = self.roster.lock().clone()?;
+            let (seat, generation) = certified_seat(certificate, &roster)?;
+            let own = ServerName::try_from(certified_spare(certificate)?.to_string()).ok()?;
+            (seat.to_string() == name.to_str()).then_some((own, generation))
+        };
+        as_spare().unwrap_or_else(|| (name.clone(), certified_generation(certificate)))
     }
 
     fn authority(&self) -> Result<&WebPkiServerVerifier, Error> {
@@ -89,10 +122,10 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let now = self.trust.clock.get().and_then(|clock| clock.current_time()).unwrap_or(now);
-        let generation = certified_generation(certificate);
+        let (own, generation) = self.trust.claim(certificate, name);
         let is_retired = generation < *self.least.borrow();
         let verify =
-            |it: &WebPkiServerVerifier| it.verify_server_cert(certificate, chain, name, ocsp, now);
+            |it: &WebPkiServerVerifier| it.verify_server_cert(certificate, chain, &own, ocsp, now);
         let verdict = match self.trust.authority().and_then(verify) {
             Ok(_) if is_retired => Err(Error::General(REVOKED.into())),
             Err(error) if is_ruled_out(&error) => Err(Error::General(REVOKED.into())),

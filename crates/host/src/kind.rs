@@ -65,7 +65,7 @@ impl Kind {
     /// Whether a record of the main shard has all its signatures. Its headers take a cut to check.
     pub(crate) fn is_signed(&self, round: &ArchivedRound) -> bool {
         round.main.check(&self.genesis).is_ok()
-            && round.amendment.iter().all(|it| it.check_operator(&self.genesis).is_ok())
+            && round.amendment.iter().all(|it| it.check_signer(&self.genesis).is_ok())
     }
 }
 

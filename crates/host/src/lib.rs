@@ -48,7 +48,9 @@ pub use checkpoint::StateSource;
 pub use effect::{Effect, Event, Halt, Now, Segments, Vitals};
 pub use host::{Host, Identity, OpenError};
 pub use job::{Done, Job, Lane};
-pub use settings::{DiskSettings, LeadershipSettings, ObjectSettings, Settings, VerifierSettings};
+pub use settings::{
+    DiskSettings, HealSettings, LeadershipSettings, ObjectSettings, Settings, VerifierSettings,
+};
 pub use stopping::MAX_STOP;
 pub use stored::{Deposits, RebuildError, Rebuilder, Storage, has_stored_blocks, name_of_word};
 pub use surviving_data::SurvivingData;

@@ -1,5 +1,6 @@
 //! Alarms for a roster that is filling up. It forgets nothing, so its limits are for good.
 
+use kedge_ledger::Roster;
 use kedge_service::Gauges;
 
 const WARNING_PERCENT: f64 = 80.0;
@@ -8,6 +9,13 @@ const LIMITS: [(&str, &str); 2] = [
     ("roster.amendments", "no node can be added or replaced"),
     ("roster.revocations", "no token or machine can be revoked"),
 ];
+
+pub(crate) fn gauge(roster: &Roster, gauges: &mut Gauges) {
+    for ((name, _), revokes) in LIMITS.into_iter().zip([false, true]) {
+        let (used, limit) = roster.room(revokes);
+        gauges.set(name, used as u64, limit as u64);
+    }
+}
 
 pub(crate) fn alarms(gauges: &Gauges) -> impl Iterator<Item = String> {
     LIMITS.into_iter().filter_map(|(name, cost)| {

@@ -222,6 +222,19 @@ impl Keys {
         Clause::Verifier(id, self.verifier(id).public(), location(NodeId::Verifier(id), 7100))
     }
 
+    /// The key of a spare.
+    pub fn spare_key(&self, id: crate::SpareId) -> SecretKey {
+        SecretKey::from_seed(self.secret("spare", id.0.into()))
+    }
+
+    /// A spare in `zone`.
+    pub fn spare(&self, id: crate::SpareId, zone: Option<&str>) -> crate::Spare {
+        let at = |port| format!("{id}:{port}").try_into().expect("a spare's name is a host's");
+        let (key, location) =
+            (self.spare_key(id).public(), Location { peers: at(7100), clients: at(7101) });
+        crate::Spare { id, key, location, zone: zone.map(String::from) }
+    }
+
     fn secret(&self, role: &str, number: usize) -> [u8; 32] {
         Self::TAG
             .hash(&[&self.seed, &(number as u64).to_le_bytes()[..], role.as_bytes()].concat())

@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::pki::Tls;
+
 /// A `host:port` for each node.
 pub type Directory = BTreeMap<NodeId, String>;
 
@@ -32,15 +34,21 @@ pub(crate) struct AddressBook {
     listed: Mutex<Addresses>,
     pub(crate) peers: watch::Sender<Directory>,
     clients: Arc<Network>,
+    tls: Tls,
 }
 
 impl AddressBook {
-    pub(crate) fn new(listed: &Addresses, clients: Arc<Network>) -> Result<Self, ConnectError> {
-        let book = Self { listed: listed.clone().into(), peers: Default::default(), clients };
+    pub(crate) fn new(
+        listed: &Addresses,
+        clients: Arc<Network>,
+        tls: Tls,
+    ) -> Result<Self, ConnectError> {
+        let book = Self { listed: listed.clone().into(), peers: Default::default(), clients, tls };
         book.set_listed(listed.clone()).map(|()| book)
     }
 
     pub(crate) fn set_roster(&self, roster: Arc<Roster>) {
+        self.tls.set_roster(&roster);
         self.clients.set_roster(roster);
         self.tell_links();
     }

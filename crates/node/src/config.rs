@@ -9,11 +9,13 @@ use std::{
 };
 
 use kedge_client::{FileError, read_genesis, read_seed};
-use kedge_ledger::{Edition, Format, Generation, Genesis, NodeId, RosterEvidence, SecretKey};
-use serde::{Deserialize, Serialize};
+use kedge_ledger::{
+    Edition, Format, Generation, Genesis, NodeId, RosterEvidence, SecretKey, SpareId,
+};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use toml::Table;
 
-use crate::{Addresses, Assignment, Credentials, NodeError, Settings, generation_in};
+use crate::{Addresses, Assignment, Credentials, NodeError, Settings, generation_in, pki::Tls};
 
 /// The names of the files in a node's folder.
 pub mod file {
@@ -37,6 +39,10 @@ pub mod file {
     pub const PEERS: &str = "peers.toml";
     /// The accounts that a member's shard starts from.
     pub const ACCOUNTS: &str = "accounts.bin";
+    /// The token with which a spare reads the roster. It is secret.
+    pub const TOKEN: &str = "token";
+    /// Evidence of the roster that has given a spare its seat.
+    pub const SEAT: &str = "state/seat.bin";
     /// The only folder in it to which the node writes.
     pub const STATE: &str = "state";
     /// The mark that a member leaves when it first takes part in its committee.
@@ -47,9 +53,9 @@ pub mod file {
 
 /// `node.toml`, as it is written.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct NodeFile {
+pub struct NodeFile<Name = NodeId> {
     /// Who the node is.
-    pub node: NodeId,
+    pub node: Name,
     /// The zone that its machine is in, which it shows in its status.
     pub zone: Option<String>,
     /// Its data folder, relative to this file.
@@ -59,6 +65,21 @@ pub struct NodeFile {
     /// The [`Settings`] that differ from their defaults.
     #[serde(flatten)]
     pub settings: Table,
+}
+
+/// What a machine's folder calls it.
+#[derive(Clone, Copy)]
+pub(crate) enum Name {
+    Node(NodeId),
+    Spare(SpareId),
+}
+
+impl<'de> Deserialize<'de> for Name {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let name = String::deserialize(deserializer)?;
+        let as_node = |_| name.parse().map(Self::Node).map_err(de::Error::custom);
+        name.parse().map(Self::Spare).or_else(as_node)
+    }
 }
 
 /// A node's two ports.
@@ -90,30 +111,87 @@ pub struct Config {
     pub(crate) key: SecretKey,
     pub(crate) credentials: Credentials,
     pub(crate) addresses: Addresses,
+    /// The roster that gave it its seat, if it was a spare.
+    pub(crate) refill: Option<Arc<RosterEvidence>>,
 }
 
-impl Config {
+/// What a node's folder and a spare's both hold.
+pub(crate) struct Folder {
+    pub(crate) path: PathBuf,
+    pub(crate) file: NodeFile<Name>,
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) key: SecretKey,
+    pub(crate) addresses: Addresses,
+    settings: Settings,
+}
+
+impl Folder {
     /// Reads a `node.toml` with `assignments` on top, and the files beside it.
-    pub fn load(path: &Path, assignments: &[Assignment]) -> Result<Self, NodeError> {
-        let NodeFile { node, zone, data, listen, settings } = parse(path, |text| {
+    pub(crate) fn load(path: &Path, assignments: &[Assignment]) -> Result<Self, NodeError> {
+        let file: NodeFile<Name> = parse(path, |text| {
             let mut table: Table = toml::from_str(text)?;
             assignments.iter().for_each(|assignment| assignment.apply(&mut table));
             table.try_into()
         })?;
-        let settings = Settings::from_table(settings)?;
-
         let folder = path.parent().unwrap_or(Path::new("")).to_owned();
-        let genesis = Arc::new(read_genesis(&folder.join(file::GENESIS))?);
-        let key = SecretKey::from_seed(read_seed(&folder.join(file::KEY))?);
-        let addresses = parse(&folder.join(file::PEERS), |text| toml::from_str(text))?;
-        let credentials = Credentials {
-            authority: read_text(&folder.join(file::AUTHORITY))?,
-            certificate: read_text(&folder.join(file::CERTIFICATE))?,
-            key: read_text(&folder.join(file::TLS_KEY))?,
-        };
+        Ok(Self {
+            settings: Settings::from_table(file.settings.clone())?,
+            genesis: Arc::new(read_genesis(&folder.join(file::GENESIS))?),
+            key: SecretKey::from_seed(read_seed(&folder.join(file::KEY))?),
+            addresses: parse(&folder.join(file::PEERS), |text| toml::from_str(text))?,
+            path: folder,
+            file,
+        })
+    }
+
+    pub(crate) fn credentials(&self) -> Result<Credentials, FileError> {
+        Ok(Credentials {
+            authority: read_text(&self.path.join(file::AUTHORITY))?,
+            certificate: read_text(&self.path.join(file::CERTIFICATE))?,
+            key: read_text(&self.path.join(file::TLS_KEY))?,
+        })
+    }
+
+    /// The seat and the generation that a refill in `evidence` gives to this folder's key.
+    pub(crate) fn seat_in(&self, evidence: &RosterEvidence) -> Option<(NodeId, Generation)> {
+        let (_, own) =
+            evidence.roster.refills().find(|(_, it)| it.spare.key == self.key.public())?;
+        evidence.roster.seat_of_spare(own.spare.id)
+    }
+
+    /// The evidence of that seat, if the folder has any.
+    pub(crate) fn refill(&self) -> Option<Arc<RosterEvidence>> {
+        let kept = |name| read_roster(&self.path.join(name), &self.genesis);
+        [file::SEAT, file::ROSTER]
+            .into_iter()
+            .filter_map(kept)
+            .find(|it| self.seat_in(it).is_some())
+    }
+}
+
+impl Config {
+    /// Reads a `node.toml` with `assignments` on top, and the files beside it. A spare's folder is that
+    /// of the member whose seat it has taken.
+    pub fn load(path: &Path, assignments: &[Assignment]) -> Result<Self, NodeError> {
+        let folder = Folder::load(path, assignments)?;
+        let (credentials, refill) = (folder.credentials()?, folder.refill());
+        let (node, generation) =
+            match (folder.file.node, refill.as_ref().and_then(|it| folder.seat_in(it))) {
+                (Name::Spare(_), Some(seat)) => seat,
+                (Name::Spare(id), None) => return Err(NodeError::Unseated(id)),
+                (Name::Node(node), Some((_, generation)))
+                    if !folder.path.join(file::GENERATION).exists() =>
+                {
+                    (node, generation)
+                }
+                (Name::Node(node), _) => (node, read_generation(&folder.path)?),
+            };
+        let Folder { path: folder, file, genesis, key, addresses, settings } = folder;
+        let NodeFile { zone, data, listen, .. } = file;
         // Only the roster names a later key. A certificate that cannot be read is reported when it is used.
-        let has_first_key = generation_in(&credentials.certificate)
-            .is_ok_and(|generation| generation.key_edition() == Edition(0));
+        let has_first_key = refill.is_none()
+            && generation_in(&credentials.certificate)
+                .is_ok_and(|generation| generation.key_edition() == Edition(0));
         if has_first_key && genesis.registry.key(node).is_some_and(|it| it != key.public()) {
             return Err(NodeError::WrongKey { node, path: folder.join(file::KEY) });
         }
@@ -121,7 +199,7 @@ impl Config {
             node,
             data: folder.join(data),
             version: env!("CARGO_PKG_VERSION").into(),
-            generation: read_generation(&folder)?,
+            generation,
             zone,
             folder,
             listen,
@@ -130,20 +208,31 @@ impl Config {
             key,
             credentials,
             addresses,
+            refill,
         })
+    }
+
+    pub(crate) fn tls(&self) -> Result<Tls, NodeError> {
+        let roster = self.refill.as_ref().map(|it| it.roster.clone());
+        Ok(Tls::with_roster(self.node, &self.credentials, roster)?)
     }
 
     /// The roster that the operator has put in its folder. Without it, the node is only as wary as
     /// its data folder makes it, so a damaged one is no reason to stay down.
     pub(crate) fn first_roster(&self) -> Option<Arc<RosterEvidence>> {
-        let path = self.folder.join(file::ROSTER);
-        let read = std::fs::read(&path).ok().and_then(|it| RosterEvidence::decode(&it).ok());
-        let sound = read.filter(|it| it.check(&self.genesis).is_ok());
-        if sound.is_none() && path.exists() {
-            tracing::warn!("{} is not a roster of this ledger's; copy it again", path.display());
-        }
-        sound.map(Arc::new)
+        let given = read_roster(&self.folder.join(file::ROSTER), &self.genesis);
+        given.into_iter().chain(self.refill.clone()).max_by_key(|it| it.roster.edition())
     }
+}
+
+/// The evidence of a roster that a file holds, if it is there and sound.
+pub fn read_roster(path: &Path, genesis: &Genesis) -> Option<Arc<RosterEvidence>> {
+    let read = std::fs::read(path).ok().and_then(|it| RosterEvidence::decode(&it).ok());
+    let sound = read.filter(|it| it.check(genesis).is_ok());
+    if sound.is_none() && path.exists() {
+        tracing::warn!("{} is not a roster of this ledger's; copy it again", path.display());
+    }
+    sound.map(Arc::new)
 }
 
 /// The generation of the machine that a node's folder is for.
@@ -158,7 +247,7 @@ fn read_text(path: &Path) -> Result<String, FileError> {
     kedge_text::read_to_string(path).map_err(|source| FileError { path: path.into(), source })
 }
 
-fn parse<T, E: Error + Send + Sync + 'static>(
+pub(crate) fn parse<T, E: Error + Send + Sync + 'static>(
     path: &Path,
     parse: impl FnOnce(&str) -> Result<T, E>,
 ) -> Result<T, FileError> {

@@ -7,12 +7,7 @@ use std::{error::Error, path::PathBuf, sync::Arc, time::Duration};
 
 use tokio::{signal::unix::Signal, sync::watch, task, time::sleep};
 
-use crate::{
-    Config,
-    addresses::AddressBook,
-    file,
-    pki::{self, Tls},
-};
+use crate::{Config, addresses::AddressBook, file, pki::Tls};
 
 const READ_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -39,7 +34,7 @@ pub(crate) fn follow_files(
     let relocate: Apply = Box::new(move |texts| Ok(book.set_listed(toml::from_str(&texts[0])?)?));
     let generation = config.generation;
     let renew: Apply = Box::new(move |texts| {
-        pki::ensure_certifies(&texts[0], generation)?;
+        tls.ensure_certifies(&texts[0], generation)?;
         Ok(tls.renew(&texts[0], &texts[1])?)
     });
     let mut groups =

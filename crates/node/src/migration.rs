@@ -12,7 +12,6 @@ use crate::{
     Config, NodeError,
     checkers::Checkers,
     opener::{OLD_INDEX_FOLDER, Opener, owner, source},
-    pki::Tls,
     process,
 };
 
@@ -32,12 +31,12 @@ pub struct Trial {
 /// Tries whether this build can start the node, and changes nothing. The node may be running, on
 /// any build. The trial takes as much memory as the node's accounts do.
 pub fn check(config: Config) -> Result<Trial, NodeError> {
-    Tls::new(config.node, &config.credentials)?;
+    config.tls()?;
     let folder = FolderDisk::open_read_only(&config.data, &owner(&config))?;
     let config = Arc::new(config);
     let trial = try_start(&config, Arc::new(folder))?;
     // A member without its starting accounts opens too, but serves only if a colleague gives them.
-    if let NodeId::Shard(shard, _) = config.node {
+    if let (NodeId::Shard(shard, _), None) = (config.node, &config.refill) {
         let threads = Arc::new(Checkers::new(config.settings.runtime.signature_threads.get()));
         source(&config, threads).check(&config.genesis, shard)?;
     }

@@ -47,7 +47,8 @@ pub(crate) fn source(config: &Config, threads: Arc<Checkers>) -> StateSource {
         read_holdings(&path, offset, buffer)
             .map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
     });
-    StateSource { holdings, threads, has_run: Mark::is_in(&config.folder, config.genesis.id()) }
+    let has_run = Mark::is_in(&config.folder, config.genesis.id());
+    StateSource { holdings, threads, has_run, was_spare: config.refill.is_some() }
 }
 
 /// Opens hosts, and tells them the time.

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use derive_more::Display;
 use kedge_ledger::{
-    Edition, Generation, Height, Level, MainHeight, NodeId, Seat, Signed, Timestamp, Vacancy,
+    Edition, Generation, Height, Level, MainHeight, NodeId, Seat, ShardId, Signed, Timestamp,
+    Vacancy,
 };
 use serde::{Deserialize, Serialize};
 
@@ -48,6 +49,12 @@ pub struct Status {
     /// Its signature for each vacancy that has committed, and that no amendment has used.
     #[serde(skip)]
     pub vacancies: Vec<Signed<Vacancy>>,
+    /// The seats that have been excused for `heal.after_ms`, so that a spare may take them.
+    #[serde(default)]
+    pub overdue: Vec<Seat>,
+    /// The shards that have yet to show a main member that its disks are not old. It may serve without them.
+    #[serde(default)]
+    pub unheard_shards: Vec<ShardId>,
     /// The seats that its log neither counts nor excuses.
     #[serde(default)]
     pub called: Vec<Seat>,

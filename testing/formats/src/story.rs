@@ -198,8 +198,15 @@ impl Story {
         let sign = |seat| (seat, keys.main(seat).sign(ledger.genesis.id(), &vacancy));
         let quorum = kedge_ledger::Quorum(Seat::first(3).map(sign).collect());
         let mandate = ledger.mandate(node, ledger.roster().roster.edition().next());
-        for grounds in [Grounds::Vacancy(vacancy.generation, quorum), Grounds::LastResort] {
-            let clause = Clause::Replacement(node, mandate, grounds);
+        let grounds = Grounds::Vacancy(vacancy.generation, quorum);
+        let spare = keys.spare(kedge_ledger::SpareId(3), Some("east"));
+        for clause in [
+            Clause::Replacement(node, mandate, grounds.clone()),
+            Clause::Replacement(node, mandate, Grounds::LastResort),
+            Clause::Spare(spare.clone().into()),
+            Clause::Withdrawal(spare.id),
+            Clause::Refill(kedge_ledger::Refill { node, grounds, spare }.into()),
+        ] {
             self.keep(&ledger.amendment(&ledger.roster().roster, clause).body);
         }
     }

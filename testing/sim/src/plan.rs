@@ -286,6 +286,7 @@ pub(super) fn settings(dice: &mut Dice) -> Settings {
     Settings {
         committee: dice.pick(&[Timing::default(), hasty]),
         leadership: LeadershipSettings::default(),
+        heal: Default::default(),
         block: BlockSettings {
             interval_ms: dice.pick(&[150, 300, 500, 500]),
             group_commit_us: dice.pick(&[0, 2000, 20_000]),

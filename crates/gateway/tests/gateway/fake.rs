@@ -198,6 +198,8 @@ impl World {
             generation: Default::default(),
             seated_generations: Vec::new(),
             vacancies: Vec::new(),
+            overdue: Vec::new(),
+            unheard_shards: Vec::new(),
             excused: Vec::new(),
             called: Vec::new(),
             awaited: Vec::new(),

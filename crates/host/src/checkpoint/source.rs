@@ -30,6 +30,8 @@ pub struct StateSource {
     pub threads: Arc<dyn Threads + Send>,
     /// Whether the member is known to have run, and so to have colleagues with those accounts.
     pub has_run: bool,
+    /// Whether it was a spare, which is given no starting accounts and fetches its colleagues' instead.
+    pub was_spare: bool,
 }
 
 /// The holdings from an offset on.
@@ -47,7 +49,7 @@ impl StateSource {
             let mut rest = bytes.get(offset as usize..).unwrap_or_default();
             rest.read(buffer).map(|_| bytes.len() as u64)
         });
-        Self { holdings, threads, has_run: false }
+        Self { holdings, threads, has_run: false, was_spare: false }
     }
 
     /// Fails unless these are the starting accounts that `genesis` names for `shard`.

@@ -8,6 +8,9 @@ use crate::{Lane, effect::Outlet, job::DiskOutcome};
 
 impl Replica {
     pub(super) fn handle_catch_up(&mut self, outlet: &mut Outlet, seat: Seat, message: CatchUp) {
+        if matches!(message, CatchUp::WantWhole | CatchUp::WantOrigin(_)) {
+            self.absences.hear(seat);
+        }
         match message {
             CatchUp::Chunk { .. }
             | CatchUp::Synced(_)

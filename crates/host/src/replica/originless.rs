@@ -36,7 +36,8 @@ pub(crate) struct Originless {
     /// Where its own newest checkpoint is. A start would not look at an older one.
     at_least: LogIndex,
     ask_at: Moment,
-    alarm: String,
+    /// A spare has none, since it never had that file.
+    alarm: Option<String>,
 }
 
 /// The node's own starting accounts, and when they are tried.
@@ -71,7 +72,7 @@ impl Originless {
             began: Moment::default(),
             try_at: Some(Moment::default()),
         };
-        tracing::error!("{alarm}");
+        let alarm = (!source.was_spare).then_some(alarm).inspect(|it| tracing::error!("{it}"));
         let copy = OriginFetch::new((genesis.clone(), shard), seat, disk.clone(), source.clone());
         let checkpoints = Arc::new(Checkpoints::open(disk, &settings.store)?);
         let at_least = checkpoints.list().first().map(|it| it.index).unwrap_or_default();
@@ -179,7 +180,7 @@ impl Role for Originless {
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {
         status.readiness = Readiness::CatchingUp;
         status.waiting_for = Some("a colleague's accounts".into());
-        status.alarms.push(self.alarm.clone());
+        status.alarms.extend(self.alarm.clone());
         None
     }
 }

@@ -1,5 +1,5 @@
-//! A member's part in vacating a seat: it takes the operator's order, and signs the vacancy once that
-//! has committed. The main shard replaces no member's key without three such signatures.
+//! A member's part in vacating a seat: it takes the operator's order or a healer's request, and signs the
+//! vacancy once that has committed. The main shard replaces no member's key without three such signatures.
 
 use kedge_committee::Moment;
 use kedge_ledger::{AmendmentError, Generation, Level, NodeId, SEATS, Seat, Signed, Vacancy};
@@ -14,15 +14,36 @@ impl Replica {
         now: Moment,
         order: &Signed<Vacancy>,
     ) -> Result<Reply, Refusal> {
-        let Vacancy { node, generation } = order.body;
         if self.roster.level() < Level::VERSIONED {
             return Err(AmendmentError::Level.into());
         }
         if !order.is_order(&self.kind.genesis) {
             return Err(AmendmentError::Signature.into());
         }
-        let seat = node.seat().filter(|it| self.member(*it) == node);
-        let (seat, issued) = (seat.ok_or(Refusal::WrongRole)?, self.issued_generations());
+        self.begin_vacancy(now, order.body)
+    }
+
+    /// Takes a healer's request. Nobody has signed that, so it holds only for a machine that is gone.
+    pub(super) fn heal(&mut self, now: Moment, vacancy: Vacancy) -> Result<Reply, Refusal> {
+        let seat = self.seat_of(vacancy.node).filter(|_| self.kind.shard.is_some());
+        let seat = seat.ok_or(Refusal::WrongRole)?;
+        if self.committee.leading().is_none() {
+            let leader = self.committee.leader().filter(|it| *it != self.seat);
+            return Err(leader.map_or(Refusal::NoMajority, Refusal::NotLeader));
+        }
+        if !self.absences.is_overdue(now, seat) || self.roster.idle_spares().next().is_none() {
+            return Err(Refusal::NotYet);
+        }
+        self.begin_vacancy(now, vacancy)
+    }
+
+    fn begin_vacancy(
+        &mut self,
+        now: Moment,
+        Vacancy { node, generation }: Vacancy,
+    ) -> Result<Reply, Refusal> {
+        let (seat, issued) =
+            (self.seat_of(node).ok_or(Refusal::WrongRole)?, self.issued_generations());
         if generation < issued[seat.index()] {
             return Err(AmendmentError::Taken.into());
         }
@@ -37,23 +58,36 @@ impl Replica {
         Ok(Reply::Done)
     }
 
-    /// Signs each vacancy that has committed, and that no amendment has used.
+    /// Signs each vacancy that has committed, and that no amendment has used. A leader raises an alarm
+    /// for those, and for seats that are overdue.
     pub(super) fn report_vacancies(&self, status: &mut Status) {
         for seat in self.seat.others() {
-            let Some(generation) = self.committee.committed_vacancy(seat) else { continue };
-            let node = self.member(seat);
-            let vacancy = Vacancy { node, generation };
-            if !self.roster.is_open(vacancy) {
+            let (node, is_overdue) = (self.member(seat), self.absences.is_overdue(self.now, seat));
+            let committed = self.committee.committed_vacancy(seat);
+            let open = committed.map(|generation| Vacancy { node, generation });
+            let open = open.filter(|it| self.roster.is_open(*it));
+            let sign = |vacancy| Signed::new(self.kind.genesis.id(), vacancy, &self.key);
+            status.vacancies.extend(open.map(sign));
+            status.overdue.extend(is_overdue.then_some(seat));
+            if self.committee.leading().is_none() {
                 continue;
             }
-            status.vacancies.push(Signed::new(self.kind.genesis.id(), vacancy, &self.key));
-            if self.committee.leading().is_some() {
+            if open.is_some() {
                 status.alarms.push(format!(
                     "the seat of {node} is vacant, and its machine will never count again; finish \
                      with `kedge replace --node {node}`"
                 ));
+            } else if is_overdue {
+                status.alarms.push(format!(
+                    "its committee is short of a seat, since {node} has been out for longer than \
+                     heal.after_ms; start it, or see docs/operating/replacing.md"
+                ));
             }
         }
+    }
+
+    fn seat_of(&self, node: NodeId) -> Option<Seat> {
+        node.seat().filter(|it| self.member(*it) == node)
     }
 
     fn member(&self, seat: Seat) -> NodeId {

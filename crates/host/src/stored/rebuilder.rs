@@ -346,7 +346,7 @@ impl Rebuilder {
                 Clause::Committee(of, members) if *of == self.shard => {
                     Some(members.0.0[seat.index()])
                 }
-                clause => clause.new_key().filter(|it| it.0 == node).map(|(_, it)| it.key),
+                clause => clause.new_key().filter(|it| it.0 == node).map(|(_, key)| key),
             });
             given.chain(self.shelf.kind.genesis.registry.key(node)).collect()
         })

@@ -6,6 +6,7 @@ mod genesis;
 mod new_keys;
 mod roster;
 mod signatures;
+mod spares;
 mod state;
 mod units;
 mod vacancies;

@@ -15,7 +15,6 @@ use kedge_host::Event;
 use kedge_ledger::{Generation, Level, NodeId};
 use kedge_wire::{Message, Rope, Traffic};
 use parking_lot::Mutex;
-use rustls::pki_types::ServerName;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
     net::TcpStream,
@@ -313,8 +312,7 @@ impl Link {
         socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(stall * 3 / 2))?;
 
         let greet = async {
-            let name =
-                ServerName::try_from(self.peer.to_string()).expect("a node's name is a DNS name");
+            let name = self.endpoint.tls.name_of(self.peer);
             let mut stream = self.endpoint.tls.connector.connect(name, stream).await?;
             let hello = self.endpoint.exchange_hellos(self.peer, self.traffic, &mut stream).await?;
             let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);

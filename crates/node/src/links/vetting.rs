@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kedge_client::certified_generation;
 use kedge_gateway::Certificate;
 use kedge_ledger::{Generation, NodeId};
 use rustls::pki_types::CertificateDer;
@@ -22,7 +21,8 @@ impl Endpoint {
         hello: &Hello,
     ) -> Result<Generation, LinkError> {
         let certificate = certificate.ok_or(LinkError::Stranger)?;
-        let certified = certified_generation(certificate);
+        let held = self.tls.holder(certificate).filter(|(holder, _)| *holder == peer);
+        let (_, certified) = held.ok_or(LinkError::Stranger)?;
         if hello.generation > certified {
             return Err(LinkError::Uncertified(hello.generation));
         }

@@ -29,6 +29,8 @@ fn status_of(node: NodeId, keeps_longest: bool) -> Reply {
         generation: Generation(0),
         seated_generations: Vec::new(),
         vacancies: Vec::new(),
+        overdue: Vec::new(),
+        unheard_shards: Vec::new(),
         excused: Vec::new(),
         called: Vec::new(),
         awaited: Vec::new(),

@@ -374,6 +374,9 @@ impl<'a> Attacker<'a> {
             | Clause::Currency(_)
             | Clause::Key(..)
             | Clause::Replacement(..)
+            | Clause::Spare(_)
+            | Clause::Withdrawal(_)
+            | Clause::Refill(_)
             | Clause::Strike(_)
             | Clause::Truncation(_) => false,
             Clause::Relocation(..)
@@ -502,7 +505,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::FenceExchanges => "fence_exchanges",
         Request::Bootstrap => "bootstrap",
         Request::Excuse(_) => "excuse",
-        Request::Vacate(_) => "vacate",
+        Request::Vacate(_) | Request::Heal(_) => "vacate",
         Request::SwitchedOff(_) => "switched_off",
         Request::HandOver => "hand_over",
         Request::TakeLead => "take_lead",

@@ -118,6 +118,7 @@ impl Judge<'_> {
                 | Request::Bootstrap
                 | Request::Excuse(_)
                 | Request::Vacate(_)
+                | Request::Heal(_)
                 | Request::SwitchedOff(_)
                 | Request::HandOver
                 | Request::TakeLead

@@ -122,8 +122,16 @@ impl Rosters {
                     registry.verifiers[node.verifier().expect("it is no member").index()] =
                         mandate.key;
                 }
+                Some(Clause::Refill(refill)) => {
+                    let NodeId::Shard(shard, seat) = refill.node else {
+                        broken!("roster", "a spare has taken the seat of {}", refill.node)
+                    };
+                    registry.committees[shard.index()].0[seat.index()] = refill.spare.key;
+                }
                 Some(
                     Clause::Relocation(..)
+                    | Clause::Spare(_)
+                    | Clause::Withdrawal(_)
                     | Clause::Strike(_)
                     | Clause::Revocation(_)
                     | Clause::Retirement(..)
