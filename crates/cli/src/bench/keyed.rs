@@ -17,6 +17,13 @@ pub(super) struct Flags {
     /// for several [default: teller.json beside the cluster file]
     #[arg(long, value_name = "FILE", requires = "keyed")]
     teller: Vec<PathBuf>,
+    /// A teller that is sent a payment too once its answer is twice as late as usual, for at most 5%
+    /// of calls. Its file is as for --teller. Repeat it for several
+    // It cuts short the waits behind a teller that stalls. Off by default, because it hides such
+    // stalls, and not every caller does it. Turn it on to measure callers that are routed to one
+    // teller each. See journal/decisions/531-a-spare-teller-for-late-calls.md.
+    #[arg(long, value_name = "FILE", requires = "keyed")]
+    spare_teller: Vec<PathBuf>,
     /// The most transfers in a call to a teller [default: 1000 for bulk, or else 1]
     #[arg(long, value_name = "N", requires = "keyed")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_BATCH_TRANSFERS as i64))]
@@ -55,6 +62,7 @@ impl Flags {
         let tellers = files.iter().map(read).collect::<Result<_>>();
         Ok(Some(Keyed {
             tellers: tellers.context("--keyed needs a teller; give its file with --teller")?,
+            spares: self.spare_teller.iter().map(read).collect::<Result<_>>()?,
             batch: self.batch(plan),
             connections: self.connections.map(usize::from),
             wait_for: self.wait_for.clone(),

@@ -62,7 +62,11 @@ fn rates(report: &Report) -> String {
         ("proof CPU a block, ms", known(report.observed.proof_cpu_ms_per_block)),
         ("the generator's own p99 lag, ms", known(report.generator.lag_p99_ms)),
     ];
-    lines.map(|(name, value)| format!("{name:<32}{value:>10}")).join("\n")
+    let resent = report.counts.resent;
+    let resent = (resent > 0).then(|| ("late calls sent to a spare", grouped(resent)));
+    let lines =
+        lines.into_iter().chain(resent).map(|(name, value)| format!("{name:<32}{value:>10}"));
+    Vec::from_iter(lines).join("\n")
 }
 
 fn percent(share: f64) -> String {

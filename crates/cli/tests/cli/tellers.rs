@@ -152,6 +152,29 @@ fn a_keyed_bench_leaves_every_balance_right_though_a_leader_and_a_teller_die() {
 }
 
 #[test]
+fn a_keyed_bench_resends_some_late_calls_to_a_spare_teller_and_each_is_paid_once() {
+    let dev = Dev::with_teller(&["--custodial"]);
+    let slow = Teller::start(&dev.path().join("teller"));
+    let address = json!({ "url": slow.url, "token": slow.token });
+    fs::write(dev.path().join("slow.json"), address.to_string()).unwrap();
+    let flags = "--workload bulk --batch 5 --rate 1000 --seconds 4 --cross-share 0 \
+                 --wait-for acknowledged --teller slow.json --spare-teller teller.json";
+    let report = thread::scope(|scope| {
+        let bench = scope.spawn(|| dev.ask(&format!("bench --keyed --check {flags}")));
+        let has_paid = |account| balance(&dev, account) != BALANCE;
+        eventually("the bench has paid many", || (1..=8).all(has_paid).then_some(()));
+        slow.process.signal(Signal::STOP);
+        thread::sleep(std::time::Duration::from_secs(3));
+        slow.process.signal(Signal::CONT);
+        bench.join().unwrap()
+    });
+    let count = |name: &str| report[name].as_u64().unwrap();
+    assert!((1..=count("offered") / 20).contains(&count("resent")), "{report}");
+    assert_eq!(report["credited"], report["offered"], "{report}");
+    assert_eq!((&report["check"]["ok"], &report["check"]["in_doubt"]), (&json!(true), &json!(0)));
+}
+
+#[test]
 fn a_teller_that_is_told_to_stop_first_answers_the_calls_that_it_has_taken() {
     let dev = Dev::with_teller(&[]);
     let mut teller = Teller::start(&dev.path().join("teller"));

@@ -1,16 +1,23 @@
 //! One group of payments, from its first call to its last answer.
 
 use std::{
+    pin::pin,
     sync::atomic::{AtomicU64, AtomicUsize, Ordering},
     time::{Duration, Instant},
 };
 
+use futures_util::future::{Either, select};
 use hyper::body::Bytes;
 use kedge_ledger::AccountId;
+use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use serde::Deserialize;
+use tokio::time::timeout;
 
-use super::connections::{Lost, Request, Tellers};
+use super::{
+    connections::{Lost, Request, Response, Tellers},
+    hedging::Hedging,
+};
 use crate::{
     Outcome, Payment, Row,
     bench::{
@@ -33,6 +40,7 @@ pub(super) struct Caller {
     calls: AtomicUsize,
     reads: AtomicUsize,
     pub(super) refusals: AtomicU64,
+    hedging: Mutex<Hedging>,
 }
 
 /// A payment that has no outcome yet.
@@ -79,8 +87,13 @@ impl Caller {
         deadline: Instant,
         give_up: Option<Duration>,
     ) -> Self {
-        let (calls, reads, refusals) = Default::default();
-        Self { tellers, wait_for, clock, deadline, give_up, calls, reads, refusals }
+        let (calls, reads, refusals, hedging) = Default::default();
+        Self { tellers, wait_for, clock, deadline, give_up, calls, reads, refusals, hedging }
+    }
+
+    /// How many late calls have gone to a spare teller too.
+    pub(super) fn resent(&self) -> u64 {
+        self.hedging.lock().resent
     }
 
     /// Tells whether a teller answered. That it does not know a key yet is an answer too.
@@ -94,7 +107,7 @@ impl Caller {
         };
         let turn = self.reads.fetch_add(1, Ordering::Relaxed);
         let end = end.min(Instant::now() + CALL_TIMEOUT);
-        match self.tellers.call(turn, Request::get(&path), end).await.map(|it| it.status) {
+        match self.tellers.in_turn(turn).call(Request::get(&path), end).await.map(|it| it.status) {
             Ok(404) => matches!(read, Read::Status(_)),
             status => status == Ok(200),
         }
@@ -138,8 +151,13 @@ impl Caller {
             let end = self.deadline.min(Instant::now() + CALL_TIMEOUT);
             let key = if let [only] = &open[..] { Some(only.key.as_str()) } else { None };
             let (path, body) = request(&open, rows);
-            let response = self.tellers.call(turn, Request { path, key, body: Some(&body) }, end);
-            let response = response.await.map(|it| it.body);
+            let response = self.send(turn, Request { path, key, body: Some(&body) }, end);
+            let (response, was_resent) = response.await;
+            let response = response.map(|it| it.body);
+            // A refusal by one of two tellers says nothing of the other's attempt.
+            open.iter()
+                .filter(|_| was_resent)
+                .for_each(|it| rows[it.row].outcome = Outcome::Unknown);
             let mut answers =
                 read(response.as_deref().map_err(|lost| *lost), open.len()).into_iter();
             let at_us = self.clock.now_us();
@@ -155,6 +173,40 @@ impl Caller {
             (turn, backoff) = (turn + 1, BACKOFF.1.min(2 * backoff));
         }
         last
+    }
+
+    /// Calls the teller whose `turn` it is, and a spare too if that is late. It tells whether it did so.
+    async fn send(
+        &self,
+        turn: usize,
+        request: Request<'_>,
+        end: Instant,
+    ) -> (Result<Response, Lost>, bool) {
+        let mut first = pin!(self.tellers.in_turn(turn).call(request, end));
+        let Some(spare) = self.tellers.spare(turn) else { return (first.await, false) };
+        let is_served = |it: &Result<Response, _>| {
+            it.as_ref().is_ok_and(|it| !matches!(it.status, 429 | 500..))
+        };
+        let began_us = self.clock.now_us();
+        let patience = self.hedging.lock().begin(began_us).unwrap_or(CALL_TIMEOUT);
+        let (response, was_resent) = match timeout(patience, &mut first).await {
+            Ok(response) => (response, false),
+            Err(_) if !self.hedging.lock().may_resend(self.clock.now_us()) => (first.await, false),
+            Err(_) => match select(first, Box::pin(spare.call(request, end))).await {
+                Either::Left((response, _)) | Either::Right((response, _))
+                    if is_served(&response) =>
+                {
+                    (response, true)
+                }
+                Either::Left((_, second)) => (second.await, true),
+                Either::Right((_, first)) => (first.await, true),
+            },
+        };
+        if is_served(&response) {
+            let now_us = self.clock.now_us();
+            self.hedging.lock().note_answer(now_us, now_us - began_us);
+        }
+        (response, was_resent)
     }
 
     /// It is written by hand, since the generator shares its cores with what it measures.

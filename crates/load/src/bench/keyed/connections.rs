@@ -24,7 +24,7 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 
-use super::http2;
+use super::{Keyed, http2};
 use crate::BenchError;
 
 /// How many connections of HTTP/2 each teller gets from all threads together.
@@ -74,9 +74,12 @@ pub(super) enum Lost {
     Unanswered,
 }
 
-pub(super) struct Tellers(Vec<Teller>);
+pub(super) struct Tellers {
+    regular: Vec<Teller>,
+    spares: Vec<Teller>,
+}
 
-struct Teller {
+pub(super) struct Teller {
     dialer: Dialer,
     pool: Pool,
 }
@@ -123,28 +126,27 @@ impl<'a> Request<'a> {
 
 impl Tellers {
     /// Makes the share of one of so many `threads`.
-    pub(super) async fn connect(
-        all: &[TellerAddress],
-        http_1: Option<usize>,
-        threads: usize,
-    ) -> Result<Self, BenchError> {
+    pub(super) async fn connect(keyed: &Keyed, threads: usize) -> Result<Self, BenchError> {
+        let http_1 = keyed.connections.map(|count| count.div_ceil(keyed.tellers.len()));
+        let count = http_1.unwrap_or(HTTP_2_CONNECTIONS).div_ceil(threads);
         let mut tellers = Vec::new();
-        for address in all {
-            let count = http_1.map_or(HTTP_2_CONNECTIONS, |count| count.div_ceil(all.len()));
-            let teller = Teller::connect(address, http_1.is_none(), count.div_ceil(threads)).await;
+        for address in keyed.tellers.iter().chain(&keyed.spares) {
+            let teller = Teller::connect(address, http_1.is_none(), count).await;
             tellers.push(teller.map_err(|error| BenchError::Teller(address.url.clone(), error))?);
         }
-        Ok(Self(tellers))
+        Ok(Self { spares: tellers.split_off(keyed.tellers.len()), regular: tellers })
     }
 
-    /// Calls the teller whose `turn` it is, and reads the whole answer.
-    pub(super) async fn call(
-        &self,
-        turn: usize,
-        request: Request<'_>,
-        end: Instant,
-    ) -> Result<Response, Lost> {
-        self.0[turn % self.0.len()].call(request, end).await
+    /// The teller whose `turn` it is.
+    pub(super) fn in_turn(&self, turn: usize) -> &Teller {
+        &self.regular[turn % self.regular.len()]
+    }
+
+    /// A spare that is not that teller.
+    pub(super) fn spare(&self, turn: usize) -> Option<&Teller> {
+        let first = (turn / self.regular.len()).checked_rem(self.spares.len())?;
+        let mut spares = self.spares[first..].iter().chain(&self.spares[..first]);
+        spares.find(|spare| spare.dialer.url != self.in_turn(turn).dialer.url)
     }
 }
 
@@ -184,7 +186,8 @@ impl Teller {
         }
     }
 
-    async fn call(&self, request: Request<'_>, end: Instant) -> Result<Response, Lost> {
+    /// Makes a call, and reads the whole answer.
+    pub(super) async fn call(&self, request: Request<'_>, end: Instant) -> Result<Response, Lost> {
         let (origin, connections) = match &self.pool {
             Pool::Http1(pool) => return Box::pin(pool.call(&self.dialer, request, end)).await,
             Pool::Http2(origin, connections) => (origin, connections),

@@ -74,8 +74,8 @@ impl Worker {
         };
         thread::Builder::new().name("calls".into()).spawn(work).map_err(BenchError::Thread)?;
         let runtime = handle.await.expect("it reports").map_err(BenchError::Thread)?;
-        let (addresses, http_1) = (keyed.tellers.clone(), keyed.connections);
-        let connect = async move { Tellers::connect(&addresses, http_1, threads).await };
+        let keyed = keyed.clone();
+        let connect = async move { Tellers::connect(&keyed, threads).await };
         let tellers = runtime.spawn(connect).await.expect("connecting does not panic")?;
         Ok((Self { runtime, _stop: stop }, tellers))
     }

@@ -50,7 +50,7 @@ impl Market {
         else {
             return Err(BenchError::SecondCurrency("the ledger has only one".into()));
         };
-        let tellers = Tellers::connect(&keyed.tellers, keyed.connections, 1).await?;
+        let tellers = Tellers::connect(keyed, 1).await?;
         let start = Instant::now();
         let caller =
             Caller::new(tellers, "settled".into(), Clock { start }, start + OPENING.1, None);

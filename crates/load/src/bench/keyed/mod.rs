@@ -6,6 +6,7 @@
 mod call;
 mod connections;
 mod crew;
+mod hedging;
 mod http2;
 mod market;
 mod pacer;
@@ -51,6 +52,8 @@ const MAX_WORKERS: usize = 16;
 pub struct Keyed {
     /// Calls go to each in turn.
     pub tellers: Vec<TellerAddress>,
+    /// A late call goes to one of these too.
+    pub spares: Vec<TellerAddress>,
     /// The most transfers in a call.
     pub batch: usize,
     /// Use so many connections of HTTP/1.1 in all, in place of a few of HTTP/2.
@@ -157,6 +160,7 @@ impl KeyedBench {
         measurements.lag = pacer.join().expect("the pacer does not panic")?;
         measurements.counts.refusals =
             callers.iter().map(|caller| caller.refusals.load(Ordering::Relaxed)).sum();
+        measurements.counts.resent = callers.iter().map(|caller| caller.resent()).sum();
         let patience = deadline.saturating_duration_since(Instant::now()).max(LAST_WORDS);
         measurements.settled = quiet_cut(&client, patience).await.is_ok_and(|cut| cut.is_some());
         if let Some(tally) = tally {
