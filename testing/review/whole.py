@@ -37,7 +37,7 @@ GROUPS = {
     "answers": {
         "first": " --first",
         "losses": " --losses",
-        "keyed": ".keyed --network",
+        "keyed": ".keyed --network --http2",
         "first-half": ".promises --half first --patience 3",
         "second-half": ".promises --half second --patience 3",
         "pruned": " --pruned",
@@ -45,6 +45,7 @@ GROUPS = {
         "rebuild": ".keyed --wide moves old_machines_restart keys_without_indexes teller_is_stopped",
         "regions": f".keyed --wide {WIDE}",
         "waking": ".keyed --wide old_machines_wake",
+        "statuses": ".statuses --http2",
         "upgrade": ".keyed --upgrade-from {first_release} moves",
     },
 }

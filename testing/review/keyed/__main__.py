@@ -60,6 +60,8 @@ def exercise(ledger: Ledger, flags: argparse.Namespace) -> None:
         upgrade.use_old_ledger(callers)
         upgrade.run_under(callers)
     tellers.open()
+    if flags.http2:
+        tellers.use_http2()
     traders = Traders(api, tellers, callers.wary)
     traders.open()
     readers, storm.traders = Readers(traders), list(traders.numbers.values())
@@ -187,6 +189,7 @@ def main() -> int:
     add("--dir", type=path, help="the record's folder, which is then kept")
     add("--quick", action="store_true", help="a few stories, as in CI")
     add("--network", action="store_true", help="give each node a namespace, and cut links too")
+    add("--http2", action="store_true", help="call two of the tellers over HTTP/2, through HAProxy")
     add("--judge", action="store_true", help="only judge the record that is in --dir")
     add = parser.add_mutually_exclusive_group().add_argument
     add("--wide", action="store_true", help="three regions, S3, rebuilds and webhooks")

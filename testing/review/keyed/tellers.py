@@ -15,6 +15,7 @@ from urllib.parse import quote
 from ..api import BROKEN, Record, key_of, until
 from ..evidence import digest
 from ..ledger import Ledger
+from . import proxy
 
 Json = dict[str, Any]
 
@@ -55,6 +56,8 @@ class Tellers:
         self.folder = ledger.folder.with_name("tellers")
         self.processes = Ledger(ledger.kedge, self.folder)
         self.ports: dict[str, int] = {}
+        #: The proxy's port for each teller that is called over HTTP/2.
+        self.fronts: dict[str, int] = {}
         self.connections = threading.local()
 
     def open(self, secret: bytes = CUSTODIAN.private_bytes_raw()) -> None:
@@ -76,6 +79,21 @@ class Tellers:
     def open_for_trial_accounts(self) -> None:
         seed = bytes.fromhex((self.ledger.folder / "operator/accounts.seed").read_text())
         self.open(digest(b"kedge/derived-key", seed + (1).to_bytes(8, "little")))
+
+    def use_http2(self) -> None:
+        """One teller stays on HTTP/1.1, so that the two protocols' answers must agree."""
+        for name in NAMES[:-1]:
+            while (front := free_port()) in self.fronts.values():
+                pass
+            self.fronts[name] = front
+        routes = {self.ports[name]: front for name, front in self.fronts.items()}
+        self.processes.children.append(proxy.start(self.folder, routes))
+
+    def connect(self, teller: str) -> http.client.HTTPConnection:
+        if teller in self.fronts:
+            return http.client.HTTPConnection("127.0.0.1", self.fronts[teller], timeout=2)
+        port = self.ports[teller]
+        return http.client.HTTPSConnection("127.0.0.1", port, timeout=2, context=self.tls)
 
     def files(self) -> list[Path]:
         """One for each teller, as `kedge bench --teller` takes it."""
@@ -111,9 +129,7 @@ class Tellers:
         if path == "/v1/transfers" or call == "deal":
             headers["idempotency-key"] = about["key"].encode()
         began, sent, code, reply = time.monotonic(), False, None, None
-        connection = connections.pop(teller, None) or http.client.HTTPSConnection(
-            "127.0.0.1", self.ports[teller], timeout=2, context=self.tls
-        )
+        connection = connections.pop(teller, None) or self.connect(teller)
         try:
             if not connection.sock:
                 connection.connect()
@@ -123,7 +139,9 @@ class Tellers:
             response = connection.getresponse()
             text = response.read()
             is_json = "json" in response.getheader("content-type", "")
-            reply, code = json.loads(text) if is_json else None, response.status
+            is_from_proxy = teller in self.fronts and response.status >= 502 and not is_json
+            if not is_from_proxy:
+                reply, code = json.loads(text) if is_json else None, response.status
             connections[teller] = connection
         except BROKEN:
             connection.close()

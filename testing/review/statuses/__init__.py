@@ -1,0 +1,1 @@
+"""Follows payments closely through every teller. README.md says what it checks."""

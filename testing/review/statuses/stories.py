@@ -1,0 +1,146 @@
+"""What happens to the ledger and the tellers while the watchers pay."""
+
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+
+from ..keyed.tellers import NAMES
+from ..trials.trial import Trial, report, tried
+from .watchers import CROWD, WATCHERS
+
+SHARDS = 2
+
+
+def crowd(trial: Trial, rate: int, seconds: int) -> list[object]:
+    """The flags of a load among the accounts that no watcher has."""
+    rows = ["at_us,from,to,amount"]
+    for at_us in range(0, seconds * 10**6, 10**6 // rate):
+        rows.append("{},{},{},1".format(at_us, *random.sample(range(1, CROWD), 2)))
+    (trace := trial.folder / f"trace-{rate}.csv").write_text("\n".join(rows) + "\n")
+    return ["--trace", trace, "--keyed", *(f"--teller={it}" for it in trial.tellers.files())]
+
+
+def leader(trial: Trial, committee: int | str) -> str:
+    return str(trial.ledger.status()[committee]["leader"] or trial.ledger.members(committee)[0])
+
+
+def move_some(trial: Trial, count: int) -> None:
+    def move(account: int) -> None:
+        trial.ledger.cli("move", account, "--to", random.randrange(SHARDS), "--timeout", 3)
+
+    with ThreadPoolExecutor(count) as threads:
+        list(threads.map(move, random.sample([it for three in WATCHERS for it in three], count)))
+
+
+@contextmanager
+def paused(trial: Trial, nodes: list[str]) -> Iterator[None]:
+    for it in nodes:
+        trial.ledger.send(it, signal.SIGSTOP)
+    yield
+    for it in nodes:
+        trial.ledger.send(it, signal.SIGCONT)
+
+
+def calm(_: Trial) -> None:
+    time.sleep(5)
+
+
+def moves(trial: Trial) -> None:
+    """Credits are forwarded, and keys are left at former homes."""
+    for _ in range(6):
+        move_some(trial, 10)
+
+
+def deposed(trial: Trial) -> None:
+    """A leader and a follower are cut off from every other node, and tellers still reach them."""
+    ledger = trial.ledger
+    for shard in range(SHARDS):
+        first = leader(trial, shard)
+        inside = [first, random.choice([it for it in ledger.members(shard) if it != first])]
+        outside = [it for it in ledger.argv if it not in inside]
+        ledger.cut(inside, outside)
+        ledger.cut(outside, inside)
+        time.sleep(4)
+        for node in ledger.argv:
+            ledger.mend(node)
+        ledger.wait()
+
+
+def laggards(trial: Trial) -> None:
+    """Two members sleep through some blocks, and wake with old questions in their sockets."""
+    for _ in range(5):
+        with paused(trial, random.sample(trial.ledger.members(random.randrange(SHARDS)), 2)):
+            time.sleep(random.uniform(0.3, 2))
+        time.sleep(0.3)
+
+
+def crashes(trial: Trial) -> None:
+    """Leaders crash, and then a whole shard does, so the tellers' links are made anew."""
+    ledger = trial.ledger
+    for nodes in [[leader(trial, it) for it in ledger.status()], ledger.members(1)]:
+        ledger.stop(*nodes)
+        time.sleep(0.5)
+        for node in nodes:
+            ledger.start(node)
+        ledger.wait()
+        time.sleep(1)
+
+
+def tellers_fail(trial: Trial) -> None:
+    """A teller that wakes has old answers in its sockets, and one that starts knows nothing."""
+    processes = trial.tellers.processes
+    for name in NAMES:
+        processes.send(name, signal.SIGSTOP)
+        time.sleep(random.uniform(0.5, 2))
+        processes.send(name, signal.SIGCONT)
+        time.sleep(0.3)
+        processes.stop(name, number=random.choice([signal.SIGKILL, signal.SIGTERM]))
+        trial.tellers.start(name)
+
+
+def rebuild(trial: Trial) -> None:
+    """A shard loses debits, credits and closings that were not final, and uses their numbers again.
+
+    One teller sleeps through it all.
+    """
+    ledger, shard = trial.ledger, random.randrange(SHARDS)
+    members, sleeper = ledger.members(shard), random.choice(NAMES)
+    began = time.monotonic()
+    time.sleep(1)
+    ledger.insist("proof-cost", 8000, "--shard", shard)
+    time.sleep(1.5)
+    trial.tellers.processes.send(sleeper, signal.SIGSTOP)
+    ledger.stop(*members)
+    flags = ["--accept-data-loss", "--dir", ledger.folder, "--shard", shard]
+    ledger.insist("last-resort", "rebuild", *flags)
+    lost_by = time.monotonic()
+    for node in members:
+        shutil.rmtree(ledger.data(node))
+        (ledger.folder / "nodes" / node / "data").rename(ledger.data(node))
+        ledger.start(node)
+    ledger.wait()
+    ledger.insist("proof-cost", 30, "--shard", shard)
+    # No bucket leaves until the shard has made its lost credits again.
+    for home in (shard, 1 - shard):
+        ledger.insist("move", CROWD - 1, "--to", home)
+    trial.record.write("rebuilt", began=began, lost_by=lost_by)
+    trial.tellers.processes.send(sleeper, signal.SIGCONT)
+    time.sleep(2)
+    move_some(trial, 6)
+
+
+def overload(trial: Trial) -> None:
+    """Callers who retry offer the tellers far more single payments and reads than they can take."""
+    flags = [*crowd(trial, 50_000, 5), "--reads", "1,1,0.01", "--drain-seconds", 2]
+    found = report(trial.bench(*flags))
+    tried(found["admitted_share"] < 0.9, "overload")
+
+
+STORIES: dict[str, Callable[[Trial], None]] = {
+    it.__name__: it
+    for it in [calm, moves, deposed, laggards, crashes, tellers_fail, rebuild, overload]
+}
