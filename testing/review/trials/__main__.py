@@ -11,10 +11,11 @@ from ..api import Record, load
 from ..keeper import enter_namespace, keep
 from ..keyed.judge import judge
 from ..promises.verdict import print_promises
-from . import operating, overload, refunds, stolen_keys, stores
+from . import operating, overload, rebalancing, refunds, stolen_keys, stores, tokens
 from .trial import Trial
 
-PARTS = [operating.TRIALS, overload.TRIALS, refunds.TRIALS, stolen_keys.TRIALS, stores.TRIALS]
+PARTS = [operating.TRIALS, overload.TRIALS, rebalancing.TRIALS, refunds.TRIALS]
+PARTS += [stolen_keys.TRIALS, stores.TRIALS, tokens.TRIALS]
 TRIALS = {it.__name__: it for part in PARTS for it in part}
 
 

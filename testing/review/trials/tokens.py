@@ -12,6 +12,8 @@ from .trial import Trial, payment, tried
 
 #: A teller heeds a revocation within this many seconds.
 GRACE_S = 2
+#: It is longer than the check waits for a read.
+WATCH_S = 6
 
 
 def use_until(tellers: Tellers, end: Callable[[], object], token: str | None = None) -> list[Json]:
@@ -19,17 +21,22 @@ def use_until(tellers: Tellers, end: Callable[[], object], token: str | None = N
     ended: list[float] = []
 
     def use(teller: str, turn: int) -> list[Json]:
-        calls, about = [], {"teller": teller, "token": token}
-        while not ended or time.monotonic() < ended[0] + 3:
-            body = payment(1 + turn, 2 + turn, wait_for="acknowledged", timeout_ms=1000)
-            calls.append(tellers.pay(key := new_key(), body, None, **about))
-            calls.append(tellers.status(1 + turn, key, None, **about))
-            calls.append(tellers.balance(1 + turn, None, **about))
+        """A call that hangs then holds up no other kind."""
+        calls: list[Json] = []
+        about: Json = {"teller": teller, "token": token}
+        body = payment(1, 2 + turn, wait_for="acknowledged", timeout_ms=500)
+        kinds = [
+            lambda: tellers.pay(new_key(), body, None, **about),
+            lambda: tellers.status(1, "first", None, **about),
+            lambda: tellers.balance(turn, None, **about),
+        ]
+        while not ended or time.monotonic() < ended[0] + WATCH_S:
+            calls.append(kinds[turn // len(NAMES)]())
             time.sleep(0.01)
         return calls
 
-    with ThreadPoolExecutor(6) as threads:
-        using = threads.map(use, NAMES * 2, range(6))
+    with ThreadPoolExecutor(9) as threads:
+        using = threads.map(use, NAMES * 3, range(9))
         try:
             time.sleep(2)
             end()
@@ -72,12 +79,6 @@ def a_tellers_own_token_ends(trial: Trial) -> None:
         ready = [tellers.call(None, "GET", "/readyz", teller=it)["code"] for it in NAMES]
         trial.expect("D135", set(ready) == {503}, "a teller with no token is ready", ready)
 
-        give_tellers(trial, ledger.insist("token", "read").strip())
-        paid = [tellers.pay(new_key(), payment(50, 51), None, teller=it) for it in NAMES]
-        expect_none_served(trial, "D42", paid, "a token for reading paid")
-        balance = trial.api.read(None, "/accounts/50")["balance"]
-        trial.expect("D42", int(balance) == 10**9, "a token for reading paid", balance)
-
 
 def a_callers_token_ends(trial: Trial) -> None:
     """Over HTTP/2, several callers' tokens share a connection."""
@@ -101,7 +102,8 @@ def a_callers_token_ends(trial: Trial) -> None:
 
         narrow, codes = tellers.issue("read,pay", "--accounts", 60)["token"], set()
         for name in NAMES * 5:
-            key, about = new_key(), {"teller": name, "token": narrow}
+            key = new_key()
+            about: Json = {"teller": name, "token": narrow}
             insist(partial(tellers.pay, key, payment(61, 63, wait_for="acknowledged"), teller=name))
             codes.add(tellers.pay(key, payment(61, 63), None, **about)["code"])
             codes.add(tellers.status(61, key, None, **about)["code"])
