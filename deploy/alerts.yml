@@ -142,3 +142,10 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.node }} is sent more proofs than it can check. The ledger needs more verifiers."
+
+      - alert: KedgeTellerBehind
+        expr: rate(kedge_teller_behind_seconds_total[1m]) > 0.2
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The teller {{ $labels.instance }} cannot read its calls as fast as they come. Add tellers, or cores.

@@ -23,3 +23,10 @@ scrape_configs:
     tls_config: { ca_file: authority.pem, server_name: main-1 }
     authorization: { credentials_file: token }
     static_configs: [{ targets: ["10.0.0.2:7101"], labels: { job: kedge } }]
+
+  # Tellers have a certificate and tokens of their own: kedge teller token metrics > teller-token
+  - job_name: kedge-teller
+    scheme: https
+    tls_config: { ca_file: teller.pem, server_name: pay.example.com }
+    authorization: { credentials_file: teller-token }
+    static_configs: [{ targets: ["10.0.1.1:7200", "10.0.1.2:7200"] }]

@@ -59,6 +59,7 @@ TROUBLES = {
     "KedgeDiskFailing": {'kedge_events_total{event="records_damaged"}': "0x110 1x10"},
     "KedgeMachineSlow": {'kedge_events_total{event="leads_passed_for_speed"}': "0x110 1x10"},
     "KedgeVerifiersOverloaded": {'kedge_events_total{event="proofs_dropped"}': "0+1x120"},
+    "KedgeTellerBehind": {"kedge_teller_behind_seconds_total": "0+30x120"},
 }
 
 
@@ -93,6 +94,14 @@ def query(ledger, tmp_path_factory):
         yaml.safe_load(job.replace("main-0", node).replace("10.0.0.1:7101", address))
         for node, address in ledger.addresses.items()
     ]
+    teller = json.loads((ledger.folder / "teller.json").read_text())
+    settings["scrape_configs"].append(
+        {
+            "job_name": "kedge-teller",
+            "authorization": {"credentials": teller["token"]},
+            "static_configs": [{"targets": [teller["url"].removeprefix("http://")]}],
+        }
+    )
     (folder / "prometheus.yml").write_text(yaml.safe_dump(settings))
     (folder / "token").write_text(ledger.kedge("token", "read"))
     shutil.copy(ALERTS, folder)
@@ -111,7 +120,7 @@ def query(ledger, tmp_path_factory):
     command += ["--storage.tsdb.path=data", "--log.level=warn"]
     with subprocess.Popen(command, cwd=folder) as prometheus:
         try:
-            eventually(lambda: ask(f"sum(up) == {len(ledger.addresses)}"))
+            eventually(lambda: ask(f"sum(up) == {len(ledger.addresses) + 1}"))
             yield ask
         finally:
             prometheus.terminate()
@@ -130,7 +139,10 @@ def test_one_node_cannot_pose_as_another_to_the_sample_prometheus(ledger):
                 return False
         return True
 
-    for job in yaml.safe_load((ROOT / "deploy/prometheus.yml").read_text())["scrape_configs"]:
+    *of_nodes, _of_tellers = yaml.safe_load((ROOT / "deploy/prometheus.yml").read_text())[
+        "scrape_configs"
+    ]
+    for job in of_nodes:
         name = job["tls_config"]["server_name"]
         assert [node for node in ledger.addresses if passes_for(node, name)] == [job["job_name"]]
 

@@ -20,6 +20,7 @@ from test_teller import Teller, summary
 FLAGS = ["--custodial"]
 DATA, HEADERS, RESET, SETTINGS, GOAWAY, WINDOW_UPDATE = 0, 1, 3, 4, 7, 8
 END_STREAM, END_HEADERS, ACK, CANCEL = 1, 4, 1, 8
+MAX_STREAMS = 1024
 
 
 def sent_raw(teller: Teller, method: str, path: str) -> tuple[int, str]:
@@ -137,7 +138,7 @@ def paused_teller(ledger: Ledger) -> Iterator[None]:
 def test_a_full_connection_of_bodies_in_small_frames_is_answered(
     ledger: Ledger, teller: Teller
 ) -> None:
-    connection, streams = Connection(teller), range(1, 8000, 2)
+    connection, streams = Connection(teller), range(1, 2 * MAX_STREAMS, 2)
     burst = b"".join(connection.payment(it, "burst") for it in streams)
     with closing(connection.socket), ThreadPoolExecutor(1) as sender:
         with paused_teller(ledger):

@@ -58,6 +58,9 @@ pub(crate) struct Handover {
 /// Where a call waits. A clerk fills it on the call's own thread.
 type Slot = oneshot::Sender<Answered>;
 
+/// An answer on its way to its slot.
+type Parcel = (Slot, Answered);
+
 #[derive(Debug)]
 struct Answered {
     answers: Answers,
@@ -68,7 +71,7 @@ struct Answered {
 /// What the loop and one clerk share.
 #[derive(Debug, Default)]
 struct Tray {
-    answers: Mutex<Vec<(Slot, Answered)>>,
+    answers: Mutex<Vec<Parcel>>,
     untaken_tasks: AtomicUsize,
     bell: Arc<Notify>,
 }
@@ -84,7 +87,7 @@ struct Outbox {
 pub(crate) struct Callers {
     open: FxHashMap<CallId, OpenCall>,
     /// Each clerk's tray, and the answers that the next flush puts in it.
-    trays: Vec<(Arc<Tray>, Vec<(Slot, Answered)>)>,
+    trays: Vec<(Arc<Tray>, Vec<Parcel>)>,
 }
 
 struct OpenCall {
@@ -97,8 +100,8 @@ struct OpenCall {
 pub(crate) struct Clerk {
     teller: Handle,
     tray: Arc<Tray>,
-    arrived: Vec<(Slot, Answered)>,
-    slow: VecDeque<(Slot, Answered)>,
+    arrived: Vec<Parcel>,
+    slow: VecDeque<Parcel>,
 }
 
 /// See [`Handle::call`].
@@ -191,10 +194,15 @@ impl Clerk {
             self.slow.make_contiguous().sort_by_key(|it| it.1.taken_at);
         }
         self.slow.drain(..self.slow.len().min(SLICE + 2 * count)).for_each(give);
-        if !self.slow.is_empty() {
+        if self.has_more() {
             self.tray.bell.notify_one();
         }
         count
+    }
+
+    /// Whether answers are left for the next pass.
+    pub(crate) fn has_more(&self) -> bool {
+        !self.slow.is_empty()
     }
 
     /// Whether the loop is too far behind for more calls. The bell rings once it takes some.
@@ -218,6 +226,6 @@ impl Clerk {
 }
 
 /// A caller that has gone needs no answer.
-fn give((slot, answered): (Slot, Answered)) {
+fn give((slot, answered): Parcel) {
     _ = slot.send(answered);
 }

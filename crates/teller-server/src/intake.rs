@@ -1,160 +1,224 @@
-//! Reading callers' connections no faster than the processors work off what has been read.
+//! Reading callers' connections no faster than their thread works off what it has read.
 //!
-//! Callers' tasks share one queue with the teller's loop and its questions to nodes. If every call
-//! were read as it came, a backlog would delay each step of each payment until all timed out and
-//! came again. So connections take turns at a ration of bytes, which is renewed only once the queue
-//! has been gone through. A backlog waits in the sockets, where it costs nothing to throw away.
+//! A thread works in passes, and reads for only [`READING`] of each. Connections that miss out wait in
+//! line, and their backlog stays in their sockets, where it costs nothing. So whatever has been read is
+//! served at full speed, however much more is offered. A connection that has waited too long is
+//! [late](Backlog::is_late), and its server turns its calls away. The line then shrinks to what the
+//! thread can serve in time, and it never runs dry.
 
 use std::{
+    collections::BTreeMap,
     io,
     pin::Pin,
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
-    task::{Context, Poll, ready},
-    time::Duration,
+    task::{Context, Poll, Waker, ready},
+    time::{Duration, Instant},
 };
 
-use futures_util::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
-    sync::{Notify, Semaphore},
-    task::spawn_blocking,
-    time::Instant,
+    sync::Notify,
 };
 
-/// The least and the most bytes in a ration. A small call takes 150 or more.
-const RATION_BYTES: (usize, usize) = (16 << 10, 1 << 20);
-/// A ration doubles if the queue was shorter than the first, and shrinks if longer than the second.
-const QUEUE: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(100));
-/// The most that one connection reads in its turn.
-const TURN_BYTES: usize = 16 << 10;
-/// What a new connection counts as.
-const CONNECTION_BYTES: usize = 1024;
-/// Reads give way once connections have waited for turns without a break for this long.
-const BEHIND: Duration = Duration::from_millis(100);
-/// A connection is given up if what lay in its socket is still unread after this long, although so
-/// many calls have been read from it. One large body is therefore never given up.
-const STALE: (Duration, u32) = (Duration::from_secs(3), 16);
+use crate::strangers::Visitor;
 
-/// The ration that all connections share.
+/// How long a pass goes on reading.
+const READING: Duration = Duration::from_millis(2);
+/// The most that one connection reads before it goes to the back of the line.
+const TURN_BYTES: usize = 256 << 10;
+/// How long calls may lie unread. It is enough to work off a burst or a pause.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// The same once the line has not been empty for that long, since it is then no burst.
+const SHORT_PATIENCE: Duration = Duration::from_millis(250);
+
+/// One thread's line.
 pub(crate) struct Intake {
-    bytes: Semaphore,
-    is_wanted: Notify,
+    line: Mutex<Line>,
+    /// Asks for another pass.
+    bell: Arc<Notify>,
+}
+
+#[derive(Default)]
+struct Line {
+    /// By ticket, with the time since when each has waited.
+    waiting: BTreeMap<u64, (Waker, Instant)>,
+    last_ticket: u64,
+    /// The last ticket that has been called.
+    called: u64,
+    /// When this pass first read.
+    began: Option<Instant>,
+    is_closed: bool,
+    /// How many of those who were called in this pass got their turn.
+    served: usize,
+    /// How many waited when this pass began.
+    length: usize,
+    /// Since when somebody has waited in every pass.
+    standing_since: Option<Instant>,
+}
+
+/// Somebody who takes turns.
+pub(crate) struct Place {
+    intake: Arc<Intake>,
+    /// Its ticket, and since when it has waited.
+    ticket: Option<(u64, Instant)>,
+}
+
+/// Leave to read.
+#[derive(Default)]
+pub(crate) struct Turn {
+    waited: Duration,
+    /// How long it could wait. There is no limit if nobody else would use the time.
+    patience: Option<Duration>,
 }
 
 impl Intake {
-    pub(crate) fn new() -> Arc<Self> {
-        Arc::new(Self { bytes: Semaphore::new(RATION_BYTES.0), is_wanted: Notify::new() })
+    pub(crate) fn new(bell: Arc<Notify>) -> Arc<Self> {
+        Arc::new(Self { line: Mutex::default(), bell })
     }
 
-    /// Renews the ration for ever, and tells whether callers are kept waiting.
-    pub(crate) async fn renew(self: Arc<Self>, set_behind: impl Fn(bool)) {
-        let mut ration = RATION_BYTES.0;
-        loop {
-            self.is_wanted.notified().await;
-            let wanted_at = Instant::now();
-            while self.bytes.available_permits() == 0 {
-                let queued_at = Instant::now();
-                // Only a task that is woken from outside the runtime goes to the end of its queue.
-                _ = spawn_blocking(|| ()).await;
-                ration = next_ration(ration, queued_at.elapsed());
-                self.bytes.add_permits(ration);
-                set_behind(wanted_at.elapsed() >= BEHIND);
+    pub(crate) fn place(self: &Arc<Self>) -> Place {
+        Place { intake: self.clone(), ticket: None }
+    }
+
+    /// Begins a pass, in which nothing is read unless it `is_open`. Gives the wait of the first in line.
+    pub(crate) fn pass(&self, now: Instant, is_open: bool) -> Duration {
+        let line = &mut *self.line.lock();
+        (line.began, line.is_closed, line.length) = (None, !is_open, line.waiting.len());
+        let Some((_, &(_, first_since))) = line.waiting.first_key_value() else {
+            line.standing_since = None;
+            return Duration::ZERO;
+        };
+        line.standing_since.get_or_insert(now);
+        if is_open {
+            // Those for whom the time does not suffice keep their tickets.
+            for _ in 0..2 * std::mem::take(&mut line.served) + 4 {
+                let Some((ticket, (waker, _))) = line.waiting.pop_first() else { break };
+                line.called = line.called.max(ticket);
+                waker.wake();
             }
-            set_behind(false);
+            self.bell.notify_one();
+        }
+        now - first_since
+    }
+}
+
+impl Place {
+    pub(crate) fn poll_turn(&mut self, context: &Context<'_>) -> Poll<Turn> {
+        let (line, now) = (&mut *self.intake.line.lock(), Instant::now());
+        let has_time = !line.is_closed && line.began.is_none_or(|it| now - it < READING);
+        let is_next = self.ticket.map_or(line.waiting.is_empty(), |it| it.0 <= line.called);
+        if !(has_time && is_next) {
+            let (ticket, since) = *self.ticket.get_or_insert_with(|| (line.next_ticket(), now));
+            line.waiting.insert(ticket, (context.waker().clone(), since));
+            if !line.is_closed {
+                self.intake.bell.notify_one();
+            }
+            return Poll::Pending;
+        }
+        if line.began.is_none() {
+            line.began = Some(now);
+            self.intake.bell.notify_one();
+        }
+        let Some((ticket, since)) = self.ticket else { return Poll::Ready(Turn::default()) };
+        line.waiting.remove(&ticket);
+        line.served += 1;
+        let is_standing = line.standing_since.is_some_and(|it| now - it > PATIENCE);
+        let patience = if is_standing { SHORT_PATIENCE } else { PATIENCE };
+        Poll::Ready(Turn { waited: now - since, patience: (line.length > 1).then_some(patience) })
+    }
+
+    pub(crate) fn leave(&mut self) {
+        if let Some((ticket, _)) = self.ticket.take() {
+            self.intake.line.lock().waiting.remove(&ticket);
         }
     }
 
-    /// Waits until another connection may be accepted.
-    pub(crate) async fn admit_connection(self: &Arc<Self>) {
-        self.clone().pay(CONNECTION_BYTES).await;
-    }
-
-    async fn pay(self: Arc<Self>, bytes: usize) {
-        let mut permits = std::pin::pin!(self.bytes.acquire_many(bytes as u32));
-        let paid = std::future::poll_fn(|context| {
-            let poll = permits.as_mut().poll(context);
-            if poll.is_pending() {
-                self.is_wanted.notify_one();
-            }
-            poll
-        });
-        paid.await.expect("it is never closed").forget();
+    fn go_to_back(&mut self, since: Instant) {
+        self.ticket = Some((self.intake.line.lock().next_ticket(), since));
     }
 }
 
-fn next_ration(ration: usize, queue: Duration) -> usize {
-    let next = if queue < QUEUE.0 {
-        ration * 2
-    } else if queue > QUEUE.1 {
-        ration / queue.as_millis().div_ceil(QUEUE.1.as_millis()) as usize
-    } else {
-        ration
-    };
-    next.clamp(RATION_BYTES.0, RATION_BYTES.1)
+impl Drop for Place {
+    fn drop(&mut self) {
+        self.leave();
+    }
 }
 
-/// What a connection's socket and its server know together.
+impl Line {
+    fn next_ticket(&mut self) -> u64 {
+        self.last_ticket += 1;
+        self.last_ticket
+    }
+}
+
+/// What a connection's socket tells its server about the bytes that were read last.
 #[derive(Default)]
 pub(crate) struct Backlog {
-    /// Those read since the socket's last [`Mark`].
-    calls: AtomicU32,
-    is_stale: Notify,
+    waited_us: AtomicU64,
+    is_late: AtomicBool,
 }
 
 impl Backlog {
-    pub(crate) fn count_call(&self) {
-        self.calls.fetch_add(1, Relaxed);
+    /// How long they were left unread.
+    pub(crate) fn waited(&self) -> Duration {
+        Duration::from_micros(self.waited_us.load(Relaxed))
     }
 
-    /// Ends once nothing more will be read.
-    pub(crate) async fn until_stale(&self) {
-        self.is_stale.notified().await;
+    /// Whether that was too long.
+    pub(crate) fn is_late(&self) -> bool {
+        self.is_late.load(Relaxed)
     }
 }
 
-/// What is left of the bytes that lay in a socket at one time.
-struct Mark {
-    at: Instant,
-    unread_bytes: u64,
-}
-
-/// A caller's socket, which pays for each read before it makes the next.
+/// A caller's socket, which is read in turns.
 pub(crate) struct Paced {
     socket: TcpStream,
-    intake: Arc<Intake>,
+    place: Place,
+    visitor: Arc<Visitor>,
     backlog: Arc<Backlog>,
-    debt: Option<BoxFuture<'static, ()>>,
-    mark: Option<Mark>,
+    turn_bytes: usize,
+    /// A time at which a turn ended, and how much of what then lay in the socket is still there.
+    mark: Option<(Instant, u64)>,
 }
 
 impl Paced {
-    pub(crate) fn new(socket: TcpStream, intake: Arc<Intake>, backlog: Arc<Backlog>) -> Self {
-        Self { socket, intake, backlog, debt: None, mark: None }
+    pub(crate) fn new(socket: TcpStream, place: Place, visitor: Arc<Visitor>) -> Self {
+        Self { socket, place, visitor, backlog: Arc::default(), turn_bytes: 0, mark: None }
     }
 
-    fn is_stale(&self) -> bool {
-        self.mark.as_ref().is_some_and(|mark| mark.at.elapsed() >= STALE.0)
-            && self.backlog.calls.load(Relaxed) >= STALE.1
+    pub(crate) fn backlog(&self) -> Arc<Backlog> {
+        self.backlog.clone()
     }
 
-    fn charge(&mut self, bytes: usize) -> io::Result<()> {
-        self.mark.take_if(|mark| {
-            mark.unread_bytes = mark.unread_bytes.saturating_sub(bytes as u64);
-            mark.unread_bytes == 0
+    fn note_turn(&self, Turn { waited, patience }: Turn) {
+        let is_late = patience.is_some_and(|it| waited > it || self.visitor.is_pest());
+        self.backlog.waited_us.store(waited.as_micros() as u64, Relaxed);
+        self.backlog.is_late.store(is_late, Relaxed);
+    }
+
+    fn note_empty(&mut self) {
+        (self.turn_bytes, self.mark) = (0, None);
+        self.place.leave();
+    }
+
+    fn note_more(&mut self, bytes: usize) -> io::Result<()> {
+        self.mark.take_if(|(_, unread)| {
+            *unread = unread.saturating_sub(bytes as u64);
+            *unread == 0
         });
-        if let Ok(permits) = self.intake.bytes.try_acquire_many(bytes as u32) {
-            permits.forget();
-            return Ok(());
-        }
-        self.debt = Some(self.intake.clone().pay(bytes).boxed());
-        if self.mark.is_none() {
-            let unread_bytes = rustix::io::ioctl_fionread(&self.socket)?;
-            self.mark = (unread_bytes > 0).then(|| Mark { at: Instant::now(), unread_bytes });
-            self.backlog.calls.store(0, Relaxed);
+        self.turn_bytes += bytes;
+        if self.turn_bytes >= TURN_BYTES {
+            let mark = match self.mark {
+                Some(mark) => mark,
+                None => (Instant::now(), rustix::io::ioctl_fionread(&self.socket)?),
+            };
+            (self.turn_bytes, self.mark) = (0, Some(mark));
+            self.place.go_to_back(mark.0);
         }
         Ok(())
     }
@@ -166,20 +230,20 @@ impl AsyncRead for Paced {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if let Some(debt) = &mut self.debt {
-            ready!(debt.poll_unpin(context));
-            self.debt = None;
+        ready!(self.socket.poll_read_ready(context))?;
+        let turn = ready!(self.place.poll_turn(context));
+        let room = buffer.remaining();
+        let read = Pin::new(&mut self.socket).poll_read(context, buffer);
+        let bytes = room - buffer.remaining();
+        if bytes > 0 {
+            self.note_turn(turn);
         }
-        if self.is_stale() {
-            self.backlog.is_stale.notify_one();
-            return Poll::Pending;
+        if bytes < room {
+            self.note_empty();
+        } else {
+            self.note_more(bytes)?;
         }
-        let room = buffer.remaining().min(TURN_BYTES);
-        let mut turn = ReadBuf::new(buffer.initialize_unfilled_to(room));
-        ready!(Pin::new(&mut self.socket).poll_read(context, &mut turn))?;
-        let bytes = turn.filled().len();
-        buffer.advance(bytes);
-        Poll::Ready(self.charge(bytes))
+        read
     }
 }
 

@@ -1,57 +1,74 @@
+use futures_util::FutureExt;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpListener,
 };
 
 use super::*;
+use crate::strangers::Strangers;
 
-const SENT_BYTES: usize = 3 * TURN_BYTES;
-
-/// A connection that has used up the first ration and one turn on credit, and has more to read.
-async fn held_back(intake: &Arc<Intake>) -> Paced {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    let (socket, _) = listener.accept().await.unwrap();
-    caller.write_all(&[0; SENT_BYTES]).await.unwrap();
-    while socket.peek(&mut [0; SENT_BYTES]).await.unwrap() < SENT_BYTES {}
-    let mut paced = Paced::new(socket, intake.clone(), Arc::default());
-    paced.read_exact(&mut [0; 2 * TURN_BYTES]).await.unwrap();
-    paced
+fn turn(place: &mut Place) -> Option<Turn> {
+    std::future::poll_fn(|context| place.poll_turn(context)).now_or_never()
 }
 
-#[tokio::test]
-async fn a_backlog_stays_in_its_socket_until_the_queue_has_been_gone_through() {
-    let intake = Intake::new();
-    let mut paced = held_back(&intake).await;
-    assert!(paced.read_u8().now_or_never().is_none());
-    assert!(intake.admit_connection().now_or_never().is_none());
-
-    tokio::spawn(intake.clone().renew(|_| ()));
-    paced.read_exact(&mut [0; TURN_BYTES]).await.unwrap();
-    intake.admit_connection().await;
+/// So many connections that have each been refused a turn, in order.
+fn line_of(count: usize) -> (Arc<Intake>, Vec<Place>) {
+    let intake = Intake::new(Arc::default());
+    intake.pass(Instant::now(), false);
+    let mut places = Vec::from_iter((0..count).map(|_| intake.place()));
+    assert!(places.iter_mut().all(|it| turn(it).is_none()));
+    (intake, places)
 }
 
-#[tokio::test]
-async fn an_old_backlog_of_many_calls_is_given_up_and_one_large_body_is_not() {
-    for calls in [STALE.1, 1] {
-        let intake = Intake::new();
-        let mut paced = held_back(&intake).await;
-        let backlog = paced.backlog.clone();
-        (0..calls).for_each(|_| backlog.count_call());
-        paced.mark.as_mut().unwrap().at -= STALE.0;
-
-        tokio::spawn(intake.renew(|_| ()));
-        let is_read = tokio::select! {
-            byte = paced.read_u8() => byte.is_ok(),
-            () = backlog.until_stale() => false,
-        };
-        assert_eq!(is_read, calls == 1);
-    }
+fn use_up_pass(intake: &Intake) {
+    intake.line.lock().began = Some(Instant::now() - READING);
 }
 
 #[test]
-fn one_long_queue_shrinks_the_ration_to_what_fits_a_short_one() {
-    assert_eq!(next_ration(RATION_BYTES.1, QUEUE.1 * 16), RATION_BYTES.1 / 16);
-    assert_eq!(next_ration(RATION_BYTES.1, QUEUE.1 * 1000), RATION_BYTES.0);
-    assert_eq!(next_ration(RATION_BYTES.0, Duration::ZERO), 2 * RATION_BYTES.0);
+fn those_who_miss_out_on_a_pass_come_first_in_the_next() {
+    let (intake, mut places) = line_of(6);
+    intake.pass(Instant::now(), true);
+    let mut newcomer = intake.place();
+    assert!(turn(&mut newcomer).is_none());
+    assert!(turn(&mut places[5]).is_none());
+    assert!(turn(&mut places[0]).is_some());
+    places[0].leave();
+
+    use_up_pass(&intake);
+    assert!(places[1..].iter_mut().all(|it| turn(it).is_none()));
+    let order = Vec::from_iter(intake.line.lock().waiting.keys().copied());
+    assert_eq!(order, [2, 3, 4, 5, 6, 7]);
+    intake.pass(Instant::now(), true);
+    assert!(turn(&mut places[1]).is_some());
+}
+
+#[test]
+fn patience_is_short_in_a_standing_line_and_endless_for_whoever_waits_alone() {
+    let patience = |count, standing| {
+        let (intake, mut places) = line_of(count);
+        intake.pass(Instant::now(), true);
+        intake.line.lock().standing_since = Some(standing);
+        turn(&mut places[0]).unwrap().patience
+    };
+    let (fresh, old) = (Instant::now() + 1000 * PATIENCE, Instant::now() - 2 * PATIENCE);
+    assert_eq!(patience(2, fresh), Some(PATIENCE));
+    assert_eq!(patience(2, old), Some(SHORT_PATIENCE));
+    assert_eq!(patience(1, old), None);
+}
+
+#[tokio::test]
+async fn a_backlog_stays_in_its_socket_until_its_turn_and_is_then_known_to_be_late() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut caller = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let (socket, _) = listener.accept().await.unwrap();
+    caller.write_all(b"calls").await.unwrap();
+    socket.readable().await.unwrap();
+    let (intake, _other) = line_of(1);
+    let mut paced = Paced::new(socket, intake.place(), Strangers::default().admit().0.into());
+    assert!(paced.read_u8().now_or_never().is_none());
+
+    paced.place.ticket.as_mut().unwrap().1 -= 2 * PATIENCE;
+    intake.pass(Instant::now(), true);
+    assert_eq!(paced.read_u8().await.unwrap(), b'c');
+    assert!(paced.backlog.is_late() && paced.backlog.waited() >= 2 * PATIENCE);
 }

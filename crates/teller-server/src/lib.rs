@@ -26,7 +26,6 @@ mod custodians;
 mod directory;
 mod driver;
 mod expiry;
-#[expect(dead_code, reason = "no thread has a clerk yet")]
 mod handover;
 mod http;
 mod intake;
@@ -35,6 +34,7 @@ mod metrics;
 mod old_keys;
 mod server;
 mod strangers;
+mod throttle;
 mod token;
 
 pub use config::{Config, ConfigError, ConfigFile, KeysFile, TlsFile};

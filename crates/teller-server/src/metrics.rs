@@ -1,6 +1,10 @@
 //! What a teller tells Prometheus.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{
+    fmt,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 use kedge_teller::{Event, limits::MAX_OPEN};
 use prometheus_client::{
@@ -11,7 +15,7 @@ use prometheus_client::{
 };
 use strum::IntoEnumIterator;
 
-use crate::driver::Vitals;
+use crate::{driver::Vitals, throttle::Throttle};
 
 const BOUNDS_SECONDS: [f64; 12] =
     [0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 0.5, 1.0, 1.5, 2.0, 5.0, 10.0];
@@ -21,6 +25,8 @@ pub(crate) struct Metrics {
     calls: Family<CallLabels, Histogram>,
     writes: Family<[(&'static str, &'static str); 1], Counter>,
     pub(crate) connections: Gauge,
+    pub(crate) shed_connections: Counter,
+    behind_seconds: Counter<f64, AtomicU64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
@@ -39,17 +45,33 @@ impl Metrics {
             calls: Family::new_with_constructor(|| Histogram::new(BOUNDS_SECONDS)),
             writes: Family::default(),
             connections: Gauge::default(),
+            shed_connections: Counter::default(),
+            behind_seconds: Counter::default(),
         };
-        let Self { registry, calls, writes, connections } = &mut this;
+        let Self { registry, calls, writes, connections, shed_connections, behind_seconds } =
+            &mut this;
         registry.register("call_seconds", "How long calls took", calls.clone());
         registry.register("writes", "Answers to writes", writes.clone());
         registry.register("connections", "Open connections", connections.clone());
+        let help = "Connections that were closed because their calls lay unread for too long";
+        registry.register("shed_connections", help, shed_connections.clone());
+        let help = "How long threads have kept connections waiting, summed over the threads";
+        registry.register("behind_seconds", help, behind_seconds.clone());
         registry.register_collector(Box::new(Loop(vitals)));
         this
     }
 
     pub(crate) fn note_call(&self, operation: &'static str, status: u16, took: Duration) {
         self.calls.get_or_create(&CallLabels { operation, status }).observe(took.as_secs_f64());
+    }
+
+    /// A thread has been behind for a `span`, and calls now `wait` so long to be read.
+    pub(crate) fn note_behind(&self, span: Duration, wait: Duration) {
+        static LOG: Throttle = Throttle::new(Duration::from_secs(10));
+        self.behind_seconds.inc_by(span.as_secs_f64());
+        if self.shed_connections.get() > 0 && LOG.admit().is_some() {
+            tracing::warn!("is behind: calls wait {wait:.0?} to be read. Add tellers, or cores");
+        }
     }
 
     /// `result` is a transfer's status, or a problem's reason.

@@ -4,7 +4,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU32, Ordering},
     },
 };
 
@@ -20,11 +20,13 @@ pub(crate) struct Strangers {
     admitted: u64,
 }
 
-/// One connection, which is a stranger until it is [recognised](Self::recognise).
+/// One connection, which is a stranger until it shows a good token.
 pub(crate) struct Visitor {
     evictions: Evictions,
     number: u64,
     is_known: AtomicBool,
+    /// The calls that it has made as a stranger.
+    calls: AtomicU32,
 }
 
 impl Strangers {
@@ -33,7 +35,8 @@ impl Strangers {
         self.admitted += 1;
         let (number, (evict, evicted)) = (self.admitted, oneshot::channel());
         self.evictions.lock().insert(number, evict);
-        (Visitor { evictions: self.evictions.clone(), number, is_known: false.into() }, evicted)
+        let (is_known, calls) = Default::default();
+        (Visitor { evictions: self.evictions.clone(), number, is_known, calls }, evicted)
     }
 
     /// Says whether there was one. The newest connections are spared, since they have had no time to
@@ -51,7 +54,17 @@ impl Visitor {
         self.is_known.load(Ordering::Relaxed)
     }
 
-    pub(crate) fn recognise(&self) {
+    /// Whether it keeps calling with no good token. It is then the first to be shed.
+    pub(crate) fn is_pest(&self) -> bool {
+        const CALLS: u32 = 16;
+        !self.is_known() && self.calls.load(Ordering::Relaxed) >= CALLS
+    }
+
+    pub(crate) fn note_call(&self, has_good_token: bool) {
+        self.calls.fetch_add(1, Ordering::Relaxed);
+        if !has_good_token {
+            return;
+        }
         self.is_known.store(true, Ordering::Relaxed);
         self.evictions.lock().remove(&self.number);
     }

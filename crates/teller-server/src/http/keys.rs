@@ -18,7 +18,7 @@ use serde::Deserialize;
 use tokio::time::timeout;
 
 use super::{
-    Caller, Problem,
+    Caller, Problem, decode,
     fields::{self, Text, Timeout, survives_tidying},
     no_such_route, parse,
     writes::currencies_of,
@@ -59,7 +59,7 @@ pub(super) async fn read_by_body(mut caller: Caller) -> Result<Response, Problem
     caller.read_key(id).await
 }
 
-pub(super) async fn read_by_path(mut caller: Caller) -> Result<Response, Problem> {
+pub(super) async fn read_by_path(caller: Caller) -> Result<Response, Problem> {
     let id = caller.key_in_path("").await?;
     caller.read_key(id).await
 }
@@ -97,9 +97,9 @@ impl Caller {
     }
 
     /// The account and the key in a path that must have this `ending` after them.
-    async fn key_in_path(&mut self, ending: &str) -> Result<ScopedKey, Problem> {
-        let (Text(account), rest) = self.path::<(Text<Naming>, String)>().await?;
-        let as_sent = self.head.uri.path();
+    async fn key_in_path(&self, ending: &str) -> Result<ScopedKey, Problem> {
+        let (Text(account), as_sent) = (self.id_in_path::<Text<Naming>>()?, self.head.uri.path());
+        let rest = decode(as_sent.splitn(6, '/').nth(5).unwrap_or_default())?;
         let text = rest.strip_suffix(ending).ok_or_else(|| no_such_route(StatusCode::NOT_FOUND))?;
         if !survives_tidying(as_sent.strip_prefix('/').unwrap_or(as_sent)) {
             return Err(Problem::malformed(

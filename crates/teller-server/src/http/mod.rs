@@ -3,6 +3,7 @@
 mod accounts;
 mod bodies;
 mod bounded;
+pub(crate) mod direct;
 mod events;
 mod fields;
 mod flaws;
@@ -19,13 +20,17 @@ mod reason;
 mod refund_claims;
 mod refunds;
 mod statements;
+mod timing;
 mod transfers;
 mod verdict;
 mod views;
 mod writes;
 
 use std::{
-    sync::{Arc, atomic::Ordering},
+    borrow::Cow,
+    cell::Cell,
+    pin::pin,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -33,27 +38,36 @@ use axum::{
     Router,
     body::{Body, Bytes},
     extract::{FromRequestParts, Path, Query, Request, State},
-    http::{HeaderMap, HeaderValue, StatusCode, header, request::Parts},
+    http::{HeaderMap, HeaderValue, StatusCode, Uri, header, request::Parts},
     response::{IntoResponse, Response},
     routing::{MethodFilter, MethodRouter, get, on},
 };
 use kedge_client::Client;
 use kedge_service::Mark;
 pub(crate) use kedge_teller::limits::MAX_TIMEOUT;
-use kedge_teller::{Failure, TransferId, WaitFor, limits::Limit};
+use kedge_teller::{TransferId, WaitFor};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use percent_encoding::percent_decode_str;
+use serde::{
+    Deserialize, Serialize,
+    de::{DeserializeOwned, value},
+};
 
-pub(crate) use self::events::Events;
 pub use self::transfers::MAX_BATCH_TRANSFERS;
 use self::{
     bodies::{Bodies, discard},
     problem::Problem,
     reason::Reason,
+    timing::{SERVER_TIMING, Timing, Trace},
 };
+pub(crate) use self::{events::Events, timing::Unread};
 use crate::{
-    Action, Handle, Permit, TokenError, TokenSecret, credentials::Credentials,
-    custodians::Custodians, directory::Directory, metrics::Metrics,
+    Action, Handle, Permit, TokenError, TokenSecret,
+    credentials::Credentials,
+    custodians::Custodians,
+    directory::Directory,
+    handover::{WAITS, Waits},
+    metrics::Metrics,
 };
 
 /// How long a call waits, unless it says otherwise.
@@ -159,25 +173,53 @@ fn guarded_by_any<
     (method, actions): (MethodFilter, [Action; N]),
     handler: fn(Caller) -> F,
 ) -> MethodRouter<Arc<App>> {
-    on(method, async move |State(app): State<Arc<App>>, request: Request| {
-        let began = Instant::now();
-        let (head, body) = request.into_parts();
-        let response = match app.admit(operation, &actions, &head) {
-            Ok(permit) => {
-                let (app, wait_for, timeout) = (app.clone(), WaitFor::default(), DEFAULT_TIMEOUT);
-                let (body, flaw) = (Mutex::new(body), None);
-                let caller = Caller { app, permit, head, body, wait_for, flaw, timeout, began };
-                let app = caller.app.clone();
-                handler(caller).await.map_err(|problem| app.explain(problem)).into_response()
-            }
-            Err(problem) => {
-                discard(body).await;
-                problem.into_response()
-            }
-        };
-        app.metrics.note_call(operation, response.status().as_u16(), began.elapsed());
-        response
-    })
+    on(method, move |State(app), request| answer(app, (operation, actions), handler, request))
+}
+
+/// What every call with a token passes through, whether the router has found its handler or not.
+async fn answer<const N: usize, F: Future<Output = Result<Response, Problem>>>(
+    app: Arc<App>,
+    (operation, actions): (&'static str, [Action; N]),
+    handler: fn(Caller) -> F,
+    request: Request,
+) -> Response {
+    let (began, (head, body)) = (Instant::now(), request.into_parts());
+    let (trace, Unread(unread)) =
+        (Trace::of(&head.headers), head.extensions.get().copied().unwrap_or_default());
+    let (result, waits) = match app.admit(operation, &actions, &head) {
+        Ok(permit) => {
+            let (app, wait_for, timeout) = (app.clone(), WaitFor::default(), DEFAULT_TIMEOUT);
+            let (body, flaw) = (Mutex::new(body), None);
+            let caller = Caller { app, permit, head, body, wait_for, flaw, timeout, began };
+            let mut handling = pin!(WAITS.scope(Cell::default(), handler(caller)));
+            (handling.as_mut().await, handling.take_value().unwrap_or_default().get())
+        }
+        Err(problem) => {
+            Box::pin(discard(body)).await;
+            (Err(problem), Waits::default())
+        }
+    };
+    let mut response = result.map_err(|problem| app.explain(problem)).into_response();
+    let timing = Timing { unread, waits, served: began.elapsed() };
+    app.metrics.note_call(operation, response.status().as_u16(), unread + timing.served);
+    // A reader of events waits for them on purpose.
+    if actions[0] != Action::Events {
+        timing.log_if_slow((operation, actions[0] == Action::Read), response.status(), &trace);
+    }
+    response.headers_mut().insert(SERVER_TIMING, timing.header());
+    response
+}
+
+/// Whether a call asks how the teller is doing, and so is answered however far it is behind.
+pub(crate) fn is_probe(uri: &Uri) -> bool {
+    matches!(uri.path(), "/livez" | "/readyz" | "/metrics")
+}
+
+/// The answer to a call that has lain unread for too long.
+pub(crate) async fn turn_away(body: Body) -> Response {
+    discard(body).await;
+    Problem::new(Reason::Overloaded, "this teller is behind, and has not read the call")
+        .into_response()
 }
 
 /// It is not `not_found`, which a caller would take to mean that a key is unused.
@@ -237,9 +279,6 @@ impl App {
         if !actions.iter().any(|action| permit.actions.contains(action)) {
             return Err(Problem::lacks(actions[0]));
         }
-        if actions == [Action::Read] && self.teller.vitals.is_strained.load(Ordering::Relaxed) {
-            return Err(Failure::Full(Limit::Reads).into());
-        }
         // One that was ignored would get the answer to another question than the caller asked.
         if !WITH_QUERY.contains(&operation) && head.uri.query().is_some_and(|it| !it.is_empty()) {
             return Err(Problem::malformed("this call takes no query parameters"));
@@ -254,6 +293,14 @@ impl Caller {
         query.map(|Query(it)| it).map_err(|rejection| Problem::malformed(rejection.body_text()))
     }
 
+    /// The `{id}` of a path that begins `/v1/KIND/{id}`.
+    fn id_in_path<T: DeserializeOwned>(&self) -> Result<T, Problem> {
+        let id = decode(self.head.uri.path().split('/').nth(3).unwrap_or_default())?;
+        T::deserialize(value::StrDeserializer::<value::Error>::new(&id))
+            .map_err(|error| Problem::malformed(format!("Invalid URL: {error}")))
+    }
+
+    /// The parameters that the router has found. A [direct] call has none.
     async fn path<T: DeserializeOwned + Send>(&mut self) -> Result<T, Problem> {
         let path = Path::from_request_parts(&mut self.head, &()).await;
         path.map(|Path(it)| it).map_err(|rejection| Problem::malformed(rejection.body_text()))
@@ -268,6 +315,11 @@ impl Caller {
         self.began = Instant::now();
         Ok(body)
     }
+}
+
+fn decode(part_of_path: &str) -> Result<Cow<'_, str>, Problem> {
+    let text = percent_decode_str(part_of_path).decode_utf8();
+    text.map_err(|_| Problem::malformed("a path must be UTF-8"))
 }
 
 /// Serde would also fill a struct from an array, by position.

@@ -5,8 +5,8 @@ use kedge_teller::{Answer, Failure, FullId, Marked, Task, TransferId};
 
 use super::{Caller, Problem, fields::Text, writes::transfer_in};
 
-pub(super) async fn transfer(mut caller: Caller) -> Result<Response, Problem> {
-    let Text(id) = caller.path::<Text<Marked<FullId>>>().await?;
+pub(super) async fn transfer(caller: Caller) -> Result<Response, Problem> {
+    let Text(id) = caller.id_in_path::<Text<Marked<FullId>>>()?;
     let payer = id.0.id.payer();
     let is_covered = caller.permit.covers(payer);
     let read = async {

@@ -141,7 +141,7 @@ impl Caller {
 
     /// The account in the path.
     pub(super) async fn account_in_path(&mut self) -> Result<AccountId, Problem> {
-        let Text(account) = self.path::<Text<Naming>>().await?;
+        let Text(account) = self.id_in_path::<Text<Naming>>()?;
         self.subject(account).await
     }
 
