@@ -14,15 +14,11 @@ use crate::settings::millis;
 
 /// An order that no other has followed in this time is alone.
 const LULL: Duration = millis(20);
-/// The first shard has no turn to wait for, so it waits only long enough to see a heavy load.
-const GLANCE: Duration = millis(2);
 
 pub(super) struct Stagger {
     interval: Duration,
+    /// How long the first block after a pause stays open.
     offset: Duration,
-    /// Whether blocks are proved in segments. One of a single round cannot be, and its whole proof
-    /// would hold up the next.
-    cuts: bool,
     /// The open block's operations at the last look, and when it last had any.
     operations: u64,
     busy_at: Moment,
@@ -35,7 +31,10 @@ impl Stagger {
     pub(super) fn new(now: Moment, shard: ShardId, interval: Duration, cuts: bool) -> Self {
         // 0, 1/2, 1/4, 3/4 and so on, which is nearly even for any number of shards.
         let offset = interval * u32::from((shard.get() as u8).reverse_bits()) / 256;
-        Self { interval, offset, cuts, operations: 0, busy_at: now, turn: now }
+        // If blocks are proved in segments, none is so short that it has too few rounds to be cut.
+        // Its whole proof would hold up the next.
+        let offset = if cuts { offset.max(interval / 8) } else { offset };
+        Self { interval, offset, operations: 0, busy_at: now, turn: now }
     }
 
     /// A time before which the open block, which now has `operations`, should not be sealed.
@@ -46,10 +45,8 @@ impl Stagger {
         }
         let idle = now.since(std::mem::replace(&mut self.busy_at, now));
         if before == 0 && idle >= self.interval {
-            let (glance, least) =
-                if self.cuts { (GLANCE, self.interval / 8) } else { Default::default() };
-            self.turn = now + self.offset.max(least);
-            return Some(now + self.offset.clamp(glance, LULL));
+            self.turn = now + self.offset;
+            return Some(now + self.offset.min(LULL));
         }
         (operations > before).then_some(self.turn)
     }
@@ -73,8 +70,7 @@ mod tests {
 
     #[test]
     fn a_stream_after_a_pause_is_first_sealed_at_its_shards_own_time() {
-        assert_eq!([0, 1, 2, 3].map(|shard| open_ms(shard, 500, 5)), [2, 250, 125, 375]);
-        assert_eq!(open_ms(0, 500, 1), 63);
+        assert_eq!([0, 1, 2, 3].map(|shard| open_ms(shard, 500, 5)), [63, 250, 125, 375]);
     }
 
     #[test]
