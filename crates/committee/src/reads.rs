@@ -2,18 +2,21 @@
 //!
 //! A member asks its leader, which may be itself, for an index to read at. The leader notes its
 //! commit index, and answers once two others confirm that its term is still the newest. Each side
-//! has one question out at a time, and whatever arrives meanwhile shares the next.
+//! has one question out at a time, and whatever arrives meanwhile shares the next. Under load they
+//! keep the log's [pace](crate::pace) instead, and may then have several out.
 //!
 //! Over wide links a follower saves a round trip with a *witness*. It asks the leader for
 //! its index and the witness to confirm the term, both at once, and is itself the third in that term.
 
 use std::collections::VecDeque;
 use std::mem;
+use std::time::Duration;
 
 use kedge_ledger::{Generation, MAJORITY, SEATS, Seat};
 
 use crate::log::LogIndex;
 use crate::message::Question;
+use crate::pace::LONGEST_PAUSE;
 use crate::seating::Seating;
 use crate::term::Term;
 use crate::time::Uptime;
@@ -22,6 +25,8 @@ use crate::time::Uptime;
 pub const MAX_WAITING_READS: usize = 1 << 16;
 /// A read that has outlasted so many questions is left to the leader, since the witness may be gone.
 const WITNESSED_QUESTIONS: usize = 3;
+/// The most rounds that are open at once. Further questions wait for one to end.
+const MAX_OPEN_ROUNDS: usize = 16;
 
 /// The caller's name for a read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -34,6 +39,8 @@ pub(crate) struct Reads {
     last_question: Question,
     /// Who has yet to answer the last question.
     asked: Option<Seat>,
+    /// When a busy leader would like the next question.
+    ask_at: Option<Uptime>,
     /// The latest questions that a witness was asked about.
     witnessed: VecDeque<Witnessed>,
 }
@@ -52,7 +59,7 @@ struct Read {
     id: ReadId,
     /// Only the answer to a later question than this is fresh enough.
     after: Question,
-    expires: Uptime,
+    began: Uptime,
 }
 
 impl Reads {
@@ -60,16 +67,30 @@ impl Reads {
         self.waiting.len() >= MAX_WAITING_READS
     }
 
-    pub(crate) fn push(&mut self, id: ReadId, expires: Uptime) {
-        self.waiting.push_back(Read { id, after: self.last_question, expires });
+    pub(crate) fn push(&mut self, id: ReadId, now: Uptime) {
+        self.waiting.push_back(Read { id, after: self.last_question, began: now });
+    }
+
+    /// Has the next question go at this time, and no sooner, whether or not the last is answered.
+    pub(crate) fn ask_at(&mut self, at: Uptime) {
+        self.ask_at = Some(at);
+    }
+
+    /// When a question is due for `leader`, if one is needed and only time stands in its way.
+    pub(crate) fn question_due(&self, leader: Seat) -> Option<Uptime> {
+        let is_out = self.asked == Some(leader);
+        let covered = self.waiting.partition_point(|it| is_out && it.after < self.last_question);
+        let first = self.waiting.get(covered)?;
+        match self.ask_at {
+            Some(at) => Some(at.min(first.began + LONGEST_PAUSE)),
+            None => (!is_out).then_some(first.began),
+        }
     }
 
     /// The question to put to `leader` now, if any.
-    pub(crate) fn next_question(&mut self, leader: Seat) -> Option<Question> {
-        if self.waiting.is_empty() || self.asked == Some(leader) {
-            return None;
-        }
-        self.asked = Some(leader);
+    pub(crate) fn next_question(&mut self, now: Uptime, leader: Seat) -> Option<Question> {
+        self.question_due(leader).filter(|due| *due <= now)?;
+        (self.asked, self.ask_at) = (Some(leader), None);
         Some(self.last_question.renew())
     }
 
@@ -135,9 +156,9 @@ impl Reads {
     }
 
     /// Removes the reads that have waited too long. The rest will be asked about again.
-    pub(crate) fn expire(&mut self, now: Uptime) -> impl Iterator<Item = ReadId> {
+    pub(crate) fn expire(&mut self, now: Uptime, life: Duration) -> impl Iterator<Item = ReadId> {
         self.asked = None;
-        let expired = self.waiting.partition_point(|read| read.expires <= now);
+        let expired = self.waiting.partition_point(|read| read.began + life <= now);
         self.waiting.drain(..expired).map(|read| read.id)
     }
 }
@@ -145,14 +166,16 @@ impl Reads {
 /// The questions put to a leader in one term.
 #[derive(Default)]
 pub(crate) struct Rounds {
-    /// Each seat's newest question since the open round began.
+    /// Each seat's newest question since the last round began.
     queued: [Option<Question>; SEATS],
-    open: Option<Round>,
+    /// Oldest first.
+    open: VecDeque<Round>,
     last_round: Question,
 }
 
 /// One check that a leader still leads, begun after all the questions that it answers had arrived.
 pub(crate) struct Round {
+    number: Question,
     pub(crate) questions: [Option<Question>; SEATS],
     pub(crate) index: LogIndex,
     confirmed: [bool; SEATS],
@@ -167,32 +190,38 @@ impl Rounds {
     /// A new boot numbers its questions afresh, so it must not get its predecessor's answers.
     pub(crate) fn forget(&mut self, seat: Seat) {
         self.queued[seat.index()] = None;
-        if let Some(round) = &mut self.open {
-            round.questions[seat.index()] = None;
-        }
+        self.open.iter_mut().for_each(|round| round.questions[seat.index()] = None);
     }
 
-    /// Opens a round at the commit index, if one is wanted and none is open. Returns whether it did.
+    /// Whether any question waits for a round to begin.
+    pub(crate) fn is_wanted(&self) -> bool {
+        self.queued != [None; SEATS]
+    }
+
+    /// Opens a round at the commit index, if one is wanted and there is room. Returns whether it did.
     pub(crate) fn begin(&mut self, index: LogIndex) -> bool {
-        if self.open.is_some() || self.queued == [None; SEATS] {
+        if !self.is_wanted() || self.open.len() == MAX_OPEN_ROUNDS {
             return false;
         }
-        let questions = mem::take(&mut self.queued);
-        self.open = Some(Round { questions, index, confirmed: [false; SEATS] });
-        self.last_round.renew();
+        let (number, questions) = (self.last_round.renew(), mem::take(&mut self.queued));
+        self.open.push_back(Round { number, questions, index, confirmed: [false; SEATS] });
         true
     }
 
-    /// The number of the open round.
+    /// The number of the newest open round.
     pub(crate) fn open(&self) -> Option<Question> {
-        self.open.is_some().then_some(self.last_round)
+        self.open.back().map(|round| round.number)
     }
 
-    /// Notes a confirmation. Returns the round once those and the leader make a majority.
-    pub(crate) fn confirm(&mut self, seat: Seat, number: Question) -> Option<Round> {
-        let round = self.open.as_mut().filter(|_| number == self.last_round)?;
-        round.confirmed[seat.index()] = true;
-        let confirmations = round.confirmed.iter().filter(|confirmed| **confirmed).count();
-        self.open.take_if(|_| confirmations + 1 >= MAJORITY)
+    /// Notes a confirmation. It was given after every earlier round had begun, so it counts for those too.
+    pub(crate) fn confirm(&mut self, seat: Seat, number: Question) {
+        let earlier = |round: &&mut Round| round.number <= number && number <= self.last_round;
+        self.open.iter_mut().filter(earlier).for_each(|round| round.confirmed[seat.index()] = true);
+    }
+
+    /// The oldest round, once its confirmations and the leader make a majority.
+    pub(crate) fn take_confirmed(&mut self) -> Option<Round> {
+        let confirmations = |round: &Round| round.confirmed.iter().filter(|it| **it).count();
+        self.open.pop_front_if(|round| confirmations(round) + 1 >= MAJORITY)
     }
 }

@@ -52,6 +52,9 @@ pub struct BlockSettings {
     pub interval_ms: u32,
     /// The least time between two rounds of the log, so that many orders share one sync.
     pub group_commit_us: u32,
+    /// The same while the shard is busy, which is when a round holds several payments. Reads then
+    /// share these rounds, so above 10,000 they need rounds of their own again.
+    pub busy_group_commit_us: u32,
     /// How long an idempotency key is honoured at least. It seeds a new ledger's policy, which
     /// `kedge policy` changes. A member goes by the longer of the two. No block of this time is pruned,
     /// from a shard's first key on. With 0, payments by key are refused, and a retention may be as
@@ -61,7 +64,12 @@ pub struct BlockSettings {
 
 impl Default for BlockSettings {
     fn default() -> Self {
-        Self { interval_ms: 500, group_commit_us: 2000, key_window_hours: 7 * 24 }
+        Self {
+            interval_ms: 500,
+            group_commit_us: 2000,
+            busy_group_commit_us: 8000,
+            key_window_hours: 7 * 24,
+        }
     }
 }
 

@@ -17,8 +17,8 @@ impl Message {
                 }),
             ) => Level::VERSIONED,
             Self::Deposit(deposit) => deposit.level(),
-            Self::Committee(_)
-            | Self::CatchUp(_)
+            Self::Committee(message) => message.level(),
+            Self::CatchUp(_)
             | Self::Shard(_)
             | Self::Main(_)
             | Self::Verifier(_)

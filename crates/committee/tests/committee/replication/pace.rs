@@ -1,0 +1,124 @@
+//! Reads while the leader is under load.
+
+use kedge_committee::MessageKind::{Append, AppendReply, Confirm, Read};
+use kedge_committee::ReadId;
+use kedge_ledger::Level;
+
+use crate::harness::{ALL, BUSY, Cluster, Ending, Letter, among, any, ms};
+
+/// Seat 0 has just made a round of entries and reads, and expects another in 8 ms.
+fn busy() -> Cluster {
+    let mut cluster = Cluster::led_by_0(BUSY);
+    cluster.machines[0].is_batching = true;
+    cluster.read(0);
+    propose(&mut cluster);
+    cluster.deliver(any);
+    cluster
+}
+
+fn propose(cluster: &mut Cluster) {
+    cluster.machines[0].is_batching = false;
+    cluster.call(0, |member, now| {
+        member.expect_entries(now, now + ms(8));
+        member.propose_quietly("pay".into()).unwrap();
+    });
+}
+
+fn tick(cluster: &mut Cluster) {
+    ALL.iter().for_each(|&at| cluster.advance(at, ms(1)));
+}
+
+fn is_served(cluster: &Cluster, read: ReadId) -> bool {
+    cluster.record.ending(read) == Some(Ending::Served)
+}
+
+/// Gives all the letters that it took.
+fn deliver(cluster: &mut Cluster) -> Vec<Letter> {
+    let mut letters = Vec::new();
+    while !cluster.wire.is_empty() {
+        letters.extend(cluster.wire.iter().cloned());
+        cluster.hop(any);
+    }
+    letters
+}
+
+#[test]
+fn a_stream_of_reads_takes_one_question_from_each_follower_and_one_round_for_each_append() {
+    let mut cluster = busy();
+    for _ in 0..5 {
+        let (mut reads, mut letters) = (Vec::new(), Vec::new());
+        for _ in 0..7 {
+            reads.extend(ALL.iter().map(|&at| cluster.read(at)));
+            tick(&mut cluster);
+            letters.extend(deliver(&mut cluster));
+        }
+        tick(&mut cluster);
+        propose(&mut cluster);
+        letters.extend(deliver(&mut cluster));
+
+        assert!(reads.into_iter().all(|read| is_served(&cluster, read)));
+        let count = |kind| letters.iter().filter(|letter| letter.is(kind)).count();
+        assert_eq!([Append, AppendReply, Confirm, Read].map(count), [4, 4, 8, 8]);
+    }
+}
+
+#[test]
+fn a_read_does_not_wait_long_for_entries_that_never_come() {
+    for at in [0, 1] {
+        let mut cluster = busy();
+        let read = cluster.read(at);
+        for _ in 0..12 {
+            assert!(!is_served(&cluster, read));
+            tick(&mut cluster);
+            cluster.deliver(any);
+        }
+        assert!(is_served(&cluster, read));
+
+        let next = cluster.read(at);
+        cluster.deliver(any);
+        assert!(is_served(&cluster, next), "an idle committee answers at once");
+    }
+}
+
+#[test]
+fn a_confirmation_goes_with_the_reply_to_its_append_unless_the_disk_is_behind() {
+    let mut cluster = busy();
+    cluster.machines.iter_mut().for_each(|machine| machine.disk_delay = ms(1000));
+    let first = cluster.read(0);
+    propose(&mut cluster);
+    cluster.deliver(any);
+    assert!(!is_served(&cluster, first));
+
+    let second = cluster.read(0);
+    propose(&mut cluster);
+    cluster.deliver(any);
+    assert!(is_served(&cluster, first) && is_served(&cluster, second));
+}
+
+#[test]
+fn the_confirmations_of_an_earlier_round_serve_no_later_read() {
+    let mut cluster = busy();
+    let early = cluster.read(0);
+    propose(&mut cluster);
+    cluster.hop(any);
+    let replies = cluster.intercept(any);
+
+    cluster.elect(2, &[2, 3, 4], among(&[2, 3, 4]));
+    cluster.propose(2);
+    cluster.deliver(among(&[2, 3, 4]));
+    let late = cluster.read(0);
+    propose(&mut cluster);
+    replies.into_iter().for_each(|letter| cluster.post(letter));
+    assert!(is_served(&cluster, early) && !is_served(&cluster, late));
+}
+
+#[test]
+fn below_level_5_reads_share_rounds_by_the_messages_of_level_4() {
+    let mut cluster = busy();
+    cluster.call(0, |member, _| member.set_level(Level::STRICT));
+    let read = cluster.read(0);
+    assert!(cluster.wire.is_empty());
+    propose(&mut cluster);
+    assert!(deliver(&mut cluster).iter().all(|it| it.message.level() == Level::STRICT));
+    assert!(is_served(&cluster, read));
+}
