@@ -61,6 +61,7 @@ pub enum Lane {
 pub struct Job {
     pub(crate) lane: Lane,
     pub(crate) request: Option<RequestId>,
+    pub(crate) is_brief: bool,
     #[debug(skip)]
     pub(crate) work: Box<Work>,
 }
@@ -77,6 +78,12 @@ impl Job {
     /// job need not run, and the host is given [`Done::abandoned`] instead.
     pub fn request(&self) -> Option<RequestId> {
         self.request
+    }
+
+    /// Whether it is over in a millisecond or so, waits for no disk, and may overtake the jobs of its lane.
+    /// It then costs less to run it at once than to wake another thread.
+    pub fn is_brief(&self) -> bool {
+        self.is_brief
     }
 
     /// Does it. Only hashing, proving and verifying use `cpu`.

@@ -16,10 +16,12 @@ use std::{
         atomic::{AtomicBool, AtomicU64, Ordering},
         mpsc::{Receiver, Sender, channel},
     },
+    task::Waker,
     time::Instant,
 };
 
 use crossbeam_utils::sync::{Parker, Unparker};
+use futures_util::task::AtomicWaker;
 use kedge_gateway::Call;
 use kedge_host::{Done, Event};
 use kedge_service::Request;
@@ -55,7 +57,20 @@ pub(crate) struct Inbox {
     orders_allowed: AtomicU64,
     queue_bytes: u32,
     closed: AtomicBool,
-    core: Unparker,
+    core: Core,
+}
+
+/// The two ways in which the core may be waiting: as a thread, or as a task among the links.
+struct Core {
+    thread: Unparker,
+    task: Arc<AtomicWaker>,
+}
+
+impl Core {
+    fn wake(&self) {
+        self.thread.unpark();
+        self.task.wake();
+    }
 }
 
 struct PeerQueue {
@@ -70,6 +85,7 @@ pub(crate) struct Arrivals {
     calls: Receiver<Call>,
     orders_taken: Cell<u64>,
     parker: Parker,
+    task: Arc<AtomicWaker>,
 }
 
 /// An inbox with room for `queue_bytes` of each kind of traffic.
@@ -81,13 +97,14 @@ pub(crate) fn inbox(queue_bytes: u32) -> (Arc<Inbox>, Arrivals) {
         calls: calls.1,
         orders_taken: Cell::new(0),
         parker: Parker::new(),
+        task: Arc::default(),
     };
     let peers = TRAFFIC.map(|_| {
         let (events, receiver) = channel();
         arrivals.peers.push(receiver);
         PeerQueue { events, room: Arc::new(Semaphore::new(queue_bytes as usize)) }
     });
-    let (closed, core) = (AtomicBool::new(false), arrivals.parker.unparker().clone());
+    let core = Core { thread: arrivals.parker.unparker().clone(), task: arrivals.task.clone() };
     let inbox = Inbox {
         done: done.0,
         peers,
@@ -95,7 +112,7 @@ pub(crate) fn inbox(queue_bytes: u32) -> (Arc<Inbox>, Arrivals) {
         orders_pushed: 0.into(),
         orders_allowed: WAITING_ORDERS.into(),
         queue_bytes,
-        closed,
+        closed: false.into(),
         core,
     };
     (Arc::new(inbox), arrivals)
@@ -108,7 +125,7 @@ impl Inbox {
         let charge = (length_bytes + EVENT_BYTES).min(self.queue_bytes as usize) as u32;
         if let Ok(room) = queue.room.clone().acquire_many_owned(charge).await {
             let _ = queue.events.send((event, room));
-            self.core.unpark();
+            self.core.wake();
         }
     }
 
@@ -120,13 +137,13 @@ impl Inbox {
 
     pub(crate) fn push_done(&self, done: Done) {
         let _ = self.done.send(done);
-        self.core.unpark();
+        self.core.wake();
     }
 
     pub(crate) fn push_calls(&self, calls: Vec<Call>) {
         self.orders_pushed.fetch_add(calls.iter().map(orders_in).sum(), Ordering::Relaxed);
         calls.into_iter().for_each(|call| drop(self.calls.send(call)));
-        self.core.unpark();
+        self.core.wake();
     }
 
     /// How many more orders the host will have room for, once it has taken those that wait.
@@ -144,7 +161,7 @@ impl Inbox {
     /// Asks the core to end.
     pub(crate) fn close(&self) {
         self.closed.store(true, Ordering::Release);
-        self.core.unpark();
+        self.core.wake();
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -186,9 +203,19 @@ impl Arrivals {
     /// Sleeps until `deadline`, unless the last batch, whose weight was `taken`, may have left some behind
     /// or more have come since.
     pub(crate) fn wait(&self, taken: usize, deadline: Instant) {
-        if taken < BATCH_SHARE {
+        if !Self::may_have_more(taken) {
             self.parker.park_deadline(deadline);
         }
+    }
+
+    /// Whether a batch of this weight may have left some behind.
+    pub(crate) fn may_have_more(taken: usize) -> bool {
+        taken >= BATCH_SHARE
+    }
+
+    /// Has the next arrival wake a task. Call it before taking a batch.
+    pub(crate) fn wake_on_arrival(&self, task: &Waker) {
+        self.task.register(task);
     }
 
     /// Forgets the results of a host that is gone.

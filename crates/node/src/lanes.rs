@@ -74,6 +74,11 @@ impl Lanes {
         Ok(())
     }
 
+    /// Runs a [brief](Job::is_brief) job on this thread.
+    pub(crate) fn run_here(&mut self, job: Job) {
+        self.inbox.push_done(self.strain.watch(|| job.run(&mut self.burner)));
+    }
+
     /// The CPU time that proofs have burnt, including those that were given up.
     pub(crate) fn burnt(&self) -> Duration {
         Duration::from_nanos(self.burner.burnt_ns.load(Ordering::Relaxed))

@@ -125,7 +125,7 @@ impl Queue {
             if lane == Lane::StoreQuery && self.turn.is_none_or(|(holder, _)| holder != id) {
                 self.turn = Some((id, outlet.now.moment + STORED_TURN));
             }
-            outlet.emit(Effect::Job(Job { lane, request: Some(id), work }));
+            outlet.emit(Effect::Job(Job { lane, request: Some(id), is_brief: false, work }));
         }
         if self.round.is_empty() && self.turn.is_none() {
             self.view = None;
