@@ -38,3 +38,9 @@ The share alone was not enough. While a repayment was on its way, one call could
 | Racing changes meet on a second key, as refunds do | Not built. A change already uses its one second key so that it can be cancelled. |
 | The share names the borrower's nonce | Not built. It is exact, but every payment takes that nonce, so a busy borrower's limit could never be lowered. |
 | **The share names the nonce and balance of the lender's till** | Chosen. Every repayment passes through that till, and only changes of limits in one bucket touch it. The test passes with it. |
+
+## A loan that was read before its till
+
+A second reader broke that too. The teller read the loan, and then the tills. If it stalled between them while another call repaid the lender, it held the old loan with the new till. History then showed no debt, so a named lender counted as owed everything, and was paid out of the next loan: 6 of 30 borrowers, with one pause of a teller.
+
+The teller now reads the tills before and after the loan and its history, and begins again if any has changed. Reading the loan later would not do, since a second lender's repayment could still fall between the loan and the history.

@@ -1,10 +1,14 @@
 """A repayment that other changes of the same limit overtake."""
 
+import os
+import signal
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from testing.open_bugs.caller import Caller
 from testing.open_bugs.deployed import Deployed
+from testing.open_bugs.ledger import members
 from testing.open_bugs.site import Site
 from testing.open_bugs.test_rebuilds import cut_off_from
 from testing.open_bugs.waiting import eventually
@@ -50,3 +54,49 @@ def test_a_repayment_that_two_changes_overtake_gives_its_lender_no_other_loan(si
         cut.touch()
         race(ledger.serve(name="slow-teller", environment=environment), head_start_s)
         ledger.kill("slow-teller")
+
+
+def test_a_teller_that_stalls_while_it_chooses_repays_no_lender_twice(site: Site) -> None:
+    """Thirty calls are begun a millisecond apart, so that the stall finds some between two reads."""
+    ledger = Deployed(site, shards=2).init().boot()
+    teller, slow, count = ledger.custodian(), ledger.serve(name="slow"), 30
+
+    def send(names, number):
+        for name in names:
+            os.kill(ledger.pids[name], number)
+
+    with ThreadPoolExecutor(2 * count) as pool, ThreadPoolExecutor(count) as stalled:
+        ids = list(pool.map(lambda it: teller.open(f"customer-{it}"), range(8 * count)))
+        homes = ledger.node().get("ledger")["bucket_shards"]
+        here, there = ([it for it in ids if homes[int(it) % 4096] == shard] for shard in (0, 1))
+        borrowers, near, far, bank = here[:count], here[count : 2 * count], there[:count], here[-1]
+
+        def set_limits(limit, lenders, **more):
+            def update(borrower, lender):
+                teller.update(borrower, limit=limit, lender=lender, **more).ok()
+
+            list(pool.map(update, borrowers, lenders))
+
+        ledger.pay(0, bank, 10**6)
+        funding = [{"from": bank, "to": it, "amount": "100"} for it in near + far]
+        list(pool.map(lambda it: teller.post("transfers", it).ok(), funding))
+        set_limits("100", far)
+        slow.get(f"accounts/{borrowers[0]}/statement")
+        calls = []
+        for it, lender in zip(borrowers, far, strict=True):
+            calls.append(
+                stalled.submit(slow.update, it, limit="0", lender=lender, timeout_ms=60_000)
+            )
+            time.sleep(0.001)
+        send(["slow"], signal.SIGSTOP)
+        set_limits("0", far)
+        # It chooses from the borrowers' shard, and then waits to read the lenders.
+        send(members(1), signal.SIGSTOP)
+        send(["slow"], signal.SIGCONT)
+        time.sleep(3)
+        set_limits("100", near, wait_for="acknowledged")
+        send(members(1), signal.SIGCONT)
+        for it in calls:
+            it.result()
+    eventually("all is repaid", lambda: all(teller.balance(it) >= 100 for it in far))
+    assert [teller.balance(it) for it in far] == [100] * count

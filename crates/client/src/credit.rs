@@ -127,7 +127,9 @@ impl Client {
         enough: Amount,
     ) -> Result<Vec<(AccountId, Amount)>, Error> {
         let (careful, mut lenders) = (self.corroborating(), Vec::new());
-        for (till, source) in self.credit_of(&[borrower]).await?.remove(0).tills {
+        let tills = self.credit_of(&[borrower]).await?.remove(0).tills;
+        // What comes to the borrower through its own till is a repayment of what it has lent.
+        for (till, source) in tills.into_iter().filter(|&(_, source)| source != borrower) {
             let (mut net, mut owed, mut last_dealing) = (0i128, Amount::ZERO, None);
             let count = |Line { recorded, .. }: &Line| {
                 if recorded.record.concerns(borrower) {

@@ -7,8 +7,8 @@ use kedge_client::{Client, Error};
 use kedge_ledger::{Account, AccountId, Amount, LoanShare};
 use kedge_service::{Holder, Refusal};
 
-/// How often history is searched while the borrower's account keeps changing.
-const MAX_SEARCHES: usize = 8;
+/// How often history is searched while the loans in the borrower's bucket keep changing.
+const MAX_SEARCHES: usize = 16;
 
 /// Who is on the other side of a change of limit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,37 +41,37 @@ pub(crate) async fn choose_lender(
     limit: Amount,
     named: Option<AccountId>,
 ) -> Result<Result<(Lender, LoanShare), Unpayable>, Error> {
-    let mut account = borrower.account;
-    let mut choice = choose_for(client, (borrower.id, &account), limit, named).await?;
-    for _ in 1..MAX_SEARCHES {
-        if choice.is_ok() {
-            break;
-        }
-        // A racing change may have repaid the line since the account was read. That takes a nonce.
-        let now = client.account(borrower.id).await?.ok_or(Refusal::NoSuchAccount(borrower.id))?;
-        if (now.nonce, now.terms) == (account.nonce, account.terms) {
-            break;
-        }
-        account = now;
-        choice = choose_for(client, (borrower.id, &account), limit, named).await?;
+    let no_repayment = Ok((named.map_or(Lender::Float, Lender::Account), LoanShare::default()));
+    let due_from = |account: &Account| account.terms.role.lent().saturating_sub(limit);
+    let id = borrower.id;
+    if due_from(&borrower.account) == Amount::ZERO {
+        return Ok(no_repayment);
     }
-    Ok(choice)
+    // Every loan and repayment changes a till. So if none changes while the loan and its history are
+    // read, those are of one moment, and a later repayment voids the share.
+    let mut tills = client.lending_tills(id).await?;
+    for _ in 0..MAX_SEARCHES {
+        let account = client.account(id).await?.ok_or(Refusal::NoSuchAccount(id))?;
+        let due = due_from(&account);
+        if due == Amount::ZERO {
+            return Ok(no_repayment);
+        }
+        let debts = client.lenders_of(id, due).await?;
+        let earlier = std::mem::replace(&mut tills, client.lending_tills(id).await?);
+        if earlier == tills {
+            return Ok(choose_among(&debts, &tills, (&account, due), named));
+        }
+    }
+    Err(Error::Unknown)
 }
 
-async fn choose_for(
-    client: &Client,
-    (borrower, account): (AccountId, &Account),
-    limit: Amount,
+fn choose_among(
+    debts: &[(AccountId, Amount)],
+    tills: &[(AccountId, Account)],
+    (account, due): (&Account, Amount),
     named: Option<AccountId>,
-) -> Result<Result<(Lender, LoanShare), Unpayable>, Error> {
+) -> Result<(Lender, LoanShare), Unpayable> {
     let lent = account.terms.role.lent();
-    let due = lent.saturating_sub(limit);
-    if due == Amount::ZERO {
-        return Ok(Ok((named.map_or(Lender::Float, Lender::Account), LoanShare::default())));
-    }
-    // A repayment that the history below lacks then changes its till.
-    let tills = client.lending_tills(borrower).await?;
-    let debts = client.lenders_of(borrower, due).await?;
     let repay = |lender, owed| {
         let is_used = |(source, till): &&(AccountId, Account)| {
             (*source, till.owner, till.terms.currency)
@@ -82,7 +82,7 @@ async fn choose_for(
         Ok((Lender::Account(lender), LoanShare { lent, rest, till }))
     };
     let owed_all = Vec::from_iter(debts.iter().filter(|it| it.1 >= due).map(|it| it.0));
-    Ok(match (named, owed_all.first()) {
+    match (named, owed_all.first()) {
         (Some(named), Some(_)) if !owed_all.contains(&named) => Err(Unpayable::WrongLender),
         (Some(lender), Some(_)) | (None, Some(&lender)) => repay(lender, due),
         (None, None) => Err(Unpayable::LenderUnknown),
@@ -93,5 +93,5 @@ async fn choose_for(
             let is_owed = owed >= due.min(account.balance);
             if is_owed { repay(named, owed) } else { Err(Unpayable::WrongLender) }
         }
-    })
+    }
 }
