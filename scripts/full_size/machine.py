@@ -17,6 +17,8 @@ from .plan import Plan
 from .usage import sample
 
 SAMPLE_EVERY_S = 2
+#: Members that found no bucket have asked again after this long.
+STORE_RETRY_S = 6
 
 
 @dataclass(frozen=True)
@@ -54,6 +56,8 @@ class Machine:
         self.serve(store.commands(self.folder, self.host, self.plan.stores[0]))
 
     def bootstrap(self) -> None:
+        store.make_bucket(self.folder, self.plan.stores[0])
+        time.sleep(STORE_RETRY_S)
         self.ask(f"bootstrap --dir {self.folder}/ledger --never-started --timeout 300")
         self.make_teller_folder()
 

@@ -2,6 +2,7 @@
 
 import json
 import secrets
+import subprocess
 from pathlib import Path
 
 BUCKET = "kedge"
@@ -25,6 +26,13 @@ def environment(folder: Path) -> dict[str, str]:
     """What gives a node the store's keys."""
     keys = json.loads((folder / "s3.json").read_text())["identities"][0]["credentials"][0]
     return {"AWS_ACCESS_KEY_ID": keys["accessKey"], "AWS_SECRET_ACCESS_KEY": keys["secretKey"]}
+
+
+def make_bucket(folder: Path, host: str) -> None:
+    """A bucket that exists already is no error."""
+    user = 'user = "{}:{}"'.format(*environment(folder).values())
+    curl = "curl --silent --show-error --config - --aws-sigv4 aws:amz:us-east-1:s3 --request PUT"
+    subprocess.run([*curl.split(), f"{endpoint(host)}/{BUCKET}"], input=user, text=True, check=True)
 
 
 def commands(folder: Path, host: str, first: str) -> dict[str, str]:
