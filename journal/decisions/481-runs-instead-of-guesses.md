@@ -27,3 +27,7 @@ So with a total the line is paid, and a later line is held back if a payment on 
 ## Long references
 
 ISO 20022 allows 35 characters, and the ledger has 16 bytes. A longer text is paid under its hash, which needs no new format. It must be ASCII, because a hash would hide a wrong code page.
+
+## True and false
+
+No form tells a word for true or false from another word, so these are listed. The first list had 28 words, and a line with the reference `tõene` was paid again once it had been resaved and edited. The list is now made from all 273 locales of LibreOffice, and has 254 words. They are compared in capitals, since `YANLIŞ` does not lower to `yanlış`. The price is that a few ordinary words, such as `sand` and `Vera`, need `--run`. Asking that of every reference of one word would need no list, and would refuse `rent`.

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use kedge_client::{Client, Error};
-use kedge_ledger::{BUCKETS, BucketMap, ShardId, Timestamp};
+use kedge_ledger::{BUCKETS, BucketMap, Record, ShardId, Timestamp};
 use kedge_service::MAX_PAGE;
 
 /// With so many lines, chance changes a shard's load by a twentieth or so.
@@ -83,6 +83,10 @@ async fn count_lines(
         for recorded in &page.items {
             if recorded.time >= end {
                 return Ok(lines);
+            }
+            // Each batch by key leaves such a line for a lane. If the lane moves, tellers take another.
+            if matches!(recorded.record, Record::Cancelled(_)) {
+                continue;
             }
             for bucket in recorded.record.accounts().map(|it| it.bucket().index()) {
                 let half = chance((recorded.place.height.0, recorded.place.index, bucket)) % 2;
