@@ -10,6 +10,7 @@
 mod convert;
 mod error;
 mod instruction;
+pub mod link;
 mod progress;
 mod token;
 

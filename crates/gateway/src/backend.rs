@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kedge_service::{Failure, Finality, Reply, Request};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
 use crate::{checker::Echo, room::Lease, tokens::Caller};
 
@@ -55,8 +55,9 @@ pub struct Call {
 /// Takes one answer, on any thread and without blocking. Dropping it answers [`Failure::Unknown`].
 #[derive(Debug)]
 pub struct Responder {
-    tag: u64,
-    way_back: Option<mpsc::UnboundedSender<Answered>>,
+    way_back: Option<WayBack>,
+    /// Where it is sent with its answer, if that is given among [`Answers`].
+    hub: Option<mpsc::UnboundedSender<Answers>>,
     /// The request's share of the node's limit, given back with the answer.
     room: Option<Lease>,
     /// The same for its token's reads. A caller that hangs up does not get it back any sooner.
@@ -65,6 +66,39 @@ pub struct Responder {
     is_of_reader: bool,
     /// Its id on a stream that many callers share, and those whose callers have gone.
     on_stream: Option<(u64, Abandoned)>,
+}
+
+#[derive(Debug)]
+enum WayBack {
+    Tagged(u64, mpsc::UnboundedSender<Answered>),
+    Once(oneshot::Sender<Result<Reply, Failure>>),
+}
+
+/// The answers that a backend gives in one go. Those for tellers' links are passed on together when this
+/// is dropped, so that they share their frames and one wake-up.
+#[derive(Debug, Default)]
+pub struct Answers {
+    gathered: Vec<(Responder, Result<Reply, Failure>)>,
+    hub: Option<mpsc::UnboundedSender<Self>>,
+}
+
+impl Answers {
+    /// As [`Responder::answer`].
+    pub fn give(&mut self, mut responder: Responder, answer: Result<Reply, Failure>) {
+        let Some(hub) = responder.hub.take() else { return responder.answer(answer) };
+        self.hub = Some(hub);
+        self.gathered.push((responder, answer));
+    }
+}
+
+impl Drop for Answers {
+    fn drop(&mut self) {
+        let gathered = std::mem::take(&mut self.gathered);
+        match self.hub.take() {
+            Some(hub) => drop(hub.send(Self { gathered, hub: None })),
+            None => gathered.into_iter().for_each(|(responder, answer)| responder.answer(answer)),
+        }
+    }
 }
 
 /// The ids of one stream's submissions that nobody waits for.
@@ -76,9 +110,18 @@ pub type Answered = (u64, Result<Reply, Failure>);
 impl Responder {
     /// A responder that sends its answer, with `tag`, down `way_back`.
     pub fn new(tag: u64, way_back: mpsc::UnboundedSender<Answered>) -> Self {
+        Self::by(WayBack::Tagged(tag, way_back))
+    }
+
+    pub(crate) fn once() -> (Self, oneshot::Receiver<Result<Reply, Failure>>) {
+        let (way_back, answer) = oneshot::channel();
+        (Self::by(WayBack::Once(way_back)), answer)
+    }
+
+    fn by(way_back: WayBack) -> Self {
         Self {
-            tag,
             way_back: Some(way_back),
+            hub: None,
             room: None,
             turn: None,
             echo: None,
@@ -94,8 +137,17 @@ impl Responder {
 
     /// Whether the asker has hung up, or its deadline has passed, so that nobody would get an answer.
     pub fn is_abandoned(&self) -> bool {
-        self.way_back.as_ref().is_none_or(mpsc::UnboundedSender::is_closed)
-            || self.on_stream.as_ref().is_some_and(|(id, gone)| gone.lock().contains(id))
+        let is_closed = match &self.way_back {
+            Some(WayBack::Tagged(_, way_back)) => way_back.is_closed(),
+            Some(WayBack::Once(way_back)) => way_back.is_closed(),
+            None => true,
+        };
+        is_closed || self.on_stream.as_ref().is_some_and(|(id, gone)| gone.lock().contains(id))
+    }
+
+    pub(crate) fn by_way_of(mut self, hub: &mpsc::UnboundedSender<Answers>) -> Self {
+        self.hub = Some(hub.clone());
+        self
     }
 
     pub(crate) fn on_stream(mut self, id: u64, abandoned: Abandoned) -> Self {
@@ -133,9 +185,11 @@ impl Responder {
         if let (Some(echo), Err(Failure::Refused(refusal))) = (&self.echo, &answer) {
             echo.hear(*refusal);
         }
-        if let Some(way_back) = self.way_back.take() {
-            // An asker that has gone needs no answer.
-            let _ = way_back.send((self.tag, answer));
+        // An asker that has gone needs no answer.
+        match self.way_back.take() {
+            Some(WayBack::Tagged(tag, way_back)) => drop(way_back.send((tag, answer))),
+            Some(WayBack::Once(way_back)) => drop(way_back.send(answer)),
+            None => {}
         }
     }
 }

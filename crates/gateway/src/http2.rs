@@ -40,7 +40,7 @@ use crate::{connections::Place, forgetful::Forgetful};
 /// The most calls open at once on one connection. Further ones wait at the client.
 pub(crate) const CALLS_PER_CONNECTION: u32 = 1024;
 /// How often a connection is pinged, and how long it has to answer.
-const KEEP_ALIVE: Duration = Duration::from_secs(20);
+pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(20);
 /// How far a caller may send ahead, on one call and on its whole connection.
 const WINDOW_BYTES: u32 = 1 << 20;
 const MAX_HEADER_BYTES: u32 = 16 << 10;

@@ -1,4 +1,5 @@
-//! One port for everything. The handshake tells HTTP/2, which gRPC needs, from HTTP/1.1.
+//! One port for everything. The handshake tells HTTP/2, which gRPC needs, from HTTP/1.1 and from a
+//! teller's link.
 
 use std::{
     convert::Infallible,
@@ -29,6 +30,7 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use kedge_api::link::PROTOCOL;
 use rustls::{
     ServerConfig,
     crypto::{CryptoProvider, ring},
@@ -41,9 +43,10 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 
 use crate::{
-    Certificate, Settings,
+    Certificate, Gateway, Settings,
     connections::{self, Connection, Place},
-    http2,
+    http2, link,
+    tokens::Tokens,
 };
 
 /// How long a new connection may take over TLS.
@@ -69,19 +72,21 @@ pub(crate) struct Port {
     settings: Settings,
     http_1: Router,
     http_2: Router,
+    gateway: Arc<Gateway>,
+    tokens: Tokens,
 }
 
 impl Port {
     pub(crate) fn new(
         mut tls: ServerConfig,
         settings: Settings,
-        http_1: Router,
-        http_2: Router,
+        routers: [Router; 2],
+        (gateway, tokens): (Arc<Gateway>, Tokens),
     ) -> Arc<Self> {
-        tls.alpn_protocols = vec![HTTP_2.to_vec(), b"http/1.1".to_vec()];
+        tls.alpn_protocols = vec![HTTP_2.to_vec(), b"http/1.1".to_vec(), PROTOCOL.to_vec()];
         // Until it is given a state, a router builds a route's layers anew for each call.
-        let [http_1, http_2] = [http_1, http_2].map(|router| router.with_state(()));
-        Arc::new(Self { acceptor: Arc::new(tls).into(), settings, http_1, http_2 })
+        let [http_1, http_2] = routers.map(|router| router.with_state(()));
+        Arc::new(Self { acceptor: Arc::new(tls).into(), settings, http_1, http_2, gateway, tokens })
     }
 
     /// Accepts connections until this is dropped.
@@ -116,6 +121,9 @@ impl Port {
                 .map_err(io::Error::other);
         }
         connection.close_if_unread_for(unread)?;
+        if session.alpn_protocol() == Some(PROTOCOL) {
+            return link::greet(stream, self.gateway.clone(), &self.tokens).await;
+        }
         self.serve_http_1(stream, place).await
     }
 

@@ -11,6 +11,7 @@
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
 mod bulk;
+mod cadence;
 mod catalog;
 mod counters;
 mod cursor;
@@ -28,6 +29,7 @@ mod status;
 mod waits;
 
 pub use bulk::{Arrival, Bulk, BulkReply, MAX_BULK, WATCH_TIMEOUT};
+pub use cadence::Cadence;
 pub use catalog::{Catalog, CatalogReply, Credit, Hold, HoldPage, HoldState, Holder, Naming, Till};
 pub use counters::{Counter, Counters};
 pub use cursor::{Cursor, ForeignCursor, List, Mark};

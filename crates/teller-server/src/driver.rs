@@ -1,4 +1,4 @@
-//! Runs a [`Teller`] on one task, and each of its questions on another.
+//! Runs a [`Teller`] on one task, and each of its links on another.
 
 use std::{
     sync::{
@@ -8,12 +8,10 @@ use std::{
     time::Duration,
 };
 
-use kedge_client::{Client, Error};
+use kedge_client::{Client, Error, Heard};
 use kedge_ledger::NodeId;
 use kedge_service::{Counters, Failure};
-use kedge_teller::{
-    Answers, Call, Event, Keyring, Output, Question, QuestionId, Response, Setup, Teller,
-};
+use kedge_teller::{Answers, Call, Event, Keyring, Output, QuestionId, Response, Setup, Teller};
 use parking_lot::Mutex;
 use tokio::{
     sync::mpsc,
@@ -23,10 +21,9 @@ use tokio::{
 use crate::{
     Acceptance,
     handover::{self, Callers, Handover},
+    links::Links,
 };
 
-/// How long a node may take over one question.
-const NODE_TIMEOUT: Duration = Duration::from_secs(4);
 /// The most messages that are handled between two advances.
 const MAX_MESSAGES: usize = 1024;
 /// How often the [`Vitals`] are brought up to date while there is work.
@@ -61,14 +58,14 @@ pub(crate) struct Vitals {
 #[derive(Debug)]
 enum Message {
     Calls(Handover),
-    Response(QuestionId, Result<kedge_service::Reply, Error>),
+    Heard(NodeId, Heard),
 }
 
 struct Driver {
     teller: Teller,
     client: Client,
     start: Instant,
-    inbox: mpsc::WeakUnboundedSender<Message>,
+    links: Links,
     callers: Callers,
     vitals: Arc<Vitals>,
     next_vitals: Instant,
@@ -94,11 +91,15 @@ impl Handle {
         }
         let (inbox, messages) = mpsc::unbounded_channel();
         let (vitals, start) = (Arc::<Vitals>::default(), Instant::now());
+        let way_back = inbox.downgrade();
+        let hear = move |node, heard| {
+            _ = way_back.upgrade().map(|inbox| inbox.send(Message::Heard(node, heard)).is_ok());
+        };
         let driver = Driver {
             teller,
-            client: client.with_timeout(NODE_TIMEOUT),
+            client: client.clone(),
             start,
-            inbox: inbox.downgrade(),
+            links: Links::new(client.clone(), hear),
             callers: Callers::default(),
             vitals: vitals.clone(),
             next_vitals: start,
@@ -143,7 +144,7 @@ impl Driver {
             self.teller.advance(now - self.start);
             while let Some(output) = self.teller.poll() {
                 match output {
-                    Output::Ask(id, node, question) => self.ask(id, node, question),
+                    Output::Frame(node, questions) => self.links.send(node, questions),
                     Output::Answer(id, answers) => self.callers.answer(id, answers),
                 }
             }
@@ -162,9 +163,12 @@ impl Driver {
             Message::Calls(calls) => {
                 self.callers.admit(calls, |call| self.teller.handle_call(now - self.start, call));
             }
-            Message::Response(id, result) => {
-                let response = self.interpret(now, result);
-                self.teller.handle_response(now - self.start, id, response);
+            Message::Heard(node, Heard { answers, cadence }) => {
+                cadence.into_iter().for_each(|it| self.teller.handle_cadence(node, it));
+                for (id, result) in answers {
+                    let response = self.interpret(now, result);
+                    self.teller.handle_response(now - self.start, QuestionId(id), response);
+                }
             }
         }
     }
@@ -185,18 +189,6 @@ impl Driver {
                 None
             }
         }
-    }
-
-    fn ask(&self, id: QuestionId, node: NodeId, question: Question) {
-        let (member, inbox) = (self.client.node(node), self.inbox.clone());
-        tokio::spawn(async move {
-            let result = match question {
-                Question::Read(request) => member.ask(request).await,
-                Question::Submit(batch) if batch.is_relayed => member.pass_on(&batch.sign()).await,
-                Question::Submit(batch) => member.submit(&batch.sign()).await,
-            };
-            _ = inbox.upgrade().map(|inbox| inbox.send(Message::Response(id, result)).is_ok());
-        });
     }
 
     fn note_vitals(&mut self, now: Instant, lateness: Duration) {

@@ -30,6 +30,7 @@ mod handover;
 mod http;
 mod intake;
 mod lending;
+mod links;
 mod metrics;
 mod old_keys;
 mod server;

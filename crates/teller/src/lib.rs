@@ -43,7 +43,7 @@ mod task;
 mod teller;
 #[cfg(test)]
 mod tests;
-mod window;
+mod ticks;
 
 pub use answer::{Answer, Failure, LegStatus, Status, Transfer, TransferId};
 pub use calls::{Answers, CallId};

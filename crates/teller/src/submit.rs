@@ -12,17 +12,18 @@ use kedge_ledger::{
 use kedge_service::{BatchAnswer, Fate, Refusal, Reply};
 
 use crate::{
-    Event, Failure, Kind, Question, Response, Teller, Unsigned,
+    Event, Failure, Kind, Question, Response, Teller, Time, Unsigned,
     calls::ItemId,
     inquiry::Topic,
     lanes::{Lane, Route},
     limits::Limit,
     teller::Purpose,
-    window::Window,
 };
 
 /// The most of a custodian's lanes that carry batches to one shard at once.
 const LANES_PER_SHARD: u32 = 8;
+/// One slow batch must not keep the next ones further apart than this.
+const MAX_SPREAD: Duration = Duration::from_millis(25);
 /// A request that has waited this long since its lookup is looked up again. Members would skip it
 /// after eight blocks, and its bucket may have moved.
 const CLEARANCE_LIFETIME: Duration = Duration::from_secs(2);
@@ -37,7 +38,10 @@ pub(crate) struct Outboxes(BTreeMap<Route, Outbox>);
 #[derive(Default)]
 struct Outbox {
     queue: VecDeque<ItemId>,
-    window: Window,
+    in_flight: u32,
+    /// When a batch that is not full may follow the last.
+    next_batch: Time,
+    round_trip: Duration,
 }
 
 /// A batch that has been sent.
@@ -88,7 +92,9 @@ impl Teller {
 
     pub(crate) fn send_batches(&mut self) {
         let now = self.now;
-        self.outboxes.0.retain(|_, it| !it.queue.is_empty() || !it.window.is_idle(now));
+        self.outboxes
+            .0
+            .retain(|_, it| !it.queue.is_empty() || it.in_flight > 0 || now < it.next_batch);
         let waiting = self.outboxes.0.iter().filter(|(_, outbox)| !outbox.queue.is_empty());
         for route in Vec::from_iter(waiting.map(|(&route, _)| route)) {
             while self.is_batch_due(route) && self.send_batch(route) {}
@@ -100,10 +106,12 @@ impl Teller {
     }
 
     fn is_batch_due(&mut self, route: Route) -> bool {
-        let Outbox { queue, window } = &self.outboxes.0[&route];
+        let Outbox { queue, in_flight, next_batch, .. } = &self.outboxes.0[&route];
         let lanes = if route.own.is_some() { 1 } else { LANES_PER_SHARD };
-        let opens_at = window.opens_at(lanes, queue.len() >= MAX_BATCH);
-        let Some(opens_at) = opens_at.filter(|_| !queue.is_empty()) else { return false };
+        if queue.is_empty() || *in_flight >= lanes {
+            return false;
+        }
+        let opens_at = if queue.len() >= MAX_BATCH { Time::ZERO } else { *next_batch };
         let (is_busy, view) = (self.is_busy(route), self.shard(route.shard));
         let due = opens_at.max(view.leader.paused_until).max(view.congestion.opens_at(is_busy));
         if due > self.now {
@@ -116,7 +124,7 @@ impl Teller {
     fn send_batch(&mut self, route: Route) -> bool {
         let Some((lane, key)) = self.lanes.take(route, &self.homes, &mut self.random) else {
             let outbox = self.outboxes.0.entry(route).or_default();
-            if outbox.window.is_empty() {
+            if outbox.in_flight == 0 {
                 // The last lane has moved away, so these need another route.
                 let stranded = std::mem::take(&mut outbox.queue);
                 stranded.into_iter().for_each(|id| self.retry(Topic::Lookup, id.into()));
@@ -128,7 +136,12 @@ impl Teller {
             return false;
         };
         self.counters.count(Event::Batches);
-        self.outboxes.0.entry(route).or_default().window.start(self.now);
+        // Lookups keep the cadence, and a batch follows each. This only gathers the stragglers.
+        let gap = self.cadence(route.shard).batch_gap / 2;
+        let outbox = self.outboxes.0.entry(route).or_default();
+        // A distant shard would otherwise get a batch on each lane, and then none for a while.
+        let spread = (outbox.round_trip / LANES_PER_SHARD).min(MAX_SPREAD);
+        (outbox.in_flight, outbox.next_batch) = (outbox.in_flight + 1, self.now + gap.max(spread));
         let requests = Requests { lane: lane.next, seen, requests };
         let leader = &self.shard(route.shard).leader;
         let (seat, is_relayed) = (leader.seat, leader.is_relay());
@@ -181,7 +194,8 @@ impl Teller {
         took: Duration,
         response: Response,
     ) {
-        self.outboxes.0.entry(route).or_default().window.finish(took);
+        let outbox = self.outboxes.0.entry(route).or_default();
+        (outbox.in_flight, outbox.round_trip) = (outbox.in_flight - 1, took);
         let moved_on = |nonce| Lane { next: OrderId { nonce, ..lane.next }, is_known: true };
         match response {
             Some(Ok(Reply::Batch(BatchAnswer { next_nonce, ran: Some(ran) })))

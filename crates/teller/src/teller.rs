@@ -1,10 +1,6 @@
 //! The machine that a driver runs: calls and responses in, questions and answers out.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use kedge_ledger::{
     BucketId, BucketMap, Genesis, Input, LedgerId, Level, NodeId, Requests, ScopedKey, Seat,
@@ -27,6 +23,7 @@ use crate::{
     procedure::Running,
     submit::{Outboxes, Submission},
     task::Work,
+    ticks::Ticks,
 };
 
 /// How often timeouts are looked for.
@@ -52,7 +49,7 @@ pub struct Setup {
 
 /// Matches a [`Response`] with its question.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct QuestionId(u64);
+pub struct QuestionId(pub u64);
 
 /// What a node said, or `None` if it could not be reached or took too long.
 pub type Response = Option<Result<Reply, kedge_service::Failure>>;
@@ -60,8 +57,8 @@ pub type Response = Option<Result<Reply, kedge_service::Failure>>;
 /// What the driver is to do.
 #[derive(Debug)]
 pub enum Output {
-    /// Ask one node, once, and pass on its [`Response`].
-    Ask(QuestionId, NodeId, Question),
+    /// Send these to one node together, once, and pass on the [`Response`] to each.
+    Frame(NodeId, Vec<(QuestionId, Question)>),
     /// A call has ended.
     Answer(CallId, Answers),
 }
@@ -100,6 +97,8 @@ impl Unsigned {
 pub enum Event {
     /// A node was asked something.
     NodeCalls,
+    /// A node was sent a frame of such questions.
+    Frames,
     /// A batch was signed and sent.
     Batches,
     /// A batch's outcome was lost.
@@ -142,6 +141,7 @@ pub(crate) enum Purpose {
 /// What is known of one shard.
 #[derive(Default)]
 pub(crate) struct ShardView {
+    pub(crate) ticks: Ticks,
     pub(crate) leader: Leader,
     pub(crate) congestion: Congestion,
     pub(crate) ranking: crate::inquiry::Ranking,
@@ -173,7 +173,7 @@ pub struct Teller {
     old_keys: Option<Box<OldKeys>>,
     next_review: Time,
     wake_at: Option<Time>,
-    questions: VecDeque<Output>,
+    frames: BTreeMap<NodeId, Vec<(QuestionId, Question)>>,
 }
 
 impl Teller {
@@ -199,7 +199,7 @@ impl Teller {
             counters: Counters::default(),
             next_review: Time::ZERO,
             wake_at: None,
-            questions: VecDeque::new(),
+            frames: BTreeMap::new(),
         }
     }
 
@@ -296,8 +296,11 @@ impl Teller {
 
     /// The next thing for the driver to do.
     pub fn poll(&mut self) -> Option<Output> {
-        let answer = |(id, answers)| Output::Answer(id, answers);
-        self.questions.pop_front().or_else(|| self.calls.next_answered().map(answer))
+        if let Some((node, questions)) = self.frames.pop_first() {
+            self.counters.count(Event::Frames);
+            return Some(Output::Frame(node, questions));
+        }
+        self.calls.next_answered().map(|(id, answers)| Output::Answer(id, answers))
     }
 
     /// When to [advance](Self::advance) it, if nothing happens before.
@@ -336,7 +339,7 @@ impl Teller {
         self.counters.count(Event::NodeCalls);
         let id = QuestionId(self.counters.get(Event::NodeCalls));
         self.asked.insert(id, Asked { shard, seat, at: self.now, purpose });
-        self.questions.push_back(Output::Ask(id, NodeId::Shard(shard, seat), question));
+        self.frames.entry(NodeId::Shard(shard, seat)).or_default().push((id, question));
     }
 
     pub(crate) fn conclude(&mut self, asked: Asked, response: Response) {

@@ -71,19 +71,25 @@ impl Rig {
         for _ in 0..milliseconds {
             self.teller.advance(self.now);
             self.now += Duration::from_millis(1);
-            for output in Vec::from_iter(std::iter::from_fn(|| self.teller.poll())) {
-                let (id, delay_ms, reaction) = match output {
-                    Output::Answer(id, answers) => {
-                        self.answers.insert(id, answers.collect());
-                        continue;
+            let mut questions = Vec::new();
+            while let Some(output) = self.teller.poll() {
+                match output {
+                    Output::Answer(id, answers) => _ = self.answers.insert(id, answers.collect()),
+                    Output::Frame(node, all) => {
+                        questions.extend(all.into_iter().map(|(id, it)| (id, node, it)));
                     }
-                    Output::Ask(id, node, Question::Read(request)) => {
-                        (id, (self.delay_ms)(node, &request), read(node, &request))
+                }
+            }
+            questions.sort_by_key(|&(id, ..)| id);
+            for (id, node, question) in questions {
+                let (delay_ms, reaction) = match question {
+                    Question::Read(request) => {
+                        ((self.delay_ms)(node, &request), read(node, &request))
                     }
-                    Output::Ask(id, node, Question::Submit(batch)) => {
+                    Question::Submit(batch) => {
                         self.sent.push((node, batch.requests.clone()));
                         self.relays.extend(batch.is_relayed.then_some(node));
-                        (id, 0, execute(node, &batch.requests))
+                        (0, execute(node, &batch.requests))
                     }
                 };
                 self.questions += 1;

@@ -144,6 +144,7 @@ pub(crate) enum Path {
     TellerCallsLost,
     TellerKeysRetraced,
     TellerLanesLost,
+    TellerLinksCut,
     TellerReplays,
     TellerRequestsSkipped,
 }

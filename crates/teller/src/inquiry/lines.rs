@@ -8,22 +8,18 @@ use kedge_service::{
 };
 
 use crate::{
-    Question, Teller,
+    Question, Teller, Time,
     calls::{Item, ItemId},
     lookup::SECOND_KEY,
     queue::FairQueue,
     task::Work,
     teller::Purpose,
-    window::Window,
 };
 
 /// The longest rest between two tries. The first is a millisecond, and each is twice the last.
 const MAX_BACKOFF: Duration = Duration::from_millis(100);
-/// Questions of one topic that are not full go this far apart on average, over all shards. Payees are
-/// everywhere, so each teller has few tasks for each shard, and would make a call for nearly every one.
-const TOPIC_GAP: Duration = Duration::from_millis(1);
-/// A shard shares in that for so long after its last question, which is also the longest that one waits.
-const SHARING: Duration = Duration::from_millis(100);
+/// A line has no more entries asked about at once than this many of the longest lookups.
+const MAX_OPEN_ENTRIES: usize = 4 * MAX_KEYS;
 
 /// What a shard is asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -83,7 +79,9 @@ pub(super) struct LineId {
 #[derive(Default)]
 pub(super) struct Line {
     queue: FairQueue<Entry>,
-    pub(super) window: Window,
+    /// How many of its inquiries are open, and their entries.
+    pub(super) open: (usize, usize),
+    watched_at: Time,
 }
 
 impl Topic {
@@ -115,17 +113,18 @@ impl Topic {
         Duration::from_millis(if reads_a_block { 600 } else { 150 })
     }
 
-    /// The most entries in one question, and the most questions at once.
-    fn limits(self) -> (usize, u32) {
+    /// The most entries in one question, and the most questions at once. It takes 32 to have one at
+    /// every tick, if the shard is on another continent.
+    fn limits(self) -> (usize, usize) {
         match self {
-            Self::Lookup | Self::Retrace | Self::KeyRead => (MAX_KEYS, 4),
+            Self::Lookup | Self::Retrace | Self::KeyRead => (MAX_KEYS, 32),
             Self::OldKeys | Self::OldRetrace => (MAX_KEYS, 32),
             Self::Payees
             | Self::Accounts
             | Self::Names
             | Self::Holds
             | Self::Arrivals
-            | Self::Deliveries => (MAX_BULK, 4),
+            | Self::Deliveries => (MAX_BULK, 32),
             Self::Content => (MAX_PLACES, 4),
             Self::Recall | Self::Single | Self::Debit => (1, 32),
         }
@@ -203,16 +202,6 @@ impl Teller {
         }
     }
 
-    pub(super) fn review_gaps(&mut self) {
-        self.inquiries.gaps.clear();
-        for (&LineId { topic, .. }, line) in &self.inquiries.lines {
-            // Deliveries come a block at a time.
-            if topic != Topic::Deliveries && self.now < line.window.last_sent() + SHARING {
-                *self.inquiries.gaps.entry(topic).or_default() += TOPIC_GAP;
-            }
-        }
-    }
-
     /// One question's worth of a line, if it is time to ask one.
     fn next_entries(&mut self, id @ LineId { shard, topic, .. }: LineId) -> Option<Vec<Entry>> {
         // A backlog is left in this line, where payers take turns and no lookup grows stale.
@@ -224,21 +213,27 @@ impl Teller {
         let ((most, window), skips_busy) = (topic.limits(), is_backed_up(true));
         let line = self.inquiries.lines.get_mut(&id)?;
         let length = if skips_busy { line.queue.shared_len() } else { line.queue.len() };
-        let mut due = line.window.opens_at(window, length >= most).filter(|_| length > 0)?;
-        if let Some(&gap) = self.inquiries.gaps.get(&topic).filter(|_| length < most) {
-            due = due.max(line.window.last_sent() + gap.min(SHARING));
+        let ((inquiries, entries), watched_at) = (line.open, line.watched_at);
+        if length == 0 || inquiries >= window || entries >= MAX_OPEN_ENTRIES {
+            return None;
         }
         if topic == Topic::Deliveries {
             let leader = &self.shards.entry(shard).or_default().leader;
-            due = due.max(leader.paused_until);
+            let mut due = leader.paused_until;
             if leader.is_relay() && length < most {
-                due = due.max(line.window.last_sent() + leader.watch_gap());
+                due = due.max(watched_at + leader.watch_gap());
+            }
+            if due > self.now {
+                self.wake_by(due);
+                return None;
             }
         }
-        if due > self.now {
-            self.wake_by(due);
-            return None;
-        }
+        let is_due = match topic {
+            _ if length >= most => true,
+            Topic::Lookup => self.is_tick_for_lookups(shard),
+            _ => self.is_tick(shard),
+        };
+        let line = self.inquiries.lines.get_mut(&id).filter(|_| is_due)?;
         let queued =
             std::iter::from_fn(
                 || if skips_busy { line.queue.pop_shared() } else { line.queue.pop() },
@@ -324,12 +319,10 @@ impl Teller {
         }
     }
 
-    /// A watch waits at the leader, so it holds no place in the window.
+    /// A watch waits at the leader, so it is not counted among the line's inquiries.
     fn watch_deliveries(&mut self, shard: ShardId, entries: Vec<Entry>) {
         let id = self.line_of(shard, Topic::Deliveries, entries[0]);
-        let line = self.inquiries.lines.entry(id).or_default();
-        line.window.start(self.now);
-        line.window.finish(Duration::ZERO);
+        self.inquiries.lines.entry(id).or_default().watched_at = self.now;
         let tickets = self.gather(&entries, Item::ticket);
         let leader = &self.shard(shard).leader;
         let (seat, watch) = (leader.seat, leader.watch(None, tickets));

@@ -39,8 +39,6 @@ pub(crate) struct InquiryId(u64);
 #[derive(Default)]
 pub(crate) struct Inquiries {
     lines: BTreeMap<LineId, Line>,
-    /// The least time between two questions of a topic to one shard, unless the second is full.
-    gaps: BTreeMap<Topic, Duration>,
     /// What rests after a setback, by the time at which it joins a line again.
     resting: BTreeMap<Time, Vec<(Topic, Entry)>>,
     open: BTreeMap<InquiryId, Inquiry>,
@@ -82,7 +80,8 @@ impl Teller {
         request: Request,
     ) {
         let line = self.line_of(shard, topic, entries[0]);
-        self.inquiries.lines.entry(line).or_default().window.start(self.now);
+        let open = &mut self.inquiries.lines.entry(line).or_default().open;
+        *open = (open.0 + 1, open.1 + entries.len());
         self.inquiries.count += 1;
         let (id, now) = (InquiryId(self.inquiries.count), self.now);
         let needs_witness = self.needs_witness(topic, &entries, &request);
@@ -199,7 +198,6 @@ impl Teller {
 
     /// Asks one more member wherever those that were asked are slow.
     pub(crate) fn review_inquiries(&mut self) {
-        self.review_gaps();
         let now = self.now;
         while let Some(due) = self.inquiries.debits_due.first_entry().filter(|it| *it.key() <= now)
         {
@@ -292,8 +290,8 @@ impl Teller {
 
     fn close_inquiry(&mut self, id: InquiryId) -> Inquiry {
         let inquiry = self.inquiries.open.remove(&id).expect("it is open");
-        let line = self.inquiries.lines.entry(inquiry.line).or_default();
-        line.window.finish(self.now - inquiry.began);
+        let open = &mut self.inquiries.lines.entry(inquiry.line).or_default().open;
+        *open = (open.0 - 1, open.1 - inquiry.entries.len());
         inquiry
     }
 

@@ -129,7 +129,7 @@ fn one_members_word_that_an_operator_is_needed_reaches_the_caller() {
 }
 
 #[test]
-fn status_checks_of_payees_on_many_shards_share_their_calls() {
+fn status_checks_of_payees_on_many_shards_share_a_frame_each_tick() {
     let mut rig = Rig::on(testing::Setup::new(64, [100; 64]).build().genesis, false);
     let tasks = Vec::from_iter((1..64).map(|payee| pay(0, payee as usize, payee, 5)));
     let rows = BTreeMap::from_iter(tasks.iter().zip(1..).map(|(task, payee)| {
@@ -150,13 +150,13 @@ fn status_checks_of_payees_on_many_shards_share_their_calls() {
     let mut checks = tasks.iter().cycle().map(|it| Task::read_key(key_of(it), false));
     let mut calls = Vec::new();
     for _ in 0..1000 {
-        calls.extend((&mut checks).take(10).map(|it| rig.call([it], WaitFor::Acknowledged)));
+        calls.extend((&mut checks).take(30).map(|it| rig.call([it], WaitFor::Acknowledged)));
         rig.run(1, &mut read, execute);
     }
-    rig.run(100, &mut read, execute);
+    rig.run(25, &mut read, execute);
     assert!(calls.iter().all(|&it| rig.outcome(it) == Ok((Status::Credited, false))));
-    // Each question goes to two members.
-    assert!(to_payees < 2 * 1500, "10,000 checks took {to_payees} calls");
+    // Each question goes to two members, and once a second to a third.
+    assert!(to_payees <= 63 * (2 * (1000 / 8 + 2) + 2), "30,000 checks took {to_payees} calls");
 }
 
 /// The first hold's payer has moved from a shard that is down, so its keys cannot be looked up.

@@ -1,9 +1,10 @@
-//! Real tellers, which crash, on a network that delays and loses their calls to the nodes.
+//! Real tellers, which crash, on a network that delays and loses their frames to the nodes.
 
 mod callers;
 mod check;
 #[cfg(test)]
 pub(crate) mod lapses_tests;
+mod links;
 mod market;
 mod tills;
 
@@ -20,6 +21,7 @@ use kedge_teller::{
 
 use self::{
     callers::{Attempt, Callers},
+    links::Links,
     market::{Errand, Market},
 };
 use crate::{
@@ -45,8 +47,10 @@ enum Due {
     Begin,
     Crash,
     Call(Wish),
-    Deliver(Process, QuestionId, NodeId, Request),
-    Respond(Process, QuestionId, Response),
+    Deliver(Process, NodeId, Vec<(QuestionId, Request)>),
+    Respond((Process, NodeId), QuestionId, Response),
+    /// A teller finds that its link has broken.
+    Cut(Process, NodeId),
 }
 
 #[derive(Debug)]
@@ -66,11 +70,12 @@ pub(super) struct Tellers {
     lanes: Range<u64>,
     /// The mean time between two new keys, and between two crashes.
     gaps: (Duration, Duration),
-    /// How many in a hundred messages are lost, and how many are held up for seconds.
+    /// How many in a hundred messages are lost, and how many are held up for seconds. As many frames are cut.
     trouble_percent: u64,
     storm_until: Time,
     agenda: Agenda<Due>,
-    questions: BTreeMap<RequestId, (Process, QuestionId)>,
+    links: Links,
+    questions: BTreeMap<RequestId, ((Process, NodeId), QuestionId)>,
     calls: BTreeMap<(Process, CallId), Wish>,
     /// The answer to the last chore.
     chore: Option<Answer>,
@@ -107,6 +112,7 @@ impl Tellers {
             trouble_percent: dice.pick(&[0, 1, 5]),
             storm_until: Time::ZERO,
             agenda: Agenda::default(),
+            links: Links::default(),
             questions: BTreeMap::new(),
             calls: BTreeMap::new(),
             chore: None,
@@ -168,15 +174,15 @@ impl Tellers {
     pub(super) fn unfinished(&self) -> Option<String> {
         let due = self.agenda.items().find_map(|due| match due {
             Due::Call(wish) => Some(format!("{wish:?}")),
-            Due::Deliver(.., request) => Some(format!("{request:?}")),
+            Due::Deliver(.., frame) => Some(format!("{frame:?}")),
             _ => None,
         });
         self.calls.values().next().map(|attempt| format!("{attempt:?}")).or(due)
     }
 
     pub(super) fn handle(&mut self, now: Time, id: RequestId, response: &Response) {
-        if let Some((process, question)) = self.questions.remove(&id) {
-            self.carry(now, Due::Respond(process, question, response.clone()));
+        if let Some((link, question)) = self.questions.remove(&id) {
+            self.carry(now, Due::Respond(link, question, response.clone()));
         }
     }
 
@@ -210,12 +216,23 @@ impl Tellers {
                 self.calls.insert((process, teller.handle_call(now, call)), wish);
                 woken = Some(process);
             }
-            Some(Due::Deliver(process, question, node, request)) => {
-                self.questions.insert(world.ask(node, request), (process, question));
+            Some(Due::Deliver(process, node, frame)) => {
+                for (question, request) in frame {
+                    self.questions.insert(world.ask(node, request), ((process, node), question));
+                }
             }
-            Some(Due::Respond(process, question, response)) => {
-                if let Some(teller) = self.running.get_mut(&process) {
+            Some(Due::Respond(link @ (process, _), question, response)) => {
+                if self.links.take_answer(link, question)
+                    && let Some(teller) = self.running.get_mut(&process)
+                {
                     teller.handle_response(now, question, response);
+                    woken = Some(process);
+                }
+            }
+            Some(Due::Cut(process, node)) => {
+                let lost = self.links.cut((process, node));
+                if let Some(teller) = self.running.get_mut(&process) {
+                    lost.into_iter().for_each(|id| teller.handle_response(now, id, None));
                     woken = Some(process);
                 }
             }
@@ -234,15 +251,7 @@ impl Tellers {
         teller.advance(world.now);
         for output in Vec::from_iter(std::iter::from_fn(|| teller.poll())) {
             match output {
-                Output::Ask(id, node, question) => {
-                    let request = match question {
-                        Question::Read(request) => request,
-                        Question::Submit(batch) => Request::Submit(
-                            check_inputs(&world.fixture.genesis, [batch.sign()]).remove(0),
-                        ),
-                    };
-                    self.carry(world.now, Due::Deliver(process, id, node, request));
-                }
+                Output::Frame(node, frame) => self.send(world, (process, node), frame),
                 Output::Answer(call, mut answers) => {
                     let wish =
                         self.calls.remove(&(process, call)).expect("a call is answered once");
@@ -264,6 +273,32 @@ impl Tellers {
             }
         }
         Ok(())
+    }
+
+    /// What is before a cut arrives whole, and the rest never does.
+    fn send(
+        &mut self,
+        world: &mut World,
+        link @ (process, node): (Process, NodeId),
+        frame: Vec<(QuestionId, Question)>,
+    ) {
+        if self.links.note_sent(link, frame.iter().map(|&(id, _)| id)) {
+            let teller = self.running.get_mut(&process).expect("it is running");
+            teller.handle_cadence(node, links::cadence(&mut self.dice));
+        }
+        let request = |question| match question {
+            Question::Read(request) => request,
+            Question::Submit(batch) => {
+                Request::Submit(check_inputs(&world.fixture.genesis, [batch.sign()]).remove(0))
+            }
+        };
+        let mut frame = Vec::from_iter(frame.into_iter().map(|(id, it)| (id, request(it))));
+        if world.now < self.storm_until && self.dice.percent(self.trouble_percent) {
+            world.paths.count(Path::TellerLinksCut);
+            frame.truncate(self.dice.pick(&Vec::from_iter(0..=frame.len())));
+            self.agenda.add(world.now + self.dice.millis(0..10), Due::Cut(process, node));
+        }
+        self.carry(world.now, Due::Deliver(process, node, frame));
     }
 
     fn carry(&mut self, now: Time, message: Due) {

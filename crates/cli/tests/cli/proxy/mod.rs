@@ -1,6 +1,8 @@
 //! A proxy in front of every node of a real ledger, with that node's own certificate. It can hold an
 //! order back or refuse it, and can have a member answer another question than it was asked.
 
+mod links;
+
 use std::{
     fs,
     path::PathBuf,
@@ -25,10 +27,7 @@ use kedge_service::{Overload, Refusal, Reply, Request};
 use tokio::{net::TcpListener, runtime::Runtime, sync::mpsc, task::block_in_place};
 use tonic::{
     Response, Status, Streaming,
-    transport::{
-        Certificate, Channel, ClientTlsConfig, Identity, Server, ServerTlsConfig,
-        server::TcpIncoming,
-    },
+    transport::{Certificate, Channel, ClientTlsConfig, Server},
 };
 
 use crate::common::{Dev, PATIENCE, kedge};
@@ -88,13 +87,13 @@ impl Proxy {
             let behind = NodeClient::new(endpoint.tls_config(tls).unwrap().connect_lazy());
             let behind = behind.max_decoding_message_size(MAX_REPLY_BYTES);
             let read = |name| fs::read(dev.path().join(format!("nodes/{node}/{name}"))).unwrap();
-            let identity = Identity::from_pem(read("certificate.pem"), read("tls.key"));
             let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
             *address = listener.local_addr().unwrap().to_string();
-            let server = Server::builder().tls_config(ServerTlsConfig::new().identity(identity));
-            let front = NodeServer::new(Front { node, behind, script: script.clone() });
-            let incoming = TcpIncoming::from(listener).with_nodelay(Some(true));
-            runtime.spawn(server.unwrap().add_service(front).serve_with_incoming(incoming));
+            let front = Front { node, behind, script: script.clone() };
+            let identity = (read("certificate.pem"), read("tls.key"));
+            let incoming = links::accept(listener, identity, front.clone());
+            let server = Server::builder().add_service(NodeServer::new(front));
+            runtime.spawn(server.serve_with_incoming(incoming));
         }
         file.save(&dev.path().join("proxied.toml")).unwrap();
         Self { runtime, script, folder: dev.path().into(), direct }
@@ -218,6 +217,7 @@ impl Proxy {
     }
 }
 
+#[derive(Clone)]
 struct Front {
     node: NodeId,
     behind: NodeClient<Channel>,

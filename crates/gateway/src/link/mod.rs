@@ -1,0 +1,270 @@
+//! A member's end of a teller's [link](kedge_api::link).
+//!
+//! Each question and submission passes through the same functions as a gRPC call, and holds the same
+//! room. But they are all futures of the link's one task, and what ends together is written together.
+//! A teller that does not read its answers, or has refusals to pay for, is not read either.
+
+mod census;
+mod hub;
+
+use std::{collections::VecDeque, io, mem, pin::pin, sync::Arc, time::Duration};
+
+use axum::http::HeaderValue;
+pub(crate) use census::Census;
+use futures_util::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, Fuse, FusedFuture},
+    stream::FuturesUnordered,
+};
+pub(crate) use hub::Hub;
+use kedge_api::{
+    Error, Malformed, TokenError,
+    link::{self, Gaps, Kind, PART_BYTES, PATIENCE, Received, WHOLE_LINK},
+    proto,
+};
+use kedge_client::Pipe;
+use prost::Message;
+use tokio::{
+    io::{AsyncWriteExt, copy, sink},
+    time::{Instant, sleep_until, timeout},
+};
+use tokio_rustls::server::TlsStream;
+
+use self::{census::Busy, hub::Counter};
+use crate::{
+    Gateway,
+    connections::Connection,
+    limits::{FULL, Way},
+    meter::Pages,
+    node,
+    room::Lease,
+    sight::Sight,
+    tokens::{Caller, Tokens},
+};
+
+/// How long a new link may take to show its token, and how long that may be.
+const GREETING: (Duration, usize) = (Duration::from_secs(10), 1024);
+/// How long a teller has to read why its link ends.
+const FAREWELL: Duration = Duration::from_secs(1);
+/// A link is not read while it has so many questions unanswered, or so much unwritten.
+const MAX_OPEN: usize = 4096;
+const MAX_BACKLOG_BYTES: usize = 256 << 10;
+/// How often a link that is in use is told its cadence. It is busy if it has sent so many frames since.
+const REVIEW: (Duration, usize) = (Duration::from_millis(500), 4);
+/// The processor time that it takes to read a question and refuse it.
+const REFUSAL_COST: Duration = Duration::from_micros(2);
+
+/// What a message holds from its header until its answer has been written.
+type Held = (Lease, Option<Pages>);
+type Stream = Pipe<TlsStream<Connection>, Option<Held>>;
+type Answered = (u64, Result<proto::Reply, Error>, Held);
+
+/// Reads a new link's token, and if that is good, has the hub serve it.
+pub(crate) async fn greet(
+    stream: TlsStream<Connection>,
+    gateway: Arc<Gateway>,
+    tokens: &Tokens,
+) -> io::Result<()> {
+    let place = stream.get_ref().0.place.clone();
+    let mut pipe = Pipe::new(stream);
+    let greeting =
+        timeout(GREETING.0, pipe.first(|it| (it <= GREETING.1).then_some(None))).await??;
+    let (caller, lease) = match identify(tokens, greeting) {
+        Ok(admitted) => admitted,
+        Err(error) => return close(pipe, error).await,
+    };
+    place.recognise();
+    if !caller.is_reader() {
+        place.secure(&caller);
+    }
+    pipe.stream.get_ref().0.prepare_for_link(PART_BYTES)?;
+    gateway.clone().hub.serve(|counter| {
+        let serve = async move {
+            pipe.stream.get_mut().0.move_to_this_runtime()?;
+            let error = Link::new(&gateway, &caller, &counter, &mut pipe).run().await?;
+            drop(lease);
+            close(pipe, error).await
+        };
+        // An error here is the teller's own, and concerns nobody else.
+        serve.map(drop).boxed()
+    });
+    Ok(())
+}
+
+fn identify<T>(tokens: &Tokens, greeting: Received<T>) -> Result<(Arc<Caller>, Lease), Error> {
+    let Received { kind: Kind::Token, payload: Some((header, _)), .. } = greeting else {
+        return Err(TokenError::Missing.into());
+    };
+    let caller =
+        tokens.holder_of(&HeaderValue::try_from(header).or(Err(TokenError::Malformed))?)?;
+    caller.ensure_not_revoked()?;
+    let lease = caller.limits.streams.take(&caller.usage.holdings, 1)?;
+    Ok((caller, lease))
+}
+
+/// A socket that is closed with bytes unread is reset, and its last words may be lost.
+async fn close(mut pipe: Stream, error: Error) -> io::Result<()> {
+    link::put(pipe.frame(), Kind::Failure, WHOLE_LINK, &proto::Failure::from(error));
+    let farewell = async {
+        pipe.flush().await?;
+        pipe.stream.shutdown().await?;
+        copy(&mut pipe.stream, &mut sink()).await.map(drop)
+    };
+    timeout(FAREWELL, farewell).await?
+}
+
+struct Link<'a> {
+    gateway: &'a Gateway,
+    caller: &'a Arc<Caller>,
+    counter: &'a Counter,
+    pipe: &'a mut Stream,
+    open: FuturesUnordered<BoxFuture<'a, Answered>>,
+    /// The room of the answers that are in the pipe.
+    unwritten: Vec<Held>,
+    long_replies: VecDeque<LongReply>,
+    /// The cost of its refusals that it has not begun to pay.
+    debt: Duration,
+    /// Since the last review.
+    frames: usize,
+    busy: Option<Busy>,
+}
+
+struct LongReply {
+    id: u64,
+    bytes: Vec<u8>,
+    sent_bytes: usize,
+    _room: (Held, Option<Pages>),
+}
+
+impl<'a> Link<'a> {
+    fn new(
+        gateway: &'a Gateway,
+        caller: &'a Arc<Caller>,
+        counter: &'a Counter,
+        pipe: &'a mut Stream,
+    ) -> Self {
+        let (open, unwritten, long_replies, debt, frames, busy) = Default::default();
+        Self { gateway, caller, counter, pipe, open, unwritten, long_replies, debt, frames, busy }
+    }
+
+    /// Serves until the connection fails, or there is a reason to tell the teller.
+    async fn run(mut self) -> io::Result<Error> {
+        let caller = self.caller;
+        let find_room = |length_bytes| {
+            Some(Some((caller.reserve_pages(1).ok()?, caller.charge(length_bytes).ok()?)))
+        };
+        let mut paying: Fuse<BoxFuture<'a, ()>> = Fuse::terminated();
+        let (mut review, mut revoked) =
+            (pin!(sleep_until(Instant::now())), pin!(caller.until_revoked()));
+        let mut messages = Vec::new();
+        loop {
+            if self.pipe.is_flushed() {
+                self.unwritten.clear();
+                self.write_part();
+            }
+            if paying.is_terminated() && !self.debt.is_zero() {
+                let debt = mem::take(&mut self.debt);
+                paying = caller.limits.pay_for_refusals(&caller.usage, debt).boxed().fuse();
+            }
+            let is_in_use = self.frames > 0 || !self.open.is_empty() || self.busy.is_some();
+            let is_reading = paying.is_terminated()
+                && self.open.len().saturating_add(self.long_replies.len()) < MAX_OPEN
+                && self.pipe.backlog_bytes() < MAX_BACKLOG_BYTES;
+            tokio::select! {
+                biased;
+                Some(answered) = self.open.next() => self.answer(answered),
+                () = &mut paying => {}
+                () = &mut review, if is_in_use => {
+                    review.as_mut().reset(Instant::now() + REVIEW.0);
+                    self.review();
+                }
+                turned = self.pipe.turn(&mut messages, is_reading.then_some(&find_room)) => {
+                    turned?;
+                    if let Err(error) = self.admit(&mut messages) {
+                        return Ok(error);
+                    }
+                }
+                error = &mut revoked => return Ok(error),
+            }
+        }
+    }
+
+    fn admit(&mut self, messages: &mut Vec<Received<Option<Held>>>) -> Result<(), Error> {
+        if messages.is_empty() {
+            return Ok(());
+        }
+        self.caller.ensure_not_revoked()?;
+        self.frames = self.frames.saturating_add(1);
+        let (gateway, caller, counter) = (self.gateway, self.caller, self.counter);
+        for Received { kind, id, payload } in messages.drain(..) {
+            if !matches!(kind, Kind::Question | Kind::Submission) || id == WHOLE_LINK {
+                return Err(Malformed("a link takes only questions and submissions".into()).into());
+            }
+            let Some((payload, Some(held))) = payload else {
+                self.refuse(id, FULL);
+                continue;
+            };
+            let serve = async move {
+                if kind == Kind::Submission {
+                    return node::submit(gateway, caller, link::read(payload)?).await;
+                }
+                let (question, hand_in) = (link::read(payload)?, |call| counter.hand_in(call));
+                node::ask(gateway, caller.clone(), question, (Sight::Whole, Way::Link), hand_in)
+                    .await
+            };
+            // The backend skips the work of a question that has been dropped.
+            let serve = timeout(PATIENCE, serve);
+            self.open
+                .push(serve.map(move |it| (id, it.unwrap_or(Err(Error::Unknown)), held)).boxed());
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self, (id, answer, held): Answered) {
+        let reply = match answer {
+            Ok(reply) => reply,
+            Err(error) => {
+                self.unwritten.push(held);
+                return self.refuse(id, error);
+            }
+        };
+        let length_bytes = reply.encoded_len();
+        if length_bytes <= PART_BYTES {
+            self.unwritten.push(held);
+            return link::put(self.pipe.frame(), Kind::Reply, id, &reply);
+        }
+        // It may be the reply to a submission, so a want of pages is no refusal.
+        let Ok(pages) = self.caller.charge(length_bytes) else {
+            return self.refuse(id, Error::Unknown);
+        };
+        let bytes = reply.encode_to_vec();
+        self.long_replies.push_back(LongReply { id, bytes, sent_bytes: 0, _room: (held, pages) });
+    }
+
+    fn refuse(&mut self, id: u64, error: Error) {
+        self.debt = self.debt.saturating_add(REFUSAL_COST);
+        link::put(self.pipe.frame(), Kind::Failure, id, &proto::Failure::from(error));
+    }
+
+    /// It is called only when all else has been written, so a short answer waits for one part at most.
+    fn write_part(&mut self) {
+        let Some(reply) = self.long_replies.front_mut() else { return };
+        let end = reply.sent_bytes.saturating_add(PART_BYTES).min(reply.bytes.len());
+        let part = &reply.bytes[mem::replace(&mut reply.sent_bytes, end)..end];
+        let is_last = end == reply.bytes.len();
+        let kind = if is_last { Kind::LastPart } else { Kind::Part };
+        link::put_bytes(self.pipe.frame(), kind, reply.id, part);
+        self.long_replies.pop_front_if(|_| is_last);
+    }
+
+    fn review(&mut self) {
+        let (census, token) = (&self.caller.limits.links, self.caller.grant.id);
+        if mem::take(&mut self.frames) < REVIEW.1 {
+            self.busy = None;
+        } else if self.busy.is_none() {
+            let total = (!self.caller.is_reader()).then(|| self.counter.busy_links.clone());
+            self.busy = Some(census.enter(token, total));
+        }
+        link::put(self.pipe.frame(), Kind::Cadence, WHOLE_LINK, &Gaps::from(census.cadence(token)));
+    }
+}
