@@ -45,6 +45,8 @@ pub(crate) struct Waits {
     pub(crate) queue: Duration,
     /// In the loop, which waits for the ledger.
     pub(crate) ledger: Duration,
+    /// The part of that until a write was acknowledged.
+    pub(crate) acknowledged: Option<Duration>,
 }
 
 /// Calls from one thread.
@@ -118,9 +120,10 @@ pub(crate) async fn call(teller: &Handle, call: Call) -> Answers {
     });
     let Answered { answers, took, .. } = answered.await.expect("the loop answers every call");
     _ = WAITS.try_with(|waits| {
-        let Waits { queue, ledger } = waits.get();
+        let Waits { queue, ledger, acknowledged } = waits.get();
+        let acknowledged = answers.acknowledged_after().map(|it| ledger + it).or(acknowledged);
         let queue = queue + began.elapsed().saturating_sub(took);
-        waits.set(Waits { queue, ledger: ledger + took });
+        waits.set(Waits { queue, ledger: ledger + took, acknowledged });
     });
     answers
 }

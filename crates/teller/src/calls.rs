@@ -8,11 +8,10 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Answer, Content, Failure, Time, WaitFor,
+    backlog::{ShardBacklog, Traffic, WINDOW},
     debits::Debits,
     follow::Used,
-    limits::{
-        Limit, MAX_OPEN, MAX_PAYER_BACKLOG, MAX_READS, MAX_SHARD_BACKLOG, METADATA_UNIT_BYTES,
-    },
+    limits::{Limit, MAX_OPEN, MAX_PAYER_BACKLOG, MAX_READS, METADATA_UNIT_BYTES},
     lookup::Clearance,
     task::Work,
 };
@@ -56,7 +55,8 @@ pub(crate) struct Item {
     /// Whether one member has said that its key's request is another.
     pub(crate) needs_witness: bool,
     pub(crate) used: Option<Used>,
-    is_in_backlog: bool,
+    /// The line that it is in, until it is acknowledged.
+    backlog: Option<Traffic>,
     /// Whether it counts towards [`MAX_READS`].
     pub(crate) is_read: bool,
     end: Option<End>,
@@ -82,7 +82,7 @@ pub(crate) enum Found {
 /// One [`Answer`] for each task of a call, in order. They are put together as they are taken, which
 /// can be on another thread than the teller's.
 #[derive(Debug)]
-pub struct Answers(std::vec::IntoIter<Item>, Option<Mark>);
+pub struct Answers(std::vec::IntoIter<Item>, Option<Mark>, Option<Time>);
 
 /// One payer's payments that wait for their acknowledgement.
 #[derive(Default)]
@@ -95,6 +95,9 @@ struct OpenCall {
     items: Vec<Item>,
     unanswered: usize,
     weight: usize,
+    began: Time,
+    /// How long it took until the last of its payments was acknowledged.
+    acknowledged: Option<Time>,
     expires: Time,
     /// The procedure that made it.
     parent: Option<ItemId>,
@@ -110,7 +113,9 @@ pub(crate) struct Calls {
     weight: usize,
     reads: usize,
     payer_backlogs: FxHashMap<AccountId, Backlog>,
-    shard_backlogs: Vec<usize>,
+    shard_backlogs: Vec<ShardBacklog>,
+    now: Time,
+    next_window: Time,
 }
 
 impl Calls {
@@ -125,7 +130,17 @@ impl Calls {
             weight: 0,
             reads: 0,
             payer_backlogs: FxHashMap::default(),
-            shard_backlogs: vec![0; MAX_SHARDS],
+            shard_backlogs: vec![ShardBacklog::default(); MAX_SHARDS],
+            now: Time::ZERO,
+            next_window: WINDOW,
+        }
+    }
+
+    pub(crate) fn note_time(&mut self, now: Time) {
+        self.now = now;
+        if now >= self.next_window {
+            self.next_window = now + WINDOW;
+            self.shard_backlogs.iter_mut().for_each(ShardBacklog::review);
         }
     }
 
@@ -134,7 +149,10 @@ impl Calls {
         self.count += 1;
         let id = CallId(self.count);
         let items = Vec::with_capacity(tasks);
-        self.open.insert(id, OpenCall { items, unanswered: tasks, weight: 0, expires, parent });
+        let (began, acknowledged) = (self.now, None);
+        let open =
+            OpenCall { items, unanswered: tasks, weight: 0, began, acknowledged, expires, parent };
+        self.open.insert(id, open);
         self.expiries.insert((expires, id));
         if tasks == 0 {
             self.close(id);
@@ -154,8 +172,9 @@ impl Calls {
         let request = work.request();
         let weight = request.map_or(1, weight_of);
         self.weight += weight;
-        let room = match request {
-            Some(request) => self.join_backlog(request, shard),
+        let backlog = request.map(|it| self.traffic_of(call, it.id.scope));
+        let room = match request.zip(backlog) {
+            Some((request, traffic)) => self.join_backlog(request, (shard, traffic), call),
             None if is_read => self.join_reads(),
             None if self.weight > MAX_OPEN => Err(Limit::Open),
             None => Ok(()),
@@ -167,7 +186,7 @@ impl Calls {
                 _ if work.is_write() => wait_for,
                 _ => WaitFor::Acknowledged,
             },
-            is_in_backlog: request.is_some(),
+            backlog,
             is_read,
             work,
             shard,
@@ -215,13 +234,22 @@ impl Calls {
         self.payer_backlogs.get(&payer).is_some_and(|backlog| backlog.legs > BUSY_PAYER_LEGS)
     }
 
+    /// The task's key has an outcome.
     pub(crate) fn leave_backlog(&mut self, id: ItemId) {
-        let Some(item) = self.get(id).filter(|item| item.is_in_backlog) else { return };
-        item.is_in_backlog = false;
+        self.uncount(id, true);
+    }
+
+    fn uncount(&mut self, id: ItemId, is_acknowledged: bool) {
+        let Some(open) = self.open.get_mut(&id.call) else { return };
+        let item = &mut open.items[id.index as usize];
+        let Some(traffic) = item.backlog.take() else { return };
+        if is_acknowledged {
+            open.acknowledged = Some(self.now.saturating_sub(open.began));
+        }
         let request = item.work.request().expect("it is a write");
         let (shard, payer, legs) = (item.shard, request.id.scope, request.steps.len());
         let weight = weight_of(request);
-        self.shard_backlogs[shard.index()] -= weight;
+        self.shard_backlogs[shard.index()].leave(traffic, weight, is_acknowledged);
         let backlog = self.payer_backlogs.get_mut(&payer).expect("it was counted");
         backlog.payments -= 1;
         backlog.legs -= legs;
@@ -235,7 +263,7 @@ impl Calls {
     }
 
     pub(crate) fn end(&mut self, id: ItemId, end: End) {
-        self.leave_backlog(id);
+        self.uncount(id, false);
         let Some(open) = self.open.get_mut(&id.call) else { return };
         let item = &mut open.items[id.index as usize];
         if item.end.is_some() {
@@ -285,21 +313,30 @@ impl Calls {
 
     /// Whether none of the first so many `shards` has more than a sixteenth of its room left.
     pub(crate) fn is_nearly_full(&self, shards: usize) -> bool {
-        let is_near = |used: usize, limit: usize| used >= limit - limit / 16;
         let mut backlogs = self.shard_backlogs.iter().take(shards);
-        is_near(self.weight, MAX_OPEN) || backlogs.all(|&it| is_near(it, MAX_SHARD_BACKLOG))
+        self.weight >= MAX_OPEN - MAX_OPEN / 16 || backlogs.all(ShardBacklog::is_nearly_full)
     }
 
-    fn join_backlog(&mut self, request: &KeyedRequest, shard: ShardId) -> Result<(), Limit> {
+    fn traffic_of(&self, call: CallId, payer: AccountId) -> Traffic {
+        let is_large = |it: &OpenCall| it.items.capacity() > BUSY_PAYER_LEGS;
+        let is_bulk = self.open.get(&call).is_some_and(is_large) || self.is_busy(payer);
+        if is_bulk { Traffic::Bulk } else { Traffic::Single }
+    }
+
+    fn join_backlog(
+        &mut self,
+        request: &KeyedRequest,
+        (shard, traffic): (ShardId, Traffic),
+        call: CallId,
+    ) -> Result<(), Limit> {
         let of_payer = self.payer_backlogs.entry(request.id.scope).or_default();
-        let of_shard = &mut self.shard_backlogs[shard.index()];
         of_payer.payments += 1;
         of_payer.legs += request.steps.len();
-        *of_shard += weight_of(request);
+        let has_room = self.shard_backlogs[shard.index()].join(traffic, call, weight_of(request));
         if of_payer.payments.max(of_payer.legs) > MAX_PAYER_BACKLOG {
             return Err(Limit::PayerBacklog);
         }
-        if *of_shard > MAX_SHARD_BACKLOG {
+        if !has_room {
             return Err(Limit::ShardBacklog);
         }
         if self.weight > MAX_OPEN {
@@ -320,7 +357,7 @@ impl Calls {
         let open = self.open.remove(&id).expect("it is closed once");
         self.expiries.remove(&(open.expires, id));
         self.weight -= open.weight;
-        let answers = Answers(open.items.into_iter(), self.mark);
+        let answers = Answers(open.items.into_iter(), self.mark, open.acknowledged);
         match open.parent {
             Some(procedure) => self.resumable.push_back((procedure, answers)),
             None => self.answered.push((id, answers)),
@@ -334,6 +371,11 @@ fn weight_of(request: &KeyedRequest) -> usize {
 }
 
 impl Answers {
+    /// How long it took until the last of the call's payments was acknowledged, if any was.
+    pub fn acknowledged_after(&self) -> Option<Time> {
+        self.2
+    }
+
     /// The block of the transfer whose committee was rebuilt last.
     pub fn newest_committee(&self) -> Option<kedge_ledger::Seen> {
         let blocks = self.0.as_slice().iter().filter_map(|item| Some(item.used.as_ref()?.block()));

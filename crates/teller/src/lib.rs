@@ -20,6 +20,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod answer;
+mod backlog;
 mod calls;
 mod catalog;
 mod congestion;

@@ -12,6 +12,8 @@ pub const METADATA_UNIT_BYTES: usize = 384;
 /// The most payments of one shard that wait for their acknowledgement, so that a stopped shard leaves
 /// room for the others. They count as for [`MAX_OPEN`].
 pub const MAX_SHARD_BACKLOG: usize = 1 << 18;
+/// A shard that falls behind gets a lower limit: what it has lately taken in two seconds, or this.
+pub const MIN_SHARD_BACKLOG: usize = 1 << 11;
 /// The most payments of one payer that wait for their acknowledgement, and the most legs of those.
 /// The largest batch fits, and with any metadata they leave room in their shard's backlog.
 pub const MAX_PAYER_BACKLOG: usize = 1 << 16;

@@ -220,6 +220,7 @@ impl Teller {
     /// Takes a call. Exactly one [`Output::Answer`] follows, by its timeout.
     pub fn handle_call(&mut self, now: Time, Call { tasks, wait_for, timeout }: Call) -> CallId {
         self.now = now;
+        self.calls.note_time(now);
         let expires = now.saturating_add(timeout);
         let call = self.calls.begin(tasks.len(), expires, None);
         for Task(work) in tasks {
@@ -258,6 +259,7 @@ impl Teller {
     /// Takes the response to a question. One that never comes is given up after some seconds.
     pub fn handle_response(&mut self, now: Time, id: QuestionId, response: Response) {
         self.now = now;
+        self.calls.note_time(now);
         if let Some(asked) = self.asked.remove(&id) {
             self.conclude(asked, response);
         }

@@ -1,6 +1,6 @@
 //! Where a call's time went. Its answer says so in `Server-Timing`, and so does the log if it was slow.
 
-use std::{io::Write, time::Duration};
+use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 
@@ -63,15 +63,22 @@ impl Timing {
     }
 
     fn write(&self, text: &mut Vec<u8>) {
-        let Self { unread, waits: Waits { queue, ledger }, served } = *self;
-        let stages = [("queue", unread + queue), ("ledger", ledger), ("total", unread + served)];
+        let Self { unread, waits: Waits { queue, ledger, acknowledged }, served } = *self;
+        let stages = [
+            ("queue", Some(unread + queue)),
+            ("acknowledge", acknowledged),
+            ("settle", acknowledged.map(|it| ledger.saturating_sub(it))),
+            ("ledger", acknowledged.is_none().then_some(ledger)),
+            ("total", Some(unread + served)),
+        ];
         for (name, took) in stages {
+            let Some(took) = took else { continue };
             let (tenths, mut number) = (took.as_micros() as u64 / 100, itoa::Buffer::new());
             if !text.is_empty() {
                 text.extend_from_slice(b", ");
             }
             let parts = [name, ";dur=", number.format(tenths / 10), "."];
-            parts.iter().for_each(|it| _ = text.write(it.as_bytes()));
+            parts.iter().for_each(|it| text.extend_from_slice(it.as_bytes()));
             text.push(b'0' + (tenths % 10) as u8);
         }
     }

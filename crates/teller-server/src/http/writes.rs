@@ -1,8 +1,9 @@
 //! What every write shares: its key, its wait, the accounts that it names, and its answer.
 
-use std::{slice, sync::Arc, time::Duration};
+use std::{pin::pin, slice, sync::Arc, time::Duration};
 
 use axum::{http::StatusCode, response::Response};
+use futures_util::FutureExt;
 use kedge_ledger::{AccountId, AccountName, Currency, Key, ScopedKey};
 use kedge_service::Naming;
 use kedge_teller::{Answer, Call, Failure, Status, Task, Transfer, WaitFor};
@@ -220,6 +221,11 @@ impl Caller {
         &self,
         read: impl Future<Output = Result<T, E>>,
     ) -> Result<T, Problem> {
+        let mut read = pin!(read);
+        // Most need no wait, and then no clock or timer either.
+        if let Some(result) = read.as_mut().now_or_never() {
+            return result.map_err(Into::into);
+        }
         let result = timeout(self.time_left().max(GRACE), read).await;
         result.or(Err(Failure::Unavailable(None)))?.map_err(Into::into)
     }

@@ -24,6 +24,8 @@ use crate::{handover::Clerk, http::App, intake::Intake};
 
 /// The most new connections that wait for one thread, which takes them all in one turn.
 const MAX_ARRIVALS: usize = 32;
+/// One that is behind takes only this many, since each costs as much as dozens of calls.
+const FEW_ARRIVALS: usize = 8;
 /// A thread is behind while its connections wait this long to be read.
 const BEHIND: Duration = Duration::from_millis(100);
 /// A busy thread wakes at most this often, since waking costs more than a call does.
@@ -76,7 +78,7 @@ impl Serving {
             (Intake::new(bell.clone()), mpsc::channel(MAX_ARRIVALS));
         let passes = make_passes(door.app.clone(), (intake.clone(), bell), is_behind.clone());
         tasks.spawn_on(passes, &thread.runtime);
-        thread.runtime.spawn(welcome(door, intake, arrived));
+        thread.runtime.spawn(welcome(door, intake, arrived, is_behind.clone()));
         Ok(Self { thread, arrivals, connections: Arc::default(), is_behind })
     }
 
@@ -87,9 +89,15 @@ impl Serving {
 }
 
 /// New connections take one turn together, so a thread that is behind spends little on them.
-async fn welcome(door: Door, intake: Arc<Intake>, mut arrived: mpsc::Receiver<Arrival>) {
+async fn welcome(
+    door: Door,
+    intake: Arc<Intake>,
+    mut arrived: mpsc::Receiver<Arrival>,
+    is_behind: Arc<AtomicBool>,
+) {
     let (mut place, mut arrivals) = (intake.place(), Vec::new());
-    while arrived.recv_many(&mut arrivals, MAX_ARRIVALS).await > 0 {
+    let most = || if is_behind.load(Relaxed) { FEW_ARRIVALS } else { MAX_ARRIVALS };
+    while arrived.recv_many(&mut arrivals, most()).await > 0 {
         poll_fn(|context| place.poll_turn(context)).await;
         place.leave();
         for arrival in arrivals.drain(..) {
