@@ -27,7 +27,7 @@ def exercise(trial: Trial, flags: argparse.Namespace) -> None:
     (tellers := trial.tellers).open_for_trial_accounts()
     if flags.http2:
         tellers.use_http2()
-    watchers, background = Watchers(tellers), trial.bench(*crowd(trial, 100, 1800))
+    watchers, background = Watchers(tellers), trial.bench(*crowd(trial, flags.rate, 600))
     with ThreadPoolExecutor(len(WATCHERS) + 1) as threads:
         running = [threads.submit(watchers.watch, *it) for it in WATCHERS]
         running.append(threads.submit(watchers.remember))
@@ -83,6 +83,7 @@ def main() -> int:
     add("--kedge", type=Path, default="target/release/kedge", help="the program under review")
     add("--dir", type=Path, help="the record's folder, which is then kept")
     add("--http2", action="store_true", help="call two of the tellers over HTTP/2, through HAProxy")
+    add("--rate", type=int, default=100, help="other payments a second; 4,000 make leaders busy")
     add("--judge", action="store_true", help="only judge the record that is in --dir")
     flags = parser.parse_args()
     if unknown := set(flags.stories) - set(STORIES):
