@@ -94,7 +94,7 @@ class Fleet(DevLedger):
                 if line.startswith(RESTART):
                     self.restart(line.removeprefix(RESTART).strip(), build)
         require(roll.returncode == 0, "".join(said))
-        if not self.keeps_old_tellers:
+        if build == self.new and not self.keeps_old_tellers:
             self.restart_tellers(build)
 
     def restart_tellers(self, build: Path) -> None:
@@ -115,6 +115,9 @@ class Fleet(DevLedger):
         self.roll(self.new)
 
     def back(self) -> None:
+        """A teller needs nodes that are no older than itself, so the tellers go back first."""
+        if not self.keeps_old_tellers:
+            self.restart_tellers(self.old)
         self.roll(self.old)
 
     def forward_again(self) -> None:

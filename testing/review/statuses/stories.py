@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 from ..keyed.tellers import NAMES
+from ..ledger import shell
 from ..trials.trial import Trial, report, tried
 from .watchers import CROWD, WATCHERS
 
@@ -90,6 +91,24 @@ def crashes(trial: Trial) -> None:
         time.sleep(1)
 
 
+def links_fail(trial: Trial) -> None:
+    """The tellers' connections to a leader and a follower are reset, fall silent and crawl."""
+    ledger = trial.ledger
+    for shard in range(SHARDS):
+        nodes = {leader(trial, shard), random.choice(ledger.members(shard))}
+        hosts = [ledger.hosts[it] for it in nodes]
+        for _ in range(20):
+            host = random.choice(hosts)
+            with ledger.unreachable([host]):
+                time.sleep(random.choice([0, 0.02]))
+                shell("ss", "--tcp", "--kill", "dst", host)
+            time.sleep(random.uniform(0, 0.15))
+        with ledger.unreachable(hosts):
+            time.sleep(random.choice([1, 5]))
+        with ledger.slow_to_reach(hosts):
+            time.sleep(3)
+
+
 def tellers_fail(trial: Trial) -> None:
     """A teller that wakes has old answers in its sockets, and one that starts knows nothing."""
     processes = trial.tellers.processes
@@ -142,5 +161,5 @@ def overload(trial: Trial) -> None:
 
 STORIES: dict[str, Callable[[Trial], None]] = {
     it.__name__: it
-    for it in [calm, moves, deposed, laggards, crashes, tellers_fail, rebuild, overload]
+    for it in [calm, moves, deposed, laggards, crashes, links_fail, tellers_fail, rebuild, overload]
 }

@@ -17,7 +17,7 @@ WATCH_S = 6
 
 
 def use_until(tellers: Tellers, end: Callable[[], object], token: str | None = None) -> list[Json]:
-    """The calls that began after `end` had returned. Every connection was in use all along."""
+    """Keeps every connection in use. A call `is_late` if it began after `end` had returned."""
     ended: list[float] = []
 
     def use(teller: str, turn: int) -> list[Json]:
@@ -45,14 +45,23 @@ def use_until(tellers: Tellers, end: Callable[[], object], token: str | None = N
         calls = [it for each in using for it in each]
     for name in NAMES:
         tried(any(it["code"] == 200 for it in calls if it["teller"] == name), f"answer of {name}")
-    return [it for it in calls if it["began"] > ended[0]]
+    return [it | {"is_late": it["began"] > ended[0]} for it in calls]
 
 
 def expect_none_served(trial: Trial, ids: str, calls: list[Json], what: str) -> None:
-    tried(calls, "call afterwards")
+    tried(calls := [it for it in calls if it["is_late"]], "call afterwards")
     served = [it for it in calls if it["code"] in (200, 402, 404)]
     answers = {(it["code"], (it["reply"] or {}).get("reason")) for it in calls}
     trial.expect(ids, not served, what, served[-1:] or str(answers))
+
+
+def expect_no_effect(trial: Trial, calls: list[Json]) -> None:
+    """A payment that was on its way when the token ended may be unknown, but not refused."""
+    refused = [it for it in calls if it["body"] and (it["reply"] or {}).get("outcome") == "refused"]
+    unsent = [it for it in calls if it["body"] and it["is_late"]]
+    reads = (insist(partial(trial.tellers.status, 1, it["key"], None)) for it in refused + unsent)
+    paid = [it for it in reads if it["code"] != 404]
+    trial.expect("D42 D97", not paid, "it was refused, and paid", paid or len(refused))
 
 
 def give_tellers(trial: Trial, token: str) -> None:
@@ -71,6 +80,8 @@ def a_tellers_own_token_ends(trial: Trial) -> None:
         give_tellers(trial, ledger.insist("token", "pay", "--id", 71).strip())
         calls = use_until(tellers, partial(ledger.insist, "revoke", 71))
         expect_none_served(trial, "D42 D53", calls, "a revoked token still serves")
+        give_tellers(trial, lasting := ledger.insist("token", "pay").strip())
+        expect_no_effect(trial, calls)
 
         token, issued = ledger.insist("token", "pay", "--expires-in", "10s"), time.monotonic()
         give_tellers(trial, token.strip())
@@ -78,6 +89,8 @@ def a_tellers_own_token_ends(trial: Trial) -> None:
         expect_none_served(trial, "D135", calls, "an expired token still serves")
         ready = [tellers.call(None, "GET", "/readyz", teller=it)["code"] for it in NAMES]
         trial.expect("D135", set(ready) == {503}, "a teller with no token is ready", ready)
+        give_tellers(trial, lasting)
+        expect_no_effect(trial, calls)
 
 
 def a_callers_token_ends(trial: Trial) -> None:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from ..api import Api, Record
 from ..keyed.tellers import Json, Tellers
-from ..ledger import NetworkedLedger
+from ..ledger import NetworkedLedger, shell
 
 
 class TrialLedger(NetworkedLedger):
@@ -17,6 +17,26 @@ class TrialLedger(NetworkedLedger):
 
     def topology(self, committees: list[list[str]]) -> str:
         return f"{NetworkedLedger.topology(self, committees)}{self.tables}"
+
+    @contextmanager
+    def unreachable(self, hosts: list[str]) -> Iterator[None]:
+        """What clients and tellers send to these machines is lost. Other nodes still reach them."""
+        for it in hosts:
+            shell("ip", "neigh", "replace", it, "lladdr", "02:00:00:00:00:01", "dev", self.bridge)
+        yield
+        shell("ip", "neigh", "flush", "dev", self.bridge, "nud", "permanent")
+
+    @contextmanager
+    def slow_to_reach(self, hosts: list[str]) -> Iterator[None]:
+        """Clients and tellers can send these machines only 200 kbit a second in all."""
+        card = ["dev", self.bridge]
+        shell("tc", "qdisc", "add", *card, "root", "handle", "1:", "htb")
+        shell("tc", "class", "add", *card, "classid", "1:1", "htb", "rate", "200kbit")
+        for it in hosts:
+            match = ["u32", "match", "ip", "dst", it, "flowid", "1:1"]
+            shell("tc", "filter", "add", *card, "parent", "1:", "protocol", "ip", *match)
+        yield
+        shell("tc", "qdisc", "delete", *card, "root")
 
 
 class Trial:
