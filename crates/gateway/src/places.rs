@@ -48,7 +48,7 @@ impl Places {
         let list =
             |items: usize| (&self.memory, items.div_ceil(ITEMS_PER_PLACE).clamp(1, MOST_IN_MEMORY));
         match request {
-            Request::Account(_) => list(1),
+            Request::Account(_) | Request::Bulk(Bulk::Credits { waits: false, .. }) => list(1),
             Request::Keys(lookup) if lookup.fresh => list(lookup.keys.len()),
             Request::Bulk(Bulk::Accounts(all)) => list(all.len()),
             Request::Catalog(Catalog::Accounts(all)) => list(all.len()),

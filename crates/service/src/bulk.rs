@@ -6,6 +6,8 @@ use kedge_ledger::{
     Account, AccountId, Delivery, Epoch, Height, Home, Receipt, Record, ShardId, Ticket,
 };
 
+use crate::CreditReport;
+
 /// The most accounts or tickets in one [`Bulk`] question.
 pub const MAX_BULK: usize = 4096;
 /// The longest that a leader holds a [`Bulk::Watch`]. The answer also shows that it is alive.
@@ -26,6 +28,14 @@ pub enum Bulk {
         height: Option<Height>,
         /// Receipts for this shard.
         tickets: Vec<Ticket>,
+    },
+    /// Of any member: which receipts it has credited. Gives [`BulkReply::Credits`].
+    Credits {
+        /// The [version](CreditReport::version) of the last report, or 0 for a whole one.
+        since: u64,
+        /// Whether it is a watch: only the leader answers, after waiting up to [`WATCH_TIMEOUT`] for a
+        /// change. That is not linearizable.
+        waits: bool,
     },
 }
 
@@ -53,6 +63,8 @@ pub enum BulkReply {
         /// One for each ticket, in order.
         arrivals: Vec<Arrival>,
     },
+    /// The ranges of credited receipts that have changed.
+    Credits(CreditReport),
 }
 
 /// What became of a receipt at its destination.

@@ -1,4 +1,4 @@
-//! Clients that wait for a block to be final, or for any of many receipts to arrive.
+//! Clients that wait for a block to be final, or for receipts to arrive.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -22,22 +22,54 @@ pub(crate) struct Watches {
 struct Watch {
     id: RequestId,
     until: Moment,
-    height: Option<Height>,
-    tickets: Vec<Ticket>,
-    /// A channel delivers in order, so there is no news before some source's first ticket has arrived.
-    firsts: BTreeMap<ShardId, Sequence>,
+    awaited: Awaited,
 }
 
-impl Watch {
+pub(crate) enum Awaited {
+    Progress {
+        height: Option<Height>,
+        tickets: Vec<Ticket>,
+        /// A channel delivers in order, so there is no news before some source's first ticket has arrived.
+        firsts: BTreeMap<ShardId, Sequence>,
+    },
+    /// Any receipt after this version.
+    Credits(u64),
+}
+
+impl Awaited {
+    pub(crate) fn progress(height: Option<Height>, tickets: Vec<Ticket>) -> Self {
+        let mut firsts = BTreeMap::new();
+        for ticket in &tickets {
+            let first = firsts.entry(ticket.source).or_insert(ticket.sequence);
+            *first = ticket.sequence.min(*first);
+        }
+        Self::Progress { height, tickets, firsts }
+    }
+
     fn has_news(&self, chain: &Chain) -> bool {
         let has_arrived = |(&source, &first)| first < chain.books().channel(source).received.count;
         let is_told = |&ticket| !matches!(chain.delivery(ticket), Lookup::NotYet);
-        self.height.is_some_and(|height| height <= chain.finality().height)
-            || self.firsts.iter().any(has_arrived) && self.tickets.iter().any(is_told)
+        match self {
+            Self::Progress { height, tickets, firsts } => {
+                height.is_some_and(|height| height <= chain.finality().height)
+                    || firsts.iter().any(has_arrived) && tickets.iter().any(is_told)
+            }
+            Self::Credits(since) => chain.credited.has_changed_since(*since),
+        }
+    }
+
+    fn reply(&self, chain: &Chain) -> Reply {
+        match self {
+            Self::Progress { tickets, .. } => chain.progress_with(tickets, Arrival::Pending),
+            Self::Credits(since) => Reply::Bulk(BulkReply::Credits(chain.credit_report(*since))),
+        }
     }
 
     fn weight(&self) -> usize {
-        WATCH_WEIGHT + self.tickets.len()
+        match self {
+            Self::Progress { tickets, .. } => WATCH_WEIGHT + tickets.len(),
+            Self::Credits(_) => WATCH_WEIGHT,
+        }
     }
 }
 
@@ -47,23 +79,17 @@ impl Watches {
         context: &mut Context,
         chain: &Chain,
         id: RequestId,
-        (height, tickets): (Option<Height>, Vec<Ticket>),
+        awaited: Awaited,
     ) {
-        let mut firsts = BTreeMap::new();
-        for ticket in &tickets {
-            let first = firsts.entry(ticket.source).or_insert(ticket.sequence);
-            *first = ticket.sequence.min(*first);
-        }
-        let watch = Watch { id, until: context.now + WATCH_TIMEOUT, height, tickets, firsts };
-        if watch.has_news(chain) {
-            return context.reply(id, chain.progress_with(&watch.tickets, Arrival::Pending));
+        if awaited.has_news(chain) {
+            return context.reply(id, awaited.reply(chain));
         }
         if self.weight as u64 >= context.settings.limits.awaited_deliveries.max(1) {
             let full = Refusal::Overloaded { cause: Overload::Queue, retry_after: WATCH_TIMEOUT };
             return context.fail(id, full);
         }
-        self.weight += watch.weight();
-        self.waiting.push_back(watch);
+        self.weight += awaited.weight();
+        self.waiting.push_back(Watch { id, until: context.now + WATCH_TIMEOUT, awaited });
     }
 
     pub(crate) fn advance(&mut self, context: &mut Context, chain: &Chain) {
@@ -73,10 +99,10 @@ impl Watches {
             return;
         }
         self.waiting.retain(|watch| {
-            let is_over = watch.until <= context.now || watch.has_news(chain);
+            let is_over = watch.until <= context.now || watch.awaited.has_news(chain);
             if is_over {
-                self.weight -= watch.weight();
-                context.reply(watch.id, chain.progress_with(&watch.tickets, Arrival::Pending));
+                self.weight -= watch.awaited.weight();
+                context.reply(watch.id, watch.awaited.reply(chain));
             }
             !is_over
         });

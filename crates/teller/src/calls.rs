@@ -24,9 +24,9 @@ const BUSY_PAYER_LEGS: usize = 64;
 pub struct CallId(u64);
 
 /// Names a task. Queues keep the ids of tasks that have timed out, and those then find nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct ItemId {
-    call: CallId,
+    pub(crate) call: CallId,
     index: u32,
 }
 
@@ -212,6 +212,11 @@ impl Calls {
         }
         open.items.push(item);
         (ItemId { call, index: open.items.len() as u32 - 1 }, room)
+    }
+
+    /// The last call that has begun. Later ones have greater ids.
+    pub(crate) fn newest(&self) -> CallId {
+        CallId(self.count)
     }
 
     /// The task, unless it has ended.

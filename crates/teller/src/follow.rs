@@ -179,7 +179,7 @@ impl Teller {
 
     /// Asks what has become of an earlier request's receipts so far.
     fn catch_up(&mut self, id: ItemId) {
-        if !self.ask_about_receipts(id, Topic::Arrivals) {
+        if !self.ask_about_receipts(id, Self::check_arrival) {
             self.pursue(id);
         }
     }
@@ -192,7 +192,7 @@ impl Teller {
         if item.has_reached() && !used.has_early_arrival {
             self.calls.end(id, End::Reached);
         } else if used.is_final {
-            self.ask_about_receipts(id, Topic::Deliveries);
+            self.ask_about_receipts(id, Self::await_arrival);
         } else {
             // No receipt is delivered before its block is final, so none is watched for until then.
             let unfinal = &mut self.shards.entry(used.shard).or_default().unfinal;
@@ -201,12 +201,13 @@ impl Teller {
     }
 
     /// Gives whether any leg is in flight.
-    fn ask_about_receipts(&mut self, id: ItemId, topic: Topic) -> bool {
+    fn ask_about_receipts(&mut self, id: ItemId, ask: fn(&mut Self, Entry, Ticket)) -> bool {
         let Some(item) = self.calls.get(id) else { return false };
         let legs = 0..item.used.as_ref().map_or(0, |used| used.legs.len() as u8);
-        let sent = SmallVec::<[u8; 8]>::from_iter(legs.filter(|&leg| item.ticket(leg).is_some()));
+        let sent =
+            SmallVec::<[_; 2]>::from_iter(legs.filter_map(|leg| Some((leg, item.ticket(leg)?))));
         (item.asking, item.retries) = (sent.len() as u8, 0);
-        sent.iter().for_each(|&leg| self.enqueue(topic, Entry { item: id, leg }));
+        sent.iter().for_each(|&(leg, ticket)| ask(self, Entry { item: id, leg }, ticket));
         !sent.is_empty()
     }
 

@@ -25,6 +25,7 @@ mod calls;
 mod catalog;
 mod congestion;
 mod content;
+mod credits;
 mod debits;
 mod fingerprint;
 mod follow;

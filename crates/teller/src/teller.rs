@@ -15,6 +15,7 @@ use crate::{
     Answers, Call, CallId, Failure, Keyring, Task, Time, TransferId, WaitFor,
     calls::{Calls, End, ItemId},
     congestion::Congestion,
+    credits::{Asking, Credits},
     follow::Unfinal,
     inquiry::{Entry, Inquiries, InquiryId, Topic},
     lanes::Lanes,
@@ -115,6 +116,10 @@ pub enum Event {
     Retraced,
     /// A write found its key used.
     Replays,
+    /// A receipt was asked about by its ticket, because its channel's range did not tell.
+    TicketsAsked,
+    /// A channel's range told what had become of a receipt.
+    RangeAnswers,
 }
 
 /// A question that has not been answered.
@@ -134,6 +139,7 @@ pub(crate) enum Purpose {
     Submission(Submission),
     Finality,
     Deliveries(Vec<Entry>),
+    Credits(Asking),
     /// Who leads.
     Probe,
 }
@@ -146,6 +152,7 @@ pub(crate) struct ShardView {
     pub(crate) congestion: Congestion,
     pub(crate) ranking: crate::inquiry::Ranking,
     pub(crate) unfinal: Unfinal,
+    pub(crate) credits: Credits,
     /// Its last refusal, unless it has served since.
     pub(crate) obstacle: Option<Refusal>,
 }
@@ -286,6 +293,7 @@ impl Teller {
         }
         self.resume_procedures();
         self.send_batches();
+        self.ask_for_credits();
         self.send_inquiries();
         self.watch_finality();
         if self.calls.has_resumable() {
@@ -363,6 +371,7 @@ impl Teller {
             Purpose::Submission(it) => self.handle_submitted(shard, it, took, response),
             Purpose::Finality => self.handle_finality(shard, response),
             Purpose::Deliveries(entries) => self.handle_deliveries(entries, response),
+            Purpose::Credits(asking) => self.handle_credits((shard, seat), asking, response),
             Purpose::Probe => self.shard(shard).leader.handle_probe(now, seat, &response),
         }
     }
@@ -426,6 +435,12 @@ impl ShardView {
 
 impl Purpose {
     pub(crate) fn is_for_leader(&self) -> bool {
-        matches!(self, Self::Submission(_) | Self::Finality | Self::Deliveries(_))
+        matches!(
+            self,
+            Self::Submission(_)
+                | Self::Finality
+                | Self::Deliveries(_)
+                | Self::Credits(Asking::Watch(_))
+        )
     }
 }

@@ -1,5 +1,6 @@
 //! The loop against scripted members. The simulator runs it against real ones.
 
+mod credits;
 mod exchanges;
 mod liars;
 mod pruned;
@@ -154,6 +155,8 @@ fn member(node: NodeId, request: &Request, height: u64, status: KeyStatus) -> Re
             let arrivals = vec![Arrival::Credited; tickets.len()];
             Reply::Bulk(BulkReply::Progress { final_height: Height(9), rebuilds: 0, arrivals })
         }
+        // Every receipt has arrived before these ranges begin, so each is asked about by its ticket.
+        Request::Bulk(Bulk::Credits { .. }) => credits::report(0, 1, 1000..1000, &[]),
         Request::Query(Query::Requests { .. } | Query::Taken(_)) => {
             return Some(Err(Refusal::HistoryIncomplete));
         }

@@ -145,8 +145,10 @@ pub(crate) enum Path {
     TellerKeysRetraced,
     TellerLanesLost,
     TellerLinksCut,
+    TellerRangeAnswers,
     TellerReplays,
     TellerRequestsSkipped,
+    TellerTicketsAsked,
 }
 
 impl From<Counter> for Path {

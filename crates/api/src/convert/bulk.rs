@@ -1,7 +1,9 @@
 //! Questions about many accounts or receipts, and their answers.
 
-use kedge_ledger::{Height, Ticket};
-use kedge_service::{Arrival, Bulk, BulkReply, MAX_BULK};
+use kedge_ledger::{Height, MAX_SHARDS, Ticket};
+use kedge_service::{
+    Arrival, Bulk, BulkReply, CreditReport, CreditedRange, MAX_BULK, MAX_EXCEPTIONS,
+};
 
 use super::{Malformed, each, list, missing, number, optional, required};
 use crate::proto::{
@@ -11,7 +13,7 @@ use crate::proto::{
 
 impl From<&Bulk> for proto::BulkQuestion {
     fn from(bulk: &Bulk) -> Self {
-        use bulk_question::{Accounts, Kind, Receipts};
+        use bulk_question::{Accounts, Credits, Kind, Receipts};
         let receipts = |height: Option<Height>, tickets: &[Ticket]| Receipts {
             height: height.map(|height| height.0),
             tickets: tickets.iter().map(|&ticket| ticket.into()).collect(),
@@ -22,6 +24,7 @@ impl From<&Bulk> for proto::BulkQuestion {
             }
             Bulk::Arrivals(tickets) => Kind::Arrivals(receipts(None, tickets)),
             Bulk::Watch { height, tickets } => Kind::Watch(receipts(*height, tickets)),
+            &Bulk::Credits { since, waits } => Kind::Credits(Credits { since, waits }),
         };
         Self { kind: Some(kind) }
     }
@@ -41,13 +44,14 @@ impl TryFrom<proto::BulkQuestion> for Bulk {
             Kind::Watch(it) => {
                 Self::Watch { height: it.height.map(Height), tickets: tickets(it.tickets)? }
             }
+            Kind::Credits(it) => Self::Credits { since: it.since, waits: it.waits },
         })
     }
 }
 
 impl From<BulkReply> for proto::BulkReply {
     fn from(reply: BulkReply) -> Self {
-        use bulk_reply::{Accounts, Kind, Progress, Whereabouts};
+        use bulk_reply::{Accounts, Credits, Kind, Progress, Whereabouts};
         let kind = match reply {
             BulkReply::Accounts(accounts) => {
                 let accounts = accounts.into_iter().map(|it| Whereabouts {
@@ -61,6 +65,9 @@ impl From<BulkReply> for proto::BulkReply {
                 rebuilds,
                 arrivals: each(arrivals),
             }),
+            BulkReply::Credits(CreditReport { rebuilds, version, ranges }) => {
+                Kind::Credits(Credits { rebuilds, version, ranges: each(ranges) })
+            }
         };
         Self { kind: Some(kind) }
     }
@@ -84,6 +91,29 @@ impl TryFrom<proto::BulkReply> for BulkReply {
                 rebuilds: it.rebuilds,
                 arrivals: list(it.arrivals, ("arrivals", MAX_BULK), Arrival::try_from)?,
             },
+            Kind::Credits(it) => Self::Credits(CreditReport {
+                rebuilds: it.rebuilds,
+                version: it.version,
+                ranges: list(it.ranges, ("ranges", MAX_SHARDS), CreditedRange::try_from)?,
+            }),
+        })
+    }
+}
+
+impl From<CreditedRange> for bulk_reply::CreditedRange {
+    fn from(CreditedRange { source, sequences, exceptions }: CreditedRange) -> Self {
+        Self { source: source.get(), start: sequences.start, end: sequences.end, exceptions }
+    }
+}
+
+impl TryFrom<bulk_reply::CreditedRange> for CreditedRange {
+    type Error = Malformed;
+
+    fn try_from(range: bulk_reply::CreditedRange) -> Result<Self, Malformed> {
+        Ok(Self {
+            source: number(range.source)?,
+            sequences: range.start..range.end,
+            exceptions: list(range.exceptions, ("exceptions", MAX_EXCEPTIONS), Ok)?,
         })
     }
 }

@@ -48,7 +48,7 @@ impl Chain {
     ) -> Result<(), Diverged> {
         match entry {
             None => {}
-            Some(Entry::Piece(piece)) => self.execute(context, piece),
+            Some(Entry::Piece(piece)) => self.execute(context, position, piece),
             Some(Entry::Seal) if !self.takes_seals() => {}
             Some(Entry::Seal) => self.close(context, position, coming),
             Some(Entry::Anchors(anchors)) => {
@@ -116,9 +116,7 @@ impl Chain {
     /// Lets go of the anchored blocks that the archive now has.
     pub(crate) fn release(&mut self, through: Height) {
         while self.archived < through.min(self.finality().height) {
-            if let Some(left) = self.recent.pop_front().filter(|it| it.directory.has_arrivals()) {
-                self.credited.extend(&left.block.records);
-            }
+            self.recent.pop_front();
             self.archived = self.archived.next();
         }
     }
@@ -133,7 +131,7 @@ impl Chain {
         }
     }
 
-    fn execute(&mut self, context: &mut Context, mut piece: Piece<Checked>) {
+    fn execute(&mut self, context: &mut Context, position: Position, mut piece: Piece<Checked>) {
         let overflows = self.executor.overflows(&context.genesis, &piece);
         if overflows && !self.takes_seals() || self.moves_too_much(&piece) {
             return context.counters.count(Counter::PiecesTooLarge);
@@ -168,6 +166,7 @@ impl Chain {
         self.open_directory.extend(self.executor.open(), known);
         self.update_index(&indexed, known);
         self.note_openings(&reopened, known);
+        self.note_credits(position.index, known);
         for (it, ticket) in hand_overs(&self.executor.open().records()[known..]) {
             self.departed.keep(it, ticket, self.executor.residents(it.bucket));
         }

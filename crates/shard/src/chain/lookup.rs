@@ -55,10 +55,6 @@ impl Directory {
         self.batches.extend_from_slice(&block.batches()[self.batches.len()..]);
     }
 
-    pub(super) fn has_arrivals(&self) -> bool {
-        self.arrivals.count() > 0
-    }
-
     /// Leaves an empty one, with room for a block of the same size.
     pub(super) fn take(&mut self) -> Self {
         let mut next = Self::default();

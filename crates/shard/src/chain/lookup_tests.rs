@@ -4,7 +4,7 @@ use kedge_ledger::{
     Input, Opening, Openings, Sequence,
     testing::{account, shard, transfer},
 };
-use kedge_service::{Arrival, BulkReply, Reply};
+use kedge_service::{Arrival, BulkReply, CreditedRange, Reply};
 
 use super::*;
 use crate::chain::rig::*;
@@ -68,4 +68,23 @@ fn reopening_an_account_that_is_open_delays_no_credit() {
     set_closed(&mut home, "reopen", false);
     credit(&mut home, [PAYER, PAYEE]);
     assert_eq!(told(&home), [true, true]);
+}
+
+#[test]
+fn a_range_has_the_open_blocks_credits_and_never_one_that_was_unsure_or_returned() {
+    let (new, missing) = (account(PAYER + 4096), account(PAYER + 8192));
+    for payee in [new, missing] {
+        let mut home = Rig::new(0);
+        let openings =
+            Openings(vec![Opening { account: new, owner: home.ledger.genesis.operator }]);
+        home.execute([Input::Openings(home.ledger.sign(openings, &home.ledger.keys.operator()))]);
+        let before = home.chain.credit_report(0).version;
+        credit(&mut home, [payee.get(), PAYEE]);
+        let range = CreditedRange { source: shard(1), sequences: 0..2, exceptions: vec![0] };
+        let report = home.chain.credit_report(before);
+        assert_eq!(report.ranges, [range]);
+        home.finish_block();
+        assert_eq!(home.chain.credit_report(0).ranges, report.ranges);
+        assert_eq!(home.chain.credit_report(report.version).ranges, []);
+    }
 }

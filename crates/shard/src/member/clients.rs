@@ -5,7 +5,7 @@ use kedge_ledger::{Checked, Epoch, Height, Home, OrderId, Ticket};
 use kedge_service::{Refusal, Reply, RequestId};
 
 use super::{Member, not_leading};
-use crate::{Action, Recall, chain::Lookup, leader::answer_confirmed};
+use crate::{Action, Recall, chain::Lookup, leader::answer_confirmed, watches::Awaited};
 
 impl Member {
     /// Takes orders, openings or a move from a client.
@@ -35,8 +35,17 @@ impl Member {
         height: Option<Height>,
         tickets: Vec<Ticket>,
     ) {
+        self.hold(committee, id, Awaited::progress(height, tickets));
+    }
+
+    /// Answers when a receipt has arrived after version `since`, or after a short wait.
+    pub fn watch_credits(&mut self, committee: &Committee, id: RequestId, since: u64) {
+        self.hold(committee, id, Awaited::Credits(since));
+    }
+
+    fn hold(&mut self, committee: &Committee, id: RequestId, awaited: Awaited) {
         match &mut self.leader {
-            Some(it) => it.watches.wait(&mut self.context, &self.chain, id, (height, tickets)),
+            Some(it) => it.watches.wait(&mut self.context, &self.chain, id, awaited),
             None => self.context.fail(id, not_leading(committee, self.context.seat)),
         }
     }

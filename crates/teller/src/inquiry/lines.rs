@@ -44,7 +44,7 @@ pub(crate) enum Topic {
     Single,
     /// What requests asked for, and their legs' records.
     Content,
-    /// What has become of receipts so far.
+    /// What has become of receipts so far, where the ranges of [credits](crate::credits) do not tell.
     Arrivals,
     /// The same of the leader, who waits for one to arrive.
     Deliveries,
@@ -55,7 +55,7 @@ pub(crate) enum Topic {
 }
 
 /// A task, or one of its legs, steps or keys.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Entry {
     pub(crate) item: ItemId,
     pub(crate) leg: u8,
@@ -244,6 +244,9 @@ impl Teller {
     }
 
     fn ask_about(&mut self, shard: ShardId, topic: Topic, entries: Vec<Entry>) {
+        if topic == Topic::KeyRead {
+            self.refresh_credits(shard);
+        }
         let request = match topic {
             Topic::Lookup | Topic::KeyRead | Topic::Retrace => {
                 Request::Keys(self.lookup_of(topic, &entries))

@@ -41,6 +41,13 @@ impl Ranking {
         }
     }
 
+    /// The two members that a read goes to first.
+    pub(crate) fn best_readers(&self, leader: Seat) -> [Seat; 2] {
+        let mut seats = Seat::ALL;
+        seats.sort_by_key(|&seat| self.others.cost(seat, leader));
+        [seats[0], seats[1]]
+    }
+
     /// Puts the member last.
     pub(crate) fn demote(&mut self, seat: Seat) {
         self.lookups.demote(seat);

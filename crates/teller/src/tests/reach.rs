@@ -129,7 +129,7 @@ fn one_members_word_that_an_operator_is_needed_reaches_the_caller() {
 }
 
 #[test]
-fn status_checks_of_payees_on_many_shards_share_a_frame_each_tick() {
+fn status_checks_of_payees_on_many_shards_ask_two_members_of_each_once() {
     let mut rig = Rig::on(testing::Setup::new(64, [100; 64]).build().genesis, false);
     let tasks = Vec::from_iter((1..64).map(|payee| pay(0, payee as usize, payee, 5)));
     let rows = BTreeMap::from_iter(tasks.iter().zip(1..).map(|(task, payee)| {
@@ -143,8 +143,12 @@ fn status_checks_of_payees_on_many_shards_share_a_frame_each_tick() {
             (Request::Keys(lookup), Some(Ok(Reply::Keys(report)))) => {
                 report.keys = lookup.keys.iter().map(|it| KeyStatus::Used(rows[&it.0])).collect();
             }
-            _ => to_payees += 1,
+            (Request::Bulk(Bulk::Credits { .. }), reply) => {
+                *reply = Some(Ok(super::credits::report(0, 1, 0..1, &[])));
+            }
+            _ => {}
         }
+        to_payees += usize::from(!matches!(node, NodeId::Shard(it, _) if it == shard(0)));
         reply
     };
     let mut checks = tasks.iter().cycle().map(|it| Task::read_key(key_of(it), false));
@@ -155,8 +159,7 @@ fn status_checks_of_payees_on_many_shards_share_a_frame_each_tick() {
     }
     rig.run(25, &mut read, execute);
     assert!(calls.iter().all(|&it| rig.outcome(it) == Ok((Status::Credited, false))));
-    // Each question goes to two members, and once a second to a third.
-    assert!(to_payees <= 63 * (2 * (1000 / 8 + 2) + 2), "30,000 checks took {to_payees} calls");
+    assert!(to_payees <= 63 * 2, "30,000 checks took {to_payees} calls");
 }
 
 /// The first hold's payer has moved from a shard that is down, so its keys cannot be looked up.

@@ -3,7 +3,7 @@
 use super::*;
 use crate::{LegId, Refund};
 
-fn progress(rebuilds: u32, arrivals: Vec<Arrival>) -> Reaction {
+pub(super) fn progress(rebuilds: u32, arrivals: Vec<Arrival>) -> Reaction {
     Some(Ok(Reply::Bulk(BulkReply::Progress { final_height: Height(9), rebuilds, arrivals })))
 }
 

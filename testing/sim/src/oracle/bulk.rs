@@ -1,7 +1,7 @@
 //! Judges the answers about many accounts or receipts, each part as if it had been asked alone.
 
 use kedge_ledger::{Account, AccountId, Home, Ticket};
-use kedge_service::{Arrival, Bulk, BulkReply};
+use kedge_service::{Arrival, Bulk, BulkReply, CreditReport, CreditedRange};
 
 use super::{answers::Judge, model::Instant, requests::latest};
 
@@ -23,6 +23,9 @@ impl Judge<'_> {
                     arrivals.map(|(ticket, &shown)| self.arrival(ticket, shown, may_lag));
                 arrivals.chain([is_final.then_some(0)]).collect()
             }
+            (&Bulk::Credits { since, waits }, BulkReply::Credits(report)) => {
+                self.credits(report, since == 0, waits)
+            }
             _ => return None,
         };
         latest(parts)
@@ -37,6 +40,28 @@ impl Judge<'_> {
                 (self.model.home(id.bucket(), home.epoch) == Some(home.shard)).then_some(0)
             }
         }
+    }
+
+    /// Judges what it says of every receipt that has arrived, and that each range ends with one of those.
+    fn credits(
+        &self,
+        report: &CreditReport,
+        is_whole: bool,
+        may_lag: bool,
+    ) -> Vec<Option<Instant>> {
+        let range_of = |source| report.ranges.iter().find(|it| it.source == source);
+        let shown = |ticket: &Ticket| match range_of(ticket.source) {
+            Some(range) => range.arrival(ticket.sequence),
+            None => is_whole.then_some(Arrival::Pending),
+        };
+        let arrived = self.shard.arrivals.keys();
+        let judged = arrived.filter_map(|it| Some(self.arrival(it, shown(it)?, may_lag)));
+        let last = |range: &CreditedRange| {
+            let is_last =
+                |it: &Ticket| (it.source, it.sequence.0 + 1) == (range.source, range.sequences.end);
+            self.shard.arrivals.iter().find(|(it, _)| is_last(it)).map(|(_, &at)| at)
+        };
+        judged.chain(report.ranges.iter().map(last)).chain([Some(0)]).collect()
     }
 
     fn arrival(&self, ticket: &Ticket, shown: Arrival, may_lag: bool) -> Option<Instant> {

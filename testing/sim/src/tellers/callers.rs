@@ -26,13 +26,20 @@ pub(super) struct Attempt {
     wish: Wish,
     /// Whether some caller had been told the key's outcome when this one last called.
     was_told: bool,
+    /// The legs that some caller had by then been told were no longer in flight.
+    ended_legs: Vec<usize>,
     /// What it last waited for.
     wait_for: WaitFor,
 }
 
 impl Attempt {
     fn new(id: ScopedKey, wish: Wish) -> Self {
-        Self { id, wish, was_told: false, wait_for: WaitFor::Acknowledged }
+        Self { id, wish, was_told: false, ended_legs: Vec::new(), wait_for: WaitFor::Acknowledged }
+    }
+
+    /// Whether `transfer` has a leg in flight that had ended before this attempt began.
+    fn goes_back_in(&self, transfer: &Transfer) -> bool {
+        self.ended_legs.iter().any(|&leg| transfer.legs.get(leg) == Some(&LegStatus::InFlight))
     }
 
     /// Whether `transfer` has come as far as this attempt asked. Reads do not wait.
@@ -150,6 +157,9 @@ impl Callers {
     pub(super) fn call(&mut self, attempt: &mut Attempt) -> Call {
         let story = &self.stories[&attempt.id];
         attempt.was_told = !story.outcomes.is_empty();
+        let legs = story.outcomes.iter().flat_map(|told| told.transfer.legs.iter().enumerate());
+        attempt.ended_legs =
+            legs.filter(|it| *it.1 != LegStatus::InFlight).map(|it| it.0).collect();
         let task = match attempt.wish {
             Wish::Pay(content) => Task::pay(story.contents[content].clone()).expect("it is valid"),
             Wish::Void(_) => Task::pay(story.contents[0].clone()).expect("it is valid"),
@@ -175,6 +185,9 @@ impl Callers {
         match (answer, attempt.wish) {
             (Answer::Transfer(it), _) if !attempt.is_satisfied_by(&it) => {
                 broken!("keys", "{attempt:?} is answered too soon, with {it:?}")
+            }
+            (Answer::Transfer(it), Wish::Read) if !self.may_lose && attempt.goes_back_in(&it) => {
+                broken!("P7", "{attempt:?} reads {it:?}, after {story:?}")
             }
             (Answer::Transfer(it) | Answer::Unfinished(it), wish) => {
                 story.may_be_used |= !matches!(wish, Wish::Read);

@@ -4,6 +4,7 @@ mod callers;
 mod check;
 #[cfg(test)]
 pub(crate) mod lapses_tests;
+mod lies;
 mod links;
 mod market;
 mod tills;
@@ -21,6 +22,7 @@ use kedge_teller::{
 
 use self::{
     callers::{Attempt, Callers},
+    lies::Lie,
     links::Links,
     market::{Errand, Market},
 };
@@ -42,6 +44,7 @@ const FIRST_LANE: u64 = 5 * BUCKETS as u64;
 
 /// One life of one teller.
 type Process = u64;
+type Link = (Process, NodeId);
 
 enum Due {
     Begin,
@@ -75,7 +78,7 @@ pub(super) struct Tellers {
     storm_until: Time,
     agenda: Agenda<Due>,
     links: Links,
-    questions: BTreeMap<RequestId, ((Process, NodeId), QuestionId)>,
+    questions: BTreeMap<RequestId, (Link, QuestionId, Option<Lie>)>,
     calls: BTreeMap<(Process, CallId), Wish>,
     /// The answer to the last chore.
     chore: Option<Answer>,
@@ -181,8 +184,10 @@ impl Tellers {
     }
 
     pub(super) fn handle(&mut self, now: Time, id: RequestId, response: &Response) {
-        if let Some((link, question)) = self.questions.remove(&id) {
-            self.carry(now, Due::Respond(link, question, response.clone()));
+        if let Some((link, question, lie)) = self.questions.remove(&id) {
+            let response =
+                lie.map_or_else(|| response.clone(), |lie| lie.told_in_place_of(response));
+            self.carry(now, Due::Respond(link, question, response));
         }
     }
 
@@ -218,7 +223,9 @@ impl Tellers {
             }
             Some(Due::Deliver(process, node, frame)) => {
                 for (question, request) in frame {
-                    self.questions.insert(world.ask(node, request), ((process, node), question));
+                    let lie = Lie::of(process, node, &request);
+                    self.questions
+                        .insert(world.ask(node, request), ((process, node), question, lie));
                 }
             }
             Some(Due::Respond(link @ (process, _), question, response)) => {
@@ -348,6 +355,8 @@ fn count_events(world: &mut World, teller: &Teller) {
         (Event::Skipped, Path::TellerRequestsSkipped),
         (Event::Retraced, Path::TellerKeysRetraced),
         (Event::Replays, Path::TellerReplays),
+        (Event::RangeAnswers, Path::TellerRangeAnswers),
+        (Event::TicketsAsked, Path::TellerTicketsAsked),
     ] {
         world.paths.add(path, teller.counters().get(event));
     }
