@@ -115,7 +115,7 @@ def measure(options: argparse.Namespace, ledger: Ledger, number: int) -> dict[st
         time.sleep(max(0, began + SETTLE_S - time.time()))
         first_at, first_ticks, first = time.time(), machine_ticks(), sample(roles)
         if options.perf:
-            perf = f"perf record -q -e cpu-clock -F 999 -p {','.join(map(str, roles))}"
+            perf = f"perf record -q -e cpu-clock -F 999 --per-thread -p {','.join(map(str, roles))}"
             perf += f" -o {options.perf}{number} sleep {span - MARGIN_S}"
             stack.enter_context(subprocess.Popen(perf.split()))
             Path(f"{options.perf}{number}.roles").write_text(json.dumps(roles))
