@@ -292,6 +292,12 @@ fn show(results: &Results, json: bool) -> Result<()> {
             "warning: the generator fell behind, which is in the waits; split it with --part"
         );
     }
+    if report.counts.wrong_reads > 0 {
+        output::remark!(
+            "warning: {} reads showed another account, or took back a credit that had been answered",
+            report.counts.wrong_reads
+        );
+    }
     if !report.settled {
         output::remark!(
             "warning: the drain ended before all that was acknowledged had been anchored"

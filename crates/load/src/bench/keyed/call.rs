@@ -1,8 +1,12 @@
 //! One group of payments, from its first call to its last answer.
 
 use std::{
+    hash::BuildHasher,
     pin::pin,
-    sync::atomic::{AtomicU64, AtomicUsize, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -11,15 +15,17 @@ use hyper::body::Bytes;
 use kedge_ledger::AccountId;
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rustc_hash::FxBuildHasher;
 use serde::Deserialize;
 use tokio::time::timeout;
 
 use super::{
     connections::{Lost, Request, Response, Tellers},
+    credited::CreditedKeys,
     hedging::Hedging,
 };
 use crate::{
-    Outcome, Payment, Row,
+    Counts, Outcome, Payment, Row,
     bench::{
         clock::Clock,
         reads::{PAGE_LINES, Read},
@@ -39,8 +45,10 @@ pub(super) struct Caller {
     give_up: Option<Duration>,
     calls: AtomicUsize,
     reads: AtomicUsize,
-    pub(super) refusals: AtomicU64,
+    refusals: AtomicU64,
+    wrong_reads: AtomicU64,
     hedging: Mutex<Hedging>,
+    credited: Arc<CreditedKeys>,
 }
 
 /// A payment that has no outcome yet.
@@ -73,6 +81,15 @@ struct Answer<'a> {
     error: Option<Problem<'a>>,
 }
 
+/// What is checked of a read's answer.
+#[derive(Deserialize)]
+struct Shown<'a> {
+    #[serde(default)]
+    id: &'a str,
+    #[serde(default)]
+    status: &'a str,
+}
+
 #[derive(Clone, Copy, Deserialize)]
 struct Problem<'a> {
     outcome: &'a str,
@@ -86,17 +103,35 @@ impl Caller {
         clock: Clock,
         deadline: Instant,
         give_up: Option<Duration>,
+        credited: Arc<CreditedKeys>,
     ) -> Self {
-        let (calls, reads, refusals, hedging) = Default::default();
-        Self { tellers, wait_for, clock, deadline, give_up, calls, reads, refusals, hedging }
+        let (calls, reads, refusals, wrong_reads, hedging) = Default::default();
+        Self {
+            tellers,
+            wait_for,
+            clock,
+            deadline,
+            give_up,
+            calls,
+            reads,
+            refusals,
+            wrong_reads,
+            hedging,
+            credited,
+        }
     }
 
-    /// How many late calls have gone to a spare teller too.
-    pub(super) fn resent(&self) -> u64 {
-        self.hedging.lock().resent
+    /// The counts that no payment's row has.
+    pub(super) fn counts(&self) -> Counts {
+        Counts {
+            refusals: self.refusals.load(Ordering::Relaxed),
+            wrong_reads: self.wrong_reads.load(Ordering::Relaxed),
+            resent: self.hedging.lock().resent,
+            ..Counts::default()
+        }
     }
 
-    /// Tells whether a teller answered. That it does not know a key yet is an answer too.
+    /// Tells whether a teller gave an answer that can be true. That it does not know a key yet is one.
     pub(super) async fn read(&self, payer: AccountId, read: Read<Key>, end: Instant) -> bool {
         let path = match read {
             Read::Balance => format!("/v1/accounts/{payer}"),
@@ -107,10 +142,12 @@ impl Caller {
         };
         let turn = self.reads.fetch_add(1, Ordering::Relaxed);
         let end = end.min(Instant::now() + CALL_TIMEOUT);
-        match self.tellers.in_turn(turn).call(Request::get(&path), end).await.map(|it| it.status) {
-            Ok(404) => matches!(read, Read::Status(_)),
-            status => status == Ok(200),
-        }
+        let was_credited = matches!(read, Read::Status(key) if self.credited.contains(key));
+        let response = self.tellers.in_turn(turn).call(Request::get(&path), end).await;
+        let Ok(response @ Response { status: 200 | 404, .. }) = response else { return false };
+        let is_right = is_right(payer, read, was_credited, &response);
+        self.wrong_reads.fetch_add(u64::from(!is_right), Ordering::Relaxed);
+        is_right
     }
 
     pub(super) async fn pay(&self, payments: Vec<(Payment, Key)>) -> Vec<Row> {
@@ -162,7 +199,11 @@ impl Caller {
                 read(response.as_deref().map_err(|lost| *lost), open.len()).into_iter();
             let at_us = self.clock.now_us();
             open.retain(|it| {
-                answers.next().is_none_or(|answer| self.hear(&mut rows[it.row], answer, at_us))
+                let Some(answer) = answers.next() else { return true };
+                if answer.status == "credited" && answer.is_final {
+                    self.credited.insert(it.key);
+                }
+                self.hear(&mut rows[it.row], answer, at_us)
             });
             last = response.unwrap_or_default();
             if open.is_empty() {
@@ -264,6 +305,11 @@ impl Keys {
 }
 
 impl Key {
+    /// It is never 0.
+    pub(super) fn fingerprint(self) -> u64 {
+        FxBuildHasher.hash_one(self.0).max(1)
+    }
+
     fn as_str(&self) -> &str {
         str::from_utf8(&self.0).expect("it is hexadecimal")
     }
@@ -285,4 +331,44 @@ fn read(response: Result<&[u8], Lost>, count: usize) -> Vec<Answer<'_>> {
     };
     let answers = answers.ok().filter(|answers| answers.len() == count);
     answers.unwrap_or_else(|| for_all(serde_json::from_str(text).unwrap_or(lost("unknown"))))
+}
+
+/// Whether an answer of 200 or 404 can be true, given whether its payment `was_credited` before the read began.
+fn is_right(payer: AccountId, read: Read<Key>, was_credited: bool, response: &Response) -> bool {
+    if response.status == 404 {
+        return matches!(read, Read::Status(_)) && !was_credited;
+    }
+    let Ok(Shown { id, status }) = serde_json::from_slice(&response.body) else { return false };
+    let is_payers = id.split('-').next() == Some(itoa::Buffer::new().format(payer.get()));
+    match read {
+        Read::Balance => is_payers,
+        Read::Status(_) => is_payers && (status == "credited" || !was_credited),
+        Read::Statement => true,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::testing::account;
+
+    use super::*;
+
+    #[test]
+    fn a_read_is_wrong_if_it_is_of_another_account_or_takes_back_a_credit() {
+        let check = Read::Status(Keys::new([0; 32]).draw());
+        for (read, status, body, before_and_after_credit) in [
+            (check, 200, r#"{"id":"17-4","status":"credited"}"#, [true, true]),
+            (check, 200, r#"{"id":"17-4","status":"in_flight"}"#, [true, false]),
+            (check, 404, "{}", [true, false]),
+            (check, 200, r#"{"id":"171-4","status":"credited"}"#, [false, false]),
+            (Read::Balance, 200, r#"{"id":"17"}"#, [true, true]),
+            (Read::Balance, 200, r#"{"id":"1"}"#, [false, false]),
+            (Read::Balance, 404, "{}", [false, false]),
+            (Read::Statement, 200, r#"{"lines":["#, [false, false]),
+        ] {
+            let response = Response { status, body: body.into() };
+            let verdicts = [false, true].map(|it| is_right(account(17), read, it, &response));
+            assert_eq!(verdicts, before_and_after_credit, "{body}");
+        }
+    }
 }

@@ -3,7 +3,10 @@
 //! An order is four rows. The first is the hold, as a payment to its own payer, which takes a nonce
 //! and in the end changes no balance. The others are the capture's legs, and are due when that is.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::{Client, Trial};
@@ -14,6 +17,7 @@ use super::{
     Keyed,
     call::{Caller, Key, Keys},
     connections::Tellers,
+    credited::CreditedKeys,
 };
 use crate::{BenchError, Outcome, Payment, Row, WorkloadError, bench::clock::Clock};
 
@@ -52,8 +56,14 @@ impl Market {
         };
         let tellers = Tellers::connect(keyed, 1).await?;
         let start = Instant::now();
-        let caller =
-            Caller::new(tellers, "settled".into(), Clock { start }, start + OPENING.1, None);
+        let caller = Caller::new(
+            tellers,
+            "settled".into(),
+            Clock { start },
+            start + OPENING.1,
+            None,
+            Arc::new(CreditedKeys::new()),
+        );
         let shards = map.shards() as u64;
         let count = trial.accounts.clamp(ACCOUNTS.0 * shards, ACCOUNTS.1 * shards);
         // Every run draws the same keys, so that it pays no account a second time.

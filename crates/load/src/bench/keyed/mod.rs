@@ -5,6 +5,7 @@
 
 mod call;
 mod connections;
+mod credited;
 mod crew;
 mod hedging;
 mod http2;
@@ -13,7 +14,7 @@ mod pacer;
 
 use std::{
     io::Write,
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -25,6 +26,7 @@ use kedge_ledger::BucketMap;
 use self::{
     call::{Caller, Keys},
     connections::Tellers,
+    credited::CreditedKeys,
     crew::{Crew, Ended, Worker},
     pacer::{DueReads, Pacer},
 };
@@ -126,8 +128,10 @@ impl KeyedBench {
 
         let batch = if market.is_some() { ORDER_LEGS } else { keyed.batch.max(1) };
         let (workers, tellers): (Vec<_>, Vec<_>) = workers.into_iter().unzip();
+        let credited = Arc::new(CreditedKeys::new());
         let caller = |tellers| {
-            Arc::new(Caller::new(tellers, keyed.wait_for.clone(), clock, deadline, options.give_up))
+            let (wait_for, credited) = (keyed.wait_for.clone(), credited.clone());
+            Arc::new(Caller::new(tellers, wait_for, clock, deadline, options.give_up, credited))
         };
         let callers = Vec::from_iter(tellers.into_iter().map(caller));
         let seed = rand::random();
@@ -158,14 +162,12 @@ impl KeyedBench {
         ended.abandon();
         writer.join().expect("the writer does not panic").map_err(BenchError::Outcomes)?;
         measurements.lag = pacer.join().expect("the pacer does not panic")?;
-        measurements.counts.refusals =
-            callers.iter().map(|caller| caller.refusals.load(Ordering::Relaxed)).sum();
-        measurements.counts.resent = callers.iter().map(|caller| caller.resent()).sum();
         let patience = deadline.saturating_duration_since(Instant::now()).max(LAST_WORDS);
         measurements.settled = quiet_cut(&client, patience).await.is_ok_and(|cut| cut.is_some());
         if let Some(tally) = tally {
             measurements.reads = tally.finish().await;
         }
+        callers.iter().for_each(|caller| measurements.counts += caller.counts());
         if let Some(watch) = watch {
             measurements.observed = watch.await.expect("the watch does not panic").finish().await;
         }
