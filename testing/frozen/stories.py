@@ -256,7 +256,7 @@ def replace_a_member(ledger: Ledger) -> None:
     """Gives a seat to a machine with another address and an empty disk."""
     ledger.kill("shard-1-4")
     ledger.ask("pay 1 3 9")
-    ledger.kedge(f"replace --node shard-1-4 --fence --address {spare_address(ledger, 60)}")
+    ledger.kedge(f"replace --node shard-1-4 --address {spare_address(ledger, 60)}")
     shutil.rmtree(ledger.folder / "ledger/data/shard-1-4")
     with ledger.start("node --config ledger/nodes/shard-1-4 --data ledger/data/shard-1-4"):
         ledger.kedge("wait shard-1-4")

@@ -69,7 +69,7 @@ def switch_through_crashes(machines):
     ledger.kedge(f"wait {' '.join(victims)} --timeout {TIMEOUT_S}")
     # The command has nearly always died between the level and the policy, or just before both.
     has_policy = "key window" in ledger.kedge("policy", exit_code={0, 1})
-    has_alarm = "run `kedge upgrade` again" in ledger.kedge("status")
+    has_alarm = "run `kedge upgrade` again" in ledger.kedge("status", exit_code={0, 1})
     rerun = ledger.ask(f"upgrade {WITHOUT_LATE}")
     assert rerun["level"] == 5
     assert has_policy or has_alarm or rerun["level_before"] == 4
@@ -104,7 +104,7 @@ def test_a_used_ledger_rolls_and_switches_while_exchanges_and_refunds_go_on(thaw
                     go_on()
             machines.stop("teller")
             machines.start_teller()
-            assert "at level 4, ready for level 5" in ledger.kedge("status")
+            assert "at level 4, ready for level 5" in ledger.kedge("status", exit_code={0, 1})
             assert {machines.folder_version(it) for it in machines.nodes} == {9}
 
             machines.stop(*LATE)

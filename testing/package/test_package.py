@@ -124,7 +124,7 @@ def test_it_has_the_licences_of_its_libraries(root):
 
 def test_systemd_accepts_the_units_and_their_users_exist(root, tmp_path):
     units = sorted((root / "lib/systemd/system").iterdir())
-    names = ["kedge-teller@.service", "kedge-webhooks@.service", "kedge@.service"]
+    names = ["kedge-heal.service", "kedge-teller@.service", "kedge-webhooks@.service", "kedge@.service"]
     assert [unit.name for unit in units] == names
     users = [line.split(":")[0] for line in (root / "etc/passwd").read_text().splitlines()]
     for unit in units:

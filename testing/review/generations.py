@@ -25,7 +25,7 @@ def fence(faults, node, keeps_address=False):
     with OFFICE:
         host = ledger.new_machine()
         flags = [] if keeps_address else ["--address", host]
-        ledger.insist("replace", "--dir", ledger.folder, "--node", node, "--fence", *flags)
+        ledger.insist("replace", "--dir", ledger.folder, "--node", node, *flags)
     if keeps_address:
         ledger.take_address(host, node)
     faults.api.reload()

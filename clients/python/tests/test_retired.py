@@ -35,7 +35,7 @@ def thief(bank, tmp_path_factory):
     shutil.copy(bank.ledger.authority, server.old_authority)
 
     bank.kill(NODE)
-    command = [KEDGE, "replace", "--fence", "--node", NODE, "--dir", folder]
+    command = [KEDGE, "replace", "--node", NODE, "--dir", folder]
     eventually(lambda: subprocess.run(command, check=False).returncode == 0)
     Thread(target=server.serve_forever, daemon=True).start()
     with server:

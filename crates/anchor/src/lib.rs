@@ -10,6 +10,7 @@
 //! [`Entry::Certify`] then keeps those signatures for good.
 //!
 //! The main shard also keeps the roster. [`Entry::Amend`] changes that, in a main block of its own.
+//! A [`Healer`] decides when it should give a spare the seat of a machine that is gone.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
@@ -17,16 +18,19 @@
 mod chain;
 mod checkpoint;
 mod cuts;
+mod healer;
 mod leader;
 mod member;
 mod petitions;
 mod pool;
 mod round;
+mod spreading;
 mod tips;
 mod verifier;
 
 pub use chain::{Chain, Entry};
 pub use checkpoint::{Checkpoint, CheckpointError};
+pub use healer::{Healer, Obstacle, Sighting, Step};
 pub use member::{Action, Member};
 pub use round::{ArchivedRound, Lineage, REPEAT_BLOCKS, cut_from_archive};
 pub use tips::Misfit;

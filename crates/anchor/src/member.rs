@@ -16,6 +16,7 @@ use crate::{
     leader::{Leader, MAX_UNCERTIFIED},
     petitions::Petitions,
     pool::Pool,
+    spreading::Spreading,
 };
 
 /// How often signatures are sent again while their main blocks are not certified.
@@ -56,6 +57,7 @@ pub struct Member {
     /// The main block whose signatures the log has skipped, and since when the member has waited.
     skipped: Option<(MainHeight, Moment)>,
     cuts: Cuts,
+    spreading: Spreading,
     petitions: Petitions,
     last_alarm: Option<(Moment, String)>,
     counters: Counters,
@@ -87,6 +89,7 @@ impl Member {
             signing: Signing::default(),
             skipped: None,
             cuts: Cuts::default(),
+            spreading: Spreading::default(),
             petitions: Petitions::default(),
             last_alarm: None,
             counters: Counters::default(),
@@ -167,6 +170,7 @@ impl Member {
                 }
             }
             (NodeId::Shard(shard, _), ToMain::HasMainBlock(height)) => {
+                self.spreading.handle_logged(shard, height);
                 if self.chain.is_known_to_old_disks(&self.genesis, shard) {
                     self.cuts.handle_logged(&self.chain, height);
                 }
@@ -329,6 +333,7 @@ impl Member {
         }
         let anchors = leader.certify(&self.genesis, &self.chain, committee);
         self.announce(&anchors);
+        self.spreading.advance(self.now, &self.chain, &mut self.actions);
         for (header, why) in misfits {
             let (shard, height) = (header.shard(), header.height());
             self.raise(format!("block {height} of shard {shard} cannot be anchored: {why}"));

@@ -70,6 +70,15 @@ pub(crate) fn announce(ledger: &Ledger) -> Result<()> {
             ledger.node_folder(node).display()
         ))?;
     }
+    for (id, address) in ledger.topology.idle_spares() {
+        let (address, folder) = (address.to_string(), ledger.spare_folder(id));
+        output::print_line(format_args!("{address:<24} {}", folder.display()))?;
+    }
+    if !ledger.topology.spares.is_empty() {
+        output::remark!(
+            "\nThe spares can take seats once `kedge admit` has followed the bootstrap."
+        );
+    }
     output::remark!(
         "\nMade ledger {}.\n\
          Its supply is {} minor units, and can never change.\n\

@@ -1,14 +1,16 @@
 //! `kedge status`: what every node says of itself. It asks them all at once and waits about a
-//! second, so it answers whatever is down. It then fails unless every committee can take writes.
+//! second, so it answers whatever is down. It then fails unless every committee can take writes,
+//! and has all five seats.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
-use kedge_ledger::{Height, Level, MainHeight, NodeId, Roster, ShardId};
+use kedge_ledger::{Height, Level, MainHeight, NodeId, Roster, SEATS, ShardId, SpareId};
 use kedge_service::{Build, Gauge, Outlook, Readiness, Status};
 use serde::Serialize;
 
 use crate::{
+    heal::ready_spares,
     output::{self, table},
     record::utc,
     switched_off,
@@ -25,7 +27,7 @@ const HALF_SWITCHED: &str =
 
 #[derive(clap::Args)]
 #[command(after_help = "It always prints its answer. It exits 1 if the main shard or any shard \
-has no leader, or if a leader refuses all new orders.")]
+has no leader or is short of seats, or if a leader refuses all new orders.")]
 pub(crate) struct Args {
     #[command(flatten)]
     target: Target,
@@ -38,6 +40,20 @@ struct Overview {
     shards: Vec<Shard>,
     main: Committee,
     verifiers: Vec<Node>,
+    /// All that have been admitted and not withdrawn.
+    spares: Vec<Spare>,
+    #[serde(skip)]
+    admitted: Vec<NodeId>,
+}
+
+#[derive(Serialize)]
+struct Spare {
+    name: SpareId,
+    zone: Option<String>,
+    /// The seat that it has taken.
+    seat: Option<NodeId>,
+    /// Whether it is idle, answers, and knows the newest roster.
+    ready: bool,
 }
 
 #[derive(Serialize)]
@@ -53,6 +69,8 @@ struct Shard {
 struct Committee {
     leader: Option<NodeId>,
     term: Option<u64>,
+    /// The members that its leader does without.
+    out: Vec<NodeId>,
     members: Vec<Node>,
 }
 
@@ -68,12 +86,14 @@ struct Node {
 pub(crate) fn run(args: Args) -> Result<()> {
     args.target.run_with_timeout(TIMEOUT, async |connection| {
         let answers = connection.client.status().await.into_iter();
-        let overview = Overview::new(answers.map(|(name, answer)| Node {
+        let mut overview = Overview::new(answers.map(|(name, answer)| Node {
             name,
             error: answer.as_ref().err().map(ToString::to_string),
             status: answer.ok(),
         }));
         let roster = connection.client.known_roster();
+        overview.admitted.extend(roster.nodes());
+        overview.spares = spares(&connection.cluster.authority, &roster).await;
         let is_half_switched = roster.level() >= Level::VERSIONED && roster.policy().is_none();
         output::print(args.target.json, &overview, || {
             overview.for_people() + if is_half_switched { HALF_SWITCHED } else { "" }
@@ -87,6 +107,17 @@ pub(crate) fn run(args: Args) -> Result<()> {
         ensure!(outages.is_empty(), "{}; see docs/operating/runbook.md", outages.join("; "));
         Ok(())
     })
+}
+
+async fn spares(authority: &str, roster: &Roster) -> Vec<Spare> {
+    let ready = ready_spares(authority, roster).await;
+    let describe = |(name, (spare, used_by)): (SpareId, (&kedge_ledger::Spare, Option<_>))| {
+        let seated = roster.seat_of_spare(name).filter(|it| roster.generation(it.0) == it.1);
+        let (zone, seat, ready) =
+            (spare.zone.clone(), seated.map(|it| it.0), ready.contains(spare));
+        (used_by.is_none() || seat.is_some()).then_some(Spare { name, zone, seat, ready })
+    };
+    roster.spares().into_iter().filter_map(describe).collect()
 }
 
 impl Overview {
@@ -109,7 +140,14 @@ impl Overview {
             committee: Committee::new(members),
         };
         let shards = shards.into_iter().map(shard).collect();
-        Self { anchored_height, shards, main: Committee::new(main), verifiers }
+        Self {
+            anchored_height,
+            shards,
+            main: Committee::new(main),
+            verifiers,
+            spares: Vec::new(),
+            admitted: Vec::new(),
+        }
     }
 
     fn nodes(&self) -> impl Iterator<Item = &Node> {
@@ -117,8 +155,9 @@ impl Overview {
         self.main.members.iter().chain(members).chain(&self.verifiers)
     }
 
-    /// Why each committee that cannot take writes cannot. One that is only prepared is not
-    /// expected to, but a roster that is behind the nodes' own does not show which those are.
+    /// Why each committee that cannot take writes cannot, and which are short of seats. One that
+    /// is only prepared is left out, but a roster that is behind the nodes' own does not show
+    /// which those are.
     fn outages(&self, roster: &Roster) -> Vec<String> {
         let is_current = statuses(self.nodes()).all(|it| it.edition <= roster.edition());
         let is_admitted = |it: &&Shard| !is_current || roster.committee(it.shard).is_some();
@@ -159,6 +198,7 @@ impl Overview {
         });
         lines.extend(self.builds());
         lines.extend(self.advice());
+        lines.extend(self.spare_lines());
         lines.extend(self.zones());
         let drained = statuses(self.nodes()).filter(|it| it.drained);
         lines.extend(drained.map(|it| format!("{} is drained", it.node)));
@@ -188,10 +228,31 @@ impl Overview {
         let (mut lines, mut awaited) = (Vec::new(), Vec::new());
         let shards = self.shards.iter().map(|it| &it.committee);
         for committee in [&self.main].into_iter().chain(shards) {
-            let Some(member) = committee.running().next().map(|it| it.node) else { continue };
+            let Some(member) = committee.members.first().map(|it| it.name) else { continue };
             let (name, outlook) = (switched_off::name(member), Outlook::of(committee.running()));
+            // One that is only prepared, or a ledger that is all down, needs no advice.
+            if committee.running().next().is_none() && !self.expects(member) {
+                continue;
+            }
             let advice = switched_off::advice(member, &outlook);
             lines.extend(advice.map(|advice| format!("{name} has no leader: {advice}")));
+            if let Outlook::NeedsDisk { down, damaged } = &outlook
+                && let ([first, second], []) = (&down[..], &damaged[..])
+                && let (Some(first), Some(second)) =
+                    (member.colleague(*first), member.colleague(*second))
+            {
+                lines.push(format!(
+                    "to free {name}, start {first}, with an empty data folder if its disk is lost, and \
+                     run `kedge switched-off {second}`"
+                ));
+            }
+            if !committee.out.is_empty() {
+                let (count, out) = (SEATS - committee.out.len(), names(&committee.out));
+                lines.push(format!(
+                    "ALARM: {name} has only {count} of {SEATS} seats, without {out}. Start what is \
+                     down, or see docs/operating/replacing.md"
+                ));
+            }
             if let Outlook::Awaits(seats) = outlook {
                 let nodes = seats.into_iter().filter_map(|seat| member.colleague(seat));
                 awaited.extend(nodes.map(|node| node.to_string()));
@@ -202,6 +263,24 @@ impl Overview {
             lines.push(format!("only if they will not start, and are off, run `{command}`"));
         }
         lines
+    }
+
+    fn expects(&self, member: NodeId) -> bool {
+        self.anchored_height.is_some() && self.admitted.contains(&member)
+    }
+
+    /// How many spares are ready, which are not, and where the others have gone.
+    fn spare_lines(&self) -> Vec<String> {
+        let (seated, idle): (Vec<_>, Vec<_>) = self.spares.iter().partition(|it| it.seat.is_some());
+        let ready = idle.iter().filter(|it| it.ready).count();
+        let count = (!self.spares.is_empty())
+            .then(|| format!("{ready} of {} spares are ready", idle.len()));
+        let silent = idle
+            .iter()
+            .filter(|it| !it.ready)
+            .map(|it| format!("{} does not answer, or cannot read the roster", it.name));
+        let seats = seated.iter().filter_map(|it| Some(format!("{} is now {}", it.name, it.seat?)));
+        count.into_iter().chain(silent).chain(seats).collect()
     }
 
     /// A line for each build and level, which names its nodes unless most have it.
@@ -250,8 +329,7 @@ impl Overview {
             leaders.flat_map(|it| it.excused.iter().filter_map(|seat| it.node.colleague(*seat)));
         let needed = statuses(self.nodes()).filter(|it| !it.safe_to_stop).map(|it| it.node);
         let line = |label: &str, nodes: Vec<NodeId>| {
-            let names: Vec<_> = nodes.iter().map(NodeId::to_string).collect();
-            (!names.is_empty()).then(|| format!("{label}: {}", names.join(", ")))
+            (!nodes.is_empty()).then(|| format!("{label}: {}", names(&nodes)))
         };
         [line("excused", excused.collect()), line("not safe to stop", needed.collect())]
             .into_iter()
@@ -263,7 +341,13 @@ impl Committee {
     fn new(members: Vec<Node>) -> Self {
         let term = statuses(&members).map(|it| it.term).max();
         let leader = Status::leader_among(members.iter().filter_map(|node| node.status.as_ref()));
-        Self { leader: leader.map(|it| it.node), term, members }
+        let out = members.iter().filter(|node| leader.is_some_and(|it| node.is_out(it)));
+        Self {
+            leader: leader.map(|it| it.node),
+            term,
+            out: out.map(|it| it.name).collect(),
+            members,
+        }
     }
 
     fn running(&self) -> impl Iterator<Item = &Status> + Clone {
@@ -276,7 +360,9 @@ impl Committee {
 
     fn outage(&self) -> Option<String> {
         match self.leading() {
-            Some(leader) => leader.refusing.as_ref().map(|why| format!("refuses orders, as {why}")),
+            Some(Status { refusing: Some(why), .. }) => Some(format!("refuses orders, as {why}")),
+            Some(_) if self.out.is_empty() => None,
+            Some(_) => Some(format!("is short of seats, without {}", names(&self.out))),
             None => Some("has no leader".into()),
         }
     }
@@ -292,6 +378,22 @@ impl Committee {
             Some(Readiness::Replaced) | None => '-',
         }
     }
+}
+
+impl Node {
+    /// Whether `leader` does without it. One that was only slow to answer is still linked to that.
+    fn is_out(&self, leader: &Status) -> bool {
+        let Some(seat) = leader.node.seat_of(self.name) else { return false };
+        let takes_part = match &self.status {
+            Some(status) => status.readiness >= Readiness::FillingHistory,
+            None => leader.linked.contains(&seat),
+        };
+        !takes_part || leader.excused.contains(&seat) || leader.called.contains(&seat)
+    }
+}
+
+fn names(nodes: &[NodeId]) -> String {
+    Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ")
 }
 
 fn statuses<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> impl Iterator<Item = &'a Status> {

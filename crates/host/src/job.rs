@@ -132,6 +132,8 @@ pub(crate) enum Outcome {
     RosterKept(bool),
     /// A main block from the archive, for the member that asked.
     Recalled(kedge_ledger::NodeId, Option<Box<kedge_ledger::Certified>>),
+    /// The height of the main block that this member has shown, if the archive has another there.
+    Compared(kedge_ledger::NodeId, Option<kedge_ledger::MainHeight>),
     Queried(RequestId, Stepped),
     LookedUp(LookedUp),
     /// No block up to this one is in the key window, by the times in them.

@@ -1,11 +1,12 @@
 //! Joins a main member to its replica.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kedge_anchor::{Action, Chain, Member};
 use kedge_committee::{BootId, LogIndex, Moment};
 use kedge_ledger::{
-    Anchor, Edition, Generation, Height, MainHeight, NodeId, RosterEvidence, SEATS, ShardId,
+    Anchor, Certified, Edition, Generation, Genesis, Height, MainHeight, NodeId, RosterEvidence,
+    SEATS, Seat, ShardId,
 };
 use kedge_service::{Refusal, Reply, Request, RequestId, Status};
 use kedge_wire::{Message, ToMain, ToShard, Traffic};
@@ -42,6 +43,9 @@ pub(crate) struct MainRole {
     gathering: Option<(MainHeight, Moment)>,
     /// The members for which a main block is being read. Each has one read at a time.
     recalling: BTreeSet<NodeId>,
+    /// The members whose main block is being compared with the archive's, on the same terms.
+    comparing: BTreeSet<NodeId>,
+    genesis: Arc<Genesis>,
 }
 
 impl MainRole {
@@ -70,10 +74,12 @@ impl MainRole {
         Ok(Self {
             queries: Queries::new(replica.history()),
             replica,
-            member: Member::new(genesis, seat, key, chain),
+            member: Member::new(genesis.clone(), seat, key, chain),
             reads: Reads::default(),
             gathering: None,
             recalling: BTreeSet::new(),
+            comparing: BTreeSet::new(),
+            genesis,
         })
     }
 
@@ -140,6 +146,29 @@ impl MainRole {
         }
     }
 
+    /// A shard that was silent at the start may answer after old disks have gone on past the height
+    /// of its main block. Only the archive can then tell that they made another.
+    fn compare(&mut self, outlet: &mut Outlet, from: NodeId, shown: &Certified) {
+        let is_past = Some(shown.block.height) < self.member.chain().certified();
+        if !is_past || !matches!(from, NodeId::Shard(..)) || !self.comparing.insert(from) {
+            return;
+        }
+        let (history, genesis, shown) =
+            (self.replica.history(), self.genesis.clone(), shown.clone());
+        outlet.run(Lane::Query, move |_| {
+            let height = shown.block.height;
+            let differs = history.round(height).is_some_and(|own| {
+                own.main.block != shown.block && own.main.check(&genesis).is_ok()
+            });
+            Outcome::Compared(from, (differs && shown.check(&genesis).is_ok()).then_some(height))
+        });
+    }
+
+    fn has_checked(&self, shard: ShardId) -> bool {
+        let is_comparing = |seat| self.comparing.contains(&NodeId::Shard(shard, seat));
+        self.replica.has_answer_of(shard) && !Seat::ALL.into_iter().any(is_comparing)
+    }
+
     fn answer_roster(&self, outlet: &mut Outlet, id: RequestId) {
         let reply = self.roster_from(Edition(0)).map(|it| Reply::Roster(it.into()));
         outlet.answer(id, reply.ok_or(Refusal::NotYet));
@@ -147,6 +176,13 @@ impl MainRole {
 
     fn perform(&mut self, outlet: &mut Outlet, action: Action) {
         match action {
+            // A later main block would take the place of the one that could show these disks to be old.
+            Action::Send(
+                to @ NodeId::Shard(shard, _),
+                Message::Shard(ToShard::WantMainBlock(height, _)),
+            ) if !self.has_checked(shard) => {
+                outlet.send(to, ToShard::WantMainBlock(height, None));
+            }
             Action::Send(to, message) => outlet.send(to, message),
             Action::Answer(id, answer) => outlet.answer(id, answer),
             Action::Doubt(node) => self.replica.doubt(node),
@@ -164,6 +200,11 @@ impl MainRole {
 impl Role for MainRole {
     fn handle_message(&mut self, outlet: &mut Outlet, from: NodeId, message: Message) {
         self.member.set_time(outlet.now.moment);
+        if let Message::NewestAnchor(answer) = &message
+            && let Some(shown) = answer.main_block()
+        {
+            self.compare(outlet, from, shown);
+        }
         match message {
             Message::Main(ToMain::WantCertificate(height)) => {
                 if matches!(from, NodeId::Shard(..))
@@ -223,6 +264,10 @@ impl Role for MainRole {
             Outcome::Recalled(asker, main) => {
                 self.recalling.remove(&asker);
                 main.into_iter().for_each(|main| outlet.send(asker, ToShard::Certificate(main)));
+            }
+            Outcome::Compared(from, rival) => {
+                self.comparing.remove(&from);
+                rival.into_iter().for_each(|height| self.replica.handle_rival(outlet, height));
             }
             _ => unreachable!("a main member hands out no such job"),
         }
@@ -310,6 +355,13 @@ impl Role for MainRole {
     fn report(&self, status: &mut Status) -> Option<&(Moment, String)> {
         self.replica.report(status);
         status.leading = self.member.is_leading();
+        for member in &self.comparing {
+            if let NodeId::Shard(shard, _) = member
+                && !status.unheard_shards.contains(shard)
+            {
+                status.unheard_shards.push(*shard);
+            }
+        }
         status.main_height = self.member.chain().certified().unwrap_or_default();
         status.alarms.extend(self.member.overdue().map(|height| {
             format!(
@@ -336,6 +388,7 @@ impl Applied for Chain {
             Landmark::Anchor(anchor) => self.has_reached(anchor),
             Landmark::Main(block) => self.has_made(block),
             Landmark::Edition(edition, block) => *edition <= self.edition() && self.has_made(block),
+            Landmark::Rival(_) => false,
         };
         if is_present { Presence::Present } else { Presence::Absent }
     }

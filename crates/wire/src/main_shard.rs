@@ -62,8 +62,22 @@ pub enum NewestAnchor {
     WantTestimony(Inquiry),
     /// The newest main block on the sender's disk, whether or not it has committed there.
     Testimony(Inquiry, Option<Box<Certified>>),
-    /// In place of that: all five disks of the sender's committee are empty.
-    AllEmpty(Inquiry),
+}
+
+impl NewestAnchor {
+    /// The newest main block that a shard's answer or testimony shows. Nothing has been checked.
+    pub fn main_block(&self) -> Option<&Certified> {
+        match self {
+            Self::Response(_, anchor) => Some(&anchor.as_ref()?.main),
+            Self::Beyond(.., main) => Some(main),
+            Self::Testimony(_, main) => main.as_deref(),
+            Self::Request(..)
+            | Self::Provisional(_)
+            | Self::FromNew(..)
+            | Self::Edition(_)
+            | Self::WantTestimony(_) => None,
+        }
+    }
 }
 
 /// Pairs an answer with its question, so that one from before the disks went back counts for nothing.

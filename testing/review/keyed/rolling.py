@@ -167,7 +167,7 @@ class Fleet(DevLedger):
     def new_keys(self) -> None:
         for node in ("main-0", "shard-1-0"):
             self.stop(node)
-            self.insist("replace", "--dir", self.folder, "--node", node, "--fence")
+            self.insist("replace", "--dir", self.folder, "--node", node)
             shutil.rmtree(self.data(node))
             self.start(node)
             self.wait()

@@ -44,7 +44,7 @@ class Holdouts(Faults):
         with self.paused(node):
             self.part([node], colleagues)
             time.sleep(2)
-            words = ["replace", "--dir", ledger.folder, "--node", node, "--fence", "--address", host]
+            words = ["replace", "--dir", ledger.folder, "--node", node, "--address", host]
             if not self.command("", *words, seconds=60):
                 return self.mend(ledger.argv)
             self.api.settle(key_of(payer), [transfer(payer, nonce, PROBED[1], 1)])

@@ -197,7 +197,7 @@ class Intruders(Faults):
         self.empty(node)
         self.tried(self.commands_believe(loot, node), "of them were fooled beforehand")
         self.tried(len(self.who_greets(loot, others)), "nodes were fooled beforehand")
-        self.command("", "replace", "--dir", ledger.folder, "--node", node, "--fence", seconds=60)
+        self.command("", "replace", "--dir", ledger.folder, "--node", node, seconds=60)
 
         def all_have_heard():
             found = [it["edition"] for each in (0, 1, 2, "main") for it in self.said(each).values()]

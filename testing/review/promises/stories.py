@@ -313,7 +313,7 @@ class Stories(Faults):
         node, host = self.line_up(random.choice(COMMITTEES))[0], ledger.new_machine()
         with self.paused(node):
             time.sleep(2)
-            is_fenced = self.command("", *words, node, "--fence", "--address", host)
+            is_fenced = self.command("", *words, node, "--address", host)
         if is_fenced:
             old = ledger.retire(node)
             ledger.place(node, host)

@@ -32,6 +32,7 @@ mod coverage;
 mod dice;
 pub mod drill;
 mod harsh;
+mod healing;
 mod hostile;
 mod liars;
 mod nemesis;
@@ -152,11 +153,15 @@ pub fn fuzz(script: &[u8]) {
 }
 
 fn play_storm(seed: u64, is_traced: bool) -> Outcome {
-    Run::new(Plan::draw(seed).with_tellers(20).with_bank(15).with_market(15), is_traced).play()
+    Run::new(
+        Plan::draw(seed).with_tellers(20).with_bank(15).with_market(15).with_healing(10),
+        is_traced,
+    )
+    .play()
 }
 
 fn play_in_regions(seed: u64, is_traced: bool) -> Outcome {
-    Run::new(Plan::draw(seed).in_regions(), is_traced).play()
+    Run::new(Plan::draw(seed).in_regions().with_healing(10), is_traced).play()
 }
 
 fn play_harsh(seed: u64, is_traced: bool) -> Outcome {

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use kedge_ledger::{
     Amendment, AmendmentError, Clause, Edition, Grounds, NodeId, Policy, Roster, RosterEvidence,
-    Seat, Signed, testing::location,
+    Seat, Signed, SpareId, testing::location,
 };
 use kedge_service::{Failure, Refusal, Reply, Request, RequestId};
 
@@ -130,6 +130,9 @@ impl Operator {
             Growth::Shard => keys.next_committee(&roster),
             Growth::Verifier => keys.next_verifier(&roster),
             Growth::Relocation => self.relocation(&roster),
+            Growth::Spare => {
+                Clause::Spare(keys.spare(SpareId(roster.spares().len() as u16), None).into())
+            }
             Growth::Currency => Clause::Currency(bank::euros()),
             Growth::Retention(blocks) => Clause::Retention(blocks),
             Growth::Level(level) => Clause::Level(level),
@@ -158,7 +161,11 @@ impl Operator {
             Growth::Relocation => world.faults.count(Injected::NodeRelocated),
             #[cfg(test)]
             Growth::Key(_) | Growth::Strike => {}
-            Growth::Retention(_) | Growth::Currency | Growth::Level(_) | Growth::Policy => {}
+            Growth::Retention(_)
+            | Growth::Spare
+            | Growth::Currency
+            | Growth::Level(_)
+            | Growth::Policy => {}
         }
         if let Clause::Relocation(node, _) = made.body.clause {
             world.machine(node).relocated_in = made.body.edition;

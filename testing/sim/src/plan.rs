@@ -44,6 +44,8 @@ pub(super) struct Plan {
     pub(super) bank: bool,
     /// Whether one more follows that, in which a marketplace makes every call that a teller has.
     pub(super) market: bool,
+    /// Whether the very last storm is one in which members die for good, and spares take their seats.
+    pub(super) healing: bool,
     /// Whether two members of every committee then die, and stay dead.
     pub(super) attrition: bool,
     /// Whether one member's log is then corrupted, so that its state diverges.
@@ -78,6 +80,7 @@ pub(super) enum Growth {
     /// Every retired main key is struck.
     #[cfg(test)]
     Strike,
+    Spare,
     /// The operator adds the bank's second currency.
     Currency,
 }
@@ -125,6 +128,7 @@ impl Plan {
             tellers: false,
             bank: false,
             market: false,
+            healing: false,
             attrition: false,
             divergence: false,
             growth: Vec::new(),
@@ -184,6 +188,7 @@ impl Plan {
             tellers: false,
             bank: false,
             market: false,
+            healing: false,
             growth: growth(dice),
             move_gap,
             priorities: [0; SEATS],
@@ -236,6 +241,15 @@ impl Plan {
 
     pub(super) fn with_market(self, percent: u64) -> Self {
         Self { market: Dice::new(self.setup.seed.rotate_right(31)).percent(percent), ..self }
+    }
+
+    pub(super) fn with_healing(mut self, percent: u64) -> Self {
+        let dice = &mut Dice::new(self.setup.seed.rotate_right(37));
+        self.healing = dice.percent(percent);
+        if self.healing {
+            self.settings.heal.after_ms = dice.pick(&[300, 1500, 4000]);
+        }
+        self
     }
 
     fn with_placement(mut self, dice: &mut Dice) -> Self {

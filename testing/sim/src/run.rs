@@ -268,6 +268,9 @@ impl Run {
             }
             self.market_storm(self.plan.setup.balances.len(), self.plan.storm)?;
         }
+        if self.plan.healing {
+            self.healing_storm()?;
+        }
         if self.plan.keepers == 0 { self.audit_the_present() } else { self.audit() }
     }
 
@@ -348,11 +351,11 @@ impl Run {
 
     /// Stops these members of `shard`, and requires all that can be done without it to be done.
     ///
-    /// It gives `false` for P12's one exception: fewer than three main members served when they
-    /// stopped, none does now, and the one that is elected says that it waits for this shard alone.
+    /// It gives `false` for P12's one exception: this shard may be half of all, fewer than three main
+    /// members served when they stopped, none does now, and the elected one waits for this shard alone.
     fn lay_siege(&mut self, shard: ShardId, members: &[NodeId]) -> Check<bool> {
         members.iter().try_for_each(|&node| self.world.stop(node, Stop::PowerLoss))?;
-        let is_cold = !self.main_shard_serves();
+        let is_cold = self.plan.setup.shards <= 2 && !self.main_shard_serves();
         let waiting = Outlook::AwaitsOthers(vec![format!("shard {shard}")]);
         // A member that served stops only for a doubt, and with none it must end the others' wait.
         let is_excepted = |run: &Self| {

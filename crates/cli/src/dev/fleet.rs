@@ -1,4 +1,4 @@
-//! The processes of the nodes and the teller.
+//! The processes of the nodes, the spares, the healer and the teller.
 
 use std::{
     env,
@@ -13,10 +13,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use kedge_files::{PUBLIC, write_file};
-use kedge_ledger::NodeId;
+use kedge_ledger::{NodeId, SpareId};
 use kedge_node::file;
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{share::Sharing, tether};
 use crate::provision::Ledger;
@@ -26,19 +26,23 @@ const STOP_PATIENCE: Duration = Duration::from_secs(3);
 const STOP_POLL: Duration = Duration::from_millis(20);
 /// Names the teller's log and pid file.
 const TELLER: &str = "teller";
+const HEALER: &str = "healer";
 
 /// A ledger's running nodes. Dropping it stops them all, whoever started them.
 pub(super) struct Fleet {
     folder: PathBuf,
-    nodes: Vec<NodeId>,
-    children: Vec<(NodeId, Child)>,
+    /// The name of each process that it has started, but for the teller.
+    nodes: Vec<String>,
+    children: Vec<(String, Child)>,
     teller: Option<Child>,
 }
 
 impl Fleet {
     /// Starts nothing yet, but stops any nodes that an earlier `kedge dev` could not.
     pub(super) fn new(folder: &Path, ledger: &Ledger) -> Self {
-        let nodes = ledger.topology.nodes().map(|(node, _)| node).collect();
+        let nodes = ledger.topology.nodes().map(|(node, _)| node.to_string());
+        let spares = ledger.topology.all_spares().map(|(id, _)| id.to_string());
+        let nodes = nodes.chain(spares).chain([HEALER.into()]).collect();
         let mut fleet = Self { folder: folder.into(), nodes, children: Vec::new(), teller: None };
         fleet.stop();
         fleet.nodes.clear();
@@ -56,31 +60,26 @@ impl Fleet {
             // A script that has restarted a node may have noted its pid there.
             listing = serde_json::from_str(&kedge_text::read_to_string(&path)?)?;
         }
-        for (node, _) in ledger.topology.nodes() {
+        for (node, shard, config) in machines(ledger) {
             if self.nodes.contains(&node) {
                 continue;
             }
-            self.nodes.push(node);
-            let data = self.folder.join(super::DATA).join(node.to_string());
+            self.nodes.push(node.clone());
+            let data = self.folder.join(super::DATA).join(&node);
             let mut argv = vec![
                 program.clone(),
                 "node".into(),
                 "--config".into(),
-                ledger.node_folder(node).join(file::SETTINGS),
+                config.join(file::SETTINGS),
                 "--data".into(),
                 data.clone(),
                 "--pid-file".into(),
-                self.pid_file(node),
+                self.pid_file(&node),
             ];
             argv.extend(sharing.arguments.iter().map(PathBuf::from));
-            let child = self.spawn(node, &argv).with_context(|| format!("cannot start {node}"))?;
+            let child = self.spawn(&node, &argv).with_context(|| format!("cannot start {node}"))?;
             let pid = child.id();
-            self.children.push((node, child));
-            let shard = match node {
-                NodeId::Main(_) => json!("main"),
-                NodeId::Shard(shard, _) => json!(shard),
-                NodeId::Verifier(_) => json!("verifier"),
-            };
+            self.children.push((node.clone(), child));
             listing.push(
                 json!({"name": node, "shard": shard, "pid": pid, "data_dir": data, "argv": argv}),
             );
@@ -95,6 +94,16 @@ impl Fleet {
         Ok((self.teller.insert(child).id(), argv))
     }
 
+    /// The same for the healer.
+    pub(super) fn start_healer(&mut self, mut argv: Vec<PathBuf>) -> Result<(u32, Vec<PathBuf>)> {
+        argv.extend(["--pid-file".into(), self.pid_file(HEALER)]);
+        let child = self.spawn(HEALER, &argv).context("cannot start the healer")?;
+        let pid = child.id();
+        self.nodes.push(HEALER.into());
+        self.children.push((HEALER.into(), child));
+        Ok((pid, argv))
+    }
+
     /// What to say of the teller, if it has ended since the last call.
     pub(super) fn reap_teller(&mut self) -> Option<String> {
         let status = self.teller.as_mut()?.try_wait().ok()??;
@@ -103,11 +112,11 @@ impl Fleet {
     }
 
     /// The nodes that have ended since the last call.
-    pub(super) fn reap(&mut self) -> Vec<(NodeId, ExitStatus)> {
+    pub(super) fn reap(&mut self) -> Vec<(String, ExitStatus)> {
         let mut ended = Vec::new();
         self.children.retain_mut(|(node, child)| {
             let status = child.try_wait().ok().flatten();
-            ended.extend(status.map(|status| (*node, status)));
+            ended.extend(status.map(|status| (node.clone(), status)));
             status.is_none()
         });
         ended
@@ -137,7 +146,7 @@ impl Fleet {
             let teller = self.teller.iter().map(Pid::from_child);
             let teller = teller.chain(tether::holder(&self.pid_file(TELLER)));
             let children = self.children.iter().map(|(_, child)| Pid::from_child(child));
-            let others = self.nodes.iter().filter_map(|&node| tether::holder(&self.pid_file(node)));
+            let others = self.nodes.iter().filter_map(|node| tether::holder(&self.pid_file(node)));
             let living: Vec<_> = teller.chain(children).chain(others).collect();
             if living.is_empty() {
                 return;
@@ -150,6 +159,25 @@ impl Fleet {
             thread::sleep(STOP_POLL);
         }
     }
+}
+
+/// The name, the `shard` in `nodes.json`, and the folder of each machine. A spare that has taken a seat
+/// keeps its own, and stands in for that seat's.
+fn machines(ledger: &Ledger) -> Vec<(String, Value, PathBuf)> {
+    let topology = &ledger.topology;
+    let of_spare = |id: SpareId| (id.to_string(), json!("spare"), ledger.spare_folder(id));
+    let of_node = |node: NodeId| {
+        let shard = match node {
+            NodeId::Main(_) => json!("main"),
+            NodeId::Shard(shard, _) => json!(shard),
+            NodeId::Verifier(_) => json!("verifier"),
+        };
+        (node.to_string(), shard, ledger.node_folder(node))
+    };
+    let seated = topology
+        .nodes()
+        .map(|(node, _)| topology.spare_at(node).map_or_else(|| of_node(node), of_spare));
+    seated.chain(topology.idle_spares().map(|(id, _)| of_spare(id))).collect()
 }
 
 impl Drop for Fleet {

@@ -5,6 +5,7 @@
 
 mod fleet;
 pub(crate) mod grow;
+mod healer;
 mod ports;
 mod regions;
 mod share;
@@ -103,6 +104,12 @@ struct Shape {
     // journal/decisions/013-where-verification-runs.md has the gain on separate machines.
     #[arg(long, value_name = "V")]
     verifiers: Option<u16>,
+    /// Start so many spares, and a healer that gives them the seats of shards' members which have been
+    /// out for the setting heal.after_ms [default: 0]
+    // None by default, because a member that a script has stopped could not return. Add some to see a
+    // ledger heal. See journal/decisions/591-spares.md.
+    #[arg(long, value_name = "N")]
+    spares: Option<u16>,
     /// Give all the accounts one owner, who can sign for many at once
     // Off by default, because one key then spends from every trial account. Turn it on to run
     // `bulk`. `TrialAccounts::custodial` has the gain, and journal/decisions/019-indexing-blocks.md covers
@@ -163,19 +170,23 @@ fn create(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
 
 fn resume(args: &Args, folder: &Path) -> Result<(Ledger, Claim, Fleet)> {
     let mut ledger = Ledger::open(folder)?;
-    let before = ledger.topology.clone();
     args.shape.check(&ledger).with_context(|| {
         format!("cannot resume {}; drop that flag, or choose another --dir", folder.display())
     })?;
-    args.apply_settings(&mut ledger.topology);
-    ledger.topology.check()?;
+    let mut changed = ledger.topology.clone();
+    args.apply_settings(&mut changed);
+    changed.check()?;
     take_folder(folder)?;
 
     output::remark!("Resuming the ledger in {}", folder.display());
     let fleet = Fleet::new(folder, &ledger);
+    ledger.follow_own_spares()?;
+    let before = ledger.topology.clone();
+    args.apply_settings(&mut ledger.topology);
     let ports = ports::reclaim(&before).map_or_else(|| claim_all(&mut ledger.topology), Ok)?;
     if ledger.topology != before {
         ledger.topology.nodes().try_for_each(|(node, _)| ledger.update_settings(node, &before))?;
+        ledger.topology.all_spares().try_for_each(|(id, _)| ledger.write_spare_settings(id))?;
         ledger.write_addresses()?;
     }
     ledger.end_moves()?;
@@ -203,7 +214,7 @@ fn migrate_data(folder: &Path, ledger: &Ledger) -> Result<()> {
 }
 
 fn claim_all(topology: &mut Topology) -> Result<Claim> {
-    let claim = ports::claim(topology.nodes_mut().map(|(_, address)| address))?;
+    let claim = ports::claim(topology.addresses_mut())?;
     regions::name_zones(topology);
     Ok(claim)
 }
@@ -248,7 +259,7 @@ async fn supervise(
     tokio::select! {
         ready = bring_up(&ledger, &client) => ready?,
         (node, status) = first_death => {
-            let log = fs::read_to_string(fleet.log_file(node)).unwrap_or_default();
+            let log = fs::read_to_string(fleet.log_file(&node)).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
             let tail = lines[lines.len().saturating_sub(LOG_LINES)..].join("\n");
             bail!("{node} did not start ({status}); its log ends:\n{tail}");
@@ -261,6 +272,7 @@ async fn supervise(
     ledger.inherit(&client, ROSTER_TIMEOUT).await?;
     ledger.keep_roster(&*patient.roster().await?)?;
     crate::retention::sign_first(&cluster, &patient, &ledger.topology.settings).await?;
+    healer::start(folder, &ledger, (&cluster, &patient), fleet).await?;
     let proofs = Sharing::choose(&ledger.topology)?.explanation;
     let mut teller = None;
     if with_teller {
@@ -286,7 +298,7 @@ async fn supervise(
             output::remark!("{death}");
         }
         for (node, status) in fleet.reap() {
-            output::remark!("{node} has ended ({status}); see {}", fleet.log_file(node).display());
+            output::remark!("{node} has ended ({status}); see {}", fleet.log_file(&node).display());
         }
     }
 }
@@ -352,6 +364,8 @@ impl Shape {
             main: committee(),
             shards: vec![committee(); self.shards.unwrap_or(DEFAULT_SHARDS).into()],
             verifiers: vec![Address::loopback(0); self.verifiers.unwrap_or(0).into()],
+            spares: vec![Address::loopback(0); self.spares.unwrap_or(0).into()],
+            used_spares: Default::default(),
             preferred_zone: None,
             treasury: None,
             trial: TrialAccounts {
@@ -377,6 +391,7 @@ impl Shape {
         agree("balance", self.balance, topology.trial.balance)?;
         let verifiers = genesis.registry.verifiers.len() - SEATS;
         agree("verifiers", unless(self.verifiers, topology.verifiers.len()), verifiers)?;
+        agree("spares", self.spares.map(usize::from), topology.spares.len())?;
         let is_as_wide = self.regions.is_none() || self.regions == RoundTrips::of(topology);
         ensure!(is_as_wide, "it was not made with these --regions");
         ensure!(!self.custodial || topology.trial.custodial, "it was made without --custodial");

@@ -61,7 +61,8 @@ pub(super) fn of_teller(topology: &Topology) -> u16 {
 }
 
 fn ports(topology: &Topology) -> impl Iterator<Item = u16> {
-    topology.nodes().flat_map(|(_, address)| address.ports())
+    let spares = topology.idle_spares().map(|(_, address)| address);
+    topology.nodes().map(|(_, address)| address).chain(spares).flat_map(Address::ports)
 }
 
 fn blocks(topology: &Topology) -> BTreeSet<u16> {

@@ -37,8 +37,11 @@ impl FromStr for RoundTrips {
 /// Puts each node in its zone, if the ledger has regions.
 pub(super) fn name_zones(topology: &mut Topology) {
     if RoundTrips::of(topology).is_some() {
-        for (node, address) in topology.nodes_mut() {
+        for (node, address) in topology.nodes_mut().filter(|(_, address)| address.zone.is_none()) {
             address.zone = Some(ZONES[pretended_region(node)].into());
+        }
+        for (address, zone) in topology.spares.iter_mut().zip(ZONES.into_iter().cycle()) {
+            address.zone = Some(zone.into());
         }
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     POLL_INTERVAL, REQUEST_TIMEOUT,
     new_disks::{self, Note, is_empty},
-    truncation::Extent,
+    truncation::{Extent, ensure_others_heard},
 };
 use crate::{
     enrol::{Office, Placement, committee},
@@ -44,6 +44,9 @@ pub(super) fn run(args: &Args) -> Result<()> {
     let (mut ledger, _lock) = Ledger::lock(&args.office.dir)?;
     let members = Seat::ALL.map(|seat| NodeId::Shard(args.shard, seat));
     let survey = ensure_possible(&mut ledger, members)?;
+    let heard =
+        args.office.run(&mut ledger, async |it| ensure_others_heard(&it.client, args.shard).await);
+    heard.context("nothing was changed")?;
     args.undo_killed_run(&mut ledger, members)?;
     let height = rebuild(args, &mut ledger, &survey, members)?;
     report(args, &ledger, members, height)

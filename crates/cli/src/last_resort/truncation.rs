@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join, join_all, try_join_all};
 use kedge_client::Client;
 use kedge_ledger::{
     Amendment, Anchor, BucketMap, Clause, Edition, FinalTip, Header, Height, Home, MAJORITY,
     NodeId, Rebuilds, Seat, ShardId, Signed, Suspension, Truncation,
 };
-use kedge_service::{Counter, Outlook, Status};
+use kedge_service::{Counter, Outlook, Readiness, Status};
 use tokio::time::{Instant, sleep};
 
 use super::{POLL_INTERVAL, REQUEST_TIMEOUT, look, rebuild::newest_anchors};
@@ -20,6 +20,9 @@ use crate::{
 
 /// How long another shard has to show its map. It may be lost too, and must not hold this one up.
 const MAP_PATIENCE: Duration = Duration::from_secs(10);
+
+/// How long the main members have to hear from the other shards.
+const HEARING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The word that `member` must have before its committee goes on, if that is a shard's.
 pub(super) fn suspension_for(
@@ -112,6 +115,30 @@ pub(super) async fn resume_all(connection: &Connection) -> Result<()> {
     Ok(())
 }
 
+/// Fails unless three main members that serve have heard from every shard but `lost`. The main shard
+/// serves without some, but old main disks could cut off a block that a silent shard has credited.
+pub(super) async fn ensure_others_heard(client: &Client, lost: ShardId) -> Result<()> {
+    let (client, began) = (client.with_timeout(REQUEST_TIMEOUT), Instant::now());
+    loop {
+        let mut main = look(&client, NodeId::Main(Seat::ALL[0])).await;
+        main.retain(|it| it.readiness >= Readiness::FillingHistory);
+        main.iter_mut().for_each(|it| it.unheard_shards.retain(|shard| *shard != lost));
+        if main.iter().filter(|it| it.unheard_shards.is_empty()).count() >= MAJORITY {
+            return Ok(());
+        }
+        if began.elapsed() >= HEARING_PATIENCE {
+            let shard = main.iter().flat_map(|it| &it.unheard_shards).next();
+            let shard = shard.context("fewer than three main members serve; see `kedge status`")?;
+            bail!(
+                "the main shard has restarted since it last heard from shard {shard}, which may know of \
+                 blocks that old main disks lack. Bring that shard back first. If it is lost too, and \
+                 no three main disks are old, run `kedge last-resort serve main-0`"
+            );
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
 /// Whether the main shard works, or waits only for committees that have started.
 pub(super) async fn will_main_work(client: &Client) -> bool {
     let outlook = async |member| Outlook::of(look(client, member).await.iter());
@@ -148,6 +175,7 @@ impl Extent {
         map: BucketMap,
         deadline: Instant,
     ) -> Result<Self> {
+        ensure_others_heard(client, kept.0).await?;
         let shards = client.known_roster().shards();
         let anchors = try_join_all(shards.map(|it| newest_anchors(client, it, deadline))).await?;
         let newest =

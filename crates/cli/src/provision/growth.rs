@@ -16,6 +16,8 @@ impl Ledger {
         let new: Vec<_> = nodes.filter(|&node| before.address(node).is_err()).collect();
         new.iter().try_for_each(|&node| self.write_node(node))?;
         self.write_peers(&new)?;
+        let mut new_spares = self.topology.all_spares().skip(before.spares.len());
+        new_spares.try_for_each(|(id, _)| self.write_spare(id))?;
         self.write_operator_files()?;
         Ok(new)
     }
@@ -32,6 +34,7 @@ impl Ledger {
                 self.update_settings(node, &before)?;
             }
         }
+        self.write_refilled(&before)?;
         self.write_operator_files()
     }
 
@@ -65,6 +68,9 @@ impl Topology {
         amended.verifiers.resize(verifiers, Address::loopback(0));
         for (node, location) in roster.locations_since(self.edition) {
             amended.address_mut(node)?.move_to(location.peers.to_string().parse()?);
+        }
+        for amendment in roster.since(self.edition) {
+            amended.follow_spares(amendment.edition, &amendment.clause)?;
         }
         roster.retirements().into_iter().for_each(|(node, least)| amended.retire(node, least));
         amended.edition = self.edition.max(roster.edition());

@@ -11,7 +11,7 @@ use kedge_node::{Assignment, NodeFile, file};
 use toml::{Table, Value};
 use toml_edit::{DocumentMut, Item, TableLike};
 
-use super::{Ledger, OPERATOR, PUBLIC, Topology, create_private_folder, sync, write_file};
+use super::{Address, Ledger, OPERATOR, PUBLIC, Topology, create_private_folder, sync, write_file};
 use crate::output;
 
 /// The settings that a move may have taken ahead of the topology: a node and a key on each line.
@@ -127,12 +127,24 @@ fn noted_keys(notes: &str, node: NodeId) -> BTreeSet<&'static str> {
 }
 
 fn node_file(topology: &Topology, node: NodeId) -> Result<NodeFile> {
-    let (address, mut settings) = (topology.address(node)?, topology.settings.clone());
-    if let Some(priority) = topology.priority(node) {
-        Assignment::new("leadership.priority", priority).apply(&mut settings);
+    Ok(topology.file_for(node, topology.address(node)?, topology.priority(node)))
+}
+
+impl Topology {
+    /// The file of the node or the spare that is called `node`.
+    pub(super) fn file_for<Name>(
+        &self,
+        node: Name,
+        address: &Address,
+        priority: Option<u8>,
+    ) -> NodeFile<Name> {
+        let mut settings = self.settings.clone();
+        if let Some(priority) = priority {
+            Assignment::new("leadership.priority", priority).apply(&mut settings);
+        }
+        let (zone, listen) = (address.zone.clone(), address.listen());
+        NodeFile { node, zone, data: "data".into(), listen, settings }
     }
-    let (zone, listen) = (address.zone.clone(), address.listen());
-    Ok(NodeFile { node, zone, data: "data".into(), listen, settings })
 }
 
 /// Takes the key at `path` out of `file`, if `new` lacks it.

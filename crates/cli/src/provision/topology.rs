@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use kedge_ledger::{
     AccountId, Amount, Edition, Generation, Limits, Location, MAX_SHARDS, NodeId, SEATS, Seat,
-    ShardId, VerifierId,
+    ShardId, SpareId, VerifierId,
 };
 use kedge_node::{Listen, Settings};
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,9 @@ pub(crate) struct Topology {
     // journal/decisions/013-where-verification-runs.md.
     #[serde(default)]
     pub(crate) verifiers: Vec<Address>,
+    /// Machines that `kedge heal` gives the seats of those that are gone.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) spares: Vec<Address>,
     /// The zone that leaders are kept in. By default it is the first by name of those with two seats.
     pub(crate) preferred_zone: Option<String>,
     /// What account 0 starts with. The operator's copy always has it.
@@ -52,6 +55,9 @@ pub(crate) struct Topology {
     /// The operator's copy keeps it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub(crate) retired: BTreeMap<NodeId, Generation>,
+    /// The edition that seated or withdrew each spare that is no longer idle. The operator's copy keeps it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) used_spares: BTreeMap<SpareId, Edition>,
     /// For every node.
     #[serde(default)]
     pub(crate) settings: toml::Table,
@@ -93,7 +99,10 @@ impl Topology {
         self.supply()?;
         Settings::from_table(self.settings.clone())?;
         let mut taken = BTreeSet::new();
-        for (node, address) in self.nodes() {
+        let spares = self.idle_spares().map(|(id, address)| (id.to_string(), address));
+        for (node, address) in
+            self.nodes().map(|(node, address)| (node.to_string(), address)).chain(spares)
+        {
             let is_free =
                 address.ports().into_iter().all(|port| taken.insert((&address.host, port)));
             ensure!(is_free, "{node} at {address} shares a port with another node; each needs two");
@@ -121,6 +130,12 @@ impl Topology {
         let names = self.names();
         let members = self.main.iter_mut().chain(self.shards.iter_mut().flatten());
         names.zip(members.chain(&mut self.verifiers))
+    }
+
+    /// Every node's address, and then every spare's.
+    pub(crate) fn addresses_mut(&mut self) -> impl Iterator<Item = &mut Address> {
+        let members = self.main.iter_mut().chain(self.shards.iter_mut().flatten());
+        members.chain(&mut self.verifiers).chain(&mut self.spares)
     }
 
     pub(crate) fn address(&self, node: NodeId) -> Result<&Address> {
@@ -152,10 +167,10 @@ impl Topology {
     /// Gives each node that has no port the first free pair on its machine.
     pub(crate) fn assign_ports(&mut self) {
         let mut taken = BTreeMap::<String, BTreeSet<u16>>::new();
-        for (_, address) in self.nodes().filter(|(_, address)| address.port.is_some()) {
+        for address in self.addresses_mut().filter(|address| address.port.is_some()) {
             taken.entry(address.machine()).or_default().extend(address.ports());
         }
-        for (_, address) in self.nodes_mut().filter(|(_, address)| address.port.is_none()) {
+        for address in self.addresses_mut().filter(|address| address.port.is_none()) {
             let taken = taken.entry(address.machine()).or_default();
             let is_free = |port: &u16| !taken.contains(port) && !taken.contains(&(port + 1));
             address.port = (FIRST_PORT..u16::MAX).find(is_free);

@@ -48,7 +48,7 @@ impl Topology {
 
     /// As [`check_spread`](Self::check_spread), for a command that takes `--force`.
     pub(crate) fn require_spread(&self, skip: usize, is_forced: bool) -> Result<()> {
-        match self.check_spread(skip) {
+        match self.check_spread(skip).and_then(|()| self.check_spares_zones()) {
             Err(error) if !is_forced => bail!("{error}. Add --force to go ahead regardless"),
             _ => Ok(()),
         }
@@ -70,7 +70,11 @@ impl Topology {
             NodeId::Verifier(_) => return None,
         };
         let seats = self.committees().nth(index)?;
-        let own = seats[seat.index()].zone.as_deref()?;
+        Some(self.priority_in(seats, seats[seat.index()].zone.as_deref()?))
+    }
+
+    /// That of a member in the zone `own`, among these `seats`.
+    pub(super) fn priority_in<'a>(&self, seats: &'a [Address; SEATS], own: &'a str) -> u8 {
         let is_small = |zone| {
             let seats = self.committees().flatten().filter(|it| it.zone.as_deref() == Some(zone));
             2 * seats.count() < 3 * self.committees().count()
@@ -78,7 +82,7 @@ impl Topology {
         let rank = |zone| (self.preferred_zone.as_deref() != Some(zone), is_small(zone), zone);
         let zones = BTreeSet::from_iter(seats.iter().filter_map(|it| it.zone.as_deref()));
         let better = zones.into_iter().filter(|&zone| rank(zone) < rank(own)).count();
-        Some(HOME_PRIORITY.saturating_sub(better as u8))
+        HOME_PRIORITY.saturating_sub(better as u8)
     }
 
     fn committees(&self) -> impl Iterator<Item = &[Address; SEATS]> {

@@ -226,7 +226,7 @@ fn status_answers_when_a_shard_is_down_and_the_operator_has_a_last_resort() {
 }
 
 #[test]
-fn status_succeeds_only_while_every_admitted_committee_takes_writes() {
+fn status_succeeds_only_while_every_admitted_committee_is_whole_and_takes_writes() {
     let mut dev = Dev::start(&["--shards", "1"]);
     let await_complaint = |dev: &Dev, words: &str| {
         eventually(words, || {
@@ -238,12 +238,15 @@ fn status_succeeds_only_while_every_admitted_committee_takes_writes() {
     let unstarted = ["127.0.0.1:1", "127.0.0.1:3", "127.0.0.1:5", "127.0.0.1:7", "127.0.0.1:9"];
     let copy = dev.copy_of_operators_files();
     succeed(kedge(["prepare", "--committee", &unstarted.join(","), "--dir"]).arg(copy.path()));
-    ["main-0", "shard-0-0"].into_iter().for_each(|name| dev.node(name).kill());
     let mut status = kedge(["status", "--cluster"]);
     status.arg(copy.path().join("cluster.toml"));
-    eventually("spare members and a prepared shard are no outage", || {
+    eventually("a prepared shard is no outage", || {
         status.output().unwrap().status.success().then_some(())
     });
+
+    ["main-0", "shard-0-0"].into_iter().for_each(|name| dev.node(name).kill());
+    await_complaint(&dev, "the main shard is short of seats, without main-0");
+    await_complaint(&dev, "shard 0 is short of seats, without shard-0-0");
 
     ["main-1", "main-2"].into_iter().for_each(|name| dev.node(name).kill());
     await_complaint(&dev, "the main shard has no leader");

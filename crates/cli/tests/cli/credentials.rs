@@ -187,7 +187,7 @@ fn a_folder_whose_token_is_revoked_says_so_and_calls_no_committee_leaderless() {
     // Its error comes first.
     dev.node("main-0").kill();
     for line in [
-        "replace --node main-0 --fence",
+        "replace --node main-0",
         "replace --node main-0 --old-machine-is-off",
         "last-resort stand-in --accept-data-loss --node main-0 --old-machine-is-off --files-only",
         "relocate --node main-0 --address 127.0.0.2",

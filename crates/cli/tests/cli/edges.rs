@@ -113,16 +113,17 @@ fn while_no_shard_works_a_node_can_be_moved_with_a_warning_and_none_is_admitted(
 }
 
 #[test]
-fn admit_starts_a_shard_for_which_the_main_shard_waits_after_a_power_cut() {
+fn a_shard_that_never_started_holds_up_nothing_after_a_power_cut_and_admit_starts_it() {
     let dev = Dev::start(&["--shards", "1"]);
     let _added = admit_half_way(&dev, dev.path());
     dev.nodes().iter().for_each(Node::kill);
     let _restarted = Vec::from_iter(dev.nodes().iter().map(Node::restart));
     eventually("it says what to do", || {
         let status = glance(&mut dev.kedge(&["status"]));
-        (status.contains("it waits for shard 1") && status.contains("run `kedge admit`"))
+        (!status.contains("the main shard has no leader") && status.contains("run `kedge admit`"))
             .then_some(())
     });
+    succeed(&mut dev.command_line("pay 1 2 5 --wait final"));
     succeed(&mut operate(dev.path(), "admit"));
     succeed(&mut dev.command_line("pay 1 2 5 --wait final"));
 }
@@ -187,7 +188,7 @@ fn two_copies_give_different_generations_though_the_last_is_in_the_future() {
     drop(replacement);
 
     let [first, second] = [(); 2].map(|()| dev.copy_of_operators_files()).map(|copy| {
-        let mut replace = operate(copy.path(), "replace --node shard-0-4 --fence");
+        let mut replace = operate(copy.path(), "replace --node shard-0-4");
         eventually("there is a leader to fence it", || attempt(&mut replace).0.then_some(()));
         fs::read_to_string(copy.path().join(file)).unwrap()
     });
@@ -206,7 +207,7 @@ fn a_replacement_revokes_a_certificate_that_was_renewed_by_a_clock_that_was_ahea
     let renewed = authority.issue_for(node, ahead, 730).unwrap().certificate;
     fs::write(dev.path().join("nodes/shard-0-4/certificate.pem"), renewed).unwrap();
 
-    let mut replace = operate(dev.path(), "replace --node shard-0-4 --fence");
+    let mut replace = operate(dev.path(), "replace --node shard-0-4");
     eventually("there is a leader to fence it", || attempt(&mut replace).0.then_some(()));
     assert!(dev.cluster().retired[&node] > ahead);
 }

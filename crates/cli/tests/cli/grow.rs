@@ -217,7 +217,7 @@ fn a_backup_of_only_the_operators_secrets_renews_and_replaces() {
     succeed(&mut from_copy(&restored(), "renew"));
     succeed(&mut from_copy(&restored(), "bootstrap"));
     let copy = restored();
-    let mut replace = from_copy(&copy, "replace --node shard-0-1 --fence");
+    let mut replace = from_copy(&copy, "replace --node shard-0-1");
     eventually("there is a leader", || replace.output().unwrap().status.success().then_some(()));
     let mut new = kedge(["node", "--config"]);
     let _new = Process(new.arg(copy.path().join("nodes/shard-0-1")).spawn().unwrap());

@@ -197,7 +197,7 @@ fn a_replacement_that_stops_at_a_slip_in_the_settings_moves_the_node_when_it_is_
     let path = dev.path().join("nodes/shard-0-1/node.toml");
     let sound = fs::read_to_string(&path).unwrap();
     let replace = || {
-        let line = "replace --fence --node shard-0-1 --address 127.0.1.1:21 --dir";
+        let line = "replace --node shard-0-1 --address 127.0.1.1:21 --dir";
         let mut command = kedge(line.split(' '));
         command.arg(dev.path());
         command
@@ -326,7 +326,7 @@ fn a_replacement_that_is_killed_and_run_again_gives_a_machine_that_joins() {
     for sync in 1.. {
         let address = format!("127.0.0.1:{}", block / 64 * 64 + 60 + sync as u16 % 2 * 2);
         let replace = || {
-            let line = format!("replace --fence --node {node} --address {address}@z{sync} --dir");
+            let line = format!("replace --node {node} --address {address}@z{sync} --dir");
             let mut command = machine.kedge(&line);
             command.arg(dev.path());
             command

@@ -292,7 +292,7 @@ fn a_member_cannot_fill_an_auditors_memory_with_invented_accounts() {
 fn a_followers_false_term_and_false_finality_are_forgotten_once_it_is_stopped() {
     let dev = Dev::start(&["--shards", "1"]);
     let proxy = Proxy::start(&dev);
-    let leader = dev.ask("status")["shards"][0]["leader"].clone();
+    let leader = dev.status_with_leaders()["shards"][0]["leader"].clone();
     let name = ["shard-0-0", "shard-0-1"].into_iter().find(|&it| leader != it).unwrap();
     let liar: NodeId = name.parse().unwrap();
     let (client, key) = (proxy.client(), dev.cluster().trial.unwrap().key(account(1)));

@@ -19,6 +19,7 @@ mod former_homes;
 mod grow;
 mod grpc;
 mod guides;
+mod healing;
 mod hindsight;
 mod importing;
 mod index;

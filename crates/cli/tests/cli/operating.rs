@@ -375,7 +375,7 @@ fn no_token_is_issued_with_an_id_that_is_revoked() {
 }
 
 fn main_leader_first(dev: &Dev) -> Vec<String> {
-    let leader = dev.ask("status")["main"]["leader"].clone();
+    let leader = dev.status_with_leaders()["main"]["leader"].clone();
     let mut members = Vec::from_iter((0..5).map(|seat| format!("main-{seat}")));
     members.sort_by_key(|it| leader != **it);
     members

@@ -40,7 +40,7 @@ fn forget_shard_0_so_far(dev: &Dev) {
 /// Has account 3 make blocks on `shard`, until no member has any of those that there are now.
 fn forget_so_far(dev: &Dev, shard: usize) {
     dev.ask(&format!("move 3 --to {shard}"));
-    let height = dev.ask("status")["shards"][shard]["sealed"].as_u64().unwrap() + 1;
+    let height = dev.status_with_leaders()["shards"][shard]["sealed"].as_u64().unwrap() + 1;
     let first_height = |file: io::Result<fs::DirEntry>| -> Option<u64> {
         file.ok()?.file_name().to_str()?.strip_prefix("archive-")?[..12].parse().ok()
     };

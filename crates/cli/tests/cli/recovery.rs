@@ -793,7 +793,7 @@ fn the_old_machine_is_fenced_once_the_wait_that_replace_names_has_returned() {
     let (_, rest) = advice.split_once("five members again once `kedge ").expect(&advice);
     let wait = Vec::from_iter(rest.split('`').next().unwrap().split(' '));
     let waited = dev.kedge(&wait).args(["--timeout", "10"]).output().unwrap();
-    let seat = dev.ask("status")["shards"][0]["members"][4]["status"].clone();
+    let seat = dev.status_with_leaders()["shards"][0]["members"][4]["status"].clone();
     let (generation, readiness) = (&seat["generation"], &seat["readiness"]);
     assert!(
         !waited.status.success() || generation != 0,

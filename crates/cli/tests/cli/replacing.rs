@@ -87,7 +87,10 @@ fn a_leader_that_is_paused_and_replaced_under_load_wakes_and_does_no_harm() {
         assert!(bench.wait().success());
         let report: Value = serde_json::from_reader(bench.0.stdout.take().unwrap()).unwrap();
         assert_eq!((&report["check"]["ok"], &report["unknown"]), (&true.into(), &0.into()));
-        assert!(!succeed(&mut dev.kedge(&["status"])).contains("ALARM"));
+        let whole = eventually("five seats are filled", || {
+            dev.kedge(&["status"]).output().ok().filter(|it| it.status.success())
+        });
+        assert!(!String::from_utf8_lossy(&whole.stdout).contains("ALARM"));
 
         // Now there is no majority without the new machine.
         let colleagues = dev.nodes().into_iter().filter(|it| it.shard == old.shard);

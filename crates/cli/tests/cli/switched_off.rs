@@ -113,6 +113,10 @@ fn a_committee_that_lost_two_machines_waits_until_one_is_back_and_needs_no_last_
     let _running = cut_power(&dev, &["main-0", "main-3", "shard-0-1", "shard-0-2"]);
     await_status(&dev, "(main-0, main-3), so going on could lose payments. Start them");
     await_status(&dev, "(shard-0-1, shard-0-2), so going on could lose payments. Start them");
+    await_status(
+        &dev,
+        "to free shard 0, start shard-0-1, with an empty data folder if its disk is lost, and run `kedge switched-off shard-0-2`",
+    );
 
     let _back = ["main-0", "main-3", "shard-0-1"].map(|name| dev.node(name).restart());
     await_status(&dev, "the main shard has no leader: it waits for shard 0");

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_committee::{LogIndex, Moment};
-use kedge_ledger::{Genesis, Height, NodeId, Seat, ShardId};
+use kedge_ledger::{Genesis, NodeId, Seat, ShardId};
 use kedge_service::{Readiness, Refusal, Request, RequestId, Status};
 use kedge_shard::CheckpointError;
 use kedge_store::{Checkpoints, Disk, StoreError};
@@ -129,10 +129,9 @@ impl Role for Originless {
     fn handle_outcome(&mut self, outlet: &mut Outlet, outcome: Outcome) {
         match outcome {
             Outcome::Disk(DiskOutcome::Checkpoint(CheckpointOutcome::Installed(result))) => {
-                if let Some((loaded, _)) = outlet.unless_full(result).flatten() {
+                if outlet.unless_full(result).flatten().is_some() {
                     self.copy.abandon();
-                    // This has the host opened again.
-                    outlet.halt(Halt::Diverged { height: Height(loaded.slot()) });
+                    outlet.halt(Halt::HasAccounts);
                 }
                 self.fetch.finish(false);
             }
@@ -142,13 +141,13 @@ impl Role for Originless {
             Outcome::Disk(DiskOutcome::Checkpoint(CheckpointOutcome::Copied(copied))) => {
                 self.copy.handle_copied(outlet, &copied);
                 if let Copied::All = copied {
-                    outlet.halt(Halt::Diverged { height: Height(0) });
+                    outlet.halt(Halt::HasAccounts);
                 }
             }
             Outcome::Disk(DiskOutcome::Checkpoint(CheckpointOutcome::Reread(is_sound))) => {
                 if self.own.is_back(outlet.now.moment, is_sound) {
                     self.copy.abandon();
-                    outlet.halt(Halt::Diverged { height: Height(0) });
+                    outlet.halt(Halt::HasAccounts);
                 }
             }
             _ => unreachable!("a fetch hands out no such job"),

@@ -17,36 +17,25 @@ use crate::effect::Outlet;
 
 /// How many of a shard's members must have testified.
 const WITNESSES: usize = SEATS - 1;
-/// How long their committee then gets to answer as one, and the last member to speak.
-const GRACE: Duration = Duration::from_secs(5);
 /// The least time between two searches of a member's log.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A main member's tally, for one inquiry.
 #[derive(Default)]
-pub(super) struct Testimonies(BTreeMap<ShardId, Witnesses>);
-
-#[derive(Default)]
-struct Witnesses {
-    has_spoken: [bool; SEATS],
-    enough_since: Option<Moment>,
-}
+pub(super) struct Testimonies(BTreeMap<ShardId, [bool; SEATS]>);
 
 impl Testimonies {
     pub(super) fn add(&mut self, shard: ShardId, seat: Seat) {
-        self.0.entry(shard).or_default().has_spoken[seat.index()] = true;
+        self.0.entry(shard).or_default()[seat.index()] = true;
     }
 
     pub(super) fn has(&self, shard: ShardId, seat: Seat) -> bool {
-        self.0.get(&shard).is_some_and(|it| it.has_spoken[seat.index()])
+        self.0.get(&shard).is_some_and(|has_spoken| has_spoken[seat.index()])
     }
 
-    /// The shards that need be awaited no longer.
-    pub(super) fn settled(&mut self, now: Moment) -> impl Iterator<Item = ShardId> {
-        self.0.iter_mut().filter_map(move |(&shard, it)| {
-            let is_enough = it.has_spoken.iter().filter(|&&it| it).count() >= WITNESSES;
-            (is_enough && now.since(*it.enough_since.get_or_insert(now)) >= GRACE).then_some(shard)
-        })
+    /// Whether enough members of `shard` have testified.
+    pub(super) fn speak_for(&self, shard: ShardId) -> bool {
+        Seat::ALL.into_iter().filter(|&seat| self.has(shard, seat)).count() >= WITNESSES
     }
 }
 
@@ -76,11 +65,9 @@ impl Witness {
         }
         self.search_at = now + SEARCH_INTERVAL;
         let askers = std::mem::take(&mut self.askers);
-        if committee.is_empty() {
-            for (asker, inquiry) in askers {
-                outlet.send(asker, NewestAnchor::AllEmpty(inquiry));
-            }
-        } else if let Some(payloads) = committee.payloads_after(applied.index()) {
+        if !committee.is_empty()
+            && let Some(payloads) = committee.payloads_after(applied.index())
+        {
             let mut held = Vec::from_iter(payloads.flat_map(Entry::main_blocks_in));
             held.extend(applied.newest_anchor(outlet.node).map(|it| it.main));
             held.extend(applied.newest_edition().map(|it| it.main.clone()));

@@ -2,6 +2,8 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ffi::OsString,
+    fmt::Display,
     fs::{self, File},
     net::Ipv4Addr,
     os::unix::process::CommandExt,
@@ -11,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use kedge_client::Cluster;
-use kedge_ledger::{NodeId, SEATS, Seat};
+use kedge_ledger::{NodeId, SEATS, Seat, SpareId};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 /// No node here lies or has a twin, and a damaged disk must be noticed by its own node. So a log
@@ -53,6 +55,8 @@ pub(crate) struct Fleet {
     folder: PathBuf,
     settings: Vec<String>,
     running: BTreeMap<NodeId, Child>,
+    /// Spares and healers, by name.
+    helpers: BTreeMap<String, Child>,
     paused: BTreeSet<NodeId>,
     deaths: Vec<String>,
 }
@@ -92,6 +96,7 @@ impl Fleet {
             folder: folder.into(),
             settings: shape.settings.clone(),
             running: BTreeMap::new(),
+            helpers: BTreeMap::new(),
             paused: BTreeSet::new(),
             deaths: Vec::new(),
         };
@@ -139,7 +144,7 @@ impl Fleet {
     }
 
     /// The folder with a node's settings, and its data folder.
-    pub(crate) fn folder(&self, node: NodeId) -> PathBuf {
+    pub(crate) fn folder(&self, node: impl Display) -> PathBuf {
         self.folder.join("nodes").join(node.to_string())
     }
 
@@ -149,20 +154,48 @@ impl Fleet {
         if self.running.contains_key(&node) {
             return Ok(());
         }
+        let child = self.spawn(node, self.node_arguments(node))?;
+        self.running.insert(node, child);
+        Ok(())
+    }
+
+    /// Starts a spare that has been prepared.
+    pub(crate) fn start_spare(&mut self, spare: SpareId) -> Result<()> {
+        let child = self.spawn(spare, self.node_arguments(spare))?;
+        self.helpers.insert(spare.to_string(), child);
+        Ok(())
+    }
+
+    /// Starts a healer with this cluster file.
+    pub(crate) fn start_healer(&mut self, name: &str, cluster: &Path) -> Result<()> {
+        let child = self.spawn(name, vec!["heal".into(), "--cluster".into(), cluster.into()])?;
+        self.helpers.insert(name.into(), child);
+        Ok(())
+    }
+
+    pub(crate) fn kill_healer(&mut self, name: &str) -> Result<()> {
+        let mut child = self.helpers.remove(name).with_context(|| format!("there is no {name}"))?;
+        Ok(child.kill().and_then(|()| child.wait()).map(drop)?)
+    }
+
+    fn node_arguments(&self, name: impl Display) -> Vec<OsString> {
+        let config = self.folder(name).join("node.toml");
+        let settings = self.settings.iter().flat_map(|setting| ["--set".into(), setting.into()]);
+        ["node".into(), "--config".into(), config.into()].into_iter().chain(settings).collect()
+    }
+
+    fn spawn(&self, name: impl Display, arguments: Vec<OsString>) -> Result<Child> {
         let mut command = Command::new(self.cores.map_or(&*self.kedge, |_| Path::new("taskset")));
         if let Some(cores) = self.cores {
             let first = first_core().unwrap_or(0);
             let list = format!("{first}-{}", first + cores.saturating_sub(1));
             command.args(["--cpu-list", &list]).arg(&self.kedge);
         }
-        command.args(["node", "--config"]).arg(self.folder(node).join("node.toml"));
-        command.args(self.settings.iter().flat_map(|setting| ["--set", setting]));
-        // As under `kedge dev`, the node then ends with this process, even if that is killed.
-        command.env("KEDGE_DEV_PID", process::id().to_string()).process_group(0);
-        command.stderr(File::options().create(true).append(true).open(self.log(node))?);
+        // As under `kedge dev`, it then ends with this process, even if that is killed.
+        command.args(arguments).env("KEDGE_DEV_PID", process::id().to_string()).process_group(0);
+        command.stderr(File::options().create(true).append(true).open(self.log(&name))?);
         let child = command.stdin(Stdio::null()).stdout(Stdio::null()).spawn();
-        self.running.insert(node, child.with_context(|| format!("cannot start {node}"))?);
-        Ok(())
+        child.with_context(|| format!("cannot start {name}"))
     }
 
     /// Ends all of `nodes` at once with `signal`, and waits until they have gone.
@@ -213,8 +246,8 @@ impl Fleet {
     /// The first line of each node's log that should not be there.
     pub(crate) fn troubles_in_logs(&self) -> Result<Vec<String>> {
         let mut troubles = Vec::new();
-        for &node in &self.nodes {
-            let log = String::from_utf8_lossy(&fs::read(self.log(node))?).into_owned();
+        for node in self.nodes.iter().map(NodeId::to_string).chain(self.helpers.keys().cloned()) {
+            let log = String::from_utf8_lossy(&fs::read(self.log(&node))?).into_owned();
             let line = log.lines().find(|line| TROUBLES.iter().any(|it| line.contains(it)));
             troubles.extend(line.map(|line| format!("{node} logged: {line}")));
         }
@@ -223,17 +256,19 @@ impl Fleet {
 
     fn reap(&mut self) {
         let ended = |child: &mut Child| child.try_wait().ok().flatten();
-        let dead: Vec<_> = self.running.extract_if(.., |_, child| ended(child).is_some()).collect();
+        let nodes = self.running.extract_if(.., |_, child| ended(child).is_some());
+        let mut dead = Vec::from_iter(nodes.map(|(node, child)| (node.to_string(), child)));
+        dead.extend(self.helpers.extract_if(.., |_, child| ended(child).is_some()));
         for (node, mut child) in dead {
             let status = ended(&mut child).unwrap_or_default();
-            let log = fs::read_to_string(self.log(node)).unwrap_or_default();
+            let log = fs::read_to_string(self.log(&node)).unwrap_or_default();
             let last = log.lines().next_back().unwrap_or_default().trim();
             self.deaths
                 .push(format!("{node} ended by itself with {status}, after logging: {last}"));
         }
     }
 
-    fn log(&self, node: NodeId) -> PathBuf {
+    fn log(&self, node: impl Display) -> PathBuf {
         self.folder.join("logs").join(format!("{node}.log"))
     }
 }
@@ -263,6 +298,10 @@ fn operate(kedge: &Path, folder: &Path, args: &[&str]) -> Result<()> {
 
 impl Drop for Fleet {
     fn drop(&mut self) {
+        for child in self.helpers.values_mut() {
+            // One that cannot be killed has ended already.
+            _ = child.kill().and_then(|()| child.wait());
+        }
         if let Err(error) = self.end(&self.nodes.clone(), Signal::KILL) {
             eprintln!("cannot stop the nodes: {error}");
         }

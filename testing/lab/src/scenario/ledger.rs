@@ -1,10 +1,10 @@
 //! A ledger in a temporary folder, and the ways to lose its nodes.
 
-use std::{collections::BTreeMap, net::SocketAddrV4, path::Path, time::Duration};
+use std::{collections::BTreeMap, fs, net::SocketAddrV4, path::Path, time::Duration};
 
 use anyhow::{Context, Result, bail};
-use kedge_client::{Client, Cluster};
-use kedge_ledger::{Limits, NodeId, SEATS};
+use kedge_client::{Client, Cluster, ClusterFile, Grant, Scope, Token};
+use kedge_ledger::{Limits, NodeId, SEATS, SpareId};
 use parking_lot::Mutex;
 use rustix::process::Signal;
 use tempfile::TempDir;
@@ -26,6 +26,8 @@ use crate::{
 
 /// Long enough to load or download a shard's accounts on a busy machine.
 const TIMEOUT: Duration = Duration::from_secs(120);
+
+const KEYLESS_FILE: &str = "healer.toml";
 
 /// A running ledger. Dropping it kills every node and deletes the folder.
 pub struct Ledger {
@@ -176,6 +178,46 @@ impl Ledger {
         self.operate(&Vec::from_iter(prepare)).await?;
         self.fleet.lock().start_newcomers()?;
         self.operate(&["admit", "--dir=."]).await
+    }
+
+    /// Prepares, starts and admits so many spares, one in each zone by turns. The operator's secrets are
+    /// then deleted, and a file for [healers](Self::start_healer) is written.
+    pub async fn add_spares(&self, count: u16, size: &Size) -> Result<()> {
+        let free = self.fleet.lock().spare_addresses().take(count.into());
+        let zone =
+            |nth: usize| if size.zoned { format!("@zone-{}", nth % 3) } else { String::new() };
+        let spares = free.enumerate().map(|(nth, at)| format!("--spare={at}{}", zone(nth)));
+        let prepare = ["prepare", "--dir=."].map(String::from).into_iter().chain(spares);
+        self.operate(&Vec::from_iter(prepare)).await?;
+        (0..count).try_for_each(|nth| self.fleet.lock().start_spare(SpareId(nth)))?;
+        self.operate(&["admit", "--dir=."]).await?;
+
+        let operator = self.cluster.operator.as_ref().context("the operator's key is not known")?;
+        let token =
+            Token::issue(self.cluster.genesis.id(), operator, Grant { id: 1, scope: Scope::Heal });
+        let operators = ClusterFile::load(&self.folder().join("cluster.toml"))?;
+        ClusterFile { token, operator_key: None, trial: None, ..operators }
+            .save(&self.folder().join(KEYLESS_FILE))?;
+        let secrets = ["operator.key", "authority.key", "nodes.seed"];
+        Ok(secrets
+            .iter()
+            .try_for_each(|it| fs::remove_file(self.folder().join("operator").join(it)))?)
+    }
+
+    /// Starts a healer, which has a token and no key.
+    pub fn start_healer(&self, name: &str) -> Result<()> {
+        self.fleet.lock().start_healer(name, &self.folder().join(KEYLESS_FILE))
+    }
+
+    /// Kills one.
+    pub fn kill_healer(&self, name: &str) -> Result<()> {
+        self.fleet.lock().kill_healer(name)
+    }
+
+    /// Kills every node at once.
+    pub fn cut_power(&self) -> Result<()> {
+        let nodes = self.nodes();
+        self.fleet.lock().end(&nodes, Signal::KILL)
     }
 
     fn network(&self) -> Result<&Network> {

@@ -11,6 +11,7 @@ mod calm;
 mod drill;
 mod failover;
 mod grow;
+mod healing;
 mod hot;
 mod lag;
 mod ledger;
@@ -18,6 +19,7 @@ mod load;
 mod outage;
 mod payments;
 mod plot;
+mod power_cut;
 mod quiet;
 mod record;
 mod report;
@@ -69,6 +71,18 @@ enum Scenario {
     MachineDeath,
     /// Three members of one shard are killed, and started again.
     ShardDown,
+    /// Every node is killed, and all but some are started again. Nobody gives any command.
+    PowerCut {
+        /// The nodes that stay down.
+        #[arg(long, value_delimiter = ',', default_value = "shard-1-3,shard-1-4")]
+        dead: Vec<kedge_ledger::NodeId>,
+    },
+    /// Two members of a shard die, and so does a healer. Once spares have their seats, two more die.
+    Heal,
+    /// A zone is cut off, while healers run. No spare should be used.
+    HealPartition,
+    /// A seat is vacated, its machine returns, and two others are paused before the amendment is made.
+    LateReplacement,
     /// Ten minutes of load, in which nobody should be elected.
     Steady,
     /// Proofs become four times dearer for two minutes.
@@ -108,6 +122,10 @@ impl Scenario {
             Self::LeaderCutOff => failover::leaders(flags, Fault::CutOff).await,
             Self::MachineDeath => failover::machines(flags).await,
             Self::ShardDown => outage::play(flags).await,
+            Self::PowerCut { dead } => power_cut::play(flags, dead).await,
+            Self::Heal => healing::heal(flags).await,
+            Self::HealPartition => healing::partition(flags).await,
+            Self::LateReplacement => healing::late(flags).await,
             Self::Steady => failover::steady(flags).await,
             Self::DearProofs => lag::play(flags, lag::Cause::DearProofs).await,
             Self::DearTransfers => lag::play(flags, lag::Cause::DearTransfers).await,

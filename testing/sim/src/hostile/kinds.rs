@@ -75,7 +75,6 @@ pub(crate) enum Kind {
     AnchorAndMainBlock,
     WantTestimony,
     Testimony,
-    AllEmpty,
     DepositRefused,
     WantCopies,
     Copies,
@@ -152,7 +151,6 @@ impl Kind {
             Message::NewestAnchor(NewestAnchor::FromNew(..)) => Self::AnchorFromNew,
             Message::NewestAnchor(NewestAnchor::WantTestimony(_)) => Self::WantTestimony,
             Message::NewestAnchor(NewestAnchor::Testimony(..)) => Self::Testimony,
-            Message::NewestAnchor(NewestAnchor::AllEmpty(_)) => Self::AllEmpty,
         }
     }
 

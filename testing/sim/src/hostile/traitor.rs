@@ -176,7 +176,6 @@ impl<'a> Traitor<'a> {
                 let main = self.anchor(world).map(|it| it.main.into());
                 NewestAnchor::Testimony(inquiry(world), main).into()
             }
-            Kind::AllEmpty => NewestAnchor::AllEmpty(inquiry(world)).into(),
             Kind::WantLogged => ToShard::WantLogged(Edition(self.choices.around(0))).into(),
             Kind::Logged => ToMain::Logged(Edition(self.choices.around(0))).into(),
             Kind::WantMainBlock => {

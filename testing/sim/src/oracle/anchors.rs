@@ -26,7 +26,7 @@ pub(super) struct Anchors {
     valid: BTreeSet<Hash>,
     /// Each anchored header, with the first main block that listed it.
     headers: BTreeMap<(ShardId, Height), (Header, MainHeight)>,
-    main_blocks: BTreeMap<MainHeight, MainBlock>,
+    pub(super) main_blocks: BTreeMap<MainHeight, MainBlock>,
     cuts: BTreeMap<MainHeight, Vec<Height>>,
     /// The salted batches of each block. No feed shows them.
     salted: BTreeMap<(ShardId, Height), Vec<SaltedBatch>>,

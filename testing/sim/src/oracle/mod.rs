@@ -262,6 +262,12 @@ impl Oracle {
         self.logs.forget_elections();
     }
 
+    /// A story has put back old main disks, and lets them sign heights again.
+    #[cfg(test)]
+    pub(super) fn forget_main_blocks(&mut self) {
+        self.anchors.main_blocks.clear();
+    }
+
     /// `shard` has been rebuilt up to block `last`. Of its answers so far, only those that showed final
     /// blocks must still be true. Nothing that it has called final is forgotten.
     #[cfg(test)]

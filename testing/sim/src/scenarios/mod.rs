@@ -13,6 +13,7 @@ mod failover;
 mod forgeries;
 mod generations;
 mod growth;
+mod healing;
 mod keys;
 mod lasting_faults;
 mod leaders;

@@ -2,6 +2,7 @@
 
 mod cold_starts;
 mod cuts;
+mod half;
 mod rosters;
 mod stayed_up;
 mod testimony;
@@ -45,8 +46,10 @@ impl Run {
     }
 
     /// The committee has elected, and each running member serves nobody and names what it waits for.
-    pub(super) fn assert_waits(&mut self, committee: Committee, other: &str) -> Check {
-        assert_eq!(self.outlook(committee), Outlook::AwaitsOthers(vec![other.into()]));
+    pub(super) fn assert_waits(&mut self, committee: Committee, others: &str) -> Check {
+        let others = Vec::from_iter(others.split(", ").map(String::from));
+        assert_eq!(self.outlook(committee), Outlook::AwaitsOthers(others.clone()));
+        let other = &others[0];
         for node in committee.members() {
             let Some(status) = self.world.status(node) else { continue };
             assert!(status.waiting_for.is_some_and(|it| it.starts_with(other)));

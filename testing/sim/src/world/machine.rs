@@ -2,12 +2,13 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
 use kedge_committee::{LogIndex, Moment};
 use kedge_host::{Done, Event, Host, Job, Lane, Now};
-use kedge_ledger::{Edition, Generation, Threads, Timestamp};
+use kedge_ledger::{Edition, Generation, RosterEvidence, SpareId, Threads, Timestamp};
 use kedge_proof::Cpu;
 use kedge_service::Readiness;
 use kedge_store::{Disk, MemoryDisk};
@@ -67,6 +68,10 @@ pub(crate) struct Machine {
     pub(super) has_joined: bool,
     /// Whether its file of starting accounts is gone, from its next start.
     pub(crate) lacks_origin: bool,
+    /// Whether it cannot be started.
+    pub(crate) is_lost: bool,
+    /// Which spare it was, if it was one, and the roster that seated it.
+    pub(super) spare: Option<(SpareId, Arc<RosterEvidence>)>,
     pub(super) has_power: bool,
     pub(super) process: Option<Process>,
     pub(super) tap: Tap,
@@ -127,6 +132,8 @@ impl Machine {
             soundness: Soundness::Sound,
             diverged_at: None,
             lacks_origin: false,
+            is_lost: false,
+            spare: None,
             is_disk_failing: false,
             has_failing_reads: false,
             has_flipped_log: false,

@@ -3,10 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use kedge_committee::BootId;
-use kedge_host::{Halt, Host, Identity, OpenError, StateSource, Storage};
-use kedge_ledger::{NodeId, ThisThread};
+use kedge_host::{Event, Halt, Host, Identity, OpenError, StateSource, Storage};
+use kedge_ledger::{Edition, Generation, NodeId, Refill, RosterEvidence, ThisThread};
 use kedge_service::Readiness;
 use kedge_store::Checkpoints;
+use kedge_wire::Gossip;
 
 use super::{Committee, Due, Machine, Notice, Soundness, World, machine::Process};
 use crate::{
@@ -35,9 +36,26 @@ impl World {
         }
     }
 
+    /// Switches a seat's machine off, and starts the spare that `edition` has given that seat.
+    pub(crate) fn start_spare(
+        &mut self,
+        edition: Edition,
+        refill: &Refill,
+        evidence: Arc<RosterEvidence>,
+    ) -> Check {
+        self.stop(refill.node, Stop::PowerLoss)?;
+        let mut machine = Machine::new(self.disk_time, &mut self.dice);
+        (machine.generation, machine.key_edition) = (Generation::of_key(edition), edition);
+        (machine.relocated_in, machine.listed) = (edition, edition);
+        (machine.lacks_origin, machine.soundness) = (true, Soundness::Recovering);
+        machine.spare = Some((refill.spare.id, evidence));
+        self.machines.insert(refill.node, machine);
+        self.start(refill.node)
+    }
+
     /// Starts `node` from whatever its disk holds, unless it is running.
     pub(crate) fn start(&mut self, node: NodeId) -> Check {
-        if self.is_up(node) {
+        if self.is_up(node) || self.machines[&node].is_lost {
             return Ok(());
         }
         let opened = self.open(node);
@@ -50,6 +68,12 @@ impl World {
                 machine.has_flipped_log = false;
                 if machine.soundness == Soundness::Rotting {
                     machine.soundness = Soundness::Recovering;
+                }
+                if let Some((_, evidence)) = machine.spare.clone() {
+                    self.tell(
+                        node,
+                        Event::Message { from: node, message: Gossip::Roster(evidence).into() },
+                    );
                 }
                 self.wake_by(node, self.now);
             }
@@ -180,7 +204,7 @@ impl World {
                 require!(successor.key_edition() > machine.key_edition, "roster", "{node}: {halt}");
             }
             Halt::WentBack => broken!("liveness", "{node} stops: {halt}"),
-            Halt::Diverged { .. } if machine.lacks_origin => {}
+            Halt::HasAccounts => require!(machine.lacks_origin, "liveness", "{node} stops: {halt}"),
             Halt::Diverged { .. } => {
                 require!(machine.soundness == Soundness::Misled, "P3", "{node} stops: {halt}");
                 machine.soundness = Soundness::Recovering;
@@ -198,7 +222,9 @@ impl World {
 
     fn open(&mut self, node: NodeId) -> Result<Host, OpenError> {
         let (keys, machine) = (self.fixture.keys, &self.machines[&node]);
-        let (generation, key) = (machine.generation, keys.node(node, machine.key_edition));
+        let (generation, spare) = (machine.generation, machine.spare.as_ref().map(|it| it.0));
+        let key =
+            spare.map_or_else(|| keys.node(node, machine.key_edition), |it| keys.spare_key(it));
         let identity = Identity { genesis: self.genesis.clone(), node, generation, key };
         let disk = machine.tap.on(&machine.disk);
         let objects = self.store.as_ref().map(|it| it.objects_of(node).shared());
@@ -219,7 +245,7 @@ impl World {
                     StateSource::in_memory(state.sealed().accounts(), Arc::new(ThisThread));
                 if self.machines[&node].lacks_origin {
                     source.holdings = Arc::new(|_, _| Err(std::io::ErrorKind::NotFound.into()));
-                    source.has_run = true;
+                    (source.has_run, source.was_spare) = (spare.is_none(), spare.is_some());
                 }
                 Host::open_shard(identity, settings, storage, source, boot, now)
             }

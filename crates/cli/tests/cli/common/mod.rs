@@ -9,7 +9,7 @@ use std::{
     io::{BufRead, BufReader},
     net::{Ipv4Addr, TcpListener},
     path::{Path, PathBuf},
-    process::{Child, Command, ExitStatus, Stdio},
+    process::{Child, Command, ExitStatus, Output, Stdio},
     sync::{Mutex, mpsc},
     thread,
     time::{Duration, Instant},
@@ -50,12 +50,20 @@ pub(crate) fn succeed(command: &mut Command) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
-/// What a `kedge status` prints. Some node must answer it, but a committee may have no leader.
+/// What a `kedge status` prints. Some node must answer it, but a committee may lack a leader or seats.
 pub(crate) fn glance(command: &mut Command) -> String {
     let output = command.output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success() || said.contains("has no leader"), "{command:?}: {said}");
+    let is_answer = said.contains("has no leader") || said.contains("is short of seats");
+    assert!(output.status.success() || is_answer, "{command:?}: {said}");
     String::from_utf8(output.stdout).unwrap()
+}
+
+/// Whether a `kedge status` has succeeded, or failed only because committees are short of seats.
+pub(crate) fn lacks_at_most_seats(output: &Output) -> bool {
+    let said = String::from_utf8_lossy(&output.stderr);
+    let mut reasons = said.split("; ").filter(|it| !it.starts_with("see docs"));
+    output.status.success() || reasons.all(|it| it.contains("is short of seats"))
 }
 
 /// Runs a command that must fail cleanly, with `reason` in what it says.
@@ -399,8 +407,7 @@ impl Dev {
     /// The status, once every committee has a leader. The command fails during an election.
     pub(crate) fn status_with_leaders(&self) -> serde_json::Value {
         let output = eventually("every committee has a leader", || {
-            Some(self.command_line("status --json").output().unwrap())
-                .filter(|it| it.status.success())
+            Some(self.command_line("status --json").output().unwrap()).filter(lacks_at_most_seats)
         });
         serde_json::from_slice(&output.stdout).unwrap()
     }

@@ -75,7 +75,7 @@ fn gauge(dev: &Dev, node: &str, name: &str) -> u64 {
 
 /// The leader of shard 0, and one of its followers.
 fn leader_and_follower(dev: &Dev) -> (String, &'static str) {
-    let leader = dev.ask("status")["shards"][0]["leader"].as_str().unwrap().to_owned();
+    let leader = dev.status_with_leaders()["shards"][0]["leader"].as_str().unwrap().to_owned();
     let follower = if leader == "shard-0-0" { "shard-0-1" } else { "shard-0-0" };
     (leader, follower)
 }

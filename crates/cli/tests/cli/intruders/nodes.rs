@@ -156,7 +156,7 @@ fn the_certificate_of_a_replaced_machine_is_good_for_nothing() {
 /// Gives the new machine's generation.
 pub(crate) fn replace_with_fence(dev: &Dev, node: &str) -> u64 {
     eventually("a leader lets it be replaced", || {
-        let mut replace = kedge(["replace", "--fence", "--node", node, "--dir"]);
+        let mut replace = kedge(["replace", "--node", node, "--dir"]);
         replace.arg(dev.path()).output().unwrap().status.success().then_some(())
     });
     kedge_node::read_generation(&dev.path().join("nodes").join(node)).unwrap().0

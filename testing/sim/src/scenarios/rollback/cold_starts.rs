@@ -18,24 +18,24 @@ impl Run {
     }
 }
 
-/// A ledger of three shards that has been in use, and whose last shard has lost power.
-pub(super) fn without_shard_2(mode: Mode) -> Check<Run> {
-    let mut run = Run::started(mode.quiet(3))?;
+/// A ledger of four shards that has been in use, and whose last two have lost power.
+pub(super) fn without_half(mode: Mode) -> Check<Run> {
+    let mut run = Run::started(mode.quiet(4))?;
     run.run_loaded(seconds(2))?;
     run.calm()?;
-    run.cut_power(&committee(2).members())?;
+    run.cut_power(&[committee(2).members(), committee(3).members()].concat())?;
     Ok(run)
 }
 
-fn a_ledger_that_lost_all_power_waits_for_a_shard_that_is_down_and_then_goes_on(
+fn a_ledger_that_lost_all_power_waits_while_half_of_the_shards_are_down_and_then_goes_on(
     mode: Mode,
 ) -> Check {
-    let mut run = without_shard_2(mode)?;
-    let others = run.others(committee(2));
+    let mut run = without_half(mode)?;
+    let others = [Committee::Main, committee(0), committee(1)].map(Committee::members).concat();
     run.cut_power(&others)?;
     run.start_each(&others)?;
     run.run_for(seconds(120))?;
-    run.assert_waits(Committee::Main, "shard 2")?;
+    run.assert_waits(Committee::Main, "shard 2, shard 3")?;
     run.assert_waits(committee(0), "the main shard")?;
     run.assert_waits(committee(1), "the main shard")?;
 
@@ -49,13 +49,13 @@ fn a_ledger_that_lost_all_power_waits_for_a_shard_that_is_down_and_then_goes_on(
 fn a_shard_that_stays_up_takes_payments_while_the_main_shard_waits_for_another(
     mode: Mode,
 ) -> Check {
-    let mut run = without_shard_2(mode)?;
+    let mut run = without_half(mode)?;
     run.cut_power(&Committee::Main.members())?;
     run.start_each(&Committee::Main.members())?;
     run.run_for(seconds(3))?;
     let sent = [ticket(run.pay(0, 1)?), ticket(run.pay(1, 0)?)];
     run.run_for(seconds(120))?;
-    run.assert_waits(Committee::Main, "shard 2")?;
+    run.assert_waits(Committee::Main, "shard 2, shard 3")?;
 
     run.start_each(&committee(2).members())?;
     sent.into_iter().try_for_each(|it| run.await_arrival(it).map(drop))?;
@@ -65,7 +65,7 @@ fn a_shard_that_stays_up_takes_payments_while_the_main_shard_waits_for_another(
 fn a_shard_that_restarts_as_a_whole_waits_for_no_other_if_the_main_shard_serves(
     mode: Mode,
 ) -> Check {
-    let mut run = without_shard_2(mode)?;
+    let mut run = without_half(mode)?;
     run.cut_power(&committee(0).members())?;
     run.start_each(&committee(0).members())?;
     let sent = ticket(run.pay(0, 1)?);
@@ -74,8 +74,8 @@ fn a_shard_that_restarts_as_a_whole_waits_for_no_other_if_the_main_shard_serves(
 }
 
 fn the_last_resort_has_the_main_shard_serve_without_a_shard_that_stays_down(mode: Mode) -> Check {
-    let mut run = without_shard_2(mode)?;
-    let others = run.others(committee(2));
+    let mut run = without_half(mode)?;
+    let others = [Committee::Main, committee(0), committee(1)].map(Committee::members).concat();
     run.cut_power(&others)?;
     run.start_each(&others)?;
     run.run_for(seconds(5))?;
@@ -88,7 +88,7 @@ fn the_last_resort_has_the_main_shard_serve_without_a_shard_that_stays_down(mode
 }
 
 in_both_modes!(
-    a_ledger_that_lost_all_power_waits_for_a_shard_that_is_down_and_then_goes_on,
+    a_ledger_that_lost_all_power_waits_while_half_of_the_shards_are_down_and_then_goes_on,
     a_shard_that_stays_up_takes_payments_while_the_main_shard_waits_for_another,
     a_shard_that_restarts_as_a_whole_waits_for_no_other_if_the_main_shard_serves,
     the_last_resort_has_the_main_shard_serve_without_a_shard_that_stays_down,

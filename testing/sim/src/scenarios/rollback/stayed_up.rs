@@ -162,7 +162,7 @@ fn a_shard_of_which_any_three_members_stay_up_does_not_wait_for_the_main_shard(
 }
 
 fn a_main_shard_of_which_any_three_members_stay_up_waits_for_no_shard(mode: Mode) -> Check {
-    let mut run = super::cold_starts::without_shard_2(mode)?;
+    let mut run = super::cold_starts::without_half(mode)?;
     for nodes in ones_and_twos(Committee::Main) {
         run.restart_together(&nodes)?;
         let sent = ticket(run.pay(0, 1)?);
@@ -222,12 +222,12 @@ fn a_main_shard_of_which_three_restart_together_waits_for_a_shard_and_then_goes_
     mode: Mode,
 ) -> Check {
     for kept in 0..7 {
-        let mut run = super::cold_starts::without_shard_2(mode)?;
+        let mut run = super::cold_starts::without_half(mode)?;
         let nodes = restarts_of_three_or_four(&mut run, Committee::Main, kept)?;
         run.restart_together(&nodes)?;
         let sent = ticket(run.pay(0, 1)?);
         run.run_for(seconds(20))?;
-        run.assert_waits(Committee::Main, "shard 2")?;
+        run.assert_waits(Committee::Main, "shard 2, shard 3")?;
 
         run.start_each(&committee(2).members())?;
         run.await_arrival(sent)?;
