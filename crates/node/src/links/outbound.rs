@@ -1,8 +1,9 @@
 //! One link that we dial, and its queue.
 
 use std::{
-    convert::Infallible,
+    future::pending,
     net::SocketAddr,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -28,8 +29,8 @@ use tokio_rustls::client::TlsStream;
 use super::{
     Endpoint,
     connection::{
-        HANDSHAKE_STALLS, Hello, Instance, STEP_BYTES, aside_if_large, frame_length, tune,
-        write_frame, write_switch,
+        HANDSHAKE_STALLS, Hello, Instance, STEP_BYTES, aside_if_large, first_of, frame_length,
+        tune, write_frame, write_switch,
     },
     error::LinkError,
     underway::Underway,
@@ -156,8 +157,8 @@ impl Queue {
         while self.pop_if(|queued| queued.since + age <= now).is_some() {}
     }
 
-    /// Writes messages as they come, until none has come for `idle`. Those that are waiting together
-    /// share a write.
+    /// Writes messages as they come, until none has come for `idle`. Those that are
+    /// waiting together share a write.
     async fn write_to(
         &mut self,
         mut stream: impl AsyncWrite + Unpin,
@@ -165,7 +166,21 @@ impl Queue {
         underway: &mut Underway,
     ) -> Result<(), LinkError> {
         let mut shown = Level::BASE;
-        while timeout(endpoint.settings.idle(), self.wait()).await == Ok(true) {
+        let (idle, mut written_at) = (endpoint.settings.idle(), Instant::now());
+        // Setting a timer for each message would cost more than encrypting it.
+        let mut timer = pin!(sleep(idle));
+        loop {
+            tokio::select! {
+                biased;
+                is_open = self.wait() => if !is_open { return Ok(()) },
+                () = &mut timer => {
+                    if written_at.elapsed() >= idle {
+                        return Ok(());
+                    }
+                    timer.as_mut().reset(written_at + idle);
+                    continue;
+                }
+            }
             let delay = self.delay;
             if let Some(first) = self.first.as_ref().filter(|_| !delay.is_zero()) {
                 sleep_until(first.since + delay).await;
@@ -176,6 +191,7 @@ impl Queue {
                 && tail.is_empty()
                 && let Some(Queued { message, length_bytes, since }) = self.pop_if(is_due)
             {
+                written_at = since;
                 if !underway.admit(&message, length_bytes, since) {
                     continue;
                 }
@@ -199,7 +215,6 @@ impl Queue {
             underway.handle_written();
             endpoint.sent_bytes.fetch_add(tail.len() as u64, Ordering::Relaxed);
         }
-        Ok(())
     }
 }
 
@@ -279,15 +294,23 @@ impl Link {
                 }
             }
         };
+        let restarted = async {
+            if self.suspect == Some(hello.instance) {
+                return pending().await;
+            }
+            restart(&mut self.caller, hello.instance).await;
+            self.suspect = Some(hello.instance);
+            LinkError::Restarted
+        };
+        let ended = first_of([
+            Box::pin(hang_up(reader)),
+            Box::pin(endpoint.fence.cuts(self.peer, hello.generation)),
+            Box::pin(endpoint.revocation(self.peer, certified)),
+            Box::pin(restarted),
+        ]);
         tokio::select! {
             biased;
-            Err(error) = hang_up(reader) => Err(error),
-            error = endpoint.fence.cuts(self.peer, hello.generation) => Err(error),
-            error = endpoint.revocation(self.peer, certified) => Err(error),
-            () = restart(&mut self.caller, hello.instance), if self.suspect != Some(hello.instance) => {
-                self.suspect = Some(hello.instance);
-                Err(LinkError::Restarted)
-            }
+            error = ended => Err(error),
             result = write => result,
         }
     }
@@ -380,9 +403,8 @@ async fn connect_once(
 }
 
 /// Waits for the end of the connection. The peer says nothing after its hello.
-async fn hang_up(mut stream: impl AsyncRead + Unpin) -> Result<Infallible, LinkError> {
-    stream.read_u8().await?;
-    Err(LinkError::Misplaced)
+async fn hang_up(mut stream: impl AsyncRead + Unpin) -> LinkError {
+    stream.read_u8().await.map_or_else(LinkError::from, |_| LinkError::Misplaced)
 }
 
 /// Waits for a call from another process than the one that we reached. A machine that lost power
