@@ -1,23 +1,31 @@
-//! When a leader under load begins a round for reads.
+//! When a leader under load begins a round for reads, and whom it asks.
 //!
-//! A round of its own costs eight packets, and as many wake-ups. But a busy leader sends entries every
-//! few milliseconds anyway. So the round's number follows the next append in the same packet, and each
-//! follower confirms it in the packet that acknowledges that append. The leader also says when the
-//! next is due, so that a follower asks once, just in time for it.
+//! Waking a member costs more than anything that it then does, so a busy leader begins a round only
+//! every few milliseconds, and says when the next is due. A follower then asks once, just in time for it.
+//!
+//! - **A round goes with the next entries, if those are due soon.** Its number follows the append in the
+//!   same packet, and each follower confirms it in the packet that acknowledges that append.
+//! - **A round between entries goes to only two followers,** and to the others if those are late.
 //!
 //! All of this only decides when things are sent. Rule 7 rests on none of it.
 
 use std::time::Duration;
 
+use kedge_ledger::{MAJORITY, SEATS, Seat};
+
 use crate::log::LogIndex;
 use crate::time::Uptime;
 
+/// The time between two rounds, unless entries come sooner.
+const TICK: Duration = Duration::from_millis(8);
 /// No member puts a question or a round off for longer than this.
-pub(crate) const LONGEST_PAUSE: Duration = Duration::from_millis(12);
+pub(crate) const LONGEST_PAUSE: Duration = Duration::from_millis(11);
 /// Entries that are this late may not come at all.
-const SLACK: Duration = Duration::from_millis(4);
+const SLACK: Duration = Duration::from_millis(2);
 /// A follower asks this long before a round is due, and earlier by a round trip of up to that.
 const LEAD: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(3));
+/// If two followers have not confirmed a round in this time, all are asked.
+const PATIENCE: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
 pub(crate) struct Pace {
@@ -26,15 +34,20 @@ pub(crate) struct Pace {
     /// Where the log ended at the last look.
     last: LogIndex,
     round_began: Option<Uptime>,
+    /// When to ask all followers about a round that went to only some.
+    pub(crate) ask_all_at: Option<Uptime>,
+    /// The followers that confirmed the last round first.
+    pub(crate) quickest: [bool; SEATS],
 }
 
-/// Whether a round may begin.
+/// How a round would begin now.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Turn {
     /// Entries are about to be sent, and it can go with them.
     WithEntries,
-    Alone,
-    Later,
+    BetweenEntries,
+    /// The leader is not busy, so it waits for nothing but the round before.
+    Unpaced,
 }
 
 impl Pace {
@@ -42,30 +55,46 @@ impl Pace {
         self.entries_at = Some(at);
     }
 
-    pub(crate) fn note_round(&mut self, now: Uptime) {
-        self.round_began = Some(now);
-    }
-
-    /// Call it before each sending of entries, with the `last` of them.
-    pub(crate) fn turn(&mut self, now: Uptime, last: LogIndex) -> Turn {
+    /// There is none while rounds must wait. Call it before each sending of entries, with the `last` of them.
+    pub(crate) fn turn(&mut self, now: Uptime, last: LogIndex) -> Option<Turn> {
         let has_grown = std::mem::replace(&mut self.last, last) < last;
-        if has_grown && self.entries_at.is_some_and(|at| now < at + SLACK) {
-            Turn::WithEntries
-        } else if self.pause_ends().is_some_and(|end| now < end) {
-            Turn::Later
+        if self.entries_at.is_none_or(|at| now >= at + SLACK) {
+            Some(Turn::Unpaced)
+        } else if has_grown {
+            Some(Turn::WithEntries)
         } else {
-            Turn::Alone
+            self.pause_ends().is_none_or(|end| now >= end).then_some(Turn::BetweenEntries)
         }
     }
 
-    /// Until when a round waits for entries. A lone read does not, since no round has begun lately.
+    /// Until when a round waits. A lone read does not, since no round has begun lately.
     pub(crate) fn pause_ends(&self) -> Option<Uptime> {
-        Some((self.entries_at? + SLACK).min(self.round_began? + LONGEST_PAUSE))
+        let (began, given_up_at) = (self.round_began?, self.entries_at? + SLACK);
+        Some(if given_up_at <= began + LONGEST_PAUSE { given_up_at } else { began + TICK })
+    }
+
+    /// Notes a round that answers these `askers`, and tells which followers are to confirm it.
+    pub(crate) fn begin(
+        &mut self,
+        now: Uptime,
+        turn: Turn,
+        askers: [bool; SEATS],
+    ) -> [bool; SEATS] {
+        (self.round_began, self.ask_all_at) = (Some(now), None);
+        let (mut asked, count) = (askers, |it: &[bool]| it.iter().filter(|it| **it).count());
+        for seat in Seat::ALL.map(Seat::index) {
+            asked[seat] |= self.quickest[seat] && count(&asked) + 1 < MAJORITY;
+        }
+        if turn != Turn::BetweenEntries || count(&asked) + 1 < MAJORITY {
+            return [true; SEATS];
+        }
+        self.ask_all_at = Some(now + PATIENCE);
+        asked
     }
 
     /// How long followers should gather reads, so that their questions just make the next round.
     pub(crate) fn time_to_ask(&self, now: Uptime, round_trip: Duration) -> Duration {
-        let until_round = self.entries_at.unwrap_or(now).saturating_sub(now).min(LONGEST_PAUSE);
-        until_round.saturating_sub(LEAD.0 + round_trip.min(LEAD.1))
+        let next_round = self.pause_ends().min(self.entries_at).unwrap_or(now);
+        next_round.saturating_sub(now + LEAD.0 + round_trip.min(LEAD.1))
     }
 }

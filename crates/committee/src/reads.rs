@@ -175,10 +175,10 @@ pub(crate) struct Rounds {
 
 /// One check that a leader still leads, begun after all the questions that it answers had arrived.
 pub(crate) struct Round {
-    number: Question,
+    pub(crate) number: Question,
     pub(crate) questions: [Option<Question>; SEATS],
     pub(crate) index: LogIndex,
-    confirmed: [bool; SEATS],
+    pub(crate) confirmed: [bool; SEATS],
 }
 
 impl Rounds {
@@ -208,9 +208,9 @@ impl Rounds {
         true
     }
 
-    /// The number of the newest open round.
-    pub(crate) fn open(&self) -> Option<Question> {
-        self.open.back().map(|round| round.number)
+    /// The newest open round.
+    pub(crate) fn open(&self) -> Option<&Round> {
+        self.open.back()
     }
 
     /// Notes a confirmation. It was given after every earlier round had begun, so it counts for those too.

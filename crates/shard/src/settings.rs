@@ -52,8 +52,8 @@ pub struct BlockSettings {
     pub interval_ms: u32,
     /// The least time between two rounds of the log, so that many orders share one sync.
     pub group_commit_us: u32,
-    /// The same while the shard is busy, which is when a round holds several payments. Reads then
-    /// share these rounds, so above 10,000 they need rounds of their own again.
+    /// The same while the shard is busy, which is when a round holds several payments. It delays
+    /// acknowledgements, but neither blocks nor reads.
     pub busy_group_commit_us: u32,
     /// How long an idempotency key is honoured at least. It seeds a new ledger's policy, which
     /// `kedge policy` changes. A member goes by the longer of the two. No block of this time is pruned,
@@ -67,7 +67,7 @@ impl Default for BlockSettings {
         Self {
             interval_ms: 500,
             group_commit_us: 2000,
-            busy_group_commit_us: 8000,
+            busy_group_commit_us: 16_000,
             key_window_hours: 7 * 24,
         }
     }

@@ -1,5 +1,7 @@
 //! Reads while the leader is under load.
 
+use std::collections::BTreeSet;
+
 use kedge_committee::MessageKind::{Append, AppendReply, Confirm, Read};
 use kedge_committee::ReadId;
 use kedge_ledger::Level;
@@ -8,18 +10,26 @@ use crate::harness::{ALL, BUSY, Cluster, Ending, Letter, among, any, ms};
 
 /// Seat 0 has just made a round of entries and reads, and expects another in 8 ms.
 fn busy() -> Cluster {
+    busy_with(8)
+}
+
+fn busy_with(gap_ms: u64) -> Cluster {
     let mut cluster = Cluster::led_by_0(BUSY);
     cluster.machines[0].is_batching = true;
     cluster.read(0);
-    propose(&mut cluster);
+    propose_with(&mut cluster, gap_ms);
     cluster.deliver(any);
     cluster
 }
 
 fn propose(cluster: &mut Cluster) {
+    propose_with(cluster, 8);
+}
+
+fn propose_with(cluster: &mut Cluster, gap_ms: u64) {
     cluster.machines[0].is_batching = false;
     cluster.call(0, |member, now| {
-        member.expect_entries(now, now + ms(8));
+        member.expect_entries(now, now + ms(gap_ms));
         member.propose_quietly("pay".into()).unwrap();
     });
 }
@@ -62,12 +72,49 @@ fn a_stream_of_reads_takes_one_question_from_each_follower_and_one_round_for_eac
     }
 }
 
+/// Reads at the leader and at seat 4, and waits for the round that comes halfway to the next entries.
+fn between_entries() -> (Cluster, [ReadId; 2]) {
+    let mut cluster = busy_with(16);
+    let reads = [0, 4].map(|at| cluster.read(at));
+    for _ in 0..8 {
+        assert!(deliver(&mut cluster).iter().all(|letter| !letter.is(Confirm)));
+        tick(&mut cluster);
+    }
+    (cluster, reads)
+}
+
+#[test]
+fn a_round_between_entries_wakes_only_the_follower_that_asked_and_one_more() {
+    let (mut cluster, reads) = between_entries();
+    let woken = deliver(&mut cluster).into_iter().map(|letter| letter.to);
+    assert_eq!(BTreeSet::from_iter(woken), [0, 1, 4].into());
+    assert!(reads.into_iter().all(|read| is_served(&cluster, read)));
+}
+
+#[test]
+fn a_silent_follower_costs_a_round_between_entries_3_ms_and_is_then_passed_over() {
+    let (mut cluster, reads) = between_entries();
+    for _ in 0..3 {
+        cluster.deliver(among(&[0, 2, 3, 4]));
+        assert!(!is_served(&cluster, reads[0]));
+        tick(&mut cluster);
+    }
+    cluster.deliver(among(&[0, 2, 3, 4]));
+    assert!(reads.into_iter().all(|read| is_served(&cluster, read)));
+
+    cluster.call(0, |member, now| member.expect_entries(now, now + ms(100)));
+    let next = cluster.read(0);
+    (0..5).for_each(|_| tick(&mut cluster));
+    cluster.deliver(among(&[0, 2, 3, 4]));
+    assert!(is_served(&cluster, next));
+}
+
 #[test]
 fn a_read_does_not_wait_long_for_entries_that_never_come() {
     for at in [0, 1] {
         let mut cluster = busy();
         let read = cluster.read(at);
-        for _ in 0..12 {
+        for _ in 0..10 {
             assert!(!is_served(&cluster, read));
             tick(&mut cluster);
             cluster.deliver(any);
