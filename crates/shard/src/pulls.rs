@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kedge_committee::Moment;
+use kedge_committee::{LogIndex, Moment};
 use kedge_ledger::{NodeId, Seat, Sequence, ShardId};
 use kedge_service::Counter;
 use kedge_wire::{Pull, Receipts, ToShard};
@@ -48,6 +48,10 @@ pub(crate) struct Pulls {
     /// When each destination was last answered.
     answered_at: BTreeMap<ShardId, Moment>,
     nudge_at: Moment,
+    /// What had been applied at the last look at the pulls, and who led.
+    seen: (LogIndex, Option<Seat>),
+    /// While those stay the same, no pull is answered before this.
+    answer_at: Moment,
 }
 
 impl Pulls {
@@ -63,14 +67,33 @@ impl Pulls {
             renew_at: context.now + LEASE,
         };
         self.held.insert(asker, held);
+        self.answer_at = context.now;
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.held.is_empty()
     }
 
-    pub(crate) fn advance(&mut self, context: &mut Context, outbox: &Outbox, leader: Option<Seat>) {
+    pub(crate) fn advance(
+        &mut self,
+        context: &mut Context,
+        (outbox, applied): (&Outbox, LogIndex),
+        leader: Option<Seat>,
+    ) {
+        // A leader has a pull from every other shard, and many turns between two entries.
+        let seen = (applied, leader);
+        if std::mem::replace(&mut self.seen, seen) != seen || context.now >= self.answer_at {
+            self.answer(context, outbox, leader);
+        }
+        if leader == Some(context.seat) && context.now >= self.nudge_at {
+            self.nudge_at = context.now + NUDGE_AFTER;
+            self.nudge(context, outbox);
+        }
+    }
+
+    fn answer(&mut self, context: &mut Context, outbox: &Outbox, leader: Option<Seat>) {
         let is_leader = leader == Some(context.seat);
+        self.answer_at = context.now + LEADER_HOLD;
         self.held.retain(|&(destination, seat), held| {
             let hold = match (is_leader, held.is_quiet) {
                 (false, _) => FOLLOWER_HOLD,
@@ -81,6 +104,7 @@ impl Pulls {
             let bundles: Vec<_> =
                 ready.take_while(|it| it.claim.first < held.end).cloned().collect();
             if bundles.is_empty() && context.now.since(held.since) < hold {
+                self.answer_at = self.answer_at.min(held.since + hold);
                 return true;
             }
             held.next = bundles.last().map_or(held.next, |it| it.claim.end());
@@ -96,10 +120,6 @@ impl Pulls {
             self.answered_at.insert(destination, context.now);
             stands
         });
-        if is_leader && context.now >= self.nudge_at {
-            self.nudge_at = context.now + NUDGE_AFTER;
-            self.nudge(context, outbox);
-        }
     }
 
     fn nudge(&self, context: &mut Context, outbox: &Outbox) {
