@@ -33,7 +33,9 @@ pub(crate) struct Pace {
     entries_at: Option<Uptime>,
     /// Where the log ended at the last look.
     last: LogIndex,
-    round_began: Option<Uptime>,
+    /// When followers have been told to expect the next round. Entries that come sooner do not move it,
+    /// since their questions would miss such a round, and then wait a whole tick more.
+    next_round: Uptime,
     /// When to ask all followers about a round that went to only some.
     pub(crate) ask_all_at: Option<Uptime>,
     /// The followers that confirmed the last round first.
@@ -60,17 +62,17 @@ impl Pace {
         let has_grown = std::mem::replace(&mut self.last, last) < last;
         if self.entries_at.is_none_or(|at| now >= at + SLACK) {
             Some(Turn::Unpaced)
-        } else if has_grown {
+        } else if has_grown && now >= self.next_round {
             Some(Turn::WithEntries)
         } else {
-            self.pause_ends().is_none_or(|end| now >= end).then_some(Turn::BetweenEntries)
+            (Some(now) >= self.pause_ends()).then_some(Turn::BetweenEntries)
         }
     }
 
     /// Until when a round waits. A lone read does not, since no round has begun lately.
     pub(crate) fn pause_ends(&self) -> Option<Uptime> {
-        let (began, given_up_at) = (self.round_began?, self.entries_at? + SLACK);
-        Some(if given_up_at <= began + LONGEST_PAUSE { given_up_at } else { began + TICK })
+        let entries_at = self.entries_at?;
+        Some(if entries_at <= self.next_round { entries_at + SLACK } else { self.next_round })
     }
 
     /// Notes a round that answers these `askers`, and tells which followers are to confirm it.
@@ -80,7 +82,10 @@ impl Pace {
         turn: Turn,
         askers: [bool; SEATS],
     ) -> [bool; SEATS] {
-        (self.round_began, self.ask_all_at) = (Some(now), None);
+        let entries_at = self.entries_at.filter(|at| *at + SLACK <= now + LONGEST_PAUSE);
+        self.next_round =
+            if turn == Turn::Unpaced { now } else { entries_at.unwrap_or(now + TICK) };
+        self.ask_all_at = None;
         let (mut asked, count) = (askers, |it: &[bool]| it.iter().filter(|it| **it).count());
         for seat in Seat::ALL.map(Seat::index) {
             asked[seat] |= self.quickest[seat] && count(&asked) + 1 < MAJORITY;
@@ -94,7 +99,6 @@ impl Pace {
 
     /// How long followers should gather reads, so that their questions just make the next round.
     pub(crate) fn time_to_ask(&self, now: Uptime, round_trip: Duration) -> Duration {
-        let next_round = self.pause_ends().min(self.entries_at).unwrap_or(now);
-        next_round.saturating_sub(now + LEAD.0 + round_trip.min(LEAD.1))
+        self.next_round.saturating_sub(now + LEAD.0 + round_trip.min(LEAD.1))
     }
 }

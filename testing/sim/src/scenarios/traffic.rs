@@ -1,6 +1,7 @@
 //! Steady payments from one shard to another, at the usual pace of blocks and proofs, each timed from
 //! when it fell due until it was credited.
 
+mod cold_start;
 mod delays;
 
 use std::{collections::VecDeque, time::Duration};
@@ -25,6 +26,7 @@ pub(super) const PROOF_PERCENT: u32 = 105;
 
 pub(super) struct Traffic {
     pub(super) run: Run,
+    gap: Duration,
     next_at: Time,
     unsent: VecDeque<(Time, Checked)>,
     uncredited: VecDeque<(Time, Ticket)>,
@@ -56,7 +58,7 @@ impl Traffic {
             run.world.machine(node).proof_percent = PROOF_PERCENT;
         }
         let (next_at, (unsent, uncredited, waits)) = (run.world.now, Default::default());
-        let mut traffic = Self { run, next_at, unsent, uncredited, waits };
+        let mut traffic = Self { run, gap: GAP, next_at, unsent, uncredited, waits };
         traffic.go_on(seconds(3))?;
         Ok(traffic)
     }
@@ -124,7 +126,7 @@ impl Traffic {
         while self.next_at <= self.now() {
             let payment = self.run.clients.wallets.pay(account(0), account(1), 1).1;
             self.unsent.push_back((self.next_at, payment));
-            self.next_at += GAP;
+            self.next_at += self.gap;
         }
         while let Some((due, payment)) = self.unsent.front().cloned()
             && let Some(leader) = self.run.world.leader(committee(0))

@@ -34,6 +34,12 @@ fn propose_with(cluster: &mut Cluster, gap_ms: u64) {
     });
 }
 
+/// Lets the time until the next round go by, and makes that.
+fn next_round(cluster: &mut Cluster) {
+    (0..8).for_each(|_| tick(cluster));
+    propose(cluster);
+}
+
 fn tick(cluster: &mut Cluster) {
     ALL.iter().for_each(|&at| cluster.advance(at, ms(1)));
 }
@@ -110,6 +116,21 @@ fn a_silent_follower_costs_a_round_between_entries_3_ms_and_is_then_passed_over(
 }
 
 #[test]
+fn entries_that_come_early_put_no_read_off() {
+    let mut cluster = busy_with(16);
+    let read = cluster.read(4);
+    cluster.read(0);
+    for elapsed_ms in 0..8 {
+        if elapsed_ms == 5 {
+            propose_with(&mut cluster, 16);
+        }
+        tick(&mut cluster);
+        cluster.deliver(any);
+    }
+    assert!(is_served(&cluster, read));
+}
+
+#[test]
 fn a_read_does_not_wait_long_for_entries_that_never_come() {
     for at in [0, 1] {
         let mut cluster = busy();
@@ -132,12 +153,12 @@ fn a_confirmation_goes_with_the_reply_to_its_append_unless_the_disk_is_behind() 
     let mut cluster = busy();
     cluster.machines.iter_mut().for_each(|machine| machine.disk_delay = ms(1000));
     let first = cluster.read(0);
-    propose(&mut cluster);
+    next_round(&mut cluster);
     cluster.deliver(any);
     assert!(!is_served(&cluster, first));
 
     let second = cluster.read(0);
-    propose(&mut cluster);
+    next_round(&mut cluster);
     cluster.deliver(any);
     assert!(is_served(&cluster, first) && is_served(&cluster, second));
 }
@@ -146,7 +167,7 @@ fn a_confirmation_goes_with_the_reply_to_its_append_unless_the_disk_is_behind() 
 fn the_confirmations_of_an_earlier_round_serve_no_later_read() {
     let mut cluster = busy();
     let early = cluster.read(0);
-    propose(&mut cluster);
+    next_round(&mut cluster);
     cluster.hop(any);
     let replies = cluster.intercept(any);
 
@@ -154,7 +175,7 @@ fn the_confirmations_of_an_earlier_round_serve_no_later_read() {
     cluster.propose(2);
     cluster.deliver(among(&[2, 3, 4]));
     let late = cluster.read(0);
-    propose(&mut cluster);
+    next_round(&mut cluster);
     replies.into_iter().for_each(|letter| cluster.post(letter));
     assert!(is_served(&cluster, early) && !is_served(&cluster, late));
 }
@@ -165,7 +186,7 @@ fn below_level_5_reads_share_rounds_by_the_messages_of_level_4() {
     cluster.call(0, |member, _| member.set_level(Level::STRICT));
     let read = cluster.read(0);
     assert!(cluster.wire.is_empty());
-    propose(&mut cluster);
+    next_round(&mut cluster);
     assert!(deliver(&mut cluster).iter().all(|it| it.message.level() == Level::STRICT));
     assert!(is_served(&cluster, read));
 }
