@@ -90,6 +90,8 @@ pub(crate) struct Callers {
     open: FxHashMap<CallId, OpenCall>,
     /// Each clerk's tray, and the answers that the next flush puts in it.
     trays: Vec<(Arc<Tray>, Vec<Parcel>)>,
+    /// When this turn gave its first answer.
+    answered_at: Option<Instant>,
 }
 
 struct OpenCall {
@@ -155,7 +157,8 @@ impl Callers {
     /// A serving thread gets it at the next [flush](Self::flush).
     pub(crate) fn answer(&mut self, id: CallId, answers: Answers) {
         let Some(OpenCall { slot, tray, taken_at }) = self.open.remove(&id) else { return };
-        let answered = Answered { answers, taken_at, took: taken_at.elapsed() };
+        let took = *self.answered_at.get_or_insert_with(Instant::now) - taken_at;
+        let answered = Answered { answers, taken_at, took };
         match tray {
             Some(tray) => self.trays[tray].1.push((slot, answered)),
             None => give((slot, answered)),
@@ -164,6 +167,7 @@ impl Callers {
 
     /// Ends a turn of the loop.
     pub(crate) fn flush(&mut self) {
+        self.answered_at = None;
         for (tray, answers) in self.trays.iter_mut().filter(|it| !it.1.is_empty()) {
             let mut waiting = tray.answers.lock();
             if !waiting.is_empty() {

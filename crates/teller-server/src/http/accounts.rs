@@ -205,7 +205,8 @@ fn is_about_lender(problem: &Problem) -> bool {
 
 pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     let id = caller.account_in_path().await?;
-    caller.show_account(caller.customer(id).await?, None).await
+    caller.forget_head();
+    Box::pin(caller.show_account(caller.customer(id).await?, None)).await
 }
 
 /// The metadata is in the block that opened the account, so a read of the balance does not wait for it.

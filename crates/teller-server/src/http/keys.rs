@@ -52,15 +52,17 @@ struct Wait {
 }
 
 pub(super) async fn read_by_body(mut caller: Caller) -> Result<Response, Problem> {
-    let ReadRequest { account, key } = parse(&caller.body().await?)?;
+    let ReadRequest { account, key } = parse(&Box::pin(caller.body()).await?)?;
+    caller.forget_head();
     // It changes nothing, so it fails as any other read does.
     caller.head.method = Method::GET;
-    let id = caller.scoped_key(account.0, &key).await?;
+    let id = Box::pin(caller.scoped_key(account.0, &key)).await?;
     caller.read_key(id).await
 }
 
-pub(super) async fn read_by_path(caller: Caller) -> Result<Response, Problem> {
-    let id = caller.key_in_path("").await?;
+pub(super) async fn read_by_path(mut caller: Caller) -> Result<Response, Problem> {
+    let id = Box::pin(caller.key_in_path("")).await?;
+    caller.forget_head();
     caller.read_key(id).await
 }
 
@@ -116,14 +118,16 @@ impl Caller {
 
     async fn read_key(&self, id: ScopedKey) -> Result<Response, Problem> {
         let patience = self.time_left() / 2;
-        let answer = {
-            let mut read = pin!(self.run(Task::read_key(id, false)));
-            match timeout(patience, &mut read).await {
+        let mut read = pin!(self.run(Task::read_key(id, false)));
+        let answer = timeout(patience, &mut read).await;
+        Box::pin(async move {
+            let answer = match answer {
                 Ok(read) => read?,
                 Err(_) => Box::pin(with_debit(self, id, read)).await?,
-            }
-        };
-        self.show(answer).await
+            };
+            self.show(answer).await
+        })
+        .await
     }
 }
 

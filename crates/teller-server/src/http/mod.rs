@@ -29,7 +29,6 @@ mod writes;
 use std::{
     borrow::Cow,
     cell::Cell,
-    pin::pin,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -42,6 +41,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{MethodFilter, MethodRouter, get, on},
 };
+use futures_util::FutureExt;
 use kedge_client::Client;
 use kedge_service::Mark;
 pub(crate) use kedge_teller::limits::MAX_TIMEOUT;
@@ -62,12 +62,8 @@ use self::{
 };
 pub(crate) use self::{events::Events, timing::Unread};
 use crate::{
-    Action, Handle, Permit, TokenError, TokenSecret,
-    credentials::Credentials,
-    custodians::Custodians,
-    directory::Directory,
-    handover::{WAITS, Waits},
-    metrics::Metrics,
+    Action, Handle, Permit, TokenError, TokenSecret, credentials::Credentials,
+    custodians::Custodians, directory::Directory, handover::WAITS, metrics::Metrics,
 };
 
 /// How long a call waits, unless it says otherwise.
@@ -96,7 +92,7 @@ pub(crate) struct App {
 struct Caller {
     app: Arc<App>,
     permit: Permit,
-    head: Parts,
+    head: Box<Parts>,
     /// A body is not `Sync`.
     body: Mutex<Body>,
     wait_for: WaitFor,
@@ -177,37 +173,36 @@ fn guarded_by_any<
 }
 
 /// What every call with a token passes through, whether the router has found its handler or not.
-async fn answer<const N: usize, F: Future<Output = Result<Response, Problem>>>(
+fn answer<const N: usize, F: Future<Output = Result<Response, Problem>>>(
     app: Arc<App>,
     (operation, actions): (&'static str, [Action; N]),
     handler: fn(Caller) -> F,
     request: Request,
-) -> Response {
+) -> impl Future<Output = Response> {
     let (began, (head, body)) = (Instant::now(), request.into_parts());
     let (trace, Unread(unread)) =
         (Trace::of(&head.headers), head.extensions.get().copied().unwrap_or_default());
-    let (result, waits) = match app.admit(operation, &actions, &head) {
+    let handling = match app.admit(operation, &actions, &head) {
         Ok(permit) => {
             let (app, wait_for, timeout) = (app.clone(), WaitFor::default(), DEFAULT_TIMEOUT);
-            let (body, flaw) = (Mutex::new(body), None);
-            let caller = Caller { app, permit, head, body, wait_for, flaw, timeout, began };
-            let mut handling = pin!(WAITS.scope(Cell::default(), handler(caller)));
-            (handling.as_mut().await, handling.take_value().unwrap_or_default().get())
+            let (head, body, flaw) = (Box::new(head), Mutex::new(body), None);
+            handler(Caller { app, permit, head, body, wait_for, flaw, timeout, began })
+                .left_future()
         }
-        Err(problem) => {
-            Box::pin(discard(body)).await;
-            (Err(problem), Waits::default())
-        }
+        Err(problem) => Box::pin(discard(body)).map(|()| Err(problem)).right_future(),
     };
-    let mut response = result.map_err(|problem| app.explain(problem)).into_response();
-    let timing = Timing { unread, waits, served: began.elapsed() };
-    app.metrics.note_call(operation, response.status().as_u16(), unread + timing.served);
-    // A reader of events waits for them on purpose.
-    if actions[0] != Action::Events {
-        timing.log_if_slow((operation, actions[0] == Action::Read), response.status(), &trace);
-    }
-    response.headers_mut().insert(SERVER_TIMING, timing.header());
-    response
+    let finish = move |result: Result<Response, Problem>| {
+        let mut response = result.map_err(|problem| app.explain(problem)).into_response();
+        let timing = Timing { unread, waits: WAITS.get().get(), served: began.elapsed() };
+        app.metrics.note_call(operation, response.status().as_u16(), unread + timing.served);
+        // A reader of events waits for them on purpose.
+        if actions[0] != Action::Events {
+            timing.log_if_slow((operation, actions[0] == Action::Read), response.status(), &trace);
+        }
+        response.headers_mut().insert(SERVER_TIMING, timing.header());
+        response
+    };
+    WAITS.scope(Cell::default(), handling.map(finish))
 }
 
 /// Whether a call asks how the teller is doing, and so is answered however far it is behind.
@@ -293,6 +288,11 @@ impl Caller {
         query.map(|Query(it)| it).map_err(|rejection| Problem::malformed(rejection.body_text()))
     }
 
+    /// The headers and the path hold on to the connection's buffer, and a wait can be long.
+    fn forget_head(&mut self) {
+        (self.head.headers, self.head.uri) = Default::default();
+    }
+
     /// The `{id}` of a path that begins `/v1/KIND/{id}`.
     fn id_in_path<T: DeserializeOwned>(&self) -> Result<T, Problem> {
         let id = decode(self.head.uri.path().split('/').nth(3).unwrap_or_default())?;
@@ -343,13 +343,16 @@ fn respond(status: StatusCode, value: &impl Serialize, usual_bytes: usize) -> Re
 mod tests {
     use super::*;
 
-    /// Each call copies its handler's whole future, and holds it while it waits.
+    /// A call holds its handler's whole future while it waits, so a large one is written to cold memory.
     #[test]
     fn the_usual_calls_do_not_carry_the_futures_of_rare_questions() {
         fn bytes<F>(_handler: fn(Caller) -> F) -> usize {
             size_of::<F>()
         }
         let sizes = [bytes(transfers::create), bytes(accounts::read), bytes(keys::read_by_path)];
-        assert!(sizes.iter().all(|&it| it < 5 << 10), "{sizes:?}: box what is seldom awaited");
+        assert!(
+            sizes.iter().all(|&it| it < 1536),
+            "{sizes:?}: box what comes before or after the wait"
+        );
     }
 }

@@ -17,7 +17,7 @@ impl Caller {
         &self,
         accounts: Vec<AccountId>,
     ) -> Result<BTreeSet<AccountId>, Problem> {
-        Box::pin(self.in_time(self.app.custodians.hidden(&self.app.client, accounts))).await
+        self.in_time(self.app.custodians.hidden(&self.app.client, accounts)).await
     }
 
     pub(super) async fn is_hidden(&self, id: AccountId) -> Result<bool, Problem> {

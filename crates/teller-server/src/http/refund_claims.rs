@@ -19,7 +19,7 @@ impl Caller {
         if content.refund_of().is_none() && content.kind() != Some(Kind::Refund) {
             return Ok(());
         }
-        match self.in_time(Box::pin(self.leg_refunded_by(content, transfer.block.shard))).await {
+        match self.in_time(self.leg_refunded_by(content, transfer.block.shard)).await {
             Ok(Some(leg)) => transfer.refunded_block = Some(leg.block()),
             Ok(None) => content.deny_refund(),
             Err(problem) => {

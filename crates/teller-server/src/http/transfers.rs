@@ -116,7 +116,18 @@ struct BatchResponse<'a> {
 
 struct BatchResult<'a>(Cow<'a, str>, Result<Answer, Problem>, &'a Currencies);
 
+/// A transfer that has been read, with the names and currencies that it was read by.
+type Kept = (Box<TransferRequest<'static>>, Names, Arc<Currencies>);
+
 pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
+    let (id, task, kept) = Box::pin(read_one(&mut caller)).await?;
+    let result = caller.write(id, task).await;
+    Box::pin(show_one(&caller, id, kept, result)).await
+}
+
+async fn read_one(
+    caller: &mut Caller,
+) -> Result<(ScopedKey, Result<Task, Problem>, Option<Kept>), Problem> {
     let body = caller.body().await?;
     let ((key, flaw), request) = (caller.idempotency_key()?, parse::<TransferRequest>(&body)?);
     if request.key.is_some() {
@@ -130,18 +141,24 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     let currencies = caller.currencies_with([request.currency].into_iter()).await?;
     request.check_before_names(&currencies)?;
     let names = caller.names(request.accounts()).await;
-    let id = ScopedKey { scope: names.subject(&caller, request.from.0)?, key };
+    let id = ScopedKey { scope: names.subject(caller, request.from.0)?, key };
     let mut task = request.task(id, |to| names.payee(to), &currencies);
     if task.is_err() {
-        task = Box::pin(request.resent(&caller, id, (&names, &currencies))).await.map_or(task, Ok);
+        task = Box::pin(request.resent(caller, id, (&names, &currencies))).await.map_or(task, Ok);
     }
-    let kept = request.is_needed_later(&names).then_some(request).map(TransferRequest::keep);
-    // These hold on to the connection's buffer, and the wait can be long.
-    drop((body, std::mem::take(&mut caller.head.headers), std::mem::take(&mut caller.head.uri)));
-    let mut result = caller.write(id, task).await;
-    if let Some(request) = kept {
-        if is_reuse(&result) && !names.is_empty() && caller.has_lost_blocks().await {
-            result = Box::pin(request.reconsider(&caller, id, (&names, &currencies))).await;
+    caller.forget_head();
+    Ok((id, task, request.is_needed_later(&names).then(|| (request.keep(), names, currencies))))
+}
+
+async fn show_one(
+    caller: &Caller,
+    id: ScopedKey,
+    kept: Option<Kept>,
+    mut result: Result<Answer, Problem>,
+) -> Result<Response, Problem> {
+    if let Some((request, names, currencies)) = kept {
+        if is_reuse(&result) && !names.is_empty() && Box::pin(caller.has_lost_blocks()).await {
+            result = Box::pin(request.reconsider(caller, id, (&names, &currencies))).await;
         }
         result = result.map_err(|problem| problem.among_payees(&names, &request.payees()));
     }

@@ -1,12 +1,12 @@
 //! What every write shares: its key, its wait, the accounts that it names, and its answer.
 
-use std::{pin::pin, slice, sync::Arc, time::Duration};
+use std::{slice, sync::Arc, time::Duration};
 
 use axum::{http::StatusCode, response::Response};
 use futures_util::FutureExt;
 use kedge_ledger::{AccountId, AccountName, Currency, Key, ScopedKey};
 use kedge_service::Naming;
-use kedge_teller::{Answer, Call, Failure, Status, Task, Transfer, WaitFor};
+use kedge_teller::{Answer, Call, Content, Failure, Status, Task, Transfer, WaitFor};
 use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
@@ -137,7 +137,7 @@ impl Caller {
 
     /// An account that the caller acts on or reads.
     pub(super) async fn subject(&self, account: Naming) -> Result<AccountId, Problem> {
-        self.names([account]).await.subject(self, account)
+        Box::pin(self.names([account])).await.subject(self, account)
     }
 
     /// The account in the path.
@@ -176,7 +176,7 @@ impl Caller {
         &self,
         shown: impl Iterator<Item = Currency> + Clone,
     ) -> Result<Arc<Currencies>, Problem> {
-        self.known_for(shown, &[]).await
+        Box::pin(self.known_for(shown, &[])).await
     }
 
     /// The same, for an answer that also has the ids of `transfers`.
@@ -217,38 +217,46 @@ impl Caller {
     }
 
     /// Gives a `read` up once the call's time is over.
-    pub(super) async fn in_time<T, E: Into<Problem>>(
+    pub(super) fn in_time<T, E: Into<Problem>>(
         &self,
         read: impl Future<Output = Result<T, E>>,
-    ) -> Result<T, Problem> {
-        let mut read = pin!(read);
-        // Most need no wait, and then no clock or timer either.
-        if let Some(result) = read.as_mut().now_or_never() {
-            return result.map_err(Into::into);
+    ) -> impl Future<Output = Result<T, Problem>> {
+        let mut read = Box::pin(read);
+        async move {
+            // Most need no wait, and then no clock or timer either.
+            if let Some(result) = read.as_mut().now_or_never() {
+                return result.map_err(Into::into);
+            }
+            let result = Box::pin(timeout(self.time_left().max(GRACE), read)).await;
+            result.or(Err(Failure::Unavailable(None)))?.map_err(Into::into)
         }
-        let result = timeout(self.time_left().max(GRACE), read).await;
-        result.or(Err(Failure::Unavailable(None)))?.map_err(Into::into)
     }
 
-    pub(super) async fn run(&self, task: Task) -> Result<Answer, Problem> {
-        let call = Call { tasks: vec![task], wait_for: self.wait_for, timeout: self.time_left() };
-        match self.app.teller.call(call).await.next().expect("it has one task") {
-            Answer::Unfinished(mut transfer) => {
-                // The outcome so far is worth more than the reason why its leg cannot be read.
-                _ = self.check_refund(&mut transfer).await;
-                Box::pin(self.name_dealer(&mut transfer)).await?;
-                let currencies =
-                    self.known_for(currencies_of(&transfer), slice::from_ref(&transfer)).await?;
-                Err(Problem::unfinished(transfer, currencies))
-            }
-            Answer::Failed(failure) => Err(failure.into()),
-            Answer::Transfer(mut it)
-                if it.content.as_ref().is_some_and(|it| it.kind().is_some()) =>
-            {
-                Box::pin(self.name_dealer(&mut it)).await.map(|()| Answer::Transfer(it))
-            }
-            answer => Ok(answer),
+    pub(super) fn run(&self, task: Task) -> impl Future<Output = Result<Answer, Problem>> {
+        let tasks = vec![task];
+        async move {
+            let call = Call { tasks, wait_for: self.wait_for, timeout: self.time_left() };
+            let rare = match self.app.teller.call(call).await.next().expect("it has one task") {
+                Answer::Unfinished(transfer) => self.unfinished(transfer).boxed(),
+                Answer::Failed(failure) => return Err(failure.into()),
+                Answer::Transfer(mut it)
+                    if it.content.as_ref().and_then(Content::kind).is_some() =>
+                {
+                    async { self.name_dealer(&mut it).await.map(|()| Answer::Transfer(it)) }.boxed()
+                }
+                answer => return Ok(answer),
+            };
+            rare.await
         }
+    }
+
+    async fn unfinished(&self, mut transfer: Transfer) -> Result<Answer, Problem> {
+        // The outcome so far is worth more than the reason why its leg cannot be read.
+        _ = self.check_refund(&mut transfer).await;
+        self.name_dealer(&mut transfer).await?;
+        let currencies =
+            self.known_for(currencies_of(&transfer), slice::from_ref(&transfer)).await?;
+        Err(Problem::unfinished(transfer, currencies))
     }
 
     /// Makes a write, if a task could be `made` of it.
