@@ -28,8 +28,6 @@ use crate::{
 const MAX_MESSAGES: usize = 1024;
 /// How often the [`Vitals`] are brought up to date while there is work.
 const VITALS_INTERVAL: Duration = Duration::from_millis(50);
-/// The processors are overloaded if the loop gets its turn this late, with this many tasks open.
-const STRAIN: (Duration, usize) = (Duration::from_millis(100), 1024);
 /// The least time between two warnings about the nodes.
 const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -45,10 +43,6 @@ pub struct Handle {
 #[derive(Debug, Default)]
 pub(crate) struct Vitals {
     pub(crate) open_and_counters: Mutex<(usize, Counters<Event>)>,
-    /// Whether the processors are overloaded.
-    pub(crate) is_strained: AtomicBool,
-    /// Whether callers' connections wait to be read.
-    pub(crate) is_behind: AtomicBool,
     /// See [`Teller::is_nearly_full`].
     pub(crate) is_nearly_full: AtomicBool,
     /// Whether the last node to respond turned the teller's own token away.
@@ -151,7 +145,7 @@ impl Driver {
             self.callers.flush();
             self.vitals.is_nearly_full.store(self.teller.is_nearly_full(), Ordering::Relaxed);
             if now >= self.next_vitals || self.teller.deadline().is_none() {
-                self.note_vitals(now, deadline.map(|it| now - it).unwrap_or_default());
+                self.note_vitals(now);
             }
             // Calls gather meanwhile, so a busy teller advances once for many.
             tokio::task::yield_now().await;
@@ -191,14 +185,12 @@ impl Driver {
         }
     }
 
-    fn note_vitals(&mut self, now: Instant, lateness: Duration) {
+    fn note_vitals(&mut self, now: Instant) {
         self.next_vitals = now + VITALS_INTERVAL;
         let roster = self.client.known_roster();
         self.teller.handle_shard_count(roster.committees.len());
         self.teller.handle_level(roster.level());
         let open = self.teller.open_tasks();
         *self.vitals.open_and_counters.lock() = (open, self.teller.counters().clone());
-        let is_late = lateness >= STRAIN.0 || self.vitals.is_behind.load(Ordering::Relaxed);
-        self.vitals.is_strained.store(is_late && open >= STRAIN.1, Ordering::Relaxed);
     }
 }
