@@ -34,7 +34,9 @@ PERIOD_S = 0.1
 HAPROXY = """
 global
     maxconn 9000
-    nbthread 1
+    nbthread 2
+    tune.pool-low-fd-ratio 90
+    tune.pool-high-fd-ratio 95
 defaults
     mode http
     timeout connect 5s

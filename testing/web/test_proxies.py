@@ -8,7 +8,7 @@ import socket
 import struct
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import AbstractContextManager, closing, contextmanager
 from http.client import HTTPConnection
 from urllib.parse import quote, unquote, urlsplit
 
@@ -126,13 +126,16 @@ def text(string: str) -> bytes:
 
 
 @contextmanager
-def paused_teller(ledger: Ledger) -> Iterator[None]:
-    pid = json.loads((ledger.folder / "teller.json").read_text())["pid"]
+def paused(pid: int) -> Iterator[None]:
     os.kill(pid, signal.SIGSTOP)
     try:
         yield
     finally:
         os.kill(pid, signal.SIGCONT)
+
+
+def paused_teller(ledger: Ledger) -> AbstractContextManager[None]:
+    return paused(json.loads((ledger.folder / "teller.json").read_text())["pid"])
 
 
 def test_a_full_connection_of_bodies_in_small_frames_is_answered(

@@ -80,6 +80,9 @@ pub struct TlsFile {
 /// Why a teller cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
+    /// The system has refused a thread.
+    #[error("cannot start a thread")]
+    Thread(#[source] std::io::Error),
     /// A file is missing, or makes no sense.
     #[error(transparent)]
     File(#[from] FileError),

@@ -14,6 +14,7 @@ use kedge_service::{Counters, Failure};
 use kedge_teller::{Answers, Call, Event, Keyring, Output, QuestionId, Response, Setup, Teller};
 use parking_lot::Mutex;
 use tokio::{
+    runtime,
     sync::mpsc,
     time::{Instant, sleep_until},
 };
@@ -73,7 +74,17 @@ impl Handle {
         keyring: Keyring,
         acceptance: impl Into<Acceptance>,
     ) -> Self {
-        let acceptance = acceptance.into();
+        let runtime = runtime::Handle::current();
+        Self::start_on((&runtime, vec![runtime.clone()]), client, keyring, acceptance.into()).await
+    }
+
+    /// Starts its loop on the first runtime, and shares its links among the others.
+    pub(crate) async fn start_on(
+        (for_loop, for_links): (&runtime::Handle, Vec<runtime::Handle>),
+        client: &Client,
+        keyring: Keyring,
+        acceptance: Acceptance,
+    ) -> Self {
         let key_prefix = acceptance.required_prefix(client.genesis()).map(Arc::from);
         let Acceptance { takes_keys: accepts_restore, old_keys, .. } = acceptance;
         let (genesis, map) = (client.genesis().clone(), client.refresh_map().await);
@@ -93,13 +104,13 @@ impl Handle {
             teller,
             client: client.clone(),
             start,
-            links: Links::new(client.clone(), hear),
+            links: Links::new(client.clone(), for_links, hear),
             callers: Callers::default(),
             vitals: vitals.clone(),
             next_vitals: start,
             next_warning: start,
         };
-        tokio::spawn(driver.run(messages));
+        for_loop.spawn(driver.run(messages));
         Self { inbox, vitals, key_prefix }
     }
 

@@ -7,6 +7,7 @@ mod threads;
 
 use std::{
     io,
+    iter::once,
     net::SocketAddr,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
@@ -41,18 +42,23 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// The rest after a failure to accept, which is usually for want of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
+/// So many serving threads get a thread for links to members. With fewer, the loop has time for those.
+const THREADS_FOR_LINKS: usize = 4;
+
 /// A teller that listens, and has yet to serve. Its loop and its connections have threads of their own.
-/// The runtime that it is started on is left with the events, and with what is read in the background.
+/// The runtime that it is started on only accepts connections, and reads statements and the roster.
 pub struct Server {
     listener: TcpListener,
     config: Arc<Config>,
     app: Arc<App>,
-    loop_thread: Thread,
+    threads: usize,
+    /// Those of the loop and of its links.
+    own_threads: Vec<Thread>,
 }
 
 impl Server {
-    /// Reads the keys, starts the loop and listens. The ledger need not be up.
-    pub async fn bind(config: Config) -> Result<Self, ConfigError> {
+    /// Reads the keys, starts the loop and listens, to serve on so many `threads`. The ledger need not be up.
+    pub async fn bind(config: Config, threads: usize) -> Result<Self, ConfigError> {
         let keyring = config.keyring()?;
         let credentials = Credentials::new(&config)?.into();
         let grant = config.cluster.token.check(&config.cluster.genesis);
@@ -60,18 +66,20 @@ impl Server {
             return Err(ConfigError::NodeToken);
         }
         let address = config.file.listen;
-        let cannot_listen = |error| ConfigError::Listen(address, error);
-        let listener = listen(address).map_err(cannot_listen)?;
+        let listener = listen(address).map_err(|error| ConfigError::Listen(address, error))?;
         let client = Client::connect(&config.cluster)?;
         let custodians = Custodians::beside(&keyring);
-        let loop_thread = Thread::start("loop".into()).map_err(cannot_listen)?;
-        let (own, acceptance) = (client.clone(), config.acceptance()?);
-        let start = async move { Handle::start(&own, keyring, acceptance).await };
-        let teller = loop_thread.runtime.spawn(start).await.expect("the loop starts");
+        let links = (0..threads / THREADS_FOR_LINKS).map(|number| format!("links-{number}"));
+        let own_threads = once("loop".into()).chain(links).map(Thread::start);
+        let own_threads =
+            own_threads.collect::<io::Result<Vec<_>>>().map_err(ConfigError::Thread)?;
+        let for_links = own_threads.iter().skip((own_threads.len() > 1).into());
+        let runtimes = (&own_threads[0].runtime, for_links.map(|it| it.runtime.clone()).collect());
+        let teller = Handle::start_on(runtimes, &client, keyring, config.acceptance()?).await;
         let events = Events::start(&config.cluster, custodians.clone())?;
         let secret = config.token_secret.clone();
         let app = App::new(client, teller, events, custodians, secret, credentials);
-        Ok(Self { listener, config: config.into(), app: Arc::new(app), loop_thread })
+        Ok(Self { listener, config: config.into(), app: Arc::new(app), threads, own_threads })
     }
 
     /// Where it listens.
@@ -80,9 +88,9 @@ impl Server {
         Ok(format!("{scheme}://{}", self.listener.local_addr()?))
     }
 
-    /// Serves on so many `threads` until `stop`, and then until the calls that it has taken are answered.
-    pub async fn serve(self, threads: usize, stop: impl Future<Output = ()>) -> io::Result<()> {
-        let Self { listener, config, app, loop_thread: _loop_thread } = self;
+    /// Serves until `stop`, and then until the calls that it has taken are answered.
+    pub async fn serve(self, stop: impl Future<Output = ()>) -> io::Result<()> {
+        let Self { listener, config, app, threads, own_threads: _own_threads } = self;
         let ((stopper, stopping), mut passes) = (watch::channel(()), JoinSet::new());
         let door = Door { routes: http::routes(app.clone()), app: app.clone(), stopping };
         let start = |number| Serving::start(number, door.clone(), &mut passes);

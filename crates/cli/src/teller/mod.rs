@@ -126,12 +126,12 @@ fn serve(args: &RunArgs) -> Result<()> {
     let cores = std::thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS);
     let threads = args.threads.map_or(cores, usize::from);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(threads.div_ceil(2)).enable_all().build()?;
+    let runtime = builder.worker_threads(threads.div_ceil(4)).enable_all().build()?;
     let served = runtime.block_on(async {
         let mut signals = StopSignals::listen()?;
-        let server = Server::bind(config).await?;
+        let server = Server::bind(config, threads).await?;
         tracing::info!("serves callers at {}", server.url()?);
-        server.serve(threads, signals.received()).await?;
+        server.serve(signals.received()).await?;
         tracing::info!("has stopped");
         Ok(())
     });

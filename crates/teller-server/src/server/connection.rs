@@ -15,7 +15,7 @@ use axum::{
     body::Body,
     http::{HeaderValue, Request, header},
 };
-use futures_util::{FutureExt, future::Either};
+use futures_util::{FutureExt, StreamExt, future::Either, stream::FuturesUnordered};
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use prometheus_client::metrics::gauge::Gauge;
@@ -96,7 +96,7 @@ impl Door {
         tokio::select! {
             biased;
             () = greet => {}
-            Ok(()) = evicted => {}
+            Ok(()) = seldom(evicted) => {}
         }
         drop(room);
     }
@@ -110,7 +110,7 @@ impl Conversation {
             _ = self.until_dismissed() => return,
         };
         match stream {
-            Ok(stream) if stream.is_http2() => http2::serve(self, stream).await,
+            Ok(stream) if stream.is_http2() => Box::pin(http2::serve(self, stream)).await,
             Ok(stream) => self.serve_http1(stream).await,
             Err(_) => {}
         }
@@ -122,10 +122,13 @@ impl Conversation {
             sleep_until(self.stranger_until).map(|()| !self.visitor.is_known()),
             self.stopping.clone(),
         );
-        tokio::select! {
-            _ = stopping.changed() => {}
-            true = is_stranger => {}
-        }
+        let dismissal = async {
+            tokio::select! {
+                _ = stopping.changed() => {}
+                true = is_stranger => {}
+            }
+        };
+        seldom(dismissal).await;
         self.grace()
     }
 
@@ -170,6 +173,11 @@ impl Conversation {
         connection.as_mut().graceful_shutdown();
         _ = timeout(grace, connection).await;
     }
+}
+
+/// Polls `future` only when it has been woken itself, and not with each call on its connection.
+pub(super) async fn seldom<F: Future>(future: F) -> F::Output {
+    FuturesUnordered::from_iter([future]).next().await.expect("it has one")
 }
 
 impl Room {

@@ -28,7 +28,7 @@ use tokio::{
 use tower::Service;
 
 use super::{
-    connection::{Conversation, LINGER},
+    connection::{Conversation, LINGER, seldom},
     sieve::Sieve,
 };
 use crate::http::direct::Route;
@@ -96,7 +96,7 @@ pub(super) async fn serve<T: AsyncRead + AsyncWrite + Unpin>(
             conversation.grace()
         }
         grace = &mut dismissed => grace,
-        () = until_silent(pings) => return,
+        () = seldom(until_silent(pings)) => return,
     };
     _ = timeout(grace, connection.close()).await;
 }
