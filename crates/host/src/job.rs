@@ -6,7 +6,7 @@ use kedge_committee::WriteId;
 use kedge_ledger::{Height, Seat};
 use kedge_proof::Cpu;
 use kedge_service::{Failure, RequestId};
-use kedge_shard::{CheckedEntries, Hashed, Proved};
+use kedge_shard::{CheckedEntries, Hashed, ProveJob, Proved};
 use kedge_store::Result;
 
 use crate::{
@@ -24,10 +24,12 @@ pub enum Lane {
     Log,
     /// Checking the signatures in committed entries.
     Check,
-    /// Hashing blocks.
+    /// Hashing blocks, and witnessing segments of the open one.
     Seal,
     /// Proving, which should give way to the other lanes.
     Prove,
+    /// Proving a second segment at once, while a core is spare.
+    SecondProve,
     /// Verifying proofs. There are several of these.
     Verify(u8),
     /// Writing the archive.
@@ -54,6 +56,13 @@ pub enum Lane {
     Offload,
     /// Reading from it for clients.
     StoreQuery,
+}
+
+impl Lane {
+    /// Whether its jobs burn a proof's cost.
+    pub fn is_for_proofs(self) -> bool {
+        matches!(self, Self::Prove | Self::SecondProve)
+    }
 }
 
 /// Some work, with all that it needs.
@@ -127,6 +136,7 @@ pub(crate) enum Outcome {
     Disk(DiskOutcome),
     Checked(CheckedEntries),
     Hashed(Box<Hashed>),
+    Witnessed(Box<ProveJob>),
     Proved(Proved),
     Judged(u8, Judged),
     RosterKept(bool),

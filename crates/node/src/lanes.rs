@@ -18,7 +18,13 @@ use kedge_ledger::{Checked, Genesis, Piece, Threads};
 use kedge_proof::Cpu;
 
 use crate::{
-    checkers::Checkers, claims::Claimant, elbow::Elbow, inbox::Inbox, process, thrift::Thrift,
+    checkers::Checkers,
+    claims::Claimant,
+    elbow::Elbow,
+    inbox::Inbox,
+    process,
+    spare_core::{SpareCore, Waits},
+    thrift::Thrift,
 };
 
 /// Steps of busywork between looks at the clock: a few microseconds' worth.
@@ -32,6 +38,8 @@ pub(crate) struct Lanes {
     /// How many jobs the log has been given. The lanes of queries watch it grow.
     log_jobs: Arc<AtomicU64>,
     workers: Vec<Worker>,
+    waits: Waits,
+    spare_core: SpareCore,
 }
 
 struct Worker {
@@ -48,12 +56,15 @@ impl Lanes {
         checkers: Arc<Checkers>,
         shared: Option<usize>,
     ) -> Self {
+        let waits = Waits::default();
         Self {
             inbox,
             strain,
             burner: Burner::new(checkers, shared),
             log_jobs: Arc::default(),
             workers: Vec::new(),
+            spare_core: SpareCore::new(waits.clone()),
+            waits,
         }
     }
 
@@ -84,6 +95,12 @@ impl Lanes {
         Duration::from_nanos(self.burner.burnt_ns.load(Ordering::Relaxed))
     }
 
+    /// Whether a second proof at once would get one of the node's `processors` to itself.
+    pub(crate) fn has_spare_core(&mut self, processors: f64) -> bool {
+        let used = (process::cpu_time(), self.burnt());
+        self.spare_core.judge(Instant::now(), processors, used)
+    }
+
     /// Gives up all proofs, and waits for the other jobs.
     pub(crate) fn finish(self) {
         self.burner.unwanted.store(true, Ordering::Relaxed);
@@ -97,8 +114,12 @@ impl Lanes {
         let (jobs, queue) = channel::<Job>();
         let (inbox, mut burner) = (self.inbox.clone(), self.burner.clone());
         let (log_jobs, strain) = (self.log_jobs.clone(), self.strain.clone());
+        let waits = self.waits.clone();
+        if lane == Lane::SecondProve && matches!(burner.ground, Ground::Own(_)) {
+            burner.ground = Ground::Any;
+        }
         let thread = thread::Builder::new().name(process::thread_name(lane)).spawn(move || {
-            if lane == Lane::Prove {
+            if lane.is_for_proofs() {
                 process::give_way();
             }
             let mut thrift = matches!(lane, Lane::Query | Lane::ReaderQuery | Lane::StoreQuery)
@@ -106,7 +127,11 @@ impl Lanes {
             let mut log_jobs_seen = 0;
             for job in queue {
                 let run = || job.run(&mut burner);
-                let done = if lane == Lane::Check { strain.watch(run) } else { run() };
+                let done = match lane {
+                    Lane::Check => strain.watch(run),
+                    Lane::Prove | Lane::SecondProve => waits.watch(run),
+                    _ => run(),
+                };
                 burner.ground.release();
                 inbox.push_done(done);
                 if let Some(thrift) = &mut thrift {
@@ -172,6 +197,8 @@ impl Cpu for Burner {
 enum Ground {
     Own(Elbow),
     Shared(Claimant),
+    /// The second prover of a node with its own machine keeps nobody off. It runs only beside idle processors.
+    Any,
 }
 
 impl Ground {
@@ -179,6 +206,7 @@ impl Ground {
         match self {
             Self::Own(elbow) => elbow.keep(),
             Self::Shared(claimant) => claimant.keep(),
+            Self::Any => {}
         }
     }
 
@@ -186,6 +214,7 @@ impl Ground {
         match self {
             Self::Own(elbow) => elbow.release(),
             Self::Shared(claimant) => claimant.release(),
+            Self::Any => {}
         }
     }
 }

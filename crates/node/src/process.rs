@@ -95,6 +95,7 @@ fn set_affinity(thread: Option<Pid>, processors: &[usize]) {
 }
 
 pub(crate) fn thread_name(lane: Lane) -> String {
+    let lane = if lane.is_for_proofs() { Lane::Prove } else { lane };
     format!("{lane:?}").to_lowercase()
 }
 

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use kedge_ledger::{Block, Piece};
+use borsh::{BorshDeserialize, BorshSerialize};
+use kedge_ledger::Block;
 use serde::{Deserialize, Serialize};
 
 use crate::{MAX_SEGMENTS, Span};
@@ -23,11 +24,50 @@ pub struct Cost {
     pub segments: u8,
     /// The part of `cpu_ms` that every segment costs, however small it is.
     pub segment_fixed_percent: u8,
+    /// Whether a block's first segments are proved while it is still open. Without this, no CPU is
+    /// burnt for a block until it is sealed and endorsed.
+    pub streamed: bool,
+}
+
+/// A part of what a block's segments share, in millionths.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Share(pub u32);
+
+impl Share {
+    /// All of it.
+    pub const WHOLE: Self = Self(1_000_000);
+
+    /// The share of `own` operations among `all`, rounded down.
+    pub fn at_most(own: u64, all: u64) -> Self {
+        Self((u128::from(Self::WHOLE.0) * u128::from(own.min(all)) / u128::from(all.max(1))) as u32)
+    }
+
+    /// What `own` operations among `all` pay of this, rounded up.
+    pub fn part(self, own: u64, all: u64) -> Self {
+        Self((u128::from(self.0) * u128::from(own.min(all))).div_ceil(all.max(1).into()) as u32)
+    }
+
+    /// What is left of the whole once these are paid.
+    pub fn unpaid(paid: impl IntoIterator<Item = Self>) -> Self {
+        paid.into_iter().fold(Self::WHOLE, |left, it| Self(left.0.saturating_sub(it.0)))
+    }
+
+    /// This share of `time`, rounded up. None is more than the whole.
+    pub fn of(self, time: Duration) -> Duration {
+        let millionths = time.as_nanos() * u128::from(self.min(Self::WHOLE).0);
+        Duration::from_nanos_u128(millionths.div_ceil(Self::WHOLE.0.into()))
+    }
 }
 
 impl Default for Cost {
     fn default() -> Self {
-        Self { cpu_ms: 1000, cpu_us_per_transfer: 0, segments: 4, segment_fixed_percent: 15 }
+        Self {
+            cpu_ms: 1000,
+            cpu_us_per_transfer: 0,
+            segments: 4,
+            segment_fixed_percent: 15,
+            streamed: true,
+        }
     }
 }
 
@@ -74,10 +114,26 @@ impl Cost {
     /// The CPU time that proving `span` of `block` takes: the fixed part, and as much of the rest as
     /// the span has of the block's operations. It rounds up, so cutting a block never saves any.
     pub fn of_segment(&self, block: &Block, span: Span) -> Duration {
-        let operations = |pieces: &[Piece]| pieces.iter().map(Piece::operations).sum::<u64>();
-        let own = operations(block.pieces.get(span.range()).unwrap_or_default());
+        let [own, all] = [span, Span::whole(block)].map(|it| it.operations(&block.pieces));
         let divisible = (self.of(block) - self.fixed()).as_nanos();
-        let share = (divisible * u128::from(own)).div_ceil(operations(&block.pieces).max(1).into());
+        let share = (divisible * u128::from(own)).div_ceil(all.max(1).into());
         self.fixed() + Duration::from_nanos_u128(share)
+    }
+
+    /// The same for a segment that must also pay at least `share`, since earlier ones were streamed.
+    pub fn of_task(&self, block: &Block, span: Span, share: Option<Share>) -> Duration {
+        let stated = share.map(|it| self.fixed() + it.of(self.of(block) - self.fixed()));
+        self.of_segment(block, span).max(stated.unwrap_or_default())
+    }
+
+    /// The CPU time of a segment of an open block that pays `share`.
+    pub fn of_share(&self, share: Share) -> Duration {
+        self.fixed() + share.of(self.of_orders(0) - self.fixed())
+    }
+
+    /// Whether blocks that are `interval` apart are streamed. Cheap proofs would gain too little, and
+    /// a cost that grows with the block is not known in time.
+    pub fn is_streamed(&self, interval: Duration) -> bool {
+        self.streamed && self.cpu_us_per_transfer == 0 && 2 * self.of_orders(0) >= interval
     }
 }

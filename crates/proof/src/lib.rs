@@ -23,8 +23,8 @@ mod segment;
 mod verifier;
 mod witness;
 
-pub use cost::{BadCost, Cost};
-pub use prover::{Cpu, Proof, prove, prove_span};
+pub use cost::{BadCost, Cost, Share};
+pub use prover::{Cpu, Proof, encode_early, prove, prove_span};
 pub use rejection::{HeaderField, Rejection};
 pub use segment::{MAX_SEGMENTS, Segment, Span, is_divisible};
 pub use verifier::{Verified, verify, verify_on};

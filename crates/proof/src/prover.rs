@@ -90,6 +90,20 @@ pub fn prove_span(
     })
 }
 
+/// All that must exist before `span` of an open block is burnt for: the encoding of its segment, which
+/// has its witness and the root that it starts from, and the root that it leads to.
+///
+/// The encoding is that which [`prove_span`] gives once the block is sealed with more pieces.
+pub fn encode_early(
+    threads: &dyn Threads,
+    genesis: &Genesis,
+    prefix: (&[Piece], &Witness, &Flaws),
+    span: Span,
+) -> (Vec<u8>, Hash) {
+    let (segment, end_root) = Segment::replay(threads, genesis, prefix, span);
+    (encode(&segment), end_root())
+}
+
 /// A vector that doubled could take twice the room, and it is kept until the verdicts come.
 fn encode(value: &impl BorshSerialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(encoded_length(value) as usize);

@@ -50,7 +50,7 @@ impl<'a> Replayed<'a> {
         &self,
         threads: &dyn Threads,
         books: Books,
-        wanted: Vec<Touched>,
+        wanted: &[Touched],
     ) -> (Witness, Hash) {
         let accounts = self.select(wanted);
         let narrowed = threads.map(self.accounts.len(), self.runs(&accounts), &Run::narrow);
@@ -65,10 +65,10 @@ impl<'a> Replayed<'a> {
     }
 
     /// The `wanted` accounts as they stand, in tree order.
-    fn select(&self, wanted: Vec<Touched>) -> Vec<(AccountId, Option<Account>)> {
+    fn select(&self, wanted: &[Touched]) -> Vec<(AccountId, Option<Account>)> {
         let mut is_wanted = vec![false; self.accounts.len()];
         let count = wanted.len();
-        wanted.into_iter().for_each(|account| is_wanted[self.index_of(account.id)] = true);
+        wanted.iter().for_each(|account| is_wanted[self.index_of(account.id)] = true);
         let mut selected = Vec::with_capacity(count);
         let chosen = self.accounts.iter().zip(is_wanted).filter(|&(_, is_wanted)| is_wanted);
         selected.extend(chosen.map(|(account, _)| (account.id, account.after())));

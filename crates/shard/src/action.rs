@@ -4,7 +4,7 @@ use kedge_ledger::{AccountId, Checked, Height, NodeId, Order, OrderId, Ticket};
 use kedge_service::{Answer, Failure, Finality, Reply, RequestId};
 use kedge_wire::Message;
 
-use crate::{AnchoredBlock, CheckJob, Checkpoint, ProveJob, SealJob};
+use crate::{AnchoredBlock, CheckJob, Checkpoint, EarlyJob, ProveJob, SealJob};
 
 /// Something to be done for a [`Member`](crate::Member).
 #[derive(Debug)]
@@ -29,6 +29,8 @@ pub enum Action {
     Seal(Box<SealJob>),
     /// Run this at low priority, and hand back the result.
     Prove(Box<ProveJob>),
+    /// Run this before any later [`Seal`](Self::Seal), and then the job that it gives.
+    ProveEarly(Box<EarlyJob>),
     /// Put this block in the archive. Blocks come in order, and stay in memory until released.
     Archive(AnchoredBlock),
     /// Here is the checkpoint that was asked for.

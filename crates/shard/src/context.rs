@@ -13,7 +13,7 @@ use kedge_ledger::{
 use kedge_service::{Counters, Failure, Reply, RequestId};
 use kedge_wire::{Detour, Errand, Message, Moving, ToMain, ToShard};
 
-use crate::{Action, Chain, Distances, Settings};
+use crate::{Action, Chain, Distances, Settings, machine::Machine};
 
 /// Who this member is, what time it is, and the way out.
 pub(crate) struct Context {
@@ -34,8 +34,9 @@ pub(crate) struct Context {
     /// The first time that it was told.
     pub(crate) started_at: Option<Moment>,
     pub(crate) stopping: bool,
-    /// Whether it is relieved of proving, by the operator or because its machine is slow.
+    /// Whether it is relieved of proving, by the operator or because it cannot reach the verifiers.
     pub(crate) is_spared: bool,
+    pub(crate) machine: Machine,
     pub(crate) distances: Arc<Distances>,
     /// Whether the lead is about to be transferred.
     pub(crate) is_yielding: bool,

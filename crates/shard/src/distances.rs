@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kedge_ledger::{SEATS, Seat, VerifierId};
+use kedge_ledger::{MAJORITY, SEATS, Seat, VerifierId};
 
 use crate::settings::millis;
 
@@ -41,6 +41,13 @@ impl Distances {
         self.colleagues[seat.index()].min(FURTHEST)
     }
 
+    /// The round trip within which a majority answers, this member included.
+    pub(crate) fn to_majority(&self) -> Duration {
+        let mut all = Seat::ALL.map(|seat| self.to(seat));
+        all.sort();
+        all[MAJORITY - 1]
+    }
+
     /// The round trip to the furthest colleague.
     pub fn to_furthest(&self) -> Duration {
         Seat::ALL.into_iter().map(|seat| self.to(seat)).fold(Duration::ZERO, Duration::max)
@@ -50,6 +57,11 @@ impl Distances {
         let link = self.verifiers.get(&id).copied().unwrap_or_default();
         VerifierLink { round_trip: link.round_trip.min(FURTHEST), ..link }
     }
+}
+
+/// A time without what is left over from whole grains.
+pub(crate) fn in_grains(time: Duration) -> Duration {
+    GRAIN * grains(time)
 }
 
 /// A time in whole grains, to rank by.

@@ -57,6 +57,7 @@ mod flawless;
 #[allow(clippy::arithmetic_side_effects, reason = "its numbers are this member's own")]
 mod hearing;
 mod leader;
+mod machine;
 mod member;
 mod outbox;
 mod prover;
@@ -84,7 +85,7 @@ pub use flawless::Flawless;
 pub use hearing::{Experience, Hearing};
 pub use member::Member;
 pub use outbox::Outbox;
-pub use prover::{ProveJob, Proved};
+pub use prover::{EarlyJob, ProveJob, Proved};
 pub use recent_keys::RecentKeys;
 pub use sealing::{Hashed, SealJob};
 pub use settings::{AccountSettings, BlockSettings, LimitSettings, Settings};
@@ -93,4 +94,4 @@ pub use warrant::{Measured, Warrant};
 
 /// How many blocks a prover may have yet to execute. One that has been away holds the whole log long
 /// before it has executed it, and would sit on its turn until then.
-pub const MAX_PROVER_LAG: u64 = 2;
+const MAX_PROVER_LAG: u64 = 2;

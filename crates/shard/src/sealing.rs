@@ -12,7 +12,7 @@ use kedge_ledger::{Closed, Commitment, Genesis, Hash, Threads, Trees};
 #[derive(Debug)]
 pub struct SealJob {
     pub(crate) genesis: Arc<Genesis>,
-    pub(crate) trees: Trees,
+    pub(crate) trees: Arc<Trees>,
     pub(crate) closed: Arc<Closed>,
     pub(crate) checkpoint: Hash,
 }
@@ -28,7 +28,9 @@ pub struct Hashed {
 impl SealJob {
     /// Does the work.
     pub fn run(self, threads: &dyn Threads) -> Box<Hashed> {
-        let Self { genesis, mut trees, closed, checkpoint } = self;
+        let Self { genesis, trees, closed, checkpoint } = self;
+        // Jobs that were reading them have run before this one, so nothing is copied.
+        let mut trees = Arc::unwrap_or_clone(trees);
         let commitment = trees.commit(threads, &genesis, &closed, checkpoint).with_past(&closed);
         Box::new(Hashed { trees, closed, commitment })
     }

@@ -111,8 +111,7 @@ pub struct LimitSettings {
     /// The provers count as starved of CPU when two are this late at once, or late by their proofs'
     /// whole cost if that is more.
     pub prover_lag_ms: u32,
-    /// The most orders that the open block takes while the provers are starved. Blocks with this
-    /// many orders also come half as often while proofs are slow.
+    /// The most orders that the open block takes while the provers are starved.
     pub starved_orders: u64,
     /// Anchored receipts that one destination has not credited. Past this, payments to it are
     /// declined as busy.

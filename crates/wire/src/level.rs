@@ -10,7 +10,10 @@ impl Message {
         match self {
             Self::Gossip(Gossip::Roster(evidence)) => evidence.roster.level().max(Level::STRICT),
             Self::Shard(
-                ToShard::Moving(Moving::WantTime(_) | Moving::Time(..))
+                ToShard::FullPulse(_)
+                | ToShard::ProveStreamed(..)
+                | ToShard::StreamedSegment { .. }
+                | ToShard::Moving(Moving::WantTime(_) | Moving::Time(..))
                 | ToShard::Detour(Detour {
                     errand: Errand::Moving(Moving::WantTime(_) | Moving::Time(..)),
                     ..

@@ -56,7 +56,9 @@ impl Message {
     pub fn encode_head(mut self, bytes: &mut Vec<u8>) -> Rope {
         let tail = match &mut self {
             Self::Verifier(request) => std::mem::take(&mut request.proof),
-            Self::Shard(ToShard::Segment { bytes, .. }) => Rope(vec![std::mem::take(bytes)]),
+            Self::Shard(
+                ToShard::Segment { bytes, .. } | ToShard::StreamedSegment { bytes, .. },
+            ) => Rope(vec![std::mem::take(bytes)]),
             _ => Rope::default(),
         };
         let head = (Self::VERSION, &self);

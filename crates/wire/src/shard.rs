@@ -10,7 +10,7 @@ use kedge_ledger::{
     Epoch, Evidence, HandOver, Hash, Height, MainHeight, MapPage, MoveOrder, Parcel, Quorum, Seat,
     Sequence, ShardId, Shipment, Signature, Signed, Timestamp, Verdict, Wanted, at_most,
 };
-use kedge_proof::Span;
+use kedge_proof::{Share, Span};
 
 use crate::limits::MAX_ITEMS;
 
@@ -75,6 +75,22 @@ pub enum ToShard {
     WantMainBlock(MainHeight, Option<Box<Certified>>),
     /// From a main member: the main block that was asked for, as its archive has it.
     Certificate(Box<Certified>),
+    /// As `Pulse`, from level 5 on.
+    FullPulse(FullPulse),
+    /// From the leader: prove this, though its block may be open, and pay at least this share.
+    ProveStreamed(ProofTask, Share),
+    /// As `Segment`, for such a task.
+    StreamedSegment {
+        /// The block.
+        height: Height,
+        /// The pieces that the segment covers.
+        span: Span,
+        /// What it has paid.
+        share: Share,
+        /// Its encoding.
+        #[debug("{} bytes", bytes.len())]
+        bytes: Bytes,
+    },
 }
 
 /// A message between two shards' leaders that have lost their link, or a warning of full disks in case
@@ -163,12 +179,35 @@ pub struct Pulse {
     /// The blocks whose proofs it has gathered, and sent to the verifiers.
     #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
     pub submitted: Vec<Height>,
-    /// Whether it wants no more turns: it is about to stop, is drained or slow, or has yet to replay its log.
+    /// Whether it wants no more turns: it is about to stop, is drained, or has yet to replay its log.
     pub declines_turns: bool,
     /// How the task that it is at work on is going.
     pub forecast: Option<Forecast>,
     /// The last block that it has executed.
     pub executed: Height,
+}
+
+/// A pulse, with what level 4 has no room for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FullPulse {
+    /// What the member is doing.
+    pub pulse: Pulse,
+    /// What it could do.
+    pub capacity: Capacity,
+    /// What its streamed tasks pay, for a leader that did not deal them.
+    #[borsh(deserialize_with = "at_most::<MAX_ITEMS, _>")]
+    pub shares: Vec<(Height, Span, Share)>,
+}
+
+/// What a member's machine can give to proofs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Capacity {
+    /// How much of the last few seconds it has stood still for.
+    pub stolen_percent: u8,
+    /// Whether it could prove two segments at once.
+    pub has_spare_core: bool,
+    /// Whether its links are much slower than its colleagues', or lose more.
+    pub lags: bool,
 }
 
 /// How long a prover expects a task to take, going by the share of a processor that it has had so far.

@@ -98,7 +98,12 @@ impl Liars {
 
     #[cfg(test)]
     fn claim_tasks(&self, from: NodeId, message: &mut Message) {
-        let Message::Shard(ToShard::Pulse(pulse)) = message else { return };
+        let Message::Shard(
+            ToShard::Pulse(pulse) | ToShard::FullPulse(kedge_wire::FullPulse { pulse, .. }),
+        ) = message
+        else {
+            return;
+        };
         let claims = self.lies.contains(&(from, Lie::Pulse));
         if claims {
             pulse.proved.clone_from(&pulse.proving);

@@ -24,6 +24,8 @@ pub(super) struct Plan {
     pub(super) settings: Settings,
     /// The first so many seats keep all their history, whatever the settings say.
     pub(super) keepers: usize,
+    /// Whether every machine can make two proofs at once.
+    pub(super) has_spare_cores: bool,
     /// The longest that a message, and a job on the disk, take while nothing is wrong.
     pub(super) latency: Duration,
     pub(super) disk_time: Duration,
@@ -116,6 +118,7 @@ impl Plan {
             setup: Setup::new(shards, vec![1000; 4 * shards]),
             settings,
             keepers: SEATS,
+            has_spare_cores: false,
             latency: millis(1),
             disk_time: millis(2),
             round_trips: [Duration::ZERO; 3],
@@ -163,6 +166,8 @@ impl Plan {
         let share = dice.pick(&[8, 15, 30, 70]);
         let (mut settings, moves) = (settings(dice), &mut Dice::new(seed.rotate_right(3)));
         settings.proof.segments = Dice::new(seed.rotate_right(5)).pick(&[1, 2, 4, 4, 5]);
+        let provers = &mut Dice::new(seed.rotate_right(23));
+        settings.proof.streamed = provers.percent(75);
         let move_gap = move_gap(moves);
         if moves.percent(40) {
             settings.limits.uncopied_accounts = moves.within(0..2);
@@ -172,6 +177,7 @@ impl Plan {
         }
         let plan = Self {
             setup,
+            has_spare_cores: provers.percent(50),
             settings,
             keepers: SEATS,
             latency: Duration::from_micros(dice.pick(&[200, 1000, 1000, 10_000])),

@@ -31,6 +31,10 @@ const STUTTER_WINDOW: Duration = Duration::from_millis(1500);
 const LOSS_COST: Duration = Duration::from_secs(2);
 /// A timer that is no later than this is on time.
 const TIMER_SLACK: Duration = Duration::from_millis(5);
+/// A host that steals time in bursts leaves long calm stretches between them, so its stalls are
+/// counted over this long. A credit meets its leaders' stalls at so many steps.
+const THEFT_WINDOW: Duration = Duration::from_secs(3);
+const THEFT_WEIGHT: u32 = 5;
 /// A link is lost once this many probes in a row have gone unanswered, for at least this long.
 const LOST_AFTER: (u32, Duration) = (4, Duration::from_millis(700));
 /// The most samples in a window. Older ones are dropped.
@@ -134,8 +138,13 @@ impl Meter {
 
     pub(super) fn note_stall(&mut self, now: Moment, length: Duration) {
         if length > TIMER_SLACK {
-            self.stalls.push(now, length.min(WINDOW), WINDOW);
+            self.stalls.push(now, length.min(WINDOW), THEFT_WINDOW);
         }
+    }
+
+    /// They may have come from the work of leading, which has ended.
+    pub(super) fn forget_stalls(&mut self) {
+        self.stalls.0.clear();
     }
 
     pub(super) fn note_disk_wait(&mut self, now: Moment, time: Duration) {
@@ -191,7 +200,8 @@ impl Meter {
         let mut round_trips: Vec<_> = self.links.iter().filter_map(round_trip).collect();
         round_trips.sort();
         // The member itself is one of the majority.
-        let round_trip = self.stall_cost(now).max(*round_trips.get(MAJORITY - 2)?);
+        let round_trip =
+            self.stall_cost(now).max(*round_trips.get(MAJORITY - 2)?) + self.theft_cost(now);
         Some(Cost {
             round_trip,
             sync: self.disk_waits.mean()?,
@@ -204,6 +214,15 @@ impl Meter {
     fn stall_cost(&self, now: Moment) -> Duration {
         let recent = self.stalls.0.iter().filter(|(at, _)| now.since(*at) <= WINDOW);
         recent.map(|(_, length)| length.mul_f64(length.div_duration_f64(WINDOW))).sum()
+    }
+
+    /// The same for stalls that keep coming. The two longest are left out, as hiccups.
+    fn theft_cost(&self, now: Moment) -> Duration {
+        let recent = self.stalls.0.iter().filter(|(at, _)| now.since(*at) <= THEFT_WINDOW);
+        let mut lengths = Vec::from_iter(recent.map(|(_, length)| *length));
+        lengths.sort();
+        let cost = |length: &Duration| length.mul_f64(length.div_duration_f64(THEFT_WINDOW));
+        lengths.iter().rev().skip(2).map(cost).sum::<Duration>() * THEFT_WEIGHT
     }
 
     /// The worst link is left out, so that one colleague's trouble is not taken for this

@@ -75,8 +75,6 @@ pub(crate) struct Health {
 pub(crate) struct Leadership {
     seat: Seat,
     priority: u8,
-    /// Verifying needs no state, so main members have no limit.
-    max_lag: u64,
     holds: Holds,
     meter: Meter,
     speedometer: Speedometer,
@@ -121,7 +119,6 @@ impl Leadership {
         Self {
             seat,
             priority: settings.leadership.priority,
-            max_lag: if id.is_some() { kedge_shard::MAX_PROVER_LAG } else { u64::MAX },
             holds: Holds::new(id, settings),
             meter: Meter::default(),
             speedometer: Speedometer::new(&settings.leadership),
@@ -256,6 +253,11 @@ impl Leadership {
         self.is_spared
     }
 
+    /// Whether its network or processor has lately been much slower than its colleagues'.
+    pub(crate) fn lags(&self) -> bool {
+        self.report.condition.lags
+    }
+
     /// The member by way of which a colleague would like its entries.
     pub(crate) fn feeder_of(&self, now: Moment, seat: Seat) -> Option<Seat> {
         self.colleagues.report(now, seat)?.condition.feeder
@@ -350,6 +352,7 @@ impl Leadership {
             let ended = std::mem::replace(&mut self.handover, leads.then(Handover::default));
             if ended.is_some_and(|it| it.is_for_fault()) {
                 self.probation.begin(now, committee.headroom());
+                self.meter.forget_stalls();
             }
             self.next_round = now;
         }
@@ -449,7 +452,8 @@ impl Leadership {
 
     fn consult_policy(&mut self, now: Moment, committee: &Committee) {
         let reports = self.reports(now);
-        self.is_spared = policy::spares(self.seat, &reports, self.max_lag);
+        self.is_spared = policy::spares(self.seat, &reports)
+            || (!self.is_shard && policy::is_outdone(self.seat, &reports));
         let Some(handover) = &mut self.handover else { return };
         let bars = self.speedometer.bars;
         let mut facts = Facts { leader: self.seat, reports, in_step: [false; SEATS], bars };

@@ -239,25 +239,31 @@ pub(super) fn campaign_priority(report: &Report) -> u8 {
     if report.condition.lags { 0 } else { report.condition.priority.saturating_add(1) }
 }
 
-/// Whether the member in `seat` should leave proving and verifying to its colleagues.
-/// One that has more than `max_lag` blocks yet to execute cannot take that over.
-pub(super) fn spares(seat: Seat, reports: &[Option<Report>; SEATS], max_lag: u64) -> bool {
+/// Whether the member in `seat` should leave proving to its colleagues.
+pub(super) fn spares(seat: Seat, reports: &[Option<Report>; SEATS]) -> bool {
     let Some(own) = &reports[seat.index()] else { return false };
     let others = || seat.others().filter_map(|it| reports[it.index()].as_ref());
-    let delivering =
-        || others().filter(|it| it.cost_us.is_some() && !it.condition.unheard.verifiers);
     let is_drained = |it: &Report| it.condition.wish == Wish::Drained;
     if own.condition.unheard.verifiers {
-        return is_drained(own) || delivering().next().is_some();
+        return is_drained(own) || others().any(delivers);
     }
     let is_only_way_out = !own.condition.unheard.main
         && others().any(|it| it.condition.unheard.verifiers)
-        && delivering().all(is_drained);
-    // However slow it is, it is needed unless all five are there and three are faster.
-    let is_abreast = |it: &&Report| it.executed.saturating_add(max_lag) >= own.executed;
-    let faster = delivering().filter(is_abreast).filter(|it| cost_in(it) < cost_in(own)).count();
-    let is_outdone = own.condition.lags && others().count() == SEATS - 1 && faster >= MAJORITY;
-    (is_drained(own) || is_outdone) && !is_only_way_out
+        && others().filter(|it| delivers(it)).all(is_drained);
+    is_drained(own) && !is_only_way_out
+}
+
+/// Whether the main member in `seat` should leave verifying to its colleagues. However slow it is,
+/// it is needed unless all five are there and three are faster.
+pub(super) fn is_outdone(seat: Seat, reports: &[Option<Report>; SEATS]) -> bool {
+    let Some(own) = &reports[seat.index()] else { return false };
+    let others = || seat.others().filter_map(|it| reports[it.index()].as_ref());
+    let faster = others().filter(|it| delivers(it) && cost_in(it) < cost_in(own)).count();
+    own.condition.lags && others().count() == SEATS - 1 && faster >= MAJORITY
+}
+
+fn delivers(report: &Report) -> bool {
+    report.cost_us.is_some() && !report.condition.unheard.verifiers
 }
 
 /// The colleague from which the member in `seat` should get its entries, given its round trips.

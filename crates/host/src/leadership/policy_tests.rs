@@ -234,7 +234,9 @@ fn another_committees_leader_that_is_not_heard_takes_no_lead_out_of_its_region()
 
 impl Model {
     fn spared(&self) -> Vec<usize> {
-        Vec::from_iter((0..SEATS).filter(|&at| spares(Seat::ALL[at], &self.facts(0).reports, 2)))
+        let reports = self.facts(0).reports;
+        let is_spared = |seat| spares(seat, &reports) || is_outdone(seat, &reports);
+        Vec::from_iter((0..SEATS).filter(|&at| is_spared(Seat::ALL[at])))
     }
 }
 
@@ -255,14 +257,14 @@ fn nobody_sits_out_because_the_verifiers_are_down_for_everybody() {
 }
 
 #[test]
-fn a_member_that_lags_sits_out_but_never_while_it_is_needed() {
+fn a_verifier_that_lags_sits_out_but_never_while_it_is_needed() {
     let mut model = Model::with(&[]);
     (model.members[1].condition.lags, model.members[1].cost_us) = (true, Some(100_000));
     assert_eq!(model.spared(), [1]);
 
     let mut four = model.facts(0).reports;
     four[4] = None;
-    assert!(!spares(Seat::ALL[1], &four, 2));
+    assert!(!is_outdone(Seat::ALL[1], &four));
     model.members[3..].iter_mut().for_each(|it| it.cost_us = Some(100_000));
     assert_eq!(model.spared(), [0; 0]);
 }

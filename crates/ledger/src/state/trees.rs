@@ -1,7 +1,10 @@
 //! The half of a shard's state that sealing needs: the hashes, with no accounts.
 
+mod prefix;
+
 use kedge_merkle::{Hash, Tree};
 
+pub use self::prefix::Prefix;
 use crate::{
     Account, AccountTable, Amount, BUCKETS, Books, Bucket, BucketId, BucketSummary, BucketWitness,
     Change, Closed, Format, Genesis, HandOver, Header, Residents, Snapshot, StateError, Summary,

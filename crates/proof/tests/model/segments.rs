@@ -7,7 +7,8 @@ use kedge_ledger::{
     Threads, Witness, check_pieces, testing::Fixture,
 };
 use kedge_proof::{
-    Cost, Cpu, MAX_SEGMENTS, Proof, Rejection, Segment, Span, prove, prove_span, verify,
+    Cost, Cpu, MAX_SEGMENTS, Proof, Rejection, Segment, Span, encode_early, prove, prove_span,
+    verify,
 };
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -59,6 +60,23 @@ pub(crate) fn check(ledger: &Fixture, sealed: &Sealed, after: &Snapshot) -> BTre
     seen
 }
 
+/// A block that has got only as far as the end of a segment gives the same bytes for it, and the root
+/// that the next starts from.
+fn check_streamed(genesis: &Genesis, mut state: State, segments: &[Segment]) {
+    let mut start = 0;
+    for [segment, next] in segments.array_windows() {
+        let span = Span { start, end: start + segment.pieces.len() as u32 };
+        for piece in check_pieces(genesis, segment.pieces.clone()) {
+            state.execute(genesis, piece).unwrap();
+        }
+        let (executor, trees) = state.clone().split();
+        let (pieces, witness, flaws) = trees.witness(executor.prefix(span.range().end));
+        let early = encode_early(&Meter::default(), genesis, (&pieces, &witness, &flaws), span);
+        assert_eq!(early, (borsh::to_vec(segment).unwrap(), next.intermediate_root.unwrap()));
+        start = span.end;
+    }
+}
+
 /// The cuts follow from the block, so a script that fails does so again when it is shrunk.
 fn random_spans(block: &Block) -> Vec<Span> {
     let (mut random, end) = (ChaCha8Rng::from_seed(block.header.hash().0), Span::whole(block).end);
@@ -90,6 +108,7 @@ fn compare_with_trees(
     let mut before = after.clone();
     before.undo(block).unwrap();
     let mut state = State::restore(before.books().clone(), before.accounts()).unwrap();
+    check_streamed(genesis, state.clone(), segments);
     let mut seen = BTreeSet::new();
     for (index, segment) in segments.iter().enumerate() {
         let height = if index == 0 { before.books().height } else { block.header.height() };

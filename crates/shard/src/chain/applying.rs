@@ -95,7 +95,7 @@ impl Chain {
             return;
         }
         drop(closed);
-        let busy = std::mem::replace(&mut self.hashing, Hashing::Idle(Box::new(trees)));
+        let busy = std::mem::replace(&mut self.hashing, Hashing::Idle(Arc::new(trees)));
         let Hashing::Busy { closed, directory, closed_at, .. } = busy else { return };
         let closed = Arc::into_inner(closed).expect("the job has let go of it");
         let (bytes, books) = (closed.block().size().bytes, closed.block().books().clone());
@@ -221,7 +221,7 @@ impl Chain {
         let Hashing::Idle(trees) = std::mem::replace(&mut self.hashing, busy) else {
             unreachable!("no block is closed while another is being hashed");
         };
-        let job = SealJob { genesis: context.genesis.clone(), trees: *trees, closed, checkpoint };
+        let job = SealJob { genesis: context.genesis.clone(), trees, closed, checkpoint };
         context.act(Action::Seal(Box::new(job)));
     }
 

@@ -119,7 +119,7 @@ impl Replay {
         }
         let closed = chain.executor.close().ok_or(misfit)?;
         let Hashing::Idle(trees) = &mut chain.hashing else { unreachable!("no job has the trees") };
-        let commitment = trees.commit(threads, genesis, &closed, Hash::EMPTY);
+        let commitment = Arc::make_mut(trees).commit(threads, genesis, &closed, Hash::EMPTY);
         let made = chain.executor.finish(closed, commitment).block.header;
         if (Header { checkpoint: block.header.checkpoint, ..made }) != block.header {
             return Err(misfit);

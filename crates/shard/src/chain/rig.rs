@@ -159,6 +159,7 @@ impl Rig {
             started_at: None,
             stopping: false,
             is_spared: false,
+            machine: Default::default(),
             distances: Default::default(),
             is_yielding: false,
             bypasses: BTreeMap::new(),

@@ -46,13 +46,6 @@ impl Room {
         (self.orders + self.credits).operations
     }
 
-    /// Whether the open block is of a heavy load, and yet one of twice its size would fit.
-    pub(crate) fn is_worth_doubling(&self, context: &Context) -> bool {
-        let size = self.orders + self.credits;
-        self.orders.operations >= context.settings.limits.starved_orders
-            && (size + size).fits(share(context))
-    }
-
     pub(crate) fn add_orders(&mut self, size: Size) {
         self.orders = self.orders + size;
     }
@@ -207,6 +200,12 @@ pub(super) fn empty_piece() -> Size {
 pub(super) fn share(context: &Context) -> Size {
     let Size { operations, bytes } = context.genesis.limits.block();
     Size { operations: operations * SHARE_QUARTERS / 4, bytes: bytes * SHARE_QUARTERS / 4 }
+}
+
+/// Whether a block of this size has room to grow to twice that.
+pub(super) fn could_double(context: &Context, size: Size) -> bool {
+    let double = size + size;
+    double.fits(share(context)) && double.operations <= provable(context)
 }
 
 fn fits(context: &Context, share: Size, own: Size, other: Size) -> bool {

@@ -2,7 +2,7 @@
 
 use kedge_ledger::{Height, NodeId, Seat, ShardId, Verdict};
 use kedge_service::Counter;
-use kedge_wire::{Detour, Errand, Moving, ToMain, ToShard};
+use kedge_wire::{Detour, Errand, FullPulse, Moving, ToMain, ToShard};
 
 use super::Member;
 use crate::{
@@ -10,6 +10,7 @@ use crate::{
     chain::Diverged,
     endorsements::{Endorsements, is_within_reach},
     leader::{Copies, Homes},
+    prover::Segment,
     recertifying::Recertifying,
 };
 
@@ -133,8 +134,14 @@ impl Member {
                 endorsements.handle_relayed(context, chain, height, quorum);
             }
             ToShard::Prove(task) => prover.handle_task(context, chain, seat, task),
+            ToShard::ProveStreamed(task, share) => {
+                prover.handle_paying_task(context, chain, seat, (task, Some(share)));
+            }
+            ToShard::StreamedSegment { height, span, share, bytes } => {
+                prover.handle_segment(chain, height, span, Segment { bytes, share: Some(share) });
+            }
             ToShard::Segment { height, span, bytes } => {
-                prover.handle_segment(chain, height, span, bytes);
+                prover.handle_segment(chain, height, span, Segment { bytes, share: None });
             }
             ToShard::Proved(candidate) => {
                 let height = candidate.header.height();
@@ -147,13 +154,9 @@ impl Member {
                 }
             }
             ToShard::Pulse(pulse) => {
-                if let Some(turns) =
-                    leader.as_mut().map(|it| &mut it.turns).or(self.deputy.as_mut())
-                {
-                    turns.handle_pulse(context, seat, &pulse);
-                }
-                self.pulses.hear(context.now, seat, pulse);
+                self.handle_pulse(seat, FullPulse { pulse, ..FullPulse::default() });
             }
+            ToShard::FullPulse(full) => self.handle_pulse(seat, full),
             ToShard::Detour(detour) => self.handle_detour(seat, detour),
             ToShard::Moving(Moving::Short(source))
                 if source != context.shard && source.index() < context.roster.committees.len() =>
@@ -162,6 +165,14 @@ impl Member {
             }
             _ => context.counters.count(Counter::MessagesOutOfRole),
         }
+    }
+
+    fn handle_pulse(&mut self, seat: Seat, full: FullPulse) {
+        let turns = self.leader.as_mut().map(|it| &mut it.turns).or(self.deputy.as_mut());
+        if let Some(turns) = turns {
+            turns.handle_pulse(&self.context, seat, &full.pulse);
+        }
+        self.pulses.hear(self.context.now, seat, full);
     }
 
     /// A colleague may speak only for a leader that cannot be heard. If it could for any member, it

@@ -75,7 +75,8 @@ fn kind(from: NodeId, message: &Message) -> &'static str {
     match message {
         Message::Committee(_) if matches!(from, NodeId::Main(_)) => "main_log",
         Message::Committee(_) => "log",
-        Message::Verifier(_) | Message::Shard(ToShard::Segment { .. }) => "proofs",
+        Message::Verifier(_)
+        | Message::Shard(ToShard::Segment { .. } | ToShard::StreamedSegment { .. }) => "proofs",
         Message::Shard(ToShard::Receipts(_)) => "receipts",
         Message::Shard(ToShard::Pull(_) | ToShard::Nudge) => "pulls",
         Message::Main(_) | Message::Shard(ToShard::Anchors(_)) => "anchoring",

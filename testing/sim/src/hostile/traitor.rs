@@ -14,11 +14,12 @@ use kedge_ledger::{
     NodeId, Parcel, PublicKey, Quorum, Seat, Sequence, Signature, Timestamp, Verdict, Wanted,
     testing::{account, shard},
 };
-use kedge_proof::Span;
+use kedge_proof::{Share, Span};
 use kedge_wire::{
-    CatchUp, CommitteeId, Condition, Deposit, Detour, Errand, Forecast, Gossip, Inquiry, MAX_ITEMS,
-    Message, Moving, NewestAnchor, News, Office, Pace, Probe, ProofTask, Pull, Pulse, Reach,
-    Readings, Receipts, Relayed, Report, ToMain, ToShard, ToVerifier, Unheard, Wish,
+    Capacity, CatchUp, CommitteeId, Condition, Deposit, Detour, Errand, Forecast, FullPulse,
+    Gossip, Inquiry, MAX_ITEMS, Message, Moving, NewestAnchor, News, Office, Pace, Probe,
+    ProofTask, Pull, Pulse, Reach, Readings, Receipts, Relayed, Report, ToMain, ToShard,
+    ToVerifier, Unheard, Wish,
 };
 use strum::VariantArray;
 
@@ -113,7 +114,9 @@ impl<'a> Traitor<'a> {
                 ToShard::Endorsed(height, Quorum::gather(&Seat::ALL.map(|_| Some(signature)))?)
                     .into()
             }
+            Kind::Prove if self.flag() => ToShard::ProveStreamed(self.task(), self.share()).into(),
             Kind::Prove => ToShard::Prove(self.task()).into(),
+            Kind::Pulse if self.flag() => ToShard::FullPulse(self.full_pulse()).into(),
             Kind::Pulse => ToShard::Pulse(self.pulse()).into(),
             Kind::Verdict => {
                 ToShard::Verdict { height, prover: seat, verdict: self.verdict(world) }.into()
@@ -121,6 +124,10 @@ impl<'a> Traitor<'a> {
             Kind::Pull => ToShard::Pull(self.pull()).into(),
             Kind::Receipts => ToShard::Receipts(self.receipts()).into(),
             Kind::Nudge => ToShard::Nudge.into(),
+            Kind::Segment if self.flag() => {
+                let (span, share, bytes) = (self.span(), self.share(), self.bytes());
+                ToShard::StreamedSegment { height, span, share, bytes }.into()
+            }
             Kind::Segment => {
                 ToShard::Segment { height, span: self.span(), bytes: self.bytes() }.into()
             }
@@ -367,6 +374,19 @@ impl<'a> Traitor<'a> {
     fn task(&mut self) -> ProofTask {
         let gatherer = self.choices.pick(&Seat::ALL);
         ProofTask { height: self.height(), span: self.span(), gatherer }
+    }
+
+    fn share(&mut self) -> Share {
+        Share(self.choices.around_u32(Share::WHOLE.0))
+    }
+
+    fn full_pulse(&mut self) -> FullPulse {
+        let stolen_percent = self.choices.around_u32(100) as u8;
+        FullPulse {
+            pulse: self.pulse(),
+            capacity: Capacity { stolen_percent, has_spare_core: self.flag(), lags: self.flag() },
+            shares: self.list(MAX_ITEMS, |it| (it.height(), it.span(), it.share())),
+        }
     }
 
     fn pulse(&mut self) -> Pulse {

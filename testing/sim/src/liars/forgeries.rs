@@ -57,7 +57,9 @@ impl Forgery {
     pub(super) fn of(message: &Message) -> Option<Self> {
         Some(match message {
             Message::Verifier(_) => Self::Proof,
-            Message::Shard(ToShard::Segment { .. }) => Self::Segment,
+            Message::Shard(ToShard::Segment { .. } | ToShard::StreamedSegment { .. }) => {
+                Self::Segment
+            }
             Message::CatchUp(CatchUp::Chunk { .. }) => Self::Checkpoint,
             Message::CatchUp(CatchUp::Archive { .. }) => Self::Archive,
             Message::Shard(ToShard::Receipts(_)) => Self::Bundle,
@@ -91,7 +93,9 @@ impl Forger {
     ) -> Option<Injected> {
         match message {
             Message::Verifier(request) => self.request(from, request),
-            Message::Shard(ToShard::Segment { bytes, .. }) => {
+            Message::Shard(
+                ToShard::Segment { bytes, .. } | ToShard::StreamedSegment { bytes, .. },
+            ) => {
                 let mut segment = borsh::from_slice(bytes).ok()?;
                 let told = self.segment(&mut segment)?;
                 *bytes = borsh::to_vec(&segment).ok()?.into();

@@ -10,11 +10,11 @@ use std::{
 
 use kedge_ledger::{Format, Hash, Height, MAJORITY, NodeId, ShardId};
 use kedge_merkle::Tree;
-use kedge_proof::{Cost, Proof, Span};
+use kedge_proof::{Cost, Proof, Segment, Span};
 use kedge_wire::{Message, ToShard, ToVerifier};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Check, broken, require, shard_of};
+use super::{Check, broken, logs::Logs, require, shard_of};
 use crate::agenda::Time;
 
 type BlockId = (ShardId, Height);
@@ -79,15 +79,45 @@ impl Burns {
             "cost",
             "{prover} begins on block {height}, which {endorsers} members have endorsed"
         );
-        let burn = Burn { prover, began: now, cpu, is_complete: false, segment: xxh3_64(segment) };
-        self.burns.entry((shard, height)).or_default().push(burn);
+        self.note_burn(now, prover, (shard, height), segment, cpu);
         Ok(())
     }
 
-    /// The latest burn of `prover`, which is for the block at `height`, has stopped.
-    pub(crate) fn ended(&mut self, now: Time, prover: NodeId, height: Height) {
+    /// Takes a burn as begun if blocks may be streamed, and all of its pieces are committed.
+    pub(super) fn began_early(
+        &mut self,
+        now: Time,
+        prover: NodeId,
+        (height, segment): (Height, &[u8]),
+        (cpu, logs): (Duration, &Logs),
+    ) -> bool {
+        let Some(shard) = shard_of(prover).filter(|_| self.cheapest.streamed) else { return false };
+        let is_committed = borsh::from_slice::<Segment>(segment).is_ok_and(|it| {
+            it.pieces.iter().all(|piece| logs.has_durable_piece(shard, piece.time))
+        });
+        if is_committed {
+            self.note_burn(now, prover, (shard, height), segment, cpu);
+        }
+        is_committed
+    }
+
+    fn note_burn(
+        &mut self,
+        now: Time,
+        prover: NodeId,
+        block: BlockId,
+        bytes: &[u8],
+        cpu: Duration,
+    ) {
+        let burn = Burn { prover, began: now, cpu, is_complete: false, segment: xxh3_64(bytes) };
+        self.burns.entry(block).or_default().push(burn);
+    }
+
+    /// The latest burn of `prover` for this segment of the block at `height` has stopped.
+    pub(crate) fn ended(&mut self, now: Time, prover: NodeId, (height, segment): (Height, &[u8])) {
+        let is_it = |burn: &&mut Burn| (burn.prover, burn.segment) == (prover, xxh3_64(segment));
         let burns = shard_of(prover).and_then(|shard| self.burns.get_mut(&(shard, height)));
-        if let Some(burn) = burns.into_iter().flatten().rfind(|burn| burn.prover == prover) {
+        if let Some(burn) = burns.into_iter().flatten().rfind(is_it) {
             burn.is_complete = now >= burn.began + burn.cpu;
         }
     }
@@ -104,7 +134,13 @@ impl Burns {
                 let headers = self.endorsers.entry((shard, *height)).or_default();
                 headers.entry(*header).or_default().insert(from);
             }
-            (Some(shard), Message::Shard(ToShard::Segment { height, span, bytes })) => {
+            (
+                Some(shard),
+                Message::Shard(
+                    ToShard::Segment { height, span, bytes }
+                    | ToShard::StreamedSegment { height, span, bytes, .. },
+                ),
+            ) => {
                 require!(
                     self.complete((shard, *height), bytes).any(|burn| burn.prover == from),
                     "cost",
@@ -130,9 +166,14 @@ impl Burns {
     /// Takes a message as it goes out, which may be as a lie.
     pub(super) fn sent_in_fact(&mut self, from: NodeId, to: NodeId, message: &Message) {
         match (shard_of(from), message) {
-            (Some(shard), Message::Shard(ToShard::Segment { height, span, bytes }))
-                if self.complete((shard, *height), bytes).next().is_none()
-                    || !self.segments.contains(&(*span, xxh3_64(bytes))) =>
+            (
+                Some(shard),
+                Message::Shard(
+                    ToShard::Segment { height, span, bytes }
+                    | ToShard::StreamedSegment { height, span, bytes, .. },
+                ),
+            ) if self.complete((shard, *height), bytes).next().is_none()
+                || !self.segments.contains(&(*span, xxh3_64(bytes))) =>
             {
                 self.tainted.insert((shard, *height));
             }
@@ -234,7 +275,6 @@ mod tests {
         Sealed, Seat, VerifierId,
         testing::{Fixture, Setup, shard, transfer},
     };
-    use kedge_proof::Segment;
 
     use super::*;
 
@@ -280,7 +320,7 @@ mod tests {
         for segment in &proof.segments {
             let bytes = borsh::to_vec(segment).unwrap();
             burns.began(Time::ZERO, liar, (first, &bytes), cpu).unwrap();
-            burns.ended(cpu, liar, first);
+            burns.ended(cpu, liar, (first, &bytes));
         }
 
         let mut gathered = proof.clone();

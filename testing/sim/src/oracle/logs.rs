@@ -60,6 +60,8 @@ pub(super) struct Logs {
     positions: BTreeMap<(Committee, Item), Vec<Position>>,
     /// Each time that an entry has given.
     times: BTreeSet<(Committee, Timestamp)>,
+    /// The times of the entries that have been on a majority of disks.
+    durable_times: BTreeSet<(Committee, Timestamp)>,
     /// How far each receipt's source was anchored when the receipt first got into any log.
     pub(super) source_heights: BTreeMap<Ticket, Height>,
 }
@@ -81,6 +83,8 @@ impl Logs {
         let Entry { position, payload } = entry;
         let copies = self.entries.entry((committee, *position)).or_default();
         copies.holders.insert(node);
+        let time = copies.time.filter(|_| copies.holders.len() >= MAJORITY);
+        self.durable_times.extend(time.map(|it| (committee, it)));
         if copies.payload.as_ref() == Some(payload) || liars::is_corrupted(payload) {
             return Ok(Vec::new());
         }
@@ -130,6 +134,10 @@ impl Logs {
             all.iter().all(|it| it.time != Some(time)) && self.times.contains(&(committee, time));
         all.retain(|it| it.time.is_some_and(|own| own == time || is_held && own < time));
         all
+    }
+
+    pub(super) fn has_durable_piece(&self, shard: ShardId, time: Timestamp) -> bool {
+        self.durable_times.contains(&(Committee::Shard(shard), time))
     }
 
     pub(super) fn check_key(&self, shard: ShardId, key: ScopedKey) -> Check {

@@ -286,6 +286,22 @@ impl Oracle {
         Ok(())
     }
 
+    /// A burn needs three endorsements of its block, or only committed pieces if blocks are streamed.
+    pub(super) fn burn_began(
+        &mut self,
+        now: Time,
+        prover: NodeId,
+        segment: (Height, &[u8]),
+        cpu: std::time::Duration,
+    ) -> Check {
+        let Err(early) = self.burns.began(now, prover, segment, cpu) else { return Ok(()) };
+        if self.burns.began_early(now, prover, segment, (cpu, &self.logs)) {
+            Ok(())
+        } else {
+            Err(early)
+        }
+    }
+
     pub(super) fn synced(&mut self, node: NodeId, entry: &Entry) -> Check {
         for anchor in self.logs.synced(node, entry, &self.anchors)? {
             self.anchors.shown(&anchor, &self.logs)?;

@@ -9,7 +9,9 @@ mod form;
 mod slowness;
 mod stalls;
 mod starved;
+mod streamed;
 mod stuck;
+mod theft;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 

@@ -56,7 +56,9 @@ impl Cue {
         Some(match message {
             Message::Committee(it) if matches!(it.kind(), AskVote | Vote) => Self::Vote,
             Message::Shard(ToShard::Endorsement { .. }) => Self::Seal,
-            Message::Shard(ToShard::Segment { .. }) => Self::Segment,
+            Message::Shard(ToShard::Segment { .. } | ToShard::StreamedSegment { .. }) => {
+                Self::Segment
+            }
             Message::Verifier(_) => Self::Proof,
             Message::Shard(ToShard::Verdict { .. }) => Self::Verdict,
             Message::Main(ToMain::Candidate(_)) => Self::Candidate,

@@ -56,6 +56,8 @@ pub(crate) struct Machine {
     pub(crate) scheduling_delay: Duration,
     /// Whether its own work is the reason for that.
     pub(crate) is_saturated: bool,
+    /// Whether it can make two proofs at once.
+    pub(crate) has_spare_core: bool,
     /// Its priority as a leader, from its next start.
     pub(crate) priority: u8,
     /// The edition that gave it its address. Nothing arrives from a node that knows none so late.
@@ -95,9 +97,8 @@ pub(super) struct Process {
     pub(super) host: Host,
     pub(super) inbox: Vec<Event>,
     pub(super) wake: Option<Slot>,
-    /// When its latest proof began, and when it ends.
-    pub(super) proof_start: Time,
-    pub(super) proof_end: Option<Slot>,
+    /// When the latest proof in each lane began, and when it ends.
+    pub(super) proofs: BTreeMap<Lane, (Time, Slot)>,
     pub(super) paused_until: Time,
     pub(super) next_vitals: Time,
     pub(super) spins: u32,
@@ -146,6 +147,7 @@ impl Machine {
             operation_times: Default::default(),
             scheduling_delay: Duration::ZERO,
             is_saturated: false,
+            has_spare_core: false,
             priority: 0,
             relocated_in: Edition(0),
             listed: Edition(0),
@@ -231,7 +233,9 @@ impl Machine {
     /// The longest that a job takes before it has its effect.
     pub(super) fn job_time(&self, lane: Lane) -> Duration {
         match lane {
-            Lane::Check | Lane::Prove => millis(1) * self.processor_slowness.pow(2),
+            Lane::Check | Lane::Prove | Lane::SecondProve => {
+                millis(1) * self.processor_slowness.pow(2)
+            }
             Lane::Seal | Lane::Verify(_) => millis(10) * self.processor_slowness.pow(2),
             Lane::Checkpoint => self.disk_time * 5 + self.disk_delay,
             Lane::Log
@@ -256,8 +260,7 @@ impl Process {
             host,
             inbox: Vec::new(),
             wake: None,
-            proof_start: Time::ZERO,
-            proof_end: None,
+            proofs: BTreeMap::new(),
             paused_until: Time::ZERO,
             next_vitals: Time::ZERO,
             spins: 0,

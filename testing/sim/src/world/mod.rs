@@ -145,6 +145,7 @@ impl World {
         for node in genesis.registry.nodes() {
             let mut machine = Machine::new(plan.disk_time, &mut dice);
             machine.priority = node.seat().map_or(0, |seat| plan.priorities[seat.index()]);
+            machine.has_spare_core = plan.has_spare_cores;
             machines.insert(node, machine);
             agenda.add(dice.millis(0..20), Due::Restart(node));
         }
@@ -191,8 +192,8 @@ impl World {
             Some(Due::Hint { to, about }) => self.tell(to, Event::LinkDown(about)),
             Some(Due::Work(node, lane)) => self.work(node, lane)?,
             Some(Due::Finish(node, lane, done)) => {
-                if let Some((height, _)) = done.segment() {
-                    self.oracle.burns.ended(self.now, node, height);
+                if let Some(segment) = done.segment() {
+                    self.oracle.burns.ended(self.now, node, segment);
                 }
                 if lane == Lane::Index {
                     // Nothing waits for the index, so its result waits for the next event.
@@ -295,8 +296,14 @@ impl World {
 
     fn wake(&mut self, node: NodeId) -> Check {
         let now = self.now;
-        let Some(Machine { process: Some(process), clock, is_saturated, scheduling_delay, .. }) =
-            self.machines.get_mut(&node)
+        let Some(Machine {
+            process: Some(process),
+            clock,
+            is_saturated,
+            has_spare_core,
+            scheduling_delay,
+            ..
+        }) = self.machines.get_mut(&node)
         else {
             return Ok(());
         };
@@ -311,15 +318,15 @@ impl World {
             let vitals = Vitals {
                 links: self.network.segments(node),
                 is_saturated: *is_saturated,
+                has_spare_core: *has_spare_core,
                 is_expired: false,
             };
             process.inbox.push(Event::Vitals(vitals));
         }
-        if let Some(end) = process.proof_end.filter(|end| now < end.at)
-            && let Some(Due::Finish(.., done)) = self.agenda.get(end)
-        {
-            let start = process.proof_start;
-            done.show_progress((now - start).div_duration_f64(end.at - start));
+        for &(start, end) in process.proofs.values().filter(|(_, end)| now < end.at) {
+            if let Some(Due::Finish(.., done)) = self.agenda.get(end) {
+                done.show_progress(now.saturating_sub(start).div_duration_f64(end.at - start));
+            }
         }
         if !scheduling_delay.is_zero() {
             process.paused_until =
@@ -337,7 +344,7 @@ impl World {
             process.readiness = status.readiness;
             self.note_start(&status);
         }
-        self.stop_cancelled_proof(node);
+        self.stop_cancelled_proofs(node);
         self.wake_by(node, now + sleep + Duration::from_micros(1));
         effects.into_iter().try_for_each(|effect| self.carry_out(node, effect))
     }
@@ -514,26 +521,26 @@ impl World {
             self.check_archives(node)?;
         }
         if let Some(segment) = done.segment() {
-            self.oracle.burns.began(self.now, node, segment, burnt)?;
+            self.oracle.burn_began(self.now, node, segment, burnt)?;
             let at = self.now + self.job_delay(node, lane, took);
             self.agenda.add(at, Due::MidProof(node));
         }
         let at = self.now + took + self.job_delay(node, lane, longest);
         let end = self.agenda.add(at, Due::Finish(node, lane, done));
-        if lane == Lane::Prove {
-            let (now, process) = (self.now, self.machine(node).running());
-            (process.proof_start, process.proof_end) = (now, Some(end));
+        if lane.is_for_proofs() {
+            let now = self.now;
+            self.machine(node).running().proofs.insert(lane, (now, end));
         }
         self.report_syncs(node)
     }
 
     /// A real prover stops burning once its proof is no longer wanted.
-    fn stop_cancelled_proof(&mut self, node: NodeId) {
+    fn stop_cancelled_proofs(&mut self, node: NodeId) {
         let is_cancelled = |due: &Due| matches!(due, Due::Finish(.., done) if done.is_cancelled());
-        if let Some(end) = self.machine(node).running().proof_end
-            && let Some(finish) = self.agenda.take_if(end, is_cancelled)
-        {
-            self.agenda.add(self.now, finish);
+        for (_, end) in self.machine(node).running().proofs.clone().into_values() {
+            if let Some(finish) = self.agenda.take_if(end, is_cancelled) {
+                self.agenda.add(self.now, finish);
+            }
         }
     }
 

@@ -8,6 +8,19 @@ use rayon::prelude::*;
 use super::{Check, Mode, Steady, millis, seconds};
 use crate::scenarios::traffic::{PROOF_PERCENT, committees};
 
+impl Steady {
+    pub(super) fn spread_over_zones(&mut self) {
+        let seats = committees().into_iter().flat_map(|it| it.members().into_iter().enumerate());
+        for (one, from) in seats.clone() {
+            self.run.world.machine(from).proof_percent = PROOF_PERCENT;
+            for (other, to) in seats.clone().filter(|(it, _)| it / 2 != one / 2) {
+                let round_trip = millis([30, 40, 60][one / 2 + other / 2 - 1]);
+                self.run.world.network.distances.insert((from, to), round_trip / 2);
+            }
+        }
+    }
+}
+
 /// The p99 of half a minute's credits, when these seats lead the source, the destination and the main shard.
 /// The source's farthest seat takes `far_percent` of a proof's cost.
 fn credit_p99(mode: Mode, leaders: [usize; 3], far_percent: u32) -> Check<Duration> {
@@ -21,14 +34,7 @@ fn p99_of(mut steady: Steady, leaders: [usize; 3], far_percent: u32) -> Check<Du
         steady.run.call(committee.members()[seat], Request::TakeLead)?;
     }
     steady.run.run_for(seconds(3))?;
-    let seats = committees().into_iter().flat_map(|it| it.members().into_iter().enumerate());
-    for (one, from) in seats.clone() {
-        steady.run.world.machine(from).proof_percent = PROOF_PERCENT;
-        for (other, to) in seats.clone().filter(|(it, _)| it / 2 != one / 2) {
-            let round_trip = millis([30, 40, 60][one / 2 + other / 2 - 1]);
-            steady.run.world.network.distances.insert((from, to), round_trip / 2);
-        }
-    }
+    steady.spread_over_zones();
     steady.run.world.machine(committees()[0].members()[4]).proof_percent = far_percent;
     steady.load(seconds(10))?;
     let p99 = steady.p99(seconds(30))?;

@@ -14,12 +14,12 @@ use crate::world::{Committee, Cue};
 const MOMENTS_MS: [u64; 12] = [2, 60, 150, 250, 340, 360, 364, 368, 372, 378, 385, 450];
 
 #[derive(Clone, Copy, Debug)]
-enum Failure {
+pub(super) enum Failure {
     Stop(Stop),
     Pause(Duration),
 }
 
-const FAILURES: [Failure; 4] = [
+pub(super) const FAILURES: [Failure; 4] = [
     Failure::Stop(Stop::Crash),
     Failure::Stop(Stop::PowerLoss),
     Failure::Pause(millis(320)),
@@ -28,7 +28,12 @@ const FAILURES: [Failure; 4] = [
 
 impl Steady {
     /// Gives the block that was being proved, and the longest credit from then on.
-    fn fail(&mut self, node: NodeId, how: Failure, after: Duration) -> Check<(u64, Duration)> {
+    pub(super) fn fail(
+        &mut self,
+        node: NodeId,
+        how: Failure,
+        after: Duration,
+    ) -> Check<(u64, Duration)> {
         let height = self.await_burn()?;
         self.load(after)?;
         if node == self.leader {

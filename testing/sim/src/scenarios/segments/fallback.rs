@@ -37,11 +37,9 @@ fn one_slow_prover_gets_less_or_nothing_until_it_has_mended() -> Check {
     Ok(())
 }
 
-/// Blocks are cut for as long as their segments take under one and a half intervals. Either way, no
-/// wait is longer than it would be for a whole proof.
 #[test]
-fn blocks_are_proved_whole_while_every_prover_is_far_short_of_cpu() -> Check {
-    for (cpu_ms, is_whole) in [(1800, false), (2300, true), (3000, true)] {
+fn no_wait_is_longer_than_for_whole_proofs_while_every_follower_is_far_short_of_cpu() -> Check {
+    for cpu_ms in [1800, 2300, 3000] {
         let mut steady = Steady::new()?;
         let followers = steady.followers;
         steady.set_cost(&followers, cpu_ms);
@@ -51,7 +49,7 @@ fn blocks_are_proved_whole_while_every_prover_is_far_short_of_cpu() -> Check {
         // Four whole proofs may begin half a second apart, and the fifth block waits for the first.
         let cost = millis(cpu_ms.into());
         let longest = cost + millis(500).max(cost - millis(1500)) + millis(150);
-        assert!((stretch.cut == 0) == is_whole && stretch.longest < longest, "{stretch:?}");
+        assert!(stretch.longest < longest, "{stretch:?}");
         steady.set_cost(&followers, 1000);
         steady.recovers_within(seconds(15))?;
     }
@@ -60,15 +58,15 @@ fn blocks_are_proved_whole_while_every_prover_is_far_short_of_cpu() -> Check {
 
 /// Whole, a block waits for up to a quarter of a proof to be sealed, and then for that proof.
 #[test]
-fn dear_proofs_are_no_slower_than_whole_ones_and_the_dearest_are_whole() -> Check {
-    for (cpu_ms, is_whole) in [(1600, false), (2400, true), (4000, true)] {
+fn dear_proofs_are_no_slower_than_whole_ones() -> Check {
+    for cpu_ms in [1600, 2400, 4000] {
         let mut steady = Steady::new()?;
         steady.set_cost(&committee(0).members(), cpu_ms);
         steady.load(seconds(10))?;
         let stretch = steady.load(seconds(20))?;
         let cost = millis(cpu_ms.into());
         assert!(stretch.longest < millis(500).max(cost / 4) + cost + millis(150), "{stretch:?}");
-        assert_eq!(stretch.cut == 0, is_whole, "{stretch:?}");
+        assert!(stretch.is_all_cut(), "{stretch:?}");
         steady.set_cost(&committee(0).members(), 1000);
         steady.recovers_within(seconds(5))?;
     }
@@ -246,6 +244,23 @@ fn blocks_are_proved_whole_for_a_few_seconds_after_a_rejection() -> Check {
     assert!(rejected.longest < SEGMENTED_WAIT + millis(1400), "{rejected:?}");
     assert!(after.cut == 0 && after.longest < WHOLE_WAIT, "{after:?}");
     steady.recovers_within(seconds(3))
+}
+
+/// It is the quickest, as one that skipped the burn would be, so it would get every turn that it can take.
+#[test]
+fn the_sender_of_a_rejected_proof_is_dealt_nothing_for_a_while() -> Check {
+    let mut steady = Steady::idle(Mode::Whole)?;
+    steady.load(seconds(2))?;
+    let liar = steady.followers[0];
+    for node in committee(0).members().into_iter().filter(|&it| it != liar) {
+        steady.run.world.machine(node).proof_percent = 110;
+    }
+    steady.run.world.liars.lies.insert((liar, Lie::Proof));
+    let stretch = steady.load(seconds(60))?;
+    let is_spoiled = |&height: &u64| steady.burns(height).iter().any(|it| it.prover == liar);
+    let spoiled = stretch.heights.clone().filter(is_spoiled).count();
+    assert!((1..=5).contains(&spoiled) && stretch.blocks() >= 115, "{spoiled} of {stretch:?}");
+    Ok(())
 }
 
 /// The backoff doubles from 4 s to 64 s, so five minutes hold eight attempts at segments.

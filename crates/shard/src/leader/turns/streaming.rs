@@ -1,0 +1,111 @@
+//! Dealing segments of a block that is still open, so that little is left to prove at its seal.
+//!
+//! Nobody knows yet how large the block will be. So an early segment pays for its operations as a
+//! share of those that are expected, and the later ones make up any shortfall.
+
+use std::time::Duration;
+
+use kedge_committee::Moment;
+use kedge_ledger::{Level, Piece, SEATS, Seat};
+use kedge_proof::{Span, is_divisible};
+
+use super::{
+    Turns,
+    cut::{Work, pieces_nearest},
+    turn::{Part, Role, Turn},
+};
+use crate::{Chain, context::Context, settings::millis};
+
+/// So near to the seal, a segment gains too little to pay for a witness of its own.
+const MIN_LEAD: Duration = millis(15);
+/// A segment waits for more pieces while it would have less than this part of what it should.
+const MIN_FILL: f64 = 0.6;
+
+/// How fast blocks fill.
+#[derive(Default)]
+pub(in crate::leader) struct Flow {
+    /// When the open block should be closed here. Only a leader knows.
+    pub(in crate::leader) closes_at: Option<Moment>,
+    /// Whether more of its operations have been proposed than applied.
+    pub(in crate::leader) has_more: bool,
+    /// Who has just been dealt some of it.
+    pub(super) waiting: [bool; SEATS],
+    /// When the last block was closed, and its operations.
+    last: (Moment, u64),
+}
+
+impl Flow {
+    /// The members that may not know yet that the pieces of their new tasks are committed.
+    pub(in crate::leader) fn take_waiting(&mut self) -> impl Iterator<Item = Seat> + use<> {
+        let waiting = std::mem::take(&mut self.waiting);
+        Seat::ALL.into_iter().filter(move |seat| waiting[seat.index()])
+    }
+
+    pub(super) fn note_seal(&mut self, closed_at: Moment, operations: u64) {
+        self.last = (closed_at, operations);
+    }
+
+    /// How long the open block has left, and how many more operations should join its `present`
+    /// ones. There is no telling after a pause.
+    fn forecast(&self, now: Moment, interval: Duration, present: u64) -> Option<(Duration, u64)> {
+        let ((opened_at, before), closes_at) = (self.last, self.closes_at?);
+        let (age, closes_in) = (now.since(opened_at), closes_at.since(now));
+        let is_steady = closes_in >= MIN_LEAD && age + closes_in < 2 * interval;
+        let rate = before.saturating_add(present) as f64 / (interval + age).as_secs_f64();
+        is_steady.then(|| (closes_in, (rate * closes_in.as_secs_f64()).ceil() as u64))
+    }
+}
+
+impl Turns {
+    /// Deals the next segment of the open block, once that has all the pieces that it should.
+    pub(super) fn stream(&mut self, context: &mut Context, chain: &Chain) {
+        let (now, height, price) = (context.now, chain.closed().next(), context.settings.proof);
+        let interval = millis(context.settings.block.interval_ms);
+        let is_due = price.is_streamed(interval)
+            && context.level(chain) >= Level::VERSIONED
+            && height > self.inherited
+            && self.known == chain.closed();
+        let present = chain.open_size().operations;
+        let forecast = self.flow.forecast(now, interval, present).filter(|_| is_due);
+        let Some((closes_in, coming)) = forecast else { return };
+
+        let fresh = Turn::new(now, height);
+        let turn = self.unproved.get(&height).unwrap_or(&fresh);
+        let (owed, left) = turn.owed(present.saturating_add(coming));
+        let cost_of = |operations| price.of_share(owed.part(operations, left)) - price.fixed();
+        let undealt = left.saturating_sub(coming);
+        let work = Work {
+            fixed: price.fixed(),
+            present: cost_of(undealt),
+            coming: cost_of(coming),
+            closes_in,
+        };
+        let threads = self.threads(context);
+        // A block's first segment begins before the last block's have ended, and a copy needs one more.
+        if threads.len() < usize::from(price.segments) + 2 {
+            return;
+        }
+        let most = self.most_segments(context, chain, &threads, price.of_orders(0));
+        let plan = work.plan(threads, most.saturating_sub(turn.parts.len()));
+        let [(thread, amount), _, ..] = plan.segments[..] else { return };
+        if amount > work.present || !thread.is_free() || !turn.may_cut {
+            return;
+        }
+
+        // There must be a piece left for a last segment, which pays the rest.
+        let (start, pieces) = (turn.dealt(), chain.open_pieces());
+        let end = pieces.len().saturating_sub(usize::from(!self.flow.has_more));
+        let Some(older) = pieces.get(start as usize..end) else { return };
+        let wanted = undealt as f64 * amount.div_duration_f64(work.present);
+        let count = pieces_nearest(wanted, &Vec::from_iter(older.iter().map(Piece::operations)));
+        let span = Span { start, end: start.saturating_add(count as u32) };
+        let operations = span.operations(pieces);
+        if count == 0 || (operations as f64) < MIN_FILL * wanted || !is_divisible(pieces) {
+            return;
+        }
+        let share = owed.part(operations, left);
+        let part = Part { span, operations, share: Some(share), cost: price.of_share(share) };
+        self.unproved.entry(height).or_insert(fresh).parts.push(part);
+        self.give(context, height, part, thread.seat, Role::Awaited);
+    }
+}
