@@ -259,7 +259,8 @@ fn the_sender_of_a_rejected_proof_is_dealt_nothing_for_a_while() -> Check {
     let stretch = steady.load(seconds(60))?;
     let is_spoiled = |&height: &u64| steady.burns(height).iter().any(|it| it.prover == liar);
     let spoiled = stretch.heights.clone().filter(is_spoiled).count();
-    assert!((1..=5).contains(&spoiled) && stretch.blocks() >= 115, "{spoiled} of {stretch:?}");
+    // The backoff lets it back five times, and it can have two blocks before the first is rejected.
+    assert!((1..=10).contains(&spoiled) && stretch.blocks() >= 115, "{spoiled} of {stretch:?}");
     Ok(())
 }
 
