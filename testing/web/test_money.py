@@ -369,12 +369,15 @@ def test_a_token_for_one_account_reaches_no_other_by_any_route(ledger: Ledger, b
         narrow.hold(other, own, 1),
         narrow.write(f"holds/{hold}/capture"),
         narrow.write(f"holds/{hold}/release"),
+        narrow.write(f"holds/{hold}/adjust", amount="1"),
+        narrow.write("entries", steps=[side, {"capture": hold}]),
         narrow.write("sweeps", from_=other, to=own, currency="EUR"),
         narrow.write("exchanges", sell=side, buy={"from": "1", "to": "2", "amount": "1"}),
         narrow.write(f"transfers/{made}/refunds"),
     ]
     paths = [f"accounts/{it}{rest}" for it in (other, "@nobody") for rest in ("", "/holds")]
-    paths += [f"holds/{hold}", f"transfers/{foreign}", f"transfers/{foreign}/refunds"]
+    strangers = bank.hold(third, other, 10).json()["id"]
+    paths += [f"holds/{strangers}", f"transfers/{foreign}", f"transfers/{foreign}/refunds"]
     refused += [narrow.call("GET", f"/v1/{it}") for it in [*paths, "transfers/5-999/refunds"]]
     assert {summary(it) for it in refused} == {(403, "forbidden")}
     forged = f"holds/{number}-{hold.split('-', 1)[1]}"

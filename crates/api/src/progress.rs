@@ -69,6 +69,7 @@ impl Outcome {
             | Record::OpenedIn(..)
             | Record::Requested(_)
             | Record::Changed(_)
+            | Record::Noted(_)
             | Record::Issued(..) => Self::Cancelled,
         }
     }

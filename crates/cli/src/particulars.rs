@@ -59,22 +59,27 @@ pub(crate) struct Particulars<'a> {
     own_balance: i128,
     /// Whose money a till keeps.
     till_of: Option<AccountId>,
+    /// A sub-account's parent and label.
+    parent: Option<AccountId>,
+    label: Option<String>,
 }
 
 impl<'a> Particulars<'a> {
     pub(crate) const HEADER: &'static str = "account,balance,nonce,currency,owner,name_hash,frozen,\
-        closed,role,lent,limit,hold_payer,hold_payee,hold_expires_us,own_balance,till_of";
+        closed,role,lent,limit,hold_payer,hold_payee,hold_expires_us,own_balance,till_of,\
+        parent,label";
 
     pub(crate) fn new(holder: &Holder, currencies: &'a Currencies) -> Self {
         let (id, account) = (holder.id, &holder.account);
         let Account { owner, balance, nonce, terms } = *account;
+        let (parent, label) = account.parent(id).unzip();
         let plain = Self {
             account: id,
             balance,
             nonce,
             currency: currencies.code(terms.currency),
             owner,
-            name_hash: terms.name.map(|name| hex::encode(name.0)),
+            name_hash: terms.name.hashed().map(|name| hex::encode(name.0)),
             frozen: terms.is_frozen,
             closed: terms.is_closed,
             role: "plain",
@@ -85,6 +90,8 @@ impl<'a> Particulars<'a> {
             hold_expires_us: None,
             own_balance: holder.own_balance(),
             till_of: account.till().map(|till| till.source),
+            parent,
+            label: label.map(|label| label.to_string()),
         };
         match terms.role {
             Role::Plain if plain.till_of.is_some() => Self { role: "till", ..plain },
@@ -95,7 +102,7 @@ impl<'a> Particulars<'a> {
             Role::Officer(_) if account.is_reserved() => Self { role: "reserved_issuer", ..plain },
             Role::Officer(_) => Self { role: "officer", ..plain },
             Role::Borrower { lent, limit } => Self { role: "borrower", lent, limit, ..plain },
-            Role::Hold { payer_slot, payee, expires } => Self {
+            Role::Hold { payer_slot, payee, expires, .. } => Self {
                 role: "hold",
                 hold_payer: id.bucket().account(payer_slot).ok(),
                 hold_payee: Some(payee),
@@ -118,6 +125,7 @@ impl Display for Particulars<'_> {
         write!(out, "{account},{balance},{nonce},{currency},{owner},{},", cell(&self.name_hash))?;
         write!(out, "{frozen},{closed},{role},{lent},{limit},")?;
         write!(out, "{},{},{},", cell(hold_payer), cell(hold_payee), cell(hold_expires_us))?;
-        write!(out, "{},{}", self.own_balance, cell(&self.till_of))
+        write!(out, "{},{},", self.own_balance, cell(&self.till_of))?;
+        write!(out, "{},{}", cell(&self.parent), cell(&self.label))
     }
 }

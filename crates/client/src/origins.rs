@@ -12,8 +12,9 @@ use crate::{Client, boxed, network::Committee};
 const PAGE_LINES: [u32; 2] = [8, 1024];
 
 impl Client {
-    /// The request that placed the hold `id`, which has `ended` at that time or is live. It is refused
-    /// as not kept if that was before a restore.
+    /// The request that placed the hold `id`. That has taken no nonce yet, or took its first by the time
+    /// that it `ended`, which is the end of time if it has only changed. It is refused as not kept if it was
+    /// placed before a restore.
     #[boxed]
     pub async fn placing_of(
         &self,
@@ -31,7 +32,7 @@ impl Client {
                 ControlFlow::Continue(())
             }
         };
-        let before = ended.map(|time| Timestamp(time.0.saturating_add(1)));
+        let before = ended.and_then(|time| time.0.checked_add(1)).map(Timestamp);
         let selection = Selection { before, ..Selection::default() };
         let placed = self.search_back(id.payer, selection, find).await?.ok_or(Refusal::NotKept)?;
         self.request_behind(&placed).await?.ok_or(Refusal::NotKept.into())

@@ -58,7 +58,9 @@ fn describe(record: &Record, account: AccountId) -> (&'static str, Option<Transf
         Record::Received(it, ..) => ("received", Some(*it.transfer())),
         Record::Changed(_) => ("changed", None),
         Record::Issued(..) => ("issued", None),
-        Record::HandedOver(..) | Record::Adopted(..) | Record::Requested(_) => ("", None),
+        Record::HandedOver(..) | Record::Adopted(..) | Record::Noted(_) | Record::Requested(_) => {
+            ("", None)
+        }
     }
 }
 

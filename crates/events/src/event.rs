@@ -5,7 +5,7 @@
 
 use std::{ops::RangeInclusive, str::FromStr, sync::Arc};
 
-use kedge_ledger::{AccountId, BUCKETS, Currency, Height, ShardId, Timestamp, Transfer};
+use kedge_ledger::{AccountId, Amount, BUCKETS, Currency, Height, ShardId, Timestamp, Transfer};
 use kedge_service::{Alteration, Cause, Entry, Fact};
 
 use crate::Position;
@@ -118,6 +118,9 @@ pub enum Kind {
     /// The account was given the whole supply of a new currency.
     #[strum(serialize = "currency.issued")]
     Issued,
+    /// A hold was adjusted, or captured in part, and goes on. A capture's debit comes next.
+    #[strum(serialize = "hold.adjusted")]
+    Adjusted,
 }
 
 impl Event {
@@ -140,6 +143,7 @@ impl Event {
             Fact::Credited(it) | Fact::Released(it) => (it.payee, None),
             Fact::Cancelled(id) => (id.payer, None),
             Fact::Held(ref held) => (held.leg.payer, None),
+            Fact::Adjusted(ref it) => (it.0.payer, None),
             Fact::Opened(opening, _) => (opening.account, None),
             Fact::RequestDeclined(account, ..)
             | Fact::KeyCancelled(account)
@@ -166,6 +170,7 @@ impl Event {
             Fact::Declined(..) | Fact::RequestDeclined(..) => Kind::Declined,
             Fact::Cancelled(_) | Fact::KeyCancelled(_) => Kind::Cancelled,
             Fact::Held(_) => Kind::Held,
+            Fact::Adjusted(_) => Kind::Adjusted,
             Fact::Released(_) => Kind::Released,
             Fact::Opened(..) => Kind::Opened,
             Fact::Changed(_, Alteration::Frozen(true)) => Kind::Frozen,
@@ -185,6 +190,9 @@ impl Event {
             Fact::Paid(it) | Fact::Lent(it) | Fact::Sent(it) => (it.amount, self.is_second),
             Fact::Credited(it) | Fact::Returned(it) | Fact::Released(it) => (it.amount, true),
             Fact::Held(ref held) => (held.leg.amount, false),
+            Fact::Adjusted(ref it) => {
+                (Amount(it.0.before.0.abs_diff(it.0.after.0)), it.0.after < it.0.before)
+            }
             Fact::Issued(..) => (Currency::SUPPLY, true),
             Fact::Declined(..)
             | Fact::Cancelled(_)

@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, fmt};
 
 use kedge_ledger::{
-    AccountId, Currency, Genesis, Issue, LedgerId, Leg, OrderId, Rebuilds, Transfer,
+    AccountId, Amount, Currency, Genesis, Issue, LedgerId, Leg, OrderId, Rebuilds, Transfer,
 };
-use kedge_service::{Alteration, Fact, Mark};
+use kedge_service::{Alteration, Fact, HoldChange, Mark};
 use kedge_teller::{FullId, HoldId, Marked, TransferId, refunded_leg};
 use serde::{Serialize, Serializer};
 use serde_json::Value;
@@ -113,6 +113,11 @@ impl Wording {
             Some(id_in((shard, height), TransferId::Nonce(refunded_leg(cause?.second_key?, &leg)?)))
         };
         let refund_unknown = (event.blocks.refunded == Refunded::Unknown).then_some(true);
+        let capture = || cause.and_then(|cause| cause.released).and(first).and_then(id);
+        let of_hold = |hold, currency, amount| Data {
+            transfer: capture(),
+            ..self.held(hold, currency, amount)
+        };
         let reason = |why: kedge_ledger::Decline| Some(why.to_string().replace(' ', "_"));
         match event.fact {
             Fact::Paid(it) | Fact::Sent(it) | Fact::Credited(it) | Fact::Returned(it) => Data {
@@ -147,26 +152,32 @@ impl Wording {
                 expires_at: Some(time(held.expires)),
                 ..self.payment(held.leg)
             },
-            Fact::Released(it) => Data {
-                currency: self.code(it.currency),
-                transfer: cause.and_then(|cause| cause.released).and(first).and_then(id),
-                amount: Some(Number(it.amount.0)),
-                hold: Some(self.hold(it.payee, it.id())),
-                ..Data::default()
-            },
+            Fact::Released(it) => of_hold((it.payee, it.id()), it.currency, it.amount),
+            Fact::Adjusted(ref it) => {
+                let (HoldChange { hold, payer, currency, after, .. }, expires) = **it;
+                Data { expires_at: expires.map(time), ..of_hold((payer, hold), currency, after) }
+            }
             Fact::Lent(it) => self.payment(leg_of(it)),
             Fact::Opened(opening, currency) => {
                 let owner = Some(opening.owner.to_string());
                 Data { currency: self.code(currency), owner, ..Data::default() }
             }
-            Fact::Changed(_, Alteration::Owner(owner)) => {
-                Data { owner: Some(owner.to_string()), ..Data::default() }
-            }
-            Fact::Changed(_, Alteration::Limit(limit)) => {
-                Data { limit: Some(Number(limit.0)), ..Data::default() }
-            }
-            Fact::Changed(..) => Data::default(),
+            Fact::Changed(_, alteration) => altered(alteration),
             Fact::Issued(_, currency) => Data { currency: self.code(currency), ..Data::default() },
+        }
+    }
+
+    fn held(
+        &self,
+        (payer, hold): (AccountId, OrderId),
+        currency: Currency,
+        amount: Amount,
+    ) -> Data<'_> {
+        Data {
+            currency: self.code(currency),
+            amount: Some(Number(amount.0)),
+            hold: Some(self.hold(payer, hold)),
+            ..Data::default()
         }
     }
 
@@ -190,6 +201,14 @@ impl Wording {
 
     fn hold(&self, payer: AccountId, hold: OrderId) -> Text<Marked<HoldId>> {
         Text(Marked(HoldId { payer, hold }, self.mark))
+    }
+}
+
+fn altered(alteration: Alteration) -> Data<'static> {
+    match alteration {
+        Alteration::Owner(owner) => Data { owner: Some(owner.to_string()), ..Data::default() },
+        Alteration::Limit(limit) => Data { limit: Some(Number(limit.0)), ..Data::default() },
+        _ => Data::default(),
     }
 }
 

@@ -79,7 +79,10 @@ fn measure(case: &Case) {
     let accounts = numbers.iter().map(|&number| {
         let is_named = matches!(case.numbering, Numbering::Dealt) && number >= FIRST_DEALT;
         let name = is_named.then_some(AccountName(u128::from(number).to_le_bytes()));
-        (account(number), Account { terms: Terms { name, ..Terms::default() }, ..holding })
+        (
+            account(number),
+            Account { terms: Terms { name: name.into(), ..Terms::default() }, ..holding },
+        )
     });
     let (build, state) = timed(|| State::origin(shard(0), genesis.map(), accounts).unwrap());
     let (mut executor, mut trees) = state.split();

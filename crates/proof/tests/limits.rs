@@ -147,11 +147,11 @@ fn verify_the_largest_block_of(step: fn(AccountId, AccountId, PublicKey) -> Step
         let role = match slot {
             0 => Role::Officer(Rights { open: true, freeze: true, recover: true }),
             _ if are_holds && slot % 2 == 1 => {
-                Role::Hold { payer_slot: slot + 1, payee: at(0), expires: Timestamp(0) }
+                Role::Hold { payer_slot: slot + 1, payee: at(0), expires: Timestamp(0), changes: 0 }
             }
             _ => Role::Plain,
         };
-        let terms = Terms { role, name: Some(AccountName([1; 16])), ..Terms::default() };
+        let terms = Terms { role, name: Some(AccountName([1; 16])).into(), ..Terms::default() };
         (at(slot), Account { terms, ..Account::new(signer.public(), Amount(5)) })
     };
     let map = ledger.genesis.map();

@@ -1,11 +1,13 @@
 //! Questions about names and holds, which each member derives from its accounts.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::From;
 pub use kedge_ledger::Till;
 use kedge_ledger::{
-    Account, AccountId, AccountName, Amount, BucketId, Currency, Home, OrderId, PublicKey, Rights,
-    Role, Timestamp, at_most, formats,
+    Account, AccountId, AccountName, Amount, BucketId, Currency, Home, Label, OrderId, PublicKey,
+    Rights, Role, Timestamp, at_most, formats,
 };
 
 use crate::MAX_BULK;
@@ -89,14 +91,51 @@ pub enum Naming {
     Number(AccountId),
     /// By its custodian's name.
     Name(AccountName),
+    /// As a sub-account, by its parent's number. It takes [level 5](kedge_ledger::Level::VERSIONED).
+    #[from(skip)]
+    ChildOfNumber(AccountId, Label),
+    /// The same, by its parent's name.
+    #[from(skip)]
+    ChildOfName(AccountName, Label),
 }
 
 impl Naming {
     /// The bucket that has the account, if any has.
     pub fn bucket(self) -> BucketId {
         match self {
-            Self::Number(id) => id.bucket(),
-            Self::Name(name) => name.bucket(),
+            Self::Number(id) | Self::ChildOfNumber(id, _) => id.bucket(),
+            Self::Name(name) | Self::ChildOfName(name, _) => name.bucket(),
+        }
+    }
+
+    /// Its sub-account with `label`, unless it is one itself.
+    pub fn child(self, label: Label) -> Option<Self> {
+        match self {
+            Self::Number(id) => Some(Self::ChildOfNumber(id, label)),
+            Self::Name(name) => Some(Self::ChildOfName(name, label)),
+            Self::ChildOfNumber(..) | Self::ChildOfName(..) => None,
+        }
+    }
+
+    /// Its parent and its label, if it is given as a sub-account.
+    pub fn parent(self) -> Option<(Self, Label)> {
+        match self {
+            Self::Number(_) | Self::Name(_) => None,
+            Self::ChildOfNumber(id, label) => Some((id.into(), label)),
+            Self::ChildOfName(name, label) => Some((name.into(), label)),
+        }
+    }
+
+    /// What to remember its number under, unless it is a number. No caller's name has a zero byte, so
+    /// none is the same as a sub-account's.
+    pub fn alias(self) -> Option<AccountName> {
+        match self {
+            Self::Number(_) => None,
+            Self::Name(name) => Some(name),
+            Self::ChildOfNumber(..) | Self::ChildOfName(..) => {
+                let bytes = borsh::to_vec(&(0u8, self)).expect("writing to memory cannot fail");
+                Some(AccountName::of(&bytes))
+            }
         }
     }
 }
@@ -135,9 +174,9 @@ impl Holder {
 }
 
 /// A hold that has not ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hold {
-    /// The account that keeps the money, and the nonce that its release will take.
+    /// The account that keeps the money, and the nonce that the hold's first change or its end takes.
     pub id: OrderId,
     /// Whose money it is.
     pub payer: AccountId,
@@ -149,19 +188,46 @@ pub struct Hold {
     pub amount: Amount,
     /// After this time anybody may release the hold.
     pub expires: Timestamp,
+    /// How often it has been adjusted, or captured in part.
+    pub changes: u16,
+}
+
+/// The count of changes is written in the top two bytes of the payer's number, which needs only five.
+const CHANGES_SHIFT: u32 = 48;
+
+impl BorshSerialize for Hold {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { id, payer, payee, currency, amount, expires, changes } = *self;
+        let payer = payer.get() | u64::from(changes) << CHANGES_SHIFT;
+        (id, payer, payee, currency, amount, expires).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Hold {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, packed, payee, currency, amount, expires): (_, u64, _, _, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let payer =
+            AccountId::new(packed & !(u64::MAX << CHANGES_SHIFT)).map_err(io::Error::other)?;
+        let changes = (packed >> CHANGES_SHIFT) as u16;
+        Ok(Self { id, payer, payee, currency, amount, expires, changes })
+    }
 }
 
 impl Hold {
     /// The live hold that the account `id` keeps, if it keeps one.
     pub fn kept_by(id: AccountId, account: &Account) -> Option<Self> {
-        let Role::Hold { payer_slot, payee, expires } = account.terms.role else { return None };
-        (account.balance != Amount::ZERO).then_some(Self {
-            id: OrderId { payer: id, nonce: account.nonce },
+        let Role::Hold { payer_slot, payee, expires, changes } = account.terms.role else {
+            return None;
+        };
+        Some(Self {
+            id: account.live_hold(id)?,
             payer: id.bucket().account(payer_slot).ok()?,
             payee,
             currency: account.terms.currency,
             amount: account.balance,
             expires,
+            changes,
         })
     }
 }
@@ -171,8 +237,8 @@ impl Hold {
 pub enum HoldState {
     /// It still holds its money.
     Live(Hold),
-    /// It was released. [`Request::Order`](crate::Request::Order) of its id gives the record, and
-    /// [`Query::Requests`](crate::Query::Requests) the request, which has a payment if it was a capture.
+    /// It has ended. [`Request::Order`](crate::Request::Order) of its id, and of the nonces after that,
+    /// gives the record of each change, and [`Query::Requests`](crate::Query::Requests) its request.
     Ended,
     /// No hold has had that id.
     Unknown,
@@ -181,13 +247,14 @@ pub enum HoldState {
 impl HoldState {
     /// The state of the hold `id`, given the account that it names.
     pub fn of(id: OrderId, account: Option<Account>) -> Self {
-        match account.filter(|it| it.terms.role.is_hold()) {
-            Some(it) if id.nonce < it.nonce => Self::Ended,
-            Some(it) if id.nonce == it.nonce => {
-                Hold::kept_by(id.payer, &it).map_or(Self::Unknown, Self::Live)
-            }
-            _ => Self::Unknown,
+        let Some(account) = account.filter(|it| it.terms.role.is_hold()) else {
+            return Self::Unknown;
+        };
+        let live = Hold::kept_by(id.payer, &account);
+        if id.nonce < live.map_or(account.nonce, |it| it.id.nonce) {
+            return Self::Ended;
         }
+        live.filter(|it| it.id == id).map_or(Self::Unknown, Self::Live)
     }
 }
 

@@ -3,13 +3,46 @@
 //! Any owner can sign any steps, with any digest and second key. So this goes by the steps and by the
 //! records that they left, and by nothing that the signer says of them.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
-use kedge_ledger::{Key, KeyedRequest, Leg, Record, Step, Transfer};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use kedge_ledger::{
+    AccountId, Amount, Currency, Key, KeyedRequest, Leg, Note, OrderId, Record, Step, Transfer,
+};
 
 /// The steps of a request that was done, each with the records that it left.
 #[derive(Clone, Debug, Default)]
 pub struct Deed<'a>(Vec<(Step, &'a [Record])>);
+
+/// What one step did to a hold that was there before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HoldChange {
+    /// The hold's id.
+    pub hold: OrderId,
+    /// Whose money it is.
+    pub payer: AccountId,
+    /// The currency of the amounts.
+    pub currency: Currency,
+    /// What the hold had.
+    pub before: Amount,
+    /// What it has now. Zero means that it has ended.
+    pub after: Amount,
+}
+
+impl HoldChange {
+    /// The change that `step` made, given its records.
+    pub fn of(step: Step, records: &[Record]) -> Option<Self> {
+        let (hold, [Record::Paid(back), rest @ ..]) = (step.changed_hold()?, records) else {
+            return None;
+        };
+        let after = match rest {
+            [Record::Paid(kept), ..] if kept.payee == hold.payer => kept.amount,
+            _ => Amount::ZERO,
+        };
+        Some(Self { hold, payer: back.payee, currency: back.currency, before: back.amount, after })
+    }
+}
 
 /// The counts of steps and of records left, from which the rest of a request is known not to fit.
 type DeadEnds = BTreeSet<(usize, usize)>;
@@ -28,32 +61,44 @@ impl<'a> Deed<'a> {
 
     /// The payments that it made, each with its record. Money that is held, released or lent is none.
     pub fn legs(&self) -> impl Iterator<Item = (Transfer, Record)> {
-        self.0.iter().filter_map(|&(step, records)| match *records {
-            [record @ (Record::Paid(it) | Record::Sent(it, _))] => {
-                step.payee().map(|_| (it, record))
-            }
-            _ => None,
-        })
+        self.0.iter().filter_map(|&(step, records)| leg_of(step, records))
     }
 
-    /// The payment that gave a hold back to its payer, if the request ended just one.
-    pub fn release(&self) -> Option<Transfer> {
-        let mut releases = self.0.iter().filter_map(|step| match *step {
-            (Step::Release(_), &[Record::Paid(it)]) => Some(it),
-            _ => None,
-        });
-        releases.next().filter(|_| releases.next().is_none())
+    /// What it did to a hold, if it changed or ended just one, once.
+    pub fn hold_change(&self) -> Option<HoldChange> {
+        let mut changes =
+            self.0.iter().filter_map(|&(step, records)| HoldChange::of(step, records));
+        changes.next().filter(|_| changes.next().is_none())
     }
 
-    /// The release of the hold that it captured: it has legs, the hold's payer paid them all, and they
-    /// are within the hold.
-    pub fn capture(&self) -> Option<Transfer> {
-        let release = self.release()?;
-        let mut left = release.amount;
+    /// The change of the hold that it captured: it has legs, the hold's payer paid them all, and they
+    /// are within what left the hold.
+    pub fn capture(&self) -> Option<HoldChange> {
+        let change = self.hold_change()?;
+        let drawn = change.before.checked_sub(change.after)?;
+        let mut left = drawn;
         for (leg, _) in self.legs() {
-            left = left.checked_sub(leg.amount).filter(|_| leg.payer == release.payee)?;
+            left = left.checked_sub(leg.amount).filter(|_| leg.payer == change.payer)?;
         }
-        (left < release.amount).then_some(release)
+        (left < drawn).then_some(change)
+    }
+
+    /// The step that took this `nonce` of a hold's account, its change, and the positions among the
+    /// [legs](Self::legs) of those that were paid from the hold by it.
+    pub fn change_at(&self, nonce: OrderId) -> Option<(Step, HoldChange, Range<usize>)> {
+        let took_it =
+            |records: &[Record]| matches!(records, [Record::Paid(it), ..] if it.id() == nonce);
+        let position = self.0.iter().position(|(_, records)| took_it(records))?;
+        let (step, records) = self.0[position];
+        let earlier = self.0[..position].iter().filter_map(|&(step, it)| leg_of(step, it)).count();
+        let legs = match step {
+            _ if step.pays() => earlier..earlier.saturating_add(1),
+            Step::Release(_) | Step::Capture { .. } if self.capture().is_some() => {
+                0..self.legs().count()
+            }
+            _ => 0..0,
+        };
+        Some((step, HoldChange::of(step, records)?, legs))
     }
 
     /// A sweep of nothing leaves no record, and a later step's record can look like a sweep's. So only
@@ -64,7 +109,7 @@ impl<'a> Deed<'a> {
         if dead_ends.contains(&state) {
             return false;
         }
-        for (own, rest) in [2, 1, 0].into_iter().filter_map(|it| records.split_at_checked(it)) {
+        for (own, rest) in [3, 2, 1, 0].into_iter().filter_map(|it| records.split_at_checked(it)) {
             if can_leave(step, own) {
                 self.0.push((step, own));
                 if self.fit(later, rest, dead_ends) {
@@ -86,12 +131,30 @@ pub fn refund_claim(request: &KeyedRequest) -> Option<(Key, Leg)> {
     }
 }
 
+fn leg_of(step: Step, records: &[Record]) -> Option<(Transfer, Record)> {
+    let &[.., record @ (Record::Paid(leg) | Record::Sent(leg, _))] = records else { return None };
+    step.pays().then_some((leg, record))
+}
+
 /// Whether `step` can have left just these records.
 fn can_leave(step: Step, records: &[Record]) -> bool {
     use Record::{Changed, Opened, OpenedIn, Paid, Sent};
     match (step, records) {
         (Step::Pay(leg), [Paid(it) | Sent(it, _)]) => it.leg() == leg,
-        (Step::Sweep { .. }, []) | (Step::Open { .. }, [Opened(_) | OpenedIn(..)]) => true,
+        (Step::Sweep { .. } | Step::Check { .. }, [])
+        | (Step::Open { .. } | Step::OpenChild { .. }, [Opened(_) | OpenedIn(..)])
+        | (Step::Compute { .. }, [Record::Noted(Note::PaidNothing)]) => true,
+        (Step::Compute { leg, .. }, [Paid(it) | Sent(it, _)]) => {
+            it.leg() == Leg { amount: it.amount, ..leg }
+        }
+        (Step::Adjust { hold, amount, .. }, [Paid(back), rest @ ..]) => {
+            back.payer == hold.payer && rest.len() == usize::from(amount != Some(Amount::ZERO))
+        }
+        (Step::Capture { hold, .. }, [Paid(back), rest @ ..]) => {
+            let is_kept = matches!(rest, [Paid(kept), ..] if kept.payee == hold.payer);
+            let legs = rest.len().saturating_sub(is_kept.into());
+            back.payer == hold.payer && legs == usize::from(step.pays())
+        }
         (Step::Sweep { payer, payee, currency, reference }, [Paid(it) | Sent(it, _)]) => {
             it.leg() == Leg { payer, payee, currency, amount: it.amount, reference }
         }

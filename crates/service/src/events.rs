@@ -13,6 +13,8 @@ use kedge_ledger::{
     OrderId, Place, PublicKey, ScopedKey, Timestamp, Transfer, at_most, formats,
 };
 
+use crate::HoldChange;
+
 /// A section ends once its entries take up this much memory.
 const SECTION_BYTES: usize = 8 << 20;
 /// The most sections in one reply.
@@ -62,7 +64,7 @@ pub struct Cause {
     pub second_key: Option<Key>,
     /// The first leg that the request paid, which gives the transfer its id.
     pub first: Option<OrderId>,
-    /// The hold that the request released: its payer, its account and that account's nonce.
+    /// The hold that the request released or captured: its payer, its account and that account's nonce.
     pub released: Option<(AccountId, OrderId)>,
     /// The caller's own bytes.
     #[borsh(deserialize_with = "at_most::<MAX_METADATA_BYTES, _>")]
@@ -90,7 +92,7 @@ pub enum Fact {
     KeyCancelled(AccountId),
     /// Money went into a hold.
     Held(Box<Held>),
-    /// A hold's account paid all that it had back.
+    /// A hold's account paid all that it had back. The transfer's id is the hold's.
     Released(Transfer),
     /// Money moved between a borrower and its till, because a credit line changed.
     Lent(Transfer),
@@ -100,6 +102,8 @@ pub enum Fact {
     Changed(AccountId, Alteration),
     /// An issuer was given the whole supply of its currency.
     Issued(AccountId, Currency),
+    /// A hold was adjusted or captured in part, and goes on. It has its new time, if that was set.
+    Adjusted(Box<(HoldChange, Option<Timestamp>)>),
 }
 
 /// A new hold.
@@ -132,7 +136,8 @@ impl Entry {
     /// The memory that it takes, which is more than its encoding does.
     pub fn size_bytes(&self) -> usize {
         let of_cause = |cause: &Arc<Cause>| size_of::<Cause>().saturating_add(cause.metadata.len());
-        let of_hold = if let Fact::Held(_) = self.fact { size_of::<Held>() } else { 0 };
+        let is_boxed = matches!(self.fact, Fact::Held(_) | Fact::Adjusted(_));
+        let of_hold = if is_boxed { size_of::<Held>() } else { 0 };
         [size_of::<Self>(), self.cause.as_ref().map_or(0, of_cause), of_hold].into_iter().sum()
     }
 }

@@ -35,7 +35,7 @@ pub use catalog::{Catalog, CatalogReply, Credit, Hold, HoldPage, HoldState, Hold
 pub use counters::{Counter, Counters};
 pub use credits::{CreditReport, CreditedRange, MAX_EXCEPTIONS};
 pub use cursor::{Cursor, ForeignCursor, List, Mark};
-pub use deed::{Deed, refund_claim};
+pub use deed::{Deed, HoldChange, refund_claim};
 pub use events::{Alteration, Cause, Entry, Fact, Held, MAX_SECTIONS, Section, Sections};
 pub use failure::{Failure, Overload, Refusal};
 pub use key_rows::{Fingerprint, KeyListing, KeyPage, ListedKey, MAX_LISTED_BLOCKS};

@@ -12,8 +12,8 @@ use std::{
 
 use hashbrown::HashTable;
 use kedge_ledger::{
-    Account, AccountId, AccountName, Accounts, Amount, BUCKETS, BucketId, Currency, Residents,
-    Snapshot, Terms, Timestamp,
+    Account, AccountId, Accounts, Amount, BUCKETS, BucketId, Currency, Name, Residents, Snapshot,
+    Terms, Timestamp,
 };
 use kedge_service::{Hold, Till};
 
@@ -139,12 +139,15 @@ impl AccountIndex {
     }
 
     /// Should an operator and a lying leader give two accounts one name, every member finds the same.
-    pub(crate) fn named(&self, name: AccountName, accounts: &impl Accounts) -> Option<AccountId> {
-        let (names, fingerprint) =
-            (&self.buckets.get(&name.bucket())?.names, self.fingerprint(name));
+    pub(crate) fn named(
+        &self,
+        (bucket, name): (BucketId, Name),
+        accounts: &impl Accounts,
+    ) -> Option<AccountId> {
+        let (names, fingerprint) = (&self.buckets.get(&bucket)?.names, self.fingerprint(name));
         let alike = names.iter_hash(spread(fingerprint)).filter(|it| it.0 == fingerprint);
-        let has_it = |&id: &_| accounts.account(id).is_some_and(|it| it.terms.name == Some(name));
-        alike.map(|it| at(name.bucket(), it.1)).filter(has_it).min()
+        let has_it = |&id: &_| accounts.account(id).is_some_and(|it| it.terms.name == name);
+        alike.map(|it| at(bucket, it.1)).filter(has_it).min()
     }
 
     /// The sum of a payer's live holds.
@@ -237,11 +240,15 @@ impl AccountIndex {
     }
 
     fn name_line(&self, id: AccountId, account: &Account) -> Option<(u32, Slot)> {
-        let name = account.terms.name.filter(|name| name.bucket() == id.bucket())?;
-        Some((self.fingerprint(name), id.slot()))
+        let can_be_found = match account.terms.name {
+            Name::None => false,
+            Name::Hashed(name) => name.bucket() == id.bucket(),
+            Name::Child { .. } => true,
+        };
+        can_be_found.then(|| (self.fingerprint(account.terms.name), id.slot()))
     }
 
-    fn fingerprint(&self, name: AccountName) -> u32 {
+    fn fingerprint(&self, name: Name) -> u32 {
         self.hasher.hash_one(name) as u32
     }
 }

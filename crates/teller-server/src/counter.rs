@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// A teller whose only caller is its own process, which may do all that the keys can. It does not
-/// release expired holds.
+/// empty tills.
 pub struct Counter {
     routes: Router,
     token: String,

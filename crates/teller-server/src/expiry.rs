@@ -1,10 +1,10 @@
-//! Releasing the holds that have expired, and the money that is left in tills. Every teller does, and
-//! they meet on the same keys.
+//! Releasing the money that is left in tills, and the holds that have expired on a ledger below level 5.
+//! Every teller does, and they meet on the same keys.
 
 use std::time::Duration;
 
 use kedge_client::Client;
-use kedge_ledger::{ShardId, Timestamp};
+use kedge_ledger::{Level, ShardId, Timestamp};
 use kedge_service::MAX_BULK;
 use kedge_teller::{Answer, Call, Leftovers, Task, WaitFor};
 use tokio::{task::JoinSet, time::sleep};
@@ -33,6 +33,7 @@ pub(crate) async fn release_due_holds(teller: &Handle, client: &Client) -> ! {
     }
 }
 
+/// From level 5 on, each shard's leader does this.
 async fn watch_holds(teller: &Handle, client: &Client, shard: ShardId) {
     let look = async |patience| {
         let Ok(now) = client.time().await else { return };
@@ -41,7 +42,7 @@ async fn watch_holds(teller: &Handle, client: &Client, shard: ShardId) {
     };
     // From here on the teller knows the ledger's time, even while no node answers.
     _ = client.time().await;
-    loop {
+    while client.known_roster().level() < Level::VERSIONED {
         sleep(INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
         // A release can be slow, or need a shard that is down. Meanwhile quicker looks pass it by.
         let meanwhile = async {

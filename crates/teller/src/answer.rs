@@ -3,7 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use kedge_ledger::{
-    AccountId, Amount, Decline, Genesis, Height, Key, OrderId, ScopedKey, Seen, ShardId,
+    AccountId, Amount, Decline, Genesis, Height, HoldFault, Key, OrderId, ScopedKey, Seen, ShardId,
 };
 use kedge_service::{HoldPage, Holder, Mark, Refusal};
 use smallvec::SmallVec;
@@ -81,7 +81,7 @@ pub enum Status {
     Done,
     /// No money moved.
     Declined {
-        /// The position of the leg that failed.
+        /// The position of the leg that failed, or in an entry, of the step.
         leg: u8,
         /// Why it did.
         reason: Decline,
@@ -198,6 +198,9 @@ pub enum Failure {
     /// A capture's legs add up to more than its hold.
     #[error("that is more than the hold, which is {0}")]
     ExceedsHold(Amount),
+    /// The step at this position could not change its hold.
+    #[error("{1}")]
+    Hold(u8, HoldFault),
     /// A refund is for more than is left of its leg, or nothing is left.
     #[error("only {0} of that leg is left to refund")]
     ExceedsRefundable(Amount),

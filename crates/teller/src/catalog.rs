@@ -1,6 +1,6 @@
 //! Reading accounts and holds, and checking payees before a request is sent.
 
-use kedge_ledger::{Account, AccountId, Currency, Home, Step};
+use kedge_ledger::{Account, AccountId, CallKind, Currency, Home, Step};
 use kedge_service::{Catalog, CatalogReply, HoldState, Holder, Naming, Reply, Request};
 
 use crate::{
@@ -22,9 +22,15 @@ impl Teller {
         if item.has_checked_payees || matches!(request.steps[..], [Step::Pay(_)]) {
             return self.post(id);
         }
-        let is_split = request.steps.iter().filter_map(Step::payee).count() > 1;
-        let is_doubtful =
-            |step: &Step| matches!(step, Step::Hold { .. }) || (is_split && step.payee().is_some());
+        let is_entry = request.digest.kind() == Some(CallKind::Entry) && request.steps.len() > 1;
+        let is_split = is_entry || request.steps.iter().filter_map(Step::payee).count() > 1;
+        let is_reopened = |payee| request.steps.contains(&Step::Close(payee, false));
+        let is_doubtful = |step: &Step| match *step {
+            Step::Hold { leg, .. } => !is_reopened(leg.payee),
+            // It does not say its currency, so its procedure has looked.
+            Step::Capture { .. } => false,
+            _ => is_split && step.payee().is_some_and(|payee| !is_reopened(payee)),
+        };
         let steps = (0..).zip(&request.steps);
         let doubtful = Vec::from_iter(steps.filter(|(_, it)| is_doubtful(it)).map(|(at, _)| at));
         // A closing stops an exchange by the height of its lookup, so each lookup needs a later look.
@@ -128,7 +134,9 @@ impl Item {
 
     pub(crate) fn payee(&self, step: u8) -> Option<(AccountId, Currency)> {
         match *self.work.request()?.steps.get(usize::from(step))? {
-            Step::Pay(leg) | Step::Hold { leg, .. } => Some((leg.payee, leg.currency)),
+            Step::Pay(leg) | Step::Hold { leg, .. } | Step::Compute { leg, .. } => {
+                Some((leg.payee, leg.currency))
+            }
             Step::Sweep { payee, currency, .. } => Some((payee, currency)),
             _ => None,
         }

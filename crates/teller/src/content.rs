@@ -1,7 +1,9 @@
 //! What a request asked for, with what only its records can tell.
 
-use kedge_ledger::{AccountId, Currency, KeyedRequest, Leg, OrderId, Record, Step, Steps};
-use kedge_service::{Deed, Effects, Hold};
+use kedge_ledger::{
+    AccountId, Currency, KeyedRequest, Leg, OrderId, Record, Step, Steps, Timestamp,
+};
+use kedge_service::{Deed, Effects, Hold, HoldChange};
 
 use crate::{
     Kind,
@@ -13,7 +15,7 @@ use crate::{
 /// What a transfer's caller asked for.
 #[derive(Clone, Debug, Eq)]
 pub struct Content {
-    /// A sweep that moved money is here as the payment that it made.
+    /// A step that worked its payment out is here as the payment that it made, if it made one.
     pub(crate) steps: Steps,
     /// The caller's own bytes.
     pub metadata: Vec<u8>,
@@ -30,8 +32,11 @@ struct Detail {
     kind: Kind,
     /// The leg that it claims to refund, and its position among that leg's refunds.
     refund_of: Option<(OrderId, u16)>,
-    /// Whether a hold in its first step is all that it moved money for.
-    is_about_a_hold: bool,
+    /// Its first step, if a hold in that is all that it moved money for. In an entry, the step that holds.
+    step_of_hold: Option<Step>,
+    /// The payees that its steps name.
+    payees: Vec<AccountId>,
+    leg_ids: Vec<OrderId>,
     effects: Effects,
 }
 
@@ -59,16 +64,23 @@ impl Content {
         let KeyedRequest { mut steps, metadata, .. } = request;
         // A request that was declined has no records, and did nothing.
         let deed = Deed::of(&steps, &effects.records).unwrap_or_default();
+        let payments = Vec::from_iter(deed.legs().map(|(_, record)| record));
+        let is_about_a_hold = payments.is_empty() || deed.capture().is_some();
+        let kind = if kind == Kind::Capture && !is_about_a_hold { Kind::Update } else { kind };
+        let step_of_hold = match kind {
+            Kind::Entry => steps.iter().find(|step| matches!(step, Step::Hold { .. })).copied(),
+            _ => steps.first().copied().filter(|_| is_about_a_hold),
+        };
+        let payees = payees_of(&steps).collect();
+        let leg_ids = deed.legs().map(|(leg, _)| leg.id()).collect();
         for (step, (_, records)) in steps.iter_mut().zip(deed.steps()) {
-            if let (Step::Sweep { .. }, [Record::Paid(it) | Record::Sent(it, _)]) = (*step, records)
+            if let [.., Record::Paid(it) | Record::Sent(it, _)] = records
+                && step.pays()
             {
                 *step = Step::Pay(it.leg());
             }
         }
-        let payments = Vec::from_iter(deed.legs().map(|(_, record)| record));
-        let is_about_a_hold = payments.is_empty() || deed.capture().is_some();
-        let kind = if kind == Kind::Capture && !is_about_a_hold { Kind::Update } else { kind };
-        let detail = Detail { kind, refund_of, is_about_a_hold, effects };
+        let detail = Detail { kind, refund_of, step_of_hold, payees, leg_ids, effects };
         let detail = Some(Box::new(detail));
         (Self { detail, names, ..Self::plain(steps, metadata) }, payments)
     }
@@ -83,12 +95,20 @@ impl Content {
         legs_of(&self.steps)
     }
 
-    /// The payee of each leg, or of the hold that it asks for.
+    /// The position among its steps of each of its [legs](Self::legs).
+    pub fn steps_of_legs(&self) -> impl Iterator<Item = u8> {
+        (0..).zip(&self.steps).filter(|(_, step)| matches!(step, Step::Pay(_))).map(|it| it.0)
+    }
+
+    /// The id of each of its legs, if it is no plain transfer and was done.
+    pub fn ids_of_legs(&self) -> impl Iterator<Item = OrderId> {
+        self.detail.iter().flat_map(|detail| detail.leg_ids.iter().copied())
+    }
+
+    /// Each payee that it names, for a leg or for a hold.
     pub fn payees(&self) -> impl Iterator<Item = AccountId> {
-        self.steps.iter().filter_map(|step| match step {
-            Step::Hold { leg, .. } => Some(leg.payee),
-            _ => step.payee(),
-        })
+        let of_plain = || payees_of(&self.steps).collect();
+        self.detail.as_ref().map_or_else(of_plain, |detail| detail.payees.clone()).into_iter()
     }
 
     /// The currency of its first amount, if it has any.
@@ -98,7 +118,7 @@ impl Content {
             Step::Sweep { currency, .. } => Some(currency),
             _ => None,
         };
-        self.steps.iter().find_map(of_step).or_else(|| Some(self.released()?.currency))
+        self.steps.iter().find_map(of_step).or_else(|| Some(self.hold_change()?.currency))
     }
 
     /// Takes it for a plain transfer, since it does not [pay back](crate::pays_back) what it claims to.
@@ -135,40 +155,43 @@ impl Content {
         Some((*payment, position))
     }
 
-    /// The hold that it made, or that it ended or tried to.
+    /// The hold that it made, or that it changed or tried to.
     pub fn hold(&self) -> Option<OrderId> {
-        match self.step_of_hold()? {
-            Step::Release(hold) => Some(*hold),
-            _ => Some(self.held()?.id),
-        }
+        self.step_of_hold()?.changed_hold().or_else(|| Some(self.held()?.id))
     }
 
     /// The hold that it made.
     pub fn held(&self) -> Option<Hold> {
-        let Step::Hold { leg, expires } = *self.step_of_hold()? else { return None };
+        let Step::Hold { leg, expires } = self.step_of_hold()? else { return None };
         let Leg { payer, payee, currency, amount, .. } = leg;
-        Some(Hold { id: self.made()?, payer, payee, currency, amount, expires })
+        Some(Hold { id: self.made()?, payer, payee, currency, amount, expires, changes: 0 })
     }
 
-    /// The payment with which it gave a hold back to its payer.
-    pub fn released(&self) -> Option<kedge_ledger::Transfer> {
-        match (self.step_of_hold()?, self.records().first()?) {
-            (Step::Release(_), Record::Paid(transfer)) => Some(*transfer),
-            _ => None,
-        }
+    /// What it did to the hold that it changed or ended.
+    pub fn hold_change(&self) -> Option<HoldChange> {
+        HoldChange::of(self.step_of_hold()?, self.records())
     }
 
-    /// The payer of the hold that it made or ended.
+    /// When the hold that it adjusted is to end, if it set that.
+    pub fn new_expiry(&self) -> Option<Timestamp> {
+        if let Step::Adjust { expires, .. } = self.step_of_hold()? { expires } else { None }
+    }
+
+    /// The payer of the hold that it made, changed or ended.
     pub fn holder(&self) -> Option<AccountId> {
-        self.held().map(|hold| hold.payer).or_else(|| Some(self.released()?.payee))
+        self.held().map(|hold| hold.payer).or_else(|| Some(self.hold_change()?.payer))
     }
 
-    fn step_of_hold(&self) -> Option<&Step> {
-        self.steps.first().filter(|_| self.detail.as_ref().is_some_and(|it| it.is_about_a_hold))
+    fn step_of_hold(&self) -> Option<Step> {
+        self.detail.as_ref()?.step_of_hold
     }
 
-    /// How many of its legs come before the step at this position.
+    /// What its caller is told of the step at this position: how many legs come before it. The caller
+    /// of an entry gave the steps, and is told the position itself.
     pub(crate) fn legs_before(&self, step: u8) -> u8 {
+        if self.kind() == Some(Kind::Entry) {
+            return step;
+        }
         legs_of(self.steps.get(..step.into()).unwrap_or(&self.steps)).count() as u8
     }
 
@@ -181,6 +204,13 @@ impl Content {
     pub(crate) fn records(&self) -> &[Record] {
         self.detail.as_ref().map_or(&[], |detail| &detail.effects.records)
     }
+}
+
+fn payees_of(steps: &[Step]) -> impl Iterator<Item = AccountId> {
+    steps.iter().filter_map(|step| match step {
+        Step::Hold { leg, .. } => Some(leg.payee),
+        _ => step.payee(),
+    })
 }
 
 #[cfg(test)]

@@ -1,7 +1,9 @@
 //! Telling the calls apart by what the ledger keeps of them: their digests, keys and steps.
 
 use borsh::BorshSerialize;
-use kedge_ledger::{CallKind, Digest, Key, KeyedRequest, Leg, Nonce, OrderId, Record, Step};
+use kedge_ledger::{
+    Amount, CallKind, Digest, Key, KeyedRequest, Leg, Nonce, OrderId, Record, Step,
+};
 use kedge_service::refund_claim;
 use strum::VariantArray;
 
@@ -32,6 +34,10 @@ pub enum Kind {
     Release = 5,
     /// It opens or changes an account, or has steps that no other call has.
     Update = 6,
+    /// It sets what a hold has, or when it ends.
+    Adjustment = 7,
+    /// Its caller gave its steps.
+    Entry = 8,
 }
 
 impl Kind {
@@ -53,7 +59,8 @@ impl Kind {
     /// Any signer can claim a kind, so that counts only if the steps are that call's.
     pub(crate) fn of(request: &KeyedRequest) -> Option<Self> {
         let has_one_key = request.second_key.is_none() || Fingerprint::of(request).is_some();
-        if has_one_key && request.only_pays_from_scope() {
+        let is_entry = request.digest.kind() == Some(CallKind::Entry) && !request.steps.is_empty();
+        if has_one_key && !is_entry && request.only_pays_from_scope() {
             return None;
         }
         Some(Self::marked_in(request.digest).filter(|it| it.fits(request)).unwrap_or(Self::Update))
@@ -68,6 +75,8 @@ impl Kind {
             Self::Capture => CallKind::Capture,
             Self::Release => CallKind::Release,
             Self::Update => CallKind::Update,
+            Self::Adjustment => CallKind::Adjustment,
+            Self::Entry => CallKind::Entry,
         }
     }
 
@@ -84,10 +93,28 @@ impl Kind {
                 sell.payer == scope && buy.payer != scope
             }
             (Self::Refund, _) => claimed_leg(request).is_some(),
-            (Self::Capture, [Step::Release(_), legs @ ..]) => {
+            (Self::Capture, [Step::Release(_) | Step::Capture { .. }, legs @ ..]) => {
                 legs.iter().all(|step| matches!(step, Step::Pay(it) if it.payer == scope))
             }
-            (Self::Release, [Step::Release(_)]) => true,
+            (
+                Self::Release,
+                [Step::Release(_) | Step::Adjust { amount: Some(Amount::ZERO), .. }],
+            )
+            | (Self::Adjustment, [Step::Adjust { .. }]) => true,
+            (Self::Entry, steps) => {
+                let is_foreign = |it: &Step| {
+                    matches!(
+                        it,
+                        Step::Sweep { .. }
+                            | Step::Limit { .. }
+                            | Step::Open { .. }
+                            | Step::OpenChild { .. }
+                    )
+                };
+                request.digest.is_full()
+                    && request.second_key.is_none()
+                    && !steps.iter().any(is_foreign)
+            }
             _ => false,
         }
     }

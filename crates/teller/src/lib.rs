@@ -55,8 +55,9 @@ pub use kind::{Kind, pays_back, refund_key, refund_position, refunded_leg};
 pub use lanes::{Custodian, Keyring};
 pub use marked::{FullId, Marked, OtherLedger};
 pub use procedure::{
-    Capture, Change, CreditLine, Ending, FoundLeg, HoldId, HoldReport, Keyed, Leftovers, LegId,
-    MAX_REFUNDS, NewAccount, Refund, Refunds, Unrefundable, account_name,
+    Adjustment, BadEntry, Capture, Captured, Change, CreditLine, Ending, FoundLeg, HoldId,
+    HoldReport, Instruction, Keyed, Leftovers, LegId, MAX_REFUNDS, Manner, NewAccount, Refund,
+    Refunds, StepFlaw, Unrefundable, account_name, naming,
 };
 pub use task::{Call, InvalidPayment, Payment, Payout, Task, WaitFor};
 pub use teller::{Event, Output, Question, QuestionId, Response, Setup, Teller, Unsigned};

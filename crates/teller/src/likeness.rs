@@ -70,7 +70,14 @@ impl Likeness {
         let deadline = keyed.deadline.unwrap_or(Timestamp(u64::MAX));
         Self::with_any_deadline(keyed, move |Executed { request, .. }| {
             let legs = Vec::from_iter(legs_of(&request.steps));
+            let of_payee = match request.steps.first() {
+                Some(&Step::Capture { to: None, amount, reference, .. }) => {
+                    Some((amount.map(|it| Amount(it.get())), reference))
+                }
+                _ => None,
+            };
             let pays_alike = match (&capture, &legs[..]) {
+                _ if of_payee.is_some() => legs.is_empty() && whole == of_payee,
                 // The capture of a hold that had ended is signed as a release.
                 (_, []) => true,
                 (Some(Capture::Payee { amount, reference }), [leg]) => {
@@ -82,11 +89,26 @@ impl Likeness {
                 }
                 _ => false,
             };
-            request.steps.first() == Some(&Step::Release(hold))
+            request.steps.first().and_then(Step::changed_hold) == Some(hold)
                 && request.deadline.unwrap_or(Timestamp(u64::MAX)) <= deadline
                 && pays_alike
         })
         .with_terms(keyed, &(hold, whole, split))
+    }
+
+    /// The digest covers how long a hold is to last. When it ends was counted by its teller's clock.
+    pub(crate) fn of_steps(steps: &[Step], keyed: &Keyed) -> Self {
+        let timeless = |step: &Step| {
+            let mut step = *step;
+            if let Step::Hold { expires, .. } | Step::Adjust { expires: Some(expires), .. } =
+                &mut step
+            {
+                *expires = Timestamp(0);
+            }
+            step
+        };
+        let ours = Vec::from_iter(steps.iter().map(timeless));
+        Self::new(keyed, move |request| request.steps.iter().map(timeless).eq(ours.iter().copied()))
     }
 
     pub(crate) fn of_refund(

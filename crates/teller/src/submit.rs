@@ -305,6 +305,7 @@ impl Teller {
             Unused::OtherBucket(account) => Failure::NotAllowed(account),
             Unused::OtherCurrency => Failure::CurrencyNeeded,
             Unused::OtherLoan => Failure::LoanChanged,
+            Unused::Hold(step, fault) => Failure::Hold(step, fault),
             Unused::ZeroAmount => Failure::Refused(Refusal::ZeroAmount),
         };
         self.calls.fail(id, failure);
@@ -326,7 +327,11 @@ impl Teller {
 }
 
 fn needs_rights(request: &KeyedRequest) -> bool {
-    let is_officers =
-        |it: &Step| matches!(it, Step::Open { .. } | Step::Freeze(..) | Step::Close(..));
+    let is_officers = |it: &Step| {
+        matches!(
+            it,
+            Step::Open { .. } | Step::OpenChild { .. } | Step::Freeze(..) | Step::Close(..)
+        )
+    };
     request.steps.iter().any(is_officers)
 }

@@ -232,7 +232,8 @@ impl Teller {
         let call = self.calls.begin(tasks.len(), expires, None);
         for Task(work) in tasks {
             // Payments wait for names, so those are not shed as reads are.
-            let is_urgent = matches!(work, Work::ReadAccount(Naming::Name(_)));
+            let is_urgent =
+                matches!(work, Work::ReadAccount(it) if !matches!(it, Naming::Number(_)));
             self.admit(call, work, (wait_for, expires), is_urgent);
         }
         call

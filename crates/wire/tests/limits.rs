@@ -75,6 +75,6 @@ fn longest_operation() -> u64 {
 }
 
 fn longest_terms() -> Terms {
-    let role = Role::Hold { payer_slot: 0, payee: account(0), expires: Timestamp(0) };
-    Terms { role, name: Some(AccountName([0; 16])), ..Terms::default() }
+    let role = Role::Hold { payer_slot: 0, payee: account(0), expires: Timestamp(0), changes: 1 };
+    Terms { role, name: Some(AccountName([0; 16])).into(), ..Terms::default() }
 }

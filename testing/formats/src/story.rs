@@ -1,5 +1,6 @@
 //! A few blocks of an honest ledger, which leave behind a genuine value of each of its formats.
 
+mod entries;
 mod requests;
 
 use std::sync::LazyLock;
@@ -65,7 +66,8 @@ impl Story {
         story.prove_in_segments(near.clone());
         story.keep_the_rest(&near);
         story.amend();
-        story.make_requests(near.clone());
+        let state = story.make_requests(near.clone());
+        story.make_entries(state);
         Self { state: near, ..story }
     }
 
@@ -77,6 +79,7 @@ impl Story {
             Input::Requests(batch) => self.keep(&batch.signed.body),
             Input::Appointments(signed) => self.keep(&signed.body),
             Input::Amended(evidence) => self.keep(&evidence.amendment),
+            Input::Expiries(_) => {}
             Input::Bundle(evidence) => {
                 self.keep(&**evidence);
                 self.keep(&evidence.claim);

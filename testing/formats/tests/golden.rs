@@ -13,14 +13,18 @@ use kedge_ledger::{Format, Order, Orders, signing_bytes, testing::transfer};
 
 /// Longer encodings are pinned by their hash.
 const LONGEST_IN_FULL: usize = 400;
+/// The story makes only the newest variants of these.
+const PARTLY_TOLD: [&str; 3] =
+    ["kedge/event-sections", "kedge/catalog-question", "kedge/catalog-reply"];
 
 #[test]
 fn the_encodings_are_the_pinned_ones() {
     let mut lines = String::new();
     for decoder in DECODERS {
         // What the story does not make is pinned by a few invented encodings.
-        let count = Some(STORY.samples(decoder.name).count()).filter(|&count| count > 0);
-        for bytes in decoder.seeds().iter().take(count.unwrap_or(4)) {
+        let told = STORY.samples(decoder.name).count();
+        let invented = if told == 0 || PARTLY_TOLD.contains(&decoder.name) { 4 } else { 0 };
+        for bytes in decoder.seeds().iter().take(told + invented) {
             let shown = match bytes.len() {
                 ..=LONGEST_IN_FULL => hex::encode(bytes),
                 length => format!("{length} bytes, BLAKE3 {}", blake3::hash(bytes)),

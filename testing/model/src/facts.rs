@@ -102,6 +102,10 @@ plain_data! {
         Changed(Account),
         /// An account was given the whole supply of a currency.
         Issued(Account, Currency),
+        /// The record before this one gave back the hold with this id, because its time had passed.
+        Expired(OrderId),
+        /// A payment whose amount is worked out came to nothing.
+        PaidNothing,
     }
 
     /// A bucket on its way to the home of `epoch`.
@@ -123,6 +127,8 @@ plain_data! {
         WrongCurrency,
         Frozen,
         NoSuchHold,
+        CheckFailed,
+        AmountTooLarge,
     }
 
     /// What became of a receipt.
@@ -209,6 +215,8 @@ impl Fact {
             | Self::Adopted(..)
             | Self::Requested { .. }
             | Self::Changed(_)
+            | Self::Expired(_)
+            | Self::PaidNothing
             | Self::Issued(..) => None,
         }
     }

@@ -184,6 +184,7 @@ impl Step<'_> {
                 self.adopt(it).and(received)
             }
             Fact::Requested { scope, .. } => self.existing(scope).map(drop),
+            Fact::Expired(_) | Fact::PaidNothing => Ok(()),
             Fact::Changed(account) => self.existing(account).map(|it| self.set(account, it)),
             Fact::Issued(account, _) => {
                 let standing = self.existing(account)?;

@@ -1,8 +1,10 @@
 //! What a request must come to, worked out on a copy of the accounts that it touches.
 //!
 //! The replay holds a feed against this, record for record. So a request has all its records or
-//! none, money enters and leaves a hold only by its two steps, a frozen account does not pay, and no
+//! none, money enters and leaves a hold only by its own steps, a frozen account does not pay, and no
 //! owner or terms change but by somebody who has the right.
+
+mod entries;
 
 use std::collections::BTreeMap;
 
@@ -35,7 +37,14 @@ enum Stop {
 /// The change that goes with each of the scene's records, if `request` explains those.
 pub(crate) fn explain(request: &Request, scene: &Scene) -> Result<Vec<Option<Change>>, String> {
     let rights = rights_of(scene.lane);
-    let mut run = Run { request, scene, rights, copies: BTreeMap::new(), records: Vec::new() };
+    let mut run = Run {
+        request,
+        scene,
+        rights,
+        copies: BTreeMap::new(),
+        records: Vec::new(),
+        results: Vec::new(),
+    };
     let declined = run.all_steps().map_err(|why| format!("it should be void, since {why}"))?;
     if declined != request.declined {
         return Err(format!("its decline should be {declined:?}"));
@@ -76,6 +85,8 @@ struct Run<'a> {
     copies: BTreeMap<Account, State>,
     /// A payment to another shard is written as `Paid` too.
     records: Vec<(Fact, Option<Change>)>,
+    /// What each step so far has paid, or found.
+    results: Vec<i128>,
 }
 
 impl Run<'_> {
@@ -92,6 +103,7 @@ impl Run<'_> {
             return Ok(Some((0, Decline::Expired)));
         }
         for (position, &step) in (0..).zip(&self.request.steps) {
+            self.results.push(0);
             match self.step(step) {
                 Ok(()) => {}
                 Err(Stop::Declined(why)) => return Ok(Some((position, why))),
@@ -143,6 +155,7 @@ impl Run<'_> {
             }
             Step::Open(owner, terms) => {
                 void_unless(rights.open, "its lane may not open accounts")?;
+                let owner = terms.parent.map_or(Ok(owner), |(it, _)| self.parents_owner(it))?;
                 let account = self.dealt()?;
                 void_unless(self.find(account).is_none(), "its slot is taken")?;
                 self.open(account, owner, terms);
@@ -157,6 +170,16 @@ impl Run<'_> {
                 let mut state = self.beside(account)?;
                 state.terms.is_closed = is_closed;
                 self.change(account, rights.freeze, state)
+            }
+            Step::Compute { leg, amount, is_up_to, less } => {
+                self.compute(leg, amount, is_up_to, less)
+            }
+            Step::Check { account, at_least, at_most } => self.check(account, at_least, at_most),
+            Step::Adjust { hold, payer, amount, expires, may_grow } => {
+                self.adjust((hold, payer), (amount, expires), may_grow)
+            }
+            Step::Capture { hold, payer, to, amount, reference, keep } => {
+                self.capture((hold, payer), (to, amount, reference), keep)
             }
         }
     }
@@ -175,6 +198,7 @@ impl Run<'_> {
         });
         decline((!is_taken && (self.scene.is_local)(leg.payee)).then_some(Decline::NoSuchPayee))?;
         self.transfer(leg, None);
+        self.note_result(leg.amount.into());
         Ok(())
     }
 
@@ -185,7 +209,7 @@ impl Run<'_> {
 
     fn hold(&mut self, leg: Leg, expires: u64) -> Result<(), Stop> {
         self.check_payer(leg)?;
-        let role = Role::Hold { payer: leg.payer, payee: leg.payee, expires };
+        let role = Role::Hold { payer: leg.payer, payee: leg.payee, expires, changes: 0 };
         let (account, terms) =
             (self.dealt()?, Terms { currency: leg.currency, role, ..Terms::default() });
         match self.find(account) {
@@ -202,7 +226,7 @@ impl Run<'_> {
 
     fn release(&mut self, id: OrderId) -> Result<(), Stop> {
         void_unless(bucket(id.payer) == bucket(self.request.scope), "its hold is far off")?;
-        let is_live = |it: &State| it.standing.nonce == id.nonce && it.standing.balance > 0;
+        let is_live = |it: &State| it.live_nonce() == Some(id.nonce);
         let Some(State { terms, standing, .. }) = self.find(id.payer).filter(is_live) else {
             return Err(Stop::Declined(Decline::NoSuchHold));
         };
@@ -212,6 +236,7 @@ impl Run<'_> {
         if self.time() <= expires {
             self.owned(payer)?;
         }
+        void_unless(standing.nonce == id.nonce, "its hold has changed")?;
         let (currency, amount) = (terms.currency, standing.balance);
         self.transfer(Leg { payer: id.payer, payee: payer, currency, amount, reference: 0 }, None);
         Ok(())

@@ -27,6 +27,8 @@ plain_data! {
         pub is_closed: bool,
         pub role: Role,
         pub name: Option<u128>,
+        /// A sub-account's parent, and its label.
+        pub parent: Option<(Account, [u8; 12])>,
     }
 
     /// What an account is for.
@@ -35,7 +37,7 @@ plain_data! {
         #[default]
         Plain,
         Officer(Rights),
-        Hold { payer: Account, payee: Account, expires: u64 },
+        Hold { payer: Account, payee: Account, expires: u64, changes: u16 },
         Borrower { lent: u64, limit: u64 },
     }
 
@@ -67,9 +69,15 @@ plain_data! {
         Release(OrderId),
         Limit { account: Account, till: Account, limit: u64 },
         Rekey(Account, Owner),
+        /// A sub-account takes its parent's owner instead.
         Open(Owner, Terms),
         Freeze(Account, bool),
         Close(Account, bool),
+        /// With no `amount` it starts from all that the payer has. `less` has a bit for each step.
+        Compute { leg: Leg, amount: Option<u64>, is_up_to: bool, less: u64 },
+        Check { account: Account, at_least: Option<i64>, at_most: Option<i64> },
+        Adjust { hold: OrderId, payer: Account, amount: Option<u64>, expires: Option<u64>, may_grow: bool },
+        Capture { hold: OrderId, payer: Account, to: Option<Account>, amount: Option<u64>, reference: u128, keep: bool },
     }
 
     /// A signed request, and the decline that a feed shows for it, if any.
@@ -101,6 +109,17 @@ impl State {
     /// Whether it keeps money in escrow, or did.
     pub fn is_hold(&self) -> bool {
         matches!(self.terms.role, Role::Hold { .. })
+    }
+
+    /// The nonce in the id of its hold, if it keeps one that has not ended.
+    pub fn live_nonce(&self) -> Option<u64> {
+        let Role::Hold { changes, .. } = self.terms.role else { return None };
+        (self.standing.balance > 0).then(|| self.standing.nonce - u64::from(changes))
+    }
+
+    /// Its balance without what it has been lent.
+    pub fn own_funds(&self) -> i128 {
+        i128::from(self.standing.balance) - i128::from(self.credit_line().0)
     }
 
     /// Whether it accepts a payment in `currency`.

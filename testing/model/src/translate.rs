@@ -10,6 +10,7 @@ use crate::facts::{
     Standing, Ticket, Transfer,
 };
 use crate::terms::{Leg, Request, Rights, Role, State, Step, Terms};
+use crate::{BUCKETS, bucket};
 
 pub fn shard(shard: ShardId) -> Shard {
     shard.get() as Shard
@@ -86,6 +87,8 @@ pub fn fact(record: Record) -> Fact {
             legs: if let ledger::Outcome::Done { records } = outcome { records } else { 0 },
         },
         Record::Changed(account) => Fact::Changed(account.get()),
+        Record::Noted(ledger::Note::Expired(hold)) => Fact::Expired(id(hold)),
+        Record::Noted(ledger::Note::PaidNothing) => Fact::PaidNothing,
         Record::Issued(account, currency) => Fact::Issued(account.get(), currency.0),
         Record::Received(receipt, by, end) => Fact::Received {
             transfer: transfer(*receipt.transfer()),
@@ -136,17 +139,24 @@ pub fn ledger_account(State { owner, terms, standing }: State) -> ledger::Accoun
         Role::Officer(Rights { open, freeze, recover }) => {
             ledger::Role::Officer(ledger::Rights { open, freeze, recover })
         }
-        Role::Hold { payer, payee, expires } => ledger::Role::Hold {
+        Role::Hold { payer, payee, expires, changes } => ledger::Role::Hold {
             payer_slot: number(payer).slot(),
             payee: number(payee),
             expires: ledger::Timestamp(expires),
+            changes,
         },
         Role::Borrower { lent, limit } => {
             ledger::Role::Borrower { lent: ledger::Amount(lent), limit: ledger::Amount(limit) }
         }
     };
-    let Terms { currency, is_frozen, is_closed, name, .. } = terms;
-    let name = name.map(|name| ledger::AccountName(name.to_le_bytes()));
+    let Terms { currency, is_frozen, is_closed, name, parent, .. } = terms;
+    let name = match parent {
+        Some((parent, label)) => {
+            let label = borsh::from_slice(&label).expect("it came from the ledger");
+            ledger::Name::child(number(parent), label)
+        }
+        None => name.map(|name| ledger::AccountName(name.to_le_bytes())).into(),
+    };
     ledger::Account {
         owner: ledger::PublicKey(owner),
         balance: ledger::Amount(standing.balance),
@@ -163,6 +173,7 @@ fn step(step: ledger::Step) -> Step {
         amount: amount.0,
         reference: u128::from_le_bytes(reference.0),
     };
+    let beside = |hold: ledger::OrderId, slot| u64::from(slot) * BUCKETS + bucket(hold.payer.get());
     match step {
         ledger::Step::Pay(it) => Step::Pay(leg(it)),
         ledger::Step::Sweep { payer, payee, currency, reference } => {
@@ -180,6 +191,35 @@ fn step(step: ledger::Step) -> Step {
         }
         ledger::Step::Freeze(account, is_so) => Step::Freeze(account.get(), is_so),
         ledger::Step::Close(account, is_so) => Step::Close(account.get(), is_so),
+        ledger::Step::Compute { leg: it, measure, less } => Step::Compute {
+            leg: leg(it),
+            amount: (measure != ledger::Measure::All).then_some(it.amount.0),
+            is_up_to: measure != ledger::Measure::Exactly,
+            less: less.0,
+        },
+        ledger::Step::Check { account, at_least, at_most } => {
+            Step::Check { account: account.get(), at_least, at_most }
+        }
+        ledger::Step::OpenChild { parent, label, currency } => {
+            let label = borsh::to_vec(&label).ok().and_then(|it| it.try_into().ok());
+            let parent = Some((parent.get(), label.expect("a label has twelve bytes")));
+            Step::Open(Owner::default(), Terms { currency: currency.0, parent, ..Terms::default() })
+        }
+        ledger::Step::Adjust { hold, payer_slot, amount, expires, may_grow } => Step::Adjust {
+            hold: id(hold),
+            payer: beside(hold, payer_slot),
+            amount: amount.map(|it| it.0),
+            expires: expires.map(|it| it.0),
+            may_grow,
+        },
+        ledger::Step::Capture { hold, payer_slot, to, amount, reference, keep } => Step::Capture {
+            hold: id(hold),
+            payer: beside(hold, payer_slot),
+            to: to.map(|it| it.get()),
+            amount: amount.map(|it| it.get()),
+            reference: u128::from_le_bytes(reference.0),
+            keep,
+        },
     }
 }
 
@@ -192,6 +232,8 @@ fn decline(decline: ledger::Decline) -> Decline {
         ledger::Decline::WrongCurrency => Decline::WrongCurrency,
         ledger::Decline::Frozen => Decline::Frozen,
         ledger::Decline::NoSuchHold => Decline::NoSuchHold,
+        ledger::Decline::CheckFailed => Decline::CheckFailed,
+        ledger::Decline::AmountTooLarge => Decline::AmountTooLarge,
     }
 }
 

@@ -120,6 +120,8 @@ pub(crate) enum Path {
     RecordsCancelled,
     RecordsChanged,
     RecordsCredited,
+    RecordsExpired,
+    RecordsOfNothingPaid,
     RecordsForwarded,
     RecordsHandedOver,
     RecordsIssued,

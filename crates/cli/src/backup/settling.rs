@@ -124,7 +124,7 @@ mod tests {
         let [payer, payee] = [1, 2].map(|id| AccountId::new(id).unwrap());
         let (empty, plain) = (Account::new(PublicKey([0; 32]), Amount::ZERO), Terms::default());
         let transfer = Transfer::new(payer, Nonce(0), payee, Amount(5), Reference::default());
-        let role = Role::Hold { payer_slot: 0, payee, expires: Default::default() };
+        let role = Role::Hold { payer_slot: 0, payee, expires: Default::default(), changes: 0 };
         for (terms, balances) in [
             (Terms { is_frozen: true, ..plain }, [0, 5]),
             (Terms { is_closed: true, ..plain }, [5, 0]),

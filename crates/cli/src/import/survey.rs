@@ -206,8 +206,11 @@ impl Owners {
         holder: Option<Holder>,
     ) -> Result<bool> {
         let Some(Holder { id, account, .. }) = holder else { return Ok(true) };
-        let fresh =
-            Terms { currency: customer.currency, name: Some(customer.name), ..Terms::default() };
+        let fresh = Terms {
+            currency: customer.currency,
+            name: Some(customer.name).into(),
+            ..Terms::default()
+        };
         Ok((account.owner, account.nonce, account.terms) == (self.stager, Nonce(0), fresh)
             && (account.balance == Amount::ZERO || opening_balance(client, id).await? == Some(0)))
     }

@@ -211,6 +211,7 @@ fn orders_in(entry: &Entry) -> Vec<(OrderId, String)> {
         | Input::Move(_)
         | Input::Homes(_)
         | Input::Appointments(_)
+        | Input::Expiries(_)
         | Input::Amended(_) => Vec::new(),
     };
     piece.inputs.iter().flat_map(describe).collect()

@@ -30,7 +30,7 @@ fn ensure_done(answer: &Value) -> Result<()> {
     let answer = answer.get("transfer").filter(|_| is_outcome).unwrap_or(answer);
     let Some(detail) = answer["detail"].as_str() else {
         return Err(match answer["status"].as_str() {
-            Some("credited" | "held" | "released") => return Ok(()),
+            Some("credited" | "done" | "held" | "released") => return Ok(()),
             None if answer["balance"].is_string() => return Ok(()),
             Some("declined") => unpaid(Unpaid::Declined, DECLINED),
             Some("cancelled") => unpaid(Unpaid::Declined, CANCELLED),

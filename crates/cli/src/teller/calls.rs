@@ -20,7 +20,7 @@ use crate::{
 };
 
 const HELP: &str = "\
-An account is its number, or @NAME. Amounts are in minor units. With --json, the answer is that of the \
+An account is its number or @NAME, and a sub-account is PARENT~LABEL. Amounts are in minor units. With --json, the answer is that of the \
 teller's HTTP API.
 
 Exit codes: 0 done, 1 refused, 3 declined, cancelled or returned, 5 made but not settled in time, 6 unknown. After \
@@ -93,6 +93,9 @@ pub(crate) enum AccountAction {
         /// The only money that it will hold [default: the first currency]
         #[arg(long, value_name = "CODE")]
         currency: Option<String>,
+        /// Open a sub-account of this account. The name is then its label, of up to 12 characters
+        #[arg(long, value_name = "ACCOUNT", conflicts_with = "owner")]
+        parent: Option<AccountRef>,
         /// Its owner's public key [default: the custodian's]
         #[arg(long, value_name = "PUBLIC_KEY")]
         owner: Option<String>,
@@ -157,6 +160,23 @@ pub(crate) enum HoldAction {
         /// How much [default: all]
         #[arg(value_parser = parse_amount)]
         amount: Option<Amount>,
+        /// Leave the rest in the hold
+        #[arg(long)]
+        keep: bool,
+        #[command(flatten)]
+        writer: Writer,
+    },
+    /// Set what a hold has, or how long it lasts
+    Adjust {
+        /// The hold's id
+        #[arg(value_parser = parse_id)]
+        id: String,
+        /// What it is to have; 0 releases it [default: what it has]
+        #[arg(required_unless_present = "expires_in")]
+        amount: Option<Amount>,
+        /// When it is released, such as 15m or 72h from now [default: when it would have been]
+        #[arg(long, value_name = "TIME")]
+        expires_in: Option<SignedDuration>,
         #[command(flatten)]
         writer: Writer,
     },
@@ -207,6 +227,14 @@ pub(crate) enum TransferAction {
         #[command(flatten)]
         writer: Writer,
     },
+    /// Run several steps, of which all happen or none
+    Entry {
+        /// A step as the API takes it, such as '{"from": "@ann~promo", "to": "@shop", "up_to": "500"}'
+        #[arg(required = true, value_name = "STEP", value_parser = |text: &str| serde_json::from_str::<Map<_, _>>(text))]
+        steps: Vec<Map<String, Value>>,
+        #[command(flatten)]
+        writer: Writer,
+    },
     /// Pay a transfer back, in whole or in part
     Refund {
         /// The transfer's id
@@ -236,10 +264,10 @@ pub(crate) fn account(Args { action }: Args<AccountAction>) -> Result<()> {
         writer.write("PATCH", &format!("accounts/{account}"), body)
     };
     match action {
-        AccountAction::Open { name, currency, owner, actor } => actor.call(
+        AccountAction::Open { name, currency, parent, owner, actor } => actor.call(
             ("POST", "accounts"),
             None,
-            json!({ "name": name, "currency": currency, "owner": owner }),
+            json!({ "name": name, "currency": currency, "parent": text(parent), "owner": owner }),
         ),
         AccountAction::Show { account, actor } => actor.read(&format!("accounts/{account}")),
         AccountAction::Freeze(subject) => change(subject, json!({ "frozen": true })),
@@ -261,8 +289,13 @@ pub(crate) fn hold(Args { action }: Args<HoldAction>) -> Result<()> {
             body["expires_in_s"] = json!(expires_in.map(|time| time.as_secs()));
             writer.write("POST", "holds", body)
         }
-        HoldAction::Capture { id, amount, writer } => {
-            writer.write("POST", &format!("holds/{id}/capture"), json!({ "amount": text(amount) }))
+        HoldAction::Capture { id, amount, keep, writer } => {
+            let body = json!({ "amount": text(amount), "keep": keep.then_some(true) });
+            writer.write("POST", &format!("holds/{id}/capture"), body)
+        }
+        HoldAction::Adjust { id, amount, expires_in, writer } => {
+            let body = json!({ "amount": text(amount), "expires_in_s": expires_in.map(|it| it.as_secs()) });
+            writer.write("POST", &format!("holds/{id}/adjust"), body)
         }
         HoldAction::Release { id, writer } => {
             writer.write("POST", &format!("holds/{id}/release"), json!({}))
@@ -282,6 +315,9 @@ pub(crate) fn transfer(Args { action }: Args<TransferAction>) -> Result<()> {
         }
         TransferAction::Sweep { parties, writer } => {
             writer.write("POST", "sweeps", parties.body(None))
+        }
+        TransferAction::Entry { steps, writer } => {
+            writer.write("POST", "entries", json!({ "steps": steps }))
         }
         TransferAction::Refund { id, amount, leg, writer } => {
             let body = json!({ "amount": text(amount), "leg": leg });
@@ -372,15 +408,21 @@ impl Actor {
 /// Drops what was not given, and makes sure that an owner is no secret.
 fn complete(fields: &mut Map<String, Value>, cluster: &Cluster, timeout_ms: u128) -> Result<()> {
     fields.retain(|_, value| !value.is_null());
-    if let Some(Value::String(text)) = fields.get_mut("owner") {
-        *text = owner::parse(text, cluster)?.to_string();
-    }
+    let check_owner = |fields: &mut Map<String, Value>| {
+        if let Some(Value::String(text)) = fields.get_mut("owner") {
+            *text = owner::parse(text, cluster)?.to_string();
+        }
+        anyhow::Ok(())
+    };
+    check_owner(fields)?;
+    let steps = fields.get_mut("steps").and_then(Value::as_array_mut).into_iter().flatten();
+    steps.filter_map(Value::as_object_mut).try_for_each(check_owner)?;
     fields.insert("timeout_ms".into(), json!(timeout_ms));
     Ok(())
 }
 
-fn text(amount: Option<Amount>) -> Option<String> {
-    amount.map(|amount| amount.to_string())
+fn text(value: Option<impl ToString>) -> Option<String> {
+    value.map(|value| value.to_string())
 }
 
 /// Whatever else it is, an id must stay one part of a path.

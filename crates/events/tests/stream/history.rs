@@ -1,6 +1,7 @@
 //! A ledger's past, made by the real transition function.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU64;
 
 use kedge_events::Horizon;
 use kedge_service::Section;
@@ -25,6 +26,8 @@ pub(crate) struct History {
     states: Vec<State>,
     in_flight: VecDeque<(Evidence<Bundle>, Block)>,
     dice: ChaCha8Rng,
+    /// Whether its requests also work out amounts and change holds, and its holds expire.
+    has_entries: bool,
 }
 
 impl History {
@@ -37,6 +40,7 @@ impl History {
         let edition = ledger.roster().roster.edition();
         let issue = Input::Amended(Arc::new(ledger.roster().of_amendment(edition).unwrap()));
         let mut history = Self {
+            has_entries: false,
             states: (0..SHARDS).map(|number| ledger.origin(shard(number))).collect(),
             ledger,
             dollars,
@@ -63,6 +67,13 @@ impl History {
             history.block(shard(bucket), vec![Input::Appointments(signed), issue.clone()]);
         }
         history
+    }
+
+    pub(crate) fn with_entries(seed: u64) -> Arc<Self> {
+        let mut history = Self { has_entries: true, ..Self::new(seed) };
+        (0..250).for_each(|_| history.turn());
+        history.settle();
+        history.finish()
     }
 
     /// Ends with some payments that only shard 0 has a part in.
@@ -217,7 +228,10 @@ impl History {
         let cancel = Order::Cancel(transfer(bucket, nonce + 1, 0, 0).id());
         let orders =
             self.ledger.orders([Order::Pay(Transfer { reference: BY_NONCE, ..pay }), cancel]);
-        self.block(home, vec![orders, Input::Requests(copies), Input::Requests(real)]);
+        let mut inputs = vec![orders, Input::Requests(copies), Input::Requests(real)];
+        let all = Expiries(near.iter().map(|it| it.0).collect());
+        inputs.extend(self.has_entries.then_some(Input::Expiries(all)));
+        self.block(home, inputs);
     }
 
     /// One time in ten, it does not exist.
@@ -236,6 +250,9 @@ impl History {
         let (owner, sweep) = (held.owner, Step::Sweep { payer, payee, currency, reference });
         let holds = near.iter().copied().filter(|it| it.1.terms.role.is_hold());
         let (hold, state) = self.pick(&Vec::from_iter(holds.chain([(payer, held)])));
+        if self.has_entries && self.dice.random_bool(0.4) {
+            return self.steps_of_entry(leg, (hold, state));
+        }
         vec![match self.dice.random_range(0..20) {
             0..3 => Step::Hold { leg, expires: Timestamp(9) },
             3..6 => Step::Release(OrderId { payer: hold, nonce: state.nonce }),
@@ -248,6 +265,31 @@ impl History {
             // The second sweep finds nothing, and a borrower's payment then looks like its record.
             13 => return vec![sweep, sweep, Step::Pay(Leg { amount: Amount(1), ..leg })],
             _ => Step::Pay(leg),
+        }]
+    }
+
+    fn steps_of_entry(&mut self, leg: Leg, (id, account): (AccountId, Account)) -> Vec<Step> {
+        let (Some(hold), Role::Hold { payer_slot, .. }) =
+            (account.live_hold(id), account.terms.role)
+        else {
+            let compute = Step::Compute { leg, measure: Measure::UpTo, less: StepSet(1) };
+            return vec![compute, compute, Step::Hold { leg, expires: Timestamp(9) }];
+        };
+        vec![if self.dice.random() {
+            let (amount, expires) =
+                (Some(Amount(self.pick(&[0, 2, 5]))), self.pick(&[None, Some(Timestamp(4))]));
+            Step::Adjust { hold, payer_slot, amount, expires, may_grow: true }
+        } else {
+            let (to, amount) =
+                (self.pick(&[None, Some(leg.payee)]), NonZeroU64::new(self.pick(&[0, 1, 1])));
+            Step::Capture {
+                hold,
+                payer_slot,
+                to,
+                amount,
+                reference: leg.reference,
+                keep: self.dice.random_bool(0.7),
+            }
         }]
     }
 }

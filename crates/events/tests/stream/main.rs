@@ -91,8 +91,7 @@ async fn read_roughly(history: &Arc<History>, filter: Filter, seed: u64) -> Vec<
 #[tokio::test(start_paused = true)]
 async fn events_add_up_to_every_balance_and_each_credit_follows_its_debit_with_its_request() {
     let mut kinds = BTreeSet::new();
-    for seed in 0..12 {
-        let history = History::random(seed);
+    for history in (0..12).map(History::random).chain((0..6).map(History::with_entries)) {
         let events = read_calmly(&history).await;
         assert!(events.is_sorted_by(|left, right| left.position < right.position));
         kinds.extend(events.iter().map(|event| event.kind().to_string()));
@@ -116,6 +115,9 @@ async fn events_add_up_to_every_balance_and_each_credit_follows_its_debit_with_i
                     assert_eq!(in_flight.remove(&it.id()), Some(request));
                 }
                 (_, Fact::Held(held)) => assert_eq!(holds.insert(held.hold, held.leg.amount), None),
+                (_, Fact::Adjusted(it)) => {
+                    assert_eq!(holds.insert(it.0.hold, it.0.after), Some(it.0.before))
+                }
                 (_, Fact::Released(it)) => assert_eq!(holds.remove(&it.id()), Some(it.amount)),
                 (_, Fact::Opened(opening, currency)) => {
                     assert_eq!(history.account(opening.account).terms.currency, *currency);

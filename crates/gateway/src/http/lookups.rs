@@ -94,7 +94,7 @@ async fn account(
     Ok(Json(Account {
         number: id.get(),
         nonce: account.nonce.0,
-        has_name: account.terms.name.is_some(),
+        has_name: account.terms.name != kedge_ledger::Name::None,
         terms: account.terms.into(),
         balance: holder.own_balance().to_string(),
         held: Amount(held.0),

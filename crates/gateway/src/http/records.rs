@@ -310,7 +310,7 @@ pub(super) struct Terms {
 impl From<ledger::Terms> for Terms {
     fn from(ledger::Terms { currency, is_frozen, is_closed, role, name }: ledger::Terms) -> Self {
         let name = match role {
-            Role::Plain if name.and_then(ledger::Till::named).is_some() => "till",
+            Role::Plain if name.hashed().and_then(ledger::Till::named).is_some() => "till",
             Role::Plain => "plain",
             Role::Officer(_) => "officer",
             Role::Hold { .. } => "hold",

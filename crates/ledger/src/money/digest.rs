@@ -47,6 +47,10 @@ pub enum CallKind {
     Release,
     /// It opens or changes an account, or has steps that no other call has.
     Update,
+    /// It sets what a hold has, or when it ends.
+    Adjustment,
+    /// Its caller gave its steps.
+    Entry,
 }
 
 /// What a call said that its steps do not show. Only a request with a [full](Digest::Full) digest has any.

@@ -10,7 +10,8 @@ use derive_more::{Debug, Display};
 
 use super::digest::{read_identity, write_identity};
 use crate::{
-    AccountId, Decline, Digest, Height, Nonce, Place, PublicKey, Record, Sequence, ShardId, Tag,
+    AccountId, Decline, Digest, Height, HoldFault, Nonce, Place, PublicKey, Record, Sequence,
+    ShardId, Tag,
 };
 
 /// A hash of a caller's idempotency key.
@@ -242,4 +243,7 @@ pub enum Unused {
     /// A change of limit would repay more than the share that it [assumes](crate::Assumption::Repays).
     #[error("the loan has changed since its lender was chosen")]
     OtherLoan,
+    /// The step at this position could not change its hold.
+    #[error("{1}")]
+    Hold(u8, HoldFault),
 }

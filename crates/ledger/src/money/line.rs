@@ -25,9 +25,11 @@ impl Record {
             Self::Cancelled(id) => Some(id.payer),
             Self::Declined(it, _) | Self::Paid(it) | Self::Sent(it, _) => Some(it.payer),
             Self::Changed(id) | Self::Issued(id, _) => Some(id),
-            Self::Received(..) | Self::HandedOver(..) | Self::Adopted(..) | Self::Requested(_) => {
-                None
-            }
+            Self::Received(..)
+            | Self::HandedOver(..)
+            | Self::Adopted(..)
+            | Self::Requested(_)
+            | Self::Noted(_) => None,
         }
     }
 

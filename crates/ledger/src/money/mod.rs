@@ -2,21 +2,27 @@
 
 mod account;
 mod digest;
+mod entry;
 mod key;
 mod line;
+mod name;
 mod order;
 mod receipt;
 mod record;
 mod reference;
 mod request;
 mod request_bytes;
+mod role_bytes;
+mod step;
 mod terms;
 mod till;
 mod transition;
 
 pub use account::*;
 pub use digest::*;
+pub use entry::*;
 pub use key::*;
+pub use name::*;
 pub use order::*;
 pub use receipt::*;
 pub use record::*;

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 
 use crate::{
-    AccountId, Amount, Currency, HandOver, Height, Opening, Order, OrderId, Receipt, Requested,
-    Ticket, Transfer, formats,
+    AccountId, Amount, Currency, HandOver, Height, Note, Opening, Order, OrderId, Receipt,
+    Requested, Ticket, Transfer, formats,
 };
 
 /// One thing that happened. A void input leaves none.
@@ -35,6 +35,8 @@ pub enum Record {
     Issued(AccountId, Currency),
     /// An account was opened in another currency than the first.
     OpenedIn(Opening, Currency),
+    /// Something that the records beside it do not show.
+    Noted(Note),
 }
 
 /// Why a transfer moved no money.
@@ -61,6 +63,12 @@ pub enum Decline {
     /// The hold has ended, or never existed.
     #[display("no such hold")]
     NoSuchHold,
+    /// A checked balance was outside its bounds.
+    #[display("check failed")]
+    CheckFailed,
+    /// A computed payment came to more than [`MAX_COMPUTED`](crate::MAX_COMPUTED).
+    #[display("amount too large")]
+    AmountTooLarge,
 }
 
 /// What became of a receipt.
@@ -113,7 +121,7 @@ impl Record {
             | Self::Received(..)
             | Self::HandedOver(..)
             | Self::Adopted(..) => true,
-            Self::Requested(_) | Self::Changed(_) | Self::Issued(..) => false,
+            Self::Requested(_) | Self::Changed(_) | Self::Noted(_) | Self::Issued(..) => false,
         };
         is_known && self.currency() == Currency::FIRST
     }
@@ -132,7 +140,8 @@ impl Record {
             | Self::HandedOver(..)
             | Self::Adopted(..)
             | Self::Requested(_)
-            | Self::Changed(_) => Currency::FIRST,
+            | Self::Changed(_)
+            | Self::Noted(_) => Currency::FIRST,
         }
     }
 
@@ -163,6 +172,7 @@ impl Record {
             | Self::Adopted(..)
             | Self::Requested(_)
             | Self::Changed(_)
+            | Self::Noted(_)
             | Self::Issued(..) => None,
         }
     }
@@ -180,6 +190,7 @@ impl Record {
             | Self::HandedOver(..)
             | Self::Requested(_)
             | Self::Changed(_)
+            | Self::Noted(_)
             | Self::Issued(..) => None,
         }
     }
@@ -207,6 +218,7 @@ impl Record {
             | Self::Adopted(..)
             | Self::Requested(_)
             | Self::Changed(_)
+            | Self::Noted(_)
             | Self::Issued(..) => None,
         }
     }
@@ -225,6 +237,7 @@ impl Record {
             | Self::Adopted(..)
             | Self::Requested(_)
             | Self::Changed(_)
+            | Self::Noted(_)
             | Self::Issued(..) => None,
         }
     }
@@ -257,7 +270,8 @@ impl Record {
             | Self::HandedOver(..)
             | Self::Adopted(..)
             | Self::Requested(_)
-            | Self::Changed(_) => [None, None],
+            | Self::Changed(_)
+            | Self::Noted(_) => [None, None],
         };
         let [debit, credit] = postings;
         debit.into_iter().chain(credit)

@@ -1,17 +1,17 @@
 //! Keyed requests: several steps on the accounts of one bucket, of which all happen or none.
 
-use std::sync::Arc;
+use std::{num::NonZeroU64, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AccountId, AccountName, Amount, Currency, Digest, Epoch, Height, Key, Level, MAX_BATCH, Nonce,
-    OrderId, Outcome, PublicKey, Reference, Remarks, Requested, ScopedKey, ShardId, Signature,
-    Signed, Timestamp, Transfer, Unused, at_most, encoded_length, formats,
+    AccountId, AccountName, Amount, Currency, Digest, Epoch, Height, Key, Label, Level, MAX_BATCH,
+    Measure, Nonce, OrderId, Outcome, PublicKey, Reference, Remarks, Requested, ScopedKey, ShardId,
+    Signature, Signed, StepSet, Timestamp, Transfer, Unused, at_most, encoded_length, formats,
 };
 
-/// The most steps in a request.
+/// The most steps in a request. A [capture](Step::Capture) that pays counts as two.
 pub const MAX_STEPS: usize = 64;
 /// The most metadata that a request carries.
 pub const MAX_METADATA_BYTES: usize = 1024;
@@ -38,8 +38,8 @@ impl Requests {
 
     /// The lowest level at which every node can read it.
     pub fn level(&self) -> Level {
-        let has_full_digest = self.requests.iter().any(|request| request.digest.is_full());
-        if has_full_digest { Level::VERSIONED } else { Level::BASE }
+        let is_new = |it: &KeyedRequest| it.digest.is_full() || it.level() == Level::VERSIONED;
+        if self.requests.iter().any(is_new) { Level::VERSIONED } else { Level::BASE }
     }
 
     /// Every step of every request.
@@ -103,6 +103,11 @@ impl KeyedRequest {
         self.id.and(self.second_key)
     }
 
+    /// The lowest level at which every node can run its steps.
+    pub fn level(&self) -> Level {
+        self.steps.iter().map(Step::level).max().unwrap_or_default()
+    }
+
     /// Whether it is two payers' payments in two currencies.
     pub fn is_exchange(&self) -> bool {
         let [Step::Pay(sell), Step::Pay(buy)] = &self.steps[..] else { return false };
@@ -119,7 +124,7 @@ impl KeyedRequest {
     pub fn weight(&self) -> usize {
         let pays_from_scope =
             matches!(self.steps.first(), Some(Step::Pay(leg)) if leg.payer == self.id.scope);
-        self.steps.len() + usize::from(!pays_from_scope)
+        Step::weigh(&self.steps) + usize::from(!pays_from_scope)
     }
 }
 
@@ -146,8 +151,8 @@ pub enum Step {
         /// After this time anybody may release the hold.
         expires: Timestamp,
     },
-    /// Gives all that the hold with this number and nonce has back to its payer. A capture is this
-    /// step and then a payment.
+    /// Gives all that the hold with this id has back to its payer, unless the hold has
+    /// [changed](crate::HoldFault::Changed). Payments can follow, as a capture.
     Release(OrderId),
     /// Sets a credit line, by moving money between the account and its till.
     Limit {
@@ -173,59 +178,62 @@ pub enum Step {
     Freeze(AccountId, bool),
     /// Closes the account, or with `false`, reopens it.
     Close(AccountId, bool),
-}
-
-impl Step {
-    /// The accounts whose nonces it may take.
-    pub fn payers(&self) -> impl Iterator<Item = AccountId> + use<> {
-        let payers = match *self {
-            Self::Pay(Leg { payer, .. })
-            | Self::Sweep { payer, .. }
-            | Self::Hold { leg: Leg { payer, .. }, .. }
-            | Self::Release(OrderId { payer, .. }) => [Some(payer), None],
-            Self::Limit { account, till, .. } => [Some(account), Some(till)],
-            Self::Rekey(..) | Self::Open { .. } | Self::Freeze(..) | Self::Close(..) => [None; 2],
-        };
-        payers.into_iter().flatten()
-    }
-
-    /// The account that it pays, if that may live on another shard.
-    pub fn payee(&self) -> Option<AccountId> {
-        match *self {
-            Self::Pay(Leg { payee, .. }) | Self::Sweep { payee, .. } => Some(payee),
-            Self::Hold { .. }
-            | Self::Release(_)
-            | Self::Limit { .. }
-            | Self::Rekey(..)
-            | Self::Open { .. }
-            | Self::Freeze(..)
-            | Self::Close(..) => None,
-        }
-    }
-
-    /// Whether it makes an account or a hold, in a slot that the leader deals.
-    pub fn needs_slot(&self) -> bool {
-        matches!(self, Self::Hold { .. } | Self::Open { .. })
-    }
-
-    /// The name that it gives a new account.
-    pub fn name(&self) -> Option<AccountName> {
-        if let Self::Open { name, .. } = *self { name } else { None }
-    }
-
-    /// The key that it makes an account's owner.
-    pub(crate) fn new_owner(&self) -> Option<PublicKey> {
-        match *self {
-            Self::Rekey(_, owner) | Self::Open { owner, .. } => Some(owner),
-            Self::Pay(_)
-            | Self::Sweep { .. }
-            | Self::Hold { .. }
-            | Self::Release(_)
-            | Self::Limit { .. }
-            | Self::Freeze(..)
-            | Self::Close(..) => None,
-        }
-    }
+    /// Pays an amount that it works out, or nothing if that is not above zero.
+    Compute {
+        /// The payment, with the amount to begin from.
+        leg: Leg,
+        /// What that amount means.
+        measure: Measure,
+        /// The earlier steps whose results are subtracted from it. The result of a payment or a capture
+        /// is what it paid, and that of a check is the balance. Any other step's is zero.
+        less: StepSet,
+    },
+    /// Declines the request unless an account's [own funds](crate::Account::own_funds) are within bounds.
+    Check {
+        /// An account of the signer's.
+        account: AccountId,
+        /// The lower bound.
+        at_least: Option<i64>,
+        /// The upper bound.
+        at_most: Option<i64>,
+    },
+    /// Opens a sub-account, with its parent's owner, in a slot that the leader chooses.
+    OpenChild {
+        /// An account of the signer's that is no sub-account itself.
+        parent: AccountId,
+        /// What tells it from its parent's other sub-accounts.
+        label: Label,
+        /// The only money that it will hold.
+        currency: Currency,
+    },
+    /// Sets what a hold has, and when it ends.
+    Adjust {
+        /// The hold's id.
+        hold: OrderId,
+        /// The slot of the hold's payer.
+        payer_slot: u32,
+        /// What it is to have, if that changes. Zero ends it.
+        amount: Option<Amount>,
+        /// When it is to end, if that changes.
+        expires: Option<Timestamp>,
+        /// Whether it may become larger, or last longer.
+        may_grow: bool,
+    },
+    /// Pays from a hold, by way of its payer.
+    Capture {
+        /// The hold's id.
+        hold: OrderId,
+        /// The slot of the hold's payer.
+        payer_slot: u32,
+        /// Who is paid, if not the hold's payee. The payer itself keeps the money, for later steps to pay.
+        to: Option<AccountId>,
+        /// How many minor units, if not all.
+        amount: Option<NonZeroU64>,
+        /// Whatever the caller likes.
+        reference: Reference,
+        /// Whether the rest stays in the hold.
+        keep: bool,
+    },
 }
 
 /// A transfer that has no nonce yet.
@@ -291,7 +299,7 @@ impl Batch {
     pub(crate) fn is_well_formed(&self) -> bool {
         let requests = &self.signed.body.requests;
         let is_bounded = |request: &KeyedRequest| {
-            request.steps.len() <= MAX_STEPS && request.metadata.len() <= MAX_METADATA_BYTES
+            Step::weigh(&request.steps) <= MAX_STEPS && request.metadata.len() <= MAX_METADATA_BYTES
         };
         !requests.is_empty()
             && self.screened.len() == requests.len()

@@ -5,7 +5,8 @@ use derive_more::{Debug, Display};
 
 use super::key::shortened;
 use crate::{
-    Account, AccountId, Amount, BucketId, MAX_BATCH, Opening, Tag, Timestamp, at_most, formats,
+    Account, AccountId, Amount, BucketId, MAX_BATCH, Name, Opening, Tag, Timestamp, at_most,
+    formats,
 };
 
 /// A kind of money. An account has one for life.
@@ -147,14 +148,14 @@ pub struct Terms {
     pub is_closed: bool,
     /// What the account is for.
     pub role: Role,
-    /// What its custodian calls it.
-    pub name: Option<AccountName>,
+    /// What it can be found by.
+    pub name: Name,
 }
 
 impl Terms {
     /// Whether an account that an [`Opening`] made can have come to have these terms.
     pub fn fit_an_opening(&self) -> bool {
-        self.currency == Currency::FIRST && self.name.is_none() && !self.role.is_hold()
+        self.currency == Currency::FIRST && self.name == Name::None && !self.role.is_hold()
     }
 
     /// Whether these are the default terms.
@@ -167,14 +168,14 @@ impl Terms {
                 is_frozen: false,
                 is_closed: false,
                 role: Role::Plain,
-                name: None
+                name: Name::None
             }
         )
     }
 }
 
 /// What an account is for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Role {
     /// It pays and is paid.
     #[default]
@@ -185,10 +186,12 @@ pub enum Role {
     Hold {
         /// The slot of the account, in the same bucket, that the money came from.
         payer_slot: u32,
-        /// Whom the money is held for. No rule reads it.
+        /// Whom a capture pays, unless it says otherwise.
         payee: AccountId,
         /// After this time anybody may release the hold.
         expires: Timestamp,
+        /// How often it has been adjusted, or captured in part. Each took one of the account's nonces.
+        changes: u16,
     },
     /// It has a credit line.
     Borrower {
@@ -204,6 +207,11 @@ impl Role {
     #[inline]
     pub fn is_hold(&self) -> bool {
         matches!(self, Self::Hold { .. })
+    }
+
+    /// Whether it is neither an officer's nor a hold's.
+    pub fn is_customer(&self) -> bool {
+        matches!(self, Self::Plain | Self::Borrower { .. })
     }
 
     /// What the account's batches may do to the accounts of others.

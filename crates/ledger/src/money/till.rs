@@ -34,6 +34,6 @@ impl Till {
 impl Account {
     /// The till that it is, if it has such a name. Only an officer or the operator can give one.
     pub fn till(&self) -> Option<Till> {
-        self.terms.name.and_then(Till::named)
+        self.terms.name.hashed().and_then(Till::named)
     }
 }

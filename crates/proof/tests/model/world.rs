@@ -378,7 +378,7 @@ fn operations(input: &Input) -> u64 {
         Input::Bundle(evidence) => evidence.claim.receipts.len() + evidence.claim.hand_overs.len(),
         Input::Move(order) => order.signed.body.buckets.len(),
         Input::Homes(_) => 1,
-        Input::Requests(_) | Input::Appointments(_) | Input::Amended(_) => {
+        Input::Requests(_) | Input::Appointments(_) | Input::Expiries(_) | Input::Amended(_) => {
             unreachable!("no script has one")
         }
     };

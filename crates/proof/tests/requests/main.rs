@@ -1,6 +1,7 @@
 //! Keyed requests, currencies, holds, credit lines and officers, as the transition function runs
 //! them. Every block here is proved whole and in segments, decoded again, and undone.
 
+mod entries;
 mod random;
 mod rules;
 mod signers;
@@ -12,6 +13,7 @@ use std::{
 
 use kedge_ledger::{testing::*, *};
 use kedge_proof::{Proof, Segment, Span, is_divisible, verify};
+use kedge_service::Section;
 
 const SHARDS: u64 = 3;
 /// How far apart the accounts of one bucket are.
@@ -128,6 +130,10 @@ impl World {
         assert_eq!(Block { departed: block.departed.clone(), ..decoded }, *block);
         self.check_proofs(&sealed);
         check_records(&sealed);
+        assert!(
+            Section::of(block, MainHeight(1), 0).is_some(),
+            "events cannot be read from the block"
+        );
 
         let anchor = self.ledger.anchor_one(block.header);
         let bundles = self.ledger.bundles(block, &anchor);

@@ -1,6 +1,6 @@
 //! Random requests of every kind, while buckets move and old inputs are replayed.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, num::NonZeroU64};
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -27,7 +27,8 @@ impl Run {
         let leg = Leg { payer, payee, currency, amount, reference };
         let owner = self.pick(&[bucket, bucket, bucket, 9]);
         let owner = self.world.owner(owner).public();
-        match self.random.random_range(0..18) {
+        match self.random.random_range(0..26) {
+            18..26 => self.step_of_entry(leg, near),
             0 | 1 => Step::Hold { leg, expires: Timestamp(self.random.random_range(4..7)) },
             2 | 3 => {
                 let holds = near.iter().copied().filter(|it| it.1.terms.role.is_hold());
@@ -45,6 +46,42 @@ impl Run {
             11 => Step::Pay(Leg { currency: Currency::FIRST, ..leg }),
             12 => Step::Sweep { payer, payee, currency, reference },
             _ => Step::Pay(leg),
+        }
+    }
+
+    fn step_of_entry(&mut self, leg: Leg, near: &[(AccountId, Account)]) -> Step {
+        let with_payer = |&(id, account): &(AccountId, Account)| {
+            let Role::Hold { payer_slot, .. } = account.terms.role else { return None };
+            Some((account.live_hold(id)?, payer_slot))
+        };
+        let unknown = (OrderId { payer: leg.payer, nonce: Nonce(0) }, 0);
+        let (hold, payer_slot) =
+            self.pick(&Vec::from_iter(near.iter().filter_map(with_payer).chain([unknown])));
+        let (Leg { payer, payee, currency, amount, reference }, flag) =
+            (leg, self.random.random_bool(0.7));
+        match self.random.random_range(0..8) {
+            0 | 1 => {
+                let measure = self.pick(&[Measure::Exactly, Measure::UpTo, Measure::All]);
+                Step::Compute { leg, measure, less: StepSet(self.random.random()) }
+            }
+            2 => Step::Check {
+                account: payer,
+                at_least: Some(self.pick(&[i64::MIN, 1])),
+                at_most: None,
+            },
+            3 => Step::OpenChild { parent: payer, label: "a".parse().unwrap(), currency },
+            4 | 5 => Step::Adjust {
+                hold,
+                payer_slot,
+                amount: Some(amount),
+                expires: None,
+                may_grow: flag,
+            },
+            _ => {
+                let (to, amount) =
+                    (self.pick(&[None, Some(payer), Some(payee)]), NonZeroU64::new(amount.0));
+                Step::Capture { hold, payer_slot, to, amount, reference, keep: flag }
+            }
         }
     }
 
@@ -84,7 +121,9 @@ impl Run {
                 self.world.block(home.index(), vec![order]);
             }
             1 => {
-                let is_used = |input: &&Input| input.orders().is_none();
+                let is_used = |input: &&Input| {
+                    input.orders().is_none() && !matches!(input, Input::Expiries(_))
+                };
                 let used = Vec::from_iter(self.world.inputs.iter().filter(is_used).cloned());
                 let replay = self.pick(&used);
                 assert_eq!(self.world.block(home.index(), vec![replay]).sealed.block.records, []);
@@ -95,6 +134,10 @@ impl Run {
                     (self.world.account(bucket).nonce, self.pick(&self.world.accounts()).0);
                 let order = self.world.ledger.pay(transfer(bucket, nonce.0, payee.get(), 2));
                 let made = self.world.block(home.index(), vec![first, order, second]);
+                let expiring = id.account(self.random.random_range(2..9)).unwrap();
+                let expiry =
+                    self.world.block(home.index(), vec![Input::Expiries(Expiries(vec![expiring]))]);
+                self.note(&expiry);
                 self.note(&made);
             }
             _ => _ = self.world.deliver(),
@@ -125,7 +168,8 @@ fn every_currency_is_conserved_every_block_verifies_and_no_replay_has_an_effect(
         seen = run.seen;
     }
     let wanted = "Opened Paid Sent Changed Requested Declined InsufficientFunds NoSuchPayee Expired \
-                  WrongCurrency Frozen NoSuchHold Repeated Stale Busy NotAllowed ZeroAmount NoSlot";
+                  WrongCurrency Frozen NoSuchHold Repeated Stale Busy NotAllowed ZeroAmount NoSlot \
+                  Noted CheckFailed AmountTooLarge Hold";
     let missed = Vec::from_iter(wanted.split(' ').filter(|&kind| !seen.contains(kind)));
     assert!(missed.is_empty(), "the runs never came to {missed:?}");
 }

@@ -176,13 +176,14 @@ impl Run {
             let paid: i128 = deed.legs().map(|(_, record)| record.change_to(id)).sum();
             assert_eq!(paid, change, "{id} in {deed:?}");
             if let Some(release) = deed.capture() {
-                let held = if id == release.payee { before.0[&release.payer].balance.0 } else { 0 };
+                let held =
+                    if id == release.payer { before.0[&release.hold.payer].balance.0 } else { 0 };
                 assert!(-change <= i128::from(held), "{id} in {deed:?}");
                 self.seen.insert("a capture");
             }
         }
         let has_legs = deed.legs().next().is_some();
-        if has_legs && deed.release().is_some() && deed.capture().is_none() {
+        if has_legs && deed.hold_change().is_some() && deed.capture().is_none() {
             self.seen.insert("a release beside a payment");
         }
         if has_legs && deed.steps().iter().any(|(_, records)| records.is_empty()) {

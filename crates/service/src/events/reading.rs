@@ -6,12 +6,12 @@ use std::{
 };
 
 use kedge_ledger::{
-    AccountId, Block, Delivery, Input, KeyedRequest, MainHeight, Nonce, Order, OrderId, Outcome,
-    Piece, Place, Receipt, Record, Screened, Stamp, Step,
+    AccountId, Amount, Block, Delivery, Input, KeyedRequest, MainHeight, Nonce, Note, Order,
+    OrderId, Outcome, Piece, Place, Receipt, Record, Screened, Stamp, Step, Transfer,
 };
 
 use super::{Alteration, Cause, Entry, Fact, Held, SECTION_BYTES, Section};
-use crate::{Deed, refund_claim};
+use crate::{Deed, HoldChange, refund_claim};
 
 impl Section {
     /// The section of `block` that starts at its record `first`. It is `None` if the block's
@@ -41,7 +41,7 @@ struct Reading<'a> {
     block: &'a Block,
     /// The nonces that owners cancelled. A batch takes its lane's nonce with the same record.
     cancelled: BTreeSet<OrderId>,
-    /// The nonce of each hold's account before its next release in this block.
+    /// The nonce in the id of the hold that each account changes or ends next in this block.
     hold_nonces: BTreeMap<AccountId, Nonce>,
 }
 
@@ -68,6 +68,15 @@ impl<'a> Reading<'a> {
         let (mut rest, mut entries) = (&self.block.records[..], Vec::new());
         while let Some((record, before)) = rest.split_last() {
             rest = before;
+            if let (&Record::Noted(Note::Expired(hold)), [earlier @ .., Record::Paid(back)]) =
+                (record, before)
+            {
+                rest = earlier;
+                let mut fact = Fact::Released(Transfer { nonce: hold.nonce, ..*back });
+                self.note_hold(&mut fact)?;
+                entries.push(self.entry(earlier.len(), fact, 0));
+                continue;
+            }
             let Record::Requested(requested) = record else {
                 let fact = self.fact_of(record);
                 entries.extend(fact.map(|fact| self.entry(before.len(), fact, 0)));
@@ -115,6 +124,7 @@ impl<'a> Reading<'a> {
             Record::Received(_, _, Delivery::Returned(_) | Delivery::Forwarded(_))
             | Record::HandedOver(..)
             | Record::Adopted(..)
+            | Record::Noted(_)
             | Record::Requested(_) => return None,
         })
     }
@@ -147,22 +157,26 @@ impl<'a> Reading<'a> {
 
         let (deed, mut indexes, mut leg) = (Deed::of(&request.steps, own)?, start.., 0u8);
         for &(step, records) in deed.steps() {
+            let change = HoldChange::of(step, records);
             for (&record, index) in records.iter().zip(&mut indexes) {
-                entries.extend(fact_of(step, record).map(|fact| self.entry(index, fact, leg)));
-                leg = leg.saturating_add(step.payee().is_some().into());
+                let Some(fact) = fact_of(step, change, record) else { continue };
+                let is_leg = matches!(fact, Fact::Paid(_) | Fact::Sent(_));
+                entries.push(self.entry(index, fact, leg));
+                leg = leg.saturating_add(is_leg.into());
             }
         }
         let first = deed.legs().next().map(|(leg, _)| leg.id());
-        let release = if first.is_some() { deed.capture() } else { deed.release() };
-        let released = release.map(|it| (it.payee, it.id()));
+        let release = if first.is_some() { deed.capture() } else { deed.hold_change() };
+        let released = release.map(|it| (it.payer, it.hold));
         Some(Arc::new(Cause { first, released, ..cause }))
     }
 
-    /// No record of a new hold has its account's nonce. The release that ends the hold takes that
+    /// No record of a new hold has its account's nonce. The hold's first change, or its end, takes that
     /// nonce, and until then it is the account's next.
     fn note_hold(&mut self, fact: &mut Fact) -> Option<()> {
         match fact {
             Fact::Released(transfer) => _ = self.hold_nonces.insert(transfer.payer, transfer.nonce),
+            Fact::Adjusted(it) => _ = self.hold_nonces.insert(it.0.hold.payer, it.0.hold.nonce),
             Fact::Held(held) => {
                 let account = held.hold.payer;
                 let at_end = || Some(self.block.change(account)?.after.nonce);
@@ -174,19 +188,32 @@ impl<'a> Reading<'a> {
     }
 }
 
-/// What one of the records of `step` did. The opening of a hold's account is no news.
-fn fact_of(step: Step, record: Record) -> Option<Fact> {
+/// What one of the records of `step` did. The opening of a hold's account is no news, and the two
+/// payments of a `change` that a hold outlasts are one fact.
+fn fact_of(step: Step, change: Option<HoldChange>, record: Record) -> Option<Fact> {
+    if let (Some(change @ HoldChange { hold, after, .. }), Record::Paid(it)) = (change, record) {
+        if it.payer == hold.payer {
+            return (after == Amount::ZERO)
+                .then_some(Fact::Released(Transfer { nonce: hold.nonce, ..it }));
+        }
+        if it.payee == hold.payer {
+            let expires = if let Step::Adjust { expires, .. } = step { expires } else { None };
+            return Some(Fact::Adjusted(Box::new((change, expires))));
+        }
+    }
     Some(match (step, record) {
-        (Step::Pay(_) | Step::Sweep { .. }, Record::Paid(it)) => Fact::Paid(it),
-        (Step::Pay(_) | Step::Sweep { .. }, Record::Sent(it, _)) => Fact::Sent(it),
+        (_, Record::Paid(it)) if step.pays() => Fact::Paid(it),
+        (_, Record::Sent(it, _)) => Fact::Sent(it),
         (Step::Hold { leg, expires }, Record::Paid(it)) => {
             let hold = OrderId { payer: it.payee, nonce: Nonce(0) };
             Fact::Held(Box::new(Held { leg, hold, expires }))
         }
-        (Step::Release(_), Record::Paid(it)) => Fact::Released(it),
+
         (Step::Limit { .. }, Record::Paid(it)) => Fact::Lent(it),
         (Step::Limit { account, limit, .. }, _) => Fact::Changed(account, Alteration::Limit(limit)),
-        (Step::Open { currency, .. }, _) => Fact::Opened(record.opening()?, currency),
+        (Step::Open { currency, .. } | Step::OpenChild { currency, .. }, _) => {
+            Fact::Opened(record.opening()?, currency)
+        }
         (Step::Rekey(id, owner), _) => Fact::Changed(id, Alteration::Owner(owner)),
         (Step::Freeze(id, is), _) => Fact::Changed(id, Alteration::Frozen(is)),
         (Step::Close(id, is), _) => Fact::Changed(id, Alteration::Closed(is)),

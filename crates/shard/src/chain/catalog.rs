@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use kedge_ledger::{
-    AccountId, AccountName, Accounts, Amount, Appointment, BucketId, Checked, Home, Input, OrderId,
-    Piece, PublicKey, Record, Residents, Rights, Screened, Step,
+    AccountId, AccountName, Accounts, Amount, Appointment, BucketId, Checked, Home, Input, Label,
+    Name, OrderId, Piece, PublicKey, Record, Residents, Rights, Screened, Step,
 };
 use kedge_service::{
     Catalog, CatalogReply, Credit, Hold, HoldPage, HoldState, Holder, MAX_BULK, Naming, Refusal,
@@ -50,7 +50,11 @@ impl Chain {
 
     /// The account of this shard that has `name`.
     pub(crate) fn named(&self, name: AccountName) -> Option<AccountId> {
-        self.index.named(name, &self.executor)
+        self.index.named((name.bucket(), Name::Hashed(name)), &self.executor)
+    }
+
+    fn child(&self, parent: AccountId, label: Label) -> Option<AccountId> {
+        self.index.named((parent.bucket(), Name::child(parent, label)), &self.executor)
     }
 
     /// Whether a loss of blocks could undo the opening or reopening of `account`.
@@ -71,17 +75,23 @@ impl Chain {
     /// keys, this decides what executes, so it goes only by the accounts and the piece.
     pub(super) fn screen_names(&self, piece: &mut Piece<Checked>) {
         let appointed = appointments(piece).filter_map(Appointment::named);
-        let mut in_piece = BTreeSet::from_iter(appointed.map(|(_, name)| name));
+        let mut in_piece =
+            BTreeSet::from_iter(appointed.map(|(_, it)| (it.bucket(), Name::Hashed(it))));
         piece.screen(|batch, verdicts| {
             for (request, verdict) in batch.requests.iter().zip(verdicts) {
-                let Some(name) = request.steps.iter().find_map(Step::name) else { continue };
+                let Some(name @ (bucket, _)) = request.steps.iter().find_map(Step::name) else {
+                    continue;
+                };
                 *verdict = match *verdict {
-                    Screened::Passed if name.bucket() != request.id.scope.bucket() => {
+                    Screened::Passed if bucket != request.id.scope.bucket() => {
                         Screened::NameElsewhere
                     }
                     // The piece may adopt the bucket, whose names are not known yet.
-                    Screened::Passed if !self.books().holds(name.bucket()) => Screened::Stale,
-                    Screened::Passed if self.named(name).is_some() || !in_piece.insert(name) => {
+                    Screened::Passed if !self.books().holds(bucket) => Screened::Stale,
+                    Screened::Passed
+                        if self.index.named(name, &self.executor).is_some()
+                            || !in_piece.insert(name) =>
+                    {
                         Screened::NameTaken
                     }
                     verdict => verdict,
@@ -117,6 +127,10 @@ impl Chain {
         let id = match naming {
             Naming::Number(id) => Some(id),
             Naming::Name(name) => self.named(name),
+            Naming::ChildOfNumber(parent, label) => self.child(parent, label),
+            Naming::ChildOfName(name, label) => {
+                self.named(name).and_then(|it| self.child(it, label))
+            }
         };
         let holder = |id| {
             Some(Holder { id, account: self.executor.account(id)?, held: self.index.held(id) })
@@ -172,14 +186,18 @@ pub(super) struct Indexed {
     moves_buckets: bool,
 }
 
-/// A name or a hold comes only with a dealt slot or an appointment, and a hold goes only by a release.
+/// A name or a hold comes only with a dealt slot or an appointment, and a hold changes only by a step
+/// that names it, or by expiring.
 pub(super) fn indexed_accounts(piece: &Piece<Checked>) -> Indexed {
     let mut ids = Vec::from_iter(appointments(piece).map(Appointment::account));
     for batch in piece.inputs.iter().filter_map(|input| input.as_ref().batch()) {
         ids.extend(batch.dealt());
-        let released =
-            |step: &Step| if let Step::Release(it) = step { Some(it.payer) } else { None };
-        ids.extend(batch.signed.body.steps().filter_map(released));
+        ids.extend(batch.signed.body.steps().filter_map(Step::changed_hold).map(|it| it.payer));
+    }
+    for input in &piece.inputs {
+        if let Input::Expiries(holds) = input.as_ref() {
+            ids.extend(&holds.0);
+        }
     }
     Indexed { ids, moves_buckets: piece.moves_buckets() }
 }

@@ -315,7 +315,11 @@ impl Admission {
                     if is_news { Novelty::New(NextNonces::default()) } else { Novelty::Applied };
                 (novelty, Asked::Appointments(signed.body.0.clone()))
             }
-            Input::Bundle(_) | Input::Move(_) | Input::Homes(_) | Input::Amended(_) => {
+            Input::Bundle(_)
+            | Input::Move(_)
+            | Input::Homes(_)
+            | Input::Expiries(_)
+            | Input::Amended(_) => {
                 return Err(Refusal::WrongRole);
             }
         };

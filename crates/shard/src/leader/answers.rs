@@ -54,7 +54,11 @@ pub(crate) fn answer_confirmed(chain: &Chain, id: RequestId, input: &Input) -> A
         Input::Appointments(it) => {
             appointments::results(chain, &it.body.0).map(|all| answer_opened(chain, id, all))
         }
-        Input::Bundle(_) | Input::Move(_) | Input::Homes(_) | Input::Amended(_) => None,
+        Input::Bundle(_)
+        | Input::Move(_)
+        | Input::Homes(_)
+        | Input::Expiries(_)
+        | Input::Amended(_) => None,
     };
     answer.unwrap_or_else(|| refuse(Refusal::NotYet))
 }

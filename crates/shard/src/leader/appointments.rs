@@ -32,7 +32,7 @@ fn result(appointment: &Appointment, account: Option<Account>) -> Option<Opened>
             Some(Account { owner, terms, .. }),
         ) => {
             (owner, terms.currency, terms.name, terms.role.rights())
-                == (opening.owner, currency, name, rights)
+                == (opening.owner, currency, name.into(), rights)
                 && !terms.role.is_hold()
         }
         (Appointment::Dismiss(_), Some(it)) if it.terms.role.rights() != Rights::default() => {

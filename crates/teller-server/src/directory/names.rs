@@ -20,7 +20,7 @@ const PAUSE: Duration = Duration::from_millis(10);
 
 pub(crate) struct FinalNames {
     known: Cache<AccountName, AccountId>,
-    seen: Mutex<BTreeMap<AccountName, AccountId>>,
+    seen: Mutex<BTreeMap<AccountName, (Naming, AccountId)>>,
     has_seen: Notify,
 }
 
@@ -34,17 +34,19 @@ impl FinalNames {
     }
 
     /// Takes a name's present number. It is remembered if its shard then says that the opening is final.
-    pub(crate) fn insert(&self, name: AccountName, id: AccountId) {
+    pub(crate) fn insert(&self, account: Naming, id: AccountId) {
         let mut seen = self.seen.lock();
         if seen.len() < MAX_SEEN {
-            seen.insert(name, id);
+            seen.extend(account.alias().map(|name| (name, (account, id))));
             self.has_seen.notify_one();
         }
     }
 
     /// Remembers a name whose opening is known to be final.
-    pub(crate) fn insert_final(&self, name: AccountName, id: AccountId) {
-        self.known.insert(name, id);
+    pub(crate) fn insert_final(&self, account: Naming, id: AccountId) {
+        if let Some(name) = account.alias() {
+            self.known.insert(name, id);
+        }
     }
 
     pub(super) fn clear(&self) {
@@ -57,7 +59,7 @@ impl FinalNames {
             self.has_seen.notified().await;
             let mut by_shard = BTreeMap::<_, Vec<_>>::new();
             let seen = mem::take(&mut *self.seen.lock());
-            for (name, id) in seen {
+            for (name, id) in seen.into_values() {
                 by_shard.entry(client.shard_of(id)).or_default().push((name, id));
             }
             join_all(by_shard.into_values().map(|seen| self.confirm(&client, seen))).await;
@@ -65,8 +67,8 @@ impl FinalNames {
         }
     }
 
-    async fn confirm(&self, client: &Client, seen: Vec<(AccountName, AccountId)>) {
-        let names = Vec::from_iter(seen.iter().map(|&(name, _)| Naming::Name(name)));
+    async fn confirm(&self, client: &Client, seen: Vec<(Naming, AccountId)>) {
+        let names = Vec::from_iter(seen.iter().map(|&(name, _)| name));
         let holders = client.final_holders(&names).await.unwrap_or_default();
         for ((name, id), holder) in seen.into_iter().zip(holders) {
             if holder.is_some_and(|it| it.id == id) {

@@ -2,7 +2,9 @@
 
 use axum::{http::StatusCode, response::Response};
 use kedge_events::decode_metadata;
-use kedge_ledger::{AccountId, AccountName, Amount, Currency, LoanShare, PublicKey, ScopedKey};
+use kedge_ledger::{
+    AccountId, AccountName, Amount, Currency, Label, LoanShare, PublicKey, ScopedKey,
+};
 use kedge_service::{Holder, Naming};
 use kedge_teller::{
     Answer, Call, Change, CreditLine, Failure, Keyed, NewAccount, Task, Transfer, WaitFor,
@@ -34,6 +36,8 @@ const MAX_CHOICES: usize = 16;
 #[serde(deny_unknown_fields)]
 struct OpeningRequest {
     name: Text<NewName>,
+    #[serde(default, deserialize_with = "fields::not_null")]
+    parent: Option<Text<Naming>>,
     currency: Option<Text<Code>>,
     owner: Option<Text<PublicKey>>,
     metadata: Option<Metadata>,
@@ -48,6 +52,8 @@ struct NewName {
     name: AccountName,
     /// The currency whose overdrafts an account of this name lends.
     float_of: Option<Code>,
+    /// The same text, if it is short enough for a sub-account.
+    label: Result<Label, &'static str>,
 }
 
 impl Field for NewName {
@@ -55,7 +61,7 @@ impl Field for NewName {
 
     fn parse(text: &str) -> Option<Self> {
         let float_of = text.strip_prefix(FLOAT).and_then(Code::parse);
-        Some(Self { name: AccountName::parse(text)?, float_of })
+        Some(Self { name: AccountName::parse(text)?, float_of, label: text.parse() })
     }
 }
 
@@ -90,6 +96,11 @@ struct AccountView<'a> {
     closing: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     till_of: Option<Text<AccountId>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    parent: Option<Text<AccountId>>,
+    /// A sub-account's label. The ledger keeps only a hash of any other name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
     owner: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     replayed: Option<bool>,
@@ -117,7 +128,8 @@ struct CurrencyView<'a> {
 
 pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
     let OpeningRequest {
-        name: Text(NewName { name, float_of }),
+        name: Text(NewName { name, float_of, label }),
+        parent,
         currency,
         owner,
         metadata,
@@ -130,20 +142,37 @@ pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
     if caller.permit.accounts.is_some() {
         return Err(Problem::new(Reason::Forbidden, "opening takes a token for all accounts"));
     }
+    let child = match parent {
+        Some(_) if owner.is_some() => {
+            return Err(Problem::malformed(
+                "a sub-account has its parent's owner, so leave `owner` out",
+            ));
+        }
+        Some(Text(parent)) => {
+            Some((Box::pin(caller.parent(parent)).await?, label.map_err(Problem::malformed)?))
+        }
+        None => None,
+    };
+    let naming = child.map_or(name.into(), |(parent, label)| Naming::ChildOfNumber(parent, label));
     let (currency, owner) = (caller.currency(currency).await?, owner.map(|it| it.0));
     let Metadata { bytes: metadata, mut flaw } = metadata.unwrap_or_default();
     // A name is taken for good, and a float in another currency could never lend.
-    if let Some(code) = float_of {
+    if let Some(code) = float_of.filter(|_| child.is_none()) {
         let known = caller.currencies_with([Some(Text(code))].into_iter()).await?;
         if known.with_code(code.as_str()) != Some(currency) {
             flaw = Some(Flaw::ForeignFloat);
         }
     }
     if let Some(flaw) = flaw {
-        let earlier = caller.named(name).await?.filter(|it| it.account.terms.currency == currency);
+        let earlier =
+            caller.named(naming).await?.filter(|it| it.account.terms.currency == currency);
         earlier.ok_or_else(|| Problem::malformed(flaw))?;
     }
-    let result = caller.run(Task::open(NewAccount { name, currency, owner, metadata })?).await;
+    let task = match child {
+        Some(child) => Task::open_child(child, currency, metadata),
+        None => Task::open(NewAccount { name, currency, owner, metadata }),
+    };
+    let result = caller.run(task?).await;
     caller.app.metrics.note_writes(result_word(&result), 1);
     let Answer::Changed { holder, replayed } = result? else { unreachable!("it opens an account") };
     if replayed {
@@ -156,7 +185,7 @@ pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
         Box::pin(client.await_final_opening(holder.id)).await.or(Err(Failure::Unknown))?;
     }
     if awaits_finality {
-        caller.app.directory.names.insert_final(name, holder.id);
+        caller.app.directory.names.insert_final(naming, holder.id);
     }
     caller.show_account(*holder, Some(replayed)).await
 }
@@ -240,8 +269,18 @@ pub(super) async fn currencies(caller: Caller) -> Result<Response, Problem> {
 }
 
 impl Caller {
+    /// The number of an account that is to have a sub-account.
+    async fn parent(&self, parent: Naming) -> Result<AccountId, Problem> {
+        self.ensure_level_for("a sub-account").await?;
+        let Holder { id, account, .. } = self.customer(self.subject(parent).await?).await?;
+        if account.parent(id).is_some() {
+            return Err(Problem::malformed("`parent` is a sub-account, and those do not nest"));
+        }
+        Ok(id)
+    }
+
     /// The closed account `id`, once no exchange can pay it any more.
-    async fn await_closing(&self, id: AccountId) -> Result<Holder, Problem> {
+    pub(super) async fn await_closing(&self, id: AccountId) -> Result<Holder, Problem> {
         let complete = async {
             self.app.directory.closings.await_complete(id).await;
             self.holder(id).await.ok()
@@ -357,7 +396,7 @@ impl Caller {
         }
     }
 
-    async fn named(&self, name: AccountName) -> Result<Option<Holder>, Problem> {
+    async fn named(&self, name: Naming) -> Result<Option<Holder>, Problem> {
         match self.run(Task::read_account(name)).await {
             Ok(Answer::Account(holder)) => Ok(Some(*holder)),
             Err(problem) if problem.reason != Reason::NoSuchAccount => Err(problem),
@@ -392,6 +431,7 @@ impl Caller {
     ) -> Result<Response, Problem> {
         let terms = account.terms;
         let known = self.currencies_for([terms.currency].into_iter()).await?;
+        let (parent, label) = account.parent(id).unzip();
         let view = AccountView {
             id: Text(id),
             currency: known.code(terms.currency),
@@ -403,6 +443,8 @@ impl Caller {
             closed: terms.is_closed,
             closing,
             till_of: account.till().map(|till| Text(till.source)),
+            parent: parent.map(Text),
+            name: label.map(|label| label.to_string()),
             owner: account.owner.to_string(),
             replayed,
         };

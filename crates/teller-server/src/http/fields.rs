@@ -5,7 +5,7 @@ use std::{fmt, marker::PhantomData, time::Duration};
 use jiff::{SignedDuration, civil, fmt::temporal::Pieces};
 use kedge_ledger::{AccountId, AccountName, Amount, Key, PublicKey, Reference, Timestamp};
 use kedge_service::Naming;
-use kedge_teller::{FullId, HoldId, Marked, OtherLedger, WaitFor, account_name};
+use kedge_teller::{FullId, HoldId, Marked, OtherLedger, WaitFor, account_name, naming};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use super::{DEFAULT_TIMEOUT, MAX_TIMEOUT, Problem, Reason, flaws::Flaw};
@@ -76,13 +76,11 @@ impl Field for AccountName {
 }
 
 impl Field for Naming {
-    const EXPECTED: &str = "an account's number as a string, such as \"17\", or its name after `@`, such as \"@alice\"";
+    const EXPECTED: &str = "an account's number as a string, such as \"17\", or its name after `@`, such as \"@alice\", \
+         and for a sub-account either of those with `~` and its label";
 
     fn parse(text: &str) -> Option<Self> {
-        match text.strip_prefix('@') {
-            Some(name) => account_name(name).map(Self::Name),
-            None => Field::parse(text).map(Self::Number),
-        }
+        naming(text)
     }
 }
 

@@ -1,4 +1,4 @@
-//! Making, ending and reading holds.
+//! Making, changing, ending and reading holds.
 
 use std::{pin::pin, time::Duration};
 
@@ -15,7 +15,8 @@ use kedge_ledger::{
 };
 use kedge_service::{Arrival, Hold, Mark, Naming, Selection};
 use kedge_teller::{
-    Answer, Capture, Ending, FullId, HoldId, HoldReport, Marked, Status, Task, Transfer, TransferId,
+    Adjustment, Answer, Capture, Captured, Ending, Failure, FullId, HoldId, HoldReport, Manner,
+    Marked, Status, Task, Transfer, TransferId,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -31,7 +32,7 @@ use super::{
 };
 use crate::{Action, directory::Currencies};
 
-const DEFAULT_LIFETIME_S: u64 = 7 * 24 * 3600;
+pub(super) const DEFAULT_LIFETIME_S: u64 = 7 * 24 * 3600;
 const MAX_LIFETIME_S: u64 = 366 * 24 * 3600;
 /// How long a read waits for a capture's payees before it also searches the payer's statement.
 const PAYEE_PATIENCE: Duration = Duration::from_secs(1);
@@ -58,11 +59,30 @@ write_request! {
         reference: Option<Text<Reference>>,
         #[serde(default, deserialize_with = "super::fields::not_null")]
         legs: Option<Vec<LegRequest>>,
+
+        #[serde(default, deserialize_with = "super::fields::not_null")]
+        keep: Option<bool>,
+        #[serde(default, deserialize_with = "super::fields::not_null")]
+        by: Option<Text<Naming>>,
     }
 }
 
 write_request! {
-    struct ReleaseRequest {}
+    struct ReleaseRequest {
+        #[serde(default, deserialize_with = "super::fields::not_null")]
+        by: Option<Text<Naming>>,
+    }
+}
+
+write_request! {
+    struct AdjustRequest {
+        #[serde(default, deserialize_with = "super::fields::not_null")]
+        amount: Option<Text<Amount>>,
+        #[serde(default, deserialize_with = "super::fields::not_null")]
+        expires_in_s: Option<u64>,
+        #[serde(default, deserialize_with = "super::fields::not_null")]
+        by: Option<Text<Naming>>,
+    }
 }
 
 #[derive(Deserialize)]
@@ -90,11 +110,13 @@ struct HoldView<'a> {
     captured: Option<Text<Amount>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     capture: Option<Text<Marked<FullId>>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    captures: Vec<Text<Marked<FullId>>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     reference: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     metadata: Option<Value>,
-    /// Whether the request that placed it could not be read.
+    /// Whether the request that placed it, or its changes since, were not read.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_partial: bool,
     #[serde(flatten)]
@@ -122,15 +144,20 @@ struct HoldList<'a> {
     more: bool,
 }
 
-pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
-    let (request, keyed) = HoldRequest::read(&mut caller).await?;
-    let HoldRequest { from: Text(from), to: Text(to), amount: Text(amount), .. } = request;
-    let lifetime_s = request.expires_in_s.unwrap_or(DEFAULT_LIFETIME_S);
-    if !(1..=MAX_LIFETIME_S).contains(&lifetime_s) {
+/// Checks an `expires_in_s`.
+pub(super) fn lifetime_s(given: Option<u64>) -> Result<Option<u64>, Problem> {
+    if given.is_some_and(|it| !(1..=MAX_LIFETIME_S).contains(&it)) {
         return Err(Problem::malformed(format!(
             "`expires_in_s` must be from 1 to {MAX_LIFETIME_S}"
         )));
     }
+    Ok(given)
+}
+
+pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
+    let (request, keyed) = HoldRequest::read(&mut caller).await?;
+    let HoldRequest { from: Text(from), to: Text(to), amount: Text(amount), .. } = request;
+    let lifetime_s = lifetime_s(request.expires_in_s)?.unwrap_or(DEFAULT_LIFETIME_S);
     let (currency, names) =
         (caller.currency(request.currency).await?, caller.names([from, to]).await);
     let id = ScopedKey { scope: names.subject(&caller, from)?, key: keyed.key };
@@ -145,11 +172,20 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
 }
 
 pub(super) async fn capture(mut caller: Caller) -> Result<Response, Problem> {
-    let (CaptureRequest { amount, reference, legs, .. }, keyed) =
+    let (CaptureRequest { amount, reference, legs, keep, by, .. }, keyed) =
         CaptureRequest::read(&mut caller).await?;
-    let hold = caller.hold_in_path().await?;
+    if by.is_some() && legs.is_some() {
+        return Err(Problem::malformed(
+            "a payee captures only for itself, so `by` does not go with `legs`",
+        ));
+    }
+    let (hold, by) = caller.hold_in_path(by).await?;
+    let (manner, keyed) = (Manner { keep: keep == Some(true), by }, keyed.by(by));
+    if manner.keep {
+        caller.ensure_level_for("`keep`").await?;
+    }
     let id = ScopedKey { scope: hold.payer, key: keyed.key };
-    let task = |capture| Ok(Task::capture(hold, capture, keyed.clone())?);
+    let task = |capture| Ok(Task::draw(hold, Some(capture), manner, keyed.clone())?);
     let answer = match (amount, reference, legs) {
         (amount, reference, None) => {
             let (amount, reference) = (amount.map(|it| it.0), reference.unwrap_or_default().0);
@@ -171,50 +207,36 @@ pub(super) async fn capture(mut caller: Caller) -> Result<Response, Problem> {
 }
 
 pub(super) async fn release(mut caller: Caller) -> Result<Response, Problem> {
-    let (_, keyed) = ReleaseRequest::read(&mut caller).await?;
-    let hold = caller.hold_in_path().await?;
+    let (ReleaseRequest { by, .. }, keyed) = ReleaseRequest::read(&mut caller).await?;
+    let (hold, by) = caller.hold_in_path(by).await?;
+    let (manner, keyed) = (Manner { keep: false, by }, keyed.by(by));
     let id = ScopedKey { scope: hold.payer, key: keyed.key };
-    let answer = caller.write(id, Ok(Task::release(hold, keyed)?)).await?;
+    let answer = caller.write(id, Ok(Task::draw(hold, None, manner, keyed)?)).await?;
     caller.show_written(transfer_in(answer), Reference::default()).await
 }
 
+pub(super) async fn adjust(mut caller: Caller) -> Result<Response, Problem> {
+    let (AdjustRequest { amount, expires_in_s, by, .. }, keyed) =
+        AdjustRequest::read(&mut caller).await?;
+    let (amount, lifetime_s) = (amount.map(|it| it.0), lifetime_s(expires_in_s)?);
+    let (hold, by) = caller.hold_in_path(by).await?;
+    caller.ensure_level_for("adjusting a hold").await?;
+    let (now, keyed) = (caller.in_time(caller.app.client.time()).await?, keyed.by(by));
+    let id = ScopedKey { scope: hold.payer, key: keyed.key };
+    let task = Task::adjust(Adjustment { hold, amount, lifetime_s, by }, now, keyed);
+    let answer = caller.write(id, Ok(task.map_err(Problem::malformed)?)).await?;
+    caller.show_written(transfer_in(answer), Reference::default()).await
+}
+
+/// A token that covers the hold's payee may read it too. It learns nothing of any other hold.
 pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
-    let (id, mark) = (caller.hold_in_path().await?, caller.app.mark());
-    let report = {
-        let mut followed = pin!(caller.report(Task::read_hold(id)));
-        match timeout(PAYEE_PATIENCE.min(caller.time_left() / 4), &mut followed).await {
-            Ok(report) => report?,
-            Err(_) => match select(followed, Box::pin(caller.report_at_home(id))).await {
-                Either::Left((report, _)) => report?,
-                Either::Right((Ok(report), _)) => report,
-                Either::Right((Err(_), followed)) => followed.await?,
-            },
-        }
+    let Text(id) = caller.path::<Text<Marked<HoldId>>>().await?;
+    let is_payers = caller.covers(id.0.payer).await?;
+    let show = async {
+        caller.ensure_shown(id.0.payer).await?;
+        caller.show_hold(id.on(caller.app.mark())?, is_payers).await
     };
-    let (HoldReport::Live(Hold { currency, .. }) | HoldReport::Ended { currency, .. }) = *report;
-    let known = caller.currencies_for([currency].into_iter()).await?;
-    let deadline = caller.deadline_for_placings();
-    let view = match *report {
-        HoldReport::Live(hold) => {
-            HoldView::live(&hold, mark, &known).with(caller.live_placing(hold, deadline).await)
-        }
-        HoldReport::Ended { amount, currency, recorded, ending } => {
-            let view = HoldView::released(Marked(id, mark), (amount, currency), &known);
-            let placing = caller.placing(id.hold, Some(recorded.time), deadline).await;
-            let view = HoldView { ended_at: Some(rfc_3339(recorded.time)), ..view.with(placing) };
-            match ending {
-                Ending::Released => view,
-                Ending::Expired => HoldView { status: "expired", ..view },
-                Ending::Captured { transfer, amount } => {
-                    let rebuild = caller.rebuild_behind(&recorded).await?;
-                    let id = FullId::new(TransferId::Nonce(transfer), rebuild);
-                    let (captured, capture) = (Some(Text(amount)), Some(Text(Marked(id, mark))));
-                    HoldView { status: "captured", captured, capture, ..view }
-                }
-            }
-        }
-    };
-    Ok(respond(StatusCode::OK, &view, TRANSFER_BYTES))
+    show.await.map_err(|problem| if is_payers { problem } else { caller.conceal(problem) })
 }
 
 pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
@@ -238,7 +260,11 @@ pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
     let deadline = caller.deadline_for_placings();
     let placings = stream::iter(page.holds.clone()).map(|hold| caller.live_placing(hold, deadline));
     let placings: Vec<_> = placings.buffered(PLACINGS_AT_ONCE).collect().await;
-    let view = |(hold, placing)| HoldView::live(hold, mark, &known).with(placing);
+    let view = |(hold, placing): (&Hold, _)| {
+        let view = HoldView::live(hold, mark, &known).with(placing);
+        // Only a read of the hold itself follows its changes.
+        HoldView { is_partial: view.is_partial || hold.changes > 0, ..view }
+    };
     let holds = page.holds.iter().zip(placings).map(view).collect();
     let prefix = if caller.app.client.has_old_readers() { "" } else { &prefix };
     let next = page.holds.last().filter(|_| page.more).map(|it| format!("{prefix}{}", it.id.payer));
@@ -247,10 +273,66 @@ pub(super) async fn list(mut caller: Caller) -> Result<Response, Problem> {
 }
 
 impl Caller {
-    async fn hold_in_path(&mut self) -> Result<HoldId, Problem> {
+    /// The hold in the path, and its payee if that is who the call is `by`.
+    async fn hold_in_path(
+        &mut self,
+        by: Option<Text<Naming>>,
+    ) -> Result<(HoldId, Option<AccountId>), Problem> {
         let Text(id) = self.path::<Text<Marked<HoldId>>>().await?;
-        self.ensure_shown(self.subject(id.0.payer.into()).await?).await?;
-        Ok(id.on(self.app.mark())?)
+        let asker = self.subject(by.map_or(id.0.payer.into(), |it| it.0)).await?;
+        self.ensure_shown(id.0.payer).await?;
+        Ok((id.on(self.app.mark())?, by.map(|_| asker)))
+    }
+
+    async fn show_hold(&self, id: HoldId, is_payers: bool) -> Result<Response, Problem> {
+        let report = {
+            let mut followed = pin!(self.report(Task::read_hold(id)));
+            match timeout(PAYEE_PATIENCE.min(self.time_left() / 4), &mut followed).await {
+                Ok(report) => report?,
+                Err(_) => match select(followed, Box::pin(self.report_at_home(id))).await {
+                    Either::Left((report, _)) => report?,
+                    Either::Right((Ok(report), _)) => report,
+                    Either::Right((Err(_), followed)) => followed.await?,
+                },
+            }
+        };
+        let (HoldReport::Live(Hold { currency, .. })
+        | HoldReport::Changed(Hold { currency, .. }, _)
+        | HoldReport::Ended { currency, .. }) = *report;
+        let known = self.currencies_for([currency].into_iter()).await?;
+        let (deadline, mark) = (self.deadline_for_placings(), self.app.mark());
+        let mut view = match *report {
+            HoldReport::Live(hold) | HoldReport::Changed(hold, _) => {
+                let view = HoldView::live(&hold, mark, &known)
+                    .with(self.live_placing(hold, deadline).await);
+                let lacks_changes = matches!(*report, HoldReport::Live(Hold { changes: 1.., .. }));
+                HoldView { is_partial: view.is_partial || lacks_changes, ..view }
+            }
+            HoldReport::Ended { amount, currency, recorded, ending, new_expiry, .. } => {
+                let placing = self.placing(id.hold, Some(recorded.time), deadline).await?;
+                let status = match ending {
+                    Ending::Released => "released",
+                    Ending::Expired => "expired",
+                    Ending::Captured { .. } => "captured",
+                };
+                let view =
+                    HoldView::released(Marked(id, mark), (amount, currency), &known).with(placing);
+                let expires_at = new_expiry.map(rfc_3339).or(view.expires_at.clone());
+                HoldView { status, expires_at, ended_at: Some(rfc_3339(recorded.time)), ..view }
+            }
+        };
+        if !is_payers && !self.covers(view.to.ok_or_else(Problem::uncovered)?.0).await? {
+            return Err(Problem::uncovered());
+        }
+        for Captured { transfer, amount, recorded } in report.captures() {
+            let id =
+                FullId::new(TransferId::Nonce(*transfer), self.rebuild_behind(recorded).await?);
+            let Text(Amount(sum)) = view.captured.get_or_insert_default();
+            *sum = sum.saturating_add(amount.0);
+            view.capture = Some(Text(Marked(id, mark)));
+            view.captures.push(Text(Marked(id, mark)));
+        }
+        Ok(respond(StatusCode::OK, &view, TRANSFER_BYTES))
     }
 
     /// A hold's state is worth more than what its request said, which may be in a store that is down.
@@ -258,35 +340,36 @@ impl Caller {
         Instant::now() + self.time_left() / 2
     }
 
-    /// What the request that placed a hold said, if that can be read by the `deadline`.
+    /// What the request that placed a hold said, if that can be read by the `deadline`. It fails if the
+    /// id has the nonce of another hold's change, and so was never given out.
     async fn placing(
         &self,
         id: OrderId,
         ended: Option<Timestamp>,
         deadline: Instant,
-    ) -> Option<Placing> {
+    ) -> Result<Option<Placing>, Failure> {
         if Instant::now() >= deadline {
-            return None;
+            return Ok(None);
         }
         let client = self.app.client.corroborating().wary();
-        let found = timeout_at(deadline, Box::pin(client.placing_of(id, ended))).await;
-        let KeyedRequest { steps, metadata, .. } = found.ok()?.ok()?.request;
-        steps
-            .into_iter()
-            .find_map(|step| match step {
-                Step::Hold { leg, expires } => Some((leg, expires)),
-                _ => None,
-            })
-            .map(|(leg, expires)| Placing { leg, expires, metadata })
+        let Ok(Ok(found)) = timeout_at(deadline, Box::pin(client.placing_of(id, ended))).await
+        else {
+            return Ok(None);
+        };
+        let KeyedRequest { steps, metadata, .. } = found.request;
+        let placed = steps.into_iter().find_map(|step| match step {
+            Step::Hold { leg, expires } if found.made == Some(id) => Some((leg, expires)),
+            _ => None,
+        });
+        let (leg, expires) = placed.ok_or(Failure::NoSuchHold)?;
+        Ok(Some(Placing { leg, expires, metadata }))
     }
 
-    /// The hold may have ended since it was read, and another may have been placed where it was.
+    /// The hold may have changed or ended since it was read, and another may have been placed where it was.
     async fn live_placing(&self, hold: Hold, deadline: Instant) -> Option<Placing> {
-        let is_its_own = |Placing { leg, expires, .. }: &Placing| {
-            (leg.payer, leg.payee, leg.amount, *expires)
-                == (hold.payer, hold.payee, hold.amount, hold.expires)
-        };
-        self.placing(hold.id, None, deadline).await.filter(is_its_own)
+        let changed = (hold.changes > 0).then_some(Timestamp(u64::MAX));
+        let placing = self.placing(hold.id, changed, deadline).await.ok()??;
+        Some(Placing { expires: hold.expires, ..placing })
     }
 
     async fn report(&self, read: Task) -> Result<Box<HoldReport>, Problem> {
@@ -299,12 +382,12 @@ impl Caller {
     /// Reads a hold without its payees' shards. A leg that has come back is in the payer's statement.
     async fn report_at_home(&self, id: HoldId) -> Result<Box<HoldReport>, Problem> {
         let as_sent = self.report(Task::read_hold_at_home(id, Vec::new())).await?;
-        let HoldReport::Ended { recorded, ending: Ending::Captured { transfer, .. }, .. } =
-            *as_sent
+        let (Some(first), Some(last)) = (as_sent.captures().first(), as_sent.captures().last())
         else {
             return Ok(as_sent);
         };
-        let nonces = transfer.nonce..transfer.nonce.plus(MAX_STEPS as u64);
+        let (nonces, recorded) =
+            (first.transfer.nonce..last.transfer.nonce.plus(MAX_STEPS as u64), first.recorded);
         let selection = Selection { since: Some(recorded.time), ..Selection::default() };
         let (mut from, mut come_back) = (selection.start(), Vec::new());
         loop {
@@ -321,7 +404,7 @@ impl Caller {
         }
     }
 
-    /// Shows the hold that a write with this `reference` made or released.
+    /// Shows the hold that a write with this `reference` made, adjusted or released, as that left it.
     async fn show_written(
         &self,
         transfer: Transfer,
@@ -331,13 +414,19 @@ impl Caller {
             return self.show_undone(transfer).await;
         };
         let known = self.currencies_for(content.currency().into_iter()).await?;
-        let view = match (content.held(), content.released()) {
+        let view = match (content.held(), content.hold_change()) {
             (Some(hold), _) => HoldView::live(&hold, transfer.mark, &known),
             (None, Some(it)) => {
-                let id = Marked(HoldId { payer: it.payee, hold: it.id() }, transfer.mark);
-                HoldView::released(id, (it.amount, it.currency), &known)
+                let id = Marked(HoldId { payer: it.payer, hold: it.hold }, transfer.mark);
+                let view = HoldView::released(id, (it.before, it.currency), &known);
+                let (amount, expires_at) = (Text(it.after), content.new_expiry().map(rfc_3339));
+                if it.after == Amount::ZERO {
+                    view
+                } else {
+                    HoldView { status: "held", amount, expires_at, ..view }
+                }
             }
-            (None, None) => return Err(kedge_teller::Failure::KeyReused.into()),
+            (None, None) => return Err(Failure::KeyReused.into()),
         };
         let Transfer { is_final, replayed, .. } = transfer;
         let (reference, metadata) = (reference.note(), decode_metadata(&content.metadata));
@@ -390,6 +479,7 @@ impl<'a> HoldView<'a> {
             ended_at: None,
             captured: None,
             capture: None,
+            captures: Vec::new(),
             reference: None,
             metadata: None,
             is_partial: false,

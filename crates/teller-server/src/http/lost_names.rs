@@ -87,9 +87,7 @@ impl Caller {
         let dealer = self.dealer_of(&content).await?;
         let mut names = names.clone();
         for (&party, number) in parties.iter().zip(content.payees().chain(dealer)) {
-            if let Naming::Name(name) = party {
-                names.set(name, number);
-            }
+            names.set(party, Ok(number));
         }
         Ok(Some(names))
     }
@@ -115,7 +113,7 @@ impl Caller {
 }
 
 fn has_name(parties: &[Naming]) -> bool {
-    parties.iter().any(|it| matches!(it, Naming::Name(_)))
+    parties.iter().any(|it| !matches!(it, Naming::Number(_)))
 }
 
 pub(super) fn is_reuse(result: &Result<Answer, Problem>) -> bool {

@@ -4,6 +4,7 @@ mod accounts;
 mod bodies;
 mod bounded;
 pub(crate) mod direct;
+mod entries;
 mod events;
 mod fields;
 mod flaws;
@@ -12,6 +13,7 @@ mod holds;
 mod ids;
 mod keys;
 mod lost_names;
+mod parents;
 mod places;
 mod privacy;
 mod problem;
@@ -117,10 +119,15 @@ pub(crate) fn routes(app: Arc<App>) -> Router {
         .route("/v1/transfers/{id}", guarded("getTransfer", Read, reads::transfer))
         .route("/v1/transfers/{id}/refunds", guarded("createRefund", Refund, refunds::create))
         .route("/v1/transfers/{id}/refunds", guarded("listRefunds", Read, refunds::list))
+        .route(
+            "/v1/entries",
+            guarded_by_any("createEntry", (MethodFilter::POST, entries::ACTIONS), entries::create),
+        )
         .route("/v1/sweeps", guarded("createSweep", Pay, transfers::sweep))
         .route("/v1/exchanges", guarded("createExchange", Pay, transfers::exchange))
         .route("/v1/holds", guarded("createHold", Hold, holds::create))
         .route("/v1/holds/{id}", guarded("getHold", Read, holds::read))
+        .route("/v1/holds/{id}/adjust", guarded("adjustHold", Hold, holds::adjust))
         .route("/v1/holds/{id}/capture", guarded("captureHold", Hold, holds::capture))
         .route("/v1/holds/{id}/release", guarded("releaseHold", Hold, holds::release))
         .route("/v1/currencies", guarded("listCurrencies", Read, accounts::currencies))

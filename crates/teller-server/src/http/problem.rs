@@ -6,8 +6,9 @@ use axum::{
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
+use futures_util::future::Either;
 use kedge_client::Error;
-use kedge_ledger::AccountName;
+use kedge_ledger::HoldFault;
 use kedge_service::{Cursor, Naming, Refusal};
 use kedge_teller::{Failure, InvalidPayment, Transfer, Unrefundable};
 use serde::{Serialize, Serializer};
@@ -25,6 +26,8 @@ pub(super) struct Problem {
     pub(super) reason: Reason,
     /// The position of the leg that is at fault.
     leg: Option<u8>,
+    /// The position of an entry's step that is at fault.
+    step: Option<u8>,
     detail: String,
     extra: Option<Box<Extra>>,
 }
@@ -40,12 +43,14 @@ enum Extra {
     Payee(Naming),
     /// Why a leg cannot be refunded.
     Condition(Unrefundable),
+    /// What an entry's route finds the step by.
+    Cause(Failure),
 }
 
 impl Problem {
     pub(super) fn new(reason: Reason, detail: impl Display) -> Self {
         let detail = format!("{:.MAX_DETAIL_CHARACTERS$}", detail.to_string());
-        Self { status: reason.status(), reason, leg: None, detail, extra: None }
+        Self { status: reason.status(), reason, leg: None, step: None, detail, extra: None }
     }
 
     pub(super) fn malformed(detail: impl Display) -> Self {
@@ -73,8 +78,8 @@ impl Problem {
         Self { extra: Some(Box::new(Extra::Transfer(transfer, currencies))), ..self }
     }
 
-    pub(super) fn unknown_payee(name: AccountName) -> Self {
-        Self::about_payee(name.into(), "no account has the payee's name")
+    pub(super) fn unknown_payee(name: Naming) -> Self {
+        Self::about_payee(name, "no account has the payee's name")
     }
 
     fn about_payee(payee: Naming, detail: impl Display) -> Self {
@@ -104,9 +109,29 @@ impl Problem {
         Self { leg: position.try_into().ok(), detail, ..self }
     }
 
-    pub(super) fn unknown_name(&self) -> Option<AccountName> {
-        let &Extra::Payee(Naming::Name(name)) = self.extra.as_deref()? else { return None };
-        Some(name)
+    /// Says which step of an entry it is about, counting from 0. That takes the place of a leg.
+    pub(super) fn in_step(self, position: usize) -> Self {
+        if self.step.is_some() || self.reason.is_transient() {
+            return self;
+        }
+        let own =
+            self.leg.and_then(|_| self.detail.split_once(": ")).map_or(&*self.detail, |it| it.1);
+        let detail = format!("in step {position}: {own}");
+        Self { step: position.try_into().ok(), leg: None, detail, ..self }
+    }
+
+    /// The payee that it is about, or else the failure that it came from.
+    pub(super) fn culprit(&self) -> Option<Either<Naming, Failure>> {
+        match *self.extra.as_deref()? {
+            Extra::Payee(payee) => Some(Either::Left(payee)),
+            Extra::Cause(failure) => Some(Either::Right(failure)),
+            _ => None,
+        }
+    }
+
+    pub(super) fn unknown_name(&self) -> Option<Naming> {
+        let &Extra::Payee(name) = self.extra.as_deref()? else { return None };
+        name.alias().map(|_| name)
     }
 
     /// It is no success, because the key's `transfer` may be another request's.
@@ -148,7 +173,10 @@ impl From<Failure> for Problem {
     fn from(failure: Failure) -> Self {
         let reason = match failure {
             Failure::KeyReused => Reason::KeyReused,
-            Failure::NotFound | Failure::NoSuchHold | Failure::NoSuchLeg => Reason::NotFound,
+            Failure::Hold(_, HoldFault::Unknown)
+            | Failure::NotFound
+            | Failure::NoSuchHold
+            | Failure::NoSuchLeg => Reason::NotFound,
             Failure::NoSuchAccount(_) | Failure::NoSuchName => Reason::NoSuchAccount,
             Failure::NoSuchPayee(payee) => return Self::about_payee(payee.into(), failure),
             Failure::NotOwner(_)
@@ -157,7 +185,8 @@ impl From<Failure> for Problem {
             | Failure::NoOfficer => Reason::NotOwner,
             Failure::WhichLeg | Failure::CurrencyNeeded => Reason::Malformed,
             Failure::NameTaken => Reason::NameTaken,
-            Failure::ExceedsHold(_) => Reason::ExceedsHold,
+            Failure::Hold(_, HoldFault::Changed) => Reason::Unavailable,
+            Failure::Hold(..) | Failure::ExceedsHold(_) => Reason::ExceedsHold,
             Failure::ExceedsRefundable(_) => Reason::ExceedsRefundable,
             Failure::NotCredited => Reason::NotCredited,
             Failure::NotRefundable(why) => {
@@ -181,7 +210,10 @@ impl From<Failure> for Problem {
             }
             Failure::Unknown | Failure::Overtaken => Reason::Unknown,
         };
-        Self::new(reason, failure)
+        let has_a_step = matches!(reason, Reason::NoSuchAccount | Reason::NotOwner)
+            || matches!(failure, Failure::Hold(..));
+        let extra = has_a_step.then(|| Box::new(Extra::Cause(failure)));
+        Self { extra, ..Self::new(reason, failure) }
     }
 }
 
@@ -222,6 +254,8 @@ impl Serialize for Problem {
             #[serde(skip_serializing_if = "Option::is_none")]
             leg: Option<u8>,
             #[serde(skip_serializing_if = "Option::is_none")]
+            step: Option<u8>,
+            #[serde(skip_serializing_if = "Option::is_none")]
             transfer: Option<TransferView<'a>>,
             #[serde(skip_serializing_if = "Option::is_none")]
             from: Option<String>,
@@ -233,7 +267,7 @@ impl Serialize for Problem {
         let (transfer, from) = match self.extra.as_deref() {
             Some(Extra::Transfer(it, known)) => (Some(TransferView::new(it, known)), None),
             Some(Extra::Kept(cursor)) => (None, Some(cursor.to_string())),
-            Some(Extra::Payee(_) | Extra::Condition(_)) | None => (None, None),
+            Some(Extra::Payee(_) | Extra::Cause(_) | Extra::Condition(_)) | None => (None, None),
         };
         let view = View {
             r#type: format!("urn:kedge:problem:{reason}"),
@@ -248,6 +282,7 @@ impl Serialize for Problem {
             },
             retry_after_ms: self.reason.is_transient().then_some(RETRY_AFTER.as_millis()),
             leg: self.leg,
+            step: self.step,
             transfer,
             from,
             condition: match self.extra.as_deref() {

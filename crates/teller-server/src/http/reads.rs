@@ -8,7 +8,7 @@ use super::{Caller, Problem, fields::Text, writes::transfer_in};
 pub(super) async fn transfer(caller: Caller) -> Result<Response, Problem> {
     let Text(id) = caller.id_in_path::<Text<Marked<FullId>>>()?;
     let payer = id.0.id.payer();
-    let is_covered = caller.permit.covers(payer);
+
     let read = async {
         let id = id.on(caller.app.mark())?;
         let order = match id.id {
@@ -25,7 +25,7 @@ pub(super) async fn transfer(caller: Caller) -> Result<Response, Problem> {
     };
     // The id of a line from a hold or a till begins with that account, and not with the payer's.
     match read.await {
-        Ok(Answer::Transfer(it)) if !caller.permit.covers(it.id.payer()) => {
+        Ok(Answer::Transfer(it)) if !caller.covers(it.id.payer()).await? => {
             Err(Problem::uncovered())
         }
         Ok(answer) => {
@@ -34,7 +34,7 @@ pub(super) async fn transfer(caller: Caller) -> Result<Response, Problem> {
             }
             caller.show(answer).await
         }
-        Err(problem) if is_covered => Err(caller.censor(payer, problem).await),
+        Err(problem) if caller.covers(payer).await? => Err(caller.censor(payer, problem).await),
         Err(problem) => Err(caller.censor(payer, caller.conceal(problem)).await),
     }
 }

@@ -7,8 +7,8 @@ use axum::http::StatusCode;
 pub(super) enum Reason {
     /// 400: The body, path, query or key does not parse or breaks a limit, or a field is unknown. A leg
     /// pays nothing or pays its own payer. A refund of a split names no `leg`. A transfer or sweep
-    /// names no `currency`, and its payer does not hold the first. A call that does not exist gets this
-    /// reason with 404 or 405.
+    /// names no `currency`, and its payer does not hold the first. An entry debits, checks or updates
+    /// accounts of two buckets. A call that does not exist gets this reason with 404 or 405.
     Malformed,
     /// 413: The body is over 4 MiB, or the request would not fit in one of this ledger's blocks.
     TooLarge,
@@ -32,8 +32,8 @@ pub(super) enum Reason {
     /// 404: The payer, or the account that the call reads or changes, does not exist, or is where a
     /// hold is kept.
     NoSuchAccount,
-    /// 404: No account has a payee's name. Or a payee of a split, a hold or an exchange does not exist,
-    /// is closed, or has another currency. Or a closed account would be lent money.
+    /// 404: No account has a payee's name. Or a payee of a split, an entry, a hold or an exchange does
+    /// not exist, is closed, or has another currency. Or a closed account would be lent money.
     NoSuchPayee,
     /// 409: This account has used the key for a call with other content, which may have been paid.
     KeyReused,
@@ -66,7 +66,8 @@ pub(super) enum Reason {
     NameTaken,
     /// 409: The key was cancelled before this write could use it, so nothing was done.
     KeyCancelled,
-    /// 409: A capture's amount, or the sum of its legs, is more than the hold.
+    /// 409: A capture's amount, or the sum of its legs, is more than the hold. Or a payee would make its
+    /// hold larger or longer. Or the hold has changed 1,000 times, and can only be ended.
     ExceedsHold,
     /// 409: A refund is for more than is left of its leg, or nothing is left.
     ExceedsRefundable,

@@ -6,7 +6,7 @@ use axum::{http::StatusCode, response::Response};
 use kedge_client::Figure;
 use kedge_ledger::{AccountId, Amount, Currency, Delivery, Receipt, Record, Transfer};
 use kedge_service::{Cursor, Line, Page, Selection};
-use kedge_teller::{Answer, Call, FullId, Marked, Task, Till};
+use kedge_teller::{Answer, Call, FullId, Marked, Task};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -192,7 +192,7 @@ async fn helpers_in(
             _ => unreachable!("an account was asked for"),
         };
         let terms = holder.account.terms;
-        let till = terms.name.and_then(Till::named);
+        let till = holder.account.till();
         if terms.role.is_hold() {
             helpers.insert(holder.id, ("hold", "release"));
         } else if till.is_some_and(|till| till.is_for_credit && till.source != account) {

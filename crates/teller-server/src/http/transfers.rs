@@ -415,7 +415,7 @@ impl<'a> TransferRequest<'a> {
 
     /// All its payees, if any is given by name.
     fn named_payees(&self) -> Vec<Naming> {
-        let has_name = self.accounts().skip(1).any(|it| matches!(it, Naming::Name(_)));
+        let has_name = self.accounts().skip(1).any(|it| !matches!(it, Naming::Number(_)));
         self.accounts().skip(1).filter(|_| has_name).collect()
     }
 

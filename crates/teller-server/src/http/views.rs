@@ -30,6 +30,8 @@ pub(super) struct TransferView<'a> {
     reason: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     leg: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    step: Option<u8>,
     is_final: bool,
     replayed: bool,
     from: Text<AccountId>,
@@ -58,6 +60,8 @@ struct Legs<'a> {
 #[derive(Serialize)]
 struct LegView<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
+    step: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     leg_id: Option<Text<Marked<FullId>>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     from: Option<Text<AccountId>>,
@@ -84,12 +88,15 @@ impl<'a> TransferView<'a> {
         };
         let content = content.as_ref();
         let kind = content.and_then(Content::kind);
-        let payer = content.and_then(Content::holder).unwrap_or(id.payer());
+        let (holder, is_entry) = (content.and_then(Content::holder), kind == Some(Kind::Entry));
+        let payer = holder.filter(|_| !is_entry).unwrap_or(id.payer());
+        let (leg, step) = if is_entry { (None, leg) } else { (leg, None) };
         // Such legs, like those of an exchange, each show their own payer and currency.
-        let is_mixed = content.is_some_and(|content| {
-            let common = (payer, content.currency());
-            content.legs().any(|leg| (leg.payer, Some(leg.currency)) != common)
-        });
+        let is_mixed = is_entry
+            || content.is_some_and(|content| {
+                let common = (payer, content.currency());
+                content.legs().any(|leg| (leg.payer, Some(leg.currency)) != common)
+            });
         let currency = content.and_then(Content::currency).filter(|_| !is_mixed);
         let refunded = content.and_then(Content::refund_of).zip(transfer.refunded_block);
         let refund_of = refunded.map(|(leg, block)| {
@@ -106,13 +113,14 @@ impl<'a> TransferView<'a> {
             status: status_word(status),
             reason,
             leg,
+            step,
             is_final,
             replayed,
             from: Text(payer),
             currency: currency.and_then(|it| known.code(it)),
             hold: content
                 .and_then(Content::hold)
-                .map(|hold| Text(Marked(HoldId { payer, hold }, mark))),
+                .map(|hold| Text(Marked(HoldId { payer: holder.unwrap_or(payer), hold }, mark))),
             refund_of: refund_of.map(|it| Text(Marked(it, mark))),
             refund_unknown: content.is_some_and(|it| it.is_refund_unknown),
             legs: content.is_some().then_some(Legs { transfer, known, is_mixed, first }),
@@ -124,7 +132,17 @@ impl<'a> TransferView<'a> {
 impl Serialize for Legs<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let Self { transfer, known, is_mixed, first } = *self;
-        let leg_id = |index: usize| {
+        let entry = transfer.content.as_ref().filter(|it| it.kind() == Some(Kind::Entry));
+        let mut steps = entry.into_iter().flat_map(Content::steps_of_legs);
+        let mut own_ids = entry.into_iter().flat_map(Content::ids_of_legs);
+        let mut leg_id = |index: usize| {
+            if let Some(order) = own_ids.next() {
+                let id = FullId::new(
+                    TransferId::Nonce(order),
+                    known.rebuilds.behind_seen(transfer.block, order.payer),
+                );
+                return Some(Text(Marked(id, transfer.mark)));
+            }
             let first = first?;
             let TransferId::Nonce(order) = first.id else { return None };
             let id = TransferId::Nonce(OrderId { nonce: order.nonce.plus(index as u64), ..order });
@@ -132,6 +150,7 @@ impl Serialize for Legs<'_> {
         };
         let legs = transfer.content.iter().flat_map(|content| content.legs()).enumerate();
         serializer.collect_seq(legs.map(|(index, leg)| LegView {
+            step: steps.next(),
             leg_id: leg_id(index),
             from: is_mixed.then_some(Text(leg.payer)),
             to: Text(leg.payee),
@@ -169,5 +188,7 @@ fn decline_word(decline: Decline) -> &'static str {
         Decline::WrongCurrency => "wrong_currency",
         Decline::Frozen => "frozen",
         Decline::NoSuchHold => "no_such_hold",
+        Decline::CheckFailed => "check_failed",
+        Decline::AmountTooLarge => "amount_too_large",
     }
 }

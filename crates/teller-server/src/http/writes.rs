@@ -14,6 +14,7 @@ use super::{
     Caller, Problem, Reason,
     fields::{self, Code, Text},
     flaws::Flaw,
+    parents::Parents,
     respond,
     verdict::Verdict,
     views::{TRANSFER_BYTES, TransferView, status_word},
@@ -58,28 +59,28 @@ pub(super) use write_request;
 
 /// What came of looking up the names in a call.
 #[derive(Clone, Default)]
-pub(super) struct Names(FxHashMap<AccountName, Result<AccountId, Failure>>);
+pub(super) struct Names(FxHashMap<AccountName, Result<AccountId, Failure>>, pub(super) Parents);
 
 impl Names {
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
 
-    pub(super) fn set(&mut self, name: AccountName, number: AccountId) {
-        self.0.insert(name, Ok(number));
+    pub(super) fn set(&mut self, account: Naming, found: Result<AccountId, Failure>) {
+        self.0.extend(account.alias().map(|name| (name, found)));
     }
 
-    fn number(&self, account: Naming) -> Result<AccountId, Failure> {
+    pub(super) fn number(&self, account: Naming) -> Result<AccountId, Failure> {
         match account {
             Naming::Number(id) => Ok(id),
-            Naming::Name(name) => self.0[&name],
+            named => self.0[&named.alias().expect("it is no number")],
         }
     }
 
     /// An account that the caller acts on or reads.
     pub(super) fn subject(&self, caller: &Caller, account: Naming) -> Result<AccountId, Problem> {
         let id = self.number(account).map_err(|failure| caller.conceal(failure.into()))?;
-        if !caller.permit.covers(id) {
+        if !caller.permit.covers(id) && !self.1.cover(id)? {
             return Err(Problem::uncovered());
         }
         Ok(id)
@@ -87,7 +88,7 @@ impl Names {
 
     pub(super) fn payee(&self, account: Naming) -> Result<AccountId, Problem> {
         self.number(account).map_err(|failure| match (failure, account) {
-            (Failure::NoSuchName, Naming::Name(name)) => Problem::unknown_payee(name),
+            (Failure::NoSuchName, name) => Problem::unknown_payee(name),
             _ => failure.into(),
         })
     }
@@ -105,17 +106,28 @@ impl Caller {
     }
 
     /// Looks up the names among `accounts` that are not remembered, all in one call.
+    /// The token is asked to cover the first, so that may need its parent.
     pub(super) async fn names(&self, accounts: impl IntoIterator<Item = Naming>) -> Names {
+        if self.permit.accounts.is_none() {
+            return self.numbers(accounts).await;
+        }
+        Box::pin(self.names_with_parents(Vec::from_iter(accounts), 1)).await
+    }
+
+    pub(super) async fn numbers(&self, accounts: impl IntoIterator<Item = Naming>) -> Names {
         let (cache, mut names, mut unknown) =
             (&self.app.directory.names, Names::default(), Vec::new());
         for account in accounts {
-            let Naming::Name(name) = account else { continue };
+            let Some(name) = account.alias() else { continue };
             names.0.entry(name).or_insert_with(|| {
                 cache.get(&name).ok_or_else(|| {
-                    unknown.push(name);
+                    unknown.push(account);
                     Failure::NoSuchName
                 })
             });
+        }
+        if unknown.iter().any(|it| it.parent().is_some()) {
+            Box::pin(self.spare_old_nodes(&mut unknown, &mut names)).await;
         }
         if unknown.is_empty() {
             return names;
@@ -124,13 +136,13 @@ impl Caller {
         let (tasks, timeout) =
             (unknown.iter().copied().map(Task::read_account), self.time_left() / 2);
         let call = Call { tasks: tasks.collect(), wait_for: WaitFor::Acknowledged, timeout };
-        for (name, answer) in unknown.into_iter().zip(self.app.teller.call(call).await) {
+        for (account, answer) in unknown.into_iter().zip(self.app.teller.call(call).await) {
             let found = match answer {
                 Answer::Account(holder) => Ok(holder.id),
                 Answer::Failed(failure) => Err(failure),
                 _ => unreachable!("an account was asked for"),
             };
-            names.0.insert(name, found.inspect(|&id| cache.insert(name, id)));
+            names.set(account, found.inspect(|&id| cache.insert(account, id)));
         }
         names
     }
@@ -292,7 +304,7 @@ impl Caller {
             return Ok(Answer::Transfer(transfer));
         }
         // If a name is unknown even now, it was when the key was used, unless its opening is lost.
-        if let Some(name) = problem.unknown_name().map(Naming::Name)
+        if let Some(name) = problem.unknown_name()
             && self.names([name]).await.number(name) == Err(Failure::NoSuchName)
         {
             return Err(Failure::KeyReused.into());

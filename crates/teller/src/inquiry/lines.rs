@@ -93,7 +93,7 @@ impl Topic {
             Work::ReadOldKey { .. } => Self::OldKeys,
             Work::ReadRecord(_) => Self::Content,
             Work::ReadAccount(Naming::Number(_)) => Self::Accounts,
-            Work::ReadAccount(Naming::Name(_)) => Self::Names,
+            Work::ReadAccount(_) => Self::Names,
             Work::ReadHold(_) => Self::Holds,
             Work::Ask(..) => Self::Single,
             Work::Run(_) => return None,

@@ -4,10 +4,10 @@ use std::io;
 
 use borsh::BorshSerialize;
 use kedge_ledger::{
-    AccountId, AccountName, Amount, Assumption, Currency, Digest, KeyedRequest, LoanShare,
-    PublicKey, Reference, Remarks, ScopedKey, Step, Steps, Till,
+    Account, AccountId, AccountName, Amount, Assumption, Currency, Digest, KeyedRequest, Label,
+    LoanShare, PublicKey, Reference, Remarks, ScopedKey, Step, Steps, Till, is_spelled_as_a_name,
 };
-use kedge_service::Holder;
+use kedge_service::{Holder, Naming};
 
 use super::{
     Keyed,
@@ -72,11 +72,21 @@ impl BorshSerialize for CreditLine {
 
 /// The name for a caller's text. That is ASCII, which has only one spelling, and needs no escape in a path.
 pub fn account_name(text: &str) -> Option<AccountName> {
-    let is_legal = |letter: u8| letter.is_ascii_alphanumeric() || b"._:@+=-".contains(&letter);
-    let is_name = text.len() <= MAX_NAME_BYTES
-        && text.starts_with(|first: char| first.is_ascii_alphanumeric())
-        && text.bytes().all(is_legal);
+    let is_name = text.len() <= MAX_NAME_BYTES && is_spelled_as_a_name(text);
     is_name.then(|| AccountName::of(text.as_bytes()))
+}
+
+/// The account that a caller writes as `17`, `@alice`, `17~promo` or `@alice~promo`.
+pub fn naming(text: &str) -> Option<Naming> {
+    if let Some((parent, label)) = text.split_once('~') {
+        return naming(parent)?.child(label.parse().ok()?);
+    }
+    match text.strip_prefix('@') {
+        Some(name) => account_name(name).map(Naming::Name),
+        // A number has one spelling, and Rust's own parser would allow a sign.
+        None if text != "0" && text.starts_with(['+', '0']) => None,
+        None => text.parse().ok().map(Naming::Number),
+    }
 }
 
 impl Task {
@@ -86,6 +96,24 @@ impl Task {
         check_owner(account.owner)?;
         Ok(Self::procedure(account, |desk, account| async move {
             let (holder, replayed) = open(&desk, account).await?;
+            Ok(Answer::Changed { holder: Box::new(holder), replayed })
+        }))
+    }
+
+    /// Opens the sub-account of `parent` that has `label`, unless there is one. It gives [`Answer::Changed`].
+    pub fn open_child(
+        (parent, label): (AccountId, Label),
+        currency: Currency,
+        metadata: Vec<u8>,
+    ) -> Result<Self, InvalidPayment> {
+        InvalidPayment::check_metadata(&metadata)?;
+        let keyed = Keyed { metadata, ..own_key("open child", &label).into() };
+        let step = Step::OpenChild { parent, label, currency };
+        let opening = request(parent, Kind::Update.digest(&step), [step], keyed);
+        Ok(Self::procedure(opening, move |desk, opening| async move {
+            let is_same = |it: &Account| it.terms.currency == currency;
+            let (holder, replayed) =
+                open_once(&desk, opening, Naming::ChildOfNumber(parent, label), is_same).await?;
             Ok(Answer::Changed { holder: Box::new(holder), replayed })
         }))
     }
@@ -116,24 +144,37 @@ pub(super) async fn open(desk: &Desk, account: NewAccount) -> Result<(Holder, bo
     let step = Step::Open { owner, currency, name: Some(name) };
     let keyed = Keyed { metadata, ..own_key("open", &name).into() };
     let opening = request(desk.lane_in(name.bucket())?, Kind::Update.digest(&step), [step], keyed);
+    let is_same = |it: &Account| (it.terms.currency, it.owner) == (currency, owner);
+    match open_once(desk, opening, name.into(), is_same).await {
+        Err(Halt::Failed(Failure::NotAllowed(_))) => Err(Failure::NoOfficer.into()),
+        opened => opened,
+    }
+}
+
+/// An account that has the `name` already will do, if it `is_same` as the one that was asked for.
+async fn open_once(
+    desk: &Desk,
+    opening: KeyedRequest,
+    name: Naming,
+    is_same: impl Fn(&Account) -> bool,
+) -> Result<(Holder, bool), Halt> {
     let open_already = |found: Holder| {
-        let is_same = (found.account.terms.currency, found.account.owner) == (currency, owner);
-        if is_same { Ok((found, true)) } else { Err(Failure::NameTaken.into()) }
+        if is_same(&found.account) { Ok((found, true)) } else { Err(Failure::NameTaken.into()) }
     };
     for _ in 0..MAX_OPENINGS {
         match desk.write(opening.clone()).await {
             Ok(Transfer { content, replayed, .. }) => {
                 content.and_then(|it| it.made()).ok_or(Failure::NameTaken)?;
                 // The number chooses who is paid, so it is not taken from one member's answer.
-                let [made] = desk.accounts([name.into()]).await?;
+                let [made] = desk.accounts([name]).await?;
                 let made = made.ok_or(Failure::Unavailable(None))?;
                 return if replayed { open_already(made) } else { Ok((made, false)) };
             }
             Err(Halt::Failed(Failure::NameTaken | Failure::KeyReused)) => {}
-            Err(Halt::Failed(Failure::NotAllowed(_))) => return Err(Failure::NoOfficer.into()),
+
             Err(halt) => return Err(halt),
         }
-        if let [Some(found)] = desk.accounts([name.into()]).await? {
+        if let [Some(found)] = desk.accounts([name]).await? {
             return open_already(found);
         }
     }

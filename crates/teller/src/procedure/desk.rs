@@ -9,7 +9,7 @@ use std::{
 };
 
 use kedge_ledger::{
-    AccountId, BUCKETS, BucketId, Digest, KeyedRequest, OrderId, PublicKey, ScopedKey, Seen,
+    AccountId, BUCKETS, BucketId, Digest, KeyedRequest, Level, OrderId, PublicKey, ScopedKey, Seen,
     ShardId, Timestamp,
 };
 use kedge_service::{
@@ -46,6 +46,7 @@ pub(super) struct Desk {
     pub(super) wait_for: WaitFor,
     /// When the procedure began, by the teller's wall clock.
     pub(super) began: Timestamp,
+    level: Level,
     custodian: Option<(PublicKey, Range<u64>)>,
     shards: usize,
     /// How long keys and records are waited for, if the procedure has so long.
@@ -76,12 +77,13 @@ impl Desk {
         wait_for: WaitFor,
         custodian: Option<(PublicKey, Range<u64>)>,
         shards: usize,
-        began: Timestamp,
+        (began, level): (Timestamp, Level),
     ) -> Self {
         Self {
             tray: Arc::default(),
             wait_for,
             began,
+            level,
             custodian,
             shards,
             patience: Duration::MAX,
@@ -129,6 +131,13 @@ impl Desk {
         Self { premise, ..self.clone() }
     }
 
+    /// Fails unless the ledger is known to keep a call's kind with its request.
+    pub(super) fn ensure_versioned(&self) -> Result<(), Failure> {
+        (self.level >= Level::VERSIONED)
+            .then_some(())
+            .ok_or(Failure::Refused(Refusal::NeedsUpgrade))
+    }
+
     pub(super) fn custodian(&self) -> Result<PublicKey, Failure> {
         self.custodian.as_ref().map(|it| it.0).ok_or(Failure::NoOfficer)
     }
@@ -159,7 +168,11 @@ impl Desk {
         self.transfers(vec![work]).await.remove(0)
     }
 
+    /// A step that some node cannot read would have its whole batch refused.
     pub(super) async fn write(&self, request: KeyedRequest) -> Result<Transfer, Halt> {
+        if request.level() > self.level.max(Level::BASE) {
+            return Err(Failure::Refused(Refusal::NeedsUpgrade).into());
+        }
         self.transfer(Work::Write(request)).await
     }
 
@@ -229,10 +242,17 @@ impl Desk {
 
     /// The reply is of the kind that `request` calls for.
     pub(super) async fn ask(&self, target: Target, request: Request) -> Result<Reply, Failure> {
-        match self.call(vec![Work::Ask(target, Box::new(request))], Duration::MAX).await.remove(0) {
+        self.ask_all(vec![(target, request)]).await.remove(0)
+    }
+
+    /// Asks them side by side.
+    pub(super) async fn ask_all(&self, all: Vec<(Target, Request)>) -> Vec<Result<Reply, Failure>> {
+        let reply = |found| match found {
             Found::Reply(reply) => Ok(*reply),
             other => Err(failure(other)),
-        }
+        };
+        let works = all.into_iter().map(|(target, it)| Work::Ask(target, Box::new(it))).collect();
+        self.call(works, Duration::MAX).await.into_iter().map(reply).collect()
     }
 
     pub(super) async fn record(
@@ -278,10 +298,23 @@ impl Desk {
 
     /// The request that left a record. A payment by nonce belongs to none.
     pub(super) async fn request_of(&self, of: &Recorded) -> Result<Option<Executed>, Failure> {
-        let query = Query::Requests { height: of.place.height, indexes: vec![of.place.index] };
-        let reply = self.ask(Target::Shard(of.shard), Request::Query(query)).await?;
-        let Reply::Requests(mut found) = reply else { unreachable!() };
-        Ok(found.remove(0))
+        self.requests_of(std::slice::from_ref(of)).await.remove(0)
+    }
+
+    /// The same for each of some records, side by side.
+    pub(super) async fn requests_of(
+        &self,
+        all: &[Recorded],
+    ) -> Vec<Result<Option<Executed>, Failure>> {
+        let question = |of: &Recorded| {
+            let query = Query::Requests { height: of.place.height, indexes: vec![of.place.index] };
+            (Target::Shard(of.shard), Request::Query(query))
+        };
+        let request = |reply: Result<Reply, Failure>| {
+            let Reply::Requests(mut found) = reply? else { unreachable!() };
+            Ok(found.remove(0))
+        };
+        self.ask_all(all.iter().map(question).collect()).await.into_iter().map(request).collect()
     }
 
     async fn call(&self, works: Vec<Work>, patience: Duration) -> Vec<Found> {

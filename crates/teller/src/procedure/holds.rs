@@ -1,14 +1,15 @@
-//! Holds. The ledger ends each only once, since its release takes a nonce.
+//! Placing holds, and ending them. The ledger ends each only once, since that takes a nonce.
 
-use std::{fmt, str::FromStr, time::Duration};
+use std::{fmt, num::NonZeroU64, str::FromStr, time::Duration};
+
+use borsh::BorshSerialize;
 
 use kedge_ledger::{
-    AccountId, Amount, Currency, Digest, Key, KeyedRequest, Leg, MAX_STEPS, OrderId, Record,
-    Reference, ScopedKey, ShardId, Step, Timestamp,
+    AccountId, Amount, Currency, Digest, HoldFault, Key, KeyedRequest, Leg, MAX_STEPS, OrderId,
+    Record, Reference, ScopedKey, ShardId, Step, Timestamp,
 };
 use kedge_service::{
-    Catalog, CatalogReply, Deed, Executed, Hold, HoldPage, HoldState, Recorded, Refusal, Reply,
-    Request,
+    Catalog, CatalogReply, Hold, HoldPage, HoldState, Recorded, Refusal, Reply, Request,
 };
 
 use super::{
@@ -16,21 +17,24 @@ use super::{
     desk::{Desk, Halt},
 };
 use crate::{
-    Answer, Failure, InvalidPayment, Kind, LegStatus, Payout, Task, Transfer, TransferId, WaitFor,
+    Answer, Failure, InvalidPayment, Kind, Payout, Task, Transfer, TransferId, WaitFor,
     kind::own_key,
     likeness::Likeness,
     task::{Target, Work, request},
 };
 
+/// How often a hold is read for one call. It changes from unchanged to changed, and then to ended.
+const MAX_READS: usize = 3;
+
 /// The most holds of one shard that are released side by side.
 const MAX_DUE: u32 = 1024;
 
 /// Names a hold. It has the payer, so that a key's scope and a token's reach need no lookup.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize)]
 pub struct HoldId {
     /// Whose money it is.
     pub payer: AccountId,
-    /// The account that keeps the money, and the nonce that its release takes.
+    /// The account that keeps the money, and the nonce that the hold's first change or its end takes.
     pub hold: OrderId,
 }
 
@@ -48,38 +52,13 @@ pub enum Capture {
     Split(Vec<Payout>),
 }
 
-/// A hold as it stands.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum HoldReport {
-    /// It has not ended.
-    Live(Hold),
-    /// It has.
-    Ended {
-        /// How much was held.
-        amount: Amount,
-        /// The currency of that.
-        currency: Currency,
-        /// The record of its release.
-        recorded: Recorded,
-        /// How it did.
-        ending: Ending,
-    },
-}
-
-/// How a hold ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Ending {
-    /// A transfer paid some of it.
-    Captured {
-        /// That transfer's first leg.
-        transfer: OrderId,
-        /// The sum of its legs to other accounts, but for those that have come back.
-        amount: Amount,
-    },
-    /// A caller gave it back, or its capture paid nobody.
-    Released,
-    /// A teller gave it back.
-    Expired,
+/// How a hold is captured or released, beyond whom that pays.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Manner {
+    /// Whether what a capture does not take stays in the hold.
+    pub keep: bool,
+    /// The hold's payee, if that is who asks. The key must then be [its own](Keyed::by).
+    pub by: Option<AccountId>,
 }
 
 impl fmt::Display for HoldId {
@@ -123,35 +102,35 @@ impl Task {
 
     /// Ends a hold, and pays up to its amount. The payer is the scope of the key.
     pub fn capture(id: HoldId, capture: Capture, keyed: Keyed) -> Result<Self, InvalidPayment> {
-        keyed.check()?;
-        match &capture {
-            Capture::Payee { amount: Some(Amount::ZERO), .. } => Err(InvalidPayment::ZeroAmount),
-            Capture::Payee { .. } => Ok(()),
-            Capture::Split(legs) if (1..MAX_STEPS).contains(&legs.len()) => {
-                let leg = |it: &Payout| it.paid_by(id.payer, Currency::FIRST);
-                legs.iter().try_for_each(|it| InvalidPayment::check_leg(&leg(it)))
-            }
-            Capture::Split(_) => Err(InvalidPayment::LegCount(MAX_STEPS - 1)),
-        }?;
-        let likeness = Likeness::of_ending(id.hold, Some(capture.clone()), &keyed);
-        Ok(Self::procedure((id, Some(capture), keyed), end).with_likeness(likeness))
+        Self::draw(id, Some(capture), Manner::default(), keyed)
     }
 
     /// Ends a hold, and pays nobody. The payer is the scope of the key.
     pub fn release(id: HoldId, keyed: Keyed) -> Result<Self, InvalidPayment> {
+        Self::draw(id, None, Manner::default(), keyed)
+    }
+
+    /// Makes a `capture` in some `manner`, or with none, a release.
+    pub fn draw(
+        id: HoldId,
+        capture: Option<Capture>,
+        manner: Manner,
+        keyed: Keyed,
+    ) -> Result<Self, InvalidPayment> {
         keyed.check()?;
-        let likeness = Likeness::of_ending(id.hold, None, &keyed);
-        Ok(Self::procedure((id, None, keyed), end).with_likeness(likeness))
-    }
-
-    /// Reads a hold, or how it ended. It gives [`Answer::Hold`].
-    pub fn read_hold(id: HoldId) -> Self {
-        Self::procedure((id, None), read).reading()
-    }
-
-    /// The same from the payer's shard alone, given which of the payer's payments have `come_back`.
-    pub fn read_hold_at_home(id: HoldId, come_back: Vec<OrderId>) -> Self {
-        Self::procedure((id, Some(come_back)), read).reading()
+        match &capture {
+            Some(Capture::Payee { amount: Some(Amount::ZERO), .. }) => {
+                Err(InvalidPayment::ZeroAmount)
+            }
+            None | Some(Capture::Payee { .. }) => Ok(()),
+            Some(Capture::Split(legs)) if (1..MAX_STEPS).contains(&legs.len()) => {
+                let leg = |it: &Payout| it.paid_by(id.payer, Currency::FIRST);
+                legs.iter().try_for_each(|it| InvalidPayment::check_leg(&leg(it)))
+            }
+            Some(Capture::Split(_)) => Err(InvalidPayment::LegCount(MAX_STEPS - 1)),
+        }?;
+        let likeness = Likeness::of_ending(id.hold, capture.clone(), &keyed);
+        Ok(Self::procedure((id, capture, manner, keyed), draw).with_likeness(likeness))
     }
 
     /// Lists up to `limit` of an account's live holds, `after` the one that this account keeps. It
@@ -167,6 +146,7 @@ impl Task {
     }
 
     /// Releases the holds of `shard` that have expired by `now`. It gives the last few as [`Answer::Holds`].
+    /// Only a ledger below [level 5](kedge_ledger::Level::VERSIONED) needs this.
     pub fn release_due(shard: ShardId, now: Timestamp) -> Self {
         Self::release_due_within(shard, now, Duration::MAX)
     }
@@ -177,32 +157,40 @@ impl Task {
     }
 }
 
-async fn end(
+async fn draw(
     desk: Desk,
-    (id, capture, keyed): (HoldId, Option<Capture>, Keyed),
+    (id, capture, manner, keyed): (HoldId, Option<Capture>, Manner, Keyed),
 ) -> Result<Answer, Halt> {
     let key = ScopedKey { scope: id.payer, key: keyed.key };
-    let digest = digest_of(id, capture.as_ref(), &keyed);
+    let digest = digest_of(id, capture.as_ref(), manner.keep, &keyed);
     let release = request(id.payer, digest, [Step::Release(id.hold)], keyed);
-    let made = match (desk.hold(id.hold).await?, capture) {
-        (HoldState::Live(hold), _) if hold.payer != id.payer => Err(Failure::NoSuchHold),
-        (HoldState::Live(hold), Some(capture)) => capture.after(release, &hold),
-        (HoldState::Live(_), None) => Ok(release),
-        (HoldState::Ended, _) => match desk.replay(key, digest).await? {
-            Some(outcome) => return Ok(Answer::Transfer(outcome)),
-            None => return decline(&desk, id, release).await.map(Answer::Transfer),
-        },
-        (HoldState::Unknown, _) => Err(Failure::NoSuchHold),
-    };
-    Ok(Answer::Transfer(desk.write_or_replay((key, digest), made.map_err(Into::into)).await?))
+    let is_meant = |it: &Hold| it.payer == id.payer && manner.by.is_none_or(|by| by == it.payee);
+    for _ in 0..MAX_READS {
+        let outcome = match desk.hold(id.hold).await? {
+            HoldState::Live(hold) if is_meant(&hold) => {
+                let made = drawing(release.clone(), &hold, capture.clone(), manner.keep);
+                desk.write_or_replay((key, digest), made.map_err(Into::into)).await
+            }
+            // Only a live hold shows its payee, and nobody else may leave records in the payer's account.
+            HoldState::Ended if manner.by.is_none() => match desk.replay(key, digest).await? {
+                Some(outcome) => Ok(outcome),
+                None => decline(&desk, id, release.clone()).await,
+            },
+            _ => desk.write_or_replay((key, digest), Err(Failure::NoSuchHold.into())).await,
+        };
+        if !matches!(outcome, Err(Halt::Failed(Failure::Hold(_, HoldFault::Changed)))) {
+            return outcome.map(Answer::Transfer);
+        }
+    }
+    Err(Failure::Unavailable(None).into())
 }
 
 /// Has the ledger decline the `release` of an ended hold, which makes the no as lasting as any other
 /// outcome. If a rebuild lost the hold's end, the release would be carried out.
 async fn decline(desk: &Desk, id: HoldId, release: KeyedRequest) -> Result<Transfer, Halt> {
     let asked = (release.id, release.digest);
-    let recorded = match release_of(desk, id).await {
-        Ok((recorded, _)) => recorded,
+    let recorded = match first_change_of(desk, id).await {
+        Ok(recorded) => recorded,
         // Only what is final is ever pruned.
         Err(Failure::Refused(Refusal::NotKept | Refusal::Pruned(_))) => {
             return desk.write(release).await;
@@ -223,99 +211,75 @@ async fn decline(desk: &Desk, id: HoldId, release: KeyedRequest) -> Result<Trans
     desk.write(release).await
 }
 
-fn digest_of(id: HoldId, capture: Option<&Capture>, keyed: &Keyed) -> Digest {
+fn digest_of(id: HoldId, capture: Option<&Capture>, keep: bool, keyed: &Keyed) -> Digest {
     let common = (id.hold, keyed.deadline, &keyed.metadata);
     match capture {
         None => Kind::Release.digest(&common),
         Some(Capture::Payee { amount, reference }) => {
-            Kind::Capture.digest(&(common, false, amount, reference))
+            capture_digest(&(common, false, amount, reference), keep)
         }
         Some(Capture::Split(legs)) => {
             let legs = Vec::from_iter(legs.iter().map(|it| (it.to, it.amount, it.reference)));
-            Kind::Capture.digest(&(common, true, legs))
+            capture_digest(&(common, true, legs), keep)
         }
     }
 }
 
-impl Capture {
-    /// Adds its payments to the request that releases `hold`.
-    fn after(self, mut release: KeyedRequest, hold: &Hold) -> Result<KeyedRequest, Failure> {
-        let legs = match self {
-            Self::Payee { amount, reference } => {
-                vec![Payout { to: hold.payee, amount: amount.unwrap_or(hold.amount), reference }]
-            }
-            Self::Split(legs) => legs,
-        };
-        if legs.iter().map(|leg| u128::from(leg.amount.0)).sum::<u128>() > hold.amount.0.into() {
-            return Err(Failure::ExceedsHold(hold.amount));
-        }
-        release
-            .steps
-            .extend(legs.iter().map(|it| Step::Pay(it.paid_by(hold.payer, hold.currency))));
-        release.deadline = Some(release.deadline.map_or(hold.expires, |it| it.min(hold.expires)));
-        Ok(release)
-    }
+fn capture_digest(content: &impl BorshSerialize, keep: bool) -> Digest {
+    if keep { Kind::Capture.digest(&(content, "keep")) } else { Kind::Capture.digest(content) }
 }
 
-async fn read(desk: Desk, (id, come_back): (HoldId, Option<Vec<OrderId>>)) -> Result<Answer, Halt> {
-    let report = match desk.hold(id.hold).await? {
-        HoldState::Live(hold) if hold.payer == id.payer => HoldReport::Live(hold),
-        HoldState::Live(_) | HoldState::Unknown => return Err(Failure::NoSuchHold.into()),
-        HoldState::Ended => {
-            let (recorded, release) = release_of(&desk, id).await?;
-            let executed = desk.request_of(&recorded).await?.ok_or(Failure::Unavailable(None))?;
-            let ending = match captured(&desk, &recorded, &executed, come_back).await? {
-                Some(captured) => captured,
-                None if executed.request.id.key == expiry_key(id.hold) => Ending::Expired,
-                None => Ending::Released,
-            };
-            let (amount, currency) = (release.amount, release.currency);
-            HoldReport::Ended { amount, currency, recorded, ending }
+/// The request that makes `capture`, given the one that only releases `hold`. A hold that ends as it was
+/// placed takes the steps that every level has, and the ledger refuses those if it changes meanwhile.
+fn drawing(
+    mut release: KeyedRequest,
+    hold: &Hold,
+    capture: Option<Capture>,
+    keep: bool,
+) -> Result<KeyedRequest, Failure> {
+    let (is_as_placed, payer_slot) = (hold.changes == 0 && !keep, hold.payer.slot());
+    let legs = match &capture {
+        None => Vec::new(),
+        &Some(Capture::Payee { amount, reference }) => {
+            vec![Payout { to: hold.payee, amount: amount.unwrap_or(hold.amount), reference }]
         }
+        Some(Capture::Split(legs)) => legs.clone(),
     };
-    Ok(Answer::Hold(Box::new(report)))
-}
-
-/// What the request that ended a hold has paid out of it, if anything. A leg that went to the payer
-/// itself, or has come back, paid nobody.
-async fn captured(
-    desk: &Desk,
-    release: &Recorded,
-    executed: &Executed,
-    come_back: Option<Vec<OrderId>>,
-) -> Result<Option<Ending>, Failure> {
-    let deed = Deed::of(&executed.request.steps, &executed.records).unwrap_or_default();
-    let Some((first, record)) = deed.capture().and(deed.legs().next()) else { return Ok(None) };
-    let mut statuses = Vec::new();
-    if come_back.is_none() && deed.legs().any(|(_, record)| record.departure().is_some()) {
-        let read = Work::ReadRecord(Recorded { record, ..*release }.into());
-        statuses = match desk.until(WaitFor::Acknowledged).transfer(read).await {
-            Ok(capture) => capture.legs.to_vec(),
-            Err(Halt::Unfinished(capture)) => capture.legs.to_vec(),
-            Err(Halt::Failed(why)) => return Err(why),
-        };
-    }
-    let mut amount = Amount::ZERO;
-    for (position, (leg, _)) in deed.legs().enumerate() {
-        let is_back = statuses.get(position) == Some(&LegStatus::Returned)
-            || come_back.as_ref().is_some_and(|all| all.contains(&leg.id()));
-        if leg.payee != leg.payer && !is_back {
-            amount = Amount(amount.0.saturating_add(leg.amount.0));
+    let sum = legs.iter().try_fold(Amount::ZERO, |sum, leg| sum.checked_add(leg.amount));
+    let sum = sum.filter(|&sum| sum <= hold.amount).ok_or(Failure::ExceedsHold(hold.amount))?;
+    let payments = legs.iter().map(|it| Step::Pay(it.paid_by(hold.payer, hold.currency)));
+    let take = |to, amount: Option<Amount>, reference| {
+        let amount = amount.and_then(|it| NonZeroU64::new(it.0));
+        Step::Capture { hold: hold.id, payer_slot, to, amount, reference, keep }
+    };
+    match capture {
+        None if is_as_placed => {}
+        Some(_) if is_as_placed => {
+            release.steps.extend(payments);
+            release.deadline =
+                Some(release.deadline.map_or(hold.expires, |it| it.min(hold.expires)));
+        }
+        None => {
+            let amount = Some(Amount::ZERO);
+            release.steps[0] =
+                Step::Adjust { hold: hold.id, payer_slot, amount, expires: None, may_grow: false };
+        }
+        Some(Capture::Payee { amount, reference }) => {
+            release.steps[0] = take(None, amount, reference)
+        }
+        Some(Capture::Split(_)) => {
+            release.steps[0] = take(Some(hold.payer), Some(sum), Reference::default());
+            release.steps.extend(payments);
         }
     }
-    Ok((amount != Amount::ZERO).then_some(Ending::Captured { transfer: first.id(), amount }))
+    Ok(release)
 }
 
-/// The record of an ended hold's release, if the hold was that payer's.
-async fn release_of(
-    desk: &Desk,
-    id: HoldId,
-) -> Result<(Recorded, kedge_ledger::Transfer), Failure> {
+/// The record of a hold's first change or of its end, if the hold was that payer's.
+async fn first_change_of(desk: &Desk, id: HoldId) -> Result<Recorded, Failure> {
     let recorded = desk.order(id.hold).await?;
-    match recorded.record {
-        Record::Paid(release) if release.payee == id.payer => Ok((recorded, release)),
-        _ => Err(Failure::NoSuchHold),
-    }
+    let is_payers = matches!(recorded.record, Record::Paid(back) if back.payee == id.payer);
+    is_payers.then_some(recorded).ok_or(Failure::NoSuchHold)
 }
 
 async fn list(desk: &Desk, target: Target, question: Catalog) -> Result<HoldPage, Failure> {
@@ -363,6 +327,6 @@ async fn release_expired(desk: &Desk, due: &[Hold], now: Timestamp) -> Result<()
     Ok(())
 }
 
-fn expiry_key(hold: OrderId) -> Key {
+pub(super) fn expiry_key(hold: OrderId) -> Key {
     own_key("expire", &hold)
 }

@@ -49,7 +49,7 @@ impl Leftovers {
     pub fn note(&mut self, tills: &[Holder], now: Timestamp) -> Vec<Task> {
         let (before, mut due) = (std::mem::take(&mut self.0), Vec::new());
         for Holder { account, .. } in tills {
-            let Some(name) = account.terms.name else { continue };
+            let Some(name) = account.terms.name.hashed() else { continue };
             let first = Lying { least: account.balance, looks: 0 };
             let Lying { least, looks } = before.get(&name).copied().unwrap_or(first);
             let least = least.min(account.balance);

@@ -9,7 +9,9 @@
 mod accounts;
 mod cancelling;
 mod desk;
+mod entries;
 mod exchanges;
+mod hold_history;
 mod holds;
 mod leftovers;
 mod refunds;
@@ -22,18 +24,21 @@ use std::{
     task::{Context, Poll, Waker},
 };
 
-use kedge_ledger::{Key, Seen, Timestamp};
+use kedge_ledger::{AccountId, Key, Seen, Timestamp};
 
 use self::desk::{Desk, Halt, Order};
 pub use self::{
-    accounts::{Change, CreditLine, NewAccount, account_name},
-    holds::{Capture, Ending, HoldId, HoldReport},
+    accounts::{Change, CreditLine, NewAccount, account_name, naming},
+    entries::{Adjustment, BadEntry, Instruction, StepFlaw},
+    hold_history::{Captured, Ending, HoldReport},
+    holds::{Capture, HoldId, Manner},
     leftovers::Leftovers,
     refunds::{FoundLeg, LegId, MAX_REFUNDS, Refund, Refunds, Unrefundable},
 };
 use crate::{
     Answer, Answers, CallId, Failure, InvalidPayment, Task, Teller, Time, WaitFor,
     calls::{End, ItemId},
+    kind::own_key,
     likeness::Likeness,
     task::Work,
 };
@@ -72,6 +77,13 @@ pub(crate) struct Running {
 }
 
 impl Keyed {
+    /// The same for a call that a hold's `payee` makes, if it does. The key belongs to the hold's payer,
+    /// whose own keys and other payees' it must not use up.
+    #[must_use]
+    pub fn by(self, payee: Option<AccountId>) -> Self {
+        Self { key: payee.map_or(self.key, |it| own_key("payee", &(it, self.key))), ..self }
+    }
+
     pub(crate) fn check(&self) -> Result<(), InvalidPayment> {
         InvalidPayment::check_metadata(&self.metadata)
     }
@@ -115,7 +127,12 @@ impl Task {
 impl Teller {
     pub(crate) fn start(&mut self, id: ItemId, wait_for: WaitFor, expires: Time) {
         let Some(Work::Run(procedure)) = self.calls.get(id).map(|item| &item.work) else { return };
-        let desk = Desk::new(wait_for, self.lanes.custodian(), self.shard_count, self.wall_clock);
+        let desk = Desk::new(
+            wait_for,
+            self.lanes.custodian(),
+            self.shard_count,
+            (self.wall_clock, self.level),
+        );
         let (body, is_write) = ((procedure.start)(desk.clone()), procedure.is_write);
         let (call, premise) = (None, None);
         self.proceed(

@@ -165,6 +165,7 @@ async fn list(desk: &Desk, leg: &FoundLeg) -> Result<Answer, Halt> {
 async fn find(desk: Desk, LegId { transfer, position }: LegId) -> Result<Answer, Halt> {
     let recorded = desk.order(transfer).await?;
     let request = desk.request_of(&recorded).await?;
+    let is_by_nonce = request.is_none();
     let may_serve_a_till = request.as_ref().is_some_and(|it| may_serve_a_till(&it.request));
     let (kind, legs) = match request {
         Some(it) => {
@@ -188,7 +189,10 @@ async fn find(desk: Desk, LegId { transfer, position }: LegId) -> Result<Answer,
         _ if matches!(record, Record::Declined(..)) => Some(Unrefundable::LegNotPaid),
         _ if payment.payer == payment.payee => Some(Unrefundable::LegNotPaid),
         Some(Kind::Refund) => Some(Unrefundable::LegIsRefund),
-        None | Some(Kind::Sweep | Kind::Capture | Kind::Exchange) => {
+        None if is_by_nonce && has_expired(&desk, payment).await? => {
+            Some(Unrefundable::LegIsInternal)
+        }
+        None | Some(Kind::Sweep | Kind::Capture | Kind::Exchange | Kind::Entry) => {
             let is_internal = may_serve_a_till && has_a_till(&desk, parties).await?;
             is_internal.then_some(Unrefundable::LegIsInternal)
         }
@@ -197,6 +201,12 @@ async fn find(desk: Desk, LegId { transfer, position }: LegId) -> Result<Answer,
     let debit = Recorded { record, ..recorded };
     let counterpart = legs.into_iter().find(|&it| it != record && kind == Some(Kind::Exchange));
     Ok(Answer::Leg(Box::new(FoundLeg { payment, debit, obstacle, counterpart })))
+}
+
+/// Whether a payment that belongs to no request gave back a hold that had expired.
+async fn has_expired(desk: &Desk, it: kedge_ledger::Transfer) -> Result<bool, Failure> {
+    let is_within_a_bucket = it.payer.bucket() == it.payee.bucket();
+    Ok(is_within_a_bucket && desk.account(it.payer).await?.account.terms.role.is_hold())
 }
 
 fn digest_of(

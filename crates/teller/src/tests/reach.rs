@@ -166,6 +166,7 @@ fn status_checks_of_payees_on_many_shards_ask_two_members_of_each_once() {
 #[test]
 fn a_release_that_needs_a_stopped_shard_holds_up_no_later_expiry() {
     let holds = [2, 4].map(|payer| Hold {
+        changes: 0,
         id: OrderId { payer: account(4096 + payer), nonce: Nonce(0) },
         payer: account(payer),
         payee: account(6),

@@ -12,10 +12,10 @@ use kedge_service::{BatchAnswer, Fate, Finality, KeyReport, KeyStatus, Ran};
 use super::Story;
 
 /// Accounts in the treasury's bucket, by slot.
-const fn at(slot: u64) -> u64 {
+pub(super) const fn at(slot: u64) -> u64 {
     slot * BUCKETS as u64
 }
-const OFFICER: u64 = at(3);
+pub(super) const OFFICER: u64 = at(3);
 const ISSUER: u64 = at(4);
 const CUSTOMER: u64 = at(5);
 const HOLD: u64 = at(6);
@@ -23,7 +23,7 @@ const EUROS: Currency = Currency(1);
 
 impl Story {
     /// The treasury's owner gets an officer and a second currency, and takes on a customer.
-    pub(super) fn make_requests(&mut self, mut state: State) {
+    pub(super) fn make_requests(&mut self, mut state: State) -> State {
         let (mut ledger, keys) = (self.ledger.clone(), self.ledger.keys);
         let custodian = keys.owner(account(0));
         let opening = |number| Opening { account: account(number), owner: custodian.public() };
@@ -55,6 +55,7 @@ impl Story {
             self.keep(&state.account(account(number)).expect("it was opened"));
         }
         self.keep_full_digests(seen);
+        state
     }
 
     /// A request of each kind of call, and what a member says of its key.

@@ -53,6 +53,10 @@ fn kind(fact: &Fact) -> &'static str {
         Fact::HandedOver(..) => "ledger: buckets handed over",
         Fact::Adopted(..) => "ledger: buckets adopted",
         Fact::Requested { .. } => "ledger: keys used",
-        Fact::Declined(..) | Fact::Changed(_) | Fact::Issued(..) => "ledger: other",
+        Fact::Declined(..)
+        | Fact::Changed(_)
+        | Fact::Expired(_)
+        | Fact::PaidNothing
+        | Fact::Issued(..) => "ledger: other",
     }
 }

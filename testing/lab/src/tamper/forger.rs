@@ -124,7 +124,11 @@ impl<'a> Forger<'a> {
             Input::Bundle(evidence) => self.receive(evidence.source, &evidence.claim.receipts),
             Input::Requests(batch) => self.carry_out(&batch.signed.body)?,
             // It takes the vault's accounts as they are, so it is there that a forger lies.
-            Input::Move(_) | Input::Homes(_) | Input::Appointments(_) | Input::Amended(_) => {
+            Input::Move(_)
+            | Input::Homes(_)
+            | Input::Appointments(_)
+            | Input::Expiries(_)
+            | Input::Amended(_) => {
                 let piece = self.ledger.piece([input.clone()]);
                 self.records.extend(self.vault.execute(&self.ledger.genesis, piece)?.0);
             }

@@ -77,6 +77,7 @@ pub(super) fn all() -> Vec<Kind> {
         orders::KINDS,
         requests::KINDS,
         steps::KINDS,
+        steps::entries::KINDS,
         receipts::KINDS,
         moves::KINDS,
         witnesses::KINDS,

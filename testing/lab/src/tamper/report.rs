@@ -201,6 +201,7 @@ fn record_name(record: &Record) -> &'static str {
         Record::Adopted(..) => "adopted",
         Record::Requested(_) => "requested",
         Record::Changed(_) => "changed",
+        Record::Noted(_) => "noted",
         Record::Issued(..) => "issued",
     }
 }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use kedge_ledger::{
     Account, AccountId, AccountName, Amount, Appointment, Appointments, Batch, Clause, Currency,
-    Digest, Input, Issue, Key, KeyedRequest, Leg, Nonce, Opening, OrderId, PublicKey, Record,
-    Requests, Rights, Role, ScopedKey, SecretKey, Seen, Signed, Step, Terms, Timestamp,
+    Digest, Input, Issue, Key, KeyedRequest, Leg, Name, Nonce, Opening, OrderId, Outcome,
+    PublicKey, Record, Requests, Rights, Role, ScopedKey, SecretKey, Seen, Signed, Step, Terms,
+    Timestamp,
 };
 use rand::{RngExt, seq::IteratorRandom};
 
@@ -24,6 +25,8 @@ macro_rules! field {
         })
     };
 }
+
+pub(super) mod entries;
 
 pub(super) const KINDS: &[Kind] = &[
     field!("sweep's payer", sweep, Step::Sweep { payer, payee, .. } => *payer = *payee),
@@ -192,6 +195,8 @@ impl Forger<'_> {
             shown.signed = Arc::new(Signed { body: done.signed.body.clone(), ..*shown.signed });
         }
         self.pretend(Input::Requests(done), Input::Requests(shown));
+        // Two requests that the payer's funds decline alike are no lie.
+        matches!(self.records.last()?.requested()?.outcome, Outcome::Done { .. }).then_some(())?;
         self.seal()
     }
 
@@ -320,13 +325,17 @@ fn witness_terms(mut forger: Forger) -> Option<Forgery> {
 fn other_terms(forger: &mut Forger) -> Terms {
     let (mut terms, random) = (Terms::default(), &mut *forger.random);
     let (payee, expires) = (AccountId::TREASURY, Timestamp(random.random()));
-    match random.random_range(0..7) {
+    match random.random_range(0..8) {
         0 => terms.currency.0 += 1,
         1 => terms.is_frozen = true,
         2 => terms.is_closed = true,
-        3 => terms.name = Some(AccountName(random.random())),
+        3 => terms.name = Name::Hashed(AccountName(random.random())),
+        7 => terms.name = Name::child(payee, "a".parse().expect("it is a label")),
         4 => terms.role = Role::Officer(ALL_RIGHTS),
-        5 => terms.role = Role::Hold { payer_slot: 0, payee, expires },
+        5 => {
+            terms.role =
+                Role::Hold { payer_slot: 0, payee, expires, changes: random.random_range(0..2) }
+        }
         _ => terms.role = Role::Borrower { lent: Amount(1), limit: Amount(random.random()) },
     }
     terms

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use super::Step;
 use crate::{
     BUCKETS, Broken, Spot, bucket,
-    facts::{Currency, Entry, Fact, Promise::*},
+    facts::{Account, Currency, Entry, Fact, OrderId, Promise::*},
     requests::{Change, Scene, explain},
     require,
     terms::{Request, Role, Signatures, State, Terms},
@@ -17,6 +17,7 @@ pub(super) struct Authority<'a> {
     starts: BTreeMap<Spot, usize>,
     shards: Vec<Running>,
     names: BTreeSet<u128>,
+    labels: BTreeSet<(Account, [u8; 12])>,
     issued: BTreeSet<Currency>,
 }
 
@@ -27,6 +28,8 @@ struct Running {
     lane: Option<State>,
     /// One for each record that is left of the request, with its `Requested`.
     changes: VecDeque<Option<Change>>,
+    /// The hold that the last record gave back, if no request did that.
+    expired: Option<OrderId>,
 }
 
 impl<'a> Authority<'a> {
@@ -40,6 +43,7 @@ impl<'a> Authority<'a> {
             starts: signatures.requests.keys().filter_map(start).collect(),
             shards: vec![Running::default(); feeds.len()],
             names: BTreeSet::new(),
+            labels: BTreeSet::new(),
             issued: BTreeSet::new(),
         }
     }
@@ -52,7 +56,7 @@ impl<'a> Authority<'a> {
         };
         let allowed = match self.shards[usize::from(step.shard)].changes.pop_front() {
             Some(change) => Ok(change),
-            None => self.outside_requests(step, entry.fact),
+            None => self.outside_requests(step, entry),
         };
         let mut applied = step.apply(entry.fact);
         if let Ok(Some((account, owner, terms))) = allowed
@@ -90,10 +94,18 @@ impl<'a> Authority<'a> {
         Err(Broken(Rules, why))
     }
 
-    fn outside_requests(&mut self, step: &Step, fact: Fact) -> Result<Option<Change>, Broken> {
+    fn outside_requests(
+        &mut self,
+        step: &Step,
+        Entry { fact, time, .. }: Entry,
+    ) -> Result<Option<Change>, Broken> {
         let Signatures { appointed, dismissed, .. } = self.signatures;
         let payer = fact.order().and_then(|order| step.state(order.id().payer));
-        require!(!payer.is_some_and(|it| it.is_hold()), Rules, "a hold gives no orders");
+        let expired = &mut self.shards[usize::from(step.shard)].expired;
+        if let Some(hold) = payer.filter(State::is_hold) {
+            *expired = Some(expiry(step, hold, fact, time)?);
+            return Ok(None);
+        }
         match fact {
             Fact::Opened(account, owner) => {
                 return Ok(appointed.get(&(account, owner)).map(|&terms| (account, owner, terms)));
@@ -132,6 +144,10 @@ impl<'a> Authority<'a> {
                 require!(is_welcome, Rules, "its payee does not take that money");
             }
             Fact::Requested { scope, legs, .. } => step.count_legs(scope, legs)?,
+            Fact::Expired(id) => {
+                require!(expired.take() == Some(id), Rules, "it has not just expired")
+            }
+            Fact::PaidNothing => return Err(Broken(Rules, "no request left it".into())),
             Fact::Declined(..)
             | Fact::Received { .. }
             | Fact::HandedOver(..)
@@ -141,6 +157,8 @@ impl<'a> Authority<'a> {
     }
 
     fn take_name(&mut self, account: u64, terms: Terms) -> Result<(), Broken> {
+        let is_new = terms.parent.is_none_or(|it| self.labels.insert(it));
+        require!(is_new, Idempotency, "another sub-account has its label");
         let Some(name) = terms.name else { return Ok(()) };
         require!(
             name % u128::from(BUCKETS) == bucket(account).into(),
@@ -150,4 +168,26 @@ impl<'a> Authority<'a> {
         require!(self.names.insert(name), Idempotency, "another account has its name");
         Ok(())
     }
+}
+
+/// The id of `hold`, if `fact` gives all of it back after its time, and the next record says so.
+fn expiry(step: &Step, hold: State, fact: Fact, time: u64) -> Result<OrderId, Broken> {
+    let next = step.past.feed(step.shard).get(step.position + 1).map(|entry| entry.fact);
+    let (Fact::Paid(back), Some(Fact::Expired(id)), Role::Hold { payer, expires, .. }) =
+        (fact, next, hold.terms.role)
+    else {
+        return Err(Broken(Rules, "a hold gives no orders".into()));
+    };
+    require!(time > expires, Rules, "the hold lasts until {expires}");
+    require!(
+        (back.payee, back.amount) == (payer, hold.standing.balance),
+        Rules,
+        "all of the hold is owed to account {payer}"
+    );
+    require!(
+        (id.payer, Some(id.nonce)) == (back.id.payer, hold.live_nonce()),
+        Rules,
+        "the hold's id is not {id}"
+    );
+    Ok(id)
 }

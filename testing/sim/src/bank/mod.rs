@@ -97,7 +97,7 @@ impl Bank {
             68..72 if let Some((payer, old)) = self.dice.pick_any(&self.orders) => {
                 return self.submit(world, payer.bucket(), old, Asked::Other);
             }
-            _ => (Request::Catalog(self.book.question(bucket)), Asked::Other),
+            _ => (Request::Catalog(self.book.question(bucket, world.roster.level())), Asked::Other),
         };
         if self.dice.percent(3) {
             self.homes.insert(bucket, self.dice.pick(&world.shards()));
@@ -158,7 +158,7 @@ impl Bank {
         let next = self.nonces.entry(payer).or_default();
         let lane = OrderId { payer, nonce: std::mem::replace(next, next.next()) };
         let room = world.fixture.genesis.limits.block_operations as usize * 3 / 4;
-        let requests = self.book.requests(lane.payer, epoch, room);
+        let requests = self.book.requests(lane.payer, (epoch, world.roster.level()), room);
         let body = Requests { lane, seen: report.seen, requests };
         let signed = Signed::new(world.fixture.genesis.id(), body.clone(), &key_of(signer));
         self.submit(world, bucket, signed.into(), Asked::Batch(body));

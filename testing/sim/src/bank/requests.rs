@@ -1,11 +1,13 @@
 //! What the bank knows of its accounts and holds, and the requests and questions that it draws.
 
+mod entries;
+
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
     Account, AccountId, AccountName, Amount, BucketId, Currency, Decline, Digest, Epoch, Issue,
-    Key, KeyedRequest, Leg, Opening, Order, OrderId, Orders, Outcome, Reference, Rights, ScopedKey,
-    SecretKey, Signed, Step, Timestamp, testing::account,
+    Key, KeyedRequest, Leg, Level, Opening, Order, OrderId, Orders, Outcome, Reference, Rights,
+    ScopedKey, SecretKey, Signed, Step, Timestamp, testing::account,
 };
 use kedge_service::{Catalog, Effects, Naming};
 
@@ -49,6 +51,8 @@ pub(super) struct Book {
     accounts: BTreeMap<AccountId, Currency>,
     /// Oldest first. Many have ended.
     holds: Vec<OrderId>,
+    /// The slot of the payer of each hold that the bank has placed.
+    payers: BTreeMap<OrderId, u32>,
     keys: u64,
     dice: Dice,
 }
@@ -57,7 +61,7 @@ impl Book {
     pub(super) fn new(dice: Dice) -> Self {
         let of = |bucket| CUSTOMERS.map(|(slot, currency)| (at(bucket, slot), currency));
         let accounts = BucketId::first(BUCKETS).flat_map(of).chain([(issuer(), EUROS)]).collect();
-        Self { accounts, holds: Vec::new(), keys: 0, dice }
+        Self { accounts, holds: Vec::new(), payers: BTreeMap::new(), keys: 0, dice }
     }
 
     pub(super) fn note(&mut self, id: AccountId, account: &Account) {
@@ -84,10 +88,11 @@ impl Book {
         for step in &request.steps {
             world.paths.count(Path::Step(step_name(step)));
             match (*step, effects.made) {
-                (Step::Open { currency, .. }, Some(id)) => {
+                (Step::Open { currency, .. } | Step::OpenChild { currency, .. }, Some(id)) => {
                     _ = self.accounts.insert(id.payer, currency)
                 }
-                (Step::Hold { .. }, Some(id)) => {
+                (Step::Hold { leg, .. }, Some(id)) => {
+                    self.payers.insert(id, leg.payer.slot());
                     world.paths.add(Path::HoldSlotsUsedAgain, id.nonce.0.min(1));
                     self.holds.push(id);
                 }
@@ -118,7 +123,7 @@ impl Book {
     pub(super) fn requests(
         &mut self,
         lane: AccountId,
-        epoch: Epoch,
+        (epoch, level): (Epoch, Level),
         room: usize,
     ) -> Vec<KeyedRequest> {
         let (mut requests, mut weight) = (Vec::new(), 1);
@@ -137,6 +142,13 @@ impl Book {
             }
             requests.push(request);
         }
+        if level >= Level::VERSIONED {
+            let id = ScopedKey { scope: lane, key: self.new_key() };
+            let entry = KeyedRequest::new(id, Digest::default(), self.entry(lane.bucket()));
+            requests.extend(
+                (weight + entry.weight() <= room).then_some(KeyedRequest { epoch, ..entry }),
+            );
+        }
         requests
     }
 
@@ -152,10 +164,13 @@ impl Book {
         Signed::new(world.fixture.genesis.id(), Orders(vec![order]), &key_of(owner.unwrap_or(0)))
     }
 
-    pub(super) fn question(&mut self, bucket: BucketId) -> Catalog {
+    pub(super) fn question(&mut self, bucket: BucketId, level: Level) -> Catalog {
         let (limit, after) = (self.dice.pick(&[0, 2, 100]), self.dice.percent(20));
         let after = after.then(|| self.any_hold(bucket).payer);
         match self.dice.within(0..4) {
+            0 if level >= Level::VERSIONED && self.dice.percent(50) => {
+                Catalog::Accounts(self.children(bucket))
+            }
             0 => Catalog::Accounts(vec![
                 self.any_account(bucket).into(),
                 Naming::Name(self.name(bucket)),
@@ -260,5 +275,10 @@ fn step_name(step: &Step) -> &'static str {
         Step::Open { .. } => "open",
         Step::Freeze(..) => "freeze",
         Step::Close(..) => "close",
+        Step::Compute { .. } => "compute",
+        Step::Check { .. } => "check",
+        Step::OpenChild { .. } => "open_child",
+        Step::Adjust { .. } => "adjust",
+        Step::Capture { .. } => "capture",
     }
 }

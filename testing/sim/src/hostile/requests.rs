@@ -469,7 +469,7 @@ pub(super) fn name(request: &Request) -> &'static str {
             Input::Move(_) => "move",
             Input::Requests(_) => "batch",
             Input::Appointments(_) => "appointments",
-            Input::Bundle(_) | Input::Homes(_) | Input::Amended(_) => {
+            Input::Bundle(_) | Input::Homes(_) | Input::Expiries(_) | Input::Amended(_) => {
                 unreachable!("no client can submit evidence")
             }
         },

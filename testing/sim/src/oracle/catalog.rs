@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use kedge_ledger::{Account, AccountId, Amount, BucketId, Home, OrderId, Record, Role, Timestamp};
+use kedge_ledger::{
+    Account, AccountId, Amount, BucketId, Home, Name, Nonce, OrderId, Record, Role, Timestamp,
+};
 use kedge_service::{
     Catalog, CatalogReply, Hold, HoldPage, HoldState, Holder, MAX_BULK, Naming, Till,
 };
@@ -65,7 +67,7 @@ impl Judge<'_> {
             }
             (&Catalog::Tills { after }, CatalogReply::Tills(shown)) => {
                 let tills = accounts.iter().filter(|&(&id, it)| {
-                    let is_till = it.terms.name.and_then(Till::named).is_some();
+                    let is_till = it.terms.name.hashed().and_then(Till::named).is_some();
                     is_till && it.balance != Amount::ZERO && Some(id) > after
                 });
                 tills.filter_map(|(&id, _)| holder(accounts, id.into())).eq(shown.iter().copied())
@@ -104,17 +106,22 @@ fn length(limit: u32) -> usize {
 
 fn live(accounts: &Accounts) -> impl Iterator<Item = Hold> {
     accounts.iter().filter(|(_, it)| it.balance != Amount::ZERO).filter_map(|(&id, it)| {
-        let Role::Hold { payer_slot, payee, expires } = it.terms.role else { return None };
+        let Role::Hold { payer_slot, payee, expires, changes } = it.terms.role else { return None };
         let (payer, currency) = (id.bucket().account(payer_slot).ok()?, it.terms.currency);
-        let id = OrderId { payer: id, nonce: it.nonce };
-        Some(Hold { id, payer, payee, currency, amount: it.balance, expires })
+        let id = OrderId { payer: id, nonce: Nonce(it.nonce.0 - u64::from(changes)) };
+        Some(Hold { id, payer, payee, currency, amount: it.balance, expires, changes })
     })
 }
 
 fn holder(accounts: &Accounts, naming: Naming) -> Option<Holder> {
+    let child = match naming.parent() {
+        Some((parent, label)) => Some((holder(accounts, parent)?.id, label)),
+        None => None,
+    };
     let (&id, &account) = accounts.iter().find(|&(&id, account)| match naming {
         Naming::Number(number) => id == number,
-        Naming::Name(name) => account.terms.name == Some(name),
+        Naming::Name(name) => account.terms.name == Name::Hashed(name),
+        Naming::ChildOfNumber(..) | Naming::ChildOfName(..) => account.parent(id) == child,
     })?;
     let held = live(accounts).filter(|it| it.payer == id).map(|it| it.amount.0).sum();
     Some(Holder { id, account, held: Amount(held) })
@@ -122,8 +129,9 @@ fn holder(accounts: &Accounts, naming: Naming) -> Option<Holder> {
 
 fn state(accounts: &Accounts, id: OrderId) -> HoldState {
     let has_ended = |it: &Account| it.terms.role.is_hold() && id.nonce < it.nonce;
-    match live(accounts).find(|it| it.id == id) {
-        Some(hold) => HoldState::Live(hold),
+    match live(accounts).find(|it| it.id.payer == id.payer && it.id.nonce <= id.nonce) {
+        Some(hold) if hold.id == id => HoldState::Live(hold),
+        Some(_) => HoldState::Unknown,
         None if accounts.get(&id.payer).is_some_and(has_ended) => HoldState::Ended,
         None => HoldState::Unknown,
     }

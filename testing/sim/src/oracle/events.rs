@@ -1,7 +1,7 @@
 //! Holds the sections that the stream of events is made of against the feed.
 
-use kedge_ledger::{AccountId, Delivery, Outcome, Place, Receipt, Record, ScopedKey};
-use kedge_service::{Entry, Fact, Section, Sections};
+use kedge_ledger::{AccountId, Delivery, Outcome, Place, Receipt, Record, ScopedKey, Transfer};
+use kedge_service::{Entry, Fact, Hold, HoldChange, Section, Sections};
 
 use super::{answers::Judge, model::Instant};
 
@@ -46,13 +46,29 @@ impl Judge<'_> {
         self.shard.account_at(id, instant).is_some_and(|it| it.terms.role.is_hold())
     }
 
+    fn hold_at(&self, id: AccountId, instant: Instant) -> Option<Hold> {
+        Hold::kept_by(id, &self.shard.account_at(id, instant)?)
+    }
+
     fn tells(&self, fact: &Fact, at: usize) -> bool {
         let record = self.shard.feed[at].record;
         match (fact, record) {
             (&(Fact::Paid(told) | Fact::Lent(told)), Record::Paid(it)) => {
                 told == it && !self.is_hold(it.payer, at) && !self.is_hold(it.payee, at + 1)
             }
-            (&Fact::Released(told), Record::Paid(it)) => told == it && self.is_hold(it.payer, at),
+            (&Fact::Released(told), Record::Paid(it)) => {
+                Transfer { nonce: it.nonce, ..told } == it
+                    && self.hold_at(it.payer, at).is_some_and(|it| it.id == told.id())
+            }
+            (Fact::Adjusted(told), Record::Paid(it)) => {
+                let (HoldChange { hold, payer, currency, before, after }, expires) = **told;
+                let [old, new] = [at - 1, at + 1].map(|at| self.hold_at(it.payee, at));
+                old.zip(new).is_some_and(|(old, new)| {
+                    (old.id, new.id, old.amount, new.amount) == (hold, hold, before, after)
+                        && (new.payer, new.currency) == (payer, currency)
+                        && new.expires == expires.unwrap_or(old.expires)
+                })
+            }
             (Fact::Held(held), Record::Paid(it)) => {
                 let nonce = self.shard.account_at(it.payee, at + 1).map(|hold| hold.nonce);
                 (held.leg.payer, held.leg.amount) == (it.payer, it.amount)
@@ -88,7 +104,13 @@ impl Judge<'_> {
     /// A feed does not tell an owner's cancellation from a batch that takes its lane's nonce.
     fn may_be_silent(&self, at: usize) -> bool {
         match self.shard.feed[at].record {
-            Record::Cancelled(_)
+            // The next record's entry tells of a hold that goes on.
+            Record::Paid(it) => {
+                let [old, new] = [at, at + 2].map(|at| self.hold_at(it.payer, at).map(|it| it.id));
+                old.is_some() && old == new
+            }
+            Record::Noted(_)
+            | Record::Cancelled(_)
             | Record::HandedOver(..)
             | Record::Adopted(..)
             | Record::Received(_, _, Delivery::Returned(_) | Delivery::Forwarded(_)) => true,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kedge_committee::{Entry, LogIndex, Position, Term};
 use kedge_ledger::{
     Account, AccountId, Anchor, BucketId, Epoch, Format, Hash, Height, Input, Leg, MAJORITY,
-    NodeId, Order, OrderId, Record, ScopedKey, Sequence, ShardId, Step, Ticket, Timestamp,
+    NodeId, Note, Order, OrderId, Record, ScopedKey, Sequence, ShardId, Step, Ticket, Timestamp,
 };
 use kedge_service::{Recorded, Request};
 
@@ -35,6 +35,10 @@ enum Item {
     Opening(AccountId),
     /// The end of a hold, which takes this nonce.
     Release(OrderId),
+    /// The expiry or a change of whichever hold this account keeps.
+    Changing(AccountId),
+    /// A payment whose amount is worked out.
+    Computation,
     /// A change of an account's owner or terms.
     Touch(AccountId),
     Receipt(Ticket),
@@ -233,13 +237,21 @@ fn causes_of(record: &Record) -> Vec<Item> {
             let (payer, reference) = (it.payer, it.reference.0);
             let legs = [Some(it.payee), None].map(|payee| Item::Leg { payer, payee, reference });
             let release = (reference == NO_REFERENCE).then_some(Item::Release(it.id()));
-            legs.into_iter().chain(release).chain([Item::Payment(it.id(), reference)]).collect()
+            // A hold that has changed is not named by the nonce that it gives its money back with.
+            let changed = (reference == NO_REFERENCE).then_some(Item::Changing(payer));
+            legs.into_iter()
+                .chain(release)
+                .chain(changed)
+                .chain([Item::Payment(it.id(), reference)])
+                .collect()
         }
         Record::Received(_, ticket, _) | Record::Adopted(_, ticket) => vec![Item::Receipt(ticket)],
         Record::Requested(it) => vec![Item::Key(it.id)],
         Record::Changed(account) => vec![Item::Touch(account)],
         Record::Issued(account, _) => vec![Item::Opening(account)],
         Record::HandedOver(it, _) => vec![Item::Move(it.bucket, it.epoch)],
+        Record::Noted(Note::Expired(hold)) => vec![Item::Changing(hold.payer)],
+        Record::Noted(Note::PaidNothing) => vec![Item::Computation],
     }
 }
 
@@ -255,12 +267,25 @@ fn items_of_step(step: &Step) -> Vec<Item> {
             vec![loan(account, till), loan(till, account), Item::Touch(account)]
         }
         Step::Rekey(it, _) | Step::Freeze(it, _) | Step::Close(it, _) => vec![Item::Touch(it)],
-        Step::Open { .. } => Vec::new(),
+        Step::Open { .. } | Step::OpenChild { .. } | Step::Check { .. } => Vec::new(),
+        Step::Compute { leg: it, .. } => {
+            vec![leg(it.payer, Some(it.payee), it.reference.0), Item::Computation]
+        }
+        Step::Adjust { hold, .. } | Step::Capture { hold, .. } => {
+            let Some(payer) = step.subject() else { return Vec::new() };
+            let kept = leg(payer, Some(hold.payer), NO_REFERENCE);
+            let paid = match *step {
+                Step::Capture { to, reference, .. } => Some(leg(payer, to, reference.0)),
+                _ => None,
+            };
+            [Item::Changing(hold.payer), kept].into_iter().chain(paid).collect()
+        }
     }
 }
 
 fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
     match input {
+        Input::Expiries(holds) => holds.0.iter().copied().map(Item::Changing).collect(),
         Input::Orders(signed) => {
             let item = |order: &Order| match *order {
                 Order::Pay(it) => Item::Payment(it.id(), it.reference.0),

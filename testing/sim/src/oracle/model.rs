@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    Account, AccountId, BucketId, Decline, Delivery, Epoch, Genesis, HandOver, Height, Home,
+    Account, AccountId, BucketId, Decline, Delivery, Epoch, Genesis, HandOver, Height, Home, Note,
     OrderId, Place, Receipt, Record, Residents, Sequence, ShardId, Ticket, testing::account,
 };
 use kedge_model::{Broken, Past, terms::Signatures, translate};
@@ -274,6 +274,8 @@ fn path(record: &Record) -> Path {
         Record::Requested(_) => Path::RecordsRequested,
         Record::Declined(..) => Path::RecordsAgainstTerms,
         Record::Changed(_) => Path::RecordsChanged,
+        Record::Noted(Note::Expired(_)) => Path::RecordsExpired,
+        Record::Noted(Note::PaidNothing) => Path::RecordsOfNothingPaid,
         Record::Issued(..) => Path::RecordsIssued,
     }
 }

@@ -43,7 +43,9 @@ impl Judge<'_> {
                 }),
                 Input::Requests(batch) => is_real(batch.signed.body.lane.payer),
                 Input::Appointments(signed) => signed.body.0.iter().any(|it| is_real(it.account())),
-                Input::Bundle(_) | Input::Homes(_) | Input::Amended(_) => false,
+                Input::Bundle(_) | Input::Homes(_) | Input::Expiries(_) | Input::Amended(_) => {
+                    false
+                }
             }),
             &Request::Query(Query::Statement { account, from, .. }) => {
                 holds(is_real(account) && from.epoch == home.epoch && home.shard != self.shard.id)

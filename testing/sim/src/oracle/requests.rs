@@ -170,7 +170,8 @@ impl Judge<'_> {
                 _ => return None,
             };
             let hold = self.shard.account_at(payer, at + 1).filter(|it| it.terms.role.is_hold())?;
-            Some(OrderId { payer, nonce: hold.nonce })
+            // A hold that is paid into again is no new one.
+            hold.live_hold(payer).filter(|id| id.nonce == hold.nonce)
         };
         self.shard.feed[start..end].iter().map(|it| &it.record).eq(records)
             && made

@@ -13,8 +13,8 @@ use std::{
 };
 
 use kedge_ledger::{
-    Appointment, Input, Issue, KeyedRequest, Order, OrderId, Outcome, PublicKey, Record, Requested,
-    Requests, ScopedKey, Signed,
+    Appointment, Input, Issue, KeyedRequest, Note, Order, OrderId, Outcome, PublicKey, Record,
+    Requested, Requests, ScopedKey, Signed,
 };
 use kedge_model::{terms::Signatures, translate};
 use kedge_service::{Answer, Failure, Recorded, Reply};
@@ -107,6 +107,11 @@ impl Wishes {
             let mut end = shard.feed.len();
             while let Some(at) = end.checked_sub(1) {
                 let recorded = shard.feed[at];
+                // Nobody signs an expiry. The model checks that the record before it gives a hold back.
+                if let Record::Noted(Note::Expired(_)) = recorded.record {
+                    end = at - 1;
+                    continue;
+                }
                 let Record::Requested(left) = recorded.record else {
                     self.check_order(shard, at)?;
                     end = at;

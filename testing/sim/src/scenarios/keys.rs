@@ -1,8 +1,8 @@
 //! Ways to pay a key twice that the tellers' storms seldom reach. Account 0 pays, and is its own lane.
 
 use kedge_ledger::{
-    Clause, Digest, Input, KeyedRequest, Loss, MAJORITY, NodeId, Nonce, OrderId, Step, Timestamp,
-    Unused, check_inputs,
+    Clause, Digest, Input, KeyedRequest, Level, Loss, MAJORITY, NodeId, Nonce, OrderId, Step,
+    Timestamp, Unused, check_inputs,
     testing::{account, key, leg},
 };
 use kedge_service::{
@@ -13,6 +13,7 @@ use kedge_store::Disk;
 use super::{Check, Plan, Run, committee, refusal};
 use crate::{
     agenda::{millis, seconds},
+    plan::Growth,
     world::Stop,
 };
 
@@ -177,9 +178,14 @@ fn two_members_with_a_shorter_window_keep_and_search_their_committees() -> Check
     Ok(())
 }
 
+/// At level 4, where a hold that is due waits for a teller.
 #[test]
 fn a_hold_is_due_only_where_its_bucket_has_gone() -> Check {
-    let mut run = Run::started(Plan::quiet(2))?;
+    let mut plan = Plan::quiet(2);
+    plan.setup.founding = None;
+    let mut run = Run::started(plan)?;
+    run.make(Growth::Level(Level::STRICT))?;
+    run.calm()?;
     let leader = run.leader(committee(0))?;
     let batch = run.sign_step(leader, Step::Hold { leg: leg(0, 2, 5), expires: Timestamp(1) })?;
     run.fate_of(leader, batch)?;

@@ -94,7 +94,10 @@ fn every_step_of_a_request_keeps_the_rules_in_a_dozen_storms() {
         assert_eq!(outcome.failure, None, "seed {seed}");
     }
     let steps = ["pay", "sweep", "hold", "release", "limit", "rekey", "open", "freeze", "close"];
-    for path in steps.map(Path::Step).into_iter().chain([
+    let of_entries = ["compute", "check", "open_child", "adjust", "capture"];
+    for path in steps.into_iter().chain(of_entries).map(Path::Step).chain([
+        Path::RecordsExpired,
+        Path::RecordsOfNothingPaid,
         Path::HoldSlotsUsedAgain,
         Path::HoldsNotEndedTwice,
         Path::NamesRefused,

@@ -1,6 +1,7 @@
 //! History in the object store. A file holds four blocks here, and a full run of the index eight.
 
 mod deposits;
+mod entries;
 mod faults;
 mod identity;
 mod parity;

@@ -6,7 +6,7 @@ mod check;
 pub(crate) mod lapses_tests;
 mod lies;
 mod links;
-mod market;
+pub(crate) mod market;
 mod tills;
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};

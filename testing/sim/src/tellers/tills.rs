@@ -45,7 +45,7 @@ impl Run {
         Ok(total)
     }
 
-    fn chore(&mut self, task: Task, timeout: Duration) -> Check<Answer> {
+    pub(crate) fn chore(&mut self, task: Task, timeout: Duration) -> Check<Answer> {
         let call = Call { tasks: vec![task], wait_for: WaitFor::Settled, timeout };
         self.tellers.agenda.add(self.world.now, Due::Call(Wish::Chore(call)));
         self.wait_for(|run| run.tellers.chore.is_none().then(|| "a call has no answer".into()))?;

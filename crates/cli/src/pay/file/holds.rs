@@ -19,10 +19,13 @@ pub(super) struct Holds {
     /// The accounts in `last` that have not been looked at since that payment.
     unread: BTreeSet<AccountId>,
     /// One that has just come back. A capture gives it back too, and pays in the block's very next
-    /// record. After a release, that record is the end of the request.
+    /// record. After a release, that record is the end of the request. A hold that goes on is first paid
+    /// into again, and stays the payment that placed it.
     ended: Option<(Transfer, Place)>,
     /// The hold behind each leg of a capture that has not come back.
     legs: BTreeMap<Nonce, Transfer>,
+    /// How many of those each hold has, by the nonce that placed it.
+    paying: HashMap<Nonce, usize>,
     repaid: Vec<Transfer>,
     /// The same legs, until they are taken.
     captures: BTreeMap<Nonce, Capture>,
@@ -44,8 +47,17 @@ impl Holds {
         };
         let next = Place { index: recorded.place.index + 1, ..recorded.place };
         match (self.ended, debit) {
+            (Some((placed, place)), Some(kept))
+                if place == recorded.place && kept.payee == placed.payee =>
+            {
+                self.last.insert(placed.payee, placed);
+                self.unread.insert(placed.payee);
+                self.ended = Some((placed, next));
+                return;
+            }
             (Some((placed, place)), Some(leg)) if place == recorded.place => {
                 self.legs.insert(leg.nonce, placed);
+                *self.paying.entry(placed.nonce).or_default() += 1;
                 self.captures.insert(leg.nonce, Capture { placed, leg, recorded: *recorded });
                 self.ended = Some((placed, next));
             }
@@ -64,17 +76,21 @@ impl Holds {
     pub(super) fn note_return(&mut self, leg: Nonce) {
         self.captures.remove(&leg);
         let Some(placed) = self.legs.remove(&leg) else { return };
-        let mut neighbours =
-            self.legs.range(..leg).rev().take(1).chain(self.legs.range(leg..).take(1));
-        if neighbours.all(|(_, it)| *it != placed) {
-            self.repaid.push(placed);
-        }
+        self.paying.entry(placed.nonce).and_modify(|count| *count -= 1);
+        self.note_if_repaid(placed);
     }
 
     fn close_ended(&mut self) {
-        let last_captured = self.legs.values().next_back();
-        let ended = self.ended.take().map(|(placed, _)| placed);
-        self.repaid.extend(ended.filter(|it| Some(it) != last_captured));
+        if let Some((placed, _)) = self.ended.take() {
+            self.note_if_repaid(placed);
+        }
+    }
+
+    fn note_if_repaid(&mut self, placed: Transfer) {
+        let is_open = self.last.get(&placed.payee) == Some(&placed);
+        if !is_open && self.paying.get(&placed.nonce).is_none_or(|&count| count == 0) {
+            self.repaid.push(placed);
+        }
     }
 
     /// The payments into holds that have been released. The statement must have been read to its end.
@@ -127,17 +143,36 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_capture_has_paid_until_its_last_leg_has_come_back() {
-        let (mut holds, placed) = (Holds::default(), transfer(1, 0, 4097, 5));
-        let records = [placed, transfer(4097, 0, 1, 5), transfer(1, 1, 2, 3), transfer(1, 2, 4, 2)];
-        for (index, record) in (0..).zip(records.map(Record::Paid)) {
+    fn after(records: &[Transfer]) -> Holds {
+        let mut holds = Holds::default();
+        for (index, &it) in (0..).zip(records) {
             let (place, time) = (Place { index, ..Place::default() }, Default::default());
+            let record = Record::Paid(it);
             holds.note(
                 account(1),
                 &Recorded { shard: shard(1), place, time, record, anchored: None },
             );
         }
+        holds
+    }
+
+    #[test]
+    fn a_hold_that_was_captured_in_part_has_paid_though_its_rest_is_released() {
+        let placed = transfer(1, 0, 4097, 5);
+        let in_part = [transfer(4097, 0, 1, 5), transfer(1, 1, 4097, 2), transfer(1, 2, 2, 3)];
+        let mut holds = after(&[&[placed][..], &in_part, &[transfer(4097, 1, 1, 2)]].concat());
+        holds.close_ended();
+        assert!(holds.captures.values().map(|it| (it.placed, it.leg)).eq([(placed, in_part[2])]));
+        assert_eq!(holds.repaid, []);
+        holds.note_return(Nonce(2));
+        assert_eq!(holds.repaid, [placed]);
+    }
+
+    #[test]
+    fn a_capture_has_paid_until_its_last_leg_has_come_back() {
+        let placed = transfer(1, 0, 4097, 5);
+        let mut holds =
+            after(&[placed, transfer(4097, 0, 1, 5), transfer(1, 1, 2, 3), transfer(1, 2, 4, 2)]);
         holds.close_ended();
         holds.note_return(Nonce(2));
         assert!(holds.captures.keys().eq([&Nonce(1)]));

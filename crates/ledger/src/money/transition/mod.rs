@@ -10,7 +10,9 @@
 //! `Books::balances`, which is within the supply. Every step keeps it, and a verifier checks it of a
 //! witness before executing. It checks the other currencies afterwards, by their [`Surplus`].
 
+mod computing;
 mod currencies;
+mod holds;
 mod moving;
 mod operator;
 mod prefetch;
@@ -95,6 +97,9 @@ pub enum Void {
     /// A main key that has been struck helped to certify it.
     #[error("a retired main key has signed its evidence")]
     Struck,
+    /// The account keeps no live hold whose time has passed.
+    #[error("no hold has expired there")]
+    NotExpired,
 }
 
 impl From<Invalid> for Void {
@@ -203,6 +208,9 @@ impl OpenBlock {
                 }
                 Ok(Input::Amended(evidence)) => {
                     voids.extend(execution.amend(&evidence.amendment.clause).err());
+                }
+                Ok(Input::Expiries(holds)) => {
+                    voids.extend(holds.0.iter().filter_map(|&it| execution.expire(it, time).err()));
                 }
             }
         }

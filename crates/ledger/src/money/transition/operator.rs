@@ -31,7 +31,7 @@ impl<A: PriorState> Execution<'_, A> {
             Appointment::Open { opening, currency, name, rights } => {
                 let role =
                     if rights == Rights::default() { Role::Plain } else { Role::Officer(rights) };
-                self.open(&opening, Terms { currency, role, name, ..Terms::default() })
+                self.open(&opening, Terms { currency, role, name: name.into(), ..Terms::default() })
             }
             Appointment::Dismiss(officer) => self.dismiss(officer),
         }

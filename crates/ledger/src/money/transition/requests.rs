@@ -4,8 +4,9 @@ use derive_more::From;
 
 use super::{Execution, PriorState, Void};
 use crate::{
-    Account, AccountId, Assumption, Batch, BatchRun, Decline, Home, KeyedRequest, Order, OrderId,
-    Outcome, PublicKey, Receipt, Record, Rights, Screened, Step, Timestamp, Transfer, Unused,
+    Account, AccountId, Assumption, Batch, BatchRun, Decline, HoldFault, Home, KeyedRequest, Order,
+    OrderId, Outcome, PublicKey, Receipt, Record, Rights, Screened, Step, Timestamp, Transfer,
+    Unused,
 };
 
 /// Why a step could not be done. Only a decline uses the request's key.
@@ -13,6 +14,7 @@ use crate::{
 pub(super) enum Stop {
     Unused(Unused),
     Declined(Decline),
+    Hold(HoldFault),
 }
 
 /// The request that is running: who asks, and how to take its steps back.
@@ -30,6 +32,8 @@ pub(super) struct Running {
     pub(super) made: Option<OrderId>,
     /// Each account that a step may have changed, as it was before that step.
     pub(super) saved: Vec<(AccountId, Option<Account>)>,
+    /// The result of each step so far, if the request has a step that may need them.
+    pub(super) results: Vec<i128>,
 }
 
 impl Running {
@@ -59,6 +63,7 @@ impl<A: PriorState> Execution<'_, A> {
             slot: None,
             made: None,
             saved: Vec::new(),
+            results: Vec::new(),
         };
         let mut slots = batch.slots.iter().peekable();
         let (mut unused, mut made) = (Vec::new(), Vec::new());
@@ -125,7 +130,12 @@ impl<A: PriorState> Execution<'_, A> {
             | Step::Hold { .. }
             | Step::Release(_)
             | Step::Limit { .. }
-            | Step::Open { .. } => false,
+            | Step::Open { .. }
+            | Step::Compute { .. }
+            | Step::Check { .. }
+            | Step::OpenChild { .. }
+            | Step::Adjust { .. }
+            | Step::Capture { .. } => false,
         };
         request.steps.iter().all(is_covered)
     }
@@ -136,8 +146,16 @@ impl<A: PriorState> Execution<'_, A> {
         request: &KeyedRequest,
     ) -> Result<Outcome, Unused> {
         let (first, balances) = (self.block.records.len(), self.block.books.balances);
+        let computes = request.steps.iter().skip(1).any(|it| matches!(it, Step::Compute { .. }));
+        running.results.clear();
         for (position, step) in (0..).zip(&request.steps) {
-            let Err(stop) = self.step(running, step) else { continue };
+            let known = self.block.records.len();
+            let Err(stop) = self.step(running, step) else {
+                if computes {
+                    running.results.push(self.result_of(step, known));
+                }
+                continue;
+            };
             for &(id, before) in running.saved.iter().rev() {
                 self.slot(id).set(before);
             }
@@ -146,6 +164,7 @@ impl<A: PriorState> Execution<'_, A> {
             self.block.books.balances = balances;
             return match stop {
                 Stop::Unused(why) => Err(why),
+                Stop::Hold(fault) => Err(Unused::Hold(position, fault)),
                 Stop::Declined(Decline::WrongCurrency)
                     if running.assumes == Assumption::Currency =>
                 {

@@ -1,6 +1,7 @@
 //! What each step of a request does.
 //!
-//! A step looks at two accounts at most, and leaves two records at most. It reaches an account only
+//! For each operation of its weight, a step looks at two accounts at most, and leaves two records at
+//! most. It reaches an account only
 //! in ways that save it first, so that a later step's failure can put it back.
 
 use super::{
@@ -8,8 +9,8 @@ use super::{
     requests::{Running, Stop},
 };
 use crate::{
-    Account, AccountId, Amount, Assumption, Decline, Leg, Opening, OrderId, Record, Reference,
-    Role, Sequence, Step, Terms, Ticket, Timestamp, Transfer, Unused,
+    Account, AccountId, Amount, Assumption, Currency, Decline, Label, Leg, Name, Opening, OrderId,
+    Record, Reference, Role, Sequence, Step, Terms, Ticket, Transfer, Unused,
 };
 
 impl<A: PriorState> Execution<'_, A> {
@@ -39,7 +40,7 @@ impl<A: PriorState> Execution<'_, A> {
             Step::Open { owner, currency, name } => {
                 require(rights.open, Unused::NotAllowed(running.scope))?;
                 let account = self.dealt(running, Option::is_none)?;
-                let terms = Terms { currency, name, ..Terms::default() };
+                let terms = Terms { currency, name: name.into(), ..Terms::default() };
                 self.create(Opening { account, owner }, terms);
                 Ok(())
             }
@@ -49,10 +50,26 @@ impl<A: PriorState> Execution<'_, A> {
             Step::Close(id, is_closed) => {
                 self.change(running, id, rights.freeze, |it| it.terms.is_closed = is_closed)
             }
+            Step::Compute { leg, measure, less } => self.pay_computed(running, leg, measure, less),
+            Step::Check { account, at_least, at_most } => {
+                self.check(running, account, at_least, at_most)
+            }
+            Step::OpenChild { parent, label, currency } => {
+                self.open_child(running, parent, label, currency)
+            }
+            Step::Adjust { hold, payer_slot, amount, expires, may_grow } => {
+                let hold = self.own_hold(running, hold, payer_slot)?;
+                self.adjust_hold(running, hold, (amount, expires), may_grow)
+            }
+            Step::Capture { hold, payer_slot, to, amount, reference, keep } => {
+                let hold = self.own_hold(running, hold, payer_slot)?;
+                let amount = amount.map(|it| Amount(it.get()));
+                self.capture(running, hold, (to, amount, reference), keep)
+            }
         }
     }
 
-    fn pay_leg(&mut self, running: &mut Running, leg: Leg) -> Result<(), Stop> {
+    pub(super) fn pay_leg(&mut self, running: &mut Running, leg: Leg) -> Result<(), Stop> {
         self.check_payer(running, &leg)?;
         let Some(destination) = self.elsewhere(leg.payee) else {
             let payee = self.saved(running, leg.payee);
@@ -79,7 +96,7 @@ impl<A: PriorState> Execution<'_, A> {
             && till.is_some_and(|till| till.source == leg.payee)
     }
 
-    fn check_payer(&mut self, running: &mut Running, leg: &Leg) -> Result<(), Stop> {
+    pub(super) fn check_payer(&mut self, running: &mut Running, leg: &Leg) -> Result<(), Stop> {
         require(leg.amount != Amount::ZERO, Unused::ZeroAmount)?;
         let payer = self.owned(running, leg.payer)?;
         payer.can_pay(leg.currency, leg.amount).map_err(|why| self.blame(leg.payer, &payer, why))
@@ -93,41 +110,25 @@ impl<A: PriorState> Execution<'_, A> {
         why.into()
     }
 
-    /// The slot of a hold that has ended is used again. Its nonce tells the holds apart.
-    fn hold(&mut self, running: &mut Running, leg: Leg, expires: Timestamp) -> Result<(), Stop> {
-        self.check_payer(running, &leg)?;
-        let has_ended = |it: Account| it.terms.role.is_hold() && it.balance == Amount::ZERO;
-        let account = self.dealt(running, |slot| slot.is_none_or(has_ended))?;
+    /// An account takes memory for good, so its parent's owner also needs the right to open one.
+    fn open_child(
+        &mut self,
+        running: &mut Running,
+        parent: AccountId,
+        label: Label,
+        currency: Currency,
+    ) -> Result<(), Stop> {
+        let found = self.owned(running, parent)?;
+        let Terms { role, name, is_closed, .. } = found.terms;
+        let can_have_one = role.is_customer()
+            && !is_closed
+            && found.till().is_none()
+            && !matches!(name, Name::Child { .. });
+        require(running.rights.open && can_have_one, Unused::NotAllowed(parent))?;
 
-        let role = Role::Hold { payer_slot: leg.payer.slot(), payee: leg.payee, expires };
-        let terms = Terms { currency: leg.currency, role, ..Terms::default() };
-        match self.slot(account).after() {
-            Some(ended) => self.slot(account).set(Some(Account { terms, ..ended })),
-            None => self.create(Opening { account, owner: running.signer }, terms),
-        }
-        self.pay_here(Leg { payee: account, ..leg });
-        Ok(())
-    }
-
-    /// Anybody may release a hold that has expired, since its payer may have a new owner by then.
-    fn release(&mut self, running: &mut Running, id: OrderId) -> Result<(), Stop> {
-        let hold = match self.local(running, id.payer) {
-            Err(Unused::NoSuchAccount(_)) => return Err(Decline::NoSuchHold.into()),
-            hold => hold?,
-        };
-        let Terms { currency, role: Role::Hold { payer_slot, expires, .. }, .. } = hold.terms
-        else {
-            return Err(Decline::NoSuchHold.into());
-        };
-        require(hold.nonce == id.nonce && hold.balance != Amount::ZERO, Decline::NoSuchHold)?;
-        let payee = id.payer.bucket().account(payer_slot).map_err(|_| Decline::NoSuchHold)?;
-        let has_expired = running.time > expires;
-        let account =
-            if has_expired { self.local(running, payee)? } else { self.owned(running, payee)? };
-        require(account.terms.currency == currency, Decline::NoSuchHold)?;
-
-        let (amount, reference) = (hold.balance, Reference::default());
-        self.pay_here(Leg { payer: id.payer, payee, currency, amount, reference });
+        let account = self.dealt(running, Option::is_none)?;
+        let terms = Terms { currency, name: Name::child(parent, label), ..Terms::default() };
+        self.create(Opening { account, owner: found.owner }, terms);
         Ok(())
     }
 
@@ -177,8 +178,7 @@ impl<A: PriorState> Execution<'_, A> {
         edit: impl FnOnce(&mut Account),
     ) -> Result<(), Stop> {
         let mut account = self.local(running, id)?;
-        let is_customer = matches!(account.terms.role, Role::Plain | Role::Borrower { .. });
-        require(is_allowed && is_customer, Unused::NotAllowed(id))?;
+        require(is_allowed && account.terms.role.is_customer(), Unused::NotAllowed(id))?;
         edit(&mut account);
         self.slot(id).set(Some(account));
         self.block.records.push(Record::Changed(id));
@@ -186,7 +186,7 @@ impl<A: PriorState> Execution<'_, A> {
     }
 
     /// Makes a payment, which has been checked, between two accounts of this shard.
-    fn pay_here(&mut self, leg: Leg) {
+    pub(super) fn pay_here(&mut self, leg: Leg) {
         let transfer = self.withdraw(leg);
         self.credit(leg.payee, leg.amount);
         self.block.records.push(Record::Paid(transfer));
@@ -199,14 +199,22 @@ impl<A: PriorState> Execution<'_, A> {
     }
 
     /// An account of the request's bucket that its signer owns.
-    fn owned(&mut self, running: &mut Running, id: AccountId) -> Result<Account, Unused> {
+    pub(super) fn owned(
+        &mut self,
+        running: &mut Running,
+        id: AccountId,
+    ) -> Result<Account, Unused> {
         let account = self.local(running, id)?;
         require(account.obeys(running.signer), Unused::NotAllowed(id))?;
         Ok(account)
     }
 
     /// An account of the request's bucket that has a nonce left.
-    fn local(&mut self, running: &mut Running, id: AccountId) -> Result<Account, Unused> {
+    pub(super) fn local(
+        &mut self,
+        running: &mut Running,
+        id: AccountId,
+    ) -> Result<Account, Unused> {
         require(id.bucket() == running.scope.bucket(), Unused::OtherBucket(id))?;
         let account = self.saved(running, id).ok_or(Unused::NoSuchAccount(id))?;
         require(account.nonce < Account::LAST_NONCE, Unused::NotAllowed(id))?;
@@ -214,7 +222,7 @@ impl<A: PriorState> Execution<'_, A> {
     }
 
     /// The account in the slot that the leader dealt, if that `is_free`. A request has one at most.
-    fn dealt(
+    pub(super) fn dealt(
         &mut self,
         running: &mut Running,
         is_free: impl FnOnce(&Option<Account>) -> bool,
@@ -235,6 +243,6 @@ impl<A: PriorState> Execution<'_, A> {
     }
 }
 
-fn require<E>(holds: bool, otherwise: E) -> Result<(), E> {
+pub(super) fn require<E>(holds: bool, otherwise: E) -> Result<(), E> {
     if holds { Ok(()) } else { Err(otherwise) }
 }

@@ -41,7 +41,7 @@ pub(super) enum Subject {
 }
 
 /// The accounts that the market starts with, other than its lanes.
-pub(in crate::tellers) fn accounts() -> impl Iterator<Item = (AccountId, Currency)> {
+pub(crate) fn accounts() -> impl Iterator<Item = (AccountId, Currency)> {
     let funded = CUSTOMERS.chain([LENDER]).map(|number| (account(number), Currency::FIRST));
     funded.chain([(account(IN_EUROS), EUROS)])
 }

@@ -15,8 +15,9 @@ use kedge_teller::{
     Answer, Call, Failure, HoldId, HoldReport, LegId, Status, Task, Transfer, TransferId, WaitFor,
 };
 
+pub(super) use self::deals::LANES;
 use self::deals::Subject;
-pub(super) use self::deals::{LANES, accounts};
+pub(crate) use self::deals::accounts;
 use crate::{
     agenda::Time,
     dice::Dice,
@@ -200,6 +201,6 @@ fn is_fair(failure: Failure) -> bool {
     }
 }
 
-pub(super) fn wall_clock(world: &World) -> Timestamp {
+pub(crate) fn wall_clock(world: &World) -> Timestamp {
     world.machines.values().next().expect("there are nodes").clock.read(world.now).wall
 }

@@ -1,0 +1,317 @@
+//! `POST /v1/entries`: several steps, of which all happen or none.
+
+use axum::response::Response;
+use futures_util::future::Either;
+use kedge_ledger::{
+    AccountId, Amount, Leg, MAX_STEPS, Measure, PublicKey, Reference, ScopedKey, Timestamp,
+};
+use kedge_service::Naming;
+use kedge_teller::{
+    Adjustment, Answer, BadEntry, Change, Failure, HoldId, Instruction, Marked, Status, Task,
+    WaitFor,
+};
+use serde::{Deserialize, de::IgnoredAny};
+use serde_json::value::RawValue;
+
+use super::{
+    Caller, Problem,
+    bounded::Head,
+    fields::{Code, Field, Text, not_null},
+    holds::{DEFAULT_LIFETIME_S, lifetime_s},
+    parse,
+    writes::{Names, currency_in, write_request},
+};
+use crate::{Action, directory::Currencies};
+
+/// A token with none of these can make no entry. Each step asks for its own.
+pub(super) const ACTIONS: [Action; 4] = [Action::Pay, Action::Hold, Action::Freeze, Action::Rekey];
+
+write_request! {
+    struct EntryRequest {
+        steps: Head<Box<RawValue>, MAX_STEPS>,
+    }
+}
+
+/// Declares the kinds of step, each of which is known by its first field. A null is never taken for a
+/// field that is left out, since that often means "all".
+macro_rules! steps {
+    ($($kind:ident { $first:ident: $first_type:ty $(, $field:ident: $type:ty)*; $($optional:ident: $inner:ty),* })*) => {
+        $(
+            #[derive(Deserialize)]
+            #[serde(deny_unknown_fields)]
+            struct $kind {
+                $first: Text<$first_type>,
+                $($field: Text<$type>,)*
+                $(#[serde(default, deserialize_with = "not_null")] $optional: Option<$inner>,)*
+            }
+        )*
+
+        enum StepRequest {
+            $($kind($kind),)*
+        }
+
+        impl StepRequest {
+            fn read(text: &RawValue) -> Result<Self, Problem> {
+                #[derive(Deserialize)]
+                struct Firsts {
+                    $($first: Option<IgnoredAny>,)*
+                }
+                let bytes = text.get().as_bytes();
+                if bytes.starts_with(b"{") {
+                    let firsts: Firsts = parse(bytes)?;
+                    $(if firsts.$first.is_some() {
+                        return parse(bytes).map(Self::$kind);
+                    })*
+                }
+                Err(Problem::malformed(
+                    "a step is an object with `from`, `check`, `hold`, `capture`, `adjust` or `update`",
+                ))
+            }
+        }
+    };
+}
+
+steps! {
+    Pay {
+        from: Naming, to: Naming;
+        amount: Text<Amount>, up_to: Text<Ceiling>, less: Head<u8, MAX_STEPS>,
+        currency: Text<Code>, reference: Text<Reference>
+    }
+    Check { check: Naming; at_least: Text<Bound>, at_most: Text<Bound> }
+    Hold {
+        hold: Naming, to: Naming, amount: Amount;
+        currency: Text<Code>, reference: Text<Reference>, expires_in_s: u64
+    }
+    Capture {
+        capture: Marked<HoldId>;
+        amount: Text<Amount>, to: Text<Naming>, keep: bool, reference: Text<Reference>,
+        by: Text<Naming>
+    }
+    Adjust { adjust: Marked<HoldId>; amount: Text<Amount>, expires_in_s: u64, by: Text<Naming> }
+    Update { update: Naming; frozen: bool, closed: bool, owner: Text<PublicKey> }
+}
+
+/// The most that a step pays, or `None` for all.
+#[derive(Clone, Copy)]
+struct Ceiling(Option<Amount>);
+
+impl Field for Ceiling {
+    const EXPECTED: &str = "a whole number of minor units as a string, such as \"250\", or \"all\"";
+
+    fn parse(text: &str) -> Option<Self> {
+        if text == "all" { Some(Self(None)) } else { Amount::parse(text).map(Some).map(Self) }
+    }
+}
+
+/// A bound on a balance, which is below zero in an overdraft.
+#[derive(Clone, Copy)]
+struct Bound(i64);
+
+impl Field for Bound {
+    const EXPECTED: &str =
+        "a whole number of minor units as a string, such as \"250\" or \"-250\", of up to 63 bits";
+
+    fn parse(text: &str) -> Option<Self> {
+        text.parse().ok().filter(|_| text.len() <= 20 && !text.starts_with('+')).map(Self)
+    }
+}
+
+pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
+    let (EntryRequest { steps: Head { items, count }, .. }, keyed) =
+        EntryRequest::read(&mut caller).await?;
+    if !(1..=MAX_STEPS).contains(&count) {
+        return Err(Problem::malformed(format!(
+            "an entry has 1 to {MAX_STEPS} steps, and this has {count}"
+        )));
+    }
+    let steps = each(&items, |text| StepRequest::read(text))?;
+    each(&steps, |step| step.actions().try_for_each(|action| caller.may(action)))?;
+    caller.ensure_level_for("an entry").await?;
+
+    let known = caller
+        .currencies_with(Vec::from_iter(steps.iter().map(StepRequest::currency)).into_iter())
+        .await?;
+    let payees = Vec::from_iter(steps.iter().filter_map(StepRequest::payee));
+    let accounts = steps.iter().map(StepRequest::asker).chain(payees.iter().copied()).collect();
+    let names = caller.names_with_parents(accounts, steps.len()).await;
+    let askers = each(&steps, |step| names.subject(&caller, step.asker()))?;
+    let (scope, keyed) = match steps[0].hold() {
+        Some((hold, by)) => (hold.payer, keyed.by(by.map(|_| askers[0]))),
+        None => (askers[0], keyed),
+    };
+    for (hold, _) in steps.iter().filter_map(StepRequest::hold) {
+        caller.ensure_shown(hold.payer).await?;
+    }
+    let now = match steps.iter().any(StepRequest::sets_a_time) {
+        true => caller.in_time(caller.app.client.time()).await?,
+        false => Timestamp::default(),
+    };
+
+    let make = |names: &Names| {
+        let given = each(&steps, |step| step.instruction(&caller, names, &known))?;
+        Task::entry(given, now, keyed.clone()).map_err(|BadEntry { step, why }| {
+            step.into_iter().fold(Problem::malformed(why), |it, step| it.in_step(step.into()))
+        })
+    };
+    let answer =
+        caller.write_to(ScopedKey { scope, key: keyed.key }, (&names, &payees), make).await;
+    let answer =
+        answer.map_err(|problem| match step_behind(&problem, &steps, (&names, &askers)) {
+            Some(position) => problem.in_step(position),
+            None => problem,
+        })?;
+
+    let is_done = matches!(&answer, Answer::Transfer(it) if !matches!(it.status, Status::Declined { .. } | Status::Cancelled));
+    if is_done && matches!(caller.wait_for, WaitFor::Final | WaitFor::Settled) {
+        for (step, &account) in steps.iter().zip(&askers) {
+            if let StepRequest::Update(Update { closed: Some(true), .. }) = step {
+                Box::pin(caller.await_closing(account)).await?;
+            }
+        }
+    }
+    caller.show_outcome(answer).await
+}
+
+/// Has a problem with any of `steps` name that step.
+fn each<S, T>(steps: &[S], make: impl Fn(&S) -> Result<T, Problem>) -> Result<Vec<T>, Problem> {
+    steps.iter().enumerate().map(|(at, step)| make(step).map_err(|it| it.in_step(at))).collect()
+}
+
+/// The first step that has what the teller or the ledger found fault with.
+fn step_behind(
+    problem: &Problem,
+    steps: &[StepRequest],
+    (names, askers): (&Names, &[AccountId]),
+) -> Option<usize> {
+    match problem.culprit()? {
+        Either::Left(payee) => {
+            let is_it =
+                |it: Naming| it == payee || names.number(it).is_ok_and(|it| payee == it.into());
+            steps.iter().position(|step| step.payee().is_some_and(is_it))
+        }
+        Either::Right(Failure::Hold(step, _)) => Some(step.into()),
+        Either::Right(
+            Failure::NoSuchAccount(id) | Failure::NotOwner(id) | Failure::NotAllowed(id),
+        ) => {
+            let subject =
+                |(step, &asker): (&StepRequest, _)| step.hold().map_or(asker, |it| it.0.payer);
+            steps.iter().zip(askers).map(subject).position(|it| it == id)
+        }
+        Either::Right(_) => None,
+    }
+}
+
+impl StepRequest {
+    /// What its token must allow.
+    fn actions(&self) -> impl Iterator<Item = Action> {
+        let actions = match self {
+            Self::Pay(_) => [Some(Action::Pay), None],
+            Self::Check(_) => [Some(Action::Read), None],
+            Self::Hold(_) | Self::Adjust(_) => [Some(Action::Hold), None],
+            Self::Capture(it) => [Some(Action::Hold), it.to.map(|_| Action::Pay)],
+            Self::Update(it) => {
+                [it.frozen.or(it.closed).map(|_| Action::Freeze), it.owner.map(|_| Action::Rekey)]
+            }
+        };
+        actions.into_iter().flatten()
+    }
+
+    /// The account that its token must cover.
+    fn asker(&self) -> Naming {
+        match self {
+            Self::Pay(Pay { from: it, .. })
+            | Self::Check(Check { check: it, .. })
+            | Self::Hold(Hold { hold: it, .. })
+            | Self::Update(Update { update: it, .. }) => it.0,
+            Self::Capture(Capture { capture: Text(hold), by, .. })
+            | Self::Adjust(Adjust { adjust: Text(hold), by, .. }) => {
+                by.map_or(hold.0.payer.into(), |it| it.0)
+            }
+        }
+    }
+
+    fn payee(&self) -> Option<Naming> {
+        match self {
+            Self::Pay(Pay { to, .. }) | Self::Hold(Hold { to, .. }) => Some(to.0),
+            Self::Capture(it) => it.to.map(|to| to.0),
+            Self::Check(_) | Self::Adjust(_) | Self::Update(_) => None,
+        }
+    }
+
+    /// The hold that it changes, and whom it is `by`.
+    fn hold(&self) -> Option<(HoldId, Option<Text<Naming>>)> {
+        match self {
+            Self::Capture(Capture { capture: Text(hold), by, .. })
+            | Self::Adjust(Adjust { adjust: Text(hold), by, .. }) => Some((hold.0, *by)),
+            _ => None,
+        }
+    }
+
+    fn currency(&self) -> Option<Text<Code>> {
+        match self {
+            Self::Pay(Pay { currency, .. }) | Self::Hold(Hold { currency, .. }) => *currency,
+            _ => None,
+        }
+    }
+
+    fn sets_a_time(&self) -> bool {
+        matches!(self, Self::Hold(_) | Self::Adjust(Adjust { expires_in_s: Some(_), .. }))
+    }
+
+    fn instruction(
+        &self,
+        caller: &Caller,
+        names: &Names,
+        known: &Currencies,
+    ) -> Result<Instruction, Problem> {
+        let (asker, mark) = (names.subject(caller, self.asker())?, caller.app.mark());
+        let leg = |to: Text<Naming>, amount, reference: Option<Text<Reference>>| {
+            let (currency, payee) = (currency_in(known, self.currency())?, names.payee(to.0)?);
+            let reference = reference.unwrap_or_default().0;
+            Ok::<_, Problem>(Leg { payer: asker, payee, currency, amount, reference })
+        };
+        Ok(match *self {
+            Self::Pay(Pay { to, amount, up_to, ref less, reference, .. }) => {
+                let (measure, amount) = match (amount, up_to) {
+                    (Some(Text(amount)), None) => (Measure::Exactly, amount),
+                    (None, Some(Text(Ceiling(Some(amount))))) => (Measure::UpTo, amount),
+                    (None, Some(Text(Ceiling(None)))) => (Measure::All, Amount::ZERO),
+                    _ => return Err(Problem::malformed("give either `amount` or `up_to`")),
+                };
+                let less = less.as_ref().map(|it| it.items.clone()).unwrap_or_default();
+                Instruction::Pay { leg: leg(to, amount, reference)?, measure, less }
+            }
+            Self::Check(Check { at_least, at_most, .. }) => {
+                let [at_least, at_most] =
+                    [at_least, at_most].map(|it| it.map(|Text(Bound(it))| it));
+                Instruction::Check { account: asker, at_least, at_most }
+            }
+            Self::Hold(Hold { to, amount, reference, expires_in_s, .. }) => {
+                let lifetime_s = lifetime_s(expires_in_s)?.unwrap_or(DEFAULT_LIFETIME_S);
+                Instruction::Hold { leg: leg(to, amount.0, reference)?, lifetime_s }
+            }
+            Self::Capture(Capture { capture: Text(hold), amount, to, keep, reference, by }) => {
+                Instruction::Capture {
+                    hold: hold.on(mark)?,
+                    to: to.map(|it| names.payee(it.0)).transpose()?,
+                    amount: amount.map(|it| it.0),
+                    reference: reference.unwrap_or_default().0,
+                    keep: keep == Some(true),
+                    by: by.map(|_| asker),
+                }
+            }
+            Self::Adjust(Adjust { adjust: Text(hold), amount, expires_in_s, by }) => {
+                Instruction::Adjust(Adjustment {
+                    hold: hold.on(mark)?,
+                    amount: amount.map(|it| it.0),
+                    lifetime_s: lifetime_s(expires_in_s)?,
+                    by: by.map(|_| asker),
+                })
+            }
+            Self::Update(Update { frozen: is_frozen, closed: is_closed, owner, .. }) => {
+                let owner = owner.map(|it| it.0);
+                Instruction::Update(asker, Change { is_frozen, is_closed, owner, limit: None })
+            }
+        })
+    }
+}

@@ -1,0 +1,89 @@
+//! Sub-accounts in calls: a token that covers a parent covers them, and a ledger below level 5 has none.
+
+use kedge_ledger::{AccountId, BUCKETS, Level};
+use kedge_service::Naming;
+use kedge_teller::{Answer, Call, Failure, Task, WaitFor};
+
+use super::{Caller, Problem, writes::Names};
+
+/// The accounts of a call that its token covers only by their parents, or that could not be read.
+#[derive(Clone, Default)]
+pub(super) struct Parents(Vec<(AccountId, Result<(), Failure>)>);
+
+impl Parents {
+    pub(super) fn cover(&self, id: AccountId) -> Result<bool, Failure> {
+        Ok(self.0.iter().find(|it| it.0 == id).map(|it| it.1).transpose()?.is_some())
+    }
+}
+
+impl Caller {
+    /// Looks up `accounts`, and the parents that the token may have to cover them by: those of the first
+    /// so many `subjects`, and of any that are written as sub-accounts.
+    pub(super) async fn names_with_parents(&self, accounts: Vec<Naming>, subjects: usize) -> Names {
+        let mut names = self.numbers(accounts.iter().copied()).await;
+        let may_be_child = |(at, it): &(usize, &Naming)| *at < subjects || it.parent().is_some();
+        let ids =
+            accounts.iter().enumerate().filter(may_be_child).flat_map(|it| names.number(*it.1));
+        let mut ids = Vec::from_iter(ids.filter(|&id| self.may_cover_parent_of(id)));
+        ids.sort_unstable();
+        ids.dedup();
+        if ids.is_empty() {
+            return names;
+        }
+
+        let tasks = ids.iter().copied().map(Task::read_account).collect();
+        let call = Call { tasks, wait_for: WaitFor::Acknowledged, timeout: self.time_left() / 2 };
+        let found = ids.into_iter().zip(self.app.teller.call(call).await);
+        names.1.0.extend(found.filter_map(|(id, answer)| match answer {
+            Answer::Account(it) => {
+                self.permit.covers(it.account.parent(id)?.0).then_some((id, Ok(())))
+            }
+            Answer::Failed(why) if why.is_transient() => Some((id, Err(why))),
+            _ => None,
+        }));
+        names
+    }
+
+    /// Whether the token covers the account `id`, or its parent.
+    pub(super) async fn covers(&self, id: AccountId) -> Result<bool, Problem> {
+        Ok(self.permit.covers(id)
+            || Box::pin(self.names_with_parents(vec![id.into()], 1)).await.1.cover(id)?)
+    }
+
+    /// Whether the token does not cover `id`, and covers another account of its bucket.
+    fn may_cover_parent_of(&self, id: AccountId) -> bool {
+        let row = BUCKETS as u64;
+        let mut ranges =
+            self.permit.accounts.iter().flatten().map(|it| (it.start().get(), it.end().get()));
+        !self.permit.covers(id)
+            && ranges
+                .any(|(first, last)| first + (id.bucket().get() + row - first % row) % row <= last)
+    }
+
+    /// Whether the ledger is at level 5. A no is never from an old roster.
+    async fn is_versioned(&self) -> Result<bool, Problem> {
+        let is_known = || self.app.client.known_roster().level() >= Level::VERSIONED;
+        if !is_known() {
+            self.in_time(Box::pin(self.app.directory.refresh())).await?;
+        }
+        Ok(is_known())
+    }
+
+    /// Refuses `what` the ledger's level does not allow yet.
+    pub(super) async fn ensure_level_for(&self, what: &str) -> Result<(), Problem> {
+        let why = || format!("{what} needs level 5, which this ledger gets from `kedge upgrade`");
+        self.is_versioned().await?.then_some(()).ok_or_else(|| Problem::malformed(why()))
+    }
+
+    /// Takes the sub-accounts out of `unknown`, unless every node can read a question about one.
+    pub(super) async fn spare_old_nodes(&self, unknown: &mut Vec<Naming>, names: &mut Names) {
+        let failure = match self.is_versioned().await {
+            Ok(true) => return,
+            Ok(false) => Failure::NoSuchName,
+            Err(_) => Failure::Unavailable(None),
+        };
+        unknown
+            .extract_if(.., |it| it.parent().is_some())
+            .for_each(|it| names.set(it, Err(failure)));
+    }
+}
