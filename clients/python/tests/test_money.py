@@ -13,6 +13,7 @@ from ledger import PATIENCE, ROOT, Ledger
 
 import kedge
 from kedge import Leg, Side
+from kedge.teller import entries
 
 
 class Awaited:
@@ -111,6 +112,29 @@ def test_an_account_is_opened_frozen_lent_to_closed_and_rekeyed_by_its_name(tell
     owner = kedge.Key.generate().public
     changed = teller.update_account(shop, closed=True, owner=owner)
     assert (changed.closed, changed.owner) == (True, str(owner))
+
+
+def test_an_entry_pays_from_a_sub_account_first_and_its_hold_is_raised_and_captured_twice(teller):
+    ann, shop = open_account(teller, 100), open_account(teller)
+    opened, promo = teller.open_account("promo", parent=ann, currency="EUR"), f"{ann}~promo"
+    assert (opened.parent, opened.name) == (teller.account(ann).id, "promo")
+    steps = [
+        entries.Pay(ann, promo, 10, currency="EUR"),
+        entries.Pay(promo, shop, up_to="all", currency="EUR"),
+        entries.Pay(ann, shop, 30, less=[1], currency="EUR"),
+        entries.PlaceHold(ann, shop, 5, currency="EUR"),
+        entries.Check(ann, at_least=60),
+    ]
+    made = teller.entry(steps)
+    assert [(leg.step, leg.amount) for leg in made.legs] == [(0, 10), (1, 10), (2, 20)]
+    assert failure(kedge.Declined, teller.entry, steps).transfer.step == 4
+
+    assert teller.adjust(made.hold, 20).amount == 20
+    first = teller.capture(made.hold, 8, keep=True, by=shop)
+    rest = [entries.Adjust(made.hold, 2), entries.Capture(made.hold, "all")]
+    last = teller.entry([*rest, entries.Update(promo, closed=True)])
+    ended = teller.hold(made.hold)
+    assert (ended.captured, ended.captures) == (10, (first.id, last.id))
 
 
 def test_a_hold_ends_once_and_a_leg_is_refunded_no_further_than_it_goes(teller):

@@ -27,6 +27,8 @@ export interface Transfer {
   reason?: string;
   /** The position of the leg that had it declined. */
   leg?: number;
+  /** The same for an entry: the position of the step. */
+  step?: number;
   /** Empty for a cancelled key, and in a read by key. */
   legs: LegOutcome[];
   /** An integer in it is a `bigint` only if a `number` cannot hold it. */
@@ -44,6 +46,8 @@ export interface LegOutcome {
   currency?: string;
   /** In a split, the id that `refundOf`, statements and events give this leg. */
   legId?: string;
+  /** In an entry, the position of the step that paid it. */
+  step?: number;
 }
 
 /** An account as it stands. `available` is what it can spend, with its overdraft `limit`. */
@@ -62,6 +66,9 @@ export interface Account {
   closing?: boolean;
   /** For a till, the account whose money it keeps. */
   tillOf?: number;
+  /** A sub-account has a `parent`, and its label as `name`. */
+  parent?: number;
+  name?: string;
   owner: string;
   replayed?: boolean;
 }
@@ -87,6 +94,8 @@ export interface Hold {
   captured?: bigint;
   /** The id of the transfer that it ended in. */
   capture?: string;
+  /** Every transfer that has paid from it, oldest first. */
+  captures?: string[];
   reference?: string;
   metadata?: unknown;
   /** Whether the request that placed it could not be read, so that its terms may be missing. */
@@ -168,6 +177,7 @@ export function readTransfer(json: unknown): Transfer {
     refundUnknown: optional(flag, it.refund_unknown),
     reason: optional(text, it.reason),
     leg: optional(Number, it.leg),
+    step: optional(Number, it.step),
     legs: list(readLeg, it.legs ?? []),
     metadata: it.metadata,
   };
@@ -199,6 +209,8 @@ export function readAccount(json: unknown): Account {
     closed: flag(it.closed),
     closing: optional(flag, it.closing),
     tillOf: optional(accountId, it.till_of),
+    parent: optional(accountId, it.parent),
+    name: optional(text, it.name),
     owner: text(it.owner),
     replayed: optional(flag, it.replayed),
   };
@@ -230,6 +242,7 @@ export function readHold(json: unknown): Hold {
     endedAt: optional(time, it.ended_at),
     captured: optional(amount, it.captured),
     capture: optional(text, it.capture),
+    captures: optional((all) => list(text, all), it.captures),
     reference: optional(text, it.reference),
     metadata: it.metadata,
     isPartial: optional(flag, it.is_partial),
@@ -275,6 +288,7 @@ function readLeg(json: unknown): LegOutcome {
     status: oneOf(LEG_STATUSES, it.status),
     ...(it.from !== undefined && { from: accountId(it.from), currency: optional(text, it.currency) }),
     ...(it.leg_id !== undefined && { legId: text(it.leg_id) }),
+    ...(it.step !== undefined && { step: Number(it.step) }),
   };
 }
 

@@ -4,8 +4,8 @@ import { stringify } from "lossless-json";
 
 import { InvalidArgument } from "./errors.js";
 
-/** An account's number, which is below 2^40, or `@` and its name. */
-export type AccountRef = number | bigint | `@${string}`;
+/** An account's number, which is below 2^40, or `@` and its name. A sub-account is also `parent~label`. */
+export type AccountRef = number | bigint | `@${string}` | `${number}~${string}`;
 
 /** One payee's part of a transfer. */
 export interface Leg {
@@ -49,13 +49,39 @@ export interface Part {
   reference?: string;
 }
 
-export type CaptureRequest = (Part | { legs: readonly Leg[] }) & Terms;
+/** With `by`, the hold's payee makes the call, and the token need cover only that account. */
+export interface Asker {
+  by?: AccountRef;
+}
+
+/** With `keep`, the rest stays in the hold. */
+export type CaptureRequest = (Part | { legs: readonly Leg[] }) & { keep?: boolean } & Asker & Terms;
+
+/** What a hold is to have, or how long it is to last from now. Zero releases it. */
+export interface Adjustment extends Asker {
+  amount?: bigint;
+  expiresInS?: number;
+}
+
+/** One step of an entry. `less` lists earlier steps, from 0, whose results are subtracted from the amount. */
+export type Step =
+  | (Source & Omit<Leg, "amount"> & ({ amount: bigint } | { upTo: bigint | "all" }) & { less?: readonly number[] })
+  | { check: AccountRef; atLeast?: bigint; atMost?: bigint }
+  | ({ hold: AccountRef; currency?: string; expiresInS?: number } & Leg)
+  | ({ capture: string; to?: AccountRef; keep?: boolean } & Part & Asker)
+  | ({ adjust: string } & Adjustment)
+  | ({ update: AccountRef } & ({ frozen: boolean } | { closed: boolean } | { owner: string }));
+
+/** All accounts but the payees must share a bucket, as an account and its sub-accounts do. */
+export type EntryRequest = { steps: readonly Step[] } & Terms;
 
 /** A transfer with several legs needs the position of one, from 0. */
 export type RefundRequest = Part & { leg?: number } & Terms;
 
 export interface AccountRequest {
   name: string;
+  /** With this it is a sub-account, and `name` is its label. */
+  parent?: AccountRef;
   currency?: string;
   /** A public key in hexadecimal. The default is the custodian's. */
   owner?: string;
@@ -73,9 +99,10 @@ export interface AccountUpdate extends Terms {
 }
 
 /** Every field of the requests above. */
-const FIELDS =
-  "key metadata deadline from currency to amount reference legs sell buy expiresInS leg name owner frozen closed limit lender"
-    .split(" ");
+const FIELDS = [
+  "key metadata deadline from currency to amount reference legs sell buy expiresInS leg name owner frozen closed limit lender",
+  "parent keep by steps upTo less check atLeast atMost hold capture adjust update",
+].flatMap((names) => names.split(" "));
 
 /** It is encoded once, so that every attempt has the same content. */
 export function encode(request: object): string {
@@ -95,6 +122,19 @@ export function withoutAll(request: CaptureRequest | RefundRequest): Terms {
   }
   const { amount, ...rest } = plain(request) as Part & Terms;
   return amount === "all" ? rest : Object.assign(rest, { amount });
+}
+
+/** Takes out an adjustment's amount if it has none. Any other amount that is undefined is a mistake. */
+export function withoutUnset<T extends Adjustment>(request: T): Omit<T, "amount"> {
+  const { amount, ...rest } = plain(request);
+  return amount === undefined ? rest : Object.assign(rest, { amount });
+}
+
+function tidy(step: object): object {
+  if ("capture" in step) {
+    return withoutAll(step as unknown as CaptureRequest);
+  }
+  return "adjust" in step ? withoutUnset(step as Adjustment) : step;
 }
 
 export function accountPath(account: AccountRef): string {
@@ -129,10 +169,15 @@ function encodeField(name: string, value: unknown): [string, unknown] {
   switch (name) {
     case "from":
     case "to":
+    case "check":
+    case "hold":
+    case "update":
       return [name, accountText(value)];
     case "amount":
       return [name, amountText(value)];
     case "lender":
+    case "parent":
+    case "by":
       return [name, value === undefined ? value : accountText(value)];
     case "limit":
       return [name, value === undefined ? value : amountText(value)];
@@ -140,6 +185,14 @@ function encodeField(name: string, value: unknown): [string, unknown] {
       return [name, value === undefined ? value : timestamp(value as Date)];
     case "legs":
       return [name, (value as object[] | undefined)?.map(encodeFields)];
+    case "steps":
+      return [name, (value as object[]).map((step) => encodeFields(tidy(step)))];
+    case "upTo":
+      return ["up_to", value === "all" ? value : amountText(value)];
+    case "atLeast":
+      return ["at_least", value === undefined ? value : amountText(value)];
+    case "atMost":
+      return ["at_most", value === undefined ? value : amountText(value)];
     case "sell":
     case "buy":
       return [name, encodeFields(value as object)];
@@ -152,7 +205,7 @@ function encodeField(name: string, value: unknown): [string, unknown] {
 
 /** Digits in a string may be a customer's name, and as a number they would pay a stranger. */
 export function accountText(account: unknown): string {
-  const isName = typeof account === "string" && account.startsWith("@");
+  const isName = typeof account === "string" && (account.startsWith("@") || account.includes("~"));
   if (!isName && typeof account !== "bigint" && !Number.isSafeInteger(account)) {
     throw new InvalidArgument(`an account is an integer, or "@" and a name, not the ${typeof account} ${String(account)}`);
   }

@@ -9,8 +9,10 @@ import { type EventOptions, type EventPage, type Following, follow, readEvents }
 import type { Reader } from "./json.js";
 import { Outcome } from "./outcome.js";
 import type { AccountRef, AccountRequest, AccountUpdate, CaptureRequest, ExchangeRequest } from "./requests.js";
+import type { Adjustment, Asker, EntryRequest } from "./requests.js";
 import type { HoldRequest, RefundRequest, SweepRequest, Terms, TransferRequest } from "./requests.js";
-import { accountPath, accountText, checkName, encode, keyHeader, plain, segment, timestamp, withoutAll } from "./requests.js";
+import { accountPath, accountText, checkName, encode, keyHeader, plain, segment, timestamp } from "./requests.js";
+import { withoutAll, withoutUnset } from "./requests.js";
 
 const MAX_BATCH = 1000;
 
@@ -94,6 +96,11 @@ export class Teller {
     return this.#write(readTransfer, "/v1/sweeps", request, options);
   }
 
+  /** Runs steps in order, of which all happen or none. The key is that of the first step's account. */
+  async entry(request: EntryRequest, options: WriteOptions = {}): Promise<Transfer> {
+    return this.#write(readTransfer, "/v1/entries", request, options);
+  }
+
   /** Makes two payments in two currencies. Both are debited, or neither. The key is that of `sell.from`. */
   async exchange(request: ExchangeRequest, options: WriteOptions = {}): Promise<Transfer> {
     return this.#write(readTransfer, "/v1/exchanges", request, options);
@@ -109,13 +116,18 @@ export class Teller {
     return this.#write(readHold, "/v1/holds", request, options);
   }
 
-  /** Ends a hold by paying its payee `amount`, or by paying `legs`. The payer gets the rest back. */
+  /** Pays a hold's payee `amount`, or pays `legs`. The payer gets the rest back, unless the hold is to `keep` it. */
   async capture(hold: string, request: CaptureRequest, options: WriteOptions = {}): Promise<Transfer> {
     return this.#write(readTransfer, `/v1/holds/${segment(hold)}/capture`, withoutAll(request), options);
   }
 
+  /** Sets what a hold has, or how long it lasts. Its payee can only reduce either. */
+  async adjust(hold: string, request: Adjustment & Terms, options: WriteOptions = {}): Promise<Hold> {
+    return this.#write(readHold, `/v1/holds/${segment(hold)}/adjust`, withoutUnset(request), options);
+  }
+
   /** Ends a hold by giving all of it back. */
-  async release(hold: string, request: Terms = {}, options: WriteOptions = {}): Promise<Hold> {
+  async release(hold: string, request: Asker & Terms = {}, options: WriteOptions = {}): Promise<Hold> {
     return this.#write(readHold, `/v1/holds/${segment(hold)}/release`, request, options);
   }
 

@@ -76,6 +76,28 @@ test("amounts and metadata are exact, and read back by key, by id and in the sta
   assert.deepEqual((await teller.statement(11, { since: deadline })).lines, []);
 });
 
+test("an entry pays from a sub-account first, and its hold is raised and captured twice", async () => {
+  const ann = await teller.openAccount({ name: "entries" });
+  const promo = await teller.openAccount({ parent: "@entries", name: "promo" });
+  assert.deepEqual([promo.parent, promo.name], [ann.id, "promo"]);
+  await teller.pay({ from: 0, legs: [{ to: "@entries", amount: 900n }, { to: `${ann.id}~promo`, amount: 30n }] });
+  const steps = [
+    { from: "@entries~promo", to: 0, upTo: "all" },
+    { from: "@entries", to: 0, amount: 100n, less: [0] },
+    { hold: "@entries", to: 0, amount: 50n },
+    { check: "@entries", atLeast: 700n },
+  ];
+  const { hold, legs } = await teller.entry({ steps });
+  assert.deepEqual(legs.map((leg) => [leg.step, leg.amount]), [[0, 30n], [1, 70n]]);
+  assert.equal((await failure(errors.Declined, teller.entry({ steps }))).transfer.step, 3);
+
+  assert.equal((await teller.adjust(hold, { amount: 80n })).amount, 80n);
+  const first = await teller.capture(hold, { amount: 20n, keep: true, by: 0 });
+  const last = await teller.entry({ steps: [{ adjust: hold, expiresInS: 60 }, { capture: hold, amount: "all" }] });
+  const { captured, captures } = await teller.hold(hold);
+  assert.deepEqual([captured, captures], [80n, [first.id, last.id]]);
+});
+
 test("whatever does not pay throws, and says what became of the key", async () => {
   const pay = (key, to, amount) => teller.pay({ key, from: 20, to, amount });
   const declined = await failure(errors.Declined, pay("a", 21, BALANCE + 1n));

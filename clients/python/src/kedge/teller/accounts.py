@@ -14,6 +14,7 @@ from .requests import (
     account_path,
     account_text,
     digits,
+    optional,
     owner_text,
     terms,
     timestamp,
@@ -24,14 +25,19 @@ def open_account(
     caller: Caller,
     name: str,
     *,
+    parent: AccountRef | None = None,
     currency: str | None = None,
     owner: str | bytes | None = None,
     metadata: object = None,
     wait_for: WaitFor = "settled",
     timeout: float | None = None,
 ) -> Steps[Account]:
-    """Opens the account `@name`, or gives the one that has the name. The name is its key."""
+    """Opens the account `@name`, or gives the one that has the name. The name is its key.
+
+    With a `parent` it opens the sub-account `parent~name`.
+    """
     fields = {"name": name, "currency": currency, "owner": owner_text(owner), "metadata": metadata}
+    fields["parent"] = optional(account_text, parent)
     outcome, write = Outcome[Account](None), Write("/v1/accounts", fields, wait_for, timeout)
     yield from caller.attempt_write(outcome, Account, write)
     return or_raise(outcome.of_write())

@@ -24,10 +24,12 @@ class LegOutcome(Model):
     reference: str | None = None
     status: Literal["credited", "in_flight", "returned", "declined"]
     payer: MaybePayer = None
-    """Only the legs of an exchange have their own payer and currency."""
+    """Only the legs of an exchange or an entry have their own payer and currency."""
     currency: str | None = None
     leg_id: str | None = None
-    """In a split, the id that `refund_of`, statements and events give this leg."""
+    """In a split or an entry, the id that `refund_of`, statements and events give this leg."""
+    step: int | None = None
+    """In an entry, the position of the step that paid it."""
 
 
 class Transfer(Model):
@@ -50,6 +52,8 @@ class Transfer(Model):
     """Why it was declined, such as `insufficient_funds`."""
     leg: int | None = None
     """The position of the leg that had it declined."""
+    step: int | None = None
+    """The same for an entry: the position of the step."""
     legs: tuple[LegOutcome, ...] = ()
     """Empty for a cancelled key, and in a read by key."""
     metadata: Any = None
@@ -72,6 +76,9 @@ class Account(Model):
     """Whether it is closed, and the leg of an exchange that had begun may still arrive."""
     till_of: AccountId | None = None
     """For a till, the account whose money it keeps."""
+    parent: AccountId | None = None
+    name: str | None = None
+    """A sub-account has a `parent`, and this is its label."""
     owner: str
     replayed: bool = False
 
@@ -106,7 +113,8 @@ class Hold(Model):
     ended_at: datetime | None = None
     captured: Amount | None = None
     capture: str | None = None
-    """The id of the transfer that it ended in."""
+    """The id of the last transfer that paid from it."""
+    captures: tuple[str, ...] = ()
     reference: str | None = None
     metadata: Any = None
     is_partial: bool = False

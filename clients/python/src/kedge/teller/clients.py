@@ -13,7 +13,7 @@ import httpx
 from ..closing import Closed, SharedSocket
 from ..connections import Connections
 from ..deadline import within
-from . import accounts, holds, payments
+from . import accounts, entries, holds, payments
 from .answers import EventPage
 from .attempts import Steps, T
 from .caller import Caller
@@ -101,6 +101,7 @@ class Teller:
     split = _blocking(payments.split)
     pay_batch = _blocking(payments.pay_batch)
     sweep = _blocking(payments.sweep)
+    entry = _blocking(entries.entry)
     exchange = _blocking(payments.exchange)
     refund = _blocking(payments.refund)
     refunds = _blocking(payments.refunds)
@@ -115,6 +116,7 @@ class Teller:
     currencies = _blocking(accounts.currencies)
     place_hold = _blocking(holds.place_hold)
     capture = _blocking(holds.capture)
+    adjust = _blocking(holds.adjust)
     release = _blocking(holds.release)
     hold = _blocking(holds.hold)
     holds = _blocking(holds.holds)
@@ -175,6 +177,7 @@ class AsyncTeller:
     split = _awaitable(payments.split)
     pay_batch = _awaitable(payments.pay_batch)
     sweep = _awaitable(payments.sweep)
+    entry = _awaitable(entries.entry)
     exchange = _awaitable(payments.exchange)
     refund = _awaitable(payments.refund)
     refunds = _awaitable(payments.refunds)
@@ -189,6 +192,7 @@ class AsyncTeller:
     currencies = _awaitable(accounts.currencies)
     place_hold = _awaitable(holds.place_hold)
     capture = _awaitable(holds.capture)
+    adjust = _awaitable(holds.adjust)
     release = _awaitable(holds.release)
     hold = _awaitable(holds.hold)
     holds = _awaitable(holds.holds)

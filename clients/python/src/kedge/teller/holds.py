@@ -15,8 +15,10 @@ from .requests import (
     Side,
     WaitFor,
     account_path,
+    account_text,
     digits,
     leg_fields,
+    optional,
     part_text,
     reference_text,
     segment,
@@ -53,14 +55,19 @@ def capture(
     amount: int | Literal["all"] | Sequence[Leg],
     *,
     key: str | None = None,
+    keep: bool = False,
+    by: AccountRef | None = None,
     reference: Reference = None,
     metadata: object = None,
     deadline: datetime | None = None,
     wait_for: WaitFor = "settled",
     timeout: float | None = None,
 ) -> Steps[Transfer]:
-    """Ends a hold by paying its payee `amount`, or by paying legs. The payer gets the rest back."""
-    fields: dict[str, object] = {"reference": reference_text(reference)}
+    """Pays a hold's payee `amount`, or pays legs. The payer gets the rest, unless the hold is to
+    `keep` it. With `by`, the hold's payee asks, and the token need cover only that account.
+    """
+    fields: dict[str, object] = {"reference": reference_text(reference), "keep": keep or None}
+    fields["by"] = optional(account_text, by)
     if isinstance(amount, Sequence) and not isinstance(amount, str):
         fields["legs"] = [leg_fields(leg) for leg in amount]
     else:
@@ -70,20 +77,40 @@ def capture(
     return caller.write(Transfer, write, key)
 
 
+def adjust(
+    caller: Caller,
+    hold: str,
+    amount: int | None = None,
+    *,
+    expires_in_s: int | None = None,
+    key: str | None = None,
+    by: AccountRef | None = None,
+    metadata: object = None,
+    deadline: datetime | None = None,
+    wait_for: WaitFor = "settled",
+    timeout: float | None = None,
+) -> Steps[Hold]:
+    """Sets what a hold has, or how long it lasts. A payee, in `by`, can only reduce either."""
+    fields = terms(metadata, deadline) | {"amount": optional(digits, amount)}
+    fields |= {"expires_in_s": expires_in_s, "by": optional(account_text, by)}
+    write = Write(f"/v1/holds/{segment(hold)}/adjust", fields, wait_for, timeout)
+    return caller.write(Hold, write, key)
+
+
 def release(
     caller: Caller,
     hold: str,
     *,
     key: str | None = None,
+    by: AccountRef | None = None,
     metadata: object = None,
     deadline: datetime | None = None,
     wait_for: WaitFor = "settled",
     timeout: float | None = None,
 ) -> Steps[Hold]:
     """Ends a hold by giving all of it back."""
-    write = Write(
-        f"/v1/holds/{segment(hold)}/release", terms(metadata, deadline), wait_for, timeout
-    )
+    fields = terms(metadata, deadline) | {"by": optional(account_text, by)}
+    write = Write(f"/v1/holds/{segment(hold)}/release", fields, wait_for, timeout)
     return caller.write(Hold, write, key)
 
 

@@ -3,10 +3,10 @@
 import json
 import operator
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass, field
 from datetime import datetime
-from typing import Literal, SupportsIndex
+from typing import Literal, SupportsIndex, TypeVar
 from urllib.parse import quote
 from uuid import UUID, uuid4
 
@@ -15,8 +15,9 @@ from ..model import PublicKey, reference
 
 WaitFor = Literal["acknowledged", "final", "credited", "settled"]
 AccountRef = int | str
-"""An account's number, or `@` and its name."""
+"""An account's number, or `@` and its name. A sub-account is also `"@name~label"` or `"17~label"`."""
 Reference = str | bytes | UUID | None
+T = TypeVar("T")
 
 
 def new_key() -> str:
@@ -70,12 +71,19 @@ def encode(request: TransferRequest) -> bytes:
 
 def to_json(fields: Mapping[str, object]) -> bytes:
     """Leaves out the fields that are None."""
-    given = {name: value for name, value in fields.items() if value is not None}
     try:
-        text = json.dumps(given, ensure_ascii=False, allow_nan=False, separators=(",", ":"))
+        text = json.dumps(given(fields), ensure_ascii=False, allow_nan=False, separators=(",", ":"))
         return text.encode()
     except (TypeError, ValueError) as error:
         raise InvalidArgument(f"the request cannot be written as JSON: {error}") from None
+
+
+def given(fields: Mapping[str, object]) -> dict[str, object]:
+    return {name: value for name, value in fields.items() if value is not None}
+
+
+def optional(write: Callable[[T], str], value: T | None) -> str | None:
+    return None if value is None else write(value)
 
 
 def terms(metadata: object, deadline: datetime | None) -> dict[str, object]:
@@ -84,7 +92,7 @@ def terms(metadata: object, deadline: datetime | None) -> dict[str, object]:
 
 def account_text(account: AccountRef) -> str:
     """Digits in a `str` may be a customer's name, and as a number they would pay a stranger."""
-    if isinstance(account, str) and account.startswith("@"):
+    if isinstance(account, str) and (account.startswith("@") or "~" in account):
         return account
     if isinstance(account, bool) or not isinstance(account, SupportsIndex):
         raise InvalidArgument(f"an account is an int, or '@' and a name, not {account!r}")
