@@ -16,6 +16,7 @@ from ..keyed.falsify import all_are_caught
 from ..promises.verdict import print_breaches, print_promises
 from ..trials.stores import store
 from ..trials.trial import Trial
+from .healing import AFTER_MS
 from .judge import LIES, Forgery, judge, outcome_of
 from .stories import SHARDS, STORIES, crowd
 from .watchers import WATCHERS, Watchers
@@ -51,9 +52,9 @@ def exercise(trial: Trial, flags: argparse.Namespace) -> None:
 
 def run(flags: argparse.Namespace) -> None:
     trial = Trial(flags.kedge.resolve(), flags.dir / "run", Record(flags.dir / "record.jsonl"))
-    objects = store(trial) | {"local_blocks": 4096}
+    settings = {"objects": store(trial) | {"local_blocks": 4096}, "block": {"interval_ms": 250}}
     try:
-        with trial.running(SHARDS, 1000, objects=objects, block={"interval_ms": 250}):
+        with trial.running(SHARDS, 1000, "", heal={"after_ms": AFTER_MS}, **settings):
             exercise(trial, flags)
     finally:
         for log in trial.folder.glob("*/logs/*"):

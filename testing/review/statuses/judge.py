@@ -58,7 +58,9 @@ class Judge:
     def may_be_lost(self, entry: Json) -> bool:
         """Whether the call was open while a shard had blocks that a rebuild then lost."""
         rebuilds = self.case.calls["rebuilt"]
-        return any(it["began"] < entry["ended"] and entry["began"] < it["lost_by"] for it in rebuilds)
+        return any(
+            it["began"] < entry["ended"] and entry["began"] < it["lost_by"] for it in rebuilds
+        )
 
     def not_yet_again(self, account: int, payments: list[Payment], read: Json) -> set[int]:
         """The sums of lost credits that a rebuilt shard may have yet to make again."""

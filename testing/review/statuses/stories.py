@@ -1,7 +1,6 @@
 """What happens to the ledger and the tellers while the watchers pay."""
 
 import random
-import shutil
 import signal
 import time
 from collections.abc import Callable, Iterator
@@ -10,7 +9,9 @@ from contextlib import contextmanager
 
 from ..keyed.tellers import NAMES
 from ..ledger import shell
+from ..trials import stores
 from ..trials.trial import Trial, report, tried
+from .healing import spares
 from .watchers import CROWD, WATCHERS
 
 SHARDS = 2
@@ -127,22 +128,12 @@ def rebuild(trial: Trial) -> None:
     One teller sleeps through it all.
     """
     ledger, shard = trial.ledger, random.randrange(SHARDS)
-    members, sleeper = ledger.members(shard), random.choice(NAMES)
-    began = time.monotonic()
+    sleeper, began = random.choice(NAMES), time.monotonic()
     time.sleep(1)
     ledger.insist("proof-cost", 8000, "--shard", shard)
     time.sleep(1.5)
     trial.tellers.processes.send(sleeper, signal.SIGSTOP)
-    ledger.stop(*members)
-    flags = ["--accept-data-loss", "--dir", ledger.folder, "--shard", shard]
-    ledger.insist("last-resort", "rebuild", *flags)
-    lost_by = time.monotonic()
-    for node in members:
-        shutil.rmtree(ledger.data(node))
-        (ledger.folder / "nodes" / node / "data").rename(ledger.data(node))
-        ledger.start(node)
-    ledger.wait()
-    ledger.insist("proof-cost", 30, "--shard", shard)
+    lost_by = stores.rebuild(trial, shard)
     # No bucket leaves until the shard has made its lost credits again.
     for home in (shard, 1 - shard):
         ledger.insist("move", CROWD - 1, "--to", home)
@@ -159,7 +150,7 @@ def overload(trial: Trial) -> None:
     tried(found["admitted_share"] < 0.9, "overload")
 
 
+FAULTS = [calm, moves, deposed, laggards, spares, crashes, links_fail, tellers_fail]
 STORIES: dict[str, Callable[[Trial], None]] = {
-    it.__name__: it
-    for it in [calm, moves, deposed, laggards, crashes, links_fail, tellers_fail, rebuild, overload]
+    it.__name__: it for it in [*FAULTS, rebuild, overload]
 }

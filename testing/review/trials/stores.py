@@ -1,16 +1,33 @@
 """What comes back from an object store: keys for a longer window, and a whole shard."""
 
 import shutil
+import time
 from functools import partial
 
 from ..api import until
-from ..keyed.tellers import Json, insist
+from ..keyed.tellers import NAMES, Json, insist
 from .trial import Trial, payment, report, tried
 
 
 def store(trial: Trial) -> Json:
     (folder := trial.folder / "objects").mkdir()
     return {"url": f'"{folder}"', "local_blocks": 4, "sync_ms": 300}
+
+
+def rebuild(trial: Trial, shard: int) -> float:
+    """Loses all five machines, and rebuilds them. Gives a time before the new ones started."""
+    ledger = trial.ledger
+    ledger.stop(*(members := ledger.members(shard)))
+    flags = ["--accept-data-loss", "--dir", ledger.folder, "--shard", shard]
+    ledger.insist("last-resort", "rebuild", *flags)
+    lost_by = time.monotonic()
+    for node in members:
+        shutil.rmtree(ledger.data(node), ignore_errors=True)
+        (ledger.folder / "nodes" / node / "data").rename(ledger.data(node))
+        ledger.place(node, ledger.hosts[node])
+    ledger.wait()
+    ledger.insist("proof-cost", 30, "--shard", shard)
+    return lost_by
 
 
 def the_key_window_grows(trial: Trial) -> None:
@@ -52,15 +69,7 @@ def a_payer_moves_after_a_rebuild(trial: Trial) -> None:
         insist(lambda: tellers.pay("kept", payment(4, 6)))
         ledger.insist("proof-cost", 20_000, "--shard", 0)
         lost = insist(lambda: tellers.pay("lost", payment(4, 6, wait_for="acknowledged")))["reply"]
-        ledger.stop(*(members := ledger.members(0)))
-        flags = ["--accept-data-loss", "--dir", ledger.folder, "--shard", 0]
-        ledger.insist("last-resort", "rebuild", *flags)
-        for node in members:
-            shutil.rmtree(ledger.data(node))
-            (ledger.folder / "nodes" / node / "data").rename(ledger.data(node))
-            ledger.start(node)
-        ledger.wait()
-        ledger.insist("proof-cost", 30, "--shard", 0)
+        rebuild(trial, 0)
         read = partial(tellers.call, None, "GET", f"/v1/transfers/{lost['id']}")
         tried(insist(read)["code"] == 404, "lost transfer")
         ledger.insist("move", 4, "--to", 1)
@@ -69,4 +78,40 @@ def a_payer_moves_after_a_rebuild(trial: Trial) -> None:
         trial.expect("D128", entry["code"] == 404, "a lost id names another", entry["reply"])
 
 
-TRIALS = [the_key_window_grows, a_payer_moves_after_a_rebuild]
+def a_reopening_is_lost(trial: Trial) -> None:
+    """Its account had taken a credit, amid sure ones. The rebuilt shard sends that one back."""
+
+    def set_closed(is_closed: bool, stage: str) -> None:
+        body = {"closed": is_closed, "wait_for": stage}
+        call = partial(tellers.call, "deal", "PATCH", "/v1/accounts/4", body, token=token)
+        tried(insist(partial(call, key=stage))["code"] == 200, "change of the account")
+
+    with trial.running(2, objects=store(trial)) as ledger:
+        (tellers := trial.tellers).open_for_trial_accounts()
+        token = tellers.issue("read,freeze")["token"]
+        set_closed(True, "settled")
+        ledger.insist("proof-cost", 60_000, "--shard", 0)
+        set_closed(False, "acknowledged")
+        payees = {"before": 6, "unsure": 4, "after": 6}
+        for key, payee in payees.items():
+            insist(partial(tellers.pay, key, payment(5, payee, wait_for="final"), None))
+        until(lambda: tellers.balance(6, None)["reply"]["balance"] == str(10**9 + 2), "the credits")
+        answers = []
+        for name in NAMES:
+            body = payment(5, 4, wait_for="credited", timeout_ms=100)
+            answers.append(tellers.status(5, "after", None, teller=name))
+            answers.append(tellers.status(5, "unsure", None, teller=name))
+            answers.append(tellers.pay("unsure", body, None, teller=name))
+        rebuild(trial, 0)
+        ends = {
+            key: insist(partial(tellers.pay, key, payment(5, payee), None))["reply"]["status"]
+            for key, payee in payees.items()
+        }
+        tried(ends["unsure"] == "returned", f"return in {ends}")
+        said = {(it["key"], it["reply"]["status"]) for it in answers if it["code"] == 200}
+        tried(("after", "credited") in said, "status of a sure credit")
+        holds = all(status in ("in_flight", ends[key]) for key, status in said)
+        trial.expect("D131", holds, "a credit was taken back", (str(said), ends))
+
+
+TRIALS = [the_key_window_grows, a_payer_moves_after_a_rebuild, a_reopening_is_lost]
