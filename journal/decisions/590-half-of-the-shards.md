@@ -38,6 +38,7 @@ With one or two shards, more than half is all of them, so nothing changes there.
 - **Spreading every main block could keep a large ledger from ever resting.** A shard that logs main blocks seals an empty block after 64 entries, to cut its log. With 64 idle shards, those blocks would make main blocks as fast as they were used up. This was worked out, and not run. Only a block that changes some shard's holdings is spread.
 - **A late answer could not show a fork.** The check asked only whether the chain had reached that height. A main shard that has gone on has reached it, with another block. A late answer is now compared with the archive.
 - **Spreading destroyed the evidence.** In the simulator, the returning shard logged the new chain's higher block before it was asked, and then showed that one. A member now sends no main block to a shard that it has not heard.
+- **Spreading ate the reserve of a shard that was short of disk**, at about 450 bytes a second, since it used the message with which a reader's cut may take half of it. An old test of the simulator caught that. It now asks for no height, and such a block is logged only if there is room.
 - `kedge status` first advised `last-resort` for a committee that had lost a majority. A test forbids that on purpose, since an operator would paste it. It names `kedge switched-off`, and the page to read.
 
 ## Measured

@@ -41,8 +41,9 @@ impl Spreading {
         }
         self.look_at = now + INTERVAL;
         let Some((round, signatures)) = chain.newest_certified() else { return };
+        // It asks for no height, so that a shard which is short of disk keeps its reserve.
         let question =
-            ToShard::WantMainBlock(self.wanted, Some(round.certified(signatures).into()));
+            ToShard::WantMainBlock(MainHeight(0), Some(round.certified(signatures).into()));
         for tip in round.tips.0.iter().filter(|tip| tip.anchored_at < self.wanted) {
             let shard = tip.header.shard();
             if self.logged.get(&shard).is_none_or(|logged| *logged < self.wanted) {

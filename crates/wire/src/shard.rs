@@ -71,7 +71,8 @@ pub enum ToShard {
     /// From the leader, to a colleague that asks for endorsements and may be unable to hear the others.
     Endorsed(Height, Quorum),
     /// From a main member: a client waits until a shard has a main block of this height, or a later one,
-    /// in its log. It comes with one once the shards' own anchors have failed to bring any.
+    /// in its log. It comes with one once the shards' own anchors have failed to bring any. A block that
+    /// is not needed for that is logged only if the disks have room.
     WantMainBlock(MainHeight, Option<Box<Certified>>),
     /// From a main member: the main block that was asked for, as its archive has it.
     Certificate(Box<Certified>),

@@ -1,7 +1,7 @@
 //! Which of a member's machines takes each message, and from whom.
 
 use kedge_ledger::{Height, NodeId, Seat, ShardId, Verdict};
-use kedge_service::Counter;
+use kedge_service::{Counter, Overload};
 use kedge_wire::{Detour, Errand, FullPulse, Moving, ToMain, ToShard};
 
 use super::Member;
@@ -61,10 +61,13 @@ impl Member {
                 Recertifying::handle_offers(&self.context, self.chain.outbox_mut(), &[&main]);
             }
             (NodeId::Main(_), ToShard::WantMainBlock(height, main)) => {
-                if height <= self.chain.main_height() {
+                let is_needed = height > self.chain.main_height();
+                if !is_needed {
                     self.context.send(from, ToMain::HasMainBlock(self.chain.main_height()));
-                } else if let (Some(leader), Some(main)) = (&mut self.leader, main)
+                }
+                if let (Some(leader), Some(main)) = (&mut self.leader, main)
                     && main.block.height >= height
+                    && (is_needed || leader.obstacle() != Some(Overload::Disk))
                 {
                     leader.anchoring.handle_main_block(&self.context, main);
                 }
