@@ -1,16 +1,22 @@
 //! What only the main shard's leader does: choose the next main block, and gather its signatures.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use kedge_committee::{Committee, LogIndex, Moment, Term};
 use kedge_ledger::{
-    Anchor, Candidate, Format, Genesis, MainHeight, Quorum, SEATS, Seat, Signature,
+    Amount, Anchor, Candidate, Format, Genesis, Header, MainHeight, Quorum, SEATS, Seat, Signature,
 };
 
-use crate::{Chain, Entry};
+use crate::{Chain, Entry, tips::Tips};
 
 /// The least time between two main blocks. A lone header does not wait, and a crowd shares a block.
 const INTERVAL: Duration = Duration::from_millis(10);
+/// The most main blocks that may wait for their commit. Between regions that takes a few intervals.
+/// With a log that is slower still, batches grow.
+const MAX_PROPOSED: usize = 4;
 /// The most main blocks that may wait for signatures. No more are made until some have them.
 pub(crate) const MAX_UNCERTIFIED: u64 = 32;
 
@@ -19,9 +25,10 @@ pub(crate) struct Leader {
     signatures: BTreeMap<MainHeight, [Option<Signature>; SEATS]>,
     /// The first main block for which no signatures have been proposed.
     unsigned: MainHeight,
-    /// The earliest time for the next main block, and where the last was proposed.
+    /// The earliest time for the next main block.
     pub(crate) next_block: Moment,
-    last_block: LogIndex,
+    /// The last few that were proposed, each with its headers.
+    proposed: VecDeque<(LogIndex, Vec<Header>)>,
 }
 
 impl Leader {
@@ -31,7 +38,7 @@ impl Leader {
             signatures: BTreeMap::new(),
             unsigned: chain.certified().map_or(MainHeight(0), MainHeight::next),
             next_block: Moment::default(),
-            last_block: LogIndex::default(),
+            proposed: VecDeque::new(),
         }
     }
 
@@ -73,16 +80,29 @@ impl Leader {
         anchors
     }
 
-    /// One main block is in the making at a time, so the slower the log, the larger the batches.
-    pub(crate) fn may_anchor(&self, now: Moment, chain: &Chain) -> bool {
-        now >= self.next_block
-            && chain.applied().index >= self.last_block
-            && (chain.uncertified().count() as u64) < MAX_UNCERTIFIED
+    /// If a main block may be proposed now, the tips that it would follow. Those assume that the blocks on
+    /// their way pass every check. If one does not, each member leaves out whatever then does not fit.
+    pub(crate) fn next_tips(&mut self, now: Moment, supply: Amount, chain: &Chain) -> Option<Tips> {
+        self.proposed.retain(|(index, _)| *index > chain.applied().index);
+        let waiting = chain.uncertified().count() + self.proposed.len();
+        if now < self.next_block
+            || self.proposed.len() >= MAX_PROPOSED
+            || waiting as u64 >= MAX_UNCERTIFIED
+        {
+            return None;
+        }
+        let mut tips = chain.newest().tips.clone();
+        for &header in self.proposed.iter().flat_map(|(_, headers)| headers) {
+            tips.extend(supply, header, MainHeight::default()).ok()?;
+        }
+        Some(tips)
     }
 
     pub(crate) fn anchor(&mut self, now: Moment, committee: &mut Committee, ready: Vec<Candidate>) {
+        let headers = ready.iter().map(|candidate| candidate.header).collect();
         if let Some(index) = propose(committee, &Entry::Anchor(ready)) {
-            (self.last_block, self.next_block) = (index, now + INTERVAL);
+            self.proposed.push_back((index, headers));
+            self.next_block = now + INTERVAL;
         }
     }
 }

@@ -323,10 +323,12 @@ impl Member {
         let mut misfits = Vec::new();
         // Amendments are still made without room, because one may move a member to a larger disk.
         let has_room = !committee.lacks_disk(self.now);
-        if has_room && !self.pool.is_empty() && leader.may_anchor(self.now, &self.chain) {
-            let tips = &self.chain.newest().tips;
+        if has_room
+            && !self.pool.is_empty()
+            && let Some(tips) = leader.next_tips(self.now, self.genesis.supply, &self.chain)
+        {
             let ready =
-                self.pool.ready(self.genesis.supply, tips, |it, why| misfits.push((*it, why)));
+                self.pool.ready(self.genesis.supply, &tips, |it, why| misfits.push((*it, why)));
             if !ready.is_empty() {
                 leader.anchor(self.now, committee, ready);
             }
