@@ -29,6 +29,9 @@ const POLL: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// Checkpoints are loaded as a test no faster than this, on average.
 const CHECKED_BYTES_PER_MS: u64 = 4000;
+/// The steps of one trial go at most this many times as fast. Each reads the whole checkpoint, which
+/// beside every checkpoint of a large, busy shard would take a fifth of a processor.
+const TRIAL_BURST: u64 = 10;
 
 /// When the next checkpoint is due.
 struct Due {
@@ -222,7 +225,8 @@ impl Checkpointer {
                 }
                 // A short disk has no room for the older layers that a trial holds on to.
                 let ended = trial.take_if(|_| verdict != Verdict::Unfinished || is_short_of_disk);
-                tried_bytes = ended.map_or(0, |it| it.cost_bytes);
+                let step_bytes = trial.as_ref().map_or(0, |it| it.step_bytes());
+                tried_bytes = ended.map_or(step_bytes / TRIAL_BURST, |it| it.cost_bytes);
             }
             let on_trial = trial.as_ref().map(|it| it.position);
             let older = checkpoints.list().into_iter().skip(KEPT).rev();

@@ -48,6 +48,11 @@ impl Trial {
         Self { position, shares: shares as usize, loaded: 0, summaries: Vec::new(), cost_bytes }
     }
 
+    /// How much one step reads, at most.
+    pub(super) fn step_bytes(&self) -> u64 {
+        self.cost_bytes / self.shares as u64
+    }
+
     /// Loads the next share.
     pub(super) fn step(&mut self, checkpoints: &Checkpoints, source: &StateSource) -> Verdict {
         let (nth, shares) = (self.loaded, self.shares);
