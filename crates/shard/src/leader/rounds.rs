@@ -23,8 +23,8 @@ const BUSY_OPERATIONS: u64 = 4;
 #[derive(Clone, Copy, Default)]
 pub(super) struct Waiting {
     /// Those of orders.
-    pub(super) operations: u64,
-    pub(super) has_credits: bool,
+    operations: u64,
+    has_credits: bool,
 }
 
 pub(super) struct Rounds {
@@ -51,12 +51,13 @@ impl Rounds {
         Self { gap, busy_gap, last, began, had_credits, is_busy, soonest, next }
     }
 
-    /// Credits are waiting. The first of a spell get a round as soon as an idle shard's would.
-    pub(super) fn hurry(&mut self) {
-        if !self.had_credits {
+    /// Notes what is waiting. The first credits of a spell get a round as soon as an idle shard's would.
+    pub(super) fn look(&mut self, operations: u64, has_credits: bool) -> Waiting {
+        if has_credits && !self.had_credits {
             self.soonest = self.began + self.gap;
             self.next = self.next.min(self.began + self.gap * PATIENCE);
         }
+        Waiting { operations, has_credits }
     }
 
     /// After a pause one is due at once, so a lone order does not wait.
@@ -117,11 +118,9 @@ mod tests {
         let mut rounds = Rounds::new(&BlockSettings::default());
         let is_round = |&ms: &u32| {
             let (now, last, has_credits) = (Moment(millis(ms)), LogIndex(ms.into()), ms >= 20);
-            if has_credits {
-                rounds.hurry();
-            }
+            let waiting = rounds.look(40, has_credits);
             let is_due = rounds.is_due(now, last);
-            rounds.begin(now, Waiting { operations: 40, has_credits }, last.next());
+            rounds.begin(now, waiting, last.next());
             is_due
         };
         assert_eq!(Vec::from_iter((0..60).filter(is_round)), [0, 16, 20, 36, 52]);
