@@ -26,7 +26,7 @@ pub(crate) enum Written {
         size_bytes: u64,
         /// The older checkpoint, if there are two.
         older: Option<Position>,
-        /// The trial that is to go on, and what one that has just ended has read.
+        /// The trial that is to go on, and the bytes that count towards the pause before any next step.
         trial: Option<Box<Trial>>,
         tried_bytes: u64,
     },
