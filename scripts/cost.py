@@ -137,7 +137,7 @@ def outcome(report: dict[str, Any]) -> dict[str, object]:
     """The counts and waits in a report of `kedge bench`."""
     waits = {it: report.get(f"{it}_ms") for it in ("credit", "balance", "status")}
     return {it: report[it] for it in ("offered", "credited", "refusals")} | {
-        "wrong_reads": report.get("wrong_reads"),
+        **{it: report.get(it) for it in ("wrong_reads", "resent", "diverted")},
         "ok": report.get("check", {}).get("ok"),
         "p50_p99_ms": {name: [it["p50"], it["p99"]] for name, it in waits.items() if it},
         "generator": report["generator"],

@@ -31,4 +31,10 @@ At 18,800 a second it takes 29 to 34 µs, in eight runs. A third of that is the 
 
 **Reads are now judged.** Before, any 200 passed, and any 404 for a status. Now the answer must be the payer's, and a payment that was answered as credited and final must read as credited from then on. So every run with `--reads` tests that promise at full load.
 
+**At full size,** 64 generators each called 64 tellers, on machines that carry about 60,000 packets a second. Three things in the generator were wrong for that. They were found by reading, and the changes have not been run at that size.
+
+- Each opened 32 connections to each teller, so that a teller had 2,048 and each call took a packet. The parts now share the 32.
+- A connection then has a call every 2 ms, so a tick of 0.5 ms still gathers nothing. `--tick-us` lengthens it, and waits still count from when a call was due. It is a flag, since it also makes calls cheaper for the teller.
+- Each part looked for a quiet ledger every 50 ms, with a question to every shard, as soon as its own payments had ended. That is up to 83,000 calls a second, while the last status checks and the slower parts were being timed. A part now finishes its reads first, and the parts together look every 50 ms.
+
 **What is left** is about three times the floor: a task, a timer and a few allocations for each call. At a third of a teller's cost it hides nothing, so I stopped.

@@ -1,6 +1,9 @@
 //! The flags that send a bench through tellers.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use kedge_load::{Keyed, Plan, TellerAddress};
@@ -17,13 +20,25 @@ pub(super) struct Flags {
     /// for several [default: teller.json beside the cluster file]
     #[arg(long, value_name = "FILE", requires = "keyed")]
     teller: Vec<PathBuf>,
-    /// A teller that is sent a payment too once its answer is twice as late as usual, for at most 5%
+    /// A teller that is sent a call too once its answer is twice as late as usual, for at most 5%
     /// of calls. Its file is as for --teller. Repeat it for several
     // It cuts short the waits behind a teller that stalls. Off by default, because it hides such
     // stalls, and not every caller does it. Turn it on to measure callers that are routed to one
     // teller each. See journal/decisions/531-a-spare-teller-for-late-calls.md.
     #[arg(long, value_name = "FILE", requires = "keyed")]
     spare_teller: Vec<PathBuf>,
+    /// Avoid tellers that are slow beside the others, as a load balancer would, and send up to 5% of
+    /// calls to a second teller when they are late
+    // One slow teller among 64 has over 1% of every shard's calls, and so sets every p99. Off by
+    // default, because it hides that teller. Turn it on when tellers' machines are uneven. See
+    // journal/decisions/531-a-spare-teller-for-late-calls.md.
+    #[arg(long, requires = "keyed")]
+    balance: bool,
+    /// Send the calls that fall due within so many microseconds together, in fewer packets. Their
+    /// waits still count from when they were due
+    #[arg(long, value_name = "US", requires = "keyed", default_value_t = 500)]
+    #[arg(value_parser = clap::value_parser!(u32).range(100..=100_000))]
+    tick_us: u32,
     /// The most transfers in a call to a teller [default: 1000 for bulk, or else 1]
     #[arg(long, value_name = "N", requires = "keyed")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..=MAX_BATCH_TRANSFERS as i64))]
@@ -63,6 +78,8 @@ impl Flags {
         Ok(Some(Keyed {
             tellers: tellers.context("--keyed needs a teller; give its file with --teller")?,
             spares: self.spare_teller.iter().map(read).collect::<Result<_>>()?,
+            balances: self.balance,
+            tick: Duration::from_micros(self.tick_us.into()),
             batch: self.batch(plan),
             connections: self.connections.map(usize::from),
             wait_for: self.wait_for.clone(),

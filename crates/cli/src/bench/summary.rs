@@ -1,6 +1,6 @@
 //! A bench's report, for people.
 
-use kedge_load::{Part, Quantiles, Recipe, Report};
+use kedge_load::{Counts, Part, Quantiles, Recipe, Report};
 
 use crate::output::{grouped, table};
 
@@ -62,10 +62,11 @@ fn rates(report: &Report) -> String {
         ("proof CPU a block, ms", known(report.observed.proof_cpu_ms_per_block)),
         ("the generator's own p99 lag, ms", known(report.generator.lag_p99_ms)),
     ];
-    let resent = report.counts.resent;
-    let resent = (resent > 0).then(|| ("late calls sent to a spare", grouped(resent)));
+    let Counts { resent, diverted, .. } = report.counts;
+    let routed = [("late calls sent twice", resent), ("calls kept from a slow teller", diverted)];
+    let routed = routed.into_iter().filter(|it| it.1 > 0).map(|(name, it)| (name, grouped(it)));
     let lines =
-        lines.into_iter().chain(resent).map(|(name, value)| format!("{name:<32}{value:>10}"));
+        lines.into_iter().chain(routed).map(|(name, value)| format!("{name:<32}{value:>10}"));
     Vec::from_iter(lines).join("\n")
 }
 

@@ -31,8 +31,8 @@ const STATUS_DELAY_US: u64 = 1_000_000;
 const MAX_OPEN: u32 = 1 << 20;
 /// The most reads of one kind for each payment.
 const MAX_SHARE: f64 = 1000.0;
-/// The generator looks for calls that have fallen due no more often than this.
-pub(super) const TICK: Duration = Duration::from_micros(500);
+/// The generator looks for reads that have fallen due no more often than this.
+const TICK: Duration = Duration::from_micros(500);
 
 /// How many balance reads, status checks and statement pages come with each payment.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -2,7 +2,6 @@
 
 use std::{
     hash::BuildHasher,
-    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering},
@@ -10,19 +9,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use futures_util::future::{Either, select};
 use hyper::body::Bytes;
 use kedge_ledger::AccountId;
-use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rustc_hash::FxBuildHasher;
 use serde::Deserialize;
-use tokio::time::timeout;
 
 use super::{
-    connections::{Lost, Request, Response, Tellers},
+    connections::{Lost, Request, Response},
     credited::CreditedKeys,
-    hedging::Hedging,
+    router::{Kind, Router},
 };
 use crate::{
     Counts, Outcome, Payment, Row,
@@ -38,7 +34,7 @@ const BACKOFF: (Duration, Duration) = (Duration::from_millis(20), Duration::from
 const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 
 pub(super) struct Caller {
-    tellers: Tellers,
+    router: Router,
     wait_for: String,
     clock: Clock,
     deadline: Instant,
@@ -47,7 +43,6 @@ pub(super) struct Caller {
     reads: AtomicUsize,
     refusals: AtomicU64,
     wrong_reads: AtomicU64,
-    hedging: Mutex<Hedging>,
     credited: Arc<CreditedKeys>,
 }
 
@@ -98,16 +93,16 @@ struct Problem<'a> {
 
 impl Caller {
     pub(super) fn new(
-        tellers: Tellers,
+        router: Router,
         wait_for: String,
         clock: Clock,
         deadline: Instant,
         give_up: Option<Duration>,
         credited: Arc<CreditedKeys>,
     ) -> Self {
-        let (calls, reads, refusals, wrong_reads, hedging) = Default::default();
+        let (calls, reads, refusals, wrong_reads) = Default::default();
         Self {
-            tellers,
+            router,
             wait_for,
             clock,
             deadline,
@@ -116,7 +111,6 @@ impl Caller {
             reads,
             refusals,
             wrong_reads,
-            hedging,
             credited,
         }
     }
@@ -126,8 +120,7 @@ impl Caller {
         Counts {
             refusals: self.refusals.load(Ordering::Relaxed),
             wrong_reads: self.wrong_reads.load(Ordering::Relaxed),
-            resent: self.hedging.lock().resent,
-            ..Counts::default()
+            ..self.router.counts()
         }
     }
 
@@ -143,7 +136,7 @@ impl Caller {
         let turn = self.reads.fetch_add(1, Ordering::Relaxed);
         let end = end.min(Instant::now() + CALL_TIMEOUT);
         let was_credited = matches!(read, Read::Status(key) if self.credited.contains(key));
-        let response = self.tellers.in_turn(turn).call(Request::get(&path), end).await;
+        let (response, _) = self.router.call(Kind::Read, turn, Request::get(&path), end).await;
         let Ok(response @ Response { status: 200 | 404, .. }) = response else { return false };
         let is_right = is_right(payer, read, was_credited, &response);
         self.wrong_reads.fetch_add(u64::from(!is_right), Ordering::Relaxed);
@@ -188,8 +181,8 @@ impl Caller {
             let end = self.deadline.min(Instant::now() + CALL_TIMEOUT);
             let key = if let [only] = &open[..] { Some(only.key.as_str()) } else { None };
             let (path, body) = request(&open, rows);
-            let response = self.send(turn, Request { path, key, body: Some(&body) }, end);
-            let (response, was_resent) = response.await;
+            let request = Request { path, key, body: Some(&body) };
+            let (response, was_resent) = self.router.call(Kind::Payment, turn, request, end).await;
             let response = response.map(|it| it.body);
             // A refusal by one of two tellers says nothing of the other's attempt.
             open.iter()
@@ -214,40 +207,6 @@ impl Caller {
             (turn, backoff) = (turn + 1, BACKOFF.1.min(2 * backoff));
         }
         last
-    }
-
-    /// Calls the teller whose `turn` it is, and a spare too if that is late. It tells whether it did so.
-    async fn send(
-        &self,
-        turn: usize,
-        request: Request<'_>,
-        end: Instant,
-    ) -> (Result<Response, Lost>, bool) {
-        let mut first = pin!(self.tellers.in_turn(turn).call(request, end));
-        let Some(spare) = self.tellers.spare(turn) else { return (first.await, false) };
-        let is_served = |it: &Result<Response, _>| {
-            it.as_ref().is_ok_and(|it| !matches!(it.status, 429 | 500..))
-        };
-        let began_us = self.clock.now_us();
-        let patience = self.hedging.lock().begin(began_us).unwrap_or(CALL_TIMEOUT);
-        let (response, was_resent) = match timeout(patience, &mut first).await {
-            Ok(response) => (response, false),
-            Err(_) if !self.hedging.lock().may_resend(self.clock.now_us()) => (first.await, false),
-            Err(_) => match select(first, Box::pin(spare.call(request, end))).await {
-                Either::Left((response, _)) | Either::Right((response, _))
-                    if is_served(&response) =>
-                {
-                    (response, true)
-                }
-                Either::Left((_, second)) => (second.await, true),
-                Either::Right((_, first)) => (first.await, true),
-            },
-        };
-        if is_served(&response) {
-            let now_us = self.clock.now_us();
-            self.hedging.lock().note_answer(now_us, now_us - began_us);
-        }
-        (response, was_resent)
     }
 
     /// It is written by hand, since the generator shares its cores with what it measures.

@@ -2,7 +2,7 @@
 
 use std::{error::Error, path::PathBuf, sync::Arc, time::Instant};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use http_body_util::BodyExt;
 use hyper::{
     Method, Uri,
@@ -27,13 +27,13 @@ use tokio_rustls::TlsConnector;
 use super::{Keyed, http2};
 use crate::BenchError;
 
-/// How many connections of HTTP/2 each teller gets from all threads together.
+/// How many connections of HTTP/2 each teller gets from all parts and threads together.
 const HTTP_2_CONNECTIONS: usize = 32;
 /// A thread opens more while all are full, up to this many. Beyond that, calls are not sent.
 const MAX_HTTP_2_CONNECTIONS: usize = 256;
 /// How many connections a call is tried on, while the teller turns it away unread.
 const MAX_TRIES: usize = 4;
-/// How many connections are made at once before the run.
+/// How many connections are made at once to each teller before the run.
 const CONNECTING: usize = 64;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -75,8 +75,8 @@ pub(super) enum Lost {
 }
 
 pub(super) struct Tellers {
-    regular: Vec<Teller>,
-    spares: Vec<Teller>,
+    pub(super) regular: Vec<Teller>,
+    pub(super) spares: Vec<Teller>,
 }
 
 pub(super) struct Teller {
@@ -125,28 +125,24 @@ impl<'a> Request<'a> {
 }
 
 impl Tellers {
-    /// Makes the share of one of so many `threads`.
-    pub(super) async fn connect(keyed: &Keyed, threads: usize) -> Result<Self, BenchError> {
+    /// Makes the share of one of so many `threads`, in one of so many `parts` of a run.
+    pub(super) async fn connect(
+        keyed: &Keyed,
+        (parts, threads): (usize, usize),
+    ) -> Result<Self, BenchError> {
         let http_1 = keyed.connections.map(|count| count.div_ceil(keyed.tellers.len()));
-        let count = http_1.unwrap_or(HTTP_2_CONNECTIONS).div_ceil(threads);
-        let mut tellers = Vec::new();
+        // Parts that have few tellers are taken to have them to themselves.
+        let http_2 = HTTP_2_CONNECTIONS.div_ceil(parts.min(keyed.tellers.len()));
+        let count = http_1.unwrap_or(http_2).div_ceil(threads);
+        let mut connecting = Vec::new();
         for address in keyed.tellers.iter().chain(&keyed.spares) {
-            let teller = Teller::connect(address, http_1.is_none(), count).await;
-            tellers.push(teller.map_err(|error| BenchError::Teller(address.url.clone(), error))?);
+            connecting.push(async move {
+                let teller = Teller::connect(address, http_1.is_none(), count).await;
+                teller.map_err(|error| BenchError::Teller(address.url.clone(), error))
+            });
         }
+        let mut tellers = try_join_all(connecting).await?;
         Ok(Self { spares: tellers.split_off(keyed.tellers.len()), regular: tellers })
-    }
-
-    /// The teller whose `turn` it is.
-    pub(super) fn in_turn(&self, turn: usize) -> &Teller {
-        &self.regular[turn % self.regular.len()]
-    }
-
-    /// A spare that is not that teller.
-    pub(super) fn spare(&self, turn: usize) -> Option<&Teller> {
-        let first = (turn / self.regular.len()).checked_rem(self.spares.len())?;
-        let mut spares = self.spares[first..].iter().chain(&self.spares[..first]);
-        spares.find(|spare| spare.dialer.url != self.in_turn(turn).dialer.url)
     }
 }
 
@@ -184,6 +180,10 @@ impl Teller {
             Ok(_) | Err(Lost::TurnedAway) => Ok(()),
             Err(Lost::Unsent | Lost::Unanswered) => Err("it gives no answer in HTTP".into()),
         }
+    }
+
+    pub(super) fn url(&self) -> &Uri {
+        &self.dialer.url
     }
 
     /// Makes a call, and reads the whole answer.

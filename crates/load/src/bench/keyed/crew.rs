@@ -58,10 +58,10 @@ struct Window {
 }
 
 impl Worker {
-    /// Starts one of so many `threads`, and makes its connections.
+    /// Starts a thread, and makes its `share` of the connections.
     pub(super) async fn start(
         keyed: &Keyed,
-        threads: usize,
+        share: (usize, usize),
     ) -> Result<(Self, Tellers), BenchError> {
         let (stop, stopped) = oneshot::channel();
         let (started, handle) = oneshot::channel();
@@ -75,7 +75,7 @@ impl Worker {
         thread::Builder::new().name("calls".into()).spawn(work).map_err(BenchError::Thread)?;
         let runtime = handle.await.expect("it reports").map_err(BenchError::Thread)?;
         let keyed = keyed.clone();
-        let connect = async move { Tellers::connect(&keyed, threads).await };
+        let connect = async move { Tellers::connect(&keyed, share).await };
         let tellers = runtime.spawn(connect).await.expect("connecting does not panic")?;
         Ok((Self { runtime, _stop: stop }, tellers))
     }

@@ -1,6 +1,6 @@
-//! When a late call is sent to a spare teller too. Its keys make that safe.
+//! When a late call is sent to a second teller too. Its keys make that safe.
 //!
-//! A call is late at twice the usual wait. Only so many are resent that it cannot feed an overload.
+//! Only so many are resent that it cannot feed an overload.
 
 use std::time::Duration;
 
@@ -28,11 +28,11 @@ struct Counts {
 }
 
 impl Hedging {
-    /// Counts a call, and gives the wait after which it is late, once any has been answered.
+    /// Counts a call, and gives the usual wait, once any has been answered.
     pub(super) fn begin(&mut self, now_us: u64) -> Option<Duration> {
         self.present(now_us).calls += 1;
         let Counts { answers, waits_us, .. } = self.present + self.previous;
-        Some(Duration::from_micros(2 * waits_us.checked_div(answers)?))
+        Some(Duration::from_micros(waits_us.checked_div(answers)?))
     }
 
     pub(super) fn note_answer(&mut self, now_us: u64, wait_us: u64) {
@@ -63,11 +63,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_call_is_late_at_twice_the_usual_wait() {
+    fn the_usual_wait_is_the_mean_of_the_last_periods() {
         let mut hedging = Hedging::default();
         assert_eq!(hedging.begin(0), None);
         [400_000, 800_000].into_iter().for_each(|wait_us| hedging.note_answer(0, wait_us));
-        assert_eq!(hedging.begin(PERIOD_US), Some(Duration::from_millis(1200)));
+        assert_eq!(hedging.begin(PERIOD_US), Some(Duration::from_millis(600)));
     }
 
     #[test]

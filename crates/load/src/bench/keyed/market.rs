@@ -18,6 +18,7 @@ use super::{
     call::{Caller, Key, Keys},
     connections::Tellers,
     credited::CreditedKeys,
+    router::Router,
 };
 use crate::{BenchError, Outcome, Payment, Row, WorkloadError, bench::clock::Clock};
 
@@ -54,10 +55,10 @@ impl Market {
         else {
             return Err(BenchError::SecondCurrency("the ledger has only one".into()));
         };
-        let tellers = Tellers::connect(keyed, 1).await?;
+        let tellers = Tellers::connect(keyed, (1, 1)).await?;
         let start = Instant::now();
         let caller = Caller::new(
-            tellers,
+            Router::new(tellers, Clock { start }, None),
             "settled".into(),
             Clock { start },
             start + OPENING.1,

@@ -7,10 +7,12 @@ mod call;
 mod connections;
 mod credited;
 mod crew;
+mod health;
 mod hedging;
 mod http2;
 mod market;
 mod pacer;
+mod router;
 
 use std::{
     io::Write,
@@ -29,6 +31,7 @@ use self::{
     credited::CreditedKeys,
     crew::{Crew, Ended, Worker},
     pacer::{DueReads, Pacer},
+    router::{Kind, Router},
 };
 pub use self::{connections::TellerAddress, market::Market};
 use super::{
@@ -48,6 +51,8 @@ const WORKER_CALLS_PER_S: f64 = 50_000.0;
 const HTTP_1_WEIGHT: f64 = 2.0;
 const PAYMENT_WEIGHT: f64 = 0.1;
 const MAX_WORKERS: usize = 16;
+/// The time between two looks at whether the ledger is at rest, over all parts.
+const LOOK_GAP: Duration = Duration::from_millis(50);
 
 /// How to reach the tellers, and what to ask of them.
 #[derive(Clone, Debug)]
@@ -56,6 +61,10 @@ pub struct Keyed {
     pub tellers: Vec<TellerAddress>,
     /// A late call goes to one of these too.
     pub spares: Vec<TellerAddress>,
+    /// Whether to avoid tellers that are slow, and send late calls to another.
+    pub balances: bool,
+    /// Calls that fall due within this leave together.
+    pub tick: Duration,
     /// The most transfers in a call.
     pub batch: usize,
     /// Use so many connections of HTTP/1.1 in all, in place of a few of HTTP/2.
@@ -97,7 +106,8 @@ impl KeyedBench {
         let drawn = plan.draw(client, trial, options.part).await?;
         let nodes = client.with_timeout(watch::PATIENCE).status().await.len();
         let threads = threads(&plan, &options, &keyed);
-        let workers = try_join_all((0..threads).map(|_| Worker::start(&keyed, threads))).await?;
+        let share = (options.part.siblings().count(), threads);
+        let workers = try_join_all((0..threads).map(|_| Worker::start(&keyed, share))).await?;
         Ok(Self { client: client.clone(), trial, plan, options, keyed, drawn, workers, nodes })
     }
 
@@ -129,9 +139,12 @@ impl KeyedBench {
         let batch = if market.is_some() { ORDER_LEGS } else { keyed.batch.max(1) };
         let (workers, tellers): (Vec<_>, Vec<_>) = workers.into_iter().unzip();
         let credited = Arc::new(CreditedKeys::new());
+        // Reads show a slow teller sooner, since they wait for no block.
+        let timed = if options.reads.is_some() { Kind::Read } else { Kind::Payment };
         let caller = |tellers| {
+            let router = Router::new(tellers, clock, keyed.balances.then_some(timed));
             let (wait_for, credited) = (keyed.wait_for.clone(), credited.clone());
-            Arc::new(Caller::new(tellers, wait_for, clock, deadline, options.give_up, credited))
+            Arc::new(Caller::new(router, wait_for, clock, deadline, options.give_up, credited))
         };
         let callers = Vec::from_iter(tellers.into_iter().map(caller));
         let seed = rand::random();
@@ -145,7 +158,8 @@ impl KeyedBench {
         let tally = reads.as_ref().map(|(_, tally)| tally.clone());
         let ended = Arc::new(Ended::default());
         let crew = Crew::new(workers.iter().zip(callers.clone()), market, ended.clone());
-        let pacer = Pacer { payments, keys: Keys::new(seed), batch, reads, clock, crew };
+        let pacer =
+            Pacer { payments, keys: Keys::new(seed), batch, reads, tick: keyed.tick, clock, crew };
         let pacer = thread::Builder::new().name("pacer".into()).spawn(move || pacer.run());
         let pacer = pacer.map_err(BenchError::Thread)?;
 
@@ -162,16 +176,30 @@ impl KeyedBench {
         ended.abandon();
         writer.join().expect("the writer does not panic").map_err(BenchError::Outcomes)?;
         measurements.lag = pacer.join().expect("the pacer does not panic")?;
-        let patience = deadline.saturating_duration_since(Instant::now()).max(LAST_WORDS);
-        measurements.settled = quiet_cut(&client, patience).await.is_ok_and(|cut| cut.is_some());
         if let Some(tally) = tally {
             measurements.reads = tally.finish().await;
         }
+        measurements.settled = await_quiet(&client, options.part, deadline).await;
         callers.iter().for_each(|caller| measurements.counts += caller.counts());
         if let Some(watch) = watch {
             measurements.observed = watch.await.expect("the watch does not panic").finish().await;
         }
         Ok(measurements)
+    }
+}
+
+/// Whether the ledger comes to rest by `deadline`. A look asks every shard, so many parts look seldom.
+async fn await_quiet(client: &Client, part: Part, deadline: Instant) -> bool {
+    let deadline = deadline.max(Instant::now() + LAST_WORDS);
+    loop {
+        tokio::time::sleep(LOOK_GAP * (part.siblings().count() as u32 - 1)).await;
+        if quiet_cut(client, LOOK_GAP).await.is_ok_and(|cut| cut.is_some()) {
+            return true;
+        }
+        if Instant::now() >= deadline {
+            return false;
+        }
+        tokio::time::sleep(LOOK_GAP).await;
     }
 }
 

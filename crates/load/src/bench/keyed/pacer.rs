@@ -1,6 +1,11 @@
 //! The thread that starts each call when it is due.
 
-use std::{iter::Peekable, sync::Arc, thread, time::Instant};
+use std::{
+    iter::Peekable,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
 
 use super::{
     call::{Key, Keys},
@@ -12,7 +17,7 @@ use crate::{
         clock::Clock,
         driver::LAST_WORDS,
         plan::Payments,
-        reads::{DueRead, TICK, Tally},
+        reads::{DueRead, Tally},
     },
 };
 
@@ -31,6 +36,8 @@ pub(super) struct Pacer {
     /// The most payments in a call.
     pub(super) batch: usize,
     pub(super) reads: Option<(DueReads, Arc<Tally>)>,
+    /// The least time between two looks for calls that have fallen due.
+    pub(super) tick: Duration,
     pub(super) clock: Clock,
     pub(super) crew: Crew,
 }
@@ -38,7 +45,7 @@ pub(super) struct Pacer {
 impl Pacer {
     /// Gives how late it was for each call with payments, which is due when the last of them is.
     pub(super) fn run(self) -> Result<Waits, FileError> {
-        let Self { payments, mut keys, batch, reads, clock, mut crew } = self;
+        let Self { payments, mut keys, batch, reads, tick, clock, mut crew } = self;
         let (reads, tally) = reads.unzip();
         let (mut payments, mut reads) = (payments.peekable(), reads.into_iter().flatten());
         let mut next_group = || next_group(&mut payments, &mut keys, batch);
@@ -70,7 +77,7 @@ impl Pacer {
             };
             if next_us > now_us {
                 let wait = clock.instant(next_us).saturating_duration_since(Instant::now());
-                thread::sleep(wait.clamp(TICK, LAST_WORDS));
+                thread::sleep(wait.min(LAST_WORDS).max(tick));
             }
         }
         Ok(lag)
