@@ -16,9 +16,10 @@ from ..keyed.falsify import all_are_caught
 from ..promises.verdict import print_breaches, print_promises
 from ..trials.stores import store
 from ..trials.trial import Trial
+from .bookkeepers import hire
 from .healing import AFTER_MS
 from .judge import LIES, Forgery, judge, outcome_of
-from .stories import SHARDS, STORIES, crowd
+from .stories import CLOSED, SHARDS, STORIES, crowd
 from .watchers import WATCHERS, Watchers
 
 WHOLE = [*STORIES, "moves", "rebuild", "calm"]
@@ -29,8 +30,12 @@ def exercise(trial: Trial, flags: argparse.Namespace) -> None:
     if flags.http2:
         tellers.use_http2()
     watchers, background = Watchers(tellers), trial.bench(*crowd(trial, flags.rate, 600))
-    with ThreadPoolExecutor(len(WATCHERS) + 1) as threads:
+    for account in CLOSED:
+        watchers.close(account, True)
+    bookkeepers = hire(tellers)
+    with ThreadPoolExecutor(len(WATCHERS) + len(bookkeepers) + 1) as threads:
         running = [threads.submit(watchers.watch, *it) for it in WATCHERS]
+        running += [threads.submit(it.work, watchers.over) for it in bookkeepers]
         running.append(threads.submit(watchers.remember))
         try:
             for name in flags.stories or WHOLE:
@@ -46,6 +51,8 @@ def exercise(trial: Trial, flags: argparse.Namespace) -> None:
             it.result()
     background.kill()
     watchers.close_books()
+    for bookkeeper in bookkeepers:
+        bookkeeper.close_books()
     audit = trial.ledger.cli("audit")
     trial.record.expect(audit.returncode == 0, "B7", "the audit failed", audit.stderr)
 

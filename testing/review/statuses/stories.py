@@ -1,6 +1,7 @@
 """What happens to the ledger and the tellers while the watchers pay."""
 
 import random
+import shutil
 import signal
 import time
 from collections.abc import Callable, Iterator
@@ -12,16 +13,23 @@ from ..ledger import shell
 from ..trials import stores
 from ..trials.trial import Trial, report, tried
 from .healing import spares
-from .watchers import CROWD, WATCHERS
+from .watchers import CROWD, FAMILIES, WATCHERS
 
 SHARDS = 2
+#: One on each shard.
+CLOSED = [990, 991]
 
 
 def crowd(trial: Trial, rate: int, seconds: int) -> list[object]:
-    """The flags of a load among the accounts that no watcher has."""
+    """The flags of a load among the accounts that no watcher has.
+
+    Now and then half of it comes back, so a channel has more exceptions than a range can list.
+    """
     rows = ["at_us,from,to,amount"]
     for at_us in range(0, seconds * 10**6, 10**6 // rate):
-        rows.append("{},{},{},1".format(at_us, *random.sample(range(1, CROWD), 2)))
+        payer, payee = random.sample(range(1, CROWD), 2)
+        comes_back = at_us // 10**6 % 10 < 3 and random.random() < 0.5
+        rows.append(f"{at_us},{payer},{random.choice(CLOSED) if comes_back else payee},1")
     (trace := trial.folder / f"trace-{rate}.csv").write_text("\n".join(rows) + "\n")
     return ["--trace", trace, "--keyed", *(f"--teller={it}" for it in trial.tellers.files())]
 
@@ -35,7 +43,8 @@ def move_some(trial: Trial, count: int) -> None:
         trial.ledger.cli("move", account, "--to", random.randrange(SHARDS), "--timeout", 3)
 
     with ThreadPoolExecutor(count) as threads:
-        list(threads.map(move, random.sample([it for three in WATCHERS for it in three], count)))
+        accounts = [it for three in WATCHERS + FAMILIES for it in three]
+        list(threads.map(move, random.sample(accounts, count)))
 
 
 @contextmanager
@@ -54,7 +63,7 @@ def calm(_: Trial) -> None:
 def moves(trial: Trial) -> None:
     """Credits are forwarded, and keys are left at former homes."""
     for _ in range(6):
-        move_some(trial, 10)
+        move_some(trial, 16)
 
 
 def deposed(trial: Trial) -> None:
@@ -78,6 +87,18 @@ def laggards(trial: Trial) -> None:
         with paused(trial, random.sample(trial.ledger.members(random.randrange(SHARDS)), 2)):
             time.sleep(random.uniform(0.3, 2))
         time.sleep(0.3)
+
+
+def wiped(trial: Trial) -> None:
+    """Members come back with empty disks, and so know only the newest credits by heart."""
+    ledger = trial.ledger
+    for shard in range(SHARDS):
+        ledger.stop(*(nodes := random.sample(ledger.members(shard), 2)))
+        for node in nodes:
+            shutil.rmtree(ledger.argv[node][ledger.argv[node].index("--data") + 1])
+            ledger.start(node)
+        ledger.wait()
+        ledger.cli("lead", nodes[0])
 
 
 def crashes(trial: Trial) -> None:
@@ -150,7 +171,7 @@ def overload(trial: Trial) -> None:
     tried(found["admitted_share"] < 0.9, "overload")
 
 
-FAULTS = [calm, moves, deposed, laggards, spares, crashes, links_fail, tellers_fail]
+FAULTS = [calm, moves, deposed, laggards, spares, wiped, crashes, links_fail, tellers_fail]
 STORIES: dict[str, Callable[[Trial], None]] = {
     it.__name__: it for it in [*FAULTS, rebuild, overload]
 }

@@ -13,6 +13,8 @@ from ..keyed.tellers import Json, Tellers, insist
 CROWD = 600
 #: Each watcher has a payer and two payees that nobody else uses.
 WATCHERS = [(CROWD + 10 * it + 1, CROWD + 10 * it + 2, CROWD + 10 * it + 3) for it in range(9)]
+#: The same for each bookkeeper, whose payer has sub-accounts.
+FAMILIES = [(CROWD + it + 1, CROWD + it + 2, CROWD + it + 3) for it in range(200, 260, 10)]
 STAGES = ["acknowledged", "final", "credited", "credited"]
 
 
