@@ -38,4 +38,8 @@ A status check now waits as a balance does. With blocks of 1.5 s about a third o
 
 **More shards.** At one rate in all, the teller's cost is the same with 4 shards and with 16. At one rate for each shard, members' is too: 191 and 198 µs with 1 and 4 shards at 4,700 each, and 479 and 512 µs with 4 and 16 at about 1,200 each, though the first of those had longer blocks. But the same load costs members 2.6 times as much on 16 shards as on 4. Those figures fit 0.5 cores for each busy shard, and 95 µs for each payment. The half core is rounds, frames and seals, which go by the clock. That is what stands in the way, and no change to status checks touches it.
 
+**The simulator has teeth for it.** One member of each shard tells two tellers in three that everything is credited, or that nothing has arrived. No read may show a leg in flight that an earlier answer showed as ended. In seeds 0 to 49, a teller that took one member's word for a credit failed four, and one that said "in flight" from old tables failed one. The real one failed none.
+
+**A shortcut that I did not take.** No receipt leaves before its shard has logged the anchor, so a fresh read that finds the block not final could say "in flight" without asking the payee's shard. That would tie status checks to the moment at which receipts leave, which is itself a target for speed, and the failure would be a wrong answer.
+
 **What stays.** `Topic::Arrivals` and `Topic::Deliveries`, and the tickets in a leader's watches, now serve only exceptions and failures. A credit to an account whose opening is not final is told only later, and a range never takes an exception back. Polling for those by `Recall` would be five questions a ticket, each of which demotes its member. Tellers of 1858dafc need those watches too.
