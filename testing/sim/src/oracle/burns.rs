@@ -24,6 +24,11 @@ pub(crate) struct Burns {
     cheapest: Cost,
     endorsers: BTreeMap<BlockId, BTreeMap<Hash, BTreeSet<NodeId>>>,
     burns: BTreeMap<BlockId, Vec<Burn>>,
+    /// Each member and block for which a streamed task has been delivered, and the shards at level 5.
+    streamed: BTreeSet<(NodeId, Height)>,
+    streaming: BTreeSet<ShardId>,
+    /// Those that have led, and so may have dealt themselves such a task unseen.
+    pub(crate) leaders: BTreeSet<NodeId>,
     /// The blocks for which a liar has sent other bytes than the segment that it proved.
     tainted: BTreeSet<BlockId>,
     /// The hash of each segment that a member meant to send, with the span that it named.
@@ -51,7 +56,20 @@ impl Burns {
     pub(super) fn new(cheapest: Cost) -> Self {
         let (endorsers, burns, tainted, segments, envelopes, proofs, submitted) =
             Default::default();
-        Self { cheapest, endorsers, burns, tainted, segments, envelopes, proofs, submitted }
+        let (streamed, streaming, leaders) = Default::default();
+        Self {
+            cheapest,
+            streamed,
+            streaming,
+            leaders,
+            endorsers,
+            burns,
+            tainted,
+            segments,
+            envelopes,
+            proofs,
+            submitted,
+        }
     }
 
     /// Every burn that was begun for a block, in order.
@@ -83,7 +101,18 @@ impl Burns {
         Ok(())
     }
 
-    /// Takes a burn as begun if blocks may be streamed, and all of its pieces are committed.
+    /// Takes a message that reaches `to`, from whoever it may be.
+    pub(crate) fn delivered(&mut self, to: NodeId, message: &Message) {
+        match message {
+            Message::Shard(ToShard::ProveStreamed(task, _)) => {
+                _ = self.streamed.insert((to, task.height))
+            }
+            Message::Shard(ToShard::FullPulse(_)) => self.streaming.extend(shard_of(to)),
+            _ => {}
+        }
+    }
+
+    /// Takes a burn as begun if its task may have been streamed, and all of its pieces are committed.
     pub(super) fn began_early(
         &mut self,
         now: Time,
@@ -92,8 +121,13 @@ impl Burns {
         (cpu, logs): (Duration, &Logs),
     ) -> bool {
         let Some(shard) = shard_of(prover).filter(|_| self.cheapest.streamed) else { return false };
+        let is_own = self.leaders.contains(&prover) && self.streaming.contains(&shard);
+        if !is_own && !self.streamed.contains(&(prover, height)) {
+            return false;
+        }
         let is_committed = borsh::from_slice::<Segment>(segment).is_ok_and(|it| {
-            it.pieces.iter().all(|piece| logs.has_durable_piece(shard, piece.time))
+            !it.pieces.is_empty()
+                && it.pieces.iter().all(|piece| logs.has_durable_piece(shard, piece.time))
         });
         if is_committed {
             self.note_burn(now, prover, (shard, height), segment, cpu);

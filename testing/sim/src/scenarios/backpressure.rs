@@ -52,7 +52,7 @@ fn sealed_until_full(mode: Mode, shards: usize, leader_expects_ms: u32) -> Check
 fn while_proving_lags_the_open_block_grows_and_then_payments_are_refused(mode: Mode) -> Check {
     for shards in [1, 2] {
         let sealed = |leader_expects_ms| sealed_until_full(mode, shards, leader_expects_ms);
-        assert!(sealed(200)? <= Some(Height(4)), "sealing waits for a free prover");
+        assert_eq!(sealed(200)?, Some(Height(3)), "sealing waits for a free prover");
         assert_eq!(sealed(6000)?, Some(Height(1)), "dear blocks are spaced out");
     }
     Ok(())

@@ -226,6 +226,9 @@ impl World {
 
     /// Gives `node` an event, unless it is down.
     pub(super) fn tell(&mut self, node: NodeId, event: Event) {
+        if let Event::Message { message, .. } = &event {
+            self.oracle.burns.delivered(node, message);
+        }
         let delay = match &event {
             Event::Message { from, message } => Delay::Message(*from, Kind::of(message)),
             _ => Delay::Event,
@@ -334,6 +337,7 @@ impl World {
         }
         process.inbox.drain(..).for_each(|event| process.host.handle(local, event));
         process.host.advance(local);
+        self.oracle.burns.leaders.extend(process.host.is_leading().then_some(node));
         let effects: Vec<_> = std::iter::from_fn(|| process.host.poll()).collect();
         let sleep = clock.true_length(process.host.deadline().since(local.moment));
         process.spins = if sleep.is_zero() { process.spins + 1 } else { 0 };

@@ -100,9 +100,8 @@ fn a_block_waits_for_a_quick_prover_when_only_very_slow_ones_are_free() -> Check
 
 /// With proofs this cheap, the round trip to a prover is over 40% of what its segment costs.
 #[test]
-fn distance_is_not_taken_for_a_shortage_of_cpu_that_has_ended() -> Check {
+fn blocks_regain_their_pace_after_a_shortage_of_cpu_though_provers_are_distant() -> Check {
     let mut steady = Steady::idle_with(Mode::Segmented, |plan| {
-        plan.settings.limits.starved_orders = 1;
         (plan.settings.proof.cpu_ms, plan.settings.block.interval_ms) = (400, 200);
     })?;
     let members = committee(0).members();

@@ -11,9 +11,8 @@ use crate::{
     scenarios::Stop,
 };
 
-/// U46. Members that starve are still given proofs, though three sound ones could make them all.
+/// U46. Three sound members can make all the proofs.
 #[test]
-#[should_panic(expected = "starved members held up credits")]
 fn two_starved_members_keep_credits_within_a_second_and_a_half() {
     let starve = || {
         let mut traffic = Traffic::new(4, |_| ())?;
