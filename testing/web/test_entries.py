@@ -300,6 +300,9 @@ def test_a_hold_keeps_its_id_as_it_is_raised_captured_in_parts_and_expires(
     ]
     release = books.get(f"accounts/{ann}/statement")["lines"][-1]["transfer"]
     assert books.write(f"transfers/{release}/refunds").json()["condition"] == "leg_is_internal"
+    readers = [limited(ledger, books, it, "read") for it in (ann, shop)]
+    statuses = [it.call("GET", f"/v1/transfers/{release}").status_code for it in readers]
+    assert statuses == [200, 403]
     ledger.kedge("audit")
 
 

@@ -2,7 +2,7 @@
 
 use kedge_ledger::{AccountId, BUCKETS, Level};
 use kedge_service::Naming;
-use kedge_teller::{Answer, Call, Failure, Task, WaitFor};
+use kedge_teller::{Answer, Call, Failure, Task, Transfer, TransferId, WaitFor};
 
 use super::{Caller, Problem, writes::Names};
 
@@ -48,6 +48,20 @@ impl Caller {
     pub(super) async fn covers(&self, id: AccountId) -> Result<bool, Problem> {
         Ok(self.permit.covers(id)
             || Box::pin(self.names_with_parents(vec![id.into()], 1)).await.1.cover(id)?)
+    }
+
+    /// Whether the token covers the payer of `transfer`. An expiry has no request to name the hold's
+    /// payer, and is a bare payment to it from the hold's account.
+    pub(super) async fn may_read(&self, transfer: &Transfer) -> Result<bool, Problem> {
+        let payer = transfer.id.payer();
+        if self.covers(payer).await? {
+            return Ok(true);
+        }
+        let leg = transfer.content.as_ref().and_then(|it| it.legs().next());
+        let (TransferId::Nonce(_), Some(leg)) = (transfer.id, leg) else { return Ok(false) };
+        Ok(leg.payee.bucket() == payer.bucket()
+            && self.covers(leg.payee).await?
+            && Box::pin(self.holder(payer)).await?.account.terms.role.is_hold())
     }
 
     /// Whether the token does not cover `id`, and covers another account of its bucket.

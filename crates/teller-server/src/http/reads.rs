@@ -25,9 +25,7 @@ pub(super) async fn transfer(caller: Caller) -> Result<Response, Problem> {
     };
     // The id of a line from a hold or a till begins with that account, and not with the payer's.
     match read.await {
-        Ok(Answer::Transfer(it)) if !caller.covers(it.id.payer()).await? => {
-            Err(Problem::uncovered())
-        }
+        Ok(Answer::Transfer(it)) if !caller.may_read(&it).await? => Err(Problem::uncovered()),
         Ok(answer) => {
             if let Answer::Transfer(transfer) = &answer {
                 caller.ensure_shows_transfer(transfer).await?;
