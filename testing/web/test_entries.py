@@ -191,7 +191,7 @@ def test_a_bad_entry_names_its_step_and_changes_nothing(books: Books) -> None:
         ({"adjust": hold, "amount": "11", "by": shop}, 409, "exceeds_hold"),
     ]
     for step, status, reason in refused:
-        assert fault(books.entry(first, step, key="kept")) == (status, reason, 1), step  
+        assert fault(books.entry(first, step, key="kept")) == (status, reason, 1), step
     assert fault(books.entry(placing, placing)) == (400, "malformed", 1)
     for steps in [[], [first] * 65, [{"capture": hold}] * 33, [{"check": ann}]]:
         assert fault(books.entry(*steps)) == (400, "malformed", None)
