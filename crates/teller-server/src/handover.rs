@@ -25,9 +25,9 @@ use crate::Handle;
 const MAX_UNTAKEN_TASKS: usize = 4096;
 /// An answer that took this long has waited for a block, and comes with thousands of others.
 const SLOW: Duration = Duration::from_millis(100);
-/// The slow answers that a pass gives out. It gives two more for each call that it has handed over,
+/// The slow answers that a pass gives out. It gives one more for each call that it has handed over,
 /// so that new calls cannot starve them.
-const SLICE: usize = 256;
+const SLICE: usize = 96;
 
 thread_local! {
     static OUTBOX: RefCell<Option<Outbox>> = const { RefCell::new(None) };
@@ -200,7 +200,7 @@ impl Clerk {
         if self.slow.len() > earlier.max(SLICE) {
             self.slow.make_contiguous().sort_by_key(|it| it.1.taken_at);
         }
-        self.slow.drain(..self.slow.len().min(SLICE + 2 * count)).for_each(give);
+        self.slow.drain(..self.slow.len().min(SLICE + count)).for_each(give);
         if self.has_more() {
             self.tray.bell.notify_one();
         }

@@ -1,6 +1,7 @@
 //! Listening, and sharing connections among the threads.
 
 mod connection;
+mod cork;
 mod http2;
 mod sieve;
 mod threads;
@@ -93,7 +94,7 @@ impl Server {
         let Self { listener, config, app, threads, own_threads: _own_threads } = self;
         let ((stopper, stopping), mut passes) = (watch::channel(()), JoinSet::new());
         let door = Door { routes: http::routes(app.clone()), app: app.clone(), stopping };
-        let start = |number| Serving::start(number, door.clone(), &mut passes);
+        let start = |number| Serving::start((number, threads), door.clone(), &mut passes);
         let threads = (0..threads.max(1)).map(start).collect::<io::Result<Vec<_>>>()?;
         drop(door);
         tokio::select! {

@@ -19,6 +19,7 @@ use std::{
 use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
+use super::cork::Cork;
 use crate::intake::Backlog;
 
 /// How a caller of HTTP/2 begins.
@@ -36,6 +37,7 @@ pub(super) struct Sieve<T> {
     frames: Option<Frames>,
     backlog: Arc<Backlog>,
     is_shed: Arc<AtomicBool>,
+    cork: Cork,
 }
 
 /// Follows the bounds of frames.
@@ -58,8 +60,8 @@ impl<T: AsyncRead + Unpin> Sieve<T> {
             }
         }
         let frames = first.starts_with(PREFACE).then(Frames::new);
-        let (passed, is_shed) = Default::default();
-        let mut this = Self { stream, passed, frames, backlog, is_shed };
+        let (passed, is_shed, cork) = Default::default();
+        let mut this = Self { stream, passed, frames, backlog, is_shed, cork };
         this.sift(&first);
         Ok(this)
     }
@@ -164,6 +166,9 @@ impl<T: AsyncWrite + Unpin> AsyncWrite for Sieve<T> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        if self.frames.is_some() {
+            ready!(self.cork.poll_open(context, bytes.len()));
+        }
         Pin::new(&mut self.stream).poll_write(context, bytes)
     }
 

@@ -19,7 +19,10 @@ use tokio::{
     task::{JoinSet, yield_now},
 };
 
-use super::connection::{Arrival, Door};
+use super::{
+    connection::{Arrival, Door},
+    cork,
+};
 use crate::{handover::Clerk, http::App, intake::Intake};
 
 /// The most new connections that wait for one thread, which takes them all in one turn.
@@ -71,12 +74,17 @@ impl Thread {
 
 impl Serving {
     /// Its work is added to `tasks`, and ends only in a panic.
-    pub(super) fn start(number: usize, door: Door, tasks: &mut JoinSet<()>) -> io::Result<Self> {
+    pub(super) fn start(
+        (number, threads): (usize, usize),
+        door: Door,
+        tasks: &mut JoinSet<()>,
+    ) -> io::Result<Self> {
         let thread = Thread::start(format!("door-{number}"))?;
         let (bell, is_behind) = (Arc::new(Notify::new()), Arc::<AtomicBool>::default());
         let (intake, (arrivals, arrived)) =
             (Intake::new(bell.clone()), mpsc::channel(MAX_ARRIVALS));
-        let passes = make_passes(door.app.clone(), (intake.clone(), bell), is_behind.clone());
+        let passes =
+            make_passes(door.app.clone(), (intake.clone(), bell), is_behind.clone(), threads);
         tasks.spawn_on(passes, &thread.runtime);
         thread.runtime.spawn(welcome(door, intake, arrived, is_behind.clone()));
         Ok(Self { thread, arrivals, connections: Arc::default(), is_behind })
@@ -111,6 +119,7 @@ async fn make_passes(
     app: Arc<App>,
     (intake, bell): (Arc<Intake>, Arc<Notify>),
     is_behind: Arc<AtomicBool>,
+    threads: usize,
 ) {
     let mut clerk = Clerk::new(app.teller.clone(), bell.clone());
     let (mut calls, mut counted_at) = (0, Instant::now());
@@ -122,6 +131,7 @@ async fn make_passes(
         is_behind.store(wait >= BEHIND, Relaxed);
         if now - counted_at >= BUSY.1 {
             IS_BUSY.set(calls >= BUSY.0 && now - counted_at < 2 * BUSY.1);
+            cork::review(now - counted_at, threads);
             if wait >= BEHIND {
                 app.metrics.note_behind(now - counted_at, wait);
             }
