@@ -40,19 +40,20 @@ global
 defaults
     mode http
     timeout connect 5s
+    timeout queue 1s
     timeout client 70s
     timeout server 70s
     http-reuse always
 listen teller
     bind {own}
-    server teller {teller} OPTIONS
+    server teller {teller} maxconn {most} OPTIONS
 """
 NGINX = """
 daemon off; pid {folder}/nginx.pid; error_log stderr emerg; worker_rlimit_nofile 20000;
 events {{ worker_connections 19000; }}
 http {{
     access_log off; keepalive_requests 1000000;
-    upstream teller {{ server {teller}; keepalive 8192; keepalive_requests 1000000; }}
+    upstream teller {{ server {teller} max_conns={most}; keepalive 8192; keepalive_requests 1000000; }}
     server {{
         listen {own} http2;
         location / {{ proxy_pass http://teller; OPTIONS }}
@@ -93,7 +94,8 @@ def proxy(stack: ExitStack, options: argparse.Namespace, folder: Path, teller: s
     with socket.create_server(("127.0.0.1", 0)) as probe:
         own = f"127.0.0.1:{probe.getsockname()[1]}"
     command, settings = PROXIES[options.proxy]
-    (folder / "proxy.conf").write_text(settings.format(own=own, teller=teller, folder=folder))
+    settings = settings.format(own=own, teller=teller, folder=folder, most=options.proxy_limit)
+    (folder / "proxy.conf").write_text(settings)
     command += f" {folder}/proxy.conf"
     stack.enter_context(running(options.other_cpus, command, folder / "proxy.log", ""))
     time.sleep(1)
@@ -104,7 +106,8 @@ def offer(
     options: argparse.Namespace, folder: Path, rate: int, start: float, seconds: int
 ) -> subprocess.Popen[bytes]:
     """Starts callers."""
-    bench = f"taskset -c {options.other_cpus} {options.generator or options.kedge} bench --keyed"
+    cpus = options.caller_cpus or options.other_cpus
+    bench = f"taskset -c {cpus} {options.generator or options.kedge} bench --keyed"
     bench += f" --json --cluster {folder}/ledger/cluster.toml --teller {folder}/teller.json"
     bench += f" --rate {rate} --start-at {start:.3f} --seconds {seconds} --drain-seconds 1"
     return subprocess.Popen(f"{bench} {options.bench}".split(), stdout=subprocess.PIPE)
@@ -149,6 +152,7 @@ def measure(options: argparse.Namespace, folder: Path, burst: int) -> dict[str, 
         "paid_by_second": paid,
         "steady_p99_ms_by_second": [it["final_p99_ms"] for it in steady],
         "calls": {f"{operation} {status}": int(count) for operation, status, count in calls},
+        "writes": {it: int(count) for it, count in re.findall(r'result="(\w+)"\} (\d+)', metrics)},
         "shed_connections": sum(map(int, re.findall(r"shed_connections_total (\d+)", metrics))),
         "load": round(os.getloadavg()[0], 1),
     }
@@ -167,7 +171,9 @@ def main() -> None:
     add("--cpu-share", type=float, default=1, help="of the time that the teller runs")
     add("--teller-cpus", default=first, help="where the teller runs, as for taskset")
     add("--other-cpus", default=",".join(others), help="where everything else runs")
+    add("--caller-cpus", help="where the callers run, if elsewhere")
     add("--proxy", choices=PROXIES)
+    add("--proxy-limit", type=int, default=0, help="the most calls that it passes on at once")
     add("--steady", type=int, required=True, help="payments a second")
     add("--burst", type=int, action="append", required=True, help="further payments a second")
     add("--seconds", type=int, default=12, help="of each burst")
