@@ -145,7 +145,7 @@ pub(crate) enum Outcome {
     /// The height of the main block that this member has shown, if the archive has another there.
     Compared(kedge_ledger::NodeId, Option<kedge_ledger::MainHeight>),
     Queried(RequestId, Stepped),
-    LookedUp(LookedUp),
+    LookedUp(Vec<LookedUp>),
     /// No block up to this one is in the key window, by the times in them.
     KeysLapsed(kedge_ledger::Height),
 }

@@ -177,11 +177,14 @@ impl KeyLookups {
             return outlet.refuse(id, Queries::REFUSAL);
         }
         let weight = lookup.keys.len().max(LEAST_KEYS);
-        self.waiting_keys += weight;
         let search = match depth {
             Depth::Window => chain.search_keys(lookup, window_blocks),
             Depth::Deep { since } => chain.search_keys_deeply(DeepLookup { lookup, since }),
         };
+        if let Some(report) = search.settled() {
+            return outlet.reply(id, Reply::Keys(report.clone()));
+        }
+        self.waiting_keys += weight;
         // Rows from before the window may be slow to read, and must not hold payments up.
         let first_needed = chain.first_block_with_keys(window_blocks);
         let is_old = first_needed.is_some_and(|first| search.first_block() < first);
@@ -195,10 +198,10 @@ impl KeyLookups {
             };
             LookedUp { id, weight, lane, report }
         });
-        self.advance(outlet);
     }
 
-    fn advance(&mut self, outlet: &mut Outlet) {
+    /// Hands out the lookups that have been started, so that those of one turn share a job.
+    pub(crate) fn advance(&mut self, outlet: &mut Outlet) {
         for queue in &mut self.queues {
             self.waiting_keys -= queue.advance(outlet);
         }
@@ -221,7 +224,7 @@ impl KeyLookups {
         let first_homes = self.first_homes.clone();
         outlet.run(Lane::StoreQuery, move |_| {
             let report = search.finish(&history, &first_homes);
-            Outcome::LookedUp(LookedUp { id, weight, lane: Lane::StoreQuery, report })
+            Outcome::LookedUp(vec![LookedUp { id, weight, lane: Lane::StoreQuery, report }])
         });
     }
 
@@ -231,7 +234,6 @@ impl KeyLookups {
         *waiting -= done.weight;
         outlet.answer(done.id, done.report.map(Reply::Keys));
         self.queues.iter_mut().for_each(|queue| queue.handle_finished(done.lane));
-        self.advance(outlet);
     }
 
     /// The longest window that would reach no pruned block with keys.

@@ -13,6 +13,8 @@ use crate::{Lane, effect::Outlet, history::Queries, job::Outcome};
 
 /// The most lookups that the lane is given at once. Those cannot be taken back.
 const MAX_RUNNING: usize = 64;
+/// Lookups share a job, and so a wake-up, until it has about this many keys.
+const JOB_KEYS: usize = 256;
 /// How long a lookup waits for its turn.
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -55,11 +57,15 @@ impl Queue {
             outlet.refuse(late.id, Queries::REFUSAL);
             refused += late.weight;
         }
-        while self.running < MAX_RUNNING
-            && let Some(Waiting { work, .. }) = self.waiting.pop_front()
-        {
-            self.running += 1;
-            outlet.run(self.lane, move |_| Outcome::LookedUp(work()));
+        while self.running < MAX_RUNNING && !self.waiting.is_empty() {
+            let (mut job, mut keys) = (Vec::new(), 0);
+            while let Some(Waiting { work, weight, .. }) =
+                self.waiting.pop_front_if(|_| keys < JOB_KEYS && self.running < MAX_RUNNING)
+            {
+                job.push(work);
+                (keys, self.running) = (keys + weight, self.running + 1);
+            }
+            outlet.run(self.lane, |_| Outcome::LookedUp(job.into_iter().map(|it| it()).collect()));
         }
         refused
     }

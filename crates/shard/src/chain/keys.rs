@@ -147,6 +147,12 @@ impl KeySearch {
         *self.keyed.start()
     }
 
+    /// The answer, if the memory has settled every key.
+    pub fn settled(&self) -> Option<&KeyReport> {
+        let is_open = |status: &KeyStatus| matches!(status, KeyStatus::Unused { .. });
+        (!self.report.keys.iter().any(is_open)).then_some(&self.report)
+    }
+
     /// Searches the archive for the keys that were not in memory, and for their buckets' adoptions.
     /// `first_homes` is the map of the genesis.
     pub fn finish(
