@@ -20,6 +20,8 @@ pub const PROTOCOL: &[u8] = b"kedge-link/1";
 pub const WHOLE_LINK: u64 = 0;
 /// A longer reply goes in parts of this length, between which shorter ones pass it.
 pub const PART_BYTES: usize = 32 << 10;
+/// The longest [hold](Kind::Hold). TCP would acknowledge a frame in a packet of its own soon after.
+pub const MAX_HOLD: Duration = Duration::from_millis(32);
 /// How long a member keeps a question before it answers that the outcome is unknown.
 pub const PATIENCE: Duration = Duration::from_secs(4);
 
@@ -45,6 +47,9 @@ pub enum Kind {
     LastPart = 7,
     /// From the member: [`Gaps`]. It also shows that the member is alive.
     Cadence = 8,
+    /// From the teller: how many microseconds an answer may wait for the others of its frame, as a
+    /// `UInt32Value`. At first it is none.
+    Hold = 9,
 }
 
 /// A [`Cadence`] on the wire.

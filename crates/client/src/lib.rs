@@ -71,7 +71,7 @@ pub use credit::Figure;
 pub use homes::Holdings;
 pub use horizon::cut_with_all_acknowledged;
 pub use kedge_api::{Error, Grant, Outcome, Progress, Scope, Stage, Token, TokenError, TokenKey};
-pub use link::{Ask, Heard, Link, Pipe};
+pub use link::{Ask, Heard, Link, Pipe, Shortcut};
 pub use member::Member;
 pub use network::{ConnectError, Network, RELAY_WINDOW_BYTES};
 pub use payouts::{LegFate, payout_keys};

@@ -45,6 +45,8 @@ pub struct ConfigFile {
     // encrypts that hop. See journal/decisions/089-the-tellers-api.md.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_plain_http: bool,
+    /// About the most frames that it sends its members in a second. The default is 6,000.
+    pub frames_per_second: Option<std::num::NonZeroU32>,
     /// What it signs with.
     pub keys: KeysFile,
     /// What it shows callers.

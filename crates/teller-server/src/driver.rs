@@ -1,6 +1,7 @@
 //! Runs a [`Teller`] on one task, and each of its links on another.
 
 use std::{
+    num::NonZeroU32,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -11,7 +12,7 @@ use std::{
 use kedge_client::{Client, Error, Heard};
 use kedge_ledger::NodeId;
 use kedge_service::{Counters, Failure};
-use kedge_teller::{Answers, Call, Event, Keyring, Output, QuestionId, Response, Setup, Teller};
+use kedge_teller::{Answers, Call, Event, Keyring, Output, Response, Setup, Teller};
 use parking_lot::Mutex;
 use tokio::{
     runtime,
@@ -22,7 +23,7 @@ use tokio::{
 use crate::{
     Acceptance,
     handover::{self, Callers, Handover},
-    links::Links,
+    links::{Links, Riders},
 };
 
 /// The most messages that are handled between two advances.
@@ -37,6 +38,7 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Handle {
     inbox: mpsc::UnboundedSender<Message>,
     pub(crate) vitals: Arc<Vitals>,
+    pub(crate) riders: Arc<Riders>,
     /// See [`Acceptance::required_prefix`].
     pub(crate) key_prefix: Option<Arc<str>>,
 }
@@ -54,6 +56,8 @@ pub(crate) struct Vitals {
 enum Message {
     Calls(Handover),
     Heard(NodeId, Heard),
+    /// The teller is to serve for long, within this budget of frames if there is one.
+    Prepare(Option<NonZeroU32>),
 }
 
 struct Driver {
@@ -110,8 +114,9 @@ impl Handle {
             next_vitals: start,
             next_warning: start,
         };
+        let riders = driver.links.riders.clone();
         for_loop.spawn(driver.run(messages));
-        Self { inbox, vitals, key_prefix }
+        Self { inbox, vitals, riders, key_prefix }
     }
 
     /// Makes a call. Dropping the future does not take the call back.
@@ -123,6 +128,10 @@ impl Handle {
         self.inbox.send(Message::Calls(calls)).expect("the loop runs while it has a handle");
     }
 
+    pub(crate) fn prepare(&self, frames_per_second: Option<NonZeroU32>) {
+        self.inbox.send(Message::Prepare(frames_per_second)).expect("the loop has just started");
+    }
+
     /// Ends if the loop has panicked.
     pub(crate) async fn failure(&self) {
         self.inbox.closed().await;
@@ -132,8 +141,10 @@ impl Handle {
 impl Driver {
     async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Message>) {
         let (mut messages, mut timer) = (Vec::new(), std::pin::pin!(sleep_until(self.start)));
+        let riders = self.links.riders.clone();
         loop {
             let deadline = self.teller.deadline().map(|time| self.start + time);
+            let deadline = deadline.into_iter().chain(self.links.deadline()).min();
             if let Some(deadline) = deadline.filter(|&it| it != timer.deadline()) {
                 timer.as_mut().reset(deadline);
             }
@@ -141,18 +152,22 @@ impl Driver {
                 biased;
                 count = inbox.recv_many(&mut messages, MAX_MESSAGES) => if count == 0 { return },
                 () = &mut timer, if deadline.is_some() => {}
+                () = riders.has_new.notified() => {}
             }
             let now = Instant::now();
             let wall_clock = self.client.presumed_time().unwrap_or_else(crate::expiry::now);
             self.teller.handle_wall_clock(wall_clock);
             messages.drain(..).for_each(|message| self.handle(now, message));
+            self.links.take_riders(now);
             self.teller.advance(now - self.start);
+            self.links.own_gap = self.teller.own_gap();
             while let Some(output) = self.teller.poll() {
                 match output {
-                    Output::Frame(node, questions) => self.links.send(node, questions),
+                    Output::Frame(node, questions) => self.links.send(now, node, questions),
                     Output::Answer(id, answers) => self.callers.answer(id, answers),
                 }
             }
+            self.links.send_overdue(now);
             self.callers.flush();
             self.vitals.is_nearly_full.store(self.teller.is_nearly_full(), Ordering::Relaxed);
             if now >= self.next_vitals || self.teller.deadline().is_none() {
@@ -168,11 +183,16 @@ impl Driver {
             Message::Calls(calls) => {
                 self.callers.admit(calls, |call| self.teller.handle_call(now - self.start, call));
             }
+            Message::Prepare(budget) => {
+                budget.into_iter().for_each(|it| self.teller.set_frame_budget(it));
+                self.links.dial_all();
+            }
             Message::Heard(node, Heard { answers, cadence }) => {
                 cadence.into_iter().for_each(|it| self.teller.handle_cadence(node, it));
                 for (id, result) in answers {
+                    let Some((id, result)) = self.links.sort(id, result) else { continue };
                     let response = self.interpret(now, result);
-                    self.teller.handle_response(now - self.start, QuestionId(id), response);
+                    self.teller.handle_response(now - self.start, id, response);
                 }
             }
         }
@@ -201,6 +221,7 @@ impl Driver {
         let roster = self.client.known_roster();
         self.teller.handle_shard_count(roster.committees.len());
         self.teller.handle_level(roster.level());
+        self.links.publish(&self.teller);
         let open = self.teller.open_tasks();
         *self.vitals.open_and_counters.lock() = (open, self.teller.counters().clone());
     }

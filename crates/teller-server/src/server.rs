@@ -77,8 +77,10 @@ impl Server {
         let for_links = own_threads.iter().skip((own_threads.len() > 1).into());
         let runtimes = (&own_threads[0].runtime, for_links.map(|it| it.runtime.clone()).collect());
         let teller = Handle::start_on(runtimes, &client, keyring, config.acceptance()?).await;
+        teller.prepare(config.file.frames_per_second);
         let events = Events::start(&config.cluster, custodians.clone())?;
         let secret = config.token_secret.clone();
+        let client = client.with_shortcut(teller.riders.clone());
         let app = App::new(client, teller, events, custodians, secret, credentials);
         Ok(Self { listener, config: config.into(), app: Arc::new(app), threads, own_threads })
     }

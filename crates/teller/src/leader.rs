@@ -175,9 +175,9 @@ impl Teller {
         for (&shard, _) in self.shards.iter().filter(|(_, view)| view.leader.is_relay()) {
             oldest.entry(shard).or_insert(now);
         }
-        let has_calls = self.calls.weight() > 0;
+        let (has_calls, held) = (self.calls.weight() > 0, 2 * self.own_gap());
         for (shard, owes_since) in oldest.into_iter().filter(|_| has_calls) {
-            if let Some(seat) = self.shard(shard).leader.next_to_probe(now, owes_since) {
+            if let Some(seat) = self.shard(shard).leader.next_to_probe(now, owes_since + held) {
                 let watch = Bulk::Watch { height: Some(Height(0)), tickets: Vec::new() };
                 self.ask(shard, seat, Question::Read(Request::Bulk(watch)), Purpose::Probe);
             }

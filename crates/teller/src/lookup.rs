@@ -52,8 +52,12 @@ impl Teller {
         let ((seat, lowest), (_, highest)) = (reports[0], reports[reports.len() - 1]);
         let seen = lowest.seen;
         let are_comparable = seen.rebuilds == highest.seen.rebuilds;
-        if !are_comparable || highest.seen.height.since(seen.height) > MAX_LAG_BLOCKS {
-            self.shard(seen.shard).ranking.demote(seat);
+        let is_behind = |own: Seen| {
+            own.rebuilds < highest.seen.rebuilds
+                || highest.seen.height.since(own.height) > MAX_LAG_BLOCKS
+        };
+        for &(laggard, _) in reports.iter().filter(|(_, it)| is_behind(it.seen)) {
+            self.shard(seen.shard).ranking.demote(laggard);
         }
         // A block is final if two say so.
         let mut heights = Vec::from_iter(reports.iter().map(|(_, it)| it.finality.height));

@@ -24,7 +24,7 @@ use crate::{
     procedure::Running,
     submit::{Outboxes, Submission},
     task::Work,
-    ticks::Ticks,
+    ticks::{Frames, Ticks},
 };
 
 /// How often timeouts are looked for.
@@ -180,7 +180,7 @@ pub struct Teller {
     old_keys: Option<Box<OldKeys>>,
     next_review: Time,
     wake_at: Option<Time>,
-    frames: BTreeMap<NodeId, Vec<(QuestionId, Question)>>,
+    pub(crate) frames: Frames,
 }
 
 impl Teller {
@@ -206,7 +206,7 @@ impl Teller {
             counters: Counters::default(),
             next_review: Time::ZERO,
             wake_at: None,
-            frames: BTreeMap::new(),
+            frames: Frames::default(),
         }
     }
 
@@ -286,6 +286,9 @@ impl Teller {
     /// Does whatever is due.
     pub fn advance(&mut self, now: Time) {
         (self.now, self.wake_at) = (now, None);
+        if !self.begin_advance() {
+            return;
+        }
         if now >= self.next_review {
             self.next_review = now + REVIEW_INTERVAL;
             self.expire_calls();
@@ -297,6 +300,7 @@ impl Teller {
         self.ask_for_credits();
         self.send_inquiries();
         self.watch_finality();
+        self.release_frames();
         if self.calls.has_resumable() {
             self.wake_by(now);
         }
@@ -307,8 +311,7 @@ impl Teller {
 
     /// The next thing for the driver to do.
     pub fn poll(&mut self) -> Option<Output> {
-        if let Some((node, questions)) = self.frames.pop_first() {
-            self.counters.count(Event::Frames);
+        if let Some((node, questions)) = self.frames.due.pop() {
             return Some(Output::Frame(node, questions));
         }
         self.calls.next_answered().map(|(id, answers)| Output::Answer(id, answers))
@@ -350,7 +353,7 @@ impl Teller {
         self.counters.count(Event::NodeCalls);
         let id = QuestionId(self.counters.get(Event::NodeCalls));
         self.asked.insert(id, Asked { shard, seat, at: self.now, purpose });
-        self.frames.entry(NodeId::Shard(shard, seat)).or_default().push((id, question));
+        self.frames.waiting.entry(NodeId::Shard(shard, seat)).or_default().push((id, question));
     }
 
     pub(crate) fn conclude(&mut self, asked: Asked, response: Response) {

@@ -2,6 +2,7 @@
 
 mod credits;
 mod exchanges;
+mod frames;
 mod liars;
 mod pruned;
 mod reach;

@@ -1,21 +1,35 @@
 //! When each shard is next sent anything. What comes up between two **ticks** shares a frame.
 //!
 //! A shard that has been asked nothing for a gap is asked at once. While the teller is busy, the gaps
-//! are the [`Cadence`] that the members ask for.
+//! are the [`Cadence`] that the members ask for, or the teller's own if that is slower.
+//!
+//! Its own gap keeps all its links within a budget of frames. While that binds, it is **frugal**: nothing
+//! at all leaves between ticks, and members are asked to answer a frame with one frame.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
 
 use kedge_ledger::{NodeId, SEATS, ShardId};
 use kedge_service::Cadence;
 
-use crate::{Teller, Time};
+use crate::{Event, Question, QuestionId, Teller, Time};
 
+/// The budget of a teller that is given no other. With their answers, the frames are a fifth of the
+/// packets that a small virtual machine can carry.
+const FRAMES_PER_SECOND: u32 = 6000;
 /// A teller with no more tasks than this has nothing to gather, and keeps only the least gap.
 const FEW_TASKS: usize = 4;
 const LEAST_GAP: Duration = Duration::from_millis(1);
-/// Frames cost the teller too, so it counts this many shards as a member counts one more link.
-const SHARDS_LIKE_A_LINK: usize = 4;
+/// How often its own gap is set, and the widest that it gets.
+const WINDOW: Duration = Duration::from_millis(100);
+const MAX_OWN_GAP: Duration = Duration::from_millis(100);
+/// The gap narrows by at most this factor in a window, so that a lull does not end in a burst.
+const NARROWING: f64 = 0.9;
+/// A frugal teller looks over all its shards only so many times in a gap.
+const ADVANCES_PER_GAP: u32 = 8;
 
+pub(crate) type Frame = Vec<(QuestionId, Question)>;
+
+/// One shard's.
 #[derive(Default)]
 pub(crate) struct Ticks {
     last: Option<Time>,
@@ -25,7 +39,31 @@ pub(crate) struct Ticks {
     cadence: Cadence,
 }
 
+/// The questions that have yet to leave, and what all links may send.
+pub(crate) struct Frames {
+    pub(crate) waiting: BTreeMap<NodeId, Frame>,
+    pub(crate) due: Vec<(NodeId, Frame)>,
+    budget_per_s: u32,
+    /// It is zero while the budget does not bind.
+    own_gap: Duration,
+    /// When the window began, and the frames since.
+    window: (Time, u32),
+    next_advance: Time,
+}
+
+impl Default for Frames {
+    fn default() -> Self {
+        let (waiting, due, own_gap, window, next_advance) = Default::default();
+        Self { waiting, due, budget_per_s: FRAMES_PER_SECOND, own_gap, window, next_advance }
+    }
+}
+
 impl Teller {
+    /// Has it send its members about this many frames a second at most, over all its links.
+    pub fn set_frame_budget(&mut self, per_second: NonZeroU32) {
+        self.frames.budget_per_s = per_second.get();
+    }
+
     /// Notes how often a member wants to hear from it.
     pub fn handle_cadence(&mut self, node: NodeId, cadence: Cadence) {
         let NodeId::Shard(shard, seat) = node else { return };
@@ -36,48 +74,99 @@ impl Teller {
         ticks.cadence = told[SEATS - 2];
     }
 
-    /// Whether `shard` may be asked questions in this advance. If not, the loop is woken when it may.
-    pub(crate) fn is_tick(&mut self, shard: ShardId) -> bool {
-        let gap = self.cadence(shard).frame_gap;
-        self.has_come(shard, gap, |ticks| &mut ticks.last)
+    /// The gap between ticks that its budget of frames calls for, or zero. A member may hold an answer
+    /// for as long, to send it with the others.
+    pub fn own_gap(&self) -> Duration {
+        if self.calls.weight() <= FEW_TASKS { Duration::ZERO } else { self.frames.own_gap }
     }
 
-    /// The same for the lookups of new payments. There is a batch for each, so they are rarer.
+    pub(crate) fn is_frugal(&self) -> bool {
+        !self.own_gap().is_zero()
+    }
+
+    /// Whether this advance is to do anything. If not, the loop is woken for the next that is.
+    pub(crate) fn begin_advance(&mut self) -> bool {
+        if self.is_frugal() && self.now < self.frames.next_advance {
+            self.wake_by(self.frames.next_advance);
+            return false;
+        }
+        self.review_budget();
+        self.frames.next_advance = self.now + self.own_gap() / ADVANCES_PER_GAP;
+        true
+    }
+
+    /// Whether `shard` may be asked questions in this advance. If not, the loop is woken when it may.
+    pub(crate) fn is_tick(&mut self, shard: ShardId) -> bool {
+        let (now, gap) = (self.now, self.cadence(shard).frame_gap);
+        let last = &mut self.shard(shard).ticks.last;
+        let due = last.filter(|&it| it < now).map_or(now, |it| it + gap);
+        if due > now {
+            self.wake_by(due);
+            return false;
+        }
+        *last = Some(now);
+        true
+    }
+
+    /// The same for the lookups of new payments. There is a batch for each, so they take only some ticks.
     pub(crate) fn is_tick_for_lookups(&mut self, shard: ShardId) -> bool {
-        let (now, gap) = (self.now, self.cadence(shard).batch_gap);
-        let last = self.shard(shard).ticks.last_with_lookups;
-        // They wait for a frame that goes anyway.
-        let is_due = last.is_none_or(|last| now == last || now >= last + gap);
-        (!is_due || self.is_tick(shard))
-            && self.has_come(shard, gap, |it| &mut it.last_with_lookups)
+        let (now, Cadence { frame_gap, batch_gap }) = (self.now, self.cadence(shard));
+        let last = self.shard(shard).ticks.last_with_lookups.filter(|&it| it < now);
+        // They take the tick that is nearest to their time.
+        let due = last.map_or(now, |it| it + batch_gap - frame_gap / 2);
+        if due > now {
+            self.wake_by(due);
+            return false;
+        }
+        let is_tick = self.is_tick(shard);
+        if is_tick {
+            self.shard(shard).ticks.last_with_lookups = Some(now);
+        }
+        is_tick
     }
 
     pub(crate) fn cadence(&mut self, shard: ShardId) -> Cadence {
         if self.calls.weight() <= FEW_TASKS {
             return Cadence { frame_gap: LEAST_GAP, batch_gap: LEAST_GAP };
         }
-        let own_gap = Cadence::among(self.shard_count / SHARDS_LIKE_A_LINK).frame_gap;
-        let told = self.shard(shard).ticks.cadence;
-        Cadence {
-            frame_gap: told.frame_gap.max(own_gap),
-            batch_gap: told.batch_gap.max(2 * own_gap),
-        }
+        let (own, told) = (self.own_gap(), self.shard(shard).ticks.cadence);
+        Cadence { frame_gap: told.frame_gap.max(own), batch_gap: told.batch_gap.max(own) }
     }
 
-    fn has_come(
-        &mut self,
-        shard: ShardId,
-        gap: Duration,
-        last: impl FnOnce(&mut Ticks) -> &mut Option<Time>,
-    ) -> bool {
-        let now = self.now;
-        let last = last(&mut self.shard(shard).ticks);
-        let Some(due) = last.filter(|&it| it < now).map(|it| it + gap).filter(|&it| it > now)
-        else {
-            *last = Some(now);
-            return true;
+    /// Ends an advance. A question's time runs from when it leaves.
+    pub(crate) fn release_frames(&mut self) {
+        let mut waiting = std::mem::take(&mut self.frames.waiting);
+        let is_frugal = self.is_frugal();
+        let is_due = |node: &NodeId, _: &mut Frame| match *node {
+            NodeId::Shard(shard, _) if is_frugal => self.is_tick(shard),
+            _ => true,
         };
-        self.wake_by(due);
-        false
+        for (node, frame) in Vec::from_iter(waiting.extract_if(.., is_due)) {
+            for (id, _) in frame.iter().filter(|_| is_frugal) {
+                self.asked.entry(*id).and_modify(|asked| asked.at = self.now);
+            }
+            self.counters.count(Event::Frames);
+            self.frames.window.1 += 1;
+            self.frames.due.push((node, frame));
+        }
+        self.frames.waiting = waiting;
+    }
+
+    /// Widens or narrows its own gap by how far the last window was from the budget.
+    fn review_budget(&mut self) {
+        let Frames { budget_per_s, own_gap, window, .. } = &mut self.frames;
+        let elapsed = self.now.saturating_sub(window.0);
+        if elapsed < WINDOW {
+            return;
+        }
+        let (_, sent) = std::mem::replace(window, (self.now, 0));
+        let share = f64::from(sent) / elapsed.as_secs_f64() / f64::from(*budget_per_s);
+        let factor =
+            share.max(NARROWING.powi((elapsed.as_millis() / WINDOW.as_millis()).min(100) as i32));
+        let quickest = Cadence::QUICKEST.frame_gap;
+        // With this gap, a frame to every member at every tick would be within the budget.
+        let enough = Duration::from_secs((self.shard_count * SEATS) as u64) / *budget_per_s;
+        let gap = quickest.max(*own_gap).mul_f64(factor).min(enough).min(MAX_OWN_GAP);
+        *own_gap = if gap > quickest { gap } else { Duration::ZERO };
     }
 }

@@ -219,6 +219,7 @@ pub(crate) fn plain_config(listen: SocketAddr, cluster: PathBuf, keys: KeysFile)
         revoked_tokens: Default::default(),
         accepted_restore: None,
         allow_plain_http: false,
+        frames_per_second: None,
         keys,
         tls: None,
     }

@@ -1,9 +1,10 @@
-//! A teller's end of its [link](kedge_api::link) to one member.
+//! A teller's end of its [link] to one member.
 //!
 //! It connects when it has something to send. If the connection fails or falls silent, all that the
 //! member owes fails at once, and the next frame connects again. Nothing is ever sent twice here.
 
 mod pipe;
+mod shortcut;
 
 use std::{io, mem, pin::pin, time::Duration};
 
@@ -17,6 +18,7 @@ use kedge_service::{Cadence, Refusal, Reply, Request};
 pub use pipe::Pipe;
 use prost::Message;
 use rustc_hash::FxHashMap;
+pub use shortcut::Shortcut;
 use tokio::{
     net::TcpStream,
     sync::{mpsc, watch},
@@ -26,7 +28,7 @@ use tokio_rustls::client::TlsStream;
 
 use crate::Member;
 
-/// How long a member that owes an answer may send nothing at all. One that is alive speaks every second.
+/// How long a member that owes an answer may send nothing at all. One that is alive speaks within two seconds.
 const SILENCE: Duration = Duration::from_secs(4);
 /// For this long after a failure to connect, questions fail without another try.
 const REST: Duration = Duration::from_millis(50);
@@ -54,8 +56,11 @@ pub struct Heard {
     pub cadence: Option<Cadence>,
 }
 
-/// The questions of one frame, with their ids. They are made as they are taken, by the link's task.
-type Frame = Box<dyn Iterator<Item = (u64, Ask)> + Send>;
+struct Frame {
+    /// With their ids. They are made as they are taken, by the link's task.
+    asks: Box<dyn Iterator<Item = (u64, Ask)> + Send>,
+    hold: Duration,
+}
 
 /// The way to send frames to one member. The link ends when this is dropped.
 #[derive(Debug)]
@@ -64,8 +69,17 @@ pub struct Link(mpsc::UnboundedSender<Frame>);
 impl Link {
     /// Sends `asks` together. Each gets one answer, and must have an id of its own, above zero.
     pub fn send(&self, asks: impl Iterator<Item = (u64, Ask)> + Send + 'static) {
+        self.send_with_hold(asks, Duration::ZERO);
+    }
+
+    /// The same, and from now on an answer may wait for as long as `hold`, to share a frame with others.
+    pub fn send_with_hold(
+        &self,
+        asks: impl Iterator<Item = (u64, Ask)> + Send + 'static,
+        hold: Duration,
+    ) {
         // The task ends only with its runtime.
-        let _ = self.0.send(Box::new(asks));
+        let _ = self.0.send(Frame { asks: Box::new(asks), hold: hold.min(link::MAX_HOLD) });
     }
 }
 
@@ -73,8 +87,10 @@ impl Member {
     /// Starts a link on the current runtime, which gives its answers to `hear`.
     pub fn link(self, hear: impl FnMut(Heard) + Send + 'static) -> Link {
         let (sender, frames) = mpsc::unbounded_channel();
-        let (owed, heard) = Default::default();
-        tokio::spawn(Carrier { member: self, frames, hear: Box::new(hear), owed, heard }.run());
+        let (owed, heard, hold) = Default::default();
+        tokio::spawn(
+            Carrier { member: self, frames, hear: Box::new(hear), owed, heard, hold }.run(),
+        );
         Link(sender)
     }
 }
@@ -88,6 +104,8 @@ struct Carrier {
     /// The ids that are unanswered, and whether each is of a read.
     owed: FxHashMap<u64, bool>,
     heard: Heard,
+    /// What this connection has been told.
+    hold: Duration,
 }
 
 impl Carrier {
@@ -95,7 +113,7 @@ impl Carrier {
         let mut failure: Option<(Instant, Error)> = None;
         while let Some(first) = self.frames.recv().await {
             if let Some((_, error)) = failure.as_ref().filter(|(at, _)| at.elapsed() < REST) {
-                self.heard.answers.extend(first.map(|(id, _)| (id, Err(error.clone()))));
+                self.heard.answers.extend(first.asks.map(|(id, _)| (id, Err(error.clone()))));
                 self.tell();
                 continue;
             }
@@ -105,7 +123,7 @@ impl Carrier {
                     Err(error) => error,
                 },
                 Err(error) => {
-                    self.owed.extend(first.map(|(id, _)| (id, true)));
+                    self.owed.extend(first.asks.map(|(id, _)| (id, true)));
                     let error = self.unreachable(describe(&error));
                     failure = Some((Instant::now(), error.clone()));
                     error
@@ -128,6 +146,7 @@ impl Carrier {
     ) -> Result<(), Error> {
         let token = self.member.access.authorization.as_encoded_bytes();
         link::put_bytes(pipe.frame(), Kind::Token, WHOLE_LINK, token);
+        self.hold = Duration::ZERO;
         self.write(&mut pipe, first)?;
         let (mut messages, mut long_reply) = (Vec::new(), Vec::new());
         let mut silent_since = Instant::now();
@@ -167,7 +186,10 @@ impl Carrier {
     fn write(&mut self, pipe: &mut Connection, frame: Frame) -> Result<(), Error> {
         let submission =
             |input: Input, relay| Ok(proto::Submission { relay, ..(&input).try_into()? });
-        for (id, ask) in frame {
+        if mem::replace(&mut self.hold, frame.hold) != frame.hold {
+            link::put(pipe.frame(), Kind::Hold, WHOLE_LINK, &(frame.hold.as_micros() as u32));
+        }
+        for (id, ask) in frame.asks {
             let is_read = matches!(ask, Ask::Read(_));
             let written = match ask {
                 Ask::Read(request) => {

@@ -1,10 +1,11 @@
-//! A member's end of a teller's [link](kedge_api::link).
+//! A member's end of a teller's [link].
 //!
 //! Each question and submission passes through the same functions as a gRPC call, and holds the same
 //! room. But they are all futures of the link's one task, and what ends together is written together.
 //! A teller that does not read its answers, or has refusals to pay for, is not read either.
 
 mod census;
+mod holding;
 mod hub;
 
 use std::{collections::VecDeque, io, mem, pin::pin, sync::Arc, time::Duration};
@@ -23,6 +24,7 @@ use kedge_api::{
     proto,
 };
 use kedge_client::Pipe;
+use kedge_service::Cadence;
 use prost::Message;
 use tokio::{
     io::{AsyncWriteExt, copy, sink},
@@ -30,12 +32,12 @@ use tokio::{
 };
 use tokio_rustls::server::TlsStream;
 
-use self::{census::Busy, hub::Counter};
+use self::{census::Busy, holding::Holding, hub::Counter};
 use crate::{
     Gateway,
     connections::Connection,
     limits::{FULL, Way},
-    meter::Pages,
+    meter::{PAGE_BYTES, Pages},
     node,
     room::Lease,
     sight::Sight,
@@ -49,8 +51,10 @@ const FAREWELL: Duration = Duration::from_secs(1);
 /// A link is not read while it has so many questions unanswered, or so much unwritten.
 const MAX_OPEN: usize = 4096;
 const MAX_BACKLOG_BYTES: usize = 256 << 10;
-/// How often a link that is in use is told its cadence. It is busy if it has sent so many frames since.
-const REVIEW: (Duration, usize) = (Duration::from_millis(500), 4);
+/// How often a link that is in use is looked at. It is busy if it has sent so many frames since.
+const REVIEW: (Duration, u64) = (Duration::from_millis(500), 4);
+/// A link that is owed answers is shown that the member is alive, after so many reviews with nothing written.
+const QUIET_REVIEWS: u8 = 3;
 /// The processor time that it takes to read a question and refuse it.
 const REFUSAL_COST: Duration = Duration::from_micros(2);
 
@@ -118,14 +122,19 @@ struct Link<'a> {
     caller: &'a Arc<Caller>,
     counter: &'a Counter,
     pipe: &'a mut Stream,
-    open: FuturesUnordered<BoxFuture<'a, Answered>>,
+    /// Each with the number of its frame.
+    open: FuturesUnordered<BoxFuture<'a, (u64, Answered)>>,
+    holding: Holding<Answered>,
     /// The room of the answers that are in the pipe.
     unwritten: Vec<Held>,
     long_replies: VecDeque<LongReply>,
     /// The cost of its refusals that it has not begun to pay.
     debt: Duration,
-    /// Since the last review.
-    frames: usize,
+    /// How many it has sent, and how many by the last review.
+    frames: (u64, u64),
+    quiet_reviews: u8,
+    /// What it is to keep to, and what it has been told.
+    cadence: (Cadence, Option<Cadence>),
     busy: Option<Busy>,
 }
 
@@ -143,8 +152,23 @@ impl<'a> Link<'a> {
         counter: &'a Counter,
         pipe: &'a mut Stream,
     ) -> Self {
-        let (open, unwritten, long_replies, debt, frames, busy) = Default::default();
-        Self { gateway, caller, counter, pipe, open, unwritten, long_replies, debt, frames, busy }
+        let (open, holding, unwritten, long_replies, debt) = Default::default();
+        let (frames, quiet_reviews, cadence, busy) = Default::default();
+        Self {
+            gateway,
+            caller,
+            counter,
+            pipe,
+            open,
+            holding,
+            unwritten,
+            long_replies,
+            debt,
+            frames,
+            quiet_reviews,
+            cadence,
+            busy,
+        }
     }
 
     /// Serves until the connection fails, or there is a reason to tell the teller.
@@ -156,7 +180,7 @@ impl<'a> Link<'a> {
         let mut paying: Fuse<BoxFuture<'a, ()>> = Fuse::terminated();
         let (mut review, mut revoked) =
             (pin!(sleep_until(Instant::now())), pin!(caller.until_revoked()));
-        let mut messages = Vec::new();
+        let (mut messages, mut held) = (Vec::new(), pin!(sleep_until(Instant::now())));
         loop {
             if self.pipe.is_flushed() {
                 self.unwritten.clear();
@@ -166,13 +190,21 @@ impl<'a> Link<'a> {
                 let debt = mem::take(&mut self.debt);
                 paying = caller.limits.pay_for_refusals(&caller.usage, debt).boxed().fuse();
             }
-            let is_in_use = self.frames > 0 || !self.open.is_empty() || self.busy.is_some();
+            if let Some(deadline) = self.holding.deadline().filter(|&it| it != held.deadline()) {
+                held.as_mut().reset(deadline);
+            }
+            let is_in_use =
+                self.frames.0 > self.frames.1 || !self.open.is_empty() || self.busy.is_some();
             let is_reading = paying.is_terminated()
-                && self.open.len().saturating_add(self.long_replies.len()) < MAX_OPEN
+                && [self.open.len(), self.holding.len(), self.long_replies.len()]
+                    .iter()
+                    .sum::<usize>()
+                    < MAX_OPEN
                 && self.pipe.backlog_bytes() < MAX_BACKLOG_BYTES;
             tokio::select! {
                 biased;
-                Some(answered) = self.open.next() => self.answer(answered),
+                Some((frame, answered)) = self.open.next() => self.hold(frame, answered),
+                () = &mut held, if self.holding.deadline().is_some() => self.release(),
                 () = &mut paying => {}
                 () = &mut review, if is_in_use => {
                     review.as_mut().reset(Instant::now() + REVIEW.0);
@@ -194,9 +226,15 @@ impl<'a> Link<'a> {
             return Ok(());
         }
         self.caller.ensure_not_revoked()?;
-        self.frames = self.frames.saturating_add(1);
+        self.frames.0 = self.frames.0.wrapping_add(1);
+        let frame = self.frames.0;
         let (gateway, caller, counter) = (self.gateway, self.caller, self.counter);
         for Received { kind, id, payload } in messages.drain(..) {
+            if kind == Kind::Hold {
+                let hold_us: u32 = link::read(payload.unwrap_or_default().0)?;
+                self.holding.set_hold(Duration::from_micros(hold_us.into()));
+                continue;
+            }
             if !matches!(kind, Kind::Question | Kind::Submission) || id == WHOLE_LINK {
                 return Err(Malformed("a link takes only questions and submissions".into()).into());
             }
@@ -212,12 +250,36 @@ impl<'a> Link<'a> {
                 node::ask(gateway, caller.clone(), question, (Sight::Whole, Way::Link), hand_in)
                     .await
             };
+            self.holding.note_question(frame);
             // The backend skips the work of a question that has been dropped.
             let serve = timeout(PATIENCE, serve);
-            self.open
-                .push(serve.map(move |it| (id, it.unwrap_or(Err(Error::Unknown)), held)).boxed());
+            self.open.push(
+                serve.map(move |it| (frame, (id, it.unwrap_or(Err(Error::Unknown)), held))).boxed(),
+            );
         }
         Ok(())
+    }
+
+    /// A long reply is not held, since it takes packets of its own, and has yet to be charged for.
+    fn hold(&mut self, frame: u64, answered: Answered) {
+        let is_long = answered.1.as_ref().is_ok_and(|reply| reply.encoded_len() > PAGE_BYTES);
+        // What is about to be written takes the rest along.
+        if self.holding.add(frame, answered) || is_long || !self.pipe.is_flushed() {
+            self.release();
+        }
+    }
+
+    fn release(&mut self) {
+        self.holding.release().into_iter().for_each(|answered| self.answer(answered));
+        if self.cadence.1 != Some(self.cadence.0) {
+            self.tell_cadence();
+        }
+        self.quiet_reviews = 0;
+    }
+
+    fn tell_cadence(&mut self) {
+        self.cadence.1 = Some(self.cadence.0);
+        link::put(self.pipe.frame(), Kind::Cadence, WHOLE_LINK, &Gaps::from(self.cadence.0));
     }
 
     fn answer(&mut self, (id, answer, held): Answered) {
@@ -259,12 +321,17 @@ impl<'a> Link<'a> {
 
     fn review(&mut self) {
         let (census, token) = (&self.caller.limits.links, self.caller.grant.id);
-        if mem::take(&mut self.frames) < REVIEW.1 {
+        if self.frames.0.wrapping_sub(mem::replace(&mut self.frames.1, self.frames.0)) < REVIEW.1 {
             self.busy = None;
         } else if self.busy.is_none() {
             let total = (!self.caller.is_reader()).then(|| self.counter.busy_links.clone());
             self.busy = Some(census.enter(token, total));
         }
-        link::put(self.pipe.frame(), Kind::Cadence, WHOLE_LINK, &Gaps::from(census.cadence(token)));
+        self.cadence.0 = census.cadence(token);
+        self.quiet_reviews =
+            if self.open.is_empty() { 0 } else { self.quiet_reviews.saturating_add(1) };
+        if self.quiet_reviews >= QUIET_REVIEWS {
+            self.tell_cadence();
+        }
     }
 }

@@ -1,12 +1,12 @@
 //! A teller's link has the checks of gRPC, and no question on it waits for another.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use kedge_client::*;
 use kedge_ledger::{testing::*, *};
 use kedge_service::{Cadence, Catalog, CatalogReply, KeyLookup, MAX_BULK, Refusal, Reply, Request};
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, oneshot},
     time::{Instant, sleep, timeout},
 };
 
@@ -159,5 +159,42 @@ async fn many_busy_links_are_told_to_slow_down() {
             break;
         }
         assert!(start.elapsed() < LONG, "{told:?}");
+    }
+}
+
+#[tokio::test]
+async fn an_answer_that_is_held_for_its_frame_comes_though_the_rest_never_does() {
+    let rig = Rig::new();
+    let mut teller = Teller::new(&rig.client);
+    rig.set_mood(member(0, 0), Mood::Mute);
+    let asks = [payment(&rig, 0), Ask::Read(Request::Account(account(0)))];
+    let began = Instant::now();
+    teller.link.send_with_hold((1..).zip(asks), Duration::from_millis(20));
+    assert!(matches!(teller.next(1).await[..], [(2, Ok(_))]));
+    assert!(began.elapsed() >= Duration::from_millis(20));
+}
+
+/// Gives what it is told to, and nothing once that is used up.
+struct Scripted(parking_lot::Mutex<Vec<Result<Reply, Error>>>);
+
+impl Shortcut for Scripted {
+    fn first_seat(&self, _: ShardId) -> Option<Seat> {
+        Some(Seat::ALL[0])
+    }
+
+    fn ask(&self, _: NodeId, _: &Request) -> Option<oneshot::Receiver<Result<Reply, Error>>> {
+        let (way_back, answer) = oneshot::channel();
+        way_back.send(self.0.lock().pop()?).ok().map(|()| answer)
+    }
+}
+
+#[tokio::test]
+async fn a_read_that_a_link_loses_or_has_no_room_for_goes_by_grpc() {
+    let rig = Rig::new();
+    let script = vec![Err(Error::Unreachable("cut".into())), Ok(Reply::Account(None))];
+    let node = rig.client.with_shortcut(Arc::new(Scripted(script.into()))).node(member(0, 0));
+    for is_found in [false, true, true] {
+        let reply = node.ask(Request::Account(account(0))).await;
+        assert!(matches!(reply, Ok(Reply::Account(it)) if it.is_some() == is_found));
     }
 }

@@ -71,7 +71,7 @@ pub(crate) enum Asking {
 impl Teller {
     /// Finds out what has become of a leg's receipt, at some time since its call began.
     pub(crate) fn check_arrival(&mut self, entry: Entry, ticket: Ticket) {
-        let now = self.now;
+        let (now, patience) = (self.now, PATIENCE + 2 * self.own_gap());
         let credits = &mut self.shard(ticket.destination).credits;
         let arrival = credits.arrival(now, entry, ticket);
         credits.used_until = now + IN_USE;
@@ -80,7 +80,7 @@ impl Teller {
         }
         if arrival.is_none() && credits.may_learn(entry) {
             credits.newest_check = credits.newest_check.max(Some(entry.item.call));
-            return credits.checks.push_back((now + PATIENCE, entry, ticket));
+            return credits.checks.push_back((now + patience, entry, ticket));
         }
         self.conclude_leg(entry, arrival, Topic::Arrivals);
     }

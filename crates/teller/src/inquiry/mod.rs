@@ -14,11 +14,14 @@ use kedge_service::{
 };
 use rand::{RngExt, seq::IteratorRandom};
 
-use self::lines::{Line, LineId};
 pub(crate) use self::{
     lines::{Entry, Topic},
     quorum::repeated,
     ranking::Ranking,
+};
+use self::{
+    lines::{Line, LineId},
+    ranking::Order,
 };
 use crate::{
     Failure, Question, Response, Teller, Time,
@@ -32,6 +35,8 @@ const MAP_INTERVAL: Duration = Duration::from_millis(500);
 /// A write goes on without news of a leg once its payee's shard has been silent about it for this long,
 /// or has failed so many times in a row, which takes about as long. A read never does.
 const ARRIVAL_PATIENCE: (Duration, u8) = (Duration::from_secs(1), 16);
+/// A question with this many entries costs more than its frame does, so the leader is spared it.
+const LONG_QUESTION: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct InquiryId(u64);
@@ -113,23 +118,36 @@ impl Teller {
 
     /// Asks the best of the members that have been asked least.
     fn ask_next(&mut self, id: InquiryId) {
-        let inquiry = &self.inquiries.open[&id];
+        let (inquiry, is_frugal) = (&self.inquiries.open[&id], self.is_frugal());
         let view = self.shards.entry(inquiry.shard).or_default();
         let free = Seat::ALL.into_iter().filter(|seat| !inquiry.is_engaged[seat.index()]);
-        let (times, leader) = (view.ranking.of(inquiry.topic), view.leader.seat);
-        let rank = |&seat: &Seat| (inquiry.attempts[seat.index()], times.cost(seat, leader));
+        let leader = view.leader.seat;
+        let order = match inquiry.topic {
+            Topic::Lookup if is_frugal => Order::InUse(view.ranking.best_readers(leader)),
+            // If the leader has stopped, a payment would wait for it twice.
+            Topic::Lookup => Order::LeaderLast,
+            _ if inquiry.entries.len() >= LONG_QUESTION => Order::LeaderLast,
+            _ => Order::Usual,
+        };
+        let rank = |&seat: &Seat| {
+            (
+                inquiry.attempts[seat.index()],
+                view.ranking.rank(inquiry.topic, seat, (leader, order)),
+            )
+        };
         if let Some(seat) = free.min_by_key(rank) {
             self.ask_member(id, seat);
         }
     }
 
     fn ask_member(&mut self, id: InquiryId, seat: Seat) {
+        let held = 2 * self.own_gap();
         let inquiry = self.inquiries.open.get_mut(&id).expect("it is open");
         if std::mem::replace(&mut inquiry.is_engaged[seat.index()], true) {
             return;
         }
         inquiry.attempts[seat.index()] += 1;
-        inquiry.hedge_at = self.now + inquiry.topic.hedge_delay();
+        inquiry.hedge_at = self.now + inquiry.topic.hedge_delay() + held;
         let (shard, topic) = (inquiry.shard, inquiry.topic);
         let question = Question::Read(inquiry.request.clone());
         self.ask(shard, seat, question, Purpose::Inquiry(id, topic));

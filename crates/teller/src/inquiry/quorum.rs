@@ -39,6 +39,7 @@ impl Teller {
                 (is_untried || inquiry.awaits(seat)) && !times.is_silent(seat)
             };
             if Seat::ALL.into_iter().any(may_answer) {
+                self.answer_undisputed(id);
                 return false;
             }
         }
@@ -61,6 +62,27 @@ impl Teller {
         }
         self.handle_reports(topic, entries, reports);
         true
+    }
+
+    /// Answers the reads of accounts that two members agree on, so that one busy account keeps no others
+    /// waiting for a third.
+    fn answer_undisputed(&mut self, id: InquiryId) {
+        let inquiry = &self.inquiries.open[&id];
+        let (
+            topic @ (Topic::Accounts | Topic::Names),
+            [
+                (_, Reply::Catalog(CatalogReply::Accounts(one))),
+                (_, Reply::Catalog(CatalogReply::Accounts(other))),
+            ],
+        ) = (inquiry.topic, &inquiry.replies[..])
+        else {
+            return;
+        };
+        let all = inquiry.entries.iter().zip(one.iter().zip(other));
+        let agreed = all.filter(|(_, (one, other))| one == other && one.is_ok());
+        for (entry, found) in Vec::from_iter(agreed.map(|(&entry, (&found, _))| (entry, found))) {
+            self.handle_account(topic, entry, (found, found));
+        }
     }
 
     /// Asks a member that has not been asked, unless those that owe a reply are enough.

@@ -339,6 +339,10 @@ impl Tellers {
         let (map, seed) = (genesis.map(), self.dice.any());
         let mut teller = Teller::new(Setup { genesis, map, keyring, accepts_restore: false, seed });
         teller.handle_shard_count(world.shards().len());
+        // With so small a budget it is frugal in a storm.
+        if let Some(budget) = std::num::NonZeroU32::new(self.dice.pick(&[0, 0, 40])) {
+            teller.set_frame_budget(budget);
+        }
         self.started += 1;
         self.running.insert(self.started, teller);
     }

@@ -62,7 +62,7 @@ async fn serve(mut pipe: Pipe<TlsStream<TcpStream>, ()>, front: Front) -> io::Re
             Some(bytes) = answers.recv() => pipe.frame().extend::<Vec<u8>>(bytes),
             turned = pipe.turn(&mut messages, Some(|_| Some(()))) => turned?,
         }
-        for message in messages.drain(..) {
+        for message in messages.drain(..).filter(|it| it.kind != Kind::Hold) {
             let (front, token, way_back) = (front.clone(), token.clone(), way_back.clone());
             tokio::spawn(async move { way_back.send(answer(front, token, message).await) });
         }

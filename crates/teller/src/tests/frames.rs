@@ -1,0 +1,77 @@
+//! How many frames a teller sends, and to whom.
+
+use super::*;
+use crate::Event;
+
+fn frames(rig: &Rig) -> u64 {
+    rig.teller.counters().get(Event::Frames)
+}
+
+fn status_check(payer: u64) -> Task {
+    Task::read_key(ScopedKey { scope: account(payer), key: Key([0; 16]) }, false)
+}
+
+/// Brings a payment and a status check for each of so many shards, every so many milliseconds.
+fn load(rig: &mut Rig, shards: u64, (milliseconds, every): (usize, u32)) -> Vec<CallId> {
+    let mut payments = Vec::new();
+    for _ in (0..milliseconds).step_by(every as usize) {
+        for payer in 0..shards {
+            let key = rig.now.as_millis() as usize;
+            payments.push(rig.call([pay(payer, key, payer + 128, 5)], WaitFor::Acknowledged));
+            rig.call([status_check(payer)], WaitFor::Acknowledged);
+        }
+        rig.run(every, honest, execute);
+    }
+    payments
+}
+
+#[test]
+fn a_teller_of_many_shards_keeps_to_its_budget_of_frames_and_is_quick_again_afterwards() {
+    let mut rig = Rig::on(testing::Setup::new(64, [100; 64]).build().genesis, false);
+    load(&mut rig, 64, (500, 5));
+    let before = frames(&rig);
+    let payments = load(&mut rig, 64, (1000, 5));
+    assert!((4000..6600).contains(&(frames(&rig) - before)), "{}", frames(&rig) - before);
+    rig.run(120, honest, execute);
+    assert!(payments.iter().all(|&it| rig.outcome(it) == Ok((Status::Credited, false))));
+
+    let lone = rig.call([status_check(0)], WaitFor::Acknowledged);
+    rig.run(3, honest, execute);
+    assert_eq!(rig.outcome(lone), Err(Failure::NotFound));
+}
+
+#[test]
+fn a_teller_slows_down_for_two_members_and_not_for_one() {
+    let sent_after = |members: usize| {
+        let mut rig = Rig::new();
+        for &seat in &Seat::ALL[..members] {
+            rig.teller.handle_cadence(NodeId::Shard(shard(0), seat), Cadence::SLOWEST);
+        }
+        rig.delay_ms = |_, _| 5;
+        load(&mut rig, 1, (1000, 1));
+        frames(&rig)
+    };
+    let [none, one, two] = [0, 1, 2].map(sent_after);
+    assert!(none == one && two < none / 3, "{none}, {one}, {two}");
+}
+
+#[test]
+fn a_busy_account_keeps_no_other_waiting_for_a_third_member() {
+    let mut rig = Rig::new();
+    let [calm, busy] = [2, 4].map(|it| rig.call([Task::read_account(account(it))], WaitFor::Final));
+    rig.delay_ms = |node, _| if node.seat() == Some(Seat::ALL[0]) { 50 } else { 0 };
+    let read = |node: NodeId, _: &Request| {
+        let holder = |number, balance| {
+            let account = Account::new(PublicKey([0; 32]), Amount(balance));
+            Ok(Some(Holder { id: testing::account(number), account, held: Amount::ZERO }))
+        };
+        let found = vec![holder(2, 7), holder(4, node.seat()?.get())];
+        Some(Ok(Reply::Catalog(CatalogReply::Accounts(found))))
+    };
+    rig.run(5, read, execute);
+    assert!(rig.answers.contains_key(&calm) && !rig.answers.contains_key(&busy));
+    rig.run(60, read, execute);
+    assert!(
+        matches!(&rig.answers[&busy][0], Answer::Account(it) if it.account.balance == Amount(1))
+    );
+}
