@@ -35,6 +35,16 @@ The first row also saved 50 µs in `clients`, since tellers then made fewer and 
 - **A shard is busy when a round has four operations.** A caller that sends one payment at a time still gets a round within 2 ms, and a lone read is answered at once even then.
 - **The first credits of a spell hurry a round.** With few shards, receipts come in rare bursts, and would wait up to 16 ms. With 64 they come all the time, and do wait. That adds up to 8 ms to a credit, against rounds of 8 ms.
 
+These are side by side with 189e3dc7, and include tellers' links and the rest of that day's changes. The machine had a load of 120 to 150. Such a load paces the old read rounds by itself, so these understate the gain on a quiet machine.
+
+| | Members before | After | Packets between members |
+|---|--:|--:|---|
+| One region | 307 | 193 | 1.62 to 0.48 |
+| `--regions`, with a node's own `block.group_commit_us` | 229 | 179 | 0.54 to 0.48 |
+| Batches at 120,000 a second: `core` and `peers` alone | 9.9 | 9.3 | |
+
+In the second row the leader gave two followers only 3 ms to confirm, so it always asked all four as well. It now adds a round trip. That was not timed.
+
 ## Options that lost
 
 | Option | Result |

@@ -24,7 +24,7 @@ pub(crate) const LONGEST_PAUSE: Duration = Duration::from_millis(11);
 const SLACK: Duration = Duration::from_millis(2);
 /// A follower asks this long before a round is due, and earlier by a round trip of up to that.
 const LEAD: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(3));
-/// If two followers have not confirmed a round in this time, all are asked.
+/// If two followers have not confirmed a round in this time and a round trip, all are asked.
 const PATIENCE: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
@@ -81,6 +81,7 @@ impl Pace {
         now: Uptime,
         turn: Turn,
         askers: [bool; SEATS],
+        round_trip: Duration,
     ) -> [bool; SEATS] {
         let entries_at = self.entries_at.filter(|at| *at + SLACK <= now + LONGEST_PAUSE);
         self.next_round =
@@ -93,7 +94,7 @@ impl Pace {
         if turn != Turn::BetweenEntries || count(&asked) + 1 < MAJORITY {
             return [true; SEATS];
         }
-        self.ask_all_at = Some(now + PATIENCE);
+        self.ask_all_at = Some(now + PATIENCE + round_trip);
         asked
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kedge_committee::MessageKind::{Append, AppendReply, Confirm, Read};
-use kedge_committee::ReadId;
+use kedge_committee::{ReadId, Rivals};
 use kedge_ledger::Level;
 
 use crate::harness::{ALL, BUSY, Cluster, Ending, Letter, among, any, ms};
@@ -113,6 +113,19 @@ fn a_silent_follower_costs_a_round_between_entries_3_ms_and_is_then_passed_over(
     (0..5).for_each(|_| tick(&mut cluster));
     cluster.deliver(among(&[0, 2, 3, 4]));
     assert!(is_served(&cluster, next));
+}
+
+#[test]
+fn distant_followers_get_their_round_trip_before_the_others_are_asked() {
+    let mut cluster = busy_with(100);
+    let rivals = Rivals { round_trip: ms(20), ..Rivals::default() };
+    cluster.call(0, |member, _| member.set_rivals(rivals));
+    cluster.read(0);
+    let mut asked_after = |time_ms| {
+        (0..time_ms).for_each(|_| tick(&mut cluster));
+        cluster.intercept(|letter| letter.is(Confirm)).len()
+    };
+    assert_eq!([8, 22, 1].map(&mut asked_after), [2, 0, 4]);
 }
 
 #[test]
