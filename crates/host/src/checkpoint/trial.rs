@@ -50,7 +50,7 @@ impl Trial {
 
     /// How much one step reads, at most.
     pub(super) fn step_bytes(&self) -> u64 {
-        self.cost_bytes / self.shares as u64
+        self.cost_bytes.checked_div(self.shares as u64).unwrap_or(0)
     }
 
     /// Loads the next share.
