@@ -34,12 +34,13 @@ KINDS = [
 #: In place of that index, this marks the operator's switch of level, with which a link begins.
 SWITCH = 0xFF
 REPLICATION = [*KINDS[:2], "relayed"]
-#: In a frame for a shard, the next byte is the index of one of these.
+#: In a frame for a shard, the next byte is the index of one of these. Each level has its own pulse.
 SHARD_KINDS = [
     "endorsement", "want endorsement", "prove", "pulse", "verdict", "proved", "anchors", "pull",
     "receipts", "nudge", "moving", "segment", "want logged", "detour",
     "endorsed", "want main block",
     "certificate",
+    "pulse", "prove streamed", "streamed segment",
 ]  # fmt: skip
 #: A segment's frame as far as its height and span, which a flip anywhere in it would seldom hit.
 SEGMENT_HEAD_BYTES = 7 + 8 + 4 + 4
@@ -158,9 +159,9 @@ class Tap:
             while True:
                 length = receive(caller, 4)
                 frame = length + receive(caller, *struct.unpack("<I", length))
-                if (kind := kind_of(frame)) == "segment":
+                if (kind := kind_of(frame)).endswith("segment"):
                     head, rest = frame[:SEGMENT_HEAD_BYTES], frame[SEGMENT_HEAD_BYTES:]
-                    forge(sender, flip(head, 7) + rest, "segment, misplaced")
+                    forge(sender, flip(head, 7) + rest, f"{kind}, misplaced")
                 if kind not in REPLICATION:
                     forge(sender, flip(frame, 7), f"{kind}, altered")
                     forge(anybody, frame, f"{kind}, in another's name")
