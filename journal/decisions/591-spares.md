@@ -35,6 +35,18 @@ These are `kedge-lab scenario NAME --quick --rate 200 --proof-ms 20 --accounts 2
 | `heal-partition`: a zone is cut off for 20 s | No spare was used. |
 | `late-replacement`: the vacated machine returns, and two others pause before the amendment | Five were healthy 6.7 s after all ran again. |
 
+`kedge-lab scenario heal --shards S --accounts N --verifiers 0 --rate 1000 --proof-ms 20 --seconds 70` (110 for the last row), with an optimised build. All nodes shared three cores of a busy machine, and their disks were in memory. Each row is one run, and every balance was exact.
+
+| Accounts | Shards | Load | From two deaths to five copies | From the first vacancy | p99 before, and meanwhile |
+|--:|--:|--:|--:|--:|---|
+| 4,000,000 | 1 | 93 | 16.1 s | 7.0 s | final: 575 and 685 ms |
+| 16,000,000 | 2 | 192 | 45.7 s | 37.2 s | credit: 686 and 906 ms |
+| 16,000,000 | 1 | 140 | 33.8 s | 25.4 s | final: 598 and 667 ms |
+
+The two seats are filled in turn, so a shard of the full size took about 13 s a spare. With the default of five minutes, the wait is nearly all of the time, so the copy was not tuned. A network and real disks were not measured, nor was the full rate.
+
+The run with two shards was marked as failed, for a spare that logged "a colleague sent a bad checkpoint". It had been sent one that builds on the starting accounts, before a whole one was written. Small ledgers had not shown that. It is now a warning in other words. The spare still races two copies, of the starting accounts and of a checkpoint, and one of them is wasted.
+
 ## What is left
 
 - Main members and verifiers are replaced by hand. A main member's key needs the operator's mandate.

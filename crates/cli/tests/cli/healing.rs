@@ -13,7 +13,7 @@ use crate::common::{Dev, Process, eventually, glance, kedge, refuse, succeed};
 const HASTY: [&str; 4] = ["--set", "heal.after_ms=1000", "--set", "committee.excuse_closed_ms=500"];
 
 fn start(spares: &str) -> Dev {
-    Dev::with_teller(&[&["--shards", "1", "--spares", spares][..], &HASTY].concat())
+    Dev::with_teller(&[&["--shards", "1", "--custodial", "--spares", spares][..], &HASTY].concat())
 }
 
 /// Waits until so many spares have seats, and `kedge status` succeeds.
@@ -45,6 +45,17 @@ fn two_dead_members_are_replaced_under_load_and_the_ledger_then_outlives_two_mor
     await_seated(&dev, 2);
     assert!(bench.wait().success());
     let report: Value = serde_json::from_reader(bench.0.stdout.take().unwrap()).unwrap();
+    assert_eq!((&report["check"]["ok"], &report["unknown"]), (&true.into(), &0.into()));
+
+    // Only spares may lead now, and the teller has had no new file.
+    ["shard-0-2", "shard-0-3", "shard-0-4"]
+        .iter()
+        .for_each(|it| drop(dev.ask(&format!("drain {it}"))));
+    eventually("a spare leads", || {
+        let leader = dev.status_with_leaders()["shards"][0]["leader"].clone();
+        (leader == "shard-0-0" || leader == "shard-0-1").then_some(())
+    });
+    let report = dev.ask("bench --keyed --workload peak --rate 50 --seconds 1 --check");
     assert_eq!((&report["check"]["ok"], &report["unknown"]), (&true.into(), &0.into()));
 
     // The operator's files follow, and the spares go on from their own folders.

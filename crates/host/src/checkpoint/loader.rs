@@ -7,7 +7,7 @@ use std::{
 
 use kedge_committee::Position;
 use kedge_ledger::{Height, ShardId, Threads};
-use kedge_shard::{CheckpointReader, Parent};
+use kedge_shard::{CheckpointError, CheckpointReader, Parent};
 use kedge_store::{Checkpoints, Result, StoreError};
 
 use super::{StateSource, write::write};
@@ -80,6 +80,11 @@ impl Loader {
         }
         let loaded = match self.check(intake, position) {
             Ok(loaded) => loaded,
+            // A spare is sent such a one until its colleagues have written a whole one.
+            Err(error) if needs_origin(&error) => {
+                tracing::warn!(%position, %error, "a colleague's checkpoint is of no use here");
+                return Ok(None);
+            }
             Err(error) => {
                 tracing::error!(%position, %error, "a colleague sent a bad checkpoint");
                 return Ok(None);
@@ -117,6 +122,10 @@ impl Loader {
         }
         Ok(loaded)
     }
+}
+
+fn needs_origin(error: &io::Error) -> bool {
+    matches!(error.get_ref().and_then(|it| it.downcast_ref()), Some(CheckpointError::Origin(_)))
 }
 
 impl Intake {
