@@ -7,7 +7,7 @@
 | The teller's CPU | Connections are read in turns, 2 ms in each pass. One whose calls have lain unread for 1 s, or 250 ms in a standing line, is shed. | `teller-server/intake.rs` |
 | A shard | A shard's backlog holds what the shard has lately taken in 2 s. The rest gets 429. | `teller/backlog.rs` |
 
-The ration of bytes and `is_strained` are gone, for HTTP/1.1 too. Reads no longer give way when the CPU is short, since refusing one saves too little.
+The ration of bytes and `is_strained` are gone, for HTTP/1.1 too. Reads give way first: once the line has stood for 500 ms, a read that has waited 100 ms gets 429.
 
 ## Why connections
 
@@ -32,7 +32,16 @@ New connections take one turn together, eight at a time while the thread is behi
 | HAProxy, HTTP/1.1, no limit | 940 | **590** | **570** |
 | nginx, no limit | 920 | 1,370 | 820, with seconds of none |
 
-The last two rows were offered nearer five and eight times. Rates above the capacity are real but flattering: the bench resends payments and not reads, so the mix gets lighter.
+Those runs refused no reads. **The guess that refusing one would save too little was wrong,** and it broke the promise that reads are shed first. With that rule, at a load average of 90:
+
+| Callers | Offered, and paid |
+|---|---|
+| HTTP/2 | 1,500 and 1,510, with an eighth of the reads refused and nothing shed. 2,500 and 2,260. 6,000 and 3,810. 10,000 and 3,660. |
+| nginx, `max_conns=2000` | 1,500 and 1,480. 3,000 and 2,320. 5,000 and 1,980. |
+
+The quieter machine has a part in that gain. All other runs on this page are from before the rule.
+
+The first table's last two rows were offered nearer five and eight times. Rates above the capacity are real but flattering: the bench resends payments and not reads, so the mix gets lighter.
 
 **A proxy that speaks HTTP/1.1 with no limit misses the goal of 85%.** HAProxy opened a connection for every waiting call, filled the teller's listen queue, ran short of its 20,000 descriptors, and closed the idle connections that it should have used again. It took a whole core, and the teller was idle for a quarter of its time. The manual now asks for a limit.
 

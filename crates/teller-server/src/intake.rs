@@ -36,6 +36,10 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// The same once the line has not been empty for that long, since it is then no burst.
 const SHORT_PATIENCE: Duration = Duration::from_millis(250);
 
+/// Reads give way to payments sooner: after the first wait, in a line that has stood for the second.
+const READS_PATIENCE: (Duration, Duration) =
+    (Duration::from_millis(100), Duration::from_millis(500));
+
 /// One thread's line.
 pub(crate) struct Intake {
     line: Mutex<Line>,
@@ -74,6 +78,7 @@ pub(crate) struct Turn {
     waited: Duration,
     /// How long it could wait. There is no limit if nobody else would use the time.
     patience: Option<Duration>,
+    is_late_for_reads: bool,
 }
 
 impl Intake {
@@ -127,9 +132,14 @@ impl Place {
         let Some((ticket, since)) = self.ticket else { return Poll::Ready(Turn::default()) };
         line.waiting.remove(&ticket);
         line.served += 1;
-        let is_standing = line.standing_since.is_some_and(|it| now - it > PATIENCE);
-        let patience = if is_standing { SHORT_PATIENCE } else { PATIENCE };
-        Poll::Ready(Turn { waited: now - since, patience: (line.length > 1).then_some(patience) })
+        let (waited, stood) = (now - since, now - line.standing_since.unwrap_or(now));
+        let patience = if stood > PATIENCE { SHORT_PATIENCE } else { PATIENCE };
+        let is_late_for_reads = waited > READS_PATIENCE.0 && stood > READS_PATIENCE.1;
+        Poll::Ready(Turn {
+            waited,
+            patience: (line.length > 1).then_some(patience),
+            is_late_for_reads,
+        })
     }
 
     pub(crate) fn leave(&mut self) {
@@ -161,6 +171,7 @@ impl Line {
 pub(crate) struct Backlog {
     waited_us: AtomicU64,
     is_late: AtomicBool,
+    is_late_for_reads: AtomicBool,
 }
 
 impl Backlog {
@@ -172,6 +183,11 @@ impl Backlog {
     /// Whether that was too long.
     pub(crate) fn is_late(&self) -> bool {
         self.is_late.load(Relaxed)
+    }
+
+    /// Whether reads should be refused, to leave the time to payments.
+    pub(crate) fn is_late_for_reads(&self) -> bool {
+        self.is_late_for_reads.load(Relaxed)
     }
 }
 
@@ -195,10 +211,11 @@ impl Paced {
         self.backlog.clone()
     }
 
-    fn note_turn(&self, Turn { waited, patience }: Turn) {
+    fn note_turn(&self, Turn { waited, patience, is_late_for_reads }: Turn) {
         let is_late = patience.is_some_and(|it| waited > it || self.visitor.is_pest());
         self.backlog.waited_us.store(waited.as_micros() as u64, Relaxed);
         self.backlog.is_late.store(is_late, Relaxed);
+        self.backlog.is_late_for_reads.store(is_late_for_reads, Relaxed);
     }
 
     fn note_empty(&mut self) {

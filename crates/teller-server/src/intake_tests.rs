@@ -56,6 +56,20 @@ fn patience_is_short_in_a_standing_line_and_endless_for_whoever_waits_alone() {
     assert_eq!(patience(1, old), None);
 }
 
+#[test]
+fn reads_give_way_before_anybody_is_late_but_not_for_a_hiccup() {
+    let turn_after = |stood| {
+        let (intake, mut places) = line_of(2);
+        intake.pass(Instant::now(), true);
+        intake.line.lock().standing_since = Some(stood);
+        places[0].ticket.as_mut().unwrap().1 -= READS_PATIENCE.0;
+        turn(&mut places[0]).unwrap()
+    };
+    assert!(turn_after(Instant::now() - READS_PATIENCE.1).is_late_for_reads);
+    assert!(!turn_after(Instant::now() + 1000 * PATIENCE).is_late_for_reads);
+    assert!(READS_PATIENCE.0 < SHORT_PATIENCE && READS_PATIENCE.1 < PATIENCE);
+}
+
 #[tokio::test]
 async fn a_backlog_stays_in_its_socket_until_its_turn_and_is_then_known_to_be_late() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -47,7 +47,7 @@ use futures_util::FutureExt;
 use kedge_client::Client;
 use kedge_service::Mark;
 pub(crate) use kedge_teller::limits::MAX_TIMEOUT;
-use kedge_teller::{TransferId, WaitFor};
+use kedge_teller::{Failure, TransferId, WaitFor, limits::Limit};
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use serde::{
@@ -187,9 +187,11 @@ fn answer<const N: usize, F: Future<Output = Result<Response, Problem>>>(
     request: Request,
 ) -> impl Future<Output = Response> {
     let (began, (head, body)) = (Instant::now(), request.into_parts());
-    let (trace, Unread(unread)) =
+    let (trace, Unread { waited: unread, refuses_reads }) =
         (Trace::of(&head.headers), head.extensions.get().copied().unwrap_or_default());
-    let handling = match app.admit(operation, &actions, &head) {
+    let is_shed = refuses_reads && actions[..] == [Action::Read];
+    let shed = |permit| if is_shed { Err(Failure::Full(Limit::Reads).into()) } else { Ok(permit) };
+    let handling = match app.admit(operation, &actions, &head).and_then(shed) {
         Ok(permit) => {
             let (app, wait_for, timeout) = (app.clone(), WaitFor::default(), DEFAULT_TIMEOUT);
             let (head, body, flaw) = (Box::new(head), Mutex::new(body), None);

@@ -15,7 +15,11 @@ const TRACE_BYTES: usize = 55;
 
 /// How long a request lay in its socket. It is an extension of those that had to wait.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Unread(pub(crate) Duration);
+pub(crate) struct Unread {
+    pub(crate) waited: Duration,
+    /// Whether its thread is so short of CPU that reads give way to payments.
+    pub(crate) refuses_reads: bool,
+}
 
 /// A caller's `traceparent`. It is a copy, since the header holds on to its connection's buffer.
 pub(super) struct Trace(Option<[u8; TRACE_BYTES]>);

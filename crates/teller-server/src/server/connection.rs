@@ -143,7 +143,9 @@ impl Conversation {
         }
         let waited = self.backlog.waited();
         if !waited.is_zero() {
-            request.extensions_mut().insert(Unread(waited));
+            request
+                .extensions_mut()
+                .insert(Unread { waited, refuses_reads: self.backlog.is_late_for_reads() });
         }
     }
 
