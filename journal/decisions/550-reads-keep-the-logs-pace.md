@@ -43,7 +43,18 @@ These are side by side with 189e3dc7, and include tellers' links and the rest of
 | `--regions`, with a node's own `block.group_commit_us` | 229 | 179 | 0.54 to 0.48 |
 | Batches at 120,000 a second: `core` and `peers` alone | 9.9 | 9.3 | |
 
-In the second row the leader gave two followers only 3 ms to confirm, so it always asked all four as well. It now adds a round trip. That was not timed.
+In the second row the leader gave two followers only 3 ms to confirm, so it always asked all four as well. It now adds a round trip. Together with later changes to tellers' links, that took packets from 0.48 to 0.37, and members from 204 to 183.
+
+**The goal of a quarter was missed, as far as this machine can show.** In turn with the release of 1858dafc, at a load of 65 to 117:
+
+| | 1858dafc | a862f57d |
+|---|--:|--:|
+| Members and the main shard | 411, 373 | 206, 218 |
+| Credit p99, ms | 609, 649 | 573, 588 |
+| Balance read p99, ms | 46, 105 | 33, 42 |
+| Status check p99, ms | 76, 143 | 29, 38 |
+
+The old build's cost rises as the machine gets quieter, to about 580 to 640, and the new one's hardly does. So a quiet machine should show about a third.
 
 ## Options that lost
 
