@@ -2,7 +2,7 @@
 
 At 1858dafc each call was a task on a shared runtime, with a message to the loop and one back. Now each serving thread has a runtime of its own. The usual calls of HTTP/2 are futures inside their connection's task, and the thread swaps one vector each way with the loop in each pass.
 
-**The teller's CPU fell to between 0.45 and 0.6 of the release's here. The goal was a third.**
+**With eight threads, the teller's CPU fell to between 0.6 and 0.75 of the release's here. The goal was a third.**
 
 All figures are µs of the teller's CPU for a payment with `--reads 1,1,0.01`, from `scripts/cost.py`, with one generator for both builds. Each is **one run**, of a build without link-time optimisation, on 24 of 32 cores while the load average was 50 to 130. Repeats differed by up to 20%. A busy machine makes calls arrive in bursts, which flatters the release: on quiet cores, with the old generator, it took 310.
 
@@ -15,9 +15,11 @@ A spike on `h2` with no checks took 10 µs a call with 16 at once, and 33 alone.
 | Four shards | Threads | Serving threads | Loop and links | All |
 |---|--:|--:|--:|--:|
 | 1858dafc, 18,800 a second | 8 | | | 160 |
-| Now, with a nap in the loop that was not kept | 8 | 75 | 16 | 96 |
+| With a nap in the loop, and no threads for links | 8 | 75 | 16 | 96 |
 | The same | 2 | 54 | 15 | 72 |
-| Now, 56,000 a second | 7 | 65 | 13 | 82 |
+| 1858dafc again, in turn with the next row | 8 | | | 181, 202 |
+| As kept, with threads for links | 8 | 103, 91 | 28, 26 | 137, 122 |
+| As kept, 62,500 a second | 7 | 63 | 14 | 81 |
 
 The rest, 3 to 6 µs, is the gRPC client that reads the 1% of statements: about half a millisecond a page.
 
@@ -41,7 +43,7 @@ The spike had handlers of its own. A second copy of the rules for names, resends
 
 ## Is the loop the limit?
 
-Nearly. With its links it took 13 to 15 µs a payment, which is 0.75 of a core at 56,000 a second on four shards, and the links' part grows with the shards. So four serving threads now get one thread for links. The loop alone takes 10 to 12 µs, and so ends at about 85,000 a second. One teller of seven threads carried 56,000 a second on 4.6 cores, with a read p99 of 78 ms. It paid 59,500 of 62,500, before the futures shrank. Nothing was run with 64 shards at that rate. Several loops in one teller would multiply its links, as more tellers do.
+Nearly. With its links it took 13 to 15 µs a payment, which is 0.75 of a core at 56,000 a second on four shards, and the links' part grows with the shards. So four serving threads now get one thread for links. The loop alone takes 10 to 12 µs, and so ends at about 85,000 a second. One teller of seven threads carried 62,500 a second on 5.1 cores, with its loop at 0.65 of a core and a read p99 of 48 ms. Nothing was run with 64 shards at that rate. Several loops in one teller would multiply its links, as more tellers do.
 
 ## Wrong guesses
 
@@ -50,5 +52,7 @@ Nearly. With its links it took 13 to 15 µs a payment, which is 0.75 of a core a
 - **That bare ACKs were many.** Three calls took 3.15 segments.
 
 ## What stands in the way
+
+Threads that are lightly loaded cost most: at 18,800 a second, two took 54 µs where eight took 75, and threads for links add about 6. Filling one thread before the next would need connections that can move, and was not tried.
 
 The profile of a serving thread is flat, and is mostly cache misses: no function has over 8%, and that one is `memmove`. With callees, `h2` takes 34% to read and write frames, and about 10% more to queue answers. The handlers take 37%, of which the token is 2% and JSON about 5%. Getting to 40 µs needs an HTTP/2 server that parses into borrowed bytes, and no well-kept library does. Writing one for the port that faces callers was not thought worth a third of a teller's CPU.
