@@ -3,19 +3,20 @@
 //! A long run leaves tens of thousands of questions. Every node ticks through each round trip, so
 //! questions that do not depend on each other are asked together.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use kedge_ledger::{
     Account, AccountId, Amount, Bundle, Currency, Epoch, Evidence, Height, MainHeight, NodeId,
-    Place, Seat, ShardId, Snapshot,
+    Place, Seat, ShardId, Snapshot, Timestamp,
 };
-use kedge_service::{Cursor, Failure, Query, Recorded, Refusal, Reply, Request};
+use kedge_service::{Cursor, Failure, Hold, Query, Recorded, Refusal, Reply, Request};
 
 use super::{
-    agenda::millis,
+    agenda::{millis, seconds},
     coverage::Path,
     oracle::{Check, broken, require},
     run::{PATIENCE, Run},
+    tellers::market::wall_clock,
     watch::pass_milestone,
     world::Committee,
 };
@@ -24,6 +25,8 @@ use super::{
 const RETRACED_ACCOUNTS: usize = 64;
 /// Well below the number of queries that a member lets wait.
 const CALLS_AT_ONCE: usize = 64;
+/// Twice as long as a market's longest hold.
+const HOLDS_END_WITHIN: Duration = seconds(120);
 
 type Money = (Currency, Amount);
 
@@ -34,6 +37,9 @@ fn money_in((_, account): (AccountId, Account)) -> Money {
 impl Run {
     /// The answers are kept like any others, so the oracle checks that they all agree.
     pub(super) fn audit(&mut self) -> Check {
+        if self.plan.market {
+            self.wait_out_holds()?;
+        }
         self.world.trace("the audit", format_args!("begins"));
         self.read_events()?;
         let mut feeds = Vec::new();
@@ -64,9 +70,29 @@ impl Run {
         self.tellers.judge(&mut self.world, &records, &used_keys)
     }
 
+    /// A hold that expired during the audit would make a block that is in no feed that it has read.
+    /// Below level 5 none does, so the wait has an end.
+    fn wait_out_holds(&mut self) -> Check {
+        let end = self.world.now + HOLDS_END_WITHIN;
+        let last = Timestamp(wall_clock(&self.world).0 + HOLDS_END_WITHIN.as_micros() as u64);
+        let will_expire =
+            |(id, account)| Hold::kept_by(id, &account).is_some_and(|it| it.expires < last);
+        loop {
+            self.await_all_final()?;
+            let block = |shard| (shard, self.world.oracle.final_height(shard));
+            let blocks = Vec::from_iter(self.world.shards().into_iter().map(block));
+            let states = self.snapshots_at(Seat::ALL[0], &blocks)?;
+            if self.world.now > end || !states.iter().flat_map(Snapshot::accounts).any(will_expire)
+            {
+                return Ok(());
+            }
+            self.run_for(seconds(10))?;
+        }
+    }
+
     /// Where no member keeps the past, only the newest height can be added up.
     pub(super) fn audit_the_present(&mut self) -> Check {
-        self.run_for(super::agenda::seconds(8))?;
+        self.run_for(seconds(8))?;
         self.calm()?;
         // Any member has that height, so any may be asked.
         self.world.keepers = Seat::ALL.len();

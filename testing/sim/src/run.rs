@@ -48,7 +48,7 @@ pub(super) struct Run {
     pub(super) operator: Operator,
     pub(super) dice: Dice,
     pub(super) nemesis: Nemesis,
-    plan: Plan,
+    pub(super) plan: Plan,
     storms_begun: usize,
 }
 
