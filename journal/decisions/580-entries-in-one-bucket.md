@@ -32,3 +32,8 @@ A level-4 ledger still needs the old capture, which is a release and then paymen
 - That readers would need little change. Payout files take a hold's reference as paid until it is released, and found a change's second payment to be a capture to the hold itself.
 - That `Timestamp(u64::MAX)` could stand for "no end" in a search of a statement. A member tries to close any period that is named.
 - The simulated rebuild found a bug that has nothing to do with entries. A shard that is rebuilt with only a few blocks in the store can wait for them for good. It has a test that is expected to fail.
+- That a ledger with no callers is at rest. The simulator's audit relied on that, and a hold that expired during it failed a seed. It now waits them out.
+
+## What a plain payment pays
+
+Tests pin a step at 64 bytes and an account's terms at 48, and the pinned bytes of a plain payment did not change. Its path gains one test for whether a later step computes, and a leader looks at the head of its index of expiries every 50 ms. CPU time was not compared before and after, and neither an entry's cost nor the pace of a mass expiry was measured.
