@@ -69,3 +69,7 @@ Shares are of all cores, from /proc, and averaged over the machines. "Sending" i
 
 - The designs expected the worst shard to be the one with the most starved provers. Proving's p99 differed by only 170 ms between the median shard and the last.
 - Frames were paced so that more tellers cost a member no more. Nothing bounded what more shards cost a teller.
+
+## The question for a second run
+
+**With a budget of frames for each teller, callers that avoid slow tellers, streamed proofs and 20 verifiers, do calls to any teller get through, and what is then the largest step?**
