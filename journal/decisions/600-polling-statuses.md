@@ -22,10 +22,13 @@ Six lies are put into each record, and all must be caught. No bug was planted in
 |---|---|---|
 | A teller that stalled between reading a loan and its tills repaid a lender twice, in 6 of 30 tries | Money to the wrong account | Reading [491](491-a-repayment-names-its-share.md), then one pause. Fixed, and 0 of 30 since. |
 | A borrower that had lent within its own bucket was taken for its own lender | A false refusal | Reading. Fixed. |
-| A line cannot be repaid once borrower and lender have a new custodian, since the till keeps its old owner | A refusal | Tried for another reason. Open. |
+| A line cannot be repaid once borrower and lender have a new custodian, since the till keeps its old owner | A refusal | Tried for another reason. Open as OC1, and rekeying the till mends it. |
 | `rebalance --by-load` counted lanes' lines, and so left a shard at 1.5 times the mean under keyed load | A missed promise | The trial computes the load from its own trace. By nonce it gave 1.09. Fixed, and 1.05 since. |
+| A hold's expiry put a record with no `kind` into the feed at level 2 | A malformed answer | The keyed check's judge crashed on it. |
 
-The new mechanisms gave no wrong answer. A whole run judges about 17,000 statuses, 16,000 balances and 900 entries. The machine's load average was 50 to 220 on 32 cores, so nothing about time was judged.
+The new mechanisms gave no wrong status or balance. A whole run judges about 17,000 statuses, 16,000 balances and 900 entries. The machine's load average was 50 to 220 on 32 cores, so nothing about time was judged.
+
+These checks have cheap proofs, which are never streamed. One run with proofs of a second had streamed ones, on two shards at 1,000 payments a second. It burnt 1,575 ms a block in calm and 1,506 with paused provers and moves, copies included, and every balance was right.
 
 ## Wrong guesses
 

@@ -28,7 +28,7 @@ class WholeBooks(Books):
     def requested(self, _fact: Fact, _record: Json) -> None:
         """It moves no money."""
 
-    changed = requested
+    changed = noted = requested
 
     def change(self, fact: Fact, account: int, amount: int = 0, nonces: int = 0) -> None:
         if amount:

@@ -11,7 +11,7 @@ from .books import SUPPLY, Happening, WholeBooks, happenings
 from .readers import RANGES, digest
 from .traders import DOOR, SECOND
 
-NEW_KINDS = ("requested", "changed", "issued")
+NEW_KINDS = ("requested", "changed", "noted", "issued")
 
 
 class Market(Case):
