@@ -24,6 +24,9 @@ use crate::{
 /// A copy must end first though it took this many hundredths of the time that it should, and this
 /// much more. Less would not be worth proving anything twice.
 const COPY_MARGIN: (u32, Duration) = (105, millis(30));
+/// A member that is this many times slow may be sharing its processors with the one that is late. So it
+/// gets a copy only if that would end so many times sooner.
+const SHORT_OF_CPU: (f64, u32) = (1.5, 3);
 /// How long a second copy waits, for a member that has not shown its speed.
 const BLIND_COPY_AFTER: Duration = millis(3000);
 /// A seal waits while its block's segments would queue for longer than this.
@@ -153,7 +156,9 @@ impl Turns {
         let detour = |it: &Thread| self.detour(context, turn, it.seat);
         let Some(best) = threads.min_by_key(|it| it.rank(part.cost) + detour(it)) else { return };
         let has_failed = turn.failed[best.seat.index()];
-        if !is_late(best.rank(part.cost) + if has_failed { FAILED } else { Duration::ZERO }) {
+        let takes = best.rank(part.cost) + if has_failed { FAILED } else { Duration::ZERO };
+        let is_short_of_cpu = best.slowness > SHORT_OF_CPU.0;
+        if !is_late(if is_short_of_cpu { takes * SHORT_OF_CPU.1 } else { takes }) {
             return;
         }
         let second = self.second_opinion(context, prover, turn).filter(|_| has_failed);

@@ -24,10 +24,10 @@ const MIN_FILL: f64 = 0.6;
 /// How fast blocks fill.
 #[derive(Default)]
 pub(in crate::leader) struct Flow {
-    /// When the open block should be closed here. Only a leader knows.
-    pub(in crate::leader) closes_at: Option<Moment>,
-    /// Whether more of its operations have been proposed than applied.
-    pub(in crate::leader) has_more: bool,
+    /// When the open block's seal should be proposed. Only a leader knows.
+    pub(in crate::leader) seal_at: Option<Moment>,
+    /// The operations that have been proposed for it, some of which are not applied yet.
+    pub(in crate::leader) proposed: u64,
     /// Who has just been dealt some of it.
     pub(super) waiting: [bool; SEATS],
     /// When the last block was closed, and its operations.
@@ -47,12 +47,16 @@ impl Flow {
 
     /// How long the open block has left, and how many more operations should join its `present`
     /// ones. There is no telling after a pause.
-    fn forecast(&self, now: Moment, interval: Duration, present: u64) -> Option<(Duration, u64)> {
-        let ((opened_at, before), closes_at) = (self.last, self.closes_at?);
-        let (age, closes_in) = (now.since(opened_at), closes_at.since(now));
-        let is_steady = closes_in >= MIN_LEAD && age + closes_in < 2 * interval;
+    fn forecast(&self, context: &Context, present: u64) -> Option<(Duration, u64)> {
+        let (now, interval) = (context.now, millis(context.settings.block.interval_ms));
+        let ((opened_at, before), seal_at) = (self.last, self.seal_at?);
+        let age = now.since(opened_at);
+        let closes_in = (seal_at + context.distances.to_majority()).since(now);
         let rate = before.saturating_add(present) as f64 / (interval + age).as_secs_f64();
-        is_steady.then(|| (closes_in, (rate * closes_in.as_secs_f64()).ceil() as u64))
+        let unproposed = (rate * seal_at.since(now).as_secs_f64()).ceil() as u64;
+        let coming = self.proposed.saturating_sub(present).saturating_add(unproposed);
+        let is_steady = closes_in >= MIN_LEAD && age + closes_in < 2 * interval;
+        is_steady.then_some((closes_in, coming))
     }
 }
 
@@ -66,7 +70,7 @@ impl Turns {
             && height > self.inherited
             && self.known == chain.closed();
         let present = chain.open_size().operations;
-        let forecast = self.flow.forecast(now, interval, present).filter(|_| is_due);
+        let forecast = self.flow.forecast(context, present).filter(|_| is_due);
         let Some((closes_in, coming)) = forecast else { return };
 
         let fresh = Turn::new(now, height);
@@ -94,7 +98,7 @@ impl Turns {
 
         // There must be a piece left for a last segment, which pays the rest.
         let (start, pieces) = (turn.dealt(), chain.open_pieces());
-        let end = pieces.len().saturating_sub(usize::from(!self.flow.has_more));
+        let end = pieces.len().saturating_sub(usize::from(self.flow.proposed <= present));
         let Some(older) = pieces.get(start as usize..end) else { return };
         let wanted = undealt as f64 * amount.div_duration_f64(work.present);
         let count = pieces_nearest(wanted, &Vec::from_iter(older.iter().map(Piece::operations)));
