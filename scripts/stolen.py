@@ -53,7 +53,13 @@ CROWD = [(0.0, 0.0), (0.5, 0.10), (0.88, 0.25), (0.97, 0.45), (1.0, 0.66)]
 # The shares that stand for a draw from those, and for a process that never runs again.
 DRAWN, STOPPED = -1.0, 1.0
 PATIENCE_S = 120
-COUNTERS = ["proofs_copied", "provers_silent", "provers_auditioned", "verifiers_added", "leads_passed_for_speed"]
+COUNTERS = [
+    "proofs_copied",
+    "provers_silent",
+    "provers_auditioned",
+    "verifiers_added",
+    "leads_passed_for_speed",
+]
 
 
 @dataclass(frozen=True)

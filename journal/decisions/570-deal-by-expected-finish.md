@@ -76,7 +76,20 @@ One shard's members were replaced under load: two followers, then the lead moved
 
 ## What stands in the way
 
-With a region away, every commit needs all three members, so each of a credit's six round trips waits for whichever is stalled. No rule for provers changes that. The same holds for bursts of 200 ms on every node, where elections begin too. This is an inference: the steps of those runs were not recorded.
+With a region away, every commit needs all three members, over a round trip of 60 ms, and waits for whichever is stalled. Over 40 s, `crowd+away` had **1,995, 2,074 and 2,465**. These are its steps, as the upper edges of the nodes' buckets, in ms:
+
+| Step | `calm`, median | p99 | `crowd+away`, median | p99 |
+|---|--:|--:|--:|--:|
+| Proving, after the seal | 350 | 1,000 to 1,250 | 500 | 1,000 to 1,250 |
+| Verifying | 30 | 50 | 30 to 50 | 200 to 350 |
+| Anchoring | 100 | 100 to 200 | 350 | 750 |
+| Crediting | 50 | 100 | 100 | 350 |
+
+The calm p99 of proving is a block or two in 200, and which they are was not traced. Anchoring grows most. It is three round trips of the logs, and includes the wait for any earlier block that is late. So fewer round trips would now gain more than any rule for provers. Bursts of 200 ms on every node also bring elections.
+
+Five more ideas for the rule were tried in the simulator, on eight seeds each, and none gained more than the seeds' noise: a quicker rise of the stolen share, pulses every 50 ms, one task's forecast for its sibling, counting a stalling member as slower than it is, and giving far members the early segments. Four of them together gained about 45 ms with three starved followers, and lost as much with a region away.
+
+Rounds of 2 ms in place of 8 left `calm` at 1,019, 1,016 and 1,016.
 
 ## Tests that changed
 
