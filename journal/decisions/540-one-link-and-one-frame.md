@@ -50,6 +50,19 @@ Sharing jobs is within the noise. The last three each add to a wait for a few pe
 - **That the leader should be the third member of a lookup,** as it was in the runs above. When it stops, a payment then waits for it twice, which a test showed. Only a frugal teller still asks it.
 - **That the members' cadence was enough.** It bounds a member's frames and not a teller's. See [541](541-a-tellers-budget-of-frames.md).
 
+## Where it ended
+
+This is the whole tree at bb1680af, with the other speed work in it, in turn with 1858dafc under one generator, at a load of 30 to 70. Every balance was right.
+
+| Shards, tellers, payments a second | Members | At 1858dafc | Tellers | At 1858dafc |
+|---|---|---|---|---|
+| 1, 1, 4,700 | 166, 165, 157, 164 | 466 | 114, 113, 109, 114 | 171 |
+| 1, 16, 4,700 | 222, 194, 221, 253 | 1,309 | 432, 386, 404, 487 | 912 |
+| 4, 1, 18,800, with `--threads 4` | 147 | 290, 371 | 90 | 132, 166 |
+| 1, 2, 150,000 in bulk | 26 | 35 | 3.9 | 6.2 |
+
+Two aims are missed. Sixteen tellers cost members 1.2 to 1.5 times what one does, and 1.4 at the median, against an aim of 1.3. At four shards members take 0.4 to 0.5 of what they did and the teller 0.55 to 0.7, against a quarter and a third. Of the 60 µs that sixteen tellers add, 33 are in the links' thread and 18 in the core. The bulk row is level once the machine's noise is taken out.
+
 ## What stands in the way
 
 A profile of the links' thread is flat: its largest symbol outside the kernel is 3%, and the kernel is 29%. A frame costs it 40 to 100 µs on this machine, and not the 14 of frames in a burst, because each comes alone to a cold cache. So only fewer frames and wake-ups help, and those cost waits. Locking each teller's ticks to the log's rounds would halve them at no cost in the median, but a frame that just misses a round waits a whole one. It was not built.
