@@ -152,6 +152,8 @@ enum Event {
     Changed { account: u64 },
     /// An issuer's account was given the whole supply of its currency.
     Issued { account: u64, amount: Amount },
+    /// Something that moves no money itself, such as that a hold has expired.
+    Noted {},
 }
 
 /// A whole bucket on its way between two shards.
@@ -189,6 +191,7 @@ impl Event {
                 return Some(Self::Requested { account, key, records, reason });
             }
             &mut OpenedIn(opening, _) => record = ledger::Record::Opened(opening),
+            ledger::Record::Noted(_) => return Some(Self::Noted {}),
             Changed(account) => return Some(Self::Changed { account: account.get() }),
             Issued(account, _) => {
                 let amount = Amount(Currency::SUPPLY.0);
@@ -420,5 +423,19 @@ pub(super) struct FeedPage {
 impl From<proto::FeedPage> for FeedPage {
     fn from(proto::FeedPage { records, next, more }: proto::FeedPage) -> Self {
         Self { records: each(records), next: given(next), more }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_note_has_a_kind_like_every_other_record() {
+        let hold =
+            ledger::OrderId { payer: ledger::AccountId::new(0).unwrap(), nonce: ledger::Nonce(0) };
+        let kind = Some(ledger::Record::Noted(ledger::Note::Expired(hold)).into());
+        let record = Record::from(proto::Record { kind, ..Default::default() });
+        assert_eq!(serde_json::to_value(record).unwrap()["kind"], "noted");
     }
 }
