@@ -36,4 +36,13 @@ A level-4 ledger still needs the old capture, which is a release and then paymen
 
 ## What a plain payment pays
 
-Tests pin a step at 64 bytes and an account's terms at 48, and the pinned bytes of a plain payment did not change. Its path gains one test for whether a later step computes, and a leader looks at the head of its index of expiries every 50 ms. CPU time was not compared before and after, and neither an entry's cost nor the pace of a mass expiry was measured.
+Tests pin a step at 64 bytes and an account's terms at 48, and the pinned bytes of a plain payment did not change. Its path gains one test for whether a later step computes, and a leader looks at the head of its index of expiries every 50 ms.
+
+CPU a payment, in µs, in alternating runs of `scripts/cost.py --accounts 20000 --seconds 7 --run '--rate 5000 --reads 1,1,0.01'` on a shared machine. The generator is the same program in all six, so it shows how fast the machine was.
+
+| | Members | Teller | Generator |
+|---|---|---|---|
+| Before (68fad9e8) | 200, 200, 133 | 158, 157, 106 | 60, 61, 43 |
+| After (acc873a9) | 205, 181, 196 | 160, 145, 156 | 64, 58, 61 |
+
+Over the generator's time, members took 3.06 to 3.31 before and 3.14 to 3.22 after, and the teller 2.45 to 2.62 and 2.52 to 2.56. So no change shows, but one of a few percent would not, and at this rate much of the cost is per round. Neither an entry's cost nor the pace of a mass expiry was measured.
