@@ -267,3 +267,21 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 511 [Credentials from the environment](decisions/511-credentials-from-the-environment.md)
 - 515 [A fence of heights stops late exchanges](decisions/515-a-fence-for-exchanges.md)
 - 520 [A second reading of the fence and of changed fault tests](decisions/520-a-second-reading.md)
+- 530 [A cheaper keyed generator](decisions/530-a-cheaper-keyed-generator.md)
+- 531 [Callers and a slow teller](decisions/531-a-spare-teller-for-late-calls.md)
+- 532 [Status checks from ranges of credits](decisions/532-ranges-of-credits.md)
+- 540 [One link to each member, and one frame a tick](decisions/540-one-link-and-one-frame.md)
+- 541 [A teller's budget of frames](decisions/541-a-tellers-budget-of-frames.md)
+- 542 [What a resend costs, and a week's key filters](decisions/542-resends-and-key-filters.md)
+- 550 [Reads keep the log's pace, and the log slows down](decisions/550-reads-keep-the-logs-pace.md)
+- 551 [The core drives its own links, and what is left](decisions/551-the-core-drives-its-links.md)
+- 552 [Main blocks on their way together, and a trial that ran too hard](decisions/552-main-blocks-and-trials.md)
+- 560 [A teller's thread owns its connections](decisions/560-a-thread-owns-its-connections.md)
+- 561 [An overloaded teller sheds connections](decisions/561-shedding-connections.md)
+- 570 [Deal by expected finish, and copy what is late](decisions/570-deal-by-expected-finish.md)
+- 571 [Streamed proofs](decisions/571-streamed-proofs.md)
+- 580 [Entries in one bucket, sub-accounts, and holds that change](decisions/580-entries-in-one-bucket.md)
+- 590 [A restarted main shard waits for half of the shards](decisions/590-half-of-the-shards.md)
+- 591 [Spares take the seats of dead machines](decisions/591-spares.md)
+- 600 [A check that polls statuses, and a model of entries](decisions/600-polling-statuses.md)
+- 610 [Where the time goes at full size](decisions/610-where-the-time-goes.md)

@@ -73,3 +73,51 @@ Shares are of all cores, from /proc, and averaged over the machines. "Sending" i
 ## The question for a second run
 
 **With a budget of frames for each teller, callers that avoid slow tellers, streamed proofs and 20 verifiers, do calls to any teller get through, and what is then the largest step?**
+
+## The second run
+
+The build was ebf45e4f, optimised as before, on the same layout with nine more verifiers: 250 machines and 1,788 cores. **The hosts were more crowded: they took a fifth of the members' time, a quarter of the main members', and up to 69%.**
+Calls to any teller used `--balance --tick-us 8000`. So generators wrote every 8 ms, which is in the waits, sent 11 to 17% of their calls past tellers that seemed slow, and sent 3 to 5% to a second teller as well. That changed together with the tellers' budget of frames, so this run does not say what either gains alone.
+
+Each load ran once, in this order. Every payment was credited, and no read was wrong. A census after the fourth load found all billion balances right, and none followed the fifth. [The tables](../runs/results/times-ebf45e4f.md) and [the reports](../runs/results/full-size-ebf45e4f.jsonl) are kept.
+
+| Load, with reads | Seconds | Credit p50, median shard | p99, median shard | 90% | Worst shard | Limit for p99 | Worst, in the first run |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 50,000, any teller | 20 | 0.96 s | 1.41 | 1.79 | 2.67 | 0.92 | 20.2 |
+| 300,000, any teller | 40 | 1.12 | 1.73 | 2.15 | 3.12 | 0.92 | Never |
+| 600,000, routed by payer | 30 | 1.09 | 2.30 | 2.87 | **6.41** | 0.92 | 2.95 |
+| **600,000, any teller** | 30 | 1.41 | 2.45 | 2.81 | **5.17** | 0.92 | Not run |
+| 1,000,000, any teller | 20 | 1.63 | 2.55 | 3.80 | 17.5 | 0.92 | Not run |
+
+Streaming takes 120 ms off the limit. **Calls to any teller now get through, at 2.7 times the limit on the median shard and 5.6 times on the worst. The target of 1.5 s is missed at every rate.** The routed run's tail is worse than before, although its median is 220 ms better.
+
+| Step at 600,000 to any teller, ms | Limit | Typical: middle, 90%, last | Slowest 1% |
+|---|--:|--:|--:|
+| Arrival to seal | 250, and 500 at p99 | 298, 328, 358 | 738, 738, 738 |
+| Proving after the seal | 243 | 342, 418, 432 | 1,088, 1,338, 2,350 |
+| Verifying | 40 | 92, 155, 342 | 838, 1,188, 1,588 |
+| Storing | 0 | 1, 1, 1 | 838, 1,088, 1,338 |
+| Anchoring | 100 | 222, 252, 282 | 588, 1,088, 1,588 |
+| Sending and crediting | 20 | 40, 50, 73 | about 100, 200, 320 |
+| The rest: two ways through a teller, and the key lookup | 20 | about 400, by subtraction | not timed |
+| **The caller's credit** | **670, and 920** | **1,410, 1,644, 2,103** | **2,445, 2,812, 5,173** |
+| A balance read | 20 | 170, 231, 763 | 453, 673, 4,018 |
+
+| Machines | Proofs | Computing | Sending | Disk | Stolen | Idle |
+|---|--:|--:|--:|--:|--:|--:|
+| Members | 15% | 9% | 16% | 1% | 20% | 39% |
+| Main members | | 7% | 17% | 1% | 26% | 49% |
+| Verifiers | | 14% | 15% | 0% | 11% | 61% |
+| The object store | | 21% | 37% | 0% | 13% | 29% |
+| Fronts | | 23% | 38% | 0% | 15% | 25% |
+
+The two slowest shards were nearly ordinary in every step of the ledger, while their callers' reads took seconds. Each shard's payers have one generator, so those two were probably last because of their own front. The next four owed it to proving, verifying or storing, and three of them had a member that lost over 40%.
+
+## What stands in the way
+
+In the order of what each costs the main job:
+
+1. **The way through a teller.** A read takes 170 ms where one round trip of 20 is needed, and a payment makes three such trips: its lookup, its batch and its credit. Ticks are 32 ms apart at 64 shards, to keep a front within its tunnel's packets. Fewer links in use, or a lookup that travels with its batch, would shorten it. Nothing times this part by stage at full size yet, although answers carry `Server-Timing`.
+2. **Three tails of about a second each: proving, verifying and storing.** Blocks are anchored in order, so each also delays the next block. Nine more verifiers took the typical wait from 145 to 92 ms, and left the slowest 1% where it was. The store's tail comes at 600,000 and not at 300,000, where its slowest 1% is 155 ms. A candidate waits about a second for the store before its block is deposited instead, and that wait was not shortened.
+3. **Main members that also verify and keep deposits.** Anchoring was 82 ms at 50,000 a second, and 135 to 222 above that, while their core thread used a third of a core.
+4. **Generators that share a machine with a teller,** which makes one front's trouble look like one shard's.
