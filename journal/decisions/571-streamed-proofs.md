@@ -45,3 +45,7 @@ The trees are not copied on write, so that job runs in the lane that hashes bloc
 A bundle of credits is one input. With four shards it is a sixth of a block, and one that comes just before the seal makes the last segment 310 to 330 ms long. The worst such block sets the p99. With 64 shards, bundles are small. The leader now counts what it has proposed and not yet applied, so it sees such a bundle a round trip sooner. That came after the runs above, and was not timed on real processes.
 
 The first block after a pause is not streamed, since nothing says how large it will be. So the first second's p99 is 1,040 to 1,210.
+
+## The oracle and the deputy
+
+The simulator allows a burn before the endorsements only if its task was streamed and its pieces are committed. It sees no message for a task that a member deals itself, and allowed for that only in leaders. Seed 797 had a deputy do it, while no leader was heard. A member that is seen to deal a streamed task of a block now counts for that block too.

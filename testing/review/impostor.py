@@ -34,13 +34,13 @@ KINDS = [
 #: In place of that index, this marks the operator's switch of level, with which a link begins.
 SWITCH = 0xFF
 REPLICATION = [*KINDS[:2], "relayed"]
-#: In a frame for a shard, the next byte is the index of one of these. Each level has its own pulse.
+#: In a frame for a shard, the next byte is the index of one of these.
 SHARD_KINDS = [
     "endorsement", "want endorsement", "prove", "pulse", "verdict", "proved", "anchors", "pull",
     "receipts", "nudge", "moving", "segment", "want logged", "detour",
     "endorsed", "want main block",
     "certificate",
-    "pulse", "prove streamed", "streamed segment",
+    "full pulse", "prove streamed", "streamed segment",
 ]  # fmt: skip
 #: A segment's frame as far as its height and span, which a flip anywhere in it would seldom hit.
 SEGMENT_HEAD_BYTES = 7 + 8 + 4 + 4

@@ -29,7 +29,7 @@ FLOORS = {
         for what in ("killed", "paused")
     ],
     "forged": [
-        *(f"{it}, altered" for it in ("endorsement", "prove", "pulse", "segment", "receipts")),
+        *(f"{it}, altered" for it in ("endorsement", "prove", "full pulse", "segment", "receipts")),
         *(f"{it}, altered" for it in ("main", "verifier", "newest anchor", "probe")),
         "committee, from outside",
     ],

@@ -24,7 +24,8 @@ pub(crate) struct Burns {
     cheapest: Cost,
     endorsers: BTreeMap<BlockId, BTreeMap<Hash, BTreeSet<NodeId>>>,
     burns: BTreeMap<BlockId, Vec<Burn>>,
-    /// Each member and block for which a streamed task has been delivered, and the shards at level 5.
+    /// Each member and block for which a streamed task has been delivered or dealt, and the shards at
+    /// level 5.
     streamed: BTreeSet<(NodeId, Height)>,
     streaming: BTreeSet<ShardId>,
     /// Those that have led, and so may have dealt themselves such a task unseen.
@@ -181,6 +182,10 @@ impl Burns {
                     "{from} sends a segment of block {height} before its burn has ended"
                 );
                 self.segments.insert((*span, xxh3_64(bytes)));
+            }
+            // A deputy has not led, and deals itself its own part of the block unseen.
+            (Some(_), Message::Shard(ToShard::ProveStreamed(task, _))) => {
+                self.streamed.insert((from, task.height));
             }
             (Some(shard), Message::Verifier(request)) => {
                 return self.gathered(from, shard, request);
