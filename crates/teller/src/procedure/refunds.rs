@@ -100,6 +100,8 @@ pub struct Refunds {
     pub refundable: Amount,
     /// The currency of the leg.
     pub currency: Currency,
+    /// The amount and the debit of each that is in `refunded`.
+    counted: Vec<(Amount, Record)>,
 }
 
 impl Task {
@@ -305,6 +307,14 @@ async fn has_come_back(desk: &Desk, debit: Record) -> Result<bool, Failure> {
     Ok(arrival_of(desk, debit).await?.as_ref().is_some_and(is_return))
 }
 
+/// The same, and `false` of money that is still in flight.
+async fn is_back_yet(desk: &Desk, debit: Record) -> Result<bool, Failure> {
+    match has_come_back(desk, debit).await {
+        Err(Failure::NotCredited) => Ok(false),
+        found => found,
+    }
+}
+
 fn is_return(arrival: &Recorded) -> bool {
     Arrival::of(&arrival.record) == Some(Arrival::Returned)
 }
@@ -312,7 +322,7 @@ fn is_return(arrival: &Recorded) -> bool {
 impl Refunds {
     fn of(FoundLeg { payment, .. }: &FoundLeg) -> Self {
         let (refundable, currency) = (payment.amount, payment.currency);
-        Self { all: Vec::new(), refunded: Amount::ZERO, refundable, currency }
+        Self { all: Vec::new(), refunded: Amount::ZERO, refundable, currency, counted: Vec::new() }
     }
 
     /// Reads to the end of the list, in all history `since` the leg's credit.
@@ -380,16 +390,17 @@ impl Refunds {
                 (None, _) => content.deny_refund(),
                 (Some(&Leg { amount, .. }), &[debit]) => {
                     // The status is one member's word.
-                    let is_back = refund.status == Status::Returned
-                        && match has_come_back(desk, debit).await {
-                            Err(Failure::NotCredited) => false,
-                            found => found?,
-                        };
+                    let is_back =
+                        refund.status == Status::Returned && is_back_yet(desk, debit).await?;
+                    if !is_back && amount > self.refundable {
+                        self.discount_returns(desk).await?;
+                    }
                     match self.refundable.checked_sub(amount) {
                         _ if is_back => {}
                         Some(left) => {
                             self.refunded = Amount(self.refunded.0.saturating_add(amount.0));
                             self.refundable = left;
+                            self.counted.push((amount, debit));
                         }
                         // Only a payee that signs for itself can pay back more than is left.
                         None => content.deny_refund(),
@@ -400,6 +411,20 @@ impl Refunds {
             }
         }
         self.all.push(leg.refunded_by(refund));
+        Ok(())
+    }
+
+    /// Takes out those that have come back since they were counted. The writer of a later refund may have
+    /// seen that, and its refund must not be passed over as too large.
+    async fn discount_returns(&mut self, desk: &Desk) -> Result<(), Failure> {
+        for (amount, debit) in std::mem::take(&mut self.counted) {
+            if is_back_yet(desk, debit).await? {
+                self.refunded = self.refunded.saturating_sub(amount);
+                self.refundable = Amount(self.refundable.0.saturating_add(amount.0));
+            } else {
+                self.counted.push((amount, debit));
+            }
+        }
         Ok(())
     }
 
