@@ -285,3 +285,5 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 591 [Spares take the seats of dead machines](decisions/591-spares.md)
 - 600 [A check that polls statuses, and a model of entries](decisions/600-polling-statuses.md)
 - 610 [Where the time goes at full size](decisions/610-where-the-time-goes.md)
+- 611 [What the links and rounds gained](decisions/611-what-the-links-and-rounds-gained.md)
+- 612 [A refund that did not fit was not counted](decisions/612-a-refund-that-did-not-fit.md)

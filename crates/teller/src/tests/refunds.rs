@@ -1,4 +1,4 @@
-//! Refunds, while one member lies about history.
+//! Refunds, while one member lies about history, or history moves on.
 
 use super::{rebuilds::rebuilt, *};
 use crate::{Kind, LegId, kind::refund_key};
@@ -89,10 +89,14 @@ fn tell(story: Story, node: NodeId, request: &Request) -> Reaction {
 
 /// What is left to refund, if the member in each seat tells its story.
 fn refundable(story_of: impl Fn(Seat) -> Story) -> u64 {
+    refundable_if(|node, it| tell(story_of(node.seat().unwrap()), node, it))
+}
+
+fn refundable_if(read: impl Fn(NodeId, &Request) -> Reaction) -> u64 {
     let mut rig = Rig::new();
     let mut answer = |task| {
         let call = rig.call([task], WaitFor::Acknowledged);
-        rig.run(500, |node, it| tell(story_of(node.seat().unwrap()), node, it), execute);
+        rig.run(500, &read, execute);
         rig.answers[&call][0].clone()
     };
     let transfer = OrderId { payer: account(2), nonce: Nonce(0) };
@@ -183,4 +187,41 @@ fn a_moved_payers_leg_is_found_at_a_former_home_that_takes_seconds_to_answer() {
     let call = rig.call([Task::find_leg_to_refund(leg)], WaitFor::Acknowledged);
     rig.run(15_100, read, execute);
     assert!(matches!(rig.answers[&call][..], [Answer::Leg(_)]), "{:?}", rig.answers[&call]);
+}
+
+/// The refund of 60 is on its way when it is read. It has come back by the time that a second one, of
+/// all 100, is read.
+fn tell_of_two_refunds(node: NodeId, request: &Request) -> Reaction {
+    let leg = testing::leg(1, 2, 100);
+    let second_key = refund_key(OrderId { payer: account(2), nonce: Nonce(0) }, 1);
+    let id = ScopedKey { scope: leg.payer, key: Key([8; 16]) };
+    let mut second = KeyedRequest::new(id, Kind::Refund.digest(&1), [Step::Pay(leg)]);
+    second.second_key = Some(second_key);
+    let place = Place { height: Height(4), index: 2 };
+    if let Request::Bulk(Bulk::Arrivals(asked)) = request {
+        let arrivals = vec![Arrival::Pending; asked.len()];
+        let progress = BulkReply::Progress { final_height: Height(9), rebuilds: 0, arrivals };
+        return Some(Ok(Reply::Bulk(progress)));
+    }
+    let mut reply = tell(Story::ReturnedRefund, node, request)?.unwrap();
+    match (request, &mut reply) {
+        (Request::DeepKeys(DeepLookup { lookup, .. }), Reply::Keys(report)) => {
+            if let Some(at) = lookup.keys.iter().position(|it| it.0.key == second_key) {
+                let first = Some(Debit { nonce: Nonce(1), sent: Some((shard(0), Sequence(1))) });
+                report.keys[at] = KeyStatus::Used(KeyUse { place, first, ..row_of(&second) });
+            }
+        }
+        (Request::Query(Query::Requests { height: Height(4), .. }), Reply::Requests(found)) => {
+            let found = found[0].as_mut().unwrap();
+            (found.request, found.place) = (second, place);
+            found.records = vec![Record::Sent(leg.with(Nonce(1)), ticket(1, 1))];
+        }
+        _ => {}
+    }
+    Some(Ok(reply))
+}
+
+#[test]
+fn a_refund_counts_though_it_fits_only_because_an_earlier_one_has_since_come_back() {
+    assert_eq!(refundable_if(tell_of_two_refunds), 0);
 }
