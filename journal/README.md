@@ -287,3 +287,42 @@ The journal says how Kedge came to be as it is. Entries describe the code of the
 - 610 [Where the time goes at full size](decisions/610-where-the-time-goes.md)
 - 611 [What the links and rounds gained](decisions/611-what-the-links-and-rounds-gained.md)
 - 612 [A refund that did not fit was not counted](decisions/612-a-refund-that-did-not-fit.md)
+- 620 [The way through a teller of 64 shards](decisions/620-the-way-through-a-teller.md)
+- 621 [The teller's loop, small ledgers, and calls by name](decisions/621-the-tellers-loop-and-names.md)
+- 630 [A member's wake-ups](decisions/630-a-members-wake-ups.md)
+- 631 [What a read waits for](decisions/631-what-a-read-waits-for.md)
+- 640 [Send a proof's bytes during its burn](decisions/640-preloading-proofs.md)
+- 641 [Hedge the store with a deposit](decisions/641-hedging-the-store.md)
+- 642 [The first block, late bundles, and failing regions](decisions/642-first-blocks-bundles-and-regions.md)
+- 650 [What a payment in a batch costs, and why 1.7 times was missed](decisions/650-a-batch-stays-in-its-bytes.md)
+- 651 [A leader admits only what it can finalise](decisions/651-a-window-of-unfinal-orders.md)
+- 660 [A refund rests only on final arrivals](decisions/660-a-refund-rests-on-final-arrivals.md)
+- 661 [An archived block has an annex](decisions/661-a-block-has-an-annex.md)
+- 662 [Small questions about history travel together](decisions/662-probes.md)
+- 663 [The clients spend less on HTTP](decisions/663-faster-clients.md)
+- 664 [A payout file with many payers](decisions/664-payout-files-with-many-payers.md)
+- 665 [What the newer calls cost](decisions/665-what-the-newer-calls-cost.md)
+- 670 [Entries that travel, and a ceiling](decisions/670-entries-that-travel.md)
+- 671 [Debts](decisions/671-debts.md)
+- 680 [Entries that travel, through a teller](decisions/680-travelling-through-a-teller.md)
+- 681 [Debts through a teller](decisions/681-debts-through-a-teller.md)
+- 690 [A check of entries that travel, and what it found](decisions/690-checking-entries-that-travel.md)
+- 720 [A restored key has its entry's decision](decisions/720-a-restored-key-has-its-decision.md)
+- 721 [A restore keeps an entry exactly if it has its decision](decisions/721-an-entry-goes-by-its-decision.md)
+- 722 [A loss guesses no bucket](decisions/722-a-loss-guesses-no-bucket.md)
+- 723 [A restore executes a log only if it can add a block](decisions/723-a-restores-memory.md)
+- 724 [A file that stays on the disk is filled whole](decisions/724-a-file-that-stays-is-filled.md)
+- 700 [The full size under faults](decisions/700-the-full-size-under-faults.md)
+- 701 [The main job on a quiet machine](decisions/701-the-main-job-on-a-quiet-machine.md)
+- 770 [The figures of this version](decisions/770-the-figures-of-this-version.md)
+- 780 [Every promise once more](decisions/780-every-promise-once-more.md)
+- 790 [The worst shard at full size](decisions/790-the-worst-shard-at-full-size.md)
+- 791 [How the goals stand](decisions/791-how-the-goals-stand.md)
+- 710 [A carried leg says so](decisions/710-a-carried-leg-says-so.md)
+- 711 [Four gaps in the checks of entries](decisions/711-gaps-in-the-checks-of-entries.md)
+- 730 [Clients show a pass, and keep their token](decisions/730-passes.md)
+- 731 [A teller withholds other custodians' customers that sign for themselves](decisions/731-customers-that-sign-for-themselves.md)
+- 740 [What fresh seeds and the old bugs' scripts showed](decisions/740-fresh-seeds-and-old-scripts.md)
+- 750 [Test programs side by side](decisions/750-test-programs-side-by-side.md)
+- 751 [Tests that raced with their ledgers](decisions/751-tests-that-raced.md)
+- 760 [Following the manual](decisions/760-following-the-manual.md)

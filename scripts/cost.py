@@ -4,8 +4,9 @@
     scripts/cost.py --shards 4 --tellers 2 --run '--rate 18800 --reads 1,1,0.01'
 
 It starts a ledger and tellers, runs `kedge bench --keyed --check` once for each --run, and prints a
-line of JSON for each. Costs are sampled over the steady middle of the run, and leave out provers'
-threads. To compare two builds, change --kedge and keep --generator. It needs Linux, `taskset` and `ss`.
+line of JSON for each. Costs are sampled over the steady middle of the run, and provers' threads are
+counted apart. To compare two builds, change --kedge and keep --generator. It needs Linux, `taskset`
+and `ss`.
 """
 
 import argparse
@@ -25,7 +26,7 @@ import threads
 from keyed import running
 
 # How long the generator is given to get ready, and then the load to become steady.
-LEAD_S, SETTLE_S = 2.0, 2.5
+LEAD_S, SETTLE_S = 5.0, 2.5
 # The last sample is taken this long before the load ends.
 MARGIN_S = 0.5
 
@@ -47,7 +48,9 @@ def sample(roles: dict[int, str]) -> Sample:
     totals: Sample = defaultdict(Counter)
     for pid, role in roles.items():
         for thread in threads.of_process(pid):
-            if thread.name != "prove":
+            if thread.name == "prove":
+                totals["cpu_us"]["provers", str(thread.id)] = thread.cpu_us
+            else:
                 totals["cpu_us"][role, str(thread.id)] = thread.cpu_us
                 totals["thread_us"][f"{role}/{thread.name}", str(thread.id)] = thread.cpu_us
                 totals["wakes"][role, str(thread.id)] = thread.wakes
@@ -140,6 +143,7 @@ def outcome(report: dict[str, Any]) -> dict[str, object]:
         **{it: report.get(it) for it in ("wrong_reads", "resent", "diverted")},
         "ok": report.get("check", {}).get("ok"),
         "p50_p99_ms": {name: [it["p50"], it["p99"]] for name, it in waits.items() if it},
+        "worst_shard_p99_ms": {name: it.get("worst_shard_p99") for name, it in waits.items() if it},
         "generator": report["generator"],
     }
 

@@ -22,6 +22,7 @@ TWELVE_CORES = (
     "--set=runtime.workers=2 --set=runtime.prover_processors=3"
 )
 SHAPE = "--custodial --accounts 625000 --balance 1000000000"
+FULL_SHAPE = "--custodial --accounts 16000000 --balance 1000000000"
 ONE_SHARD = f"--shards 1 --proof-segments 1 {TWELVE_CORES}"
 FOUR_SHARDS = "--shards 4 --proof-segments 1"
 
@@ -38,10 +39,12 @@ class Case:
     tellers: int = 1
     kills: bool = False
     idle_s: int = 0
+    shape: str = SHAPE
 
 
 CASES = {
     "batches": Case(ONE_SHARD, "--keyed --workload bulk", 380_000, tellers=2),
+    "full-size": Case(ONE_SHARD, "--keyed --workload bulk", 200_000, tellers=2, shape=FULL_SHAPE),
     "singles": Case(
         ONE_SHARD,
         "--keyed --workload peak --connections 2000 --wait-for acknowledged",
@@ -105,7 +108,7 @@ def start_tellers(stack: ExitStack, kedge: str, case: Case, folder: Path) -> lis
 def measure(kedge: str, case: Case, rate: int, seconds: int, folder: Path) -> dict[str, object]:
     """One run, on a new ledger."""
     with ExitStack() as stack:
-        dev = f"{kedge} dev --dir {folder}/ledger {SHAPE} {case.dev}"
+        dev = f"{kedge} dev --dir {folder}/ledger {case.shape} {case.dev}"
         stack.enter_context(running(case.cores, dev, folder / "dev.log", "ready:"))
         time.sleep(case.idle_s)
         folder /= "ledger"

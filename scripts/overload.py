@@ -113,6 +113,24 @@ def offer(
     return subprocess.Popen(f"{bench} {options.bench}".split(), stdout=subprocess.PIPE)
 
 
+def recovery(options: argparse.Namespace, steady: list[Any], paid_per_s: float) -> dict[str, Any]:
+    """How long after the burst the steady callers' backlog could have cleared, and waits were normal.
+
+    Waits are normal from the second on which they stay within twice those before the burst.
+    """
+    end = BEFORE_S + options.seconds
+    backlog = sum(it["offered_per_s"] - it["credited_per_s"] for it in steady[BEFORE_S:end])
+    spare_per_s = paid_per_s - options.steady
+    calm_ms = steady[1]["final_p99_ms"] or 0
+    waits = [it["final_p99_ms"] for it in steady[end : end + options.after_seconds - 2]]
+    slow = [second for second, wait in enumerate(waits, 1) if not wait or wait > 2 * calm_ms]
+    normal_s = max(slow, default=0)
+    return {
+        "backlog_needed_s": round(backlog / spare_per_s, 1) if spare_per_s > 0 else None,
+        "normal_after_s": normal_s if normal_s < len(waits) else None,
+    }
+
+
 def measure(options: argparse.Namespace, folder: Path, burst: int) -> dict[str, Any]:
     """Makes one run."""
     token = json.loads((folder / "ledger/teller.json").read_text())["token"]
@@ -148,6 +166,7 @@ def measure(options: argparse.Namespace, folder: Path, burst: int) -> dict[str, 
     return {
         "offered_per_s": options.steady + burst,
         "paid_per_s": round(sum(during) / len(during)),
+        **recovery(options, steady, sum(during) / len(during)),
         "teller_cores": round(used / len(during), 2),
         "paid_by_second": paid,
         "steady_p99_ms_by_second": [it["final_p99_ms"] for it in steady],

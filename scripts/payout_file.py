@@ -48,6 +48,8 @@ def main() -> None:
     options = parser.parse_args()
     kedge = str(options.kedge.resolve())
     pay = [str((options.payer_program or options.kedge).resolve()), "pay", "--file", "due.csv"]
+    # Some references look like numbers to a spreadsheet, so the file needs a name of its own.
+    pay.append("--run=due")
     dev = [kedge, "dev", "--no-teller", "--proof-ms=1000", f"--balance={BALANCE}"]
     dev.append(f"--accounts={options.payers + options.payees}")
     with tempfile.TemporaryDirectory() as name:

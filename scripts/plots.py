@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""Draws the plots of journal/runs/performance.md from journal/runs/results. It needs matplotlib."""
+"""Draws the plots of journal/runs/plots from journal/runs/results. It needs matplotlib."""
 
 import json
 from pathlib import Path
+from statistics import median
+from typing import Any
 
 import matplotlib.pyplot as plt
 
@@ -90,6 +92,35 @@ def growth(run, window=3):
     save("growth", xlabel="seconds", ylabel=f"thousands a second, over {window} s")
 
 
+def spread(runs: list[dict[str, Any]], build: str, label: str, color: str) -> None:
+    """One build's waits at each rate: a dot for every run, and a line through the medians."""
+    own = [(run["rate"] / 1000, run["p99_ms"] / 1000) for run in runs if run["build"] == build]
+    rates = sorted({rate for rate, _ in own})
+    medians = [median(wait for at, wait in own if at == rate) for rate in rates]
+    plt.plot(rates, medians, color=color)
+    plt.scatter(*zip(*own), color=color, s=12, label=label)
+
+
+def beside_release(runs: list[dict[str, Any]]) -> None:
+    """The plot of docs/benchmarks.md."""
+    plt.figure(figsize=(9, 3.6))
+    panels = (
+        ("calls", "Single calls with reads, 4 shards, 32 cores", "worst shard's credit p99, s", 1.5),
+        ("batches", "Batches by key, 1 shard, 12 cores", "finality p99, s", 2),
+    )
+    for number, (load, title, ylabel, target_s) in enumerate(panels, 1):
+        axes, own = plt.subplot(1, 2, number), [run for run in runs if run["load"] == load]
+        spread(own, "1858dafc", "1858dafc", "tab:orange")
+        spread(own, "53b4e6d0", "this version", "tab:blue")
+        plt.axhline(target_s, linestyle=":", color="grey", label=f"{target_s} s")
+        if load == "batches":
+            spread(own, "PostgreSQL 15", "PostgreSQL 15, at its most", "tab:green")
+        axes.set(title=title, xlabel="thousands of payments a second", ylabel=ylabel)
+        axes.set(xlim=(0, None), ylim=(-0.3, 10))
+        plt.legend(loc="upper left")
+    save("beside-1858dafc")
+
+
 curve = read("scaling.jsonl")
 full = [run for run in read("full-target.jsonl") if run["ledger"] == "third"]
 scaling(curve)
@@ -97,3 +128,4 @@ wait_against_load(curve + [run for run in full if run["name"] in ("five minutes"
 stages()
 power_loss(next(run for run in full if run["name"] == "power loss"))
 growth([run for run in read("growth.jsonl") if run["name"] == "growing"][-1])
+beside_release(read("wait-against-load.jsonl"))

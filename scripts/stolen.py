@@ -53,11 +53,14 @@ CROWD = [(0.0, 0.0), (0.5, 0.10), (0.88, 0.25), (0.97, 0.45), (1.0, 0.66)]
 # The shares that stand for a draw from those, and for a process that never runs again.
 DRAWN, STOPPED = -1.0, 1.0
 PATIENCE_S = 120
+BY_KEY = ["--keyed", "--reads", "1,1,0.01"]
 COUNTERS = [
     "proofs_copied",
     "provers_silent",
     "provers_auditioned",
     "verifiers_added",
+    "verifiers_replaced",
+    "store_writes_hedged",
     "leads_passed_for_speed",
 ]
 
@@ -255,13 +258,17 @@ def percentile(waits_ms: list[float], share: float) -> int | None:
     return round(wait) if wait < math.inf else None
 
 
+def credit_wait_ms(row: dict[str, str]) -> float:
+    """How long after it was due the payment in this row of outcomes was credited."""
+    return (int(row["credited_us"]) - int(row["at_us"])) / 1000 if row["credited_us"] else math.inf
+
+
 def summarize(outcomes: Path, shards: int, from_s: float) -> dict[str, int | None]:
     """Credit waits, from when each payment was due."""
     everything, first, by_shard = [], [], defaultdict(list)
     with outcomes.open() as file:
         for row in csv.DictReader(file):
-            due_us = int(row["at_us"])
-            wait = (int(row["credited_us"]) - due_us) / 1000 if row["credited_us"] else math.inf
+            due_us, wait = int(row["at_us"]), credit_wait_ms(row)
             everything.append(wait)
             if due_us < 1e6:
                 first.append(wait)
@@ -295,7 +302,7 @@ def measure(options: argparse.Namespace, case: str, scratch: Path) -> dict[str, 
         thief = Thief(victims(ledger, case), options.burst_ms / 1000, options.seed)
         thief.start()
         try:
-            by_key = ["--keyed", "--reads", "1,1,0.01"] * keyed
+            by_key = BY_KEY * keyed
             report = ledger.ask("bench", "--trace", trace, "--outcomes", outcomes, *by_key)
         finally:
             thief.is_over.set()
@@ -319,6 +326,20 @@ def measure(options: argparse.Namespace, case: str, scratch: Path) -> dict[str, 
     }
 
 
+def add_ledger_options(parser: argparse.ArgumentParser) -> None:
+    """Adds those for the ledger and its load."""
+    add = parser.add_argument
+    add("--kedge", type=Path, default=Path("target/release/kedge"))
+    add("--shards", type=int, default=4, choices=range(2, 65), metavar="2..64")
+    add("--segments", type=int, default=4, help="1 proves every block whole")
+    add("--set", action="append", default=[], help="a setting, as in proof.streamed=false")
+    add("--rate", type=float, default=1000, help="payments a second from each shard")
+    add("--seconds", type=int, default=40)
+    add("--seed", type=int, default=1)
+    add("--rest", type=float, default=1, help="idle seconds before the load")
+    add("--keep", type=Path, help="a folder for each case's logs and outcomes")
+
+
 def parse() -> argparse.Namespace:
     """The command line."""
     parser = argparse.ArgumentParser(
@@ -326,21 +347,13 @@ def parse() -> argparse.Namespace:
     )
     add = parser.add_argument
     add("cases", nargs="+")
-    add("--kedge", type=Path, default=Path("target/release/kedge"))
-    add("--shards", type=int, default=4, choices=range(2, 65), metavar="2..64")
+    add_ledger_options(parser)
     add("--verifiers", type=int, default=0)
-    add("--segments", type=int, default=4, help="1 proves every block whole")
-    add("--set", action="append", default=[], help="a setting, as in proof.streamed=false")
-    add("--rate", type=float, default=1000, help="payments a second from each shard")
-    add("--seconds", type=int, default=40)
     add("--burst-ms", type=float, default=30, help="the mean length of a theft")
-    add("--seed", type=int, default=1)
     add("--limit-ms", type=int, default=1500)
-    add("--rest", type=float, default=1, help="idle seconds before the load")
     add("--regions", action="store_true")
     add("--one-way", action="store_true")
     add("--keyed", action="store_true", help="pay by key, with reads")
-    add("--keep", type=Path, help="a folder for each case's logs and outcomes")
     options = parser.parse_args()
     if any("away" in it for it in options.cases) and options.seconds <= FAILOVER_S:
         parser.error(f"`away` needs more than {FAILOVER_S} --seconds")

@@ -437,7 +437,7 @@ These were open at 1858dafc, and have ended since. Some were found later than 24
 | UC2, UF5, NW2, U8 | [The ledger's policy](../decisions/430-the-policy-decides.md), and [main members that witness each block](../decisions/431-main-members-witness-each-block.md) |
 | ST1, ST2, ST4 | [Deposits are compared, scrubbed and split](../decisions/432-deposits-are-compared-scrubbed-and-split.md). |
 | UQ1, PB1 | [A backup is never short in silence](../decisions/441-a-backup-is-never-short-in-silence.md). |
-| K17 | [A loss names a silent shard's buckets](../decisions/442-the-buckets-of-a-silent-shard.md). That brought in [SS1](ss1-a-silent-shards-ids-change.md), which is open. |
+| K17 | [A loss names a silent shard's buckets](../decisions/442-the-buckets-of-a-silent-shard.md). That brought in [SS1](ss1-a-silent-shards-ids-change.md). |
 | U18 | [A status says where the money is](../decisions/450-a-status-says-where-the-money-is.md). |
 | PB2 | [Keys that a proxy cannot change](../decisions/451-keys-that-proxies-cannot-change.md) |
 | U27, MO14, TM3 | [A key's row](../decisions/452-a-keys-row.md) has its kind and a full hash, and a request notes its names. |
@@ -625,11 +625,12 @@ These were open at 1858dafc, and have ended since. Some were found later than 24
 - [RV6. A statement whose period began before a restore was cut with no sign](rv6-a-period-across-a-restore.md)
 - [RV9. A restore's openings and freezes were refused until the tellers were back](rv9-a-restores-steps-out-of-order.md)
 - [A read from the object store had no answer for 15 s](stored-reads-wait-out-their-patience.md)
+- [SW1. A statement whose stay was pruned meanwhile was sent to the next home](sw1-a-pruned-stay-was-called-elsewhere.md)
 - [TA1. A refund that waited through a rebuild was not counted](ta1-a-refund-behind-a-lost-one.md)
 - [TA2: finality did not wait for `objects.wait_ms`](ta2-finality-did-not-wait-for-the-store.md)
 - [TA3. A lost move ended a bucket's statements](ta3-a-lost-moves-epoch.md)
 - [TB1. A period that had ended later gained lines](tb1-an-ended-period-gains-lines.md)
-- [SS1. A sound shard that is down during another's last resort changes its newest ids (open)](ss1-a-silent-shards-ids-change.md)
+- [SS1. A sound shard that is down during another's last resort changes its newest ids](ss1-a-silent-shards-ids-change.md)
 - [TB2. An order by nonce was told of an equal payment by key](tb2-an-order-is-told-of-a-payment-by-key.md)
 - [TB5. A saved cursor skipped final payments after a rebuild](tb5-a-cursor-skipped-final-payments.md)
 - [TB7. The console misread keys](tb7-the-console-misread-keys.md)

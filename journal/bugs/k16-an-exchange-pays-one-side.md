@@ -20,4 +20,4 @@ A closed account can still gain the leg of an exchange that was under way. A bin
 
 ## Tests
 
-`a_payee_that_is_closed_while_an_exchange_is_on_its_way_takes_its_side_and_nothing_else`, `no_signer_can_make_its_order_binding`, `money_comes_back_from_tills_with_no_resend_and_a_late_resend_pays_once`
+`a_payee_that_is_closed_while_an_exchange_is_on_its_way_takes_its_side_and_nothing_else`, `no_signer_can_make_its_order_binding_or_carried`, `money_comes_back_from_tills_with_no_resend_and_a_late_resend_pays_once`

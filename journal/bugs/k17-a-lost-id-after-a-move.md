@@ -25,4 +25,4 @@ Each loss adds about 600 bytes to the roster.
 - `a_lost_id_is_not_given_out_by_the_shard_that_its_payer_moves_to`
 - `a_loss_follows_its_buckets_and_changes_no_earlier_id`
 - `a_lost_id_stays_lost_though_its_payer_came_from_a_shard_that_is_silent_during_the_rebuild`
-- `every_bucket_of_a_shard_that_stays_silent_counts_as_lost`
+- `test_a_payment_keeps_its_id_though_its_shard_is_down_while_a_loss_is_noted`

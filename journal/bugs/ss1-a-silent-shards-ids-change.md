@@ -1,4 +1,4 @@
-# SS1. A sound shard that is down during another's last resort changes its newest ids (open)
+# SS1. A sound shard that is down during another's last resort changes its newest ids
 
 **Found by** reading the fix of [K17](k17-a-lost-id-after-a-move.md) against the promise that no earlier id changes.
 
@@ -12,8 +12,8 @@ Only shard 1 knows which buckets it had handed to shard 0. So [the loss names al
 
 No id names two transfers, and no money is affected. The command warns, and a payment's key still finds it.
 
-## What a fix would take
+## Fix
 
-The ending should apply to such a bucket only once it has left shard 1, which the epoch of its home shows. Or `last-resort start` could replay the silent shard from the store, as a rebuild does, which would leave only the case in which both fail. Neither was tried.
+The 404 is a wrong answer, and a caller that believes it pays again. So a loss now names only buckets that are known to have been on their way. See [decision 722](../decisions/722-a-loss-guesses-no-bucket.md).
 
-`test_a_payment_keeps_its_id_though_its_shard_is_down_while_a_loss_is_noted` is the expected failure.
+`test_a_payment_keeps_its_id_though_its_shard_is_down_while_a_loss_is_noted` has the case with a store, and that without.

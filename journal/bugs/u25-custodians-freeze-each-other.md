@@ -18,11 +18,11 @@ From level 4 a leader bars such a request: see [352](../decisions/352-whose-acco
 
 Where there are several custodians, only a recovery officer can freeze an issuer, or any other account that no custodian's key owns. An account that one had frozen for another is thawed by its own custodian.
 
-**Reading is fixed only for a teller's callers,** and only for accounts that another custodian's key owns: see [502](../decisions/502-a-teller-keeps-to-its-own.md). A custodian's tellers hold a node's token, which reads whole blocks, so that hides nothing from the custodian. [501](../decisions/501-keeping-reads-apart.md) has the design.
+**Reading is fixed only for a teller's callers,** by [502](../decisions/502-a-teller-keeps-to-its-own.md) and [731](../decisions/731-customers-that-sign-for-themselves.md). A custodian's tellers hold a node's token, which reads whole blocks, so that hides nothing from the custodian. [501](../decisions/501-keeping-reads-apart.md) has the design.
 
 ## Tests
 
-`one_of_several_custodians_controls_only_the_accounts_that_it_owns`, in the shard and on real processes, and `a_custodian_cannot_freeze_the_account_of_another_while_its_opening_is_in_the_log`. `test_a_teller_shows_nothing_of_an_account_that_another_custodian_owns`. `test_a_custodians_teller_does_not_show_a_customer_of_another_that_signs_for_itself` and `test_a_custodians_token_for_the_nodes_cannot_read_the_account_of_another` are expected to fail.
+`one_of_several_custodians_controls_only_the_accounts_that_it_owns`, in the shard and on real processes, and `a_custodian_cannot_freeze_the_account_of_another_while_its_opening_is_in_the_log`. `test_a_teller_shows_nothing_of_an_account_that_another_custodian_owns`. `test_a_teller_shows_no_customer_of_another_custodian_that_signs_for_itself`. `test_a_custodians_token_for_the_nodes_cannot_read_the_account_of_another` is expected to fail.
 
 ## What cannot be told
 

@@ -10,12 +10,14 @@ A token that one node had been shown opened another node.
 
 A node's token is a bearer token, and had no expiry.
 
-## Why it is not fixed
+## Fix
 
-In one history, a client calls a member, and a year later calls a main member with the same header, as the manual's `curl` line does. In the other, a thief on that member makes the second call. The main member gets the same bytes, and a released token is promised to go on working until it is revoked.
+The command, tellers, spares, the healer and the Rust client show each node [a pass](../decisions/730-passes.md), which only that node takes. `kedge token` gives tokens that expire, after 30 days by default ([473](../decisions/473-tokens-that-expire.md)). The samples use each node's own name, which was the other part of this bug.
 
-`kedge token` now gives tokens that expire, after 30 days by default ([473](../decisions/473-tokens-that-expire.md)). That bounds the harm, but no token is bound to its holder's key, and those that exist last until they are revoked. The samples now use each node's own name, which was the other part of this bug.
+## What is not fixed
+
+In one history, a client calls a member, and later calls a main member with the same header, as the manual's `curl` line does. In the other, a thief on that member makes the second call. The main member gets the same bytes. So a token that is sent as it is can be reused until it expires.
 
 ## Tests
 
-`test_a_token_that_one_node_has_seen_opens_no_other` is expected to fail.
+`nothing_that_a_node_is_shown_opens_another`, and the others in its file. `test_a_token_that_curl_has_shown_to_one_node_opens_no_other` is expected to fail.

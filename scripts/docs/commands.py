@@ -38,7 +38,8 @@ def subcommands(paragraphs: list[str]) -> list[str]:
     return [name for it in lists for name, _ in entries(it) if name != "help"]
 
 
-def section(kedge: Path, words: list[str]) -> Iterator[str]:
+def section(kedge: Path, words: list[str], described: set[tuple[str, str]]) -> Iterator[str]:
+    """A command and those under it, which only name the options that are `described` already."""
     about, usage, *rest = help_paragraphs(kedge, words)
     yield f"## kedge {' '.join(words)}"
     yield f"{about}."
@@ -50,12 +51,16 @@ def section(kedge: Path, words: list[str]) -> Iterator[str]:
         for name, description in entries(paragraph)
         if not description.startswith(SHARED_OPTIONS)
     ]
-    if options:
-        yield table(("Argument", "Meaning"), options)
+    repeated = [it for it in options if it in described and it[0].startswith("`-")]
+    if own := [it for it in options if it not in repeated]:
+        yield table(("Argument", "Meaning"), own)
+    if repeated:
+        yield f"As above: {', '.join(name for name, _ in repeated)}."
+    described.update(options)
     if notes := "\n\n".join(it for it in rest if not it.startswith(LIST_HEADINGS)):
         yield f"```text\n{notes}\n```" if "\n" in notes else notes
     for name in subcommands(rest):
-        yield from section(kedge, [*words, name])
+        yield from section(kedge, [*words, name], described)
 
 
 def pages(kedge: Path) -> tuple[list[str], list[str]]:
@@ -64,5 +69,5 @@ def pages(kedge: Path) -> tuple[list[str], list[str]]:
     names = subcommands(help_paragraphs(kedge, []))
     for position, name in enumerate(names):
         page = everyday if position < names.index(FIRST_OPERATOR_COMMAND) else operating
-        page.extend(section(kedge, [name]))
+        page.extend(section(kedge, [name], set()))
     return everyday, operating

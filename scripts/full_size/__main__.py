@@ -22,7 +22,8 @@ def parse() -> argparse.Namespace:
     add("--main", nargs=SEATS, required=True, metavar="HOST@ZONE")
     add("--members", nargs="+", required=True, metavar="HOST@ZONE", help="zone by zone")
     add("--verifiers", nargs="*", default=[], metavar="HOST@ZONE")
-    add("--fronts", nargs="+", required=True, metavar="HOST", help="for tellers and generators")
+    add("--fronts", nargs="+", required=True, metavar="HOST", help="for tellers")
+    add("--generators", nargs="+", metavar="HOST", help="for the load; default: the fronts")
     add("--stores", nargs="+", required=True, metavar="HOST", help="for the object store")
     add("--tellers-per-front", type=int, default=1)
     add("--accounts", type=int, help="default: a billion for 64 shards, and in proportion")
@@ -37,11 +38,11 @@ def parse() -> argparse.Namespace:
     add("--set", action="append", default=[], metavar="KEY=VALUE")
     steps.add_parser("bootstrap", parents=[machine], help="on one front: start the ledger")
     steps.add_parser("tellers", parents=[machine], help="run its tellers")
-    steps.add_parser("count", parents=[machine], help="on all fronts, before and after each run")
-    add = steps.add_parser("run", parents=[machine], help="on all fronts at once").add_argument
+    steps.add_parser("count", parents=[machine], help="on all generators, before and after a run")
+    add = steps.add_parser("run", parents=[machine], help="on all generators at once").add_argument
     add("run", choices=RUNS)
     add("--start", type=int, required=True, metavar="UNIX_TIME")
-    add("--routed", action="store_true", help="call only this front's tellers")
+    add("--routed", action="store_true", help="each generator calls one front's tellers")
     add("--seconds", type=int)
     add("--rate", type=int, help="as for 64 shards")
     add("--flags", help="for `kedge bench`, in place of the run's own")
@@ -59,7 +60,8 @@ def parse() -> argparse.Namespace:
 def main() -> None:
     it = parse()
     if it.step == "plan":
-        plan = Plan(it.main, it.members, it.verifiers, it.fronts, it.tellers_per_front, it.stores)
+        hosts = (it.fronts, it.tellers_per_front, it.generators or it.fronts, it.stores)
+        plan = Plan(it.main, it.members, it.verifiers, *hosts)
         accounts = it.accounts or FULL_ACCOUNTS * len(plan.shards) // FULL_SHARDS
         return plan.write(it.folder, it.kedge, accounts, ["--force"] * it.force)
     if it.step == "times":

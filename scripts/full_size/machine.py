@@ -45,7 +45,7 @@ class Machine:
         nodes = self.plan.nodes_on(self.host)
         for shard in {it.split("-")[1] for it in nodes if it.startswith("shard-")}:
             self.ask(f"seed --dir {self.folder}/ledger --shard {shard}")
-        stores = self.plan.stores
+        stores = store.gateways(self.plan.stores)
         endpoint = store.endpoint(stores[zlib.crc32(self.host.encode()) % len(stores)])
         flags = "".join(f" --set {it}" for it in [f"objects.endpoint={endpoint}", *settings])
         os.environ.update(store.environment(self.folder))
@@ -53,31 +53,30 @@ class Machine:
         self.serve({it: f"{line}/{it}{flags}" for it in nodes})
 
     def run_store(self) -> None:
-        self.serve(store.commands(self.folder, self.host, self.plan.stores[0]))
+        self.serve(store.commands(self.folder, self.host, self.plan.stores))
 
     def bootstrap(self) -> None:
-        store.make_bucket(self.folder, self.plan.stores[0])
+        store.make_bucket(self.folder, self.plan.stores[-1])
         time.sleep(STORE_RETRY_S)
         self.ask(f"bootstrap --dir {self.folder}/ledger --never-started --timeout 300")
         self.make_teller_folder()
 
     def make_teller_folder(self) -> Path:
-        """Only the first call for a ledger opens lanes."""
+        """It also gets every teller's address. Only the first call for a ledger opens lanes."""
         plan, teller = self.plan, self.folder / "teller"
-        rows, key = len(plan.fronts) * plan.tellers_per_front, "ledger/operator/custodian.key"
-        self.ask(f"teller init {teller} {self.cluster} --key {self.folder}/{key} --rows {rows}")
+        tellers, key = plan.tellers_on(plan.fronts), f"{self.folder}/ledger/operator/custodian.key"
+        self.ask(f"teller init {teller} {self.cluster} --key {key} --rows {len(tellers)}")
         shutil.copytree(self.folder / "tellers", teller, dirs_exist_ok=True)
+        token = self.ask(f"teller token read,pay,metrics --config {teller}").strip()
+        for name in tellers:
+            front, _, port = name.rpartition("-")
+            address = {"url": f"https://{front}:{port}", "token": token, "authority": "teller.pem"}
+            (teller / f"{name}.json").write_text(json.dumps(address))
         return teller
 
     def run_tellers(self) -> None:
         plan, teller = self.plan, self.make_teller_folder()
-        token = self.ask(f"teller token read,pay --config {teller}").strip()
-        for front in plan.fronts:
-            for port in plan.ports:
-                address = {"url": f"https://{front}:{port}", "token": token}
-                address["authority"] = "teller.pem"
-                (teller / f"{front}-{port}.json").write_text(json.dumps(address))
-        # The generator needs the other half.
+        # The teller's loop and links, the kernel and any generator need the other half.
         threads = max(1, len(os.sched_getaffinity(0)) // 2 // len(plan.ports))
         line = f"{self.kedge} teller --config {teller} --threads {threads} --listen 0.0.0.0"
         self.serve({f"teller-{self.host}-{port}": f"{line}:{port}" for port in plan.ports})
@@ -93,10 +92,14 @@ class Machine:
                 stack.enter_context(process)
                 stack.callback(process.terminate)
                 running[name] = process
-            while any(it.poll() is None for it in running.values()):
-                for name, process in running.items():
-                    if process.poll() is None:
-                        with (self.out / f"{name}.usage").open("a") as file:
-                            print(json.dumps(sample(process.pid)), file=file)
-                time.sleep(SAMPLE_EVERY_S)
+            self.watch(running)
         sys.exit(f"{', '.join(lines)} stopped; see the logs in {self.out}")
+
+    def watch(self, running: dict[str, subprocess.Popen[bytes]]) -> None:
+        """Notes what each process uses, until all have ended."""
+        while any(it.poll() is None for it in running.values()):
+            for name, process in running.items():
+                if process.poll() is None:
+                    with (self.out / f"{name}.usage").open("a") as file:
+                        print(json.dumps(sample(process.pid)), file=file)
+            time.sleep(SAMPLE_EVERY_S)

@@ -18,14 +18,16 @@ FIRST_TELLER_PORT = 7200
 
 @dataclass(frozen=True)
 class Plan:
-    """Nodes' addresses are HOST@ZONE. A front is a host with a generator and tellers."""
+    """Nodes' addresses are HOST@ZONE. A front is a host with tellers."""
 
     main: list[str]
     members: list[str]
     verifiers: list[str]
     fronts: list[str]
     tellers_per_front: int
-    #: The hosts of the object store, which is SeaweedFS. The first also holds its index.
+    #: The hosts that send the load. A front can be one.
+    generators: list[str]
+    #: The hosts of the object store, which is SeaweedFS. The first holds its index.
     stores: list[str]
 
     @staticmethod
@@ -41,6 +43,10 @@ class Plan:
     @property
     def ports(self) -> range:
         return range(FIRST_TELLER_PORT, FIRST_TELLER_PORT + self.tellers_per_front)
+
+    def tellers_on(self, fronts: list[str]) -> list[str]:
+        """The names of their tellers, which are also those of the files with their addresses."""
+        return [f"{front}-{port}" for front in fronts for port in self.ports]
 
     def nodes_on(self, host: str) -> list[str]:
         committees = {f"shard-{number}": seats for number, seats in enumerate(self.shards)}
@@ -64,7 +70,7 @@ class Plan:
             "".join(f"{name} = {json.dumps(value)}\n" for name, value in lists.items())
             + f"[trial]\naccounts = {accounts}\nbalance = {BALANCE}\ncustodial = true\n"
             + f'[settings.objects]\nurl = "s3://{store.BUCKET}/history"\n'
-            + f'endpoint = "{store.endpoint(self.stores[0])}"\n'
+            + f'endpoint = "{store.endpoint(self.stores[-1])}"\n'
         )
         store.write_keys(folder)
         init = [kedge, "init", str(topology), "--dir", str(folder / "ledger")]

@@ -75,7 +75,7 @@ def costs(results: Path, start: int, loads: list[Json]) -> Json:
     """Generators and the object store are left out. Provers, verifiers and tellers are counted."""
     used = machines(results, start, start + loads[0]["run"]["recipe"]["seconds"])
     cores, rate = (
-        sum(it["cores_used"] for role, it in used.items() if role != "store"),
+        sum(it["cores_used"] for role, it in used.items() if role not in ("store", "generator")),
         sum(it["final_per_s"] for it in loads),
     )
     return {"machines": used, "final_per_s_per_core_used": round(rate / cores) if cores else None}
@@ -85,6 +85,7 @@ def report(kedge: str, results: Path) -> bool:
     """Prints a line of JSON for each run, and tells whether every balance was right.
 
     `balances_right` is null for a run with no whole census after it. The next one covers it too.
+    It is also null if a part's report or a payment's outcome is missing since the census before.
     """
     starts = {int(it.parent.name) for it in results.rglob("*.json") if it.parent.name.isdigit()}
     expected: int | None = None
@@ -94,13 +95,15 @@ def report(kedge: str, results: Path) -> bool:
         found = fingerprint(parts)
         if loads := merged(kedge, list(results.rglob(f"{start}/load-*.json"))):
             line: Json = {"start": start, "loads": loads}
-            if any("error" in it for it in loads):
+            if any("error" in it or it["unknown"] for it in loads):
                 expected = None
-            else:
+            if not any("error" in it for it in loads):
                 if expected is not None:
                     expected = (expected + sum(int(it["effect"], 16) for it in loads)) % MODULUS
                 line |= costs(results, start, loads)
-            verdicts.append(found is not None and found == expected if parts else None)
+            line["supply_right"] = found is not None if parts else None
+            can_tell = parts and (found is None or expected is not None)
+            verdicts.append(found is not None and found == expected if can_tell else None)
             print(json.dumps(line | {"balances_right": verdicts[-1]}))
         expected = found if parts else expected
     return False not in verdicts and verdicts[-1:] == [True]

@@ -1,4 +1,4 @@
-"""The run's object store: SeaweedFS, with a volume server and an S3 gateway on each of its hosts."""
+"""The run's object store: SeaweedFS, with one index, and volume servers behind S3 gateways."""
 
 import json
 import secrets
@@ -14,6 +14,11 @@ MASTER_PORT = 9333
 
 def endpoint(host: str) -> str:
     return f"http://{host}:{S3_PORT}"
+
+
+def gateways(hosts: list[str]) -> list[str]:
+    """Every request passes the index on the first host, so that one serves nothing else."""
+    return hosts[1:] or hosts
 
 
 def write_keys(folder: Path) -> None:
@@ -35,19 +40,19 @@ def make_bucket(folder: Path, host: str) -> None:
     subprocess.run([*curl.split(), f"{endpoint(host)}/{BUCKET}"], input=user, text=True, check=True)
 
 
-def commands(folder: Path, host: str, first: str) -> dict[str, str]:
+def commands(folder: Path, host: str, hosts: list[str]) -> dict[str, str]:
     """What `host` runs, by name. Each service has its gRPC on the port after its own."""
-    data = folder / "store"
+    data, first = folder / "store", hosts[0]
     data.mkdir(exist_ok=True)
     master, filer = (f"{first}:{it}.{it + 1}" for it in (MASTER_PORT, FILER_PORT))
 
     def listen(port: int) -> str:
         return f"-ip.bind=0.0.0.0 -port={port} -port.grpc={port + 1}"
 
-    lines = {
-        "volume": f"{listen(VOLUME_PORT)} -ip={host} -master={master} -dir={data} -max=100",
-        "s3": f"{listen(S3_PORT)} -port.iceberg=0 -filer={filer} -config={folder}/s3.json",
-    }
+    lines = {}
+    if host in gateways(hosts):
+        lines["volume"] = f"{listen(VOLUME_PORT)} -ip={host} -master={master} -dir={data} -max=100"
+        lines["s3"] = f"{listen(S3_PORT)} -port.iceberg=0 -filer={filer} -config={folder}/s3.json"
     if host == first:
         lines["master"] = f"{listen(MASTER_PORT)} -ip={host} -mdir={data} -peers=none"
         lines["master"] += " -volumeSizeLimitMB=1000 -telemetry=false"

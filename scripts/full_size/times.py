@@ -2,9 +2,11 @@
 
 import json
 import math
+import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from statistics import mean, median
 
@@ -36,6 +38,9 @@ BOUNDS_MS += [2000, 3000, 4000, 5000, 7500, 10_000, 15_000, 20_000, 30_000, math
 STEPS = ["sealing", "proving", "verifying", "storing", "anchoring", "sending", "crediting"]
 READS = ["balance read", "status check", "statement page"]
 SLOWEST = 6
+TELLER_BUCKET = re.compile(r"^kedge_teller_(\w+)_seconds_bucket\{(.*)\} (\d+)$", re.MULTILINE)
+#: The steps of a generator's timeline that share a row.
+TIMELINE_STEPS = 5
 
 #: How many waits there were of each length, in ms.
 Waits = Counter[float]
@@ -54,14 +59,34 @@ def of_generator(histogram: Json) -> Waits:
     return waits + Counter({math.inf: histogram["endless"]})
 
 
-def of_node(before: Json, after: Json) -> Waits:
+def of_buckets(bounds_ms: list[float], counts: list[int]) -> Waits:
     """Each bucket's waits are spread evenly over ten points within it."""
     waits: Waits = Counter()
-    rows = zip([0, *BOUNDS_MS], BOUNDS_MS, before["counts"], after["counts"], strict=False)
-    for lower, upper, earlier, later in rows:
-        for tenth in range(10 * (later > earlier)):
-            waits[lower + (upper - lower) * (tenth + 0.5) / 10] += later - earlier
+    for lower, upper, count in zip([0, *bounds_ms], bounds_ms, counts, strict=False):
+        for tenth in range(10 * (count > 0)):
+            waits[lower + (upper - lower) * (tenth + 0.5) / 10] += count
     return waits
+
+
+def of_node(before: Json, after: Json) -> Waits:
+    counts = zip(before["counts"], after["counts"], strict=True)
+    return of_buckets(BOUNDS_MS, [later - earlier for earlier, later in counts])
+
+
+def of_teller(metrics: Path) -> dict[str, Waits]:
+    """What each of a teller's histograms has gained since the scrape before the run."""
+    totals: dict[str, Counter[float]] = defaultdict(Counter)
+    for path, sign in [(metrics, 1), (metrics.with_suffix(".metrics-before"), -1)]:
+        for name, labels, count in TELLER_BUCKET.findall(path.read_text()):
+            values = dict(re.findall(r'(\w+)="([^"]*)"', labels))
+            bound_s = float(values.pop("le"))
+            totals[" ".join([name, *values.values()])][bound_s] += sign * int(count)
+    return {
+        name: of_buckets(
+            [1000 * it for it in below], [b - a for a, b in pairwise([0, *below.values()])]
+        )
+        for name, below in totals.items()
+    }
 
 
 @dataclass(frozen=True)
@@ -137,18 +162,46 @@ def ms(wait: float) -> str:
     return "never" if math.isinf(wait) else f"{wait:,.0f}"
 
 
-def print_steps(shards: dict[int, Shard]) -> None:
-    """The three shards are those at 50%, at 90% and last, in the order of their waits."""
+def print_spread(places: str, steps: dict[str, list[Waits]]) -> None:
+    """The three places are those at 50%, at 90% and last, in the order of their waits."""
     rows = []
-    for step in ["acknowledging", *STEPS, "caller's credit", *READS]:
+    for step, everywhere in steps.items():
         row = [step]
         for share in (0.5, 0.99):
-            waits = sorted(
-                quantile(it.waits[step], share) for it in shards.values() if it.waits[step]
-            )
+            waits = sorted(quantile(it, share) for it in everywhere if it)
             row += [ms(waits[int(at * (len(waits) - 1))]) if waits else "" for at in (0.5, 0.9, 1)]
         rows.append(row)
-    table(["ms", "p50: half of the shards", "90%", "last", "p99: half", "90%", "last"], rows)
+    table(["ms", f"p50: half of the {places}", "90%", "last", "p99: half", "90%", "last"], rows)
+
+
+def print_steps(shards: dict[int, Shard]) -> None:
+    steps = ["acknowledging", *STEPS, "caller's credit", *READS]
+    print_spread("shards", {step: [it.waits[step] for it in shards.values()] for step in steps})
+
+
+def print_tellers(results: Path, start: int) -> None:
+    steps: dict[str, list[Waits]] = defaultdict(list)
+    for path in results.rglob(f"{start}/*.metrics"):
+        if path.with_suffix(".metrics-before").exists():
+            for name, waits in of_teller(path).items():
+                steps[name] += [waits] if waits else []
+    print_spread("tellers", {name: it for name, it in sorted(steps.items()) if it})
+
+
+def print_timeline(parts: list[Json]) -> None:
+    """Credits' waits by when their payments were due, which shows what a fault cost."""
+    rows: dict[int, Waits] = defaultdict(Counter)
+    for part in parts:
+        for index, step in enumerate(part["timeline"]):
+            rows[index - index % TIMELINE_STEPS] += of_generator(step["credit"])
+    table(
+        ["From step", "Credit p50", "p99", "Latest"],
+        (
+            [str(index), *(ms(quantile(waits, it)) for it in (0.5, 0.99, 1))]
+            for index, waits in sorted(rows.items())
+            if waits
+        ),
+    )
 
 
 def print_machines(processes: list[Process], payments: int) -> None:
@@ -240,6 +293,9 @@ def print_times(results: Path) -> None:
         print(f"\n## {offered / seconds:,.0f} a second for {seconds:.0f} s, from {start}")
         shards = read_shards(results, start)
         print_steps(shards)
+        print_tellers(results, start)
         print_machines(processes, sampled)
         print_threads(processes, sampled)
         print_slowest(shards, processes)
+        print_timeline(parts)
+        print(f"\nThe most elections on one shard: {max(it.elections for it in shards.values())}")

@@ -22,7 +22,8 @@ def test_an_exchange_that_left_money_in_its_till_pays_each_side_once(thaw: Thaw)
         assert ledger.balance(19) == before + 108
         # So old a fill is not used again. It is the dealer's, and a teller returns it in minutes.
         lines = pages(ledger, f"accounts/{dealer}/statement", "lines")
-        (till,) = {it["to"] for it in lines if it["kind"] == "debit"}
+        till, payee = (it["to"] for it in lines if it["kind"] == "debit")
+        assert payee == "19"
         assert call(ledger, f"GET accounts/{till}")["till_of"] == str(dealer)
         assert ledger.balance(dealer) + ledger.balance(int(till)) == 1000 - 108
         assert ledger.ask("audit")["ok"]

@@ -127,3 +127,39 @@ def test_a_teller_shows_nothing_of_an_account_that_another_custodian_owns(site: 
     ledger.ask("teller", "dismiss", OTHER_LANES)
     eventually("the first teller is alone", lambda: first.get(f"accounts/{seconds}").code == 200)
     assert second.get(f"accounts/{payer}").code == 403
+
+
+def test_a_teller_shows_no_customer_of_another_custodian_that_signs_for_itself(site: Site) -> None:
+    ledger = Dev(site, shards=2)
+    first, officer = ledger.teller, ledger.custodian("officer", "--recover")
+    opening = {"name": "customer", "owner": ledger.new_key("customer.key")}
+    opened = first.post("accounts", opening).ok()
+    customer, given, held = opened["id"], ledger.open(50), ledger.open(100)
+    first.update(given, owner=ledger.new_key("given.key")).ok()
+    top_up = first.post("transfers", terms(held, customer, 70)).ok()["id"]
+    assert first.balance(customer) == 70
+
+    second = ledger.custodian("second", "--first-lane", OTHER_LANES)
+    seconds = second.open("seconds")
+    ledger.ask("pay", customer, seconds, 5, "--key", "customer.key")
+    ledger.ask("move", int(given) % BUCKETS, "--to", 1 - ledger.shard_of(given))
+    eventually("the first teller has heard", lambda: first.get(f"accounts/{seconds}").code == 403)
+
+    def paths(*accounts: str) -> list[str]:
+        parts = ("", "/statement", "/holds", "/metadata")
+        return [f"accounts/{it}{part}" for it in accounts for part in parts]
+
+    assert all(officer.get(it).ok() for it in paths(customer, "@customer", given))
+    assert all(first.get(it).ok() for it in (*paths(given), f"transfers/{top_up}"))
+    refusals = [teller.get(it) for teller in (first, second) for it in paths(customer, "@customer")]
+    refusals += [second.get(it) for it in (*paths(given), f"transfers/{top_up}")]
+    assert {(it.code, it.get("reason")) for it in refusals} == {(403, "forbidden")}, refusals
+    assert second.get(f"transfers/{customer}-0").ok()["legs"][0]["amount"] == "5"
+    assert first.post("accounts", opening).ok() == opened | {"replayed": True}
+
+    def shown_by(teller: Caller) -> set[str]:
+        accounts = {it["data"]["account"] for it in events_of(teller)}
+        return accounts & {customer, given, held, seconds}
+
+    assert shown_by(officer) == {customer, given, held, seconds}
+    assert (shown_by(first), shown_by(second)) == ({given, held}, {seconds})

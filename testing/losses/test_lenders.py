@@ -8,9 +8,11 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 from testing.open_bugs.caller import Caller
 from testing.open_bugs.deployed import Deployed
+from testing.open_bugs.dev import Dev
 from testing.open_bugs.ledger import members
 from testing.open_bugs.site import Site
 from testing.open_bugs.test_rebuilds import cut_off_from
+from testing.open_bugs.test_rights import OTHER_LANES
 from testing.open_bugs.waiting import eventually
 
 # Nothing shows when a teller has chosen its lender. If it has yet to, the call is rightly refused,
@@ -100,3 +102,14 @@ def test_a_teller_that_stalls_while_it_chooses_repays_no_lender_twice(site: Site
             it.result()
     eventually("all is repaid", lambda: all(teller.balance(it) >= 100 for it in far))
     assert [teller.balance(it) for it in far] == [100] * count
+
+
+def test_an_overdraft_can_be_repaid_after_both_accounts_have_a_new_custodian(site: Site) -> None:
+    ledger = Dev(site)
+    teller, heir = ledger.teller, ledger.custodian("heir", "--first-lane", OTHER_LANES)
+    borrower, lender = ledger.open(), ledger.open(100)
+    teller.update(borrower, limit="100", lender=lender).ok()
+    for account in (borrower, lender):
+        teller.update(account, owner=ledger.local("key", "show", "heir.key")).ok()
+    heir.update(borrower, limit="0").ok()
+    assert heir.balance(lender) == 100

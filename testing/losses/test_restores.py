@@ -7,6 +7,7 @@ import pytest
 
 from testing.open_bugs.deployed import Deployed
 from testing.open_bugs.ledger import members
+from testing.open_bugs.memory import SPARE_BYTES, backed_up, bytes_for_data_folders
 
 
 def bring_disks(old, *names):
@@ -40,8 +41,7 @@ def test_final_blocks_that_the_store_missed_outlast_a_restore_and_a_last_backup(
     teller = old.custodian()
     old.ask("backup", "before")
     old.await_store()
-    old.store.rename(site.root / "away")
-    old.store.touch()
+    old.take_store_down(site.root / "away")
     teller.update(frozen, frozen=True, wait_for="final").ok()
     old.ask("account", "rekey", rekeyed, "--owner", old.new_key("new.key"), "--key", "owner.key")
     old.pay(0, payee, 700)
@@ -87,6 +87,10 @@ def test_logs_give_what_was_only_acknowledged_and_a_last_backup_with_no_store(si
     assert restrictions(new) == [(frozen, "frozen")]
     assert [it[3] for it in rows(new, "lost.csv")] == ["30"]
     assert new.boot().node().balance(payee) == 700
+
+
+def test_a_restore_holds_no_shard_in_memory_for_logs_that_add_nothing_to_its_backup(site):
+    assert bytes_for_data_folders(backed_up(site)) < SPARE_BYTES
 
 
 def test_a_last_backup_follows_a_move_that_only_logs_have(site):

@@ -100,6 +100,14 @@ class Deployed(Ledger):
 
         eventually("the store has caught up", has_caught_up)
 
+    def take_store_down(self, aside: Path) -> None:
+        """Moves the object store to `aside`, and leaves a plain file in its place."""
+        self.store.rename(aside)
+        while not self.store.is_file():
+            # A write that was under way may have made the folder again.
+            shutil.rmtree(self.store, ignore_errors=True)
+            self.store.touch()
+
     def rebuilding(self, shard: int) -> list[object]:
         """The command that rebuilds a shard."""
         flags = ["--dir", self.folder, "--shard", shard, "--timeout", TIMEOUT_S]

@@ -5,7 +5,7 @@ from .verdict import open_bug, promise
 
 
 @open_bug("U26")
-def test_a_token_that_one_node_has_seen_opens_no_other(site, trigger):
+def test_a_token_that_curl_has_shown_to_one_node_opens_no_other(site, trigger):
     ledger = Dev(site, "--no-teller")
     first, second = ledger.node("shard-0-0"), ledger.node("main-0")
     first.get("accounts/1").ok()

@@ -6,6 +6,7 @@ import shutil
 from .caller import terms
 from .deployed import Deployed
 from .ledger import members
+from .memory import SPARE_BYTES, backed_up, bytes_for_data_folders
 from .verdict import open_bug, promise
 from .waiting import eventually
 
@@ -120,3 +121,13 @@ def test_a_payment_in_flight_that_came_back_unseen_is_not_credited(site, trigger
         as_of_an_earlier_release(site.root / "backup")
     new = Deployed(site, "new", has_store=False).restore("backup", old).boot()
     promise(new.node().balance(payee) == 0, "the payee has what came back")
+
+
+@open_bug("B39")
+def test_a_restore_holds_no_shard_in_memory_to_read_what_only_its_log_has(site, trigger):
+    old = backed_up(site)
+    if trigger:
+        old.kill(*members("main"))
+        old.ask("pay", 1, 2, 1, "--wait", "acknowledged")
+    more_bytes = bytes_for_data_folders(old)
+    promise(more_bytes < SPARE_BYTES, more_bytes)

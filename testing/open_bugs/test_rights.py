@@ -10,18 +10,6 @@ OTHER_LANES = 1 << 33
 
 
 @open_bug("U25")
-def test_a_custodians_teller_does_not_show_a_customer_of_another_that_signs_for_itself(
-    site, trigger
-):
-    ledger = Dev(site)
-    other = ledger.custodian("other", "--first-lane", OTHER_LANES)
-    owner = {"owner": ledger.new_key("customer.key")} if trigger else {}
-    victim = ledger.teller.open("customer", **owner)
-    answer = other.get(f"accounts/{victim}")
-    promise(answer.code != 200, answer)
-
-
-@open_bug("U25")
 def test_a_custodians_token_for_the_nodes_cannot_read_the_account_of_another(site, trigger):
     ledger = Dev(site)
     other, victim = ledger.custodian("other", "--first-lane", OTHER_LANES), ledger.open(1000)

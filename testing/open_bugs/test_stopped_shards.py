@@ -1,6 +1,5 @@
 """A stopped shard must hold up only its own accounts."""
 
-
 from .caller import terms
 from .deployed import Deployed
 from .dev import Dev

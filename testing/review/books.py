@@ -61,12 +61,12 @@ class Fact:
     @property
     def state(self):
         """How an order ended."""
-        if self.record["kind"] != "sent":
+        if self.record["kind"] not in ("sent", "debited"):
             return {"paid": "credited"}.get(self.record["kind"], self.record["kind"])
         if not self.delivery:
             return "in_flight"
         arrival = self.delivery.record
-        is_back = arrival["is_return"] or arrival["delivery"] == "refunded"
+        is_back = arrival.get("is_return") or arrival["delivery"] == "refunded"
         return "returned" if is_back else "credited"
 
 

@@ -15,7 +15,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from .books import BUCKETS
 
 VERSION = b"\1"
-KINDS = "opened cancelled declined paid sent received handed_over adopted".split()
+KINDS = dict(enumerate("opened cancelled declined paid sent received handed_over adopted".split()))
+KINDS |= {13: "debited", 14: "resolved"}
+BINDING, CARRIED = 1 << 47, 1 << 46
+MARKS = {"sent": BINDING} | dict.fromkeys(["received", "debited", "resolved"], BINDING | CARRIED)
+HAS_DEBTS = 8192
 
 
 def require(holds):
@@ -71,14 +75,15 @@ class Reader:
         shards = {it: self.number(2, 1024) for it in ("source", "destination")}
         return shards | {"sequence": self.number()}
 
-    def transfer(self, may_bind):
-        payer = self.number() & ~(may_bind << 47)
+    def transfer(self, marks):
+        payer = self.number() & ~marks
         require(payer < 2**40)
         order = {"payer": payer, "nonce": self.number(), "payee": self.account()}
         return order | {"amount": str(self.number()), "reference": self.take(16).hex()}
 
     def record(self):
-        record = {"kind": (kind := self.choice(KINDS))}
+        require(kind := KINDS.get(self.number(1)))
+        record = {"kind": kind}
         if kind == "opened":
             return record | {"account": self.account(), "owner": self.take(32).hex()}
         if kind == "cancelled":
@@ -89,18 +94,27 @@ class Reader:
             return record | {"ticket": self.ticket()}
         if kind == "received":
             record["is_return"] = self.choice([False, True])
-        record["transfer"] = self.transfer(may_bind=kind in ("sent", "received"))
+        record["transfer"] = self.transfer(MARKS.get(kind, 0))
         if kind == "declined":
             record["reason"] = self.choice(
                 ["insufficient_funds", "no_such_payee", "destination_busy"]
             )
         if kind in ("sent", "received"):
             record["ticket"] = self.ticket()
-        if kind == "received":
+        if kind == "debited":
+            record |= {"account": self.account(), "key": self.take(16).hex()}
+        if kind in ("received", "resolved"):
             record["delivery"] = self.choice(["credited", "returned", "refunded", "forwarded"])
             if record["delivery"] in ("returned", "forwarded"):
                 record["onward"] = self.ticket()
         return record
+
+    def header(self):
+        """Its bytes, whose state is longer once debts are allowed, and its shard."""
+        header = self.take(338)
+        has_debts, shard = divmod(Reader(header[64:]).number(2), HAS_DEBTS)
+        require(has_debts < 2 and shard < 1024)
+        return header + self.take(32 * has_debts), shard
 
     def record_claim(self):
         """The claim, its position, and the header's `records` that it makes."""
@@ -123,9 +137,9 @@ def shown(genesis, evidence, is_balance):
     reader, ledger_id = Reader(evidence), digest(b"kedge/genesis", genesis)
     require(reader.take(1) == VERSION)
     claim, index, top = reader.balance_claim() if is_balance else reader.record_claim()
-    header, newest = reader.take(338), reader.number(1, 2)
+    (header, shard), newest = reader.header(), reader.number(1, 2)
     listed_path, main = reader.path(), reader.take(168)
-    require(top == (header[106:138] if is_balance else header[242:274]))
+    require(top == (header[106:138] if is_balance else header[-96:-64]))
     require(
         root(listed_path, leaf(b"kedge/listed-header", header + bytes([newest]))) == main[72:104]
     )
@@ -143,9 +157,8 @@ def shown(genesis, evidence, is_balance):
         signed = b"\x10kedge/main-block" + ledger_id + VERSION + main
         Ed25519PublicKey.from_public_bytes(key).verify(signature, signed)
     require(reader.offset == len(evidence))
-    state = Reader(header[64:])
     return {
-        "claim": claim, "shard": state.number(2, 1024), "block": state.number(), "index": index,
+        "claim": claim, "shard": shard, "block": Reader(header[66:]).number(), "index": index,
         "height": Reader(main[32:]).number(), "newest": newest,
     }  # fmt: skip
 

@@ -29,7 +29,7 @@ TRAFFIC_BYTE, CONSENSUS = 2 + 32 + 8, 0
 #: A frame is its length, a version, and the index of one of these.
 KINDS = [
     "committee", "catch-up", "shard", "main", "verifier", "gossip", "reach", "newest anchor",
-    "probe", "relayed", "deposit",
+    "probe", "relayed", "deposit", "preload",
 ]  # fmt: skip
 #: In place of that index, this marks the operator's switch of level, with which a link begins.
 SWITCH = 0xFF
@@ -40,7 +40,7 @@ SHARD_KINDS = [
     "receipts", "nudge", "moving", "segment", "want logged", "detour",
     "endorsed", "want main block",
     "certificate",
-    "full pulse", "prove streamed", "streamed segment",
+    "full pulse", "prove streamed", "streamed segment", "preloading",
 ]  # fmt: skip
 #: A segment's frame as far as its height and span, which a flip anywhere in it would seldom hit.
 SEGMENT_HEAD_BYTES = 7 + 8 + 4 + 4

@@ -10,7 +10,7 @@ import socket
 import subprocess
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .api import PATIENCE_S, until
@@ -29,6 +29,21 @@ def shell(*command):
     if done.returncode:
         raise RuntimeError(f"{command} failed: {done.stderr}")
     return done.stdout
+
+
+@contextmanager
+def hidden(folder):
+    """A plain file takes its place in one step, or a write under way could make the folder again."""
+
+    def swap():
+        here, exchange = -100, 2  # AT_FDCWD and RENAME_EXCHANGE
+        if ctypes.CDLL(None).renameat2(here, bytes(folder), here, bytes(aside), exchange):
+            raise OSError(f"cannot swap {folder}")
+
+    (aside := folder.with_name(f"{folder.name}-away")).touch()
+    swap()
+    yield
+    swap()
 
 
 def committee_of(node):

@@ -26,9 +26,10 @@ WIDE = "store_fails region_dies region_is_cut_off regions_flap two_regions_part 
 GROUPS = {
     "time": {
         "episodes": f".wide.soak --laps 1 --minutes 8 {TIMED_EPISODES}",
-        "switch": ".keyed.rolling {lower_level} {kedge} --seconds 110",
+        "switch": ".keyed.rolling {last_release} {kedge} --old-tellers",
         "dear-proofs": ".promises dear_proofs --no-falsify",
-        "roll": ".keyed.rolling {same_level} {kedge} --same-level --seconds 80",
+        "roll": ".keyed.rolling {last_release} {kedge} --same-level --seconds 80",
+        "overloads": ".trials overload surges",
     },
     "hours": {
         "hour": ".wide.soak",
@@ -41,11 +42,17 @@ GROUPS = {
         "first-half": ".promises --half first --patience 3",
         "second-half": ".promises --half second --patience 3",
         "pruned": " --pruned",
-        "trials": ".trials",
+        "operating": ".trials operating",
         "rebuild": ".keyed --wide moves old_machines_restart keys_without_indexes teller_is_stopped",
         "regions": f".keyed --wide {WIDE}",
         "waking": ".keyed --wide old_machines_wake",
         "statuses": ".statuses --http2",
+        "frugal": ".statuses --frugal --rate 2000",
+        "travels": ".travels --http2 --debts",
+        "restores": ".trials lost_entries conversions",
+        "placing": ".trials rebalancing",
+        "liars": ".trials refunds stolen_keys tokens credentials",
+        "undoings": ".trials stores lost_premises lost_decisions",
         "upgrade": ".keyed --upgrade-from {first_release} moves",
     },
 }
@@ -107,8 +114,7 @@ def main() -> int:
     add("--dir", type=path, required=True, help="for the logs, and the records of what fails")
     add("--kedge", type=path, default="target/release/kedge", help="the program under review")
     add("--first-release", type=path, help="for `upgrade`: a build of 9ce1192c")
-    add("--same-level", type=path, help="for `roll`: an earlier build of the same level")
-    add("--lower-level", type=path, help="for `switch`: a build of a lower level")
+    add("--last-release", type=path, help="for `roll` and `switch`: a build of 1858dafc")
     add("--jobs", type=int, default=2, help="how many run at once; each needs 3 to 6 cores")
     flags = parser.parse_args()
     names = [name for it in flags.checks for name in GROUPS.get(it, [it])]

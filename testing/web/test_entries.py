@@ -13,33 +13,53 @@ from requests import Response
 from test_money import CREDITED, Bank, Json, at_once
 from test_teller import summary
 
-FLAGS = ["--custodial"]
+FLAGS = ["--custodial", "--credit"]
+ENDED = (402, "no_such_hold")
 PAGE = Path(__file__).parents[2] / "docs/integrating/entries.md"
 RECIPES = dict(re.findall(r"### ([^\n]+)\n.*?```json\n(.*?)```", PAGE.read_text(), re.DOTALL))
 START = {"ann": 1500, "ann~promo": 300, "ann~savings": 40, "ann~daily": 500, "shop": 400}
-START |= {"shop~cash": 700, "shop~card": 350, "shop~clearing": 0, "shop~fees": 20}
-START |= {"tax": 0, "limits": 0}
-# What each recipe changes, and what comes of it when it is run a second time.
+START |= {"shop~cash": 700, "shop~card": 350, "shop~clearing": 0, "fees": 20}
+START |= {"tax": 0, "limits": 0, "sponsor": 90, "card": 350}
+START |= {"dealer-usd": 0, "dealer-eur": 2000, "ann~eur": 0, "debtor": 0, "bank": 0}
+CURRENCIES = {"ann~daily": "PTS", "limits": "PTS", "dealer-eur": "EUR", "ann~eur": "EUR"}
+# What each recipe changes of what accounts can spend, and what comes of it when it is run a second time.
 EFFECTS = {
     "Pay from a promotion first": (
         {"ann~promo": -300, "ann": -700, "shop": 1000},
         "insufficient_funds",
     ),
     "Pay only while a balance is high enough": ({"ann": -100, "shop": 100}, "credited"),
-    "Keep a balance under a ceiling": ({"ann": -150, "ann~savings": 150}, "check_failed"),
+    "Have a sponsor pay the fee": (
+        {"ann": -1000, "shop": 1000, "sponsor": -25, "fees": 25},
+        "insufficient_funds",
+    ),
+    "Exchange with a fee": (
+        {"ann": -1010, "dealer-usd": 1000, "fees": 10, "dealer-eur": -920, "ann~eur": 920},
+        "insufficient_funds",
+    ),
+    "Pay only while the payee stays under an amount": ({"ann": -150, "shop": 150}, "check_failed"),
+    "Give an account a ceiling": ({"ann": -150, "ann~savings": 150}, "above_max"),
+    "Raise a hold, and capture it twice": ({"ann": -150, "shop": 120, "tax": 30}, "no_such_hold"),
+    "Book a journal across buckets": (
+        {"ann": -700, "card": -350, "shop": 900, "tax": 150},
+        "insufficient_funds",
+    ),
     "Top an account up to a target": ({"ann": -460, "ann~savings": 460}, "done"),
     "Book a journal": (
         {"shop~cash": -700, "shop~card": -350, "shop": 900, "tax": 150},
         "insufficient_funds",
     ),
     "Correct a payment and its fee": (
-        {"shop": -400, "shop~fees": -20, "ann": 420},
+        {"shop": -400, "fees": -20, "ann": 420},
         "insufficient_funds",
     ),
     "Limit what is spent in a day": (
         {"ann": -300, "shop": 300, "ann~daily": -300},
         "insufficient_funds",
     ),
+    "Write a debt off": ({"sponsor": -70, "debtor": 70}, "done"),
+    "Top a customer up before the bank has paid": ({"bank": 995000, "ann": 5000}, "credited"),
+    "Charge a merchant back": ({"shop": -400, "ann": 1000}, "credited"),
     "Empty an account, and close it": ({"ann": -1500, "shop": 1500}, "done"),
 }
 
@@ -104,9 +124,17 @@ def fault(response: Response) -> tuple[int, str, int | None]:
 @pytest.mark.parametrize("title", RECIPES)
 def test_a_recipe_of_the_manual_does_what_it_says(books: Books, title: str) -> None:
     cast, text = uuid.uuid4().hex, RECIPES[title]
-    names = [it for it in START if f'"@{it}"' in text or f'"@{it}~' in text]
+    named = text.replace("HOLD", '@ann" "@shop')
+    names = [it for it in START if f'"@{it}"' in named or f'"@{it}~' in named]
     for name in names:
-        books.new(START[name], cast + name, "PTS" if name in ("ann~daily", "limits") else "USD")
+        account = books.new(START[name], cast + name, CURRENCIES.get(name, "USD"))
+        if name in ("sponsor", "dealer-eur", "fees", "card"):
+            assert books.update(account, remote_debits=True).ok
+    if "debtor" in names:
+        assert books.update(f"@{cast}debtor", min="-70").ok
+        assert summary(books.pay(f"@{cast}debtor", 0, 70)) == CREDITED
+    if "HOLD" in text:
+        text = text.replace("HOLD", books.place(f"@{cast}ann", f"@{cast}shop", 100))
     steps, (effects, second) = json.loads(text.replace('"@', f'"@{cast}')), EFFECTS[title]
 
     first = books.entry(*steps, key=cast).json()
@@ -158,6 +186,34 @@ def test_a_sub_account_is_opened_once_and_its_parents_token_covers_it(
     )
 
 
+def test_a_parents_token_covers_its_sub_accounts_in_lists_batches_exchanges_and_events(
+    ledger: Ledger, books: Books
+) -> None:
+    ann, shop = books.new(100), books.new()
+    labels = {"usd": "USD", "a+b": "USD", "eur": "EUR"}
+    opened = {it: books.new(50, f"{ann[1:]}~{it}", code) for it, code in labels.items()}
+    usd, _, eur = map(books.number, opened.values())
+    own, euros = limited(ledger, books, ann, "read,pay,events"), books.new(currency="EUR")
+
+    first = own.get(f"accounts?parent={ann}&limit=2")
+    assert ([it["name"] for it in first["accounts"]], first["more"]) == (["a+b", "eur"], True)
+    rest = own.get(f"accounts?parent={ann}&from={first['next']}")
+    assert rest == {"accounts": [books.get(f"accounts/{usd}")], "more": False}
+    assert books.get(f"accounts?parent={shop}") == {"accounts": [], "more": False}
+    assert summary(own.call("GET", f"/v1/accounts?parent={shop}")) == (403, "forbidden")
+
+    batch = [pay(ann, shop, 1, key="one"), pay(usd, shop, 2, key="two")]
+    paid = own.call("POST", "/v1/transfers/batch", json={"transfers": batch}).json()
+    assert [it["status"] for it in paid["transfers"]] == ["credited"] * 2
+    sides = {"sell": pay(ann, shop, 3), "buy": pay(eur, euros, 4, currency="EUR")}
+    assert summary(own.write("exchanges", **sides)) == CREDITED
+
+    books.place(ann, shop, 1)
+    family = {books.number(it) for it in (ann, *opened.values())}
+    assert len(own.events_of(opened["usd"], 3)) == 3
+    assert {it["data"]["account"] for it in own.get("events?limit=10000")["events"]} == family
+
+
 def test_a_bad_entry_names_its_step_and_changes_nothing(books: Books) -> None:
     ann, shop, euros = books.new(100), books.new(100), books.new(currency="EUR")
     far = "2" if int(books.number(ann)) % 4096 == 1 else "1"
@@ -165,13 +221,13 @@ def test_a_bad_entry_names_its_step_and_changes_nothing(books: Books) -> None:
     number = int(books.number(ann))
     placing = {"hold": ann, "to": shop, "amount": "1"}
     refused = [
-        (pay(far, shop, 1), 400, "malformed"),
+        ({"update": far, "frozen": True}, 400, "malformed"),
         (pay(ann, ann, 1), 400, "malformed"),
         (pay(ann, shop, 0), 400, "malformed"),
         (pay(ann, shop, 1, less=[1]), 400, "malformed"),
         (pay(ann, shop, 1, less=[0, 0]), 400, "malformed"),
         (pay(ann, shop, 1, up_to="all"), 400, "malformed"),
-        (pay(ann, shop, 1, force=True), 400, "malformed"),
+        (pay(ann, shop, 1, forced=True), 400, "malformed"),
         (pay(ann, shop, 1, currency="XYZ"), 400, "malformed"),
         ({"capture": hold, "amount": None}, 400, "malformed"),
         ({"capture": hold, "to": far, "by": shop}, 400, "malformed"),
@@ -368,7 +424,10 @@ def test_a_payee_captures_and_reduces_its_own_hold_and_no_other(
     assert own.write(f"holds/{hold}/release", by=shop).json()["status"] == "released"
     again = own.write(f"holds/{hold}/capture", "shared", amount="20", keep=True, by=shop).json()
     assert again == first | {"replayed": True}
-    assert summary(own.write(f"holds/{hold}/capture", by=shop)) == (404, "not_found")
+    for action, fields in [("capture", {}), ("release", {}), ("adjust", {"amount": "1"})]:
+        assert summary(own.write(f"holds/{hold}/{action}", by=shop, **fields)) == ENDED
+    assert summary(own.entry({"capture": hold, "by": shop})) == ENDED
+    assert summary(books.write(f"holds/{hold}/capture", by=rival)) == (404, "not_found")
     assert books.figures(ann) == (79, 10, 0, 69)
 
 
@@ -385,4 +444,7 @@ def test_the_command_line_opens_a_sub_account_and_makes_an_entry(
     assert run("hold", "adjust", hold, 30)["amount"] == "30"
     assert run("hold", "capture", hold, 5, "--keep")["status"] == "credited"
     assert run("account", "show", f"{ann}~promo")["held"] == "25"
+    assert [it["name"] for it in run("account", "list", ann)["accounts"]] == ["promo"]
+    assert run("account", "remote-debits", ann, "true")["remote_debits"]
+    assert [run("account", "max", ann, it).get("max") for it in (500, "none")] == ["500", None]
     assert "10" in ledger.kedge("balance", f"{ann}~promo")

@@ -151,8 +151,17 @@ def test_no_currency_is_paid_or_shown_as_another(bank: Bank) -> None:
     assert bank.lines(bank.currencies()[1]["issuer"])[0] == ("issue", 2**63 - 1)
 
 
-def test_an_exchange_debits_both_sides_or_neither(ledger: Ledger, bank: Bank) -> None:
+@pytest.mark.parametrize("has_own_key", [False, True])
+def test_an_exchange_debits_both_sides_or_neither(
+    ledger: Ledger, bank: Bank, has_own_key: bool
+) -> None:
     accounts = [bank.open(funds=100), bank.open(), bank.open("USD", 300), bank.open("USD")]
+    if has_own_key:
+        # It is a trial account, so no request of the custodian's can debit it.
+        accounts[2] = "97"
+        assert bank.write("sweeps", from_="97", to="98").ok
+        assert bank.pay(0, "97", 300).ok
+    earlier = len(bank.lines(accounts[2]))
 
     def exchange(key: str, euros: int, dollars: int) -> Response:
         sell = {"from": accounts[0], "to": accounts[1], "amount": str(euros), "currency": "EUR"}
@@ -172,16 +181,16 @@ def test_an_exchange_debits_both_sides_or_neither(ledger: Ledger, bank: Bank) ->
     dealer = bank.get(f"accounts/{accounts[2]}")["id"]
     assert {it["legs"][1]["from"] for it in answers} == {dealer}
     assert bank.key(accounts[0], "dear").json()["legs"][1]["from"] == dealer
-    fills = bank.get(f"accounts/{accounts[2]}/statement")["lines"][1:]
-    assert fills, "the buyer pays through a till"
+    fills = bank.get(f"accounts/{accounts[2]}/statement")["lines"][earlier:]
+    assert fills
+    condition = "leg_is_internal" if has_own_key else "leg_in_exchange"
     for path in (f"transfers/{it['transfer']}/refunds" for it in fills):
         assert bank.get(path)["refundable"] == "0"
-        assert bank.write(path).json()["condition"] == "leg_is_internal"
-    till = fills[0]["to"]
-    assert bank.get(f"accounts/{till}")["till_of"] == dealer
+        assert bank.write(path).json()["condition"] == condition
     rows = csv.DictReader(ledger.kedge("export", "--all").splitlines())
-    [row] = [it for it in rows if it["account"] == till]
-    assert (row["role"], row["till_of"]) == ("till", dealer)
+    tills = [(it["account"], it["role"]) for it in rows if it["till_of"] == dealer]
+    assert tills == [(fills[0]["to"], "till")] * has_own_key
+    assert all(bank.get(f"accounts/{till}")["till_of"] == dealer for till, _ in tills)
     assert bank.update(accounts[2], closed=True).ok
     assert summary(exchange("closed", 21, 23)) == (409, "cannot_fund")
     assert bank.balances(*accounts) == [20, 80, 212, 88]

@@ -107,9 +107,11 @@ fn dependencies(shell: &Shell) -> Result<()> {
     shell.run("cargo deny --workspace check bans licenses sources")
 }
 
+/// `--all-targets` leaves the tests that need other programs out, even if they are named beside it.
 pub(crate) fn clippy(shell: &Shell) -> Result<()> {
-    let targets = "--workspace --all-targets --test interop";
-    shell.run(&format!("nice cargo clippy --profile unoptimised {targets} -- --deny warnings"))
+    let clippy = "nice cargo clippy --profile unoptimised --workspace";
+    shell.run(&format!("{clippy} --all-targets -- --deny warnings"))?;
+    shell.run(&format!("{clippy} --test interop -- --deny warnings"))
 }
 
 fn docs(shell: &Shell) -> Result<()> {

@@ -21,7 +21,8 @@ def charge(
     client: kedge.Client, key: kedge.Key, home: Path, order: str, bill: kedge.Transfer
 ) -> None:
     """Returns only once the shop has been credited with this bill."""
-    books = sqlite3.connect(home / "shop.db", isolation_level=None)  # Each statement commits.
+    # Each statement commits. On a slow disk, other runs can hold the books for many seconds.
+    books = sqlite3.connect(home / "shop.db", isolation_level=None, timeout=100)
     books.execute("CREATE TABLE IF NOT EXISTS charges (id TEXT PRIMARY KEY, transfer TEXT)")
     books.execute("CREATE TABLE IF NOT EXISTS ledgers (id BLOB PRIMARY KEY)")
     ledger = client.ledger().ledger_id

@@ -18,14 +18,15 @@ import kedge
 EXAMPLE = ROOT / "clients/python/examples/marketplace"
 # Runs a replica, with SIGKILL as the teller answers the given number of writes.
 KILLER = """
-import httpx, os, runpy, signal, sys
-writes, sys.argv, real = int(sys.argv[1]), sys.argv[2:], httpx.Client.send
+import os, runpy, signal, sys
+from kedge.teller import wire
+writes, sys.argv, real = int(sys.argv[1]), sys.argv[2:], wire.Blocking.send
 def send(client, request):
     global writes
     response = real(client, request)
     writes -= request.method != "GET"
     return response if writes else os.kill(os.getpid(), signal.SIGKILL)
-httpx.Client.send = send
+wire.Blocking.send = send
 runpy.run_path(sys.argv[0], run_name="__main__")
 """
 

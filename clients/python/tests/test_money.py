@@ -7,13 +7,12 @@ import sys
 import uuid
 from datetime import UTC, datetime
 
-import httpx
 import pytest
 from ledger import PATIENCE, ROOT, Ledger
 
 import kedge
 from kedge import Leg, Side
-from kedge.teller import entries
+from kedge.teller import entries, wire
 
 
 class Awaited:
@@ -48,20 +47,20 @@ def ledger(tmp_path_factory):
 @pytest.fixture(params=["blocking", "async"])
 def teller(request, ledger, monkeypatch):
     """The first outcome of every write is lost on its way back, so each is sent twice."""
-    was_lost, send, send_async = False, httpx.Client.send, httpx.AsyncClient.send
+    was_lost, send, send_async = False, wire.Blocking.send, wire.Awaitable.send
 
     def lose(request, response):
         nonlocal was_lost
-        was_lost = not was_lost and request.method != "GET" and response.status_code in (200, 402)
+        was_lost = not was_lost and request.method != "GET" and response.status in (200, 402)
         if was_lost:
-            raise httpx.ReadError("reset")
+            raise ConnectionResetError
         return response
 
     async def lose_async(client, request):
         return lose(request, await send_async(client, request))
 
-    monkeypatch.setattr(httpx.Client, "send", lambda client, it: lose(it, send(client, it)))
-    monkeypatch.setattr(httpx.AsyncClient, "send", lose_async)
+    monkeypatch.setattr(wire.Blocking, "send", lambda client, it: lose(it, send(client, it)))
+    monkeypatch.setattr(wire.Awaitable, "send", lose_async)
     if request.param == "blocking":
         with kedge.Teller(*ledger.access, timeout=PATIENCE) as client:
             yield client
@@ -118,6 +117,7 @@ def test_an_entry_pays_from_a_sub_account_first_and_its_hold_is_raised_and_captu
     ann, shop = open_account(teller, 100), open_account(teller)
     opened, promo = teller.open_account("promo", parent=ann, currency="EUR"), f"{ann}~promo"
     assert (opened.parent, opened.name) == (teller.account(ann).id, "promo")
+    assert [it.id for it in teller.sub_accounts(ann).accounts] == [opened.id]
     steps = [
         entries.Pay(ann, promo, 10, currency="EUR"),
         entries.Pay(promo, shop, up_to="all", currency="EUR"),
@@ -135,6 +135,19 @@ def test_an_entry_pays_from_a_sub_account_first_and_its_hold_is_raised_and_captu
     last = teller.entry([*rest, entries.Update(promo, closed=True)])
     ended = teller.hold(made.hold)
     assert (ended.captured, ended.captures) == (10, (first.id, last.id))
+
+
+def test_an_account_has_a_floor_and_a_ceiling_and_a_forced_refund_passes_the_floor(tmp_path):
+    with Ledger.run(tmp_path, "--credit"):
+        listing = json.loads((tmp_path / "teller.json").read_text())
+        with kedge.Teller(listing["url"], listing["token"]) as teller:
+            ann, shop = (teller.open_account(it).id for it in ["ann", "shop"])
+            changed = teller.update_account(ann, min=-50, max=9, remote_debits=True)
+            assert (changed.min, changed.max, changed.remote_debits) == (-50, 9, True)
+            sale = teller.entry([entries.Pay(ann, shop, 50)])
+            teller.entry([entries.Pay(shop, 0, 51, force=True)])
+            teller.refund(sale.id, 20, force=True)
+            assert [teller.account(it).balance for it in [ann, shop]] == [-30, -21]
 
 
 def test_a_hold_ends_once_and_a_leg_is_refunded_no_further_than_it_goes(teller):

@@ -14,12 +14,12 @@ from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 
-import httpx
 import pytest
 from ledger import KEDGE, PATIENCE, ROOT, Ledger
 
 import kedge
 from kedge import Leg, TransferRequest
+from kedge.teller import wire
 
 BALANCE = 2**55
 
@@ -53,19 +53,19 @@ def another_teller(folder):
 @pytest.fixture
 def faults(monkeypatch):
     """The next attempts meet the faults in this list, one each."""
-    due, real = [], httpx.Client.send
+    due, real = [], wire.Blocking.send
 
     def send(client, request):
         fault = due.pop(0) if due else lambda send, request: send(request)
         return fault(lambda it: real(client, it), request)
 
-    monkeypatch.setattr(httpx.Client, "send", send)
+    monkeypatch.setattr(wire.Blocking, "send", send)
     return due
 
 
 def lose_answer(send, request):
     send(request)
-    raise httpx.ReadError("reset")
+    raise ConnectionResetError
 
 
 def gains(teller, *accounts):
@@ -149,15 +149,15 @@ def test_a_mistaken_argument_pays_nothing(ledger, teller):
 
 
 def test_lost_and_garbled_answers_are_retried_with_the_same_key(teller, faults):
-    faults += [lose_answer, lambda *_: httpx.Response(502, text="<h1>Bad gateway</h1>")]
-    faults += [lambda *_: httpx.Response(200, json={"transfers": []})]
+    faults += [lose_answer, lambda *_: wire.Response(502, b"<h1>Bad gateway</h1>")]
+    faults += [lambda *_: wire.Response(200, b'{"transfers": []}')]
     assert teller.pay(40, 41, 5).status == "credited"
     assert (faults, gains(teller, 41)) == ([], [5])
 
 
 def test_a_refusal_after_a_lost_answer_is_unknown_and_the_errors_key_settles_it(teller, faults):
     def drop_token(send, request):
-        del request.headers["Authorization"]
+        request.headers = re.sub(rb"Authorization: .*\n", b"", request.headers)
         return send(request)
 
     faults += [lose_answer, drop_token]

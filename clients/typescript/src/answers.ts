@@ -60,6 +60,14 @@ export interface Account {
   held: bigint;
   limit: bigint;
   available: bigint;
+  /** What another account has lent to it. */
+  lent?: bigint;
+  /** The negative of its limit, if the ledger lends that. */
+  min?: bigint;
+  /** The most that payments may bring its balance to. */
+  max?: bigint;
+  /** Whether an entry that began in another bucket may debit it. */
+  remoteDebits?: boolean;
   frozen: boolean;
   closed: boolean;
   /** Whether it is closed, and the leg of an exchange that had begun may still arrive. */
@@ -71,6 +79,13 @@ export interface Account {
   name?: string;
   owner: string;
   replayed?: boolean;
+}
+
+/** Sub-accounts, by label. With `more`, go on from the cursor `next`. */
+export interface AccountPage {
+  accounts: Account[];
+  next?: string;
+  more: boolean;
 }
 
 /** A kind of money. The first is `XXX`, with 0 decimals, until the operator names it. */
@@ -205,6 +220,10 @@ export function readAccount(json: unknown): Account {
     held: amount(it.held),
     limit: amount(it.limit),
     available: amount(it.available),
+    lent: optional(amount, it.lent),
+    min: optional(amount, it.min),
+    max: optional(amount, it.max),
+    remoteDebits: optional(flag, it.remote_debits),
     frozen: flag(it.frozen),
     closed: flag(it.closed),
     closing: optional(flag, it.closing),
@@ -249,6 +268,11 @@ export function readHold(json: unknown): Hold {
     isFinal: optional(flag, it.is_final),
     replayed: optional(flag, it.replayed),
   };
+}
+
+export function readAccounts(json: unknown): AccountPage {
+  const it = fields(json);
+  return { accounts: list(readAccount, it.accounts), next: optional(text, it.next), more: flag(it.more) };
 }
 
 export function readHolds(json: unknown): HoldPage {

@@ -6,6 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Problem, readProblem, readTransfer } from "./answers.js";
 import { InvalidArgument } from "./errors.js";
 import { parseJson, type Reader } from "./json.js";
+import type { Exchange, Wire } from "./wire.js";
 
 /** The longest that one teller is asked to wait, so that one that hangs does not use up the call. */
 const MAX_WAIT_MS = 10_000;
@@ -25,7 +26,7 @@ export interface CallOptions {
 export interface Tellers {
   readonly urls: readonly string[];
   readonly headers: Record<string, string>;
-  readonly fetch: typeof fetch;
+  readonly wire: Wire;
   readonly timeoutMs: number;
   /** The position of the one that new calls go to. */
   preferred: number;
@@ -78,34 +79,33 @@ export class Attempts {
   }
 
   async #sendOnce<T>(read: Reader<T>, path: string, sending?: Sending): Promise<T | Problem> {
-    const { urls, fetch } = this.#tellers;
+    const { urls, wire, headers: common } = this.#tellers;
     const { body, method = sending ? "POST" : "GET", keyHeader } = sending ?? {};
-    const headers = { ...this.#tellers.headers, ...(keyHeader !== undefined && { "Idempotency-Key": keyHeader }) };
+    const headers = keyHeader === undefined ? common : { ...common, "Idempotency-Key": keyHeader };
     const url = urls[this.#position] ?? "";
-    const timeout = new AbortController();
+    let exchange: Exchange | undefined;
     let timer: NodeJS.Timeout | undefined;
+    let heardAt = performance.now();
     // This limits a silence. An answer that keeps coming gets all the time that is left.
-    const awaitMore = (): void => {
-      clearTimeout(timer);
-      const milliseconds = Math.min(this.#end - performance.now(), MAX_WAIT_MS) + GRACE_MS;
-      timer = setTimeout(() => {
-        timeout.abort(new Error("it timed out"));
-      }, Math.max(0, milliseconds));
+    const watch = (): void => {
+      const milliseconds = Math.min(this.#end, heardAt + MAX_WAIT_MS) + GRACE_MS - performance.now();
+      if (milliseconds > 0) {
+        timer = setTimeout(watch, Math.ceil(milliseconds));
+      } else {
+        exchange?.abort(new Error("it timed out"));
+      }
     };
-    awaitMore();
-    // `AbortSignal.any` would leave a reference in the caller's signal for good.
-    const { signal } = timeout;
     const abort = (): void => {
-      timeout.abort(this.#signal?.reason);
+      exchange?.abort(this.#signal?.reason);
     };
-    if (this.#signal?.aborted) {
-      abort();
-    }
-    this.#signal?.addEventListener("abort", abort);
-    let response: Response | undefined;
+    let response: Awaited<Exchange["answer"]> | undefined;
     try {
-      response = await fetch(url + path, { method, headers, body, signal, redirect: "manual" });
-      const json = parseJson(await textOf(response, awaitMore));
+      this.#signal?.throwIfAborted();
+      this.#signal?.addEventListener("abort", abort);
+      exchange = wire({ url, path, method, headers, body, onPiece: () => (heardAt = performance.now()) });
+      watch();
+      response = await exchange.answer;
+      const json = parseJson(response.text);
       if (response.status === 402) {
         // Whatever a write gives when it succeeds, it is declined or returned as a transfer.
         const transfer = readTransfer(json);
@@ -146,17 +146,6 @@ export class Attempts {
     this.#position = (this.#position + 1) % this.#tellers.urls.length;
     this.#tellers.preferred = this.#position;
   }
-}
-
-/** Reads a body, and tells of each piece that comes. */
-function textOf(response: Response, onPiece: () => void): Promise<string> {
-  const watch = new TransformStream<Uint8Array, Uint8Array>({
-    transform(piece, rest) {
-      onPiece();
-      rest.enqueue(piece);
-    },
-  });
-  return new Response(response.body?.pipeThrough(watch)).text();
 }
 
 function noAnswer(detail: string): Problem {

@@ -49,6 +49,9 @@ export interface EventData {
   expiresAt?: Date;
   owner?: string;
   limit?: bigint;
+  /** The new ceiling, or `null` if it was taken away. */
+  max?: bigint | null;
+  remoteDebits?: boolean;
   metadata?: unknown;
 }
 
@@ -138,6 +141,8 @@ function readData(json: unknown): EventData {
     expiresAt: optional(time, it.expires_at),
     owner: optional(text, it.owner),
     limit: optional(amount, it.limit),
+    max: it.max === null ? null : optional(amount, it.max),
+    remoteDebits: optional(flag, it.remote_debits),
     metadata: it.metadata,
   };
 }

@@ -1,6 +1,6 @@
 /** A client for the Kedge payments ledger. It pays by idempotency key, through tellers. */
 
-export type { Account, Currency, Hold, HoldPage, LegOutcome, Refunds } from "./answers.js";
+export type { Account, AccountPage, Currency, Hold, HoldPage, LegOutcome, Refunds } from "./answers.js";
 export type { StatementLine, StatementPage, Status, Transfer } from "./answers.js";
 export type { CallOptions } from "./attempts.js";
 export * from "./errors.js";

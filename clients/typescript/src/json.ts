@@ -6,6 +6,9 @@ export type Reader<T> = (json: unknown) => T;
 
 /** `JSON.parse` would round a 64-bit integer in metadata. */
 export function parseJson(body: string): unknown {
+  if (!/\d{16}/.test(body)) {
+    return JSON.parse(body);
+  }
   return parse(body, null, (digits) => {
     const isLongInteger = /^-?\d+$/.test(digits) && !Number.isSafeInteger(Number(digits));
     return isLongInteger ? BigInt(digits) : Number(digits);

@@ -63,22 +63,36 @@ export interface Adjustment extends Asker {
   expiresInS?: number;
 }
 
+/** With `force`, a payment passes its payer's limit and a freeze, on the ledger's credit. */
+export interface Forced {
+  force?: boolean;
+}
+
+export interface Settings {
+  /** The least that its own payments may bring the balance to, on the ledger's credit. */
+  min?: bigint;
+  /** The most that payments may bring the balance to, or `null` for no ceiling. */
+  max?: bigint | null;
+  /** Whether an entry that began in another bucket may debit the account. */
+  remoteDebits?: boolean;
+}
+
 /** One step of an entry. `less` lists earlier steps, from 0, whose results are subtracted from the amount. */
 export type Step =
-  | (Source & Omit<Leg, "amount"> & ({ amount: bigint } | { upTo: bigint | "all" }) & { less?: readonly number[] })
+  | (Source & Omit<Leg, "amount"> & (({ amount: bigint } & Forced) | { upTo: bigint | "all" }) & { less?: readonly number[] })
   | { check: AccountRef; atLeast?: bigint; atMost?: bigint }
   | ({ hold: AccountRef; currency?: string; expiresInS?: number } & Leg)
   | ({ capture: string; to?: AccountRef; keep?: boolean } & Part & Asker)
   | ({ adjust: string } & Adjustment)
-  | ({ update: AccountRef } & ({ frozen: boolean } | { closed: boolean } | { owner: string }));
+  | ({ update: AccountRef } & ({ frozen: boolean } | { closed: boolean } | { owner: string } | Settings));
 
-/** All accounts but the payees must share a bucket, as an account and its sub-accounts do. */
+/** Payers beyond the first bucket must have `remoteDebits`, and such an entry only pays and checks. */
 export type EntryRequest = { steps: readonly Step[] } & Terms;
 
 /** A transfer with several legs needs the position of one, from 0. */
-export type RefundRequest = Part & { leg?: number } & Terms;
+export type RefundRequest = Part & { leg?: number } & Forced & Terms;
 
-export interface AccountRequest {
+export interface AccountRequest extends Pick<Settings, "remoteDebits"> {
   name: string;
   /** With this it is a sub-account, and `name` is its label. */
   parent?: AccountRef;
@@ -88,7 +102,7 @@ export interface AccountRequest {
   metadata?: unknown;
 }
 
-export interface AccountUpdate extends Terms {
+export interface AccountUpdate extends Settings, Terms {
   frozen?: boolean;
   closed?: boolean;
   owner?: string;
@@ -96,12 +110,14 @@ export interface AccountUpdate extends Terms {
   limit?: bigint;
   /** Who lends or is repaid, in place of the float or of whoever history shows to be owed. */
   lender?: AccountRef;
+  /** Has the ledger take over a funded line of this size, and repay `lender`. */
+  lent?: bigint;
 }
 
 /** Every field of the requests above. */
 const FIELDS = [
   "key metadata deadline from currency to amount reference legs sell buy expiresInS leg name owner frozen closed limit lender",
-  "parent keep by steps upTo less check atLeast atMost hold capture adjust update",
+  "parent keep by steps upTo less check atLeast atMost hold capture adjust update min max lent force remoteDebits",
 ].flatMap((names) => names.split(" "));
 
 /** It is encoded once, so that every attempt has the same content. */
@@ -180,7 +196,13 @@ function encodeField(name: string, value: unknown): [string, unknown] {
     case "by":
       return [name, value === undefined ? value : accountText(value)];
     case "limit":
+    case "min":
+    case "lent":
       return [name, value === undefined ? value : amountText(value)];
+    case "max":
+      return [name, value === undefined || value === null ? value : amountText(value)];
+    case "remoteDebits":
+      return ["remote_debits", value];
     case "deadline":
       return [name, value === undefined ? value : timestamp(value as Date)];
     case "legs":

@@ -1,7 +1,7 @@
 import { randomUUID } from "node:crypto";
 
-import type { Account, Currency, Hold, HoldPage, Refunds, StatementPage, Transfer } from "./answers.js";
-import { Problem, readAccount, readBatch, readCurrencies, readHold, readHolds } from "./answers.js";
+import type { Account, AccountPage, Currency, Hold, HoldPage, Refunds, StatementPage, Transfer } from "./answers.js";
+import { Problem, readAccount, readAccounts, readBatch, readCurrencies, readHold, readHolds } from "./answers.js";
 import { readMetadata, readRefunds, readStatement, readTransfer } from "./answers.js";
 import { Attempts, type CallOptions, type Sending, type Tellers } from "./attempts.js";
 import { BatchFailed, InvalidArgument, KedgeError, ReadFailed } from "./errors.js";
@@ -13,6 +13,7 @@ import type { Adjustment, Asker, EntryRequest } from "./requests.js";
 import type { HoldRequest, RefundRequest, SweepRequest, Terms, TransferRequest } from "./requests.js";
 import { accountPath, accountText, checkName, encode, keyHeader, plain, segment, timestamp } from "./requests.js";
 import { withoutAll, withoutUnset } from "./requests.js";
+import { fetchWire, nodeWire } from "./wire.js";
 
 const MAX_BATCH = 1000;
 
@@ -24,7 +25,7 @@ export interface TellerOptions {
   token: string;
   /** For how long a call retries. The default is 30,000. */
   timeoutMs?: number;
-  /** In place of the global one, for a dispatcher or tracing of your own. */
+  /** In place of `node:http`, for a proxy, a dispatcher or tracing of your own. It is several times slower. */
   fetch?: typeof fetch;
 }
 
@@ -53,7 +54,7 @@ export interface StatementOptions extends PageOptions {
 export class Teller {
   readonly #tellers: Tellers;
 
-  constructor({ url, token, timeoutMs = 30_000, fetch = globalThis.fetch }: TellerOptions) {
+  constructor({ url, token, timeoutMs = 30_000, fetch }: TellerOptions) {
     const urls = [url].flat();
     if (urls.length === 0 || !urls.every(isUrl)) {
       throw new InvalidArgument("a teller's URL is like https://pay.example.com:7200");
@@ -63,7 +64,7 @@ export class Teller {
     }
     const headers = { Authorization: `Bearer ${token.trim()}`, "Content-Type": "application/json" };
     const bases = urls.map((it) => new URL(it).href.replace(/\/$/, ""));
-    this.#tellers = { urls: bases, headers, fetch, timeoutMs, preferred: 0 };
+    this.#tellers = { urls: bases, headers, wire: fetch ? fetchWire(fetch) : nodeWire(bases), timeoutMs, preferred: 0 };
   }
 
   /** Pays one payee or a split, or throws. The error has the key, which this makes if none is given. */
@@ -170,6 +171,12 @@ export class Teller {
   /** An account as it stands. */
   async account(id: AccountRef, options: CallOptions = {}): Promise<Account> {
     return this.#read(readAccount, accountPath(id), options);
+  }
+
+  /** A page of an account's sub-accounts. */
+  async subAccounts(parent: AccountRef, options: PageOptions = {}): Promise<AccountPage> {
+    const query = toQuery({ parent: accountText(parent), from: options.cursor, limit: options.limit });
+    return this.#read(readAccounts, `/v1/accounts?${query}`, options);
   }
 
   /** The metadata that an account was opened with. */

@@ -14,7 +14,7 @@ export function kedge(...words) {
 
 export async function startLedger() {
   const small = ["--set", "block.interval_ms=50", "--set", "store.log_segment_bytes=1048576"];
-  await start("stdout", "dev", "--custodial", "--accounts", "100", "--balance", String(2n ** 55n), "--proof-ms", "5", ...small);
+  await start("stdout", "dev", "--custodial", "--credit", "--accounts", "100", "--balance", String(2n ** 55n), "--proof-ms", "5", ...small);
   const { url, token } = JSON.parse(readFileSync(".kedge/dev/teller.json", "utf8"));
   return { url, token };
 }

@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { Buffer } from "node:buffer";
+import { createServer } from "node:net";
 import { execFileSync } from "node:child_process";
 import { generateKeyPairSync } from "node:crypto";
 import { getEventListeners, once } from "node:events";
@@ -54,6 +55,21 @@ test("the README's example pays once, however often it runs", async () => {
   assert.equal((await teller.account("@ann")).balance, 650n);
 });
 
+test("a key that is not ASCII is the same in a header and in a body, by Node's client and by fetch", async () => {
+  const request = { key: "é€😀 hold", from: 87, to: 99, amount: 5n };
+  const held = await teller.placeHold(request);
+  assert.equal((await faulty().placeHold(request)).id, held.id);
+  assert.equal((await teller.find(87, request.key)).hold, held.id);
+});
+
+test("a teller that hangs is left at the timeout, or at once on a signal", async () => {
+  const hung = createServer((socket) => socket.resume().unref()).listen(0, "127.0.0.1").unref();
+  await once(hung, "listening");
+  const client = new Teller({ ...access, url: `http://127.0.0.1:${hung.address().port}` });
+  assert.match((await failure(errors.ReadFailed, client.currencies({ timeoutMs: 1 }))).message, /timed out/);
+  await failure(errors.ReadFailed, client.currencies({ timeoutMs: 600_000, signal: AbortSignal.timeout(50) }));
+});
+
 test("amounts and metadata are exact, and read back by key, by id and in the statement", async () => {
   const [key, amount, metadata] = ["a/b?c#d %é😀", 2n ** 53n + 1n, { big: 2n ** 63n + 1n, small: 7 }];
   const deadline = new Date(Date.now() + 600_000);
@@ -80,6 +96,7 @@ test("an entry pays from a sub-account first, and its hold is raised and capture
   const ann = await teller.openAccount({ name: "entries" });
   const promo = await teller.openAccount({ parent: "@entries", name: "promo" });
   assert.deepEqual([promo.parent, promo.name], [ann.id, "promo"]);
+  assert.deepEqual((await teller.subAccounts("@entries")).accounts.map((it) => it.id), [promo.id]);
   await teller.pay({ from: 0, legs: [{ to: "@entries", amount: 900n }, { to: `${ann.id}~promo`, amount: 30n }] });
   const steps = [
     { from: "@entries~promo", to: 0, upTo: "all" },
@@ -96,6 +113,16 @@ test("an entry pays from a sub-account first, and its hold is raised and capture
   const last = await teller.entry({ steps: [{ adjust: hold, expiresInS: 60 }, { capture: hold, amount: "all" }] });
   const { captured, captures } = await teller.hold(hold);
   assert.deepEqual([captured, captures], [80n, [first.id, last.id]]);
+});
+
+test("an account has a floor and a ceiling, and a forced refund passes the floor", async () => {
+  const [ann, shop] = await Promise.all(["debtor", "charged"].map(async (name) => (await teller.openAccount({ name })).id));
+  const { min, max, remoteDebits } = await teller.updateAccount(ann, { min: -50n, max: 9n, remoteDebits: true });
+  assert.deepEqual([min, max, remoteDebits], [-50n, 9n, true]);
+  const sale = await teller.pay({ from: ann, to: shop, amount: 50n });
+  await teller.entry({ steps: [{ from: shop, to: 0, amount: 51n, force: true }] });
+  await teller.refund(sale.id, { amount: 20n, force: true });
+  assert.deepEqual([(await teller.account(ann)).balance, (await teller.account(shop)).balance], [-30n, -21n]);
 });
 
 test("whatever does not pay throws, and says what became of the key", async () => {
@@ -291,7 +318,6 @@ test("an account is opened, frozen, lent to, closed and rekeyed by its name", as
   await client.cancel(from, "late");
   await failure(errors.Cancelled, client.updateAccount(from, { closed: true, key: "late" }));
 
-  await open("float:EUR", 1000n);
   assert.equal((await client.updateAccount(from, { frozen: false, limit: 100n })).available, 110n);
   await client.pay({ from, to, amount: 70n, currency: "EUR" });
   assert.deepEqual(await balances(from, to), [-60n, 70n]);

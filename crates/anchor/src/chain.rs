@@ -17,6 +17,7 @@ use crate::{
     ArchivedRound, Checkpoint,
     pool::Pool,
     round::{MAX_HEADERS, Round},
+    tips::Supply,
 };
 
 /// One step of the main shard.
@@ -180,7 +181,9 @@ impl Chain {
             .into_iter()
             .filter(is_signed)
             .map(|candidate| candidate.header)
-            .filter(|&header| tips.extend(genesis.supply, header, height).is_ok())
+            .filter(|&header| {
+                tips.extend(Supply::of(genesis, &newest.roster), header, height).is_ok()
+            })
             .collect();
         if !anchored.is_empty() {
             self.push(newest.next((self.applied, self.seating), anchored, tips));

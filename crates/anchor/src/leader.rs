@@ -7,10 +7,13 @@ use std::{
 
 use kedge_committee::{Committee, LogIndex, Moment, Term};
 use kedge_ledger::{
-    Amount, Anchor, Candidate, Format, Genesis, Header, MainHeight, Quorum, SEATS, Seat, Signature,
+    Anchor, Candidate, Format, Genesis, Header, MainHeight, Quorum, SEATS, Seat, Signature,
 };
 
-use crate::{Chain, Entry, tips::Tips};
+use crate::{
+    Chain, Entry,
+    tips::{Supply, Tips},
+};
 
 /// The least time between two main blocks. A lone header does not wait, and a crowd shares a block.
 const INTERVAL: Duration = Duration::from_millis(10);
@@ -82,7 +85,7 @@ impl Leader {
 
     /// If a main block may be proposed now, the tips that it would follow. Those assume that the blocks on
     /// their way pass every check. If one does not, each member leaves out whatever then does not fit.
-    pub(crate) fn next_tips(&mut self, now: Moment, supply: Amount, chain: &Chain) -> Option<Tips> {
+    pub(crate) fn next_tips(&mut self, now: Moment, supply: Supply, chain: &Chain) -> Option<Tips> {
         self.proposed.retain(|(index, _)| *index > chain.applied().index);
         let waiting = chain.uncertified().count() + self.proposed.len();
         if now < self.next_block

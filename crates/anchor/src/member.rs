@@ -17,6 +17,7 @@ use crate::{
     petitions::Petitions,
     pool::Pool,
     spreading::Spreading,
+    tips::Supply,
 };
 
 /// How often signatures are sent again while their main blocks are not certified.
@@ -323,12 +324,12 @@ impl Member {
         let mut misfits = Vec::new();
         // Amendments are still made without room, because one may move a member to a larger disk.
         let has_room = !committee.lacks_disk(self.now);
+        let supply = Supply::of(&self.genesis, &self.chain.newest().roster);
         if has_room
             && !self.pool.is_empty()
-            && let Some(tips) = leader.next_tips(self.now, self.genesis.supply, &self.chain)
+            && let Some(tips) = leader.next_tips(self.now, supply, &self.chain)
         {
-            let ready =
-                self.pool.ready(self.genesis.supply, &tips, |it, why| misfits.push((*it, why)));
+            let ready = self.pool.ready(supply, &tips, |it, why| misfits.push((*it, why)));
             if !ready.is_empty() {
                 leader.anchor(self.now, committee, ready);
             }

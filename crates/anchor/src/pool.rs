@@ -4,15 +4,14 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    Amount, Candidate, CandidateError, Edition, Genesis, Header, Height, MainHeight, Roster,
-    ShardId,
+    Candidate, CandidateError, Edition, Genesis, Header, Height, MainHeight, Roster, ShardId,
 };
 use kedge_wire::ANCHORS_KEPT;
 
 use crate::{
     Misfit,
     round::{MAX_HEADERS, Round},
-    tips::Tips,
+    tips::{Supply, Tips},
 };
 
 /// Only candidates whose signatures have been checked.
@@ -67,7 +66,7 @@ impl Pool {
     /// All that can be anchored now, in order. Those that never can be are dropped, and reported.
     pub(crate) fn ready(
         &mut self,
-        supply: Amount,
+        supply: Supply,
         tips: &Tips,
         mut report: impl FnMut(&Header, Misfit),
     ) -> Vec<Candidate> {
@@ -141,7 +140,8 @@ mod tests {
         let mut ready = |pool: &mut Pool, header| {
             let round = Round::origin(genesis);
             pool.offer(genesis, &round, candidate(&ledger, header)).unwrap();
-            pool.ready(genesis.supply, &round.tips, |_, why| reports.push(why)).len()
+            pool.ready(Supply::of(genesis, &round.roster), &round.tips, |_, why| reports.push(why))
+                .len()
         };
 
         let mut pool = Pool::default();

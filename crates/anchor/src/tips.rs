@@ -1,7 +1,9 @@
 //! Every shard's newest anchored header, and the rules for going on from there.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_ledger::{Amount, Genesis, Header, Height, MAX_SHARDS, MainHeight, ShardId, at_most};
+use kedge_ledger::{
+    Amount, Genesis, Header, Height, MAX_SHARDS, MainHeight, Roster, ShardId, at_most,
+};
 
 /// A shard's newest anchored header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -13,6 +15,20 @@ pub(crate) struct Tip {
 /// One tip for each shard, in order.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tips(#[borsh(deserialize_with = "at_most::<MAX_SHARDS, _>")] pub(crate) Vec<Tip>);
+
+/// How much money there may be.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Supply {
+    amount: Amount,
+    /// Whether shards may lend beyond that.
+    allows_debts: bool,
+}
+
+impl Supply {
+    pub(crate) fn of(genesis: &Genesis, roster: &Roster) -> Self {
+        Self { amount: genesis.supply, allows_debts: roster.debts_allowed().is_some() }
+    }
+}
 
 /// Why a header, however well signed, cannot be anchored next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,7 +64,7 @@ impl Tips {
     /// Makes `header` its shard's tip, or changes nothing.
     pub(crate) fn extend(
         &mut self,
-        supply: Amount,
+        supply: Supply,
         header: Header,
         anchored_at: MainHeight,
     ) -> Result<(), Misfit> {
@@ -67,23 +83,64 @@ impl Tips {
     }
 }
 
-/// Balances plus receipts in flight must be the supply, and what is in flight cannot be negative.
+/// Balances plus receipts in flight must be the supply and what is lent. Neither what is in flight nor what
+/// is lent can be negative.
 fn check_money<'a>(
-    supply: Amount,
+    supply: Supply,
     headers: impl Iterator<Item = &'a Header>,
 ) -> Result<(), Misfit> {
     let add = |sum: u128, more| sum.checked_add(more).ok_or(Misfit::Supply);
     let (mut balances, mut sent, mut received) = (0u128, 0u128, 0u128);
+    let (mut lent, mut repaid) = (0u128, 0u128);
     for Header { state, .. } in headers {
+        if let Some(loans) = state.loans {
+            supply.allows_debts.then_some(()).ok_or(Misfit::Supply)?;
+            (lent, repaid) = (add(lent, loans.lent)?, add(repaid, loans.repaid)?);
+        }
         balances = add(balances, state.balances.into())?;
         sent = add(sent, state.sent)?;
         received = add(received, state.received)?;
     }
-    if add(balances, sent)? != add(supply.into(), received)? {
+    if add(add(balances, sent)?, repaid)? != add(add(supply.amount.into(), received)?, lent)? {
         return Err(Misfit::Supply);
     }
     if received > sent {
         return Err(Misfit::Unsent);
     }
+    if repaid > lent {
+        return Err(Misfit::Supply);
+    }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::{
+        Clause, Loans, Summary,
+        testing::{Setup, shard},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_shard_makes_only_the_money_that_it_counts_as_lent_and_none_until_debts_are_allowed() {
+        let mut ledger = Setup::new(2, [10, 10]).build();
+        let genesis = ledger.genesis.clone();
+        let anchors = |roster: &Roster, balances, loans| {
+            let (origin, supply) = (genesis.header(shard(0)), Supply::of(&genesis, roster));
+            let state =
+                Summary { height: Height(1), balances: Amount(balances), loans, ..origin.state };
+            let header = Header { prior_root: origin.state.root(), state, ..origin };
+            Tips::origin(&genesis).extend(supply, header, MainHeight(1))
+        };
+        let loans = |lent, repaid| Some(Loans { lent, repaid });
+        assert_eq!(anchors(&Roster::origin(&genesis), 15, loans(5, 0)), Err(Misfit::Supply));
+
+        ledger.amend(Clause::Debts);
+        let roster = ledger.roster().roster;
+        assert_eq!(anchors(&roster, 15, loans(7, 2)), Ok(()));
+        for (balances, loans) in [(15, None), (16, loans(7, 2)), (9, loans(1, 2))] {
+            assert_eq!(anchors(&roster, balances, loans), Err(Misfit::Supply));
+        }
+    }
 }

@@ -167,6 +167,10 @@ impl From<Error> for proto::Failure {
             Error::Token(TokenError::Expired) => (Reason::TokenExpired, 0),
             Error::Token(TokenError::Revoked) => (Reason::TokenRevoked, 0),
             Error::Token(TokenError::Unsigned { challenge }) => (Reason::Unsigned, *challenge),
+            Error::Token(TokenError::Misused) => (Reason::PassMisused, 0),
+            Error::Token(TokenError::Stale { challenge, is_onward }) => {
+                (if *is_onward { Reason::OnwardPassStale } else { Reason::PassStale }, *challenge)
+            }
             Error::Forbidden(scope) => (Reason::Forbidden, *scope as u64),
             Error::Malformed(_) => (Reason::Malformed, 0),
             Error::OtherLedger => (Reason::OtherLedger, 0),
@@ -254,6 +258,9 @@ fn understand(failure: proto::Failure) -> Result<Error, Malformed> {
         Reason::TokenExpired => TokenError::Expired.into(),
         Reason::TokenRevoked => TokenError::Revoked.into(),
         Reason::Unsigned => TokenError::Unsigned { challenge: subject }.into(),
+        Reason::PassMisused => TokenError::Misused.into(),
+        Reason::PassStale => TokenError::Stale { challenge: subject, is_onward: false }.into(),
+        Reason::OnwardPassStale => TokenError::Stale { challenge: subject, is_onward: true }.into(),
         Reason::Forbidden => Error::Forbidden(match subject {
             0 => Scope::Read,
             1 => Scope::Pay,

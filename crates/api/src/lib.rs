@@ -11,12 +11,14 @@ mod convert;
 mod error;
 mod instruction;
 pub mod link;
+mod pass;
 mod progress;
 mod token;
 
 pub use convert::{AccountChunk, Malformed, MaybeBalance, MaybeRequests, list, number, required};
 pub use error::Error;
 pub use instruction::{Addressee, Authorization, Delegation, Instruction, TokenKey};
+pub use pass::{Audience, Freshness, Pass, PassTerms};
 pub use progress::{Outcome, Progress, Stage};
 pub use token::{ExpiringGrant, Expiry, Grant, Scope, Token, TokenError};
 
@@ -43,3 +45,5 @@ pub const HEARTBEAT: std::time::Duration = std::time::Duration::from_millis(100)
 
 /// With 2 as its value, this gRPC metadata says that the caller knows more than one currency.
 pub const LEVEL_HEADER: &str = "kedge-level";
+/// The gRPC metadata of a relay that has the `authorization` for the member to show to its leader.
+pub const ONWARD_HEADER: &str = "kedge-onward";

@@ -9,7 +9,7 @@
 
 use std::{mem, time::Duration};
 
-use kedge_service::Cadence;
+use kedge_service::{Cadence, Timing};
 use prost::Message;
 
 use crate::{MAX_REQUEST_BYTES, Malformed};
@@ -20,8 +20,6 @@ pub const PROTOCOL: &[u8] = b"kedge-link/1";
 pub const WHOLE_LINK: u64 = 0;
 /// A longer reply goes in parts of this length, between which shorter ones pass it.
 pub const PART_BYTES: usize = 32 << 10;
-/// The longest [hold](Kind::Hold). TCP would acknowledge a frame in a packet of its own soon after.
-pub const MAX_HOLD: Duration = Duration::from_millis(32);
 /// How long a member keeps a question before it answers that the outcome is unknown.
 pub const PATIENCE: Duration = Duration::from_secs(4);
 
@@ -45,36 +43,62 @@ pub enum Kind {
     Part = 6,
     /// From the member: the end of that reply.
     LastPart = 7,
-    /// From the member: [`Gaps`]. It also shows that the member is alive.
+    /// From the member: the [`Spans`] of a [`Cadence`]. It also shows that the member is alive.
     Cadence = 8,
-    /// From the teller: how many microseconds an answer may wait for the others of its frame, as a
+    /// From the teller: how many microseconds an answer may be [held](kedge_service::Holding), as a
     /// `UInt32Value`. At first it is none.
     Hold = 9,
+    /// From the member, before a reply: the [`Spans`] of its [`Timing`].
+    Timing = 10,
+    /// From the teller: a question for whose answer no other is held.
+    LazyQuestion = 11,
+    /// From the teller: such a submission.
+    LazySubmission = 12,
 }
 
-/// A [`Cadence`] on the wire.
+/// A [`Cadence`] or a [`Timing`] on the wire.
 #[derive(Clone, Copy, Message)]
-pub struct Gaps {
+pub struct Spans {
     #[prost(uint32, tag = 1)]
-    frame_us: u32,
+    first_us: u32,
     #[prost(uint32, tag = 2)]
-    batch_us: u32,
+    second_us: u32,
 }
 
-impl From<Cadence> for Gaps {
-    fn from(cadence: Cadence) -> Self {
-        let microseconds = |gap: Duration| gap.as_micros().try_into().unwrap_or(u32::MAX);
-        Self {
-            frame_us: microseconds(cadence.frame_gap),
-            batch_us: microseconds(cadence.batch_gap),
-        }
+impl Spans {
+    fn of(spans: [Duration; 2]) -> Self {
+        let [first_us, second_us] = spans.map(|it| it.as_micros().try_into().unwrap_or(u32::MAX));
+        Self { first_us, second_us }
+    }
+
+    fn both(self) -> [Duration; 2] {
+        [self.first_us, self.second_us].map(|it| Duration::from_micros(it.into()))
     }
 }
 
-impl From<Gaps> for Cadence {
-    fn from(gaps: Gaps) -> Self {
-        let gap = |microseconds: u32| Duration::from_micros(microseconds.into());
-        Self { frame_gap: gap(gaps.frame_us), batch_gap: gap(gaps.batch_us) }
+impl From<Cadence> for Spans {
+    fn from(cadence: Cadence) -> Self {
+        Self::of([cadence.frame_gap, cadence.batch_gap])
+    }
+}
+
+impl From<Spans> for Cadence {
+    fn from(spans: Spans) -> Self {
+        let [frame_gap, batch_gap] = spans.both();
+        Self { frame_gap, batch_gap }
+    }
+}
+
+impl From<Timing> for Spans {
+    fn from(timing: Timing) -> Self {
+        Self::of([timing.served, timing.held])
+    }
+}
+
+impl From<Spans> for Timing {
+    fn from(spans: Spans) -> Self {
+        let [served, held] = spans.both();
+        Self { served, held }
     }
 }
 
@@ -188,7 +212,7 @@ mod tests {
     #[test]
     fn a_frame_keeps_its_bytes() {
         let mut frame = Vec::new();
-        put(&mut frame, Kind::Cadence, WHOLE_LINK, &Gaps::from(Cadence::QUICKEST));
+        put(&mut frame, Kind::Cadence, WHOLE_LINK, &Spans::from(Cadence::QUICKEST));
         put_bytes(&mut frame, Kind::Part, 258, b"\xff");
         let expected = ["08", "0000000000000000", "06000000", "08a01f10c03e"];
         assert_eq!(hex::encode(frame), expected.concat() + "06020100000000000001000000ff");

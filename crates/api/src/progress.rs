@@ -1,7 +1,7 @@
 //! How far a payment has come.
 
 use derive_more::{Display, FromStr};
-use kedge_ledger::{Decline, Delivery, Receipt, Record};
+use kedge_ledger::{Decline, Delivery, Receipt, Record, Stay, StayEnd};
 use kedge_service::Recorded;
 
 /// A point in a payment's life that can be waited for.
@@ -63,13 +63,20 @@ impl Outcome {
             | Record::Received(Receipt::Credit(_), _, Delivery::Credited) => Self::Credited,
             Record::Received(_, _, Delivery::Credited | Delivery::Refunded) => Self::Returned,
             Record::Sent(..) | Record::Received(..) | Record::HandedOver(..) => Self::InFlight,
-            Record::Declined(_, decline) => Self::Declined(*decline),
+            Record::Resolved(_, Delivery::Credited) => Self::Credited,
+            Record::Resolved(_, Delivery::Refunded) => Self::Returned,
+            Record::Declined(_, why)
+            | Record::Stayed(Stay { end: StayEnd::Declined { why, .. }, .. }) => {
+                Self::Declined(*why)
+            }
+            Record::Debited(..) | Record::Resolved(..) | Record::Stayed(_) => Self::InFlight,
             Record::Cancelled(_)
             | Record::Opened(_)
             | Record::OpenedIn(..)
             | Record::Requested(_)
             | Record::Changed(_)
             | Record::Noted(_)
+            | Record::Lent(_)
             | Record::Issued(..) => Self::Cancelled,
         }
     }

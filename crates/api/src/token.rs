@@ -1,5 +1,7 @@
 //! Bearer tokens. The operator signs them, so a node needs only the genesis to check one.
 //!
+//! Kedge's own clients keep theirs to themselves, and show each node a [pass](crate::Pass).
+//!
 //! A token opens the door and nothing more: money moves only on its owner's signature, and
 //! a node takes an instruction only on that of a [`TokenKey`](crate::TokenKey).
 
@@ -12,10 +14,12 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::{Debug, Display};
-use kedge_ledger::{Format, Genesis, LedgerId, SecretKey, Signature, Versions, formats};
+use kedge_ledger::{Format, Genesis, LedgerId, Level, SecretKey, Signature, Versions, formats};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 const PREFIX: &str = "kedge_";
+/// The expiry of a token of version 2 that has none.
+const NEVER: u64 = u64::MAX;
 
 /// What a token allows. A scope is greater than those that it includes.
 #[derive(
@@ -68,19 +72,19 @@ pub struct Grant {
 /// What the operator signs for a token that expires.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ExpiringGrant {
-    grant: Grant,
+    pub(crate) grant: Grant,
     /// The first second since 1970 in which it is refused.
-    expires_s: u64,
+    pub(crate) expires_s: u64,
 }
 
 /// A grant and a signature over it. Its text, which `Display` gives and `Debug` hides, is a secret.
 #[derive(Clone, Debug, PartialEq, Eq, SerializeDisplay, DeserializeFromStr)]
 #[debug("token for {grant:?}")]
 pub struct Token {
-    grant: Grant,
-    signature: Signature,
+    pub(crate) grant: Grant,
+    pub(crate) signature: Signature,
     /// A token of version 1 has none, and lasts until it is revoked.
-    expires_s: Option<u64>,
+    pub(crate) expires_s: Option<u64>,
 }
 
 /// Why a token opens nothing.
@@ -101,6 +105,17 @@ pub enum TokenError {
     /// Its time is over.
     #[error("the token has expired; ask the operator for another")]
     Expired,
+    /// The [pass](crate::Pass) is for another node, or not for this call.
+    #[error("that pass was made for another node, or for another kind of call")]
+    Misused,
+    /// The pass is old, or its maker's clock and the node's disagree.
+    #[error("that pass is out of date; make one that answers the node's challenge")]
+    Stale {
+        /// What the next pass must cover.
+        challenge: u64,
+        /// Whether it is the pass that a member showed to its leader.
+        is_onward: bool,
+    },
     /// The token is good, but the instruction is not signed by its key for an open challenge of this node.
     #[error(
         "an instruction must be signed: the cluster file needs the `operator_key`, or the \
@@ -118,6 +133,15 @@ impl Token {
         Self { grant, signature: operator.sign(ledger, &grant), expires_s: None }
     }
 
+    /// The same, for a ledger that has reached `level`. One that was upgraded to level 5 gets version 2,
+    /// which tells the token's holder that it [has passes](Self::has_passes).
+    pub fn lasting(genesis: &Genesis, level: Level, operator: &SecretKey, grant: Grant) -> Self {
+        if genesis.level() < Level::VERSIONED && level >= Level::VERSIONED {
+            return Self::expiring(genesis.id(), operator, grant, NEVER);
+        }
+        Self::issue(genesis.id(), operator, grant)
+    }
+
     /// Issues one that is refused from `expires_s` seconds after 1970 on.
     pub fn expiring(ledger: LedgerId, operator: &SecretKey, grant: Grant, expires_s: u64) -> Self {
         let signature = operator.sign(ledger, &ExpiringGrant { grant, expires_s });
@@ -126,7 +150,7 @@ impl Token {
 
     /// When it claims to expire, which only [`check`](Self::check) shows to be true.
     pub fn expiry(&self) -> Expiry {
-        Expiry(self.expires_s.map(Duration::from_secs))
+        Expiry::at(self.expires_s)
     }
 
     /// The scope that it claims, which only [`check`](Self::check) shows to be true.
@@ -152,6 +176,10 @@ impl Token {
 pub struct Expiry(Option<Duration>);
 
 impl Expiry {
+    pub(crate) fn at(expires_s: Option<u64>) -> Self {
+        Self(expires_s.filter(|&it| it != NEVER).map(Duration::from_secs))
+    }
+
     /// How long it has by this machine's clock, unless that is for ever.
     pub fn time_left(self) -> Option<Duration> {
         Some(self.0?.saturating_sub(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()))

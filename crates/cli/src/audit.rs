@@ -70,6 +70,13 @@ pub(crate) fn summary(audit: &Audit) -> String {
             [format!("{code} issued"), String::new(), grouped(it.issued)],
         ]
     });
+    let first = [(String::new(), audit.lent, audit.debts)];
+    let others = audit.currencies.iter().map(|it| (format!("{} ", it.code), it.lent, it.debts));
+    let credit =
+        first.into_iter().chain(others).filter(|it| it.1 > 0).flat_map(|(code, lent, debts)| {
+            [("lent beyond the supply", lent), ("debts", debts)]
+                .map(|(what, sum)| [format!("{code}{what}"), String::new(), grouped(sum)])
+        });
     let verdict = if audit.ok {
         "ok: every account and receipt is under an anchored root, and they add up to the supply"
     } else {
@@ -83,5 +90,8 @@ pub(crate) fn summary(audit: &Audit) -> String {
         ),
     };
     let title = format!("anchored height {}", audit.height);
-    format!("{}\n{verdict}", table([&title, ">count", ">money"], rows.into_iter().chain(later)))
+    format!(
+        "{}\n{verdict}",
+        table([&title, ">count", ">money"], rows.into_iter().chain(later).chain(credit))
+    )
 }

@@ -43,8 +43,10 @@ pub(crate) fn run(Args { from, follow, buckets, account, target }: Args) -> Resu
         names.learn(&connection.client, account.iter().flatten()).await?;
         let range = |account| names.number(account).map(|it| it..=it);
         let accounts = account.as_ref().map(|all| all.iter().map(range).collect()).transpose()?;
-        let (stream, filter) =
-            (Stream::of(connection.client.clone()), Filter { buckets, accounts });
+        let (stream, filter) = (
+            Stream::of(connection.client.clone()),
+            Filter { buckets, accounts, with_neighbours: false },
+        );
         let mut reader = loop {
             match stream.open(start, filter.clone()).await {
                 // Another attempt would start at a later `now`.

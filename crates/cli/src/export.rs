@@ -45,11 +45,18 @@ pub(crate) struct Args {
 struct Export<'a, T> {
     #[serde(with = "As::<DisplayFromStr>")]
     supply: Amount,
+    /// What debtors' balances have been given beyond the supply. It is absent if nothing is lent.
+    #[serde(with = "As::<DisplayFromStr>", skip_serializing_if = "is_zero")]
+    lent: u128,
     /// The money that has left its payers and is in no account yet.
     #[serde(with = "As::<DisplayFromStr>")]
     in_flight: u128,
     height: MainHeight,
     accounts: Streamed<'a, T>,
+}
+
+fn is_zero(sum: &u128) -> bool {
+    *sum == 0
 }
 
 /// A list that is read as it is printed.
@@ -68,7 +75,7 @@ impl<T: Serialize> Serialize for Streamed<'_, T> {
 pub(crate) fn run(Args { reading: audit::Args { target, at }, all }: Args) -> Result<()> {
     target.run_with_timeout(LONG_TIMEOUT, async |connection| {
         let cut = connection.cut(at).await?;
-        let (supply, height) = (connection.client.genesis().supply, cut.height);
+        let (supply, lent, height) = (connection.client.genesis().supply, cut.lent(), cut.height);
         let currencies = Currencies::read(&connection.client).await?;
         let mut out = BufWriter::with_capacity(1 << 16, io::stdout());
         let in_flight = if all {
@@ -77,7 +84,7 @@ pub(crate) fn run(Args { reading: audit::Args { target, at }, all }: Args) -> Re
             let mut rows = holders.map(|row| row.map(|it| Particulars::new(&it, &currencies)));
             if target.json {
                 let accounts = Streamed(RefCell::new(&mut rows));
-                return output::print_json(&Export { supply, in_flight, height, accounts });
+                return output::print_json(&Export { supply, lent, in_flight, height, accounts });
             }
             writeln!(out, "{}", Particulars::HEADER)?;
             rows.try_for_each(|row| writeln!(out, "{}", row?))?;
@@ -88,12 +95,16 @@ pub(crate) fn run(Args { reading: audit::Args { target, at }, all }: Args) -> Re
             if target.json {
                 let mut rows = rows.map(|row| row.map(Holding::from));
                 let accounts = Streamed(RefCell::new(&mut rows));
-                return output::print_json(&Export { supply, in_flight, height, accounts });
+                return output::print_json(&Export { supply, lent, in_flight, height, accounts });
             }
             Standings::write(rows, &mut out).map(|()| in_flight)?
         };
         let (in_flight, supply) = (grouped(in_flight), grouped(supply));
-        let sum = format!("and {in_flight} in flight between shards make the supply of {supply}");
+        let mut sum =
+            format!("and {in_flight} in flight between shards make the supply of {supply}");
+        if lent > 0 {
+            sum += &format!(" and {} that the ledger has lent", grouped(lent));
+        }
         let code = currencies.code(Currency::FIRST);
         match all {
             true => output::remark!("at anchored height {height}, the accounts in {code} {sum}"),
@@ -116,7 +127,7 @@ async fn read<T: BorshSerialize + BorshDeserialize + 'static>(
     let ledger = Watched::new(&connection.client);
     let parts = kedge_load::read_accounts(&ledger, cut, move || spool.sink(pick)).await?;
     // The main shard anchors no height at which accounts and receipts do not make the supply.
-    let supply = u128::from(connection.client.genesis().supply);
+    let supply = u128::from(connection.client.genesis().supply) + cut.lent();
     let in_flight = supply.checked_sub(parts.iter().map(Spooled::total).sum());
     let in_flight =
         in_flight.context("the accounts hold more than the supply; run `kedge audit`")?;

@@ -1,6 +1,6 @@
 //! `kedge heal`: gives spares the seats of machines that are gone. [`Healer`] decides, and this asks and sends.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, ensure};
 use futures_util::future::join_all;
@@ -36,9 +36,8 @@ pub(crate) struct Args {
     // See journal/decisions/591-spares.md.
     #[arg(long, value_name = "ZONE")]
     zone_lost: Option<String>,
-    /// Write the process's id to this file, and keep it locked
-    #[arg(long, value_name = "FILE")]
-    pid_file: Option<PathBuf>,
+    #[command(flatten)]
+    pid_file: tether::PidFile,
     #[command(flatten)]
     logging: Logging,
 }
@@ -46,7 +45,7 @@ pub(crate) struct Args {
 pub(crate) fn run(args: Args) -> Result<()> {
     tether::follow_parent()?;
     args.logging.around(|| {
-        args.pid_file.as_deref().map(tether::claim).transpose()?;
+        args.pid_file.claim()?;
         args.target.run(async |connection| {
             let cluster = &connection.cluster;
             let scope = cluster.token.check(&cluster.genesis)?.scope;

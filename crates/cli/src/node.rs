@@ -44,9 +44,8 @@ pub(crate) struct Args {
     /// Only try whether this build can start the node, and change nothing. The node may be running
     #[arg(long)]
     check: bool,
-    /// Write the process's id to this file, and keep it locked
-    #[arg(long, value_name = "FILE")]
-    pid_file: Option<PathBuf>,
+    #[command(flatten)]
+    pid_file: tether::PidFile,
     #[command(flatten)]
     logging: Logging,
 }
@@ -57,12 +56,11 @@ pub(crate) fn run(args: Args) -> Result<()> {
 }
 
 fn start(args: &Args) -> Result<()> {
-    let claim = || args.pid_file.as_deref().map(tether::claim).transpose();
     if let Some(spare) = IdleSpare::load(&args.machine.file(), &args.machine.set)? {
         if args.check {
             return output::print_line(format!("ok: this build can start {}.", spare.id));
         }
-        claim()?;
+        args.pid_file.claim()?;
         return if spare.await_seat()? {
             Ok(kedge_node::run(args.machine.load()?)?)
         } else {
@@ -73,7 +71,7 @@ fn start(args: &Args) -> Result<()> {
     if args.check {
         return check(config);
     }
-    claim()?;
+    args.pid_file.claim()?;
     Ok(kedge_node::run(config)?)
 }
 

@@ -95,13 +95,16 @@ impl<'a> Particulars<'a> {
         };
         match terms.role {
             Role::Plain if plain.till_of.is_some() => Self { role: "till", ..plain },
-            Role::Plain => plain,
+            Role::Plain | Role::Capped { .. } => plain,
             Role::Officer(Rights { recover: true, .. }) => {
                 Self { role: "recovery_officer", ..plain }
             }
             Role::Officer(_) if account.is_reserved() => Self { role: "reserved_issuer", ..plain },
             Role::Officer(_) => Self { role: "officer", ..plain },
             Role::Borrower { lent, limit } => Self { role: "borrower", lent, limit, ..plain },
+            Role::Debtor { lent, limit, .. } => {
+                Self { role: "debtor", lent, limit: limit.get(), ..plain }
+            }
             Role::Hold { payer_slot, payee, expires, .. } => Self {
                 role: "hold",
                 hold_payer: id.bucket().account(payer_slot).ok(),

@@ -109,7 +109,7 @@ pub(crate) fn accept_loss(args: LossArgs) -> Result<()> {
     })
 }
 
-async fn enact(cluster: &Cluster, client: &Client, clause: Clause) -> Result<()> {
+pub(crate) async fn enact(cluster: &Cluster, client: &Client, clause: Clause) -> Result<()> {
     let amendment = Amendment { edition: client.known_roster().edition().next(), clause };
     let sent = send_amendment(client, operator_key(cluster)?, &amendment).await;
     sent.map(drop).context("it may not be in force yet; run this again")

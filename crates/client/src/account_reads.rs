@@ -27,11 +27,18 @@ const GAPS: (Duration, Duration) = (Duration::from_millis(1), Duration::from_mil
 
 /// The reads of one client and its clones.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct AccountReads(Arc<Mutex<HashMap<ShardId, Arc<Queue>>>>);
+pub(crate) struct AccountReads(Queues<AccountId, Option<Account>>);
 
-#[derive(Debug, Default)]
-struct Queue {
-    waiting: Mutex<Vec<(AccountId, oneshot::Sender<Option<Account>>)>>,
+/// One for each shard, which a client shares with its clones.
+pub(crate) type Queues<K, V> = Arc<Mutex<HashMap<ShardId, Arc<Queue<K, V>>>>>;
+
+/// Reads of a `K` that give a `V`, and wait for one shard's next question.
+#[derive(Debug)]
+pub(crate) struct Queue<K, V> {
+    most_reads: usize,
+    /// See [`GAP_PER_READ`].
+    gap_per_read: Duration,
+    waiting: Mutex<Vec<(K, oneshot::Sender<V>)>>,
     /// Whoever holds this puts the next question, and not before the time in it.
     turn: sync::Mutex<Option<Instant>>,
 }
@@ -45,7 +52,8 @@ impl AccountReads {
         id: AccountId,
     ) -> Result<Option<Account>, Error> {
         let (shard, remaining) = (access.network.home(id.bucket()).shard, access.countdown());
-        let queue = self.0.lock().entry(shard).or_default().clone();
+        let new = || Arc::new(Queue::new(MAX_BULK, GAP_PER_READ));
+        let queue = self.0.lock().entry(shard).or_insert_with(new).clone();
         // The map holds the queue, and so does each read until it ends.
         let has_company = Arc::strong_count(&queue) > 2;
         if has_company && !access.is_wary && !access.corroborates {
@@ -71,15 +79,15 @@ impl AccountReads {
     }
 }
 
-impl Queue {
-    /// Gives nothing if the question failed, was abandoned, or found the account to be elsewhere.
-    async fn read<E, F>(
-        &self,
-        id: AccountId,
-        ask: impl FnOnce(Vec<AccountId>) -> F,
-    ) -> Option<Option<Account>>
+impl<K, V> Queue<K, V> {
+    pub(crate) fn new(most_reads: usize, gap_per_read: Duration) -> Self {
+        Self { most_reads, gap_per_read, waiting: Mutex::default(), turn: None.into() }
+    }
+
+    /// Gives nothing if the question failed, was abandoned, or had no answer for `id`.
+    pub(crate) async fn read<E, F>(&self, id: K, ask: impl FnOnce(Vec<K>) -> F) -> Option<V>
     where
-        F: Future<Output = Result<Vec<Result<Option<Account>, E>>, Error>>,
+        F: Future<Output = Result<Vec<Result<V, E>>, Error>>,
     {
         let (sender, mut answer) = oneshot::channel();
         self.waiting.lock().push((id, sender));
@@ -93,8 +101,8 @@ impl Queue {
         }
         let waiting = mem::take(&mut *self.waiting.lock()).into_iter();
         let (ids, senders): (Vec<_>, Vec<_>) =
-            waiting.filter(|(_, sender)| !sender.is_closed()).take(MAX_BULK).unzip();
-        let gap = GAP_PER_READ.saturating_mul(ids.len() as u32).min(GAPS.1);
+            waiting.filter(|(_, sender)| !sender.is_closed()).take(self.most_reads).unzip();
+        let gap = self.gap_per_read.saturating_mul(ids.len() as u32).min(GAPS.1);
         *next_at = (gap >= GAPS.0).then(|| Instant::now() + gap);
         for (sender, found) in senders.into_iter().zip(ask(ids).await.unwrap_or_default()) {
             if let Ok(found) = found {
@@ -118,14 +126,18 @@ mod tests {
 
     /// A shard that takes 10 ms. Each balance is the account's number and the time of the question.
     struct Shard {
-        queue: Queue,
+        queue: Queue<AccountId, Option<Account>>,
         start: Instant,
         questions: Mutex<Vec<usize>>,
     }
 
     impl Shard {
         fn new() -> Self {
-            Self { queue: Queue::default(), start: Instant::now(), questions: Mutex::default() }
+            Self {
+                queue: Queue::new(MAX_BULK, GAP_PER_READ),
+                start: Instant::now(),
+                questions: Mutex::default(),
+            }
         }
 
         async fn read_at(&self, at_ms: u64, number: u64) -> Option<(u64, u64)> {

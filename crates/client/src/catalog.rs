@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures_util::future::try_join_all;
 use kedge_api::Error;
-use kedge_ledger::{AccountId, BucketId, OrderId, PublicKey, Rights, ShardId};
+use kedge_ledger::{AccountId, BucketId, Label, OrderId, PublicKey, Rights, ShardId};
 use kedge_service::{
     Catalog, CatalogReply, Cursor, HoldPage, HoldState, Holder, List, MAX_BULK, Naming, Refusal,
     Reply, Request,
@@ -37,6 +37,22 @@ impl Client {
             _ => None,
         };
         self.access.read_at_home(bucket, Request::Catalog(Catalog::Officers(bucket)), accept).await
+    }
+
+    /// Up to `limit` of an account's sub-accounts, by label. It takes [level 5](kedge_ledger::Level::VERSIONED).
+    #[boxed]
+    pub async fn children(
+        &self,
+        parent: AccountId,
+        after: Option<Label>,
+        limit: u32,
+    ) -> Result<Vec<Holder>, Error> {
+        let request = Request::Catalog(Catalog::Children { parent, after, limit });
+        let accept = |reply| match reply {
+            Reply::Catalog(CatalogReply::Children(all)) => Some(all),
+            _ => None,
+        };
+        self.access.read_at_home(parent.bucket(), request, accept).await
     }
 
     /// What has become of some holds, on any shards.

@@ -85,7 +85,8 @@ impl Client {
         lines: &[Line],
         heading: Option<Figure>,
     ) -> Result<Figure, Error> {
-        let may_be_lent = |line: &Line| matches!(line.recorded.record, Record::Changed(_));
+        let may_be_lent =
+            |line: &Line| matches!(line.recorded.record, Record::Changed(_) | Record::Lent(_));
         match heading {
             None => self.figure_since(account, selection.since, lines).await,
             Some(Figure::Balance)
@@ -203,7 +204,7 @@ impl Client {
     /// A repayment takes a nonce, so an account that left with none taken still had any loan then.
     async fn figure_of_idle(&self, account: AccountId) -> Option<Figure> {
         let left = self.account_before_move(account).await?;
-        (left.nonce == Nonce(0)).then(|| Figure::with_lent(left.terms.role.lent()))
+        (left.nonce == Nonce(0)).then(|| Figure::with_lent(Credit::lent_to(left.terms.role)))
     }
 
     /// What the former homes of `account` show of all its time there, if they show enough.
@@ -219,7 +220,9 @@ impl Client {
                 page => page.ok()?,
             };
             for Line { recorded, .. } in page.items {
-                if previous.replace(recorded).is_some_and(|it| moves_a_loan(&it, &recorded)) {
+                if matches!(recorded.record, Record::Lent(_))
+                    || previous.replace(recorded).is_some_and(|it| moves_a_loan(&it, &recorded))
+                {
                     return Some(Figure::Funds);
                 }
             }
@@ -229,7 +232,9 @@ impl Client {
             return Some(Figure::Balance);
         }
         // A loan from before the first line that is kept was still standing when the account left.
-        Some(Figure::with_lent(self.account_before_move(account).await?.terms.role.lent()))
+        Some(Figure::with_lent(Credit::lent_to(
+            self.account_before_move(account).await?.terms.role,
+        )))
     }
 
     /// An account has had lent money `since` a time if it still has some, or has dealt with a till that
@@ -282,7 +287,8 @@ impl Client {
     async fn standing_credit_of(&self, accounts: &[AccountId]) -> Result<Vec<Credit>, Error> {
         let namings = Vec::from_iter(accounts.iter().map(|&it| it.into()));
         let holders = self.holders(&namings).await?.into_iter();
-        let lent = holders.map(|it| it.map(|it| it.account.terms.role.lent()).unwrap_or_default());
+        let lent = holders
+            .map(|it| it.map(|it| Credit::lent_to(it.account.terms.role)).unwrap_or_default());
         Ok(lent.map(|lent| Credit { lent, tills: Vec::new() }).collect())
     }
 }

@@ -1,10 +1,10 @@
 //! Finding a request by its idempotency key.
 
 use kedge_api::Error;
-use kedge_ledger::{AccountId, Height, Home, Key, Place, ScopedKey, ShardId};
+use kedge_ledger::{AccountId, Height, Home, Key, Place, Record, ScopedKey, ShardId};
 use kedge_service::{
-    DeepLookup, Executed, FirstUses, KeyLookup, KeySeries, KeyStatus, Query, Refusal, Reply,
-    Request,
+    DeepLookup, Executed, FirstUses, KeyLookup, KeySeries, KeyStatus, Query, Recorded, Refusal,
+    Reply, Request, Resolution,
 };
 use tokio::time::sleep;
 
@@ -15,11 +15,32 @@ impl Client {
     /// member's word, so it is no ground for paying again.
     #[boxed]
     pub async fn request(&self, key: ScopedKey) -> Result<Option<(ShardId, Executed)>, Error> {
+        self.find_request(key, Request::Keys).await
+    }
+
+    /// The same in all history, if the key has not been used within the window.
+    #[boxed]
+    pub async fn request_of_any_age(
+        &self,
+        key: ScopedKey,
+    ) -> Result<Option<(ShardId, Executed)>, Error> {
+        let deep = |lookup| Request::DeepKeys(DeepLookup { lookup, since: None });
+        match self.request(key).await? {
+            None => self.find_request(key, deep).await,
+            found => Ok(found),
+        }
+    }
+
+    async fn find_request(
+        &self,
+        key: ScopedKey,
+        ask: fn(KeyLookup) -> Request,
+    ) -> Result<Option<(ShardId, Executed)>, Error> {
         let (remaining, network, bucket) =
             (self.countdown(), &self.access.network, key.scope.bucket());
         let (mut shard, mut epoch) = (network.home(bucket).shard, None);
         loop {
-            let lookup = Request::Keys(KeyLookup { keys: vec![(key, epoch)], fresh: true });
+            let lookup = ask(KeyLookup { keys: vec![(key, epoch)], fresh: true });
             let accept = |reply| match reply {
                 Reply::Keys(report) => report.keys.first().copied(),
                 _ => None,
@@ -104,6 +125,22 @@ impl Client {
         };
         let request = Request::DeepKeys(DeepLookup { lookup, since: Some(since) });
         self.access.read(Committee::Shard(home.shard), request, accept).await
+    }
+
+    /// The record with which the money of `debit` set out for its payee or went back. That is the debit
+    /// itself, unless it is a travelling entry's, which has none until it is decided.
+    #[boxed]
+    pub async fn resolution(&self, debit: Recorded) -> Result<Option<Recorded>, Error> {
+        let Record::Debited(leg, _) = debit.record else { return Ok(Some(debit)) };
+        let mut next = Some(debit);
+        while let Some(Recorded { shard, place, .. }) = next {
+            next = match Resolution::of(leg, shard, &self.request_at(shard, place).await?) {
+                Some(Resolution::Decided(decided)) => return Ok(Some(decided)),
+                Some(Resolution::Onward(ticket)) => self.delivery(ticket).await?,
+                None => None,
+            };
+        }
+        Ok(None)
     }
 
     async fn request_at(&self, shard: ShardId, place: Place) -> Result<Executed, Error> {

@@ -42,6 +42,17 @@ impl Client {
     /// kept if that was before a restore.
     #[boxed]
     pub async fn opening_of(&self, account: AccountId) -> Result<Option<Executed>, Error> {
+        let remaining = self.countdown();
+        match self.record_of_opening(account).await? {
+            Some(opening) => remaining().request_behind(&opening).await,
+            None if self.genesis().is_restored() => Err(Refusal::NotKept.into()),
+            None => Ok(None),
+        }
+    }
+
+    /// The record of the opening of `account`, unless the genesis has the account.
+    #[boxed]
+    pub async fn record_of_opening(&self, account: AccountId) -> Result<Option<Recorded>, Error> {
         let (remaining, mut from) = (self.countdown(), Cursor::default());
         let first = loop {
             let page = remaining().statement(account, from, 1).await?;
@@ -50,11 +61,7 @@ impl Client {
             }
             from = page.next;
         };
-        match first.filter(|it| it.record.opening().is_some()) {
-            Some(opening) => remaining().request_behind(&opening).await,
-            None if self.genesis().is_restored() => Err(Refusal::NotKept.into()),
-            None => Ok(None),
-        }
+        Ok(first.filter(|it| it.record.opening().is_some()))
     }
 
     /// Visits the selected lines of `account`, newest first, until `visit` has found something.

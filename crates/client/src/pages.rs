@@ -1,10 +1,12 @@
 //! Statements and feeds, a page at a time. Every cursor that they give names its ledger and its list.
 
-use std::pin::pin;
+use std::{collections::BTreeSet, pin::pin};
 
 use futures_util::FutureExt;
-use kedge_api::{Error, Malformed, proto::question::Feed};
-use kedge_ledger::{AccountId, Amount, Epoch, Height, Home, Level, Place, ShardId, Timestamp};
+use kedge_api::{Error, Malformed};
+use kedge_ledger::{
+    AccountId, Amount, Currency, Epoch, Height, Home, Level, Place, Record, ShardId, Timestamp,
+};
 use kedge_service::{
     Cursor, Line, List, Page, Query, Recorded, Refusal, Reply, Request, Selection,
 };
@@ -165,7 +167,26 @@ impl Client {
         from: impl Into<Cursor>,
         limit: u32,
     ) -> Result<Page<Recorded, Cursor>, Error> {
-        self.feed_at(0, shard, from.into(), limit).await
+        let mut page = self.whole_feed(shard, from, limit).await?;
+        self.keep_plain(&mut page.items).await?;
+        Ok(page)
+    }
+
+    /// Leaves in a feed's page only what is about the first currency. A cancellation names none, so its
+    /// account must tell.
+    pub async fn keep_plain(&self, page: &mut Vec<Recorded>) -> Result<(), Error> {
+        let canceller = |it: &Recorded| {
+            if let Record::Cancelled(id) = it.record { Some(id.payer) } else { None }
+        };
+        page.retain(|it| it.record.is_plain());
+        let accounts = Vec::from_iter(BTreeSet::from_iter(page.iter().filter_map(canceller)));
+        if !accounts.is_empty() {
+            let all = accounts.iter().zip(self.currencies_of(&accounts).await?);
+            let others =
+                BTreeSet::from_iter(all.filter(|it| it.1 != Currency::FIRST).map(|it| *it.0));
+            page.retain(|it| canceller(it).is_none_or(|account| !others.contains(&account)));
+        }
+        Ok(())
     }
 
     /// As [`feed`](Self::feed), with every kind of record and every currency.
@@ -175,18 +196,9 @@ impl Client {
         from: impl Into<Cursor>,
         limit: u32,
     ) -> Result<Page<Recorded, Cursor>, Error> {
-        self.feed_at(Feed::WHOLE, shard, from.into(), limit).await
-    }
-
-    async fn feed_at(
-        &self,
-        level: u32,
-        shard: ShardId,
-        from: Cursor,
-        limit: u32,
-    ) -> Result<Page<Recorded, Cursor>, Error> {
+        let from = from.into();
         from.check(self.genesis(), List::Feed(shard))?;
-        let attempt = |member: Member| async move { member.feed_at(level, from, limit).await };
+        let attempt = |member: Member| async move { member.feed(from, limit).await };
         let committee = self.committee(shard).await?;
         let read = if self.access.corroborates {
             let agree =

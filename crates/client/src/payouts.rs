@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use kedge_api::Error;
 use kedge_ledger::{
-    Decline, Digest, Key, KeyedRequest, Leg, OrderId, Outcome, Requests, ScopedKey, SecretKey,
-    ShardId, Signed, Step, Ticket, Unused,
+    Decline, Digest, Height, Key, KeyedRequest, Leg, OrderId, Outcome, Requests, ScopedKey,
+    SecretKey, ShardId, Signed, Step, Ticket, Unused,
 };
 use kedge_service::{
     Arrival, Bulk, BulkReply, Fate, KeyLookup, KeyReport, KeyStatus, Recorded, Refusal, Reply,
@@ -71,6 +71,17 @@ impl Client {
             client.access.persist(home, Errand::Write, attempt).await
         };
         if legs.is_empty() { Ok(Vec::new()) } else { self.despite_moves(submit).await }
+    }
+
+    /// The last block of `shard` that is final.
+    #[boxed]
+    pub async fn final_height(&self, shard: ShardId) -> Result<Height, Error> {
+        let accept = |reply| match reply {
+            Reply::Bulk(BulkReply::Progress { final_height, .. }) => Some(final_height),
+            _ => None,
+        };
+        let request = Request::Bulk(Bulk::Arrivals(Vec::new()));
+        self.access.read(Committee::Shard(shard), request, accept).await
     }
 
     /// What has become of up to [`MAX_BULK`](kedge_service::MAX_BULK) receipts for `destination`.

@@ -1,6 +1,6 @@
 //! A statement as CSV, for spreadsheets and for accounting programs.
 
-use kedge_ledger::{AccountId, Record, Reference, Transfer};
+use kedge_ledger::{AccountId, Delivery, Record, Reference, Transfer};
 use kedge_service::Line;
 
 use crate::{Figure, format_time};
@@ -56,11 +56,17 @@ fn describe(record: &Record, account: AccountId) -> (&'static str, Option<Transf
             ("returned", Some(*it.transfer()))
         }
         Record::Received(it, ..) => ("received", Some(*it.transfer())),
+        Record::Debited(it, _) => ("debited", Some(it)),
+        Record::Resolved(it, Delivery::Refunded) => ("returned", Some(it)),
+        Record::Resolved(it, _) => ("received", Some(it)),
         Record::Changed(_) => ("changed", None),
+        Record::Lent(_) => ("lent", None),
         Record::Issued(..) => ("issued", None),
-        Record::HandedOver(..) | Record::Adopted(..) | Record::Noted(_) | Record::Requested(_) => {
-            ("", None)
-        }
+        Record::HandedOver(..)
+        | Record::Adopted(..)
+        | Record::Noted(_)
+        | Record::Stayed(_)
+        | Record::Requested(_) => ("", None),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use kedge_api::{Error, proto::question::Feed};
+use kedge_api::Error;
 use kedge_ledger::{Place, ShardId};
 use kedge_service::{KeyListing, KeyPage, Page, Query, Recorded, Reply, Request};
 use parking_lot::Mutex;
@@ -26,7 +26,7 @@ impl Client {
         limit: u32,
     ) -> Result<Page<Recorded>, Error> {
         let ask = |member: Member| async move {
-            let page = member.feed_at(Feed::WHOLE, self.cursor(shard, from), limit).await?;
+            let page = member.feed(self.cursor(shard, from), limit).await?;
             Ok(page.map_next(|it| it.place))
         };
         self.agreed_page(shard, ask, |one, other| common_part(from, one, other)).await

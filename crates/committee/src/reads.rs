@@ -7,6 +7,10 @@
 //!
 //! Over wide links a follower saves a round trip with a *witness*. It asks the leader for
 //! its index and the witness to confirm the term, both at once, and is itself the third in that term.
+//! It then asks every tick, so that a read waits for one round trip and not two.
+//!
+//! A busy follower's caller gathers reads until an *intake*, and brings them together. They make the
+//! question go. A timer at the same moment would leave them all to the next one.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -16,15 +20,19 @@ use kedge_ledger::{Generation, MAJORITY, SEATS, Seat};
 
 use crate::log::LogIndex;
 use crate::message::Question;
-use crate::pace::LONGEST_PAUSE;
+use crate::pace::{LONGEST_PAUSE, ROUND_TIME, TICK};
 use crate::seating::Seating;
 use crate::term::Term;
 use crate::time::Uptime;
 
 /// The most reads that wait at one member. Any more fail at once.
 pub const MAX_WAITING_READS: usize = 1 << 16;
-/// A read that has outlasted so many questions is left to the leader, since the witness may be gone.
-const WITNESSED_QUESTIONS: usize = 3;
+/// The most questions to a witness that are out at once. An older one is forgotten.
+const WITNESSED_QUESTIONS: usize = 32;
+/// How long before a paced question the intake is, and for how long its reads are still in time.
+const INTAKE: (Duration, Duration) = (Duration::from_micros(600), Duration::from_millis(2));
+/// How long a question to a witness waits for its intake.
+const WITNESSED_INTAKE: Duration = Duration::from_millis(3);
 /// The most rounds that are open at once. Further questions wait for one to end.
 const MAX_OPEN_ROUNDS: usize = 16;
 
@@ -41,8 +49,22 @@ pub(crate) struct Reads {
     asked: Option<Seat>,
     /// When a busy leader would like the next question.
     ask_at: Option<Uptime>,
+    /// The intake for that, and whether its reads have yet to come.
+    intake: Option<(Uptime, bool)>,
+    /// When the last question went, and how.
+    last_asked: (Uptime, Asking),
     /// The latest questions that a witness was asked about.
     witnessed: VecDeque<Witnessed>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Asking {
+    /// As soon as the one before was answered.
+    #[default]
+    AtOnce,
+    /// When a busy leader wanted it.
+    Paced,
+    Witnessed,
 }
 
 /// A question that was asked in `term`, and the two answers that it needs.
@@ -76,31 +98,74 @@ impl Reads {
         self.ask_at = Some(at);
     }
 
+    /// As [`ask_at`](Self::ask_at), but the reads of an intake just before then make it go.
+    pub(crate) fn keep_pace(&mut self, at: Uptime) {
+        (self.ask_at, self.intake) = (Some(at), Some((at.saturating_sub(INTAKE.0), true)));
+    }
+
+    /// Whether the newest read has come with the intake that was awaited.
+    fn has_intake_come(&self) -> bool {
+        let Some(newest) = self.waiting.back() else { return false };
+        match (self.next_witnessed(), self.intake) {
+            (Some(at), _) => at <= newest.began + INTAKE.0,
+            (None, Some((at, true))) => (at..at + INTAKE.1).contains(&newest.began),
+            _ => false,
+        }
+    }
+
     /// When a question is due for `leader`, if one is needed and only time stands in its way.
     pub(crate) fn question_due(&self, leader: Seat) -> Option<Uptime> {
         let is_out = self.asked == Some(leader);
         let covered = self.waiting.partition_point(|it| is_out && it.after < self.last_question);
         let first = self.waiting.get(covered)?;
         match self.ask_at {
+            _ if self.has_intake_come() => Some(first.began),
             Some(at) => Some(at.min(first.began + LONGEST_PAUSE)),
-            None => (!is_out).then_some(first.began),
+            None if is_out => self.next_witnessed().map(|at| at + WITNESSED_INTAKE),
+            None => Some(first.began),
         }
+    }
+
+    /// When reads are next wanted, if questions keep a pace.
+    pub(crate) fn next_intake(&self) -> Option<Uptime> {
+        self.next_witnessed().or(self.intake.map(|(at, _)| at))
+    }
+
+    /// When the paced question that is out should have its answer.
+    pub(crate) fn answered_by(&self) -> Option<Uptime> {
+        let (at, asking) = self.last_asked;
+        (self.asked.is_some() && asking == Asking::Paced).then_some(at + ROUND_TIME)
+    }
+
+    fn next_witnessed(&self) -> Option<Uptime> {
+        let (at, asking) = self.last_asked;
+        (self.asked.is_some() && asking == Asking::Witnessed).then_some(at + TICK)
     }
 
     /// The question to put to `leader` now, if any.
     pub(crate) fn next_question(&mut self, now: Uptime, leader: Seat) -> Option<Question> {
         self.question_due(leader).filter(|due| *due <= now)?;
-        (self.asked, self.ask_at) = (Some(leader), None);
+        let has_come = self.has_intake_come();
+        self.intake.iter_mut().for_each(|(_, is_awaited)| *is_awaited &= !has_come);
+        let is_paced = self.ask_at.take().is_some() || has_come;
+        let asking = if is_paced { Asking::Paced } else { Asking::AtOnce };
+        (self.asked, self.last_asked) = (Some(leader), (now, asking));
         Some(self.last_question.renew())
     }
 
-    /// Notes that the last question goes to both, unless it is better left to the leader.
-    pub(crate) fn call_witness(&mut self, (leader, witness): (Seat, Seat), term: Term) -> bool {
-        let question = self.last_question;
-        let is_prompt = |read: &Read| question.0 - read.after.0 <= WITNESSED_QUESTIONS as u64;
-        if !self.waiting.front().is_some_and(is_prompt) {
+    /// Notes that the last question goes to both. It is left to the leader if a read has outlasted the
+    /// `patience`, since the witness may be gone.
+    pub(crate) fn call_witness(
+        &mut self,
+        (leader, witness): (Seat, Seat),
+        term: Term,
+        patience: Duration,
+    ) -> bool {
+        let (question, (now, asking)) = (self.last_question, &mut self.last_asked);
+        if self.waiting.front().is_none_or(|read| read.began + patience <= *now) {
             return false;
         }
+        *asking = Asking::Witnessed;
         if self.witnessed.len() == WITNESSED_QUESTIONS {
             self.witnessed.pop_front();
         }
@@ -193,8 +258,13 @@ impl Rounds {
         self.open.iter_mut().for_each(|round| round.questions[seat.index()] = None);
     }
 
+    /// The seats other than `own` whose questions wait for a round to begin.
+    pub(crate) fn askers(&self, own: Seat) -> [bool; SEATS] {
+        Seat::ALL.map(|seat| seat != own && self.queued[seat.index()].is_some())
+    }
+
     /// Whether any question waits for a round to begin.
-    pub(crate) fn is_wanted(&self) -> bool {
+    fn is_wanted(&self) -> bool {
         self.queued != [None; SEATS]
     }
 

@@ -151,4 +151,9 @@ impl Clock {
     pub(crate) fn moment_of(&self, uptime: Uptime) -> Moment {
         self.last_call + uptime.saturating_sub(self.uptime)
     }
+
+    /// The same, but an uptime that has passed gives a moment that has too.
+    pub(crate) fn past_or_future_moment_of(&self, uptime: Uptime) -> Moment {
+        Moment((self.last_call + uptime).0.saturating_sub(self.uptime))
+    }
 }

@@ -29,6 +29,8 @@ pub struct Event {
     pub leg: u8,
     /// The blocks that its ids go by.
     pub(crate) blocks: Blocks,
+    /// The block that gave a travelling entry its id, if that is not the block of this leg's debit.
+    pub(crate) first_block: Option<(ShardId, Height)>,
 }
 
 /// Where a transfer was debited, and where the leg that it refunds was.
@@ -73,7 +75,7 @@ pub enum Kind {
     /// The account has a payment's money again, because the payee did not take it.
     #[strum(serialize = "transfer.returned")]
     Returned,
-    /// A key or a nonce of the account was used, and nothing was done.
+    /// A key or a nonce of the account was used, and nothing was done. What an entry had debited comes back.
     #[strum(serialize = "transfer.declined")]
     Declined,
     /// A key or a nonce of the account was cancelled.
@@ -121,6 +123,9 @@ pub enum Kind {
     /// A hold was adjusted, or captured in part, and goes on. A capture's debit comes next.
     #[strum(serialize = "hold.adjusted")]
     Adjusted,
+    /// The account's ceiling was set, or whether entries from other buckets may debit it.
+    #[strum(serialize = "account.configured")]
+    Configured,
 }
 
 impl Event {
@@ -132,7 +137,7 @@ impl Event {
         blocks: Blocks,
     ) -> Self {
         let Entry { time, fact, cause, leg, .. } = entry.clone();
-        Self { position, time, account, fact, is_second, cause, leg, blocks }
+        Self { position, time, account, fact, is_second, cause, leg, blocks, first_block: None }
     }
 
     /// The account of each event that a record makes, and whether that is its second.
@@ -141,6 +146,7 @@ impl Event {
             Fact::Paid(it) | Fact::Lent(it) => (it.payer, Some(it.payee)),
             Fact::Sent(it) | Fact::Returned(it) | Fact::Declined(it, _) => (it.payer, None),
             Fact::Credited(it) | Fact::Released(it) => (it.payee, None),
+            Fact::Loan(loan) => (loan.account, None),
             Fact::Cancelled(id) => (id.payer, None),
             Fact::Held(ref held) => (held.leg.payer, None),
             Fact::Adjusted(ref it) => (it.0.payer, None),
@@ -164,7 +170,8 @@ impl Event {
             Fact::Paid(_) if self.is_second => Kind::Credited,
             Fact::Lent(_) if self.is_second => Kind::CreditLineCredited,
             Fact::Paid(_) | Fact::Sent(_) => Kind::Debited,
-            Fact::Lent(_) => Kind::CreditLineDebited,
+            Fact::Loan(loan) if loan.after > loan.before => Kind::CreditLineCredited,
+            Fact::Lent(_) | Fact::Loan(_) => Kind::CreditLineDebited,
             Fact::Credited(_) => Kind::Credited,
             Fact::Returned(_) => Kind::Returned,
             Fact::Declined(..) | Fact::RequestDeclined(..) => Kind::Declined,
@@ -180,6 +187,7 @@ impl Event {
             Fact::Changed(_, Alteration::Owner(_)) => Kind::Rekeyed,
             Fact::Changed(_, Alteration::Limit(_)) => Kind::Limited,
             Fact::Changed(_, Alteration::Dismissed) => Kind::Dismissed,
+            Fact::Changed(_, Alteration::RemoteDebits(_) | Alteration::Max(_)) => Kind::Configured,
             Fact::Issued(..) => Kind::Issued,
         }
     }
@@ -193,6 +201,7 @@ impl Event {
             Fact::Adjusted(ref it) => {
                 (Amount(it.0.before.0.abs_diff(it.0.after.0)), it.0.after < it.0.before)
             }
+            Fact::Loan(it) => (it.growth().max(it.repayment()), it.after > it.before),
             Fact::Issued(..) => (Currency::SUPPLY, true),
             Fact::Declined(..)
             | Fact::Cancelled(_)
@@ -212,16 +221,28 @@ pub struct Filter {
     pub buckets: Option<Buckets>,
     /// Only accounts in these ranges.
     pub accounts: Option<Vec<RangeInclusive<AccountId>>>,
+    /// Whether an account also passes if one in those ranges shares its bucket, as its parent would. A
+    /// [sieve](crate::Sieve) must then take out the others.
+    pub with_neighbours: bool,
 }
 
 impl Filter {
     /// Whether the reader gets this account's events.
     pub fn passes(&self, account: AccountId) -> bool {
-        let is_listed =
-            |ranges: &Vec<RangeInclusive<_>>| ranges.iter().any(|it| it.contains(&account));
+        let is_listed = |ranges: &Vec<RangeInclusive<_>>| {
+            ranges.iter().any(|it| {
+                it.contains(&account) || (self.with_neighbours && meets_bucket_of(it, account))
+            })
+        };
         self.buckets.as_ref().is_none_or(|it| it.0.contains(&account.bucket().index()))
             && self.accounts.as_ref().is_none_or(is_listed)
     }
+}
+
+/// Whether `range` has any number of the bucket that `account` is in.
+pub fn meets_bucket_of(range: &RangeInclusive<AccountId>, account: AccountId) -> bool {
+    let (first, row) = (range.start().get(), BUCKETS as u64);
+    first + (account.bucket().get() + row - first % row) % row <= range.end().get()
 }
 
 /// A range of buckets, which is written `FIRST-LAST`, or as one number.

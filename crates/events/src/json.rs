@@ -51,6 +51,8 @@ struct Data<'a> {
     expires_at: Option<Text<jiff::Timestamp>>,
     owner: Option<String>,
     limit: Option<Number<u64>>,
+    max: Option<Option<Number<u64>>>,
+    remote_debits: Option<bool>,
     metadata: Option<Value>,
 }
 
@@ -107,6 +109,7 @@ impl Wording {
         };
         let id = |id| Some(id_in(event.blocks.debit, id));
         let first = cause.and_then(|cause| cause.first).map(TransferId::Nonce);
+        let whole = first.map(|it| id_in(event.first_block.unwrap_or(event.blocks.debit), it));
         let key = || cause.and_then(|cause| id(TransferId::Key(cause.key)));
         let refund_of = |leg| {
             let Refunded::Leg(shard, height) = event.blocks.refunded else { return None };
@@ -121,7 +124,7 @@ impl Wording {
         let reason = |why: kedge_ledger::Decline| Some(why.to_string().replace(' ', "_"));
         match event.fact {
             Fact::Paid(it) | Fact::Sent(it) | Fact::Credited(it) | Fact::Returned(it) => Data {
-                transfer: id(first.unwrap_or(TransferId::Nonce(it.id()))),
+                transfer: whole.or_else(key).or_else(|| id(TransferId::Nonce(it.id()))),
                 leg: Some(event.leg),
                 leg_id: id(TransferId::Nonce(it.id())),
                 hold: cause
@@ -138,7 +141,7 @@ impl Wording {
                 ..self.payment(leg_of(it))
             },
             Fact::RequestDeclined(_, leg, why) => Data {
-                transfer: key(),
+                transfer: whole.or_else(key),
                 leg: Some(event.leg),
                 reason: reason(why),
                 refund_of: leg.and_then(refund_of),
@@ -158,6 +161,10 @@ impl Wording {
                 Data { expires_at: expires.map(time), ..of_hold((payer, hold), currency, after) }
             }
             Fact::Lent(it) => self.payment(leg_of(it)),
+            Fact::Loan(it) => {
+                let amount = Some(Number(it.growth().max(it.repayment()).0));
+                Data { currency: self.code(it.currency), amount, ..Data::default() }
+            }
             Fact::Opened(opening, currency) => {
                 let owner = Some(opening.owner.to_string());
                 Data { currency: self.code(currency), owner, ..Data::default() }
@@ -208,6 +215,8 @@ fn altered(alteration: Alteration) -> Data<'static> {
     match alteration {
         Alteration::Owner(owner) => Data { owner: Some(owner.to_string()), ..Data::default() },
         Alteration::Limit(limit) => Data { limit: Some(Number(limit.0)), ..Data::default() },
+        Alteration::Max(max) => Data { max: Some(max.map(|it| Number(it.0))), ..Data::default() },
+        Alteration::RemoteDebits(is_on) => Data { remote_debits: Some(is_on), ..Data::default() },
         _ => Data::default(),
     }
 }

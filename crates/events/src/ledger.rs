@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use kedge_client::Client;
-use kedge_ledger::{Hash, MainHeight, OrderId, Place, Rebuilds, ShardId, Timestamp};
-use kedge_service::{Recorded, Section};
+use kedge_ledger::{Hash, MainHeight, OrderId, Place, Rebuilds, ScopedKey, ShardId, Timestamp};
+use kedge_service::{Probe, Recorded, Section, Trace};
 use parking_lot::Mutex;
 
 use crate::{Error, Horizon, Past, Source, Stream, Wording};
@@ -56,7 +56,14 @@ impl Source for Ledger {
     }
 
     async fn order(&self, id: OrderId) -> Result<Option<Recorded>, Error> {
-        Ok(self.client.wary().order(id).await?)
+        match self.client.trace(self.client.shard_of(id.payer), Probe::Order(id)).await {
+            Some(Trace::Record(found)) => Ok(Some(found)),
+            _ => Ok(self.client.wary().order(id).await?),
+        }
+    }
+
+    async fn metadata(&self, key: ScopedKey) -> Result<Option<Vec<u8>>, Error> {
+        Ok(self.client.wary().request_of_any_age(key).await?.map(|(_, it)| it.request.metadata))
     }
 
     fn past(&self) -> &impl Past {

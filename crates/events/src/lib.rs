@@ -11,6 +11,7 @@
 //! | `cache` | Blocks that were read lately, and the debits in them. It does no I/O. |
 //! | `stream` | Fetching blocks once for all readers |
 //! | `reader` | One reader's progress, and finding the request behind each credit |
+//! | `entries` | Finding the request behind a travelling entry's later legs |
 //! | `event`, `json` | What readers get |
 //! | `ledger` | The [`Source`] that is a real ledger |
 //!
@@ -28,6 +29,7 @@
 
 mod cache;
 mod cursor;
+mod entries;
 mod error;
 mod event;
 mod json;
@@ -42,7 +44,7 @@ mod turns;
 
 pub use cursor::{Position, Start};
 pub use error::Error;
-pub use event::{Buckets, Event, Filter, Kind};
+pub use event::{Buckets, Event, Filter, Kind, meets_bucket_of};
 pub use json::Wording;
 pub use ledger::Ledger;
 pub use merge::Horizon;

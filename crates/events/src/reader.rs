@@ -127,6 +127,7 @@ impl<S: Source> Reader<S> {
         }
         // The events before a credit whose debit cannot be read are given, and then the error.
         let complete = self.find_origins(&mut events).await?;
+        let complete = self.stream.complete_causes(&mut events[..complete]).await?;
         if complete < events.len() {
             events.truncate(complete);
             self.merge.pass(events[complete - 1].position);

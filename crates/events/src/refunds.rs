@@ -25,6 +25,8 @@ use crate::{
 
 /// The most legs that are looked up at once for one section.
 const LOOKUPS_AT_ONCE: usize = 16;
+/// The same as the section is fetched. Those lookups share their questions.
+const FIRST_LOOKUPS_AT_ONCE: usize = 64;
 /// A section's claims are left to its readers once none has been settled for so long.
 const PATIENCE: Duration = Duration::from_secs(1);
 
@@ -36,6 +38,8 @@ pub(crate) struct Checked {
     section: Section,
     /// By the index of the entry.
     claims: BTreeMap<u32, Claim>,
+    /// Ends once the claims that can be [settled soon](Self::settle_soon) are. The next section is fetched meanwhile.
+    pub(crate) first_pass: OnceLock<Shared<BoxFuture<'static, ()>>>,
     /// Those that readers have asked to have settled, until that ends.
     pub(crate) lookups: Mutex<BTreeMap<u32, Lookup>>,
 }
@@ -49,12 +53,7 @@ struct Claim {
 }
 
 impl Checked {
-    /// Settles as many claims as can be soon.
-    pub(crate) async fn new(
-        source: (&impl Source, &Tally),
-        shard: ShardId,
-        section: Section,
-    ) -> Self {
+    pub(crate) fn new(shard: ShardId, section: Section) -> Self {
         let claim = |entry: &Entry| {
             let (leg, payment) = claim_in(entry)?;
             let position = refund_position(entry.cause.as_ref()?.second_key?);
@@ -65,13 +64,21 @@ impl Checked {
             Some((entry.index, Claim { leg, payment, made, verdict: OnceLock::new() }))
         };
         let claims = section.entries.iter().filter_map(claim).collect();
-        let checked = Self { shard, section, claims, lookups: Mutex::default() };
-        let indexes = stream::iter(Vec::from_iter(checked.claims.keys().copied()));
+        Self { shard, section, claims, first_pass: OnceLock::new(), lookups: Mutex::default() }
+    }
+
+    /// Settles as many claims as can be soon.
+    pub(crate) async fn settle_soon(&self, source: (&impl Source, &Tally)) {
+        let indexes = stream::iter(Vec::from_iter(self.claims.keys().copied()));
         let mut settled =
-            indexes.map(|index| checked.settle(source, index)).buffer_unordered(LOOKUPS_AT_ONCE);
+            indexes.map(|index| self.settle(source, index)).buffer_unordered(FIRST_LOOKUPS_AT_ONCE);
         while let Ok(Some(_)) = timeout(PATIENCE, settled.next()).await {}
-        drop(settled);
-        checked
+    }
+
+    pub(crate) async fn await_first_pass(&self) {
+        if let Some(pass) = self.first_pass.get() {
+            pass.clone().await;
+        }
     }
 
     /// The blocks that an entry's ids go by, unless it has a claim that is not settled.

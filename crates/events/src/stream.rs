@@ -6,10 +6,13 @@ use futures_util::{
     FutureExt, TryFutureExt,
     future::{BoxFuture, Shared},
 };
-use kedge_ledger::{MainHeight, OrderId, Place, ShardId, Timestamp, Transfer};
+use kedge_ledger::{MainHeight, OrderId, Place, ScopedKey, ShardId, Timestamp, Transfer};
 use kedge_service::{Entry, Fact, Recorded, Refusal, Section};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep_until, timeout},
+};
 
 use crate::{
     Error, Filter, Horizon, Past, Position, Reader, Start, Tally,
@@ -22,6 +25,8 @@ use crate::{
 
 /// How often the main shard is asked for its newest cut, while readers wait for one.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The most sections whose claims of refunds are being settled for the first time. Others wait their turns.
+const FIRST_PASSES_AT_ONCE: usize = 16;
 
 type Answer<T> = Result<T, Error>;
 type Fetch = Shared<BoxFuture<'static, Answer<Arc<Checked>>>>;
@@ -44,6 +49,11 @@ pub trait Source: Send + Sync + 'static {
     /// The record that took a nonce, if one has.
     fn order(&self, id: OrderId) -> impl Future<Output = Answer<Option<Recorded>>> + Send;
 
+    /// The metadata of the request that has used a key, if one has.
+    fn metadata(&self, _: ScopedKey) -> impl Future<Output = Answer<Option<Vec<u8>>>> + Send {
+        async { Ok(None) }
+    }
+
     /// Where a leg's earlier refunds are read.
     fn past(&self) -> &impl Past;
 }
@@ -52,6 +62,7 @@ pub trait Source: Send + Sync + 'static {
 pub struct Stream<S> {
     source: S,
     tally: Tally,
+    first_passes: Semaphore,
     started: Instant,
     pub(crate) cache: Mutex<Cache>,
     fetches: Mutex<BTreeMap<(ShardId, Place), Fetch>>,
@@ -65,7 +76,8 @@ impl<S: Source> Stream<S> {
     pub fn new(source: S, cache_bytes: usize) -> Arc<Self> {
         let (tally, fetches, turns, newest) = Default::default();
         let cache = Mutex::new(Cache::new(cache_bytes));
-        Arc::new(Self { source, tally, started: Instant::now(), cache, fetches, turns, newest })
+        let (first_passes, started) = (Semaphore::new(FIRST_PASSES_AT_ONCE), Instant::now());
+        Arc::new(Self { source, tally, first_passes, started, cache, fetches, turns, newest })
     }
 
     /// What it reads.
@@ -165,21 +177,25 @@ impl<S: Source> Stream<S> {
         Err(fetches.entry((shard, start)).or_insert_with(begin).clone())
     }
 
-    async fn fetch(&self, shard: ShardId, start: Place) -> Answer<Arc<Checked>> {
+    async fn fetch(self: &Arc<Self>, shard: ShardId, start: Place) -> Answer<Arc<Checked>> {
         let turns = self.turns.lock().entry(shard).or_default().clone();
         turns.run(start.height, self.read(shard, start)).await.ok_or_else(|| silent(shard))?
     }
 
-    async fn read(&self, shard: ShardId, start: Place) -> Answer<Arc<Checked>> {
+    async fn read(self: &Arc<Self>, shard: ShardId, start: Place) -> Answer<Arc<Checked>> {
         let mut first = None;
         for section in self.source.sections(shard, start).await? {
-            let section = Arc::new(Checked::new((&self.source, &self.tally), shard, section).await);
-            let is_delayed = section.open_claims(0).next().is_some();
+            let section = Arc::new(Checked::new(shard, section));
+            if section.open_claims(0).next().is_some() {
+                let (stream, own) = (self.clone(), section.clone());
+                let task = tokio::spawn(async move {
+                    let _turn = stream.first_passes.acquire().await;
+                    own.settle_soon((&stream.source, &stream.tally)).await;
+                });
+                section.first_pass.get_or_init(|| task.map(drop).boxed().shared());
+            }
             first.get_or_insert_with(|| section.clone());
             self.cache.lock().add(shard, section, self.started.elapsed());
-            if is_delayed {
-                break;
-            }
         }
         first.ok_or(Error::Disagreement(shard))
     }
@@ -207,6 +223,7 @@ impl<S: Source> Stream<S> {
         section: &Arc<Checked>,
         entry: &Entry,
     ) -> Answer<Blocks> {
+        section.await_first_pass().await;
         loop {
             if let Some(blocks) = section.blocks_of(entry) {
                 return Ok(blocks);

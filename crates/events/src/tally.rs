@@ -12,11 +12,13 @@
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
+use futures_util::future::join_all;
 use kedge_client::Client;
 use kedge_ledger::{
-    AccountId, Epoch, Height, Home, MainHeight, OrderId, Place, Record, ShardId, Ticket, Transfer,
+    AccountId, Epoch, Height, Home, MainHeight, OrderId, Place, Record, ScopedKey, ShardId, Ticket,
+    Transfer,
 };
-use kedge_service::{Arrival, Executed, FirstUses, Recorded, refund_claim};
+use kedge_service::{Arrival, Executed, FirstUses, Probe, Recorded, Trace, refund_claim};
 use kedge_teller::{MAX_REFUNDS, pays_back, refund_key};
 use parking_lot::Mutex;
 
@@ -33,6 +35,11 @@ type Answer<T> = Result<T, Error>;
 pub trait Past: Sync {
     /// What became of a receipt, if it has arrived.
     fn delivery(&self, ticket: Ticket) -> impl Future<Output = Answer<Option<Recorded>>> + Send;
+
+    /// See [`Client::resolution`].
+    fn resolution(&self, debit: Recorded) -> impl Future<Output = Answer<Option<Recorded>>> + Send {
+        async move { Ok(Some(debit)) }
+    }
 
     /// The request that first used each of some keys on `shard`.
     fn first_uses(
@@ -51,11 +58,28 @@ pub trait Past: Sync {
 }
 
 impl Past for Client {
+    async fn resolution(&self, debit: Recorded) -> Answer<Option<Recorded>> {
+        Ok(Self::resolution(&self.wary(), debit).await?)
+    }
+
     async fn delivery(&self, ticket: Ticket) -> Answer<Option<Recorded>> {
+        if let Some(Trace::Record(found)) =
+            self.trace(ticket.destination, Probe::Delivery(ticket)).await
+        {
+            return Ok(Some(found));
+        }
         Ok(Self::delivery(&self.wary(), ticket).await?)
     }
 
     async fn first_uses(&self, shard: ShardId, asked: FirstUses) -> Answer<Vec<Option<Executed>>> {
+        let FirstUses { scope, ref keys, since } = asked;
+        let probe = |&key| self.trace(shard, Probe::FirstUse(ScopedKey { scope, key }, since));
+        let request =
+            |trace| if let Some(Trace::Request(it)) = trace { Some(Some(*it)) } else { None };
+        if let Some(all) = join_all(keys.iter().map(probe)).await.into_iter().map(request).collect()
+        {
+            return Ok(all);
+        }
         Ok(Self::first_uses(&self.wary(), shard, asked).await?)
     }
 
@@ -108,7 +132,11 @@ impl Tally {
     /// Whether `claim` counts as a refund. It fails with [`Error::NotKept`] if that depends on history
     /// which is pruned.
     pub async fn counts(&self, past: &impl Past, claim: &Claim) -> Answer<bool> {
-        let Some(stays) = claim.stays(past).await? else { return Ok(false) };
+        let Some(paid) = past.resolution(claim.leg).await?.and_then(Recorded::as_paid) else {
+            return Ok(false);
+        };
+        let claim = &Claim { leg: paid, ..*claim };
+        let Some((stays, own)) = claim.stays(past).await? else { return Ok(false) };
         let (leg, count) = (claim.leg_id(), usize::from(claim.position) + 1);
         if count > MAX_REFUNDS {
             return Ok(false);
@@ -116,13 +144,16 @@ impl Tally {
         let known = self.lists.lock().get(&leg).cloned();
         let mut uses = known.unwrap_or_default();
         uses.truncate(count);
-        for positions in Vec::from_iter(uses.len() as u16..count as u16).chunks(FirstUses::MAX_KEYS)
-        {
+        // With one stay, the claim's own position has been looked up everywhere.
+        let own = (stays.len() == 1 && uses.len() < count).then_some(own);
+        let end = count - usize::from(own.is_some());
+        for positions in Vec::from_iter(uses.len() as u16..end as u16).chunks(FirstUses::MAX_KEYS) {
             for found in claim.first_uses(past, &stays, positions).await? {
                 let Some(first) = found else { return Ok(false) };
                 uses.push(first);
             }
         }
+        uses.extend(own);
         if count > FirstUses::MAX_KEYS {
             self.remember(leg, &uses);
         }
@@ -189,8 +220,9 @@ impl Claim {
         payment_of(self.leg.record).id()
     }
 
-    /// There are none if the leg has not been credited.
-    async fn stays(&self, past: &impl Past) -> Answer<Option<Stays>> {
+    /// There are none if the leg has not been credited. It also gives the first use of the claim's position
+    /// on the claim's shard.
+    async fn stays(&self, past: &impl Past) -> Answer<Option<(Stays, Use)>> {
         let credit = match arrival_of(past, self.leg.record).await? {
             _ if self.leg.record.departure().is_none() => self.leg.block(),
             Some(arrival) if !is_return(&arrival) => arrival.block(),
@@ -210,7 +242,7 @@ impl Claim {
                 stays.push(stay_at(home.shard));
             }
         }
-        Ok(Some(stays))
+        Ok(Some((stays, own)))
     }
 
     /// The first use of each of these `positions`, if it has one.
@@ -234,7 +266,7 @@ impl Claim {
                     .is_some_and(|(second, it)| second == key && pays_back(&it, &self.leg.record));
                 let is_debit =
                     |it: &Record| pays && matches!(it, Record::Paid(_) | Record::Sent(..));
-                let (epoch, debit) = (request.epoch, records.first().copied().filter(is_debit));
+                let (epoch, debit) = (request.epoch, records.last().copied().filter(is_debit));
                 if found.is_none_or(|other| other.epoch >= epoch) {
                     *found = Some(Use { epoch, shard, place, anchored, debit });
                 }

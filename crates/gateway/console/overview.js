@@ -138,6 +138,7 @@ function supplyCheck(supply) {
       row("balances", supply.balances),
       row("in flight", supply.in_flight),
       row("supply", supply.supply),
+      Number(supply.lent) > 0 ? row("lent", supply.lent) : [],
     ),
   ];
 }

@@ -1,11 +1,11 @@
 //! What the gateway needs from the node behind it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Instant};
 
 use kedge_service::{Failure, Finality, Reply, Request};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot, watch};
 
-use crate::{checker::Echo, room::Lease, tokens::Caller};
+use crate::{checker::Echo, link::Mailbox, room::Lease, tokens::Caller};
 
 /// The node behind a gateway.
 pub trait Backend: Send + Sync + 'static {
@@ -19,6 +19,12 @@ pub trait Backend: Send + Sync + 'static {
     /// turns. A node that refuses all orders still has room for them, so that it can say why.
     fn room(&self) -> u64 {
         u64::MAX
+    }
+
+    /// The next time at which it has a use for requests, if it works in rounds. Tellers' requests are
+    /// left in their sockets until then, so it must be no more than some milliseconds away.
+    fn next_intake(&self) -> Option<Instant> {
+        None
     }
 
     /// How many threads may check signatures at once, when one cannot keep up.
@@ -57,7 +63,7 @@ pub struct Call {
 pub struct Responder {
     way_back: Option<WayBack>,
     /// Where it is sent with its answer, if that is given among [`Answers`].
-    hub: Option<mpsc::UnboundedSender<Answers>>,
+    hub: Option<Arc<Mailbox>>,
     /// The request's share of the node's limit, given back with the answer.
     room: Option<Lease>,
     /// The same for its token's reads. A caller that hangs up does not get it back any sooner.
@@ -79,7 +85,7 @@ enum WayBack {
 #[derive(Debug, Default)]
 pub struct Answers {
     gathered: Vec<(Responder, Result<Reply, Failure>)>,
-    hub: Option<mpsc::UnboundedSender<Self>>,
+    hub: Option<Arc<Mailbox>>,
 }
 
 impl Answers {
@@ -95,7 +101,7 @@ impl Drop for Answers {
     fn drop(&mut self) {
         let gathered = std::mem::take(&mut self.gathered);
         match self.hub.take() {
-            Some(hub) => drop(hub.send(Self { gathered, hub: None })),
+            Some(hub) => hub.post(Self { gathered, hub: None }),
             None => gathered.into_iter().for_each(|(responder, answer)| responder.answer(answer)),
         }
     }
@@ -145,7 +151,7 @@ impl Responder {
         is_closed || self.on_stream.as_ref().is_some_and(|(id, gone)| gone.lock().contains(id))
     }
 
-    pub(crate) fn by_way_of(mut self, hub: &mpsc::UnboundedSender<Answers>) -> Self {
+    pub(crate) fn by_way_of(mut self, hub: &Arc<Mailbox>) -> Self {
         self.hub = Some(hub.clone());
         self
     }

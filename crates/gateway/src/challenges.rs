@@ -1,7 +1,8 @@
 //! What the signature of an instruction must cover, so that a recorded one is of no use.
 //!
 //! A challenge is good for one instruction, and for a short time. So an instruction cannot be sent
-//! again, nor be held up on its way until the operator no longer means it.
+//! again, nor be held up on its way until the operator no longer means it. A pass whose date is wrong
+//! answers a challenge too, of a set of its own.
 
 use std::time::{Duration, Instant};
 
@@ -31,21 +32,37 @@ impl Challenges {
         now: Instant,
         is_signed: impl Fn(Addressee) -> bool,
     ) -> Result<(), TokenError> {
-        let (mut open, age) = (self.open.lock(), |chosen_at| now.duration_since(chosen_at));
-        open.retain(|&(_, chosen_at)| age(chosen_at) < LIFETIME);
-        if open.iter().any(|&(challenge, _)| is_signed(Addressee { node: self.node, challenge })) {
-            open.clear();
-            return Ok(());
+        let mut open = self.open.lock();
+        let is_met = |challenge| is_signed(Addressee { node: self.node, challenge });
+        find_or_give(&mut open, now, is_met)
+            .map_err(|challenge| TokenError::Unsigned { challenge })?;
+        open.clear();
+        Ok(())
+    }
+
+    /// Whether `answered` is an open challenge, and otherwise which to answer. It uses none up.
+    pub(crate) fn check(&self, now: Instant, answered: Option<u64>) -> Result<(), u64> {
+        find_or_give(&mut self.open.lock(), now, |challenge| answered == Some(challenge))
+    }
+}
+
+fn find_or_give(
+    open: &mut Vec<(u64, Instant)>,
+    now: Instant,
+    is_met: impl Fn(u64) -> bool,
+) -> Result<(), u64> {
+    let age = |chosen_at| now.duration_since(chosen_at);
+    open.retain(|&(_, chosen_at)| age(chosen_at) < LIFETIME);
+    if open.iter().any(|&(challenge, _)| is_met(challenge)) {
+        return Ok(());
+    }
+    match open.last() {
+        Some(&(challenge, chosen_at)) if age(chosen_at) < LIFETIME / 2 => Err(challenge),
+        _ => {
+            let challenge = rand::random();
+            open.push((challenge, now));
+            Err(challenge)
         }
-        let challenge = match open.last() {
-            Some(&(challenge, chosen_at)) if age(chosen_at) < LIFETIME / 2 => challenge,
-            _ => {
-                let challenge = rand::random();
-                open.push((challenge, now));
-                challenge
-            }
-        };
-        Err(TokenError::Unsigned { challenge })
     }
 }
 

@@ -15,7 +15,7 @@ use tonic::{Request, Status, Streaming};
 
 use crate::{
     meter::{PAGE_BYTES, Pages},
-    tokens::Caller,
+    tokens::{Caller, Reach},
 };
 
 /// A gRPC message begins with whether it is compressed, and then its length.
@@ -63,9 +63,12 @@ impl Inlet {
     }
 
     /// Takes a stream's call apart. Only a token that can pay is given an inlet.
-    pub(crate) fn of<M>(mut request: Request<Streaming<M>>) -> Result<(Arc<Caller>, Self), Error> {
+    pub(crate) fn of<M>(
+        mut request: Request<Streaming<M>>,
+        needed: Reach,
+    ) -> Result<(Arc<Caller>, Self), Error> {
         let inlet = request.extensions_mut().remove();
-        let (caller, _) = Caller::of(request)?;
+        let (caller, _) = Caller::of(request, needed)?;
         caller.may(Scope::Pay)?;
         Ok((caller, inlet.ok_or(Error::Unknown)?))
     }

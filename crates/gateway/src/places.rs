@@ -16,6 +16,7 @@ const MOST_IN_MEMORY: usize = 16;
 /// many lines, and the longest takes a quarter of them all.
 const ON_DISK: usize = 128;
 const LINES_PER_PLACE: usize = 32;
+const PROBES_PER_PLACE: usize = 8;
 /// Places for questions that may read any number of blocks.
 const SEARCHES: usize = 4;
 
@@ -62,6 +63,7 @@ impl Places {
             Request::Order(_) | Request::Delivery(_) | Request::Cut(_) | Request::Anchors(_) => {
                 (&self.disk, 2)
             }
+            Request::Probes(all) => (&self.disk, all.0.len().div_ceil(PROBES_PER_PLACE).max(1)),
             Request::Query(Query::Statement { limit, .. }) => {
                 (&self.disk, (*limit as usize).div_ceil(LINES_PER_PLACE).clamp(1, ON_DISK / 4))
             }

@@ -1,8 +1,6 @@
 //! What a caller can be shown. A reader that knows one currency would take any other for it, so a
 //! caller must say that it knows more before it is shown an amount of another.
 
-use std::collections::BTreeSet;
-
 use kedge_api::{Error, LEVEL_HEADER, Malformed, proto::question::Feed};
 use kedge_client::Client;
 use kedge_ledger::{AccountId, Amount, Currency, Record, ShardId, Standing};
@@ -94,19 +92,4 @@ impl Sight {
         accounts.iter().zip(&all).try_for_each(|(&account, &it)| self.allow(account, it))?;
         Ok(all)
     }
-}
-
-/// Leaves in a feed's page only what is about the first currency. A cancellation names none, so its
-/// account must tell.
-pub(crate) async fn keep_plain(client: &Client, page: &mut Vec<Recorded>) -> Result<(), Error> {
-    let canceller =
-        |it: &Recorded| if let Record::Cancelled(id) = it.record { Some(id.payer) } else { None };
-    page.retain(|it| it.record.is_plain());
-    let accounts = Vec::from_iter(BTreeSet::from_iter(page.iter().filter_map(canceller)));
-    if !accounts.is_empty() {
-        let all = accounts.iter().zip(client.currencies_of(&accounts).await?);
-        let others = BTreeSet::from_iter(all.filter(|it| it.1 != Currency::FIRST).map(|it| *it.0));
-        page.retain(|it| canceller(it).is_none_or(|account| !others.contains(&account)));
-    }
-    Ok(())
 }

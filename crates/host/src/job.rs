@@ -4,7 +4,7 @@ use derive_more::Debug;
 use kedge_anchor::Judged;
 use kedge_committee::WriteId;
 use kedge_ledger::{Height, Seat};
-use kedge_proof::Cpu;
+use kedge_proof::{Cpu, Span};
 use kedge_service::{Failure, RequestId};
 use kedge_shard::{CheckedEntries, Hashed, ProveJob, Proved};
 use kedge_store::Result;
@@ -48,8 +48,10 @@ pub enum Lane {
     Keys,
     /// Writing the blocks that shards deposit with a main member.
     Spool,
-    /// Storing sealed blocks in the object store or looking for them there, while their candidates wait.
+    /// Storing sealed blocks in the object store, while their candidates wait.
     StoreSealed,
+    /// Looking for them there. There are several of these.
+    Look(u8),
     /// Storing final blocks there.
     StoreFinal,
     /// Checking that store, and evicting what it has.
@@ -112,6 +114,11 @@ impl Done {
         Self(Outcome::Queried(request, Stepped::Answered(Err(Failure::Unknown))))
     }
 
+    /// Whether it only answers clients, who can wait a moment for the host's next turn.
+    pub fn is_patient(&self) -> bool {
+        matches!(self.0, Outcome::LookedUp(_))
+    }
+
     /// Whether it is a proof that the host no longer wants. A simulator, which runs a job at once and
     /// then lets its time pass, learns from this when a real one would have stopped.
     pub fn is_cancelled(&self) -> bool {
@@ -129,6 +136,11 @@ impl Done {
     pub fn segment(&self) -> Option<(Height, &[u8])> {
         let Outcome::Proved(proved) = &self.0 else { return None };
         proved.segment()
+    }
+
+    /// The pieces that it covers, if it is a proof.
+    pub fn span(&self) -> Option<Span> {
+        if let Outcome::Proved(proved) = &self.0 { Some(proved.span()) } else { None }
     }
 }
 

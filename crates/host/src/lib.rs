@@ -17,6 +17,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 #![cfg_attr(not(test), deny(clippy::arithmetic_side_effects))]
 
+mod agenda;
 mod archive;
 mod budget;
 mod checkpoint;
@@ -31,6 +32,7 @@ mod kind;
 mod leadership;
 mod main_role;
 mod policy;
+mod preloaded;
 mod registrar;
 mod replica;
 mod roster_room;

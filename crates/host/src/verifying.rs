@@ -7,9 +7,9 @@ use kedge_committee::Moment;
 use kedge_ledger::{Height, NodeId, Seat, ShardId};
 use kedge_service::{Counter, Gauges};
 use kedge_shard::Hearing;
-use kedge_wire::ToVerifier;
+use kedge_wire::{Preload, Preloading, Rope, ToShard, ToVerifier};
 
-use crate::{Lane, VerifierSettings, effect::Outlet, job::Outcome};
+use crate::{Lane, VerifierSettings, effect::Outlet, job::Outcome, preloaded::Preloaded};
 
 type Prover = (ShardId, Seat);
 
@@ -18,6 +18,7 @@ pub(crate) struct Verifying {
     queue: VecDeque<(Moment, Prover, ToVerifier)>,
     queued_bytes: usize,
     max_queued_bytes: u64,
+    preloaded: Preloaded,
     /// What each thread is working on, and when that arrived.
     threads: Vec<Option<(Prover, Height, Moment)>>,
     pub(crate) last_rejection: Option<(Moment, String)>,
@@ -30,6 +31,7 @@ impl Verifying {
             queue: VecDeque::new(),
             queued_bytes: 0,
             max_queued_bytes: settings.queue_bytes,
+            preloaded: Preloaded::new(settings.queue_bytes),
             threads: vec![None; settings.threads.max(1).into()],
             last_rejection: None,
         }
@@ -53,6 +55,25 @@ impl Verifying {
         self.queued_bytes += request.proof.len();
         self.queue.push_back((outlet.now.moment, (shard, seat), request));
         self.start(outlet);
+    }
+
+    /// A preloaded segment is not even read until its proof names it.
+    pub(crate) fn handle_preload(&mut self, outlet: &mut Outlet, from: NodeId, preload: Preload) {
+        let NodeId::Shard(shard, seat) = from else { return };
+        match preload {
+            Preload::Segment { height, digest, bytes } => {
+                if self.preloaded.keep(outlet.now.moment, (shard, seat), digest, bytes) {
+                    outlet.send(from, ToShard::Preloading(Preloading::Held(height, digest)));
+                }
+            }
+            Preload::Proof { height, envelope, segments } => {
+                let Some(segments) = self.preloaded.take((shard, seat), &segments) else {
+                    return outlet.send(from, ToShard::Preloading(Preloading::WantProof(height)));
+                };
+                let proof = Rope([vec![envelope], segments].concat());
+                self.handle_proof(outlet, from, ToVerifier { height, proof });
+            }
+        }
     }
 
     pub(crate) fn handle_judged(&mut self, outlet: &mut Outlet, thread: u8, judged: Judged) {
@@ -85,6 +106,7 @@ impl Verifying {
 
     pub(crate) fn gauge(&self, gauges: &mut Gauges) {
         gauges.set("verifier.queue_bytes", self.queued_bytes as u64, self.max_queued_bytes);
+        gauges.set("verifier.queue_bytes.preloaded", self.preloaded.bytes(), self.max_queued_bytes);
     }
 
     /// Drops the proofs of an accepted block that still wait, and tells whether there were any.

@@ -11,6 +11,7 @@ use std::{collections::BTreeMap, iter};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use crate::block_bytes::spans::{Excerpt, Span, Spans};
 use crate::{Account, AccountId, Block, Format, Parcel, Residents, at_most, formats, hand_overs};
 
 /// The first account of each [`Run`].

@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_merkle::{Hash, Tree};
 
 use crate::{
-    AccountId, Amount, BUCKETS, BucketId, Channel, Epoch, Format, Height, MAX_SHARDS, MapPage,
-    ShardId, Shift, Strikes, Tally, at_most, formats,
+    AccountId, Amount, BUCKETS, BucketId, Channel, Debts, Epoch, Format, Height, Loans, MAX_SHARDS,
+    MapPage, Record, ShardId, Shift, Strikes, Tally, at_most, formats,
 };
 
 /// Where a bucket lives.
@@ -106,6 +106,8 @@ pub struct Books {
     pub struck: Strikes,
     /// When the shard took up the strict [rules](crate::Rules), if it began without them and has done so.
     pub strict: Option<StrictSince>,
+    /// What the shard has lent, once it allows debts.
+    pub debts: Option<Debts>,
 }
 
 /// The block in which a shard executed the amendment that made its rules strict.
@@ -114,26 +116,30 @@ pub struct StrictSince(pub Height);
 
 /// This bit of the shard's number says that [`Books::struck`] follows the rest.
 const HAS_STRUCK: u16 = 1 << 15;
-/// This bit of the shard's number says that [`Books::strict`] comes last.
+/// This bit of the shard's number says that [`Books::strict`] comes next.
 const IS_STRICT: u16 = 1 << 14;
+/// This bit of the shard's number says that [`Books::debts`], or [`Summary::loans`], comes last.
+const HAS_DEBTS: u16 = 1 << 13;
 
 impl BorshSerialize for Books {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { shard, height, map, channels, balances, struck: _, strict } = self;
+        let Self { shard, height, map, channels, balances, struck: _, strict, debts } = self;
         let tag = shard.get() as u16
             | self.strike().map_or(0, |_| HAS_STRUCK)
-            | strict.map_or(0, |_| IS_STRICT);
+            | strict.map_or(0, |_| IS_STRICT)
+            | debts.map_or(0, |_| HAS_DEBTS);
         (tag, height, map, channels, balances).serialize(writer)?;
         self.strike().map_or(Ok(()), |struck| struck.serialize(writer))?;
-        strict.map_or(Ok(()), |since| since.serialize(writer))
+        strict.map_or(Ok(()), |since| since.serialize(writer))?;
+        debts.map_or(Ok(()), |debts| debts.serialize(writer))
     }
 }
 
 impl BorshDeserialize for Books {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (tag, height, map) = <(u16, Height, BucketMap)>::deserialize_reader(reader)?;
-        let shard =
-            ShardId::new((tag & !(HAS_STRUCK | IS_STRICT)).into()).map_err(io::Error::other)?;
+        let shard = ShardId::new((tag & !(HAS_STRUCK | IS_STRICT | HAS_DEBTS)).into())
+            .map_err(io::Error::other)?;
         let channels = at_most::<MAX_SHARDS, _>(reader)?;
         let balances = Amount::deserialize_reader(reader)?;
         let mut books = Self { height, channels, balances, ..Self::origin(shard, map) };
@@ -144,6 +150,8 @@ impl BorshDeserialize for Books {
         if tag & IS_STRICT != 0 {
             books.strict = Some(StrictSince::deserialize_reader(reader)?);
         }
+        books.debts =
+            (tag & HAS_DEBTS != 0).then(|| Debts::deserialize_reader(reader)).transpose()?;
         Ok(books)
     }
 }
@@ -162,11 +170,12 @@ impl Books {
         }
     }
 
-    /// The tree whose root is [`Summary::channels`]. Any struck keys are one more leaf, and so is
-    /// the start of the strict rules.
+    /// The tree whose root is [`Summary::channels`]. Any struck keys are one more leaf, and so are
+    /// the start of the strict rules and the debts.
     pub fn channel_tree(&self) -> Tree {
         let (struck, strict) = (self.strike().map(Strikes::leaf), self.strict.map(|it| it.leaf()));
-        self.channels.iter().map(Channel::leaf).chain(struck).chain(strict).collect()
+        let debts = self.debts.map(|it| it.leaf());
+        self.channels.iter().map(Channel::leaf).chain(struck).chain(strict).chain(debts).collect()
     }
 
     /// The summary of these books together with the buckets under `buckets`.
@@ -184,6 +193,22 @@ impl Books {
             balances: self.balances,
             sent: total(|channel| channel.sent.amount),
             received: total(|channel| channel.received.amount),
+            loans: self.debts.map(|it| it.first),
+        }
+    }
+
+    /// The most that all balances can come to, given the ledger's `supply`.
+    pub fn most_money(&self, supply: Amount) -> Amount {
+        if self.debts.is_some() { Amount(u64::MAX) } else { supply }
+    }
+
+    /// Takes the loans among `records` out of the count again.
+    pub(crate) fn undo_loans(&mut self, records: &[Record]) {
+        let Some(debts) = &mut self.debts else { return };
+        for record in records {
+            if let Record::Lent(loan) = record {
+                debts.undo(loan);
+            }
         }
     }
 
@@ -207,7 +232,7 @@ impl Books {
 /// A shard's state in a few words. Its hash is the **state root**.
 ///
 /// It names the shard and the height, so a root can be the prior root of only one block's place.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Summary {
     /// Whose state it is.
     pub shard: ShardId,
@@ -225,6 +250,29 @@ pub struct Summary {
     pub sent: u128,
     /// The sum of all receipts ever received.
     pub received: u128,
+    /// What it has ever lent and repaid of the first currency, if it allows debts.
+    pub loans: Option<Loans>,
+}
+
+impl BorshSerialize for Summary {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { shard, height, map, buckets, channels, balances, sent, received, loans } = self;
+        let tag = shard.get() as u16 | loans.map_or(0, |_| HAS_DEBTS);
+        (tag, height, map, buckets, channels, balances, sent, received).serialize(writer)?;
+        loans.map_or(Ok(()), |loans| loans.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Summary {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let tag = u16::deserialize_reader(reader)?;
+        let shard = ShardId::new((tag & !HAS_DEBTS).into()).map_err(io::Error::other)?;
+        let (height, map, buckets, channels, balances, sent, received) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let loans =
+            (tag & HAS_DEBTS != 0).then(|| Loans::deserialize_reader(reader)).transpose()?;
+        Ok(Self { shard, height, map, buckets, channels, balances, sent, received, loans })
+    }
 }
 
 impl Summary {

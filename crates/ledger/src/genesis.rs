@@ -8,7 +8,7 @@ use kedge_merkle::{Hash, Tree};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, BucketMap, Clause, CommitteeKeys, Format, Header, Height, Level, MAX_BUNDLE,
+    Amount, BucketMap, Clause, CommitteeKeys, Debts, Format, Header, Height, Level, MAX_BUNDLE,
     MAX_SHARDS, Policy, PublicKey, Registry, ShardId, State, Summary, Timestamp, Versions, at_most,
     formats,
 };
@@ -193,7 +193,7 @@ pub enum CharterError {
     /// Each committee needs a starting state, with the buckets dealt evenly and no receipts.
     #[error("the starting states do not match the committees")]
     Origins,
-    /// The starting balances must add up to the supply.
+    /// The starting balances must add up to the supply, and what the ledger has lent.
     #[error("the starting balances do not add up to the supply")]
     Supply,
     /// The main shard's members must be the first verifiers.
@@ -233,7 +233,15 @@ impl Genesis {
         if !registry.shards().zip(origins).all(is_origin) {
             return Err(CharterError::Origins);
         }
-        if origins.iter().map(|it| u128::from(it.balances)).sum::<u128>() != charter.supply.into() {
+        let balances: u128 = origins.iter().map(|it| u128::from(it.balances)).sum();
+        let loans = || origins.iter().filter_map(|it| it.loans);
+        let lent = loans().fold(0, |sum: u128, it| sum.saturating_add(it.lent));
+        let most_lent =
+            u128::from(Debts::ceiling(charter.supply)).saturating_mul(MAX_SHARDS as u128);
+        if balances != lent.saturating_add(charter.supply.into())
+            || lent > most_lent
+            || loans().any(|it| it.repaid > 0 || charter.founding.is_none())
+        {
             return Err(CharterError::Supply);
         }
         if !registry.verifiers.starts_with(&charter.main.0) {

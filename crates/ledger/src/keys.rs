@@ -7,7 +7,7 @@ use commonware_codec::{Copying, DecodeExt, FixedSize};
 use commonware_cryptography_curve25519::signing::SigningKey;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use derive_more::{Debug, Display};
-use kedge_merkle::Tag;
+use kedge_merkle::{Hash, Tag};
 
 use crate::{AccountId, Format, LedgerId, SignatureBatch, format};
 
@@ -117,13 +117,14 @@ impl SecretKey {
 
     /// Signs `value`, for one ledger only.
     pub fn sign<T: Format>(&self, ledger: LedgerId, value: &T) -> Signature {
-        let message = write_message(Vec::with_capacity(message_bytes(value)), ledger, value);
+        let message = write_message(Vec::new(), ledger, value);
         Signature(to_bytes(&self.0.sign(T::NAME.as_bytes(), &message)))
     }
 }
 
 /// What a signature covers: the length of the format's name in one byte, that name, the ledger's
-/// id, and the encoding.
+/// id, and the encoding. For a value with a [signed hash](Format::signed_hash), a zero and that hash take
+/// the place of the encoding, which never begins with a zero.
 pub fn signing_bytes<T: Format>(ledger: LedgerId, value: &T) -> Vec<u8> {
     write_message(write_name(Vec::new(), T::NAME), ledger, value)
 }
@@ -135,15 +136,21 @@ pub(crate) fn write_name(mut bytes: Vec<u8>, name: &str) -> Vec<u8> {
     bytes
 }
 
-/// How much [`write_message`] appends.
-pub(crate) fn message_bytes<T: Format>(value: &T) -> usize {
-    size_of::<LedgerId>().saturating_add(format::encoded_length(&(value.version(), value)) as usize)
-}
-
 /// Appends the rest of the [`signing_bytes`].
 pub(crate) fn write_message(mut bytes: Vec<u8>, ledger: LedgerId, value: &impl Format) -> Vec<u8> {
+    if let Some(hash) = value.signed_hash() {
+        return write_hashed_message(bytes, ledger, hash);
+    }
+    let length = format::encoded_length(&(ledger, value.version(), value));
+    bytes.reserve(length as usize);
     bytes.extend_from_slice(&ledger.0.0);
     format::write(bytes, value)
+}
+
+/// The same for a value with this signed hash.
+pub(crate) fn write_hashed_message(mut bytes: Vec<u8>, ledger: LedgerId, hash: Hash) -> Vec<u8> {
+    [&ledger.0.0[..], &[0], &hash.0].iter().for_each(|part| bytes.extend_from_slice(part));
+    bytes
 }
 
 /// A key or a signature as the signing library's type, which takes any bytes of the right length.

@@ -16,8 +16,8 @@ use rand_chacha::ChaCha20Rng;
 
 use self::dalek::Equation;
 use crate::{
-    Format, LedgerId, PublicKey, Signature,
-    keys::{from_bytes, message_bytes, write_message, write_name},
+    EncodedRequests, Format, LedgerId, PublicKey, Requests, Signature,
+    keys::{from_bytes, write_message, write_name},
 };
 
 /// A library that checks signatures. Both give the same answers.
@@ -93,26 +93,33 @@ impl SignatureBatch {
 
     /// Adds the claim that `key` signed `value`.
     pub fn add<T: Format>(&mut self, key: PublicKey, value: &T, signature: Signature) {
-        /// Room for the name, and for what follows the signing bytes.
-        const FRAME_BYTES: usize = 144;
-        self.transcript.reserve(message_bytes(value).saturating_add(FRAME_BYTES));
+        let ledger = self.ledger;
+        self.add_message((key, signature), T::NAME, |bytes| write_message(bytes, ledger, value));
+    }
+
+    /// Adds the claim that some requests were signed, with no need to encode them.
+    pub(crate) fn add_requests(&mut self, requests: &EncodedRequests) {
+        let ledger = self.ledger;
+        let write = |bytes| requests.write_message(bytes, ledger);
+        self.add_message((requests.signer, requests.signature), Requests::NAME, write);
+    }
+
+    fn add_message(
+        &mut self,
+        (key, signature): (PublicKey, Signature),
+        name: &'static str,
+        write: impl FnOnce(Vec<u8>) -> Vec<u8>,
+    ) {
         let start = self.transcript.len();
-        let transcript = write_name(std::mem::take(&mut self.transcript), T::NAME);
+        let transcript = write_name(std::mem::take(&mut self.transcript), name);
         let after_name = transcript.len();
-        self.transcript = write_message(transcript, self.ledger, value);
+        self.transcript = write(transcript);
         let (signed, message) = (start..self.transcript.len(), after_name..self.transcript.len());
 
         self.transcript.extend_from_slice(&(signed.len() as u64).to_le_bytes());
         self.transcript.extend_from_slice(&key.0);
         self.transcript.extend_from_slice(&signature.0);
-        self.claims.push(Claim {
-            group: self.group,
-            key,
-            signature,
-            name: T::NAME,
-            signed,
-            message,
-        });
+        self.claims.push(Claim { group: self.group, key, signature, name, signed, message });
     }
 
     /// Whether every signature is valid.

@@ -6,9 +6,11 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod filter;
 mod index;
 mod room;
 
+pub use filter::WordFilter;
 pub use index::{HashIndex, spread, unspread};
 pub use room::Room;
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use kedge_locality::prefetch;
 
-use crate::{Hash, Position, hash::Family};
+use crate::{Hash, Position, hash::halve};
 
 /// With a position to prove for every so many leaves, most of the nodes will be read.
 const CROWDED: usize = 8;
@@ -30,11 +30,11 @@ impl Dense {
     pub(crate) fn of_list(leaves: &[Hash], depth: u8) -> Self {
         let mut dense = Self::new(0, (leaves.len() - 1) as Position, depth);
         dense.nodes[..leaves.len()].copy_from_slice(leaves);
-        let mut nodes = leaves.to_vec();
+        let mut nodes = Vec::from_iter(leaves.iter().map(|leaf| leaf.0));
         for level in 1..=depth {
-            Family::halve(&mut nodes);
+            halve(&mut nodes);
             let range = dense.range(level);
-            dense.nodes[range].copy_from_slice(&nodes);
+            dense.nodes[range].iter_mut().zip(&nodes).for_each(|(node, hash)| node.0 = *hash);
         }
         dense
     }

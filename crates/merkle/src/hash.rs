@@ -99,12 +99,21 @@ impl Family {
             parents.extend(run.iter().zip(hashes).map(parent));
         }
     }
+}
 
-    /// Replaces the first nodes of a level with those of the level above.
-    pub(crate) fn halve(nodes: &mut Vec<Hash>) {
-        let family = |pair: &[Hash]| Self::of(0, pair[0], *pair.get(1).unwrap_or(&Hash::EMPTY));
-        Self::parents(&Vec::from_iter(nodes.chunks(2).map(family)), nodes);
+/// Replaces the first nodes of a level with those of the level above. Siblings are hashed where they lie.
+pub(crate) fn halve(nodes: &mut Vec<[u8; 32]>) {
+    let parents = nodes.len().div_ceil(2);
+    nodes.resize(2 * parents, Hash::EMPTY.0);
+    for first in (0..parents).step_by(LANES) {
+        let count = LANES.min(parents - first);
+        let (families, _) = nodes[2 * first..][..2 * count].as_flattened().as_chunks();
+        let mut hashes = NODE.hash_each(families.iter());
+        let empty = families.iter().zip(&mut hashes).filter(|(family, _)| is_zero(*family));
+        empty.for_each(|(_, hash)| *hash = Hash::EMPTY.0);
+        nodes[first..][..count].copy_from_slice(&hashes[..count]);
     }
+    nodes.truncate(parents);
 }
 
 /// It nearly always ends at the first word.
@@ -252,20 +261,21 @@ impl Branch {
     /// The branch over at most [`LEAVES`](Self::LEAVES).
     pub fn over(leaves: Vec<Leaf>) -> Self {
         assert!((1..=Self::LEAVES).contains(&leaves.len()), "a branch has its share of leaves");
-        let mut nodes = Vec::from_iter(leaves.into_iter().map(|leaf| leaf.0));
-        (0..Self::DEPTH).for_each(|_| Family::halve(&mut nodes));
-        Self(nodes[0])
+        let mut nodes = Vec::from_iter(leaves.into_iter().map(|leaf| leaf.0.0));
+        (0..Self::DEPTH).for_each(|_| halve(&mut nodes));
+        Self(Hash(nodes[0]))
     }
 
     /// The root of the list that has two or more `branches`, and whose last leaf is not absent.
     pub fn root(branches: Vec<Self>) -> Hash {
         assert!(branches.len() > 1, "a shorter list is not as deep as a branch");
-        let (mut nodes, mut depth) = (Vec::from_iter(branches.iter().map(|it| it.0)), Self::DEPTH);
+        let (mut nodes, mut depth) =
+            (Vec::from_iter(branches.iter().map(|it| it.0.0)), Self::DEPTH);
         while nodes.len() > 1 {
-            Family::halve(&mut nodes);
+            halve(&mut nodes);
             depth += 1;
         }
-        Hash::root(depth, nodes[0])
+        Hash::root(depth, Hash(nodes[0]))
     }
 }
 

@@ -25,10 +25,10 @@ use futures_util::task::AtomicWaker;
 use kedge_gateway::Call;
 use kedge_host::{Done, Event};
 use kedge_service::Request;
-use kedge_wire::Traffic;
+use kedge_wire::{Message, Traffic};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::links::TRAFFIC;
+use crate::{links::TRAFFIC, naps::Naps};
 
 /// The most that a batch takes from one queue.
 const BATCH_SHARE: usize = 256;
@@ -58,6 +58,7 @@ pub(crate) struct Inbox {
     queue_bytes: u32,
     closed: AtomicBool,
     core: Core,
+    pub(crate) naps: Naps,
 }
 
 /// The two ways in which the core may be waiting: as a thread, or as a task among the links.
@@ -114,6 +115,7 @@ pub(crate) fn inbox(queue_bytes: u32) -> (Arc<Inbox>, Arrivals) {
         queue_bytes,
         closed: false.into(),
         core,
+        naps: Naps::new(),
     };
     (Arc::new(inbox), arrivals)
 }
@@ -124,8 +126,12 @@ impl Inbox {
         let queue = &self.peers[traffic as usize];
         let charge = (length_bytes + EVENT_BYTES).min(self.queue_bytes as usize) as u32;
         if let Ok(room) = queue.room.clone().acquire_many_owned(charge).await {
+            let is_patient = matches!(
+                &event,
+                Event::Message { message: Message::Committee(it), .. } if it.waits_for_a_round()
+            );
             let _ = queue.events.send((event, room));
-            self.core.wake();
+            self.wake(is_patient);
         }
     }
 
@@ -136,14 +142,21 @@ impl Inbox {
     }
 
     pub(crate) fn push_done(&self, done: Done) {
+        let is_patient = done.is_patient();
         let _ = self.done.send(done);
-        self.core.wake();
+        self.wake(is_patient);
     }
 
     pub(crate) fn push_calls(&self, calls: Vec<Call>) {
         self.orders_pushed.fetch_add(calls.iter().map(orders_in).sum(), Ordering::Relaxed);
         calls.into_iter().for_each(|call| drop(self.calls.send(call)));
-        self.core.wake();
+        self.wake(true);
+    }
+
+    fn wake(&self, is_patient: bool) {
+        if !(is_patient && self.naps.will_wake_soon(Instant::now())) {
+            self.core.wake();
+        }
     }
 
     /// How many more orders the host will have room for, once it has taken those that wait.

@@ -13,7 +13,7 @@ use std::{
 };
 
 use kedge_gateway::Strain;
-use kedge_host::{Job, Lane};
+use kedge_host::{Done, Job, Lane};
 use kedge_ledger::{Checked, Genesis, Piece, Threads};
 use kedge_proof::Cpu;
 
@@ -86,8 +86,8 @@ impl Lanes {
     }
 
     /// Runs a [brief](Job::is_brief) job on this thread.
-    pub(crate) fn run_here(&mut self, job: Job) {
-        self.inbox.push_done(self.strain.watch(|| job.run(&mut self.burner)));
+    pub(crate) fn run_here(&mut self, job: Job) -> Done {
+        self.strain.watch(|| job.run(&mut self.burner))
     }
 
     /// The CPU time that proofs have burnt, including those that were given up.

@@ -11,7 +11,7 @@ use std::{
 use kedge_committee::Moment;
 use kedge_ledger::{Height, Sequence, ShardId};
 use kedge_service::Steps;
-use kedge_wire::{Message, ToMain, ToShard};
+use kedge_wire::{Message, Preload, ToMain, ToShard, ToVerifier};
 
 /// Only the newest blocks are timed. This is over a minute of them.
 const MAX_BLOCKS: usize = 256;
@@ -91,8 +91,10 @@ impl StepTimer {
 
     pub(crate) fn note_sent(&mut self, message: &Message, now: Moment) {
         match message {
-            Message::Verifier(proof) => self
-                .advance(proof.height, now, |it| (it == Stage::Sealed).then_some(Stage::Proved(0))),
+            Message::Verifier(ToVerifier { height, .. })
+            | Message::Preload(Preload::Proof { height, .. }) => {
+                self.advance(*height, now, |it| (it == Stage::Sealed).then_some(Stage::Proved(0)));
+            }
             Message::Main(ToMain::Candidate(candidate)) => {
                 self.advance(candidate.header.height(), now, |it| {
                     (it == Stage::Verified).then_some(Stage::Proposed)

@@ -27,6 +27,9 @@ pub struct Cost {
     /// Whether a block's first segments are proved while it is still open. Without this, no CPU is
     /// burnt for a block until it is sealed and endorsed.
     pub streamed: bool,
+    /// Whether a segment's inputs and witness travel to the verifiers during its burn. They are judged
+    /// only after it. Without this, nothing is sent until the burn has ended.
+    pub preloaded: bool,
 }
 
 /// A part of what a block's segments share, in millionths.
@@ -67,6 +70,7 @@ impl Default for Cost {
             segments: 4,
             segment_fixed_percent: 15,
             streamed: true,
+            preloaded: true,
         }
     }
 }

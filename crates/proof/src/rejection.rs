@@ -84,4 +84,6 @@ pub enum HeaderField {
     Sent,
     #[display("sum of receipts received")]
     Received,
+    #[display("sums of loans")]
+    Loans,
 }

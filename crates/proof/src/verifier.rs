@@ -136,7 +136,7 @@ fn compare(claimed: &Header, executed: &Header) -> Result<(), Rejection> {
     // Taken apart in full, so that a new field cannot be forgotten here. The last is about the
     // committee's log, and is taken on the committee's word.
     let Header { ledger, prior_root, state, inputs, records, outbox, checkpoint: _ } = *claimed;
-    let Summary { shard, height, map, buckets, channels, balances, sent, received } = state;
+    let Summary { shard, height, map, buckets, channels, balances, sent, received, loans } = state;
     let fields = [
         (HeaderField::Ledger, ledger == executed.ledger),
         (HeaderField::PriorRoot, prior_root == executed.prior_root),
@@ -151,6 +151,7 @@ fn compare(claimed: &Header, executed: &Header) -> Result<(), Rejection> {
         (HeaderField::Balances, balances == executed.state.balances),
         (HeaderField::Sent, sent == executed.state.sent),
         (HeaderField::Received, received == executed.state.received),
+        (HeaderField::Loans, loans == executed.state.loans),
     ];
     match fields.into_iter().find(|&(_, equal)| !equal) {
         Some((field, _)) => Err(Rejection::Mismatch(field)),

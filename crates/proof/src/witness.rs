@@ -60,7 +60,7 @@ impl<'a> Prior<'a> {
         let held = buckets.iter().filter(|&&(id, _)| witness.books.holds(id));
         let possible = groups().zip(totals()).all(covers_accounts)
             && sum(held.map(|(_, summary)| summary.total)) <= witness.books.balances.into()
-            && witness.books.balances <= genesis.supply
+            && witness.books.balances <= witness.books.most_money(genesis.supply)
             && witness.books.height.0 < COUNTER_END
             && witness.books.channels.is_sorted_by(|left, right| left.peer < right.peer)
             && witness.books.channels.iter().all(is_possible);

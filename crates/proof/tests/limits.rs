@@ -145,7 +145,7 @@ fn verify_the_largest_block_of(step: fn(AccountId, AccountId, PublicKey) -> Step
     let are_holds = matches!(step(at(1), at(2), signer.public()), Step::Release(_));
     let resident = |slot: u32| {
         let role = match slot {
-            0 => Role::Officer(Rights { open: true, freeze: true, recover: true }),
+            0 => Role::Officer(Rights { open: true, freeze: true, recover: true, credit: false }),
             _ if are_holds && slot % 2 == 1 => {
                 Role::Hold { payer_slot: slot + 1, payee: at(0), expires: Timestamp(0), changes: 0 }
             }

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kedge_ledger::{
-    Account, AccountId, Delivery, Epoch, Height, Home, Receipt, Record, ShardId, Ticket,
+    Account, AccountId, Delivery, Epoch, Height, Home, Receipt, Record, ShardId, Stay, StayEnd,
+    Ticket,
 };
 
 use crate::CreditReport;
@@ -84,8 +85,16 @@ pub enum Arrival {
 }
 
 impl Arrival {
-    /// What `record` says, if it is that of a receipt's arrival.
+    /// What `record` says, if it is that of a receipt's arrival. An entry counts as credited once it is done,
+    /// and as returned once it is declined, though its legs may still be on their way.
     pub fn of(record: &Record) -> Option<Self> {
+        if let Record::Stayed(Stay { arrival: Some(_), end, .. }) = *record {
+            return Some(match end {
+                StayEnd::Onward(next) => Self::Onward(next),
+                StayEnd::Done => Self::Credited,
+                StayEnd::Declined { .. } => Self::Returned,
+            });
+        }
         let Record::Received(receipt, _, delivery) = *record else { return None };
         Some(match (receipt, delivery) {
             (Receipt::Credit(_), Delivery::Credited) => Self::Credited,

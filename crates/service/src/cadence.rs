@@ -22,7 +22,7 @@ impl Cadence {
         Self { frame_gap: Duration::from_millis(4), batch_gap: Duration::from_millis(8) };
     /// No member can slow a teller further.
     pub const SLOWEST: Self =
-        Self { frame_gap: Duration::from_millis(16), batch_gap: Duration::from_millis(64) };
+        Self { frame_gap: Duration::from_millis(16), batch_gap: Duration::from_millis(48) };
 
     /// For each of so many busy links to one member.
     pub fn among(links: usize) -> Self {
@@ -45,4 +45,13 @@ impl Default for Cadence {
     fn default() -> Self {
         Self::QUICKEST
     }
+}
+
+/// Where a question's time went at a member. The rest of its round trip was on the way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Timing {
+    /// From when it was read until it had its answer.
+    pub served: Duration,
+    /// From then until the answer was written, with others.
+    pub held: Duration,
 }

@@ -48,6 +48,15 @@ pub enum Catalog {
     Credit(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<AccountId>),
     /// Who may freeze accounts of this bucket. Gives [`CatalogReply::Officers`].
     Officers(BucketId),
+    /// An account's sub-accounts, by label. Gives [`CatalogReply::Children`].
+    Children {
+        /// Whose they are.
+        parent: AccountId,
+        /// The last label on the page before.
+        after: Option<Label>,
+        /// The most accounts to give.
+        limit: u32,
+    },
 }
 
 /// The answer to a [`Catalog`] question. A [`Home`] says that the bucket lives on another shard.
@@ -67,6 +76,8 @@ pub enum CatalogReply {
     Credit(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<Result<Credit, Home>>),
     /// The owners of the bucket's lanes that may freeze, each with those lanes' rights.
     Officers(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<(PublicKey, Rights)>),
+    /// Part of a list of sub-accounts, which may go on if this is as long as was asked.
+    Children(#[borsh(deserialize_with = "at_most::<MAX_BULK, _>")] Vec<Holder>),
 }
 
 /// What an account has on credit, and where the history of its overdrafts is.
@@ -80,6 +91,11 @@ pub struct Credit {
 }
 
 impl Credit {
+    /// What to show as lent. A debtor shows at least 1, since no till tells of the loans that it has repaid.
+    pub fn lent_to(role: Role) -> Amount {
+        role.lent().max(Amount(matches!(role, Role::Debtor { .. }).into()))
+    }
+
     /// The most tills that are listed. With so many, there may be more.
     pub const MAX_TILLS: usize = 64;
 }
@@ -160,11 +176,7 @@ impl Holder {
 
     /// How far the account may overdraw.
     pub fn limit(&self) -> Amount {
-        if let Role::Borrower { limit, .. } = self.account.terms.role {
-            limit
-        } else {
-            Amount::ZERO
-        }
+        self.account.terms.role.limit()
     }
 
     /// What the account can spend.

@@ -8,7 +8,8 @@ use std::{collections::BTreeSet, ops::Range};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use kedge_ledger::{
-    AccountId, Amount, Currency, Key, KeyedRequest, Leg, Note, OrderId, Record, Step, Transfer,
+    AccountId, Amount, Currency, Key, KeyedRequest, Leg, Measure, Note, OrderId, Record, Step,
+    StepSet, Transfer,
 };
 
 /// The steps of a request that was done, each with the records that it left.
@@ -123,10 +124,22 @@ impl<'a> Deed<'a> {
     }
 }
 
+/// The payment that `step` makes, if its amount is as it is given.
+pub fn fixed_leg(step: Step) -> Option<Leg> {
+    match step {
+        Step::Pay(leg) | Step::Compute { leg, measure: Measure::Forced, less: StepSet(0) } => {
+            Some(leg)
+        }
+        _ => None,
+    }
+}
+
 /// The second key and the payment of a request that has the shape of a refund.
 pub fn refund_claim(request: &KeyedRequest) -> Option<(Key, Leg)> {
     match request.steps[..] {
-        [Step::Pay(leg)] if leg.payer == request.id.scope => Some((request.second_key?, leg)),
+        [step] => {
+            request.second_key.zip(fixed_leg(step).filter(|leg| leg.payer == request.id.scope))
+        }
         _ => None,
     }
 }
@@ -146,6 +159,14 @@ fn can_leave(step: Step, records: &[Record]) -> bool {
         | (Step::Compute { .. }, [Record::Noted(Note::PaidNothing)]) => true,
         (Step::Compute { leg, .. }, [Paid(it) | Sent(it, _)]) => {
             it.leg() == Leg { amount: it.amount, ..leg }
+        }
+        (Step::Compute { .. } | Step::Min(..), [Record::Lent(loan), rest @ ..]) => {
+            Some(loan.account) == step.subject()
+                && !matches!(rest, [Record::Lent(_), ..])
+                && can_leave(step, rest)
+        }
+        (Step::Convert { account, lender, lent }, [Record::Lent(_), Paid(it) | Sent(it, _)]) => {
+            (it.payer, it.payee, it.amount) == (account, lender, lent)
         }
         (Step::Adjust { hold, amount, .. }, [Paid(back), rest @ ..]) => {
             back.payer == hold.payer && rest.len() == usize::from(amount != Some(Amount::ZERO))
@@ -169,9 +190,12 @@ fn can_leave(step: Step, records: &[Record]) -> bool {
             Step::Limit { account, .. }
             | Step::Rekey(account, _)
             | Step::Freeze(account, _)
+            | Step::Max(account, _)
+            | Step::Min(account, _)
             | Step::Close(account, _),
             [Changed(id)],
         ) => *id == account,
+        (Step::RemoteDebits(account, _), [Changed(id)]) => account.is_none_or(|it| it == *id),
         _ => false,
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    AccountId, Amount, Currency, Decline, Key, Leg, MAX_METADATA_BYTES, MainHeight, Opening,
+    AccountId, Amount, Currency, Decline, Key, Leg, Loan, MAX_METADATA_BYTES, MainHeight, Opening,
     OrderId, Place, PublicKey, ScopedKey, Timestamp, Transfer, at_most, formats,
 };
 
@@ -71,6 +71,16 @@ pub struct Cause {
     pub metadata: Vec<u8>,
 }
 
+impl Cause {
+    /// The second key of a cause that is [partial](Self::is_partial).
+    const PARTIAL: Key = Key([0xf3; 16]);
+
+    /// Whether it is of an entry that came from another shard, where its metadata has stayed.
+    pub fn is_partial(&self) -> bool {
+        self.second_key == Some(Self::PARTIAL)
+    }
+}
+
 /// What a record did.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Fact {
@@ -86,7 +96,8 @@ pub enum Fact {
     Declined(Transfer, Decline),
     /// A nonce was cancelled.
     Cancelled(OrderId),
-    /// A request used its key and did nothing. It has the leg that failed, if a leg did.
+    /// A request used its key and did nothing, or a travelling entry was declined.
+    /// It has the leg that failed, if a leg did.
     RequestDeclined(AccountId, Option<Leg>, Decline),
     /// A key of this account was cancelled.
     KeyCancelled(AccountId),
@@ -104,6 +115,8 @@ pub enum Fact {
     Issued(AccountId, Currency),
     /// A hold was adjusted or captured in part, and goes on. It has its new time, if that was set.
     Adjusted(Box<(HoldChange, Option<Timestamp>)>),
+    /// The ledger lent an account more, or less.
+    Loan(Loan),
 }
 
 /// A new hold.
@@ -130,6 +143,10 @@ pub enum Alteration {
     Limit(Amount),
     /// It was an officer, and has lost its rights.
     Dismissed,
+    /// Entries from other buckets may debit it, or with `false`, no longer.
+    RemoteDebits(bool),
+    /// It has this ceiling from now on, or none.
+    Max(Option<Amount>),
 }
 
 impl Entry {

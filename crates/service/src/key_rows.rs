@@ -1,7 +1,9 @@
 //! Listing the idempotency keys of some blocks from a member's index, which outlasts the blocks.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use kedge_ledger::{Hash, Height, Leaves, ScopedKey, Tag, at_most, formats};
+use kedge_ledger::{
+    Hash, Height, Leaves, Outcome, Record, ScopedKey, Stay, StayEnd, Tag, at_most, formats,
+};
 
 /// The most blocks that one [`KeyListing`] asks about.
 pub const MAX_LISTED_BLOCKS: u64 = 16_384;
@@ -58,7 +60,7 @@ pub struct KeyPage {
     pub next: Option<u64>,
 }
 
-/// One use of a key, as a request's first key or its second.
+/// One use of a key, as a request's first key or its second, or the decision of its entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct ListedKey {
     /// Where it is in the list.
@@ -67,8 +69,48 @@ pub struct ListedKey {
     pub fingerprint: Fingerprint,
     /// The block that used it.
     pub height: Height,
-    /// Whether its request was carried out. One that was declined or cancelled was not.
-    pub was_done: bool,
+    /// What that block did.
+    pub usage: Usage,
+}
+
+/// What one block did with a key's request. An entry that travels uses its key on its first shard, and is
+/// decided in a later block, so it has two of these. Only such entries have the last three.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Usage {
+    /// It was declined or cancelled.
+    Spent,
+    /// It was carried out.
+    Done,
+    /// It went on from its first shard undecided.
+    SetOut,
+    /// It had set out, and was carried out here.
+    DoneOnArrival,
+    /// It had set out, and was declined here.
+    DeclinedOnArrival,
+}
+
+impl Usage {
+    /// That of a request that did not set out.
+    pub fn of_outcome(outcome: Outcome) -> Self {
+        if matches!(outcome, Outcome::Done { records: 1.. }) { Self::Done } else { Self::Spent }
+    }
+
+    /// Whether `record` sends an entry on from its first shard. The record of its key comes next.
+    #[inline]
+    pub fn is_departure(record: &Record) -> bool {
+        matches!(record, Record::Stayed(Stay { arrival: None, .. }))
+    }
+
+    /// The key and the decision, if `record` decides an entry that had set out.
+    #[inline]
+    pub fn of_decision(record: &Record) -> Option<(ScopedKey, Self)> {
+        let &Record::Stayed(Stay { id, arrival: Some(_), end, .. }) = record else { return None };
+        match end {
+            StayEnd::Onward(_) => None,
+            StayEnd::Done => Some((id, Self::DoneOnArrival)),
+            StayEnd::Declined { .. } => Some((id, Self::DeclinedOnArrival)),
+        }
+    }
 }
 
 impl KeyPage {
@@ -90,7 +132,7 @@ mod tests {
 
     fn page(positions: &[u64], next: Option<u64>) -> KeyPage {
         let (fingerprint, height) = (Fingerprint { group: 1, check: 2 }, Height(3));
-        let key = |&position| ListedKey { position, fingerprint, height, was_done: true };
+        let key = |&position| ListedKey { position, fingerprint, height, usage: Usage::Done };
         KeyPage { keys: positions.iter().map(key).collect(), next }
     }
 

@@ -5,13 +5,13 @@
 //! they have [seen](KeyReport::seen). It submits them, and the committee skips any whose key is in a
 //! later block. After a skip, or any answer that does not show the key as used, it starts again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    AccountId, Batch, Debit, Epoch, Height, Home, Key, KeyUse, KeyedRequest, MAX_BATCH, MAX_STEPS,
-    MainHeight, Nonce, Order, OrderId, Outcome, Place, Record, Requested, ScopedKey, Screened,
-    Seen, ShardId, Side, Stamp, Step, Timestamp, Unused, at_most, formats,
+    AccountId, Batch, Debit, Digest, Epoch, Height, Home, Key, KeyUse, KeyedRequest, MAX_BATCH,
+    MAX_STEPS, MainHeight, Nonce, Order, OrderId, Outcome, Place, Record, Requested, ScopedKey,
+    Screened, Seen, ShardId, Side, Stamp, Stay, Step, Timestamp, Unused, at_most, formats,
 };
 
 use crate::Finality;
@@ -20,6 +20,8 @@ use crate::Finality;
 pub const MAX_KEYS: usize = 4096;
 /// The most places in one [`Query::Requests`](crate::Query::Requests).
 pub const MAX_PLACES: usize = 256;
+/// A step leaves two records at most, and an entry's stay ends with one more.
+const MAX_OWN_RECORDS: usize = 2 * MAX_STEPS + 1;
 
 /// The first byte of a second key that only notes what a teller's caller asked for.
 pub const FINGERPRINT_TAG: u8 = 0xf2;
@@ -153,7 +155,7 @@ pub enum Fate {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Effects {
     /// The request's own records.
-    #[borsh(deserialize_with = "at_most::<{ 2 * MAX_STEPS }, _>")]
+    #[borsh(deserialize_with = "at_most::<MAX_OWN_RECORDS, _>")]
     pub records: Vec<Record>,
     /// The [id](crate::Hold::id) of the hold that it made, or the account that it opened with nonce 0.
     pub made: Option<OrderId>,
@@ -169,7 +171,7 @@ pub struct Executed {
     /// Where the record of the key's use is.
     pub place: Place,
     /// The request's own records, which come just before that place.
-    #[borsh(deserialize_with = "at_most::<{ 2 * MAX_STEPS }, _>")]
+    #[borsh(deserialize_with = "at_most::<MAX_OWN_RECORDS, _>")]
     pub records: Vec<Record>,
     /// The [id](crate::Hold::id) of the hold that it made, or the account that it opened with nonce 0.
     pub made: Option<OrderId>,
@@ -182,8 +184,10 @@ pub struct Executed {
 impl Executed {
     /// Whether the record at `index` is a request's payment. An equal order by nonce is then another.
     pub fn has_payment_by_key(records: &[Record], index: u32) -> bool {
-        let order = records.get(index as usize).and_then(Record::order);
-        matches!(order, Some(Order::Pay(_))) && end_of_request(records, index).is_some()
+        let Some(record) = records.get(index as usize) else { return false };
+        let is_payment = matches!(record.order(), Some(Order::Pay(_)));
+        matches!(record, Record::Debited(..))
+            || (is_payment && end_of_request(records, index).is_some())
     }
 
     /// The request that left each record at `indexes`, given what the block at `height` holds, and the
@@ -199,21 +203,25 @@ impl Executed {
 
         // Of the requests with one key that passed screening, only the last can have used it.
         let mut requests = BTreeMap::from_iter(ends.iter().flatten().map(|it| (it.1.id, None)));
-        for batch in batches {
-            let all = (0..).zip(&batch.signed.body.requests).zip(&batch.screened);
+        let lanes = lanes_before(records, ends.iter().flatten().map(|it| it.0).collect());
+        for batch in batches.filter(|it| lanes.contains(&it.signed.lane())) {
+            let of_batch = batch.signed.requests();
+            let all = (0..).zip(of_batch.iter()).zip(&batch.screened);
             for ((position, request), _) in all.filter(|it| *it.1 == Screened::Passed) {
-                let found = || Some((request, batch.slot(position)));
+                let found = || Some((request.clone(), batch.slot(position)));
                 requests.entry(request.id).and_modify(|last| *last = found());
             }
         }
-        let executed = ends.into_iter().map(|end| {
-            let (index, requested, own) = end?;
-            let (request, slot) = requests[&requested.id]?;
+        let executed = ends.into_iter().zip(indexes).map(|(end, &asked)| {
+            let Some((index, requested, own)) = end else {
+                return Self::of_stay(Place { height, index: asked }, (records, stamps), anchored);
+            };
+            let (request, slot) = requests[&requested.id].clone()?;
             let slot =
                 slot.filter(|_| !own.is_empty() && request.steps.iter().any(Step::needs_slot));
             let account = slot.and_then(|slot| request.id.scope.bucket().account(slot).ok());
             Some(Self {
-                request: request.clone(),
+                request,
                 outcome: requested.outcome,
                 place: Place { height, index },
                 records: own.to_vec(),
@@ -226,15 +234,50 @@ impl Executed {
         count_earlier_holds(&mut executed, records);
         executed
     }
+
+    /// The stay that has the debit at `asked`, or ends there, if its entry came from another shard. The request
+    /// is on that shard, so it has only its key here. The records end with the one that closes the stay.
+    fn of_stay(
+        asked: Place,
+        (records, stamps): (&[Record], &[Stamp]),
+        anchored: Option<MainHeight>,
+    ) -> Option<Self> {
+        let later = records.get(asked.index as usize..)?;
+        if !matches!(later, [Record::Debited(..) | Record::Stayed(_), ..]) {
+            return None;
+        }
+        let is_end = |(_, it): &(u32, &Record)| matches!(it, Record::Stayed(_));
+        let (index, &last) = (asked.index..=u32::MAX).zip(later).find(is_end)?;
+        let Record::Stayed(stay @ Stay { arrival: Some(_), .. }) = last else { return None };
+        let (place, before) = (Place { index, ..asked }, &records[..index as usize]);
+        Some(Self {
+            request: KeyedRequest::new(stay.id, Digest::default(), []),
+            outcome: Outcome::Done { records: stay.records },
+            place,
+            records: [stay.own(before), &[last]].concat(),
+            made: None,
+            time: Stamp::time_of(stamps, place.index),
+            anchored,
+        })
+    }
 }
 
 /// The last record of the request that left the one at `first`, with its index and the request's own
 /// records. An order by nonce belongs to no request.
 fn end_of_request(records: &[Record], first: u32) -> Option<(u32, &Requested, &[Record])> {
-    let later = (first..=u32::MAX).zip(records.get(first as usize..)?).take(2 * MAX_STEPS + 1);
+    let later = (first..=u32::MAX).zip(records.get(first as usize..)?).take(MAX_OWN_RECORDS + 1);
     let (index, end) = later.filter_map(|(at, it)| Some((at, it.requested()?))).next()?;
     let own = end.outcome.records(&records[..index as usize]);
     (index.abs_diff(first) as usize <= own.len()).then_some((index, end, own))
+}
+
+/// The nonces of the batches that left the records at `indexes`. A batch's first record has its nonce.
+fn lanes_before(records: &[Record], indexes: BTreeSet<u32>) -> BTreeSet<OrderId> {
+    let lane = |it: &Record| if let Record::Cancelled(id) = it { Some(*id) } else { None };
+    let starts = [0].into_iter().chain(indexes.iter().copied());
+    let stretches =
+        starts.zip(&indexes).map(|(start, &end)| &records[start as usize..end as usize]);
+    stretches.filter_map(|stretch| stretch.iter().rev().find_map(lane)).collect()
 }
 
 /// One block can use a hold's account many times, and each release takes a nonce.

@@ -19,33 +19,39 @@ mod cursor;
 mod deed;
 mod events;
 mod failure;
+mod holding;
 mod key_bytes;
 mod key_rows;
 mod keys;
 mod outlook;
+mod probes;
 mod reply;
 mod request;
+mod resolution;
 mod selection;
 mod status;
 mod waits;
 
 pub use bulk::{Arrival, Bulk, BulkReply, MAX_BULK, WATCH_TIMEOUT};
-pub use cadence::Cadence;
+pub use cadence::{Cadence, Timing};
 pub use catalog::{Catalog, CatalogReply, Credit, Hold, HoldPage, HoldState, Holder, Naming, Till};
 pub use counters::{Counter, Counters};
 pub use credits::{CreditReport, CreditedRange, MAX_EXCEPTIONS};
 pub use cursor::{Cursor, ForeignCursor, List, Mark};
-pub use deed::{Deed, HoldChange, refund_claim};
+pub use deed::{Deed, HoldChange, fixed_leg, refund_claim};
 pub use events::{Alteration, Cause, Entry, Fact, Held, MAX_SECTIONS, Section, Sections};
 pub use failure::{Failure, Overload, Refusal};
-pub use key_rows::{Fingerprint, KeyListing, KeyPage, ListedKey, MAX_LISTED_BLOCKS};
+pub use holding::{Holding, MAX_HOLD};
+pub use key_rows::{Fingerprint, KeyListing, KeyPage, ListedKey, MAX_LISTED_BLOCKS, Usage};
 pub use keys::{
     BatchAnswer, DeepLookup, Effects, Executed, FINGERPRINT_TAG, Fate, FirstUses, KeyLookup,
     KeyReport, KeySeries, KeyStatus, MAX_KEYS, MAX_PLACES, Ran,
 };
 pub use outlook::Outlook;
+pub use probes::{MAX_PROBES, Probe, Probes, Trace, Traces};
 pub use reply::{Answer, Finality, Line, Opened, Page, Recorded, Reply};
 pub use request::{MAX_ACCOUNTS, MAX_PAGE, Query, Request, RequestId};
+pub use resolution::{Resolution, entry_id};
 pub use selection::Selection;
 pub use status::{Build, Gauge, Gauges, Readiness, Status};
 pub use waits::{Histogram, Steps, WAIT_BOUNDS_MS, Waits};

@@ -33,6 +33,8 @@ pub enum Reply {
     Catalog(crate::CatalogReply),
     /// One for each place, in order, with `None` if the record there is no request's.
     Requests(Vec<Option<Executed>>),
+    /// What some probes have found.
+    Traces(crate::Traces),
     /// The account, if it exists.
     Account(Option<Account>),
     /// The record that was asked for, if there is one yet.
@@ -84,7 +86,7 @@ pub enum Reply {
 }
 
 /// An acknowledged record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Recorded {
     /// What happened.
     pub record: Record,
@@ -141,7 +143,9 @@ pub enum Answer {
 impl Answer {
     /// The answer to `order`, given what took its nonce.
     pub fn to(order: &Order, recorded: Recorded) -> Self {
-        if recorded.record.order() == Some(*order) {
+        // An entry can take the nonce of an order that has been admitted.
+        let is_of_entry = matches!(recorded.record, Record::Debited(..));
+        if recorded.record.order() == Some(*order) && !is_of_entry {
             Self::Recorded(recorded)
         } else {
             Self::Conflict(recorded)

@@ -12,13 +12,15 @@ use std::{
 
 use hashbrown::HashTable;
 use kedge_ledger::{
-    Account, AccountId, Accounts, Amount, BUCKETS, BucketId, Currency, Name, Residents, Snapshot,
-    Terms, Timestamp,
+    Account, AccountId, Accounts, Amount, BUCKETS, BucketId, Currency, Label, Name, Residents,
+    Snapshot, Terms, Timestamp,
 };
 use kedge_service::{Hold, Till};
 
 /// The most that a name takes here, just after its table has grown.
 const NAME_BYTES: u64 = 21;
+/// The most that a sub-account takes in its tree, whose nodes can be half empty.
+const CHILD_BYTES: u64 = 48;
 /// The most that a hold takes in its four trees, whose nodes can be half empty.
 const HOLD_BYTES: u64 = 192;
 /// An account's terms, and the copy that a checkpoint holds.
@@ -34,6 +36,8 @@ pub(crate) struct AccountIndex {
     tills: BTreeSet<AccountId>,
     credit_tills: BTreeSet<(BucketId, Slot)>,
     officers: BTreeSet<(BucketId, Slot)>,
+    /// Each sub-account's parent and label. Its name leads to it.
+    children: BTreeSet<(BucketId, Slot, Option<Label>)>,
     /// Officers choose names, so the hash function has a secret seed. Only speed depends on it.
     hasher: ahash::RandomState,
 }
@@ -108,6 +112,7 @@ impl AccountIndex {
         self.tills.retain(|till| till.bucket() != id);
         self.credit_tills.extract_if((id, 0)..=(id, Slot::MAX), |_| true).for_each(drop);
         self.officers.extract_if((id, 0)..=(id, Slot::MAX), |_| true).for_each(drop);
+        self.children.extract_if((id, 0, None)..(id, Slot::MAX, None), |_| true).for_each(drop);
         for (slot, hold) in self.buckets.remove(&id).unwrap_or_default().live {
             self.by_expiry.remove(&(hold.expires, at(id, slot)));
         }
@@ -187,6 +192,19 @@ impl AccountIndex {
         lines.take_while(move |(expires, _)| *expires < now).map(|&(_, id)| id)
     }
 
+    /// The labels of an account's sub-accounts, in order.
+    pub(crate) fn labels(
+        &self,
+        parent: AccountId,
+        after: Option<Label>,
+    ) -> impl Iterator<Item = Label> {
+        let (bucket, slot) = (parent.bucket(), parent.slot());
+        let range = ((bucket, slot, after), (bucket, slot + 1, None));
+        self.children
+            .range((Bound::Excluded(range.0), Bound::Excluded(range.1)))
+            .flat_map(|it| it.2)
+    }
+
     /// The lanes of a bucket that may freeze. Some may have been dismissed since.
     pub(crate) fn officers(&self, bucket: BucketId) -> impl Iterator<Item = AccountId> {
         self.officers.range((bucket, 0)..=(bucket, Slot::MAX)).map(|&(id, slot)| at(id, slot))
@@ -226,13 +244,16 @@ impl AccountIndex {
             let holds = (it.live.len() + it.ended.len()) as u64;
             it.names.len() as u64 * (NAME_BYTES + TERMS_BYTES) + holds * (HOLD_BYTES + TERMS_BYTES)
         };
-        self.buckets.values().map(of).sum()
+        self.buckets.values().map(of).sum::<u64>() + self.children.len() as u64 * CHILD_BYTES
     }
 
     fn note_purpose(&mut self, id: AccountId, account: &Account) {
         if let Some(Till { is_for_credit, .. }) = account.till() {
             self.tills.insert(id);
             self.credit_tills.extend(is_for_credit.then_some((id.bucket(), id.slot())));
+        }
+        if let Name::Child { parent_slot, label } = account.terms.name {
+            self.children.insert((id.bucket(), u32::from_le_bytes(parent_slot), Some(label)));
         }
         if account.terms.role.rights().freeze {
             self.officers.insert((id.bucket(), id.slot()));

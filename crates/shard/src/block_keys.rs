@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use kedge_ledger::ScopedKey;
-use kedge_locality::HashIndex;
+use kedge_locality::{HashIndex, WordFilter};
 
 /// Signers choose the keys, so the hash function has a secret seed. Nothing but speed depends on it.
 static HASHER: LazyLock<ahash::RandomState> = LazyLock::new(ahash::RandomState::default);
@@ -27,6 +27,8 @@ impl From<ScopedKey> for Sought {
 pub(crate) struct BlockKeys {
     all: Vec<(ScopedKey, u32)>,
     index: HashIndex,
+    /// Nearly every key that is sought is new, and this tells so from a tenth of the memory.
+    filter: WordFilter,
 }
 
 impl BlockKeys {
@@ -46,17 +48,21 @@ impl BlockKeys {
     pub(crate) fn reserve(&mut self, keys: usize) {
         self.all.reserve(keys.saturating_add(keys / 8).saturating_sub(self.len()));
         self.index.reserve(keys);
+        self.grow_filter(keys);
     }
 
     /// Starts to bring into the cache what tells that `sought` is not here.
     #[inline]
     pub(crate) fn prefetch(&self, sought: &Sought) {
-        self.index.prefetch(sought.hash);
+        self.filter.prefetch(sought.hash);
     }
 
     /// The index of the record that used the key.
     #[inline]
     pub(crate) fn get(&self, sought: &Sought) -> Option<u32> {
+        if !self.filter.may_have(sought.hash) {
+            return None;
+        }
         let place = self.index.find(sought.hash, |it| self.all[it as usize].0 == sought.key)?;
         Some(self.all[place as usize].1)
     }
@@ -66,17 +72,30 @@ impl BlockKeys {
     pub(crate) fn insert(&mut self, sought: &Sought) -> bool {
         let is_new = self.get(sought).is_none();
         if is_new {
+            self.grow_filter(self.len().saturating_add(1));
+            self.filter.insert(sought.hash);
             self.index.insert(sought.hash, self.len() as u32);
             self.all.push((sought.key, 0));
         }
         is_new
     }
 
-    /// Adds keys that screening has found to be new.
-    pub(crate) fn extend(&mut self, keys: impl Iterator<Item = (ScopedKey, u32)>) {
+    /// Lets `append` add keys that screening has found to be new, each with the index of its record.
+    pub(crate) fn extend(&mut self, append: impl FnOnce(&mut Vec<(ScopedKey, u32)>)) {
         let known = self.len();
-        keys.for_each(|entry| self.all.push(entry));
+        append(&mut self.all);
+        self.grow_filter(self.len());
         let hashes = self.all[known..].iter().map(|&(key, _)| Sought::from(key).hash);
-        self.index.extend(hashes.zip(known as u32..));
+        self.index.extend(hashes.inspect(|&hash| self.filter.insert(hash)).zip(known as u32..));
+    }
+
+    /// Makes room in the filter for so many `keys` in all.
+    #[inline]
+    fn grow_filter(&mut self, keys: usize) {
+        if keys > self.filter.capacity() {
+            let mut filter = WordFilter::with_capacity(keys.saturating_mul(2));
+            self.keys().for_each(|&key| filter.insert(Sought::from(key).hash));
+            self.filter = filter;
+        }
     }
 }

@@ -13,6 +13,8 @@ use crate::settings::millis;
 const GRAIN: Duration = millis(10);
 /// No two places are further apart. A longer round trip is a stall or a lie, and earns no patience.
 const FURTHEST: Duration = millis(400);
+/// How much further away than it is a main member counts, when its links are to be kept clear of bulk.
+pub(crate) const MAIN_RELUCTANCE: Duration = millis(30);
 
 /// The round trips that a member and its colleagues have measured. One that is unknown is zero.
 #[derive(Clone, Debug, Default)]
@@ -23,6 +25,8 @@ pub struct Distances {
     pub to_main_leader: [Duration; SEATS],
     /// From this member to the verifiers.
     pub verifiers: BTreeMap<VerifierId, VerifierLink>,
+    /// The one that last said that it leads the main shard.
+    pub main_leader: Option<VerifierId>,
 }
 
 /// What pings have shown of one verifier.
@@ -51,6 +55,14 @@ impl Distances {
     /// The round trip to the furthest colleague.
     pub fn to_furthest(&self) -> Duration {
         Seat::ALL.into_iter().map(|seat| self.to(seat)).fold(Duration::ZERO, Duration::max)
+    }
+
+    /// How far away a verifier is, to rank by, unless it is silent. Those in one region are equal,
+    /// but the main shard's leader counts as further, since every block waits for its links.
+    pub fn grains_to(&self, id: VerifierId) -> Option<u32> {
+        let link = self.verifier(id);
+        let reluctance = MAIN_RELUCTANCE * u32::from(self.main_leader == Some(id));
+        (!link.is_silent).then(|| grains(link.round_trip + reluctance))
     }
 
     pub(crate) fn verifier(&self, id: VerifierId) -> VerifierLink {

@@ -39,7 +39,7 @@ impl Machine {
     /// The member is running.
     pub(crate) fn note_time(&mut self, now: Moment) {
         let ran_at = std::mem::replace(&mut self.ran_at, now);
-        if let Some(due_at) = self.due_at.take().filter(|&at| now > at + TIMER_SLACK) {
+        if let Some(due_at) = self.due_at.take_if(|at| now > *at + TIMER_SLACK) {
             let stall = now.since(ran_at).min(now.since(due_at) + MAX_UNSEEN);
             let weight = 1.0 - fading(stall.min(MAX_STALL));
             self.stolen = (self.stolen_share(now) + weight).min(1.0);

@@ -2,13 +2,14 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    Books, Certified, Channel, Evidence, Genesis, HandOver, Height, Input, Sequence, ShardId,
-    Shipment, Ticket, check_inputs,
+    Books, Bundle, Certified, Channel, Evidence, Genesis, HandOver, Height, Input, Sequence,
+    ShardId, Shipment, Ticket, check_inputs,
 };
 
 /// Replicated state: it changes only as entries are applied, but for which main members have signed.
@@ -16,10 +17,35 @@ use kedge_ledger::{
 pub struct Outbox(BTreeMap<ShardId, Queue>);
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = weigh_bundles)]
 struct Queue {
     /// The reason why the receipts before the first bundle are gone.
     settled: Option<Arc<Evidence<Channel>>>,
     bundles: VecDeque<Arc<Shipment>>,
+    #[borsh(skip)]
+    extras: Extras,
+}
+
+/// A running total of the bundles' [extra weight](extra_weight), so that none need be visited.
+#[derive(Clone, Debug, Default)]
+struct Extras {
+    /// The first receipt of each bundle that has entries, and the total before it.
+    steps: VecDeque<(Sequence, u64)>,
+    total: u64,
+}
+
+impl Extras {
+    fn add(&mut self, bundle: &Bundle) {
+        if !bundle.entries.is_empty() {
+            self.steps.push_back((bundle.first, self.total));
+            self.total = self.total.saturating_add(extra_weight(bundle));
+        }
+    }
+
+    fn before(&self, receipt: Sequence) -> u64 {
+        let index = self.steps.partition_point(|step| step.0 < receipt);
+        self.steps.get(index).map_or(self.total, |step| step.1)
+    }
 }
 
 impl Queue {
@@ -30,11 +56,22 @@ impl Queue {
     fn end(&self) -> Sequence {
         self.bundles.back().map_or(self.start(), |bundle| bundle.claim.end())
     }
+
+    fn push(&mut self, bundle: Shipment) {
+        let start = self.start();
+        while self.extras.steps.pop_front_if(|step| step.0 < start).is_some() {}
+        self.extras.add(&bundle.claim);
+        self.bundles.push_back(Arc::new(bundle));
+    }
+
+    fn weigh_bundles(&mut self) {
+        self.bundles.iter().for_each(|bundle| self.extras.add(&bundle.claim));
+    }
 }
 
 impl Outbox {
     pub(crate) fn push(&mut self, bundle: Shipment) {
-        self.0.entry(bundle.claim.destination).or_default().bundles.push_back(Arc::new(bundle));
+        self.0.entry(bundle.claim.destination).or_default().push(bundle);
     }
 
     /// Drops the receipts that checked `evidence` shows to be final at the other end.
@@ -84,6 +121,16 @@ impl Outbox {
         self.0.get(&destination).map_or(Sequence(0), Queue::end)
     }
 
+    /// How many plain receipts would take the room of these `receipts` for `destination`. An entry counts
+    /// as its [weight](kedge_ledger::TravellingEntry::weight_of) until it is settled.
+    pub(crate) fn weight(&self, destination: ShardId, receipts: Range<Sequence>) -> u64 {
+        let extra = self.0.get(&destination).map_or(0, |queue| {
+            let from = queue.extras.before(receipts.start.max(queue.start()));
+            queue.extras.before(receipts.end).saturating_sub(from)
+        });
+        receipts.end.since(receipts.start).saturating_add(extra)
+    }
+
     /// The first block that sent something which is not known to be final at the other end.
     pub(crate) fn oldest_block(&self) -> Option<Height> {
         let firsts = self.0.values().filter_map(|queue| queue.bundles.front());
@@ -125,6 +172,11 @@ impl Outbox {
             && self.0.iter().all(|(&peer, queue)| is_unbroken(genesis, books.shard, peer, queue))
             && check_inputs(genesis, bundles).iter().all(|bundle| bundle.sound().is_ok())
     }
+}
+
+/// How many more operations `bundle` takes up than numbers, which only its entries do.
+pub(crate) fn extra_weight(bundle: &Bundle) -> u64 {
+    bundle.weight().saturating_sub(bundle.count()) as u64
 }
 
 fn is_unbroken(genesis: &Genesis, own: ShardId, peer: ShardId, queue: &Queue) -> bool {

@@ -30,14 +30,18 @@ const FOLLOWER_HOLD: Duration = millis(50);
 const MAX_BUNDLES: usize = 64;
 
 struct Held {
-    /// The first receipt that has not been sent, and the first that is not welcome.
+    /// The first receipt that was wanted, and the weight of those from there that are welcome.
+    from: Sequence,
+    window: u64,
+    /// The first receipt that has not been sent.
     next: Sequence,
-    end: Sequence,
     is_quiet: bool,
     /// When the pull came, or was last answered.
     since: Moment,
-    /// It ends with the first answer that reaches this receipt, or this time.
-    renew_from: Sequence,
+    /// How many receipts had been credited when the pull came.
+    credited: Sequence,
+    /// It ends with the first answer that brings those after them to this weight, or comes at this time.
+    renew_weight: u64,
     renew_at: Moment,
 }
 
@@ -59,11 +63,13 @@ impl Pulls {
         let Pull { from, window, is_quiet, credited, .. } = *pull;
         let room = context.settings.limits.channel_receipts.min(window.into());
         let held = Held {
+            from,
+            window: window.into(),
             next: from,
-            end: from.plus(window.into()),
             is_quiet,
             since: context.now,
-            renew_from: credited.plus(room / RENEWAL_PART),
+            credited,
+            renew_weight: room / RENEWAL_PART,
             renew_at: context.now + LEASE,
         };
         self.held.insert(asker, held);
@@ -101,8 +107,9 @@ impl Pulls {
                 (true, true) => QUIET_HOLD,
             };
             let ready = outbox.bundles_from(destination, held.next).take(MAX_BUNDLES);
+            let is_welcome = |first| outbox.weight(destination, held.from..first) < held.window;
             let bundles: Vec<_> =
-                ready.take_while(|it| it.claim.first < held.end).cloned().collect();
+                ready.take_while(|it| is_welcome(it.claim.first)).cloned().collect();
             if bundles.is_empty() && context.now.since(held.since) < hold {
                 self.answer_at = self.answer_at.min(held.since + hold);
                 return true;
@@ -112,7 +119,7 @@ impl Pulls {
             let stands = is_leader
                 && !held.is_quiet
                 && bundles.len() < MAX_BUNDLES
-                && held.next < held.renew_from
+                && outbox.weight(destination, held.credited..held.next) < held.renew_weight
                 && context.now < held.renew_at;
             let (next, settled) = (stands.then_some(held.next), outbox.settled(destination));
             let receipts = Receipts { bundles, next, settled, leader };

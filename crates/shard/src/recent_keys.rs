@@ -23,7 +23,8 @@ pub(crate) const RECENT_BLOCKS: u64 = 8;
 pub struct RecentKeys {
     /// The edition that notes the shard's last loss of blocks, or 0.
     rebuilds: u32,
-    /// The first block that used a key. A lookup needs no earlier one.
+    /// The first block that used a key or decided an entry. Neither a lookup nor a backup's list of keys
+    /// needs an earlier one.
     first_keyed: Option<Height>,
     /// Those of the last [`RECENT_BLOCKS`] that used any key, oldest first.
     #[borsh(deserialize_with = "read_blocks")]
@@ -90,8 +91,9 @@ impl RecentKeys {
                         }
                         continue;
                     }
+                    let second = |key| Sought::from(ScopedKey { key, ..request.id });
                     let are_free =
-                        is_free(first) && request.keys().skip(1).all(|it| is_free(&it.into()));
+                        is_free(first) && request.second_key.is_none_or(|it| is_free(&second(it)));
                     *verdict = if are_free { Screened::Passed } else { Screened::Repeated };
                 }
             }
@@ -123,7 +125,7 @@ impl RecentKeys {
         self.rebuilds
     }
 
-    /// Notes that a block which a rebuild replays has used keys.
+    /// Notes that a block has decided an entry, or that one which a rebuild replays has used keys.
     pub(crate) fn note_keyed(&mut self, height: Height) {
         self.first_keyed.get_or_insert(height);
     }

@@ -35,7 +35,7 @@ mod spool;
 #[cfg(test)]
 mod testing;
 
-pub use archive::{Archive, Heights, MAX_PART_BYTES, Part, Scrubbed, Spot};
+pub use archive::{Archive, Excerpts, Heights, MAX_PART_BYTES, PageReader, Part, Scrubbed, Spot};
 pub use checkpoints::{CheckpointDraft, Checkpoints, Chunk};
 #[cfg(any(test, feature = "simulation"))]
 pub use disk::MemoryDisk;

@@ -67,6 +67,9 @@ pub struct KeysFile {
     /// Whether the lanes were given the right to replace any account's owner.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub recover: bool,
+    /// Whether the lanes were given the right to have the ledger lend.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub credit: bool,
 }
 
 /// The `[tls]` of a [`ConfigFile`].

@@ -1,24 +1,35 @@
 //! Which accounts are other custodians', and so are not shown to this teller's callers.
 //!
+//! An account that a teller has opened for a customer's own key could be any custodian's, so it is not
+//! shown either. One that has been given away stays with the custodian whose key it was opened for.
+//!
 //! A teller keeps the other custodians' keys, so that no call asks for them. Where there are none, no
 //! account's owner is read either.
 
 use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use kedge_client::{Client, Error};
-use kedge_ledger::{Account, AccountId, BucketId, Level, PublicKey};
-use kedge_service::Naming;
+use kedge_ledger::{Account, AccountId, BucketId, Level, Name, PublicKey};
+use kedge_service::{Holder, Naming, Refusal};
 use kedge_teller::Keyring;
 use parking_lot::RwLock;
+use quick_cache::sync::Cache;
 use tokio::time::sleep;
 
 /// How often the keys are read, and how long that may take.
 const INTERVAL: Duration = Duration::from_secs(1);
+/// How many accounts' openings are remembered, and how many one call looks for at once.
+const MAX_OPENINGS: usize = 1 << 20;
+const SEARCHES_AT_ONCE: usize = 32;
 
 pub(crate) struct Custodians {
     /// This teller's key, if it is a custodian's teller.
     own: Option<PublicKey>,
+    stager: Option<PublicKey>,
     others: RwLock<Option<Others>>,
+    /// Whether accounts that no custodian owns were opened for this teller's key.
+    were_own: Cache<AccountId, bool>,
 }
 
 /// The keys of the other custodians.
@@ -29,7 +40,13 @@ impl Custodians {
     pub(crate) fn beside(keyring: &Keyring) -> Arc<Self> {
         let custodian = keyring.custodian.as_ref().filter(|it| !it.lanes.is_empty());
         let own = custodian.map(|it| it.key.public());
-        Arc::new(Self { own, others: RwLock::new(own.is_none().then(Others::default)) })
+        let others = RwLock::new(own.is_none().then(Others::default));
+        Arc::new(Self {
+            own,
+            stager: custodian.map(|it| it.stager().public()),
+            others,
+            were_own: Cache::new(MAX_OPENINGS),
+        })
     }
 
     /// Until they have been read once, it asks the shard of `near`, which the call needs anyway.
@@ -41,7 +58,7 @@ impl Custodians {
         }
     }
 
-    /// Those of `accounts` that are another custodian's now.
+    /// Those of `accounts` that are withheld now.
     pub(crate) async fn hidden(
         &self,
         client: &Client,
@@ -50,12 +67,53 @@ impl Custodians {
         let mut accounts = accounts.into_iter().peekable();
         let Some(&first) = accounts.peek() else { return Ok(BTreeSet::new()) };
         let others = self.others(client, first).await?;
-        if others.0.is_none() {
+        if !others.exist() {
             return Ok(BTreeSet::new());
         }
         let distinct = BTreeSet::from_iter(accounts).into_iter().map(Naming::Number);
         let holders = client.holders(&Vec::from_iter(distinct)).await?.into_iter().flatten();
-        Ok(holders.filter(|it| others.own(&it.account)).map(|it| it.id).collect())
+        let each = Vec::from_iter(holders.map(|Holder { id, account, .. }| {
+            let hides = self.hides(client, &others, id, account);
+            hides.map_ok(move |is_hidden| is_hidden.then_some(id))
+        }));
+        let found = stream::iter(each).buffer_unordered(SEARCHES_AT_ONCE);
+        Ok(found.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// Whether an account that has been read is withheld. One that keeps holds is used again, and its
+    /// owner is whoever used it first. One with no name was opened by the operator, and by no custodian.
+    pub(crate) async fn hides(
+        &self,
+        client: &Client,
+        others: &Others,
+        id: AccountId,
+        Account { owner, terms, .. }: Account,
+    ) -> Result<bool, Error> {
+        if !others.exist() || self.is_own(owner) || terms.role.is_hold() {
+            return Ok(false);
+        }
+        if others.include(owner) || terms.name == Name::None {
+            return Ok(others.include(owner));
+        }
+        Ok(!Box::pin(self.was_own(client, id)).await?)
+    }
+
+    fn is_own(&self, owner: PublicKey) -> bool {
+        [self.own, self.stager].contains(&Some(owner))
+    }
+
+    /// An account whose opening is no longer kept is nobody's.
+    async fn was_own(&self, client: &Client, id: AccountId) -> Result<bool, Error> {
+        if let Some(known) = self.were_own.get(&id) {
+            return Ok(known);
+        }
+        let opening = match client.corroborating().record_of_opening(id).await {
+            Err(Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) => None,
+            found => found?.and_then(|it| it.record.opening()),
+        };
+        let was_own = opening.is_some_and(|it| self.is_own(it.owner));
+        self.were_own.insert(id, was_own);
+        Ok(was_own)
     }
 
     /// Every bucket has every custodian's lanes, so it asks about any, and a shard that is down only
@@ -89,9 +147,11 @@ impl Custodians {
 }
 
 impl Others {
-    /// An account that keeps holds is used again, and its owner is whoever used it first.
-    pub(crate) fn own(&self, account: &Account) -> bool {
-        let is_theirs = self.0.as_ref().is_some_and(|keys| keys.contains(&account.owner));
-        is_theirs && !account.terms.role.is_hold()
+    pub(crate) fn exist(&self) -> bool {
+        self.0.is_some()
+    }
+
+    pub(crate) fn include(&self, key: PublicKey) -> bool {
+        self.0.as_ref().is_some_and(|keys| keys.contains(&key))
     }
 }

@@ -31,6 +31,8 @@ pub(crate) struct Directory {
     currencies: RwLock<Arc<Currencies>>,
     /// They are good for all that is anchored up to here.
     read_at: RwLock<MainHeight>,
+    /// The same for one shard's records, which that shard has been asked about since.
+    checked_at: RwLock<Vec<MainHeight>>,
     /// It is set once any node has shown which roster the ledger goes by.
     has_roster: tokio::sync::watch::Sender<bool>,
     /// Where each bucket was when one of its transfers was last shown.
@@ -61,6 +63,7 @@ impl Directory {
             client,
             currencies,
             read_at,
+            checked_at: vec![MainHeight::default(); MAX_SHARDS].into(),
             has_roster,
             homes,
             asked_at,
@@ -86,11 +89,15 @@ impl Directory {
     /// An edition that has the rebuilds before a record that has just been read. The record's shard
     /// says which that is, so that reads do not need the main shard.
     pub(crate) async fn as_of(&self, recorded: &Recorded) -> Result<Arc<Currencies>, Error> {
-        if recorded.anchored.is_some_and(|anchored| anchored <= *self.read_at.read()) {
+        let known = self.checked_at.read()[recorded.shard.index()].max(*self.read_at.read());
+        if recorded.anchored.is_some_and(|anchored| anchored <= known) {
             return Ok(self.currencies.read().clone());
         }
         let needed = Box::pin(self.client.edition_at(recorded.shard)).await?;
-        self.currencies(|known| known.edition.unwrap_or_default() >= needed).await
+        let currencies = self.currencies(|it| it.edition.unwrap_or_default() >= needed).await?;
+        let checked = &mut self.checked_at.write()[recorded.shard.index()];
+        *checked = recorded.anchored.unwrap_or_default().max(*checked);
+        Ok(currencies)
     }
 
     /// Reads the roster under which `bucket` came to `shard`, if it is new there. It may be from a shard

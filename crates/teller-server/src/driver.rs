@@ -12,7 +12,9 @@ use std::{
 use kedge_client::{Client, Error, Heard};
 use kedge_ledger::NodeId;
 use kedge_service::{Counters, Failure};
-use kedge_teller::{Answers, Call, Event, Keyring, Output, Response, Setup, Teller};
+use kedge_teller::{
+    Answers, Call, Event, Keyring, Output, QuestionId, Response, Setup, Stages, Teller,
+};
 use parking_lot::Mutex;
 use tokio::{
     runtime,
@@ -24,6 +26,7 @@ use crate::{
     Acceptance,
     handover::{self, Callers, Handover},
     links::{Links, Riders},
+    server::set_busy,
 };
 
 /// The most messages that are handled between two advances.
@@ -46,8 +49,11 @@ pub struct Handle {
 #[derive(Debug, Default)]
 pub(crate) struct Vitals {
     pub(crate) open_and_counters: Mutex<(usize, Counters<Event>)>,
+    pub(crate) stages: Mutex<Stages>,
     /// See [`Teller::is_nearly_full`].
     pub(crate) is_nearly_full: AtomicBool,
+    /// See [`Teller::is_frugal`]. Its loop and links then wake only once a millisecond, and not for each frame.
+    is_frugal: AtomicBool,
     /// Whether the last node to respond turned the teller's own token away.
     pub(crate) is_barred: AtomicBool,
 }
@@ -100,8 +106,9 @@ impl Handle {
         }
         let (inbox, messages) = mpsc::unbounded_channel();
         let (vitals, start) = (Arc::<Vitals>::default(), Instant::now());
-        let way_back = inbox.downgrade();
+        let (way_back, shared) = (inbox.downgrade(), vitals.clone());
         let hear = move |node, heard| {
+            set_busy(shared.is_frugal.load(Ordering::Relaxed));
             _ = way_back.upgrade().map(|inbox| inbox.send(Message::Heard(node, heard)).is_ok());
         };
         let driver = Driver {
@@ -163,11 +170,13 @@ impl Driver {
             self.links.own_gap = self.teller.own_gap();
             while let Some(output) = self.teller.poll() {
                 match output {
-                    Output::Frame(node, questions) => self.links.send(now, node, questions),
+                    Output::Frame(node, questions) => {
+                        self.links.send(now, node, questions, self.teller.hold(node))
+                    }
                     Output::Answer(id, answers) => self.callers.answer(id, answers),
                 }
             }
-            self.links.send_overdue(now);
+            self.links.send_overdue(now, &self.teller);
             self.callers.flush();
             self.vitals.is_nearly_full.store(self.teller.is_nearly_full(), Ordering::Relaxed);
             if now >= self.next_vitals || self.teller.deadline().is_none() {
@@ -187,7 +196,10 @@ impl Driver {
                 budget.into_iter().for_each(|it| self.teller.set_frame_budget(it));
                 self.links.dial_all();
             }
-            Message::Heard(node, Heard { answers, cadence }) => {
+            Message::Heard(node, Heard { answers, timings, cadence }) => {
+                for (id, timing) in timings {
+                    self.teller.handle_timing(QuestionId(id), timing);
+                }
                 cadence.into_iter().for_each(|it| self.teller.handle_cadence(node, it));
                 for (id, result) in answers {
                     let Some((id, result)) = self.links.sort(id, result) else { continue };
@@ -222,7 +234,10 @@ impl Driver {
         self.teller.handle_shard_count(roster.committees.len());
         self.teller.handle_level(roster.level());
         self.links.publish(&self.teller);
+        self.vitals.stages.lock().clone_from(self.teller.stages());
         let open = self.teller.open_tasks();
+        self.vitals.is_frugal.store(self.teller.is_frugal(), Ordering::Relaxed);
+        set_busy(self.teller.is_frugal());
         *self.vitals.open_and_counters.lock() = (open, self.teller.counters().clone());
     }
 }

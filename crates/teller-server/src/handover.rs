@@ -16,7 +16,6 @@ use std::{
 
 use kedge_teller::{Answers, Call, CallId};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, oneshot};
 
 use crate::Handle;
@@ -87,7 +86,8 @@ struct Outbox {
 /// The loop's record of who waits for each call.
 #[derive(Default)]
 pub(crate) struct Callers {
-    open: FxHashMap<CallId, OpenCall>,
+    /// By [`CallId::position`].
+    open: Vec<Option<OpenCall>>,
     /// Each clerk's tray, and the answers that the next flush puts in it.
     trays: Vec<(Arc<Tray>, Vec<Parcel>)>,
     /// When this turn gave its first answer.
@@ -150,13 +150,17 @@ impl Callers {
             })
         });
         for (call, slot) in handover.calls {
-            self.open.insert(open(call), OpenCall { slot, tray, taken_at });
+            let position = open(call).position();
+            self.open.resize_with(self.open.len().max(position + 1), || None);
+            self.open[position] = Some(OpenCall { slot, tray, taken_at });
         }
     }
 
     /// A serving thread gets it at the next [flush](Self::flush).
     pub(crate) fn answer(&mut self, id: CallId, answers: Answers) {
-        let Some(OpenCall { slot, tray, taken_at }) = self.open.remove(&id) else { return };
+        let Some(OpenCall { slot, tray, taken_at }) = self.open[id.position()].take() else {
+            return;
+        };
         let took = *self.answered_at.get_or_insert_with(Instant::now) - taken_at;
         let answered = Answered { answers, taken_at, took };
         match tray {

@@ -75,14 +75,20 @@ impl Links {
     }
 
     /// Batches are signed by the link's task.
-    pub(crate) fn send(&mut self, now: Instant, node: NodeId, frame: Vec<(QuestionId, Question)>) {
+    pub(crate) fn send(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        frame: Vec<(QuestionId, Question)>,
+        hold: Duration,
+    ) {
         let riders = self.waiting.remove(&node).into_iter().flat_map(|(_, riders)| riders);
         let own = frame.into_iter().map(|(QuestionId(id), question)| match question {
             Question::Read(request) => (id, Ask::Read(request)),
             Question::Submit(batch) if batch.is_relayed => (id, Ask::PassOn(batch.sign())),
+            Question::Submit(batch) if batch.is_lazy => (id, Ask::SubmitLazily(batch.sign())),
             Question::Submit(batch) => (id, Ask::Submit(batch.sign())),
         });
-        let hold = self.own_gap;
         let (link, used_at) = self.link(node);
         link.send_with_hold(own.chain(riders), hold);
         *used_at = Some(now);
@@ -111,11 +117,10 @@ impl Links {
     }
 
     /// Sends the riders that have waited in vain.
-    pub(crate) fn send_overdue(&mut self, now: Instant) {
+    pub(crate) fn send_overdue(&mut self, now: Instant, teller: &Teller) {
         for (node, (_, riders)) in Vec::from_iter(self.waiting.extract_if(.., |_, it| it.0 <= now))
         {
-            let hold = self.own_gap;
-            self.link(node).0.send_with_hold(riders.into_iter(), hold);
+            self.link(node).0.send_with_hold(riders.into_iter(), teller.hold(node));
         }
     }
 

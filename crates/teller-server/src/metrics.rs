@@ -96,6 +96,17 @@ impl Collector for Loop {
             let mut gauge = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             gauge.encode_gauge(&(value as i64))?;
         }
+        let (all, help) = (self.0.stages.lock().clone(), "Where tasks' time went in the loop");
+        let mut stages =
+            encoder.encode_descriptor("stage_seconds", help, None, MetricType::Histogram)?;
+        for (stage, part, spread) in all.iter() {
+            let labels = [("stage", <&str>::from(stage)), ("part", part.into())];
+            let seconds =
+                |bound: Option<Duration>| bound.map_or(f64::INFINITY, |it| it.as_secs_f64());
+            let buckets = Vec::from_iter(spread.buckets().map(|(it, count)| (seconds(it), count)));
+            let (sum, mut series) = (spread.sum().as_secs_f64(), stages.encode_family(&labels)?);
+            series.encode_histogram::<NoLabelSet>(sum, spread.count(), &buckets, None)?;
+        }
         let help = "What has happened in the teller's loop";
         let mut events = encoder.encode_descriptor("events", help, None, MetricType::Counter)?;
         Event::iter().try_for_each(|event| {

@@ -13,14 +13,15 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::{ClusterFile, FileError};
 use kedge_ledger::{Genesis, ScopedKey};
-use kedge_service::Fingerprint;
+use kedge_service::{Fingerprint, Usage};
 use kedge_teller::Failure;
 
 const KEY_BYTES: usize = size_of::<OldKey>();
 /// A lookup reads one page for each of a key's two forms.
 const PAGE_BYTES: u64 = 4096;
 
-/// 15 bytes of a key's hash, and then whether its request was carried out.
+/// 15 bytes of a key's hash, and then its [`Usage`]. In a teller's file, an entry that only set out has
+/// an unknown outcome, and no key has the usage of a decision.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct OldKey(pub [u8; 16]);
 
@@ -28,22 +29,33 @@ impl OldKey {
     /// The entry that stands for keys which were used, and which nothing had kept. It sorts first.
     pub const UNLISTED: Self = Self([0; KEY_BYTES]);
 
-    /// The entry for `id`. A request that was declined or cancelled was not done.
-    pub fn new(id: ScopedKey, was_done: bool) -> Self {
-        Self::of(id.scope.get(), &id.key.0, was_done)
+    /// The entry for `id`. Those of an entry that travels are as an index gives them, so that its two
+    /// blocks give one hash however each was read.
+    pub fn new(id: ScopedKey, usage: Usage) -> Self {
+        if let Usage::Spent | Usage::Done = usage {
+            return Self::of(id.scope.get(), &id.key.0, usage);
+        }
+        let fingerprint = Fingerprint::of_each([id].into_iter()).next();
+        Self::from_index(fingerprint.expect("each key has one"), usage)
     }
 
     /// The entry for a key that is known only from a member's index.
-    pub fn from_index(Fingerprint { group, check }: Fingerprint, was_done: bool) -> Self {
-        Self::of(group, &check.to_le_bytes(), was_done)
+    pub fn from_index(Fingerprint { group, check }: Fingerprint, usage: Usage) -> Self {
+        Self::of(group, &check.to_le_bytes(), usage)
     }
 
-    fn of(number: u64, rest: &[u8], was_done: bool) -> Self {
+    fn of(number: u64, rest: &[u8], usage: Usage) -> Self {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&number.to_le_bytes()).update(rest);
-        let mut bytes = [was_done.into(); KEY_BYTES];
+        let mut bytes = [usage as u8; KEY_BYTES];
         hasher.finalize_xof().fill(&mut bytes[..KEY_BYTES - 1]);
         Self(bytes)
+    }
+
+    /// The entry for the same key with another `usage`.
+    pub fn with(mut self, usage: Usage) -> Self {
+        self.0[KEY_BYTES - 1] = usage as u8;
+        self
     }
 
     /// The part that stands for the key.
@@ -120,21 +132,32 @@ impl OldKeys {
 
     /// Why a teller must not take `id`, if it must not.
     pub(crate) fn refusal(&self, id: ScopedKey) -> Option<Failure> {
-        let indexed = Fingerprint::of_each([id].into_iter()).map(|it| OldKey::from_index(it, true));
-        let found = indexed.chain([OldKey::new(id, true)]).filter_map(|it| self.refusal_of(it));
-        // Of two uses of one key, one that was carried out counts.
-        found.min_by_key(|it| *it == Failure::SpentBeforeRestore)
+        let forms = [Usage::SetOut, Usage::Done].map(|usage| OldKey::new(id, usage));
+        let found = forms.into_iter().filter_map(|it| self.refusal_of(it));
+        // Of two uses of one key, the one that is likelier to have been carried out counts.
+        found.min_by_key(|it| match it {
+            Failure::DoneBeforeRestore => 0,
+            Failure::SpentBeforeRestore => 2,
+            _ => 1,
+        })
     }
 
     fn refusal_of(&self, sought: OldKey) -> Option<Failure> {
-        let number = self.firsts.partition_point(|first| *first <= sought).checked_sub(1)?;
+        let number =
+            self.firsts.partition_point(|first| first.hash() <= sought.hash()).checked_sub(1)?;
         let Ok(page) = self.page(number as u64).inspect_err(|error| {
             tracing::error!(%error, "cannot read {}", Self::NAME);
         }) else {
             return Some(Failure::Unavailable(None));
         };
         let found = page.into_iter().find(|it| it.hash() == sought.hash())?;
-        Some(if found == sought { Failure::DoneBeforeRestore } else { Failure::SpentBeforeRestore })
+        Some(if found == sought.with(Usage::Done) {
+            Failure::DoneBeforeRestore
+        } else if found == sought.with(Usage::Spent) {
+            Failure::SpentBeforeRestore
+        } else {
+            Failure::UnknownBeforeRestore
+        })
     }
 
     fn check(file: File, mark: [u8; 6]) -> io::Result<Self> {
@@ -177,15 +200,20 @@ mod tests {
     fn each_listed_key_is_refused_for_its_own_account_alone_and_a_short_file_is_not_taken() {
         let id =
             |scope, it: u32| ScopedKey { scope: account(scope), key: Key::of(&it.to_le_bytes()) };
-        let mut listed = Vec::from_iter((0..1000).map(|it| OldKey::new(id(1, it), it % 2 == 1).0));
+        let usage = |it: u32| [Usage::Spent, Usage::Done, Usage::SetOut][it as usize % 3];
+        let mut listed = Vec::from_iter((0..9000).map(|it| OldKey::new(id(1, it), usage(it)).0));
         listed.sort();
         let bytes = listed.as_flattened();
         let mark = *blake3::hash(bytes).as_bytes().first_chunk().unwrap();
 
         let keys = open(bytes, mark).unwrap();
-        let failures = [Failure::SpentBeforeRestore, Failure::DoneBeforeRestore];
-        for number in 0..1000 {
-            assert_eq!(keys.refusal(id(1, number)), Some(failures[number as usize % 2]));
+        let failures = [
+            Failure::SpentBeforeRestore,
+            Failure::DoneBeforeRestore,
+            Failure::UnknownBeforeRestore,
+        ];
+        for number in 0..9000 {
+            assert_eq!(keys.refusal(id(1, number)), Some(failures[number as usize % 3]));
             assert_eq!(keys.refusal(id(2, number)), None);
         }
         assert!(open(&bytes[KEY_BYTES..], mark).is_err());

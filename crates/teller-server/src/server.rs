@@ -23,6 +23,7 @@ use tokio::{
     time::timeout,
 };
 
+pub(crate) use self::threads::set_busy;
 use self::{
     connection::{Arrival, Door, LINGER, Room},
     threads::{Serving, Thread},

@@ -44,8 +44,10 @@ pub enum Action {
     Hold,
     /// Refunding what was paid to an account.
     Refund,
-    /// Setting overdraft limits.
+    /// Setting the bounds of balances, and who may debit accounts from other buckets.
     Lend,
+    /// Paying through a payer's limit and a freeze, on the ledger's credit.
+    Force,
 }
 
 impl Action {

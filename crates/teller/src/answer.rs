@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use kedge_ledger::{
     AccountId, Amount, Decline, Genesis, Height, HoldFault, Key, OrderId, ScopedKey, Seen, ShardId,
 };
-use kedge_service::{HoldPage, Holder, Mark, Refusal};
+use kedge_service::{Executed, HoldPage, Holder, Mark, Recorded, Refusal};
 use smallvec::SmallVec;
 
 use crate::{Content, FoundLeg, HoldReport, Refunds, Unrefundable, limits::Limit};
@@ -34,6 +34,10 @@ pub enum Answer {
     Tills(Vec<Holder>),
     /// The leg that was looked for.
     Leg(Box<FoundLeg>),
+    /// The record that took a nonce, and its transfer.
+    Traced(Box<(Recorded, Transfer)>),
+    /// The request that placed a hold.
+    Placing(Box<Executed>),
     /// A leg's refunds.
     Refunds(Box<Refunds>),
     /// There is no outcome to give.
@@ -53,12 +57,14 @@ pub struct Transfer {
     pub refunded_block: Option<(ShardId, Height)>,
     /// Where the money is.
     pub status: Status,
-    /// Whether its block on the payer's shard is proved and anchored.
+    /// Whether its block on the payer's shard is proved and anchored, and the decision of an entry that
+    /// travels is too.
     pub is_final: bool,
     /// Whether a write found the key used. That may have been by its own attempt, if the answer to
     /// that was lost with a leader.
     pub replayed: bool,
-    /// Where each leg's money is. It is empty if none moved.
+    /// Where each leg's money is. It is empty if none moved, and leaves out the legs that a travelling
+    /// entry has not come to.
     pub legs: SmallVec<[LegStatus; 8]>,
     /// What was asked for, unless the key was cancelled or was read without it.
     pub content: Option<Content>,
@@ -69,7 +75,7 @@ pub struct Transfer {
 pub enum Status {
     /// Every payee can spend it.
     Credited,
-    /// The payer is debited, and some leg is between shards.
+    /// The payer is debited, and some leg is between shards. Or an entry travels, and is undecided.
     InFlight,
     /// No payee takes the money, and the payer has it all again.
     Returned,
@@ -79,7 +85,7 @@ pub enum Status {
     Cancelled,
     /// It was a hold, a release or an update, and has been made.
     Done,
-    /// No money moved.
+    /// No money moved, or all that an entry had debited goes back.
     Declined {
         /// The position of the leg that failed, or in an entry, of the step.
         leg: u8,
@@ -118,7 +124,8 @@ impl Status {
 pub enum TransferId {
     /// `PAYER-NONCE`, of the first leg.
     Nonce(OrderId),
-    /// `PAYER-kHASH`, for a request that has no leg, or was declined.
+    /// `PAYER-kHASH`, for a request that has no leg, or was declined in its first bucket. An entry that
+    /// travels also has this, unless its first step paid.
     Key(ScopedKey),
 }
 
@@ -222,15 +229,29 @@ pub enum Failure {
     /// The dealer of an exchange, or the lender of an overdraft, cannot pay its part.
     #[error("account {0} is short of that currency, frozen or closed, so it cannot pay its part")]
     CannotFund(AccountId),
+    /// The ledger would have to lend to the account, and may not.
+    #[error(
+        "the ledger cannot lend to account {0}: that takes `kedge allow-debts`, a teller from `kedge teller \
+         init --credit`, and an account of its custodian's"
+    )]
+    NoCredit(AccountId),
+    /// The ledger would have to lend to an account that has a loan from another, or has not the loan named.
+    #[error(
+        "account {0} has a credit line that another account has funded, or has not the one that was named; \
+         convert it by giving its `lender`, and `lent` as the account shows it"
+    )]
+    FundedLine(AccountId),
     /// An overdraft has no lender.
     #[error(
         "overdrafts are lent by another account, named `float:` and the currency's code; open it"
     )]
     NoLender,
-    /// The account is not the custodian's, is frozen against a new owner, or is a lane or a hold.
+    /// The account is not the custodian's, is frozen against a new owner, or is a lane or a hold. Or it
+    /// would have both a ceiling and a funded overdraft.
     #[error(
         "this teller may not do that to account {0}: that takes the custodian's own account, \
-         unfrozen for a new owner, or a right that its lanes lack"
+         unfrozen for a new owner, or a right that its lanes lack; and no account has both a \
+         `max` and an overdraft that another account funds"
     )]
     NotAllowed(AccountId),
     /// The custodian's lanes cannot open accounts.
@@ -263,9 +284,15 @@ pub enum Failure {
     /// The backup that this ledger was restored from has the effects of this key's request.
     #[error(
         "a request with this key was carried out before the ledger was restored; do not repeat it \
-         under another key"
+         under another key, unless the old ledger's statement shows that its payee's shard returned it"
     )]
     DoneBeforeRestore,
+    /// That backup has the key of an entry that set out from its first shard, and lacks the decision.
+    #[error(
+        "an entry with this key set out before the ledger was restored, and its outcome is unknown; \
+         repeat it under another key only if the old ledger's statement shows that it was declined"
+    )]
+    UnknownBeforeRestore,
     /// That backup has the key as declined or cancelled.
     #[error("this key was used up before the ledger was restored, by a request that had no effect")]
     SpentBeforeRestore,

@@ -1,6 +1,6 @@
 //! The calls that are unanswered, and the room that they take.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
 use kedge_ledger::{AccountId, Epoch, Home, KeyedRequest, MAX_SHARDS, ShardId};
 use kedge_service::{HoldState, Mark, Reply};
@@ -10,6 +10,7 @@ use crate::{
     Answer, Content, Failure, Time, WaitFor,
     backlog::{ShardBacklog, Traffic, WINDOW},
     debits::Debits,
+    dense::Slab,
     follow::Used,
     limits::{Limit, MAX_OPEN, MAX_PAYER_BACKLOG, MAX_READS, METADATA_UNIT_BYTES},
     lookup::Clearance,
@@ -19,9 +20,19 @@ use crate::{
 /// A payer with more legs than this in its backlog waits apart from the others.
 const BUSY_PAYER_LEGS: usize = 64;
 
-/// Matches [`Answers`] with their call.
+/// Matches [`Answers`] with their call. A later call has a greater id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct CallId(u64);
+pub struct CallId {
+    number: u64,
+    position: u32,
+}
+
+impl CallId {
+    /// A small number that no other call has until this one's answers have been taken.
+    pub fn position(self) -> usize {
+        self.position as usize
+    }
+}
 
 /// Names a task. Queues keep the ids of tasks that have timed out, and those then find nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -37,6 +48,8 @@ pub(crate) struct Item {
     pub(crate) wait_for: WaitFor,
     /// The shard that it was admitted for.
     pub(crate) shard: ShardId,
+    /// When it began the wait that it is in.
+    pub(crate) since: Time,
     /// What the payer's present home said of the key.
     pub(crate) clearance: Option<Clearance>,
     /// The earlier home that is to be asked next.
@@ -91,28 +104,47 @@ struct Backlog {
     legs: usize,
 }
 
+/// It is kept until its answers are taken.
 struct OpenCall {
+    number: u64,
     items: Vec<Item>,
     unanswered: usize,
     weight: usize,
     began: Time,
     /// How long it took until the last of its payments was acknowledged.
     acknowledged: Option<Time>,
-    expires: Time,
     /// The procedure that made it.
     parent: Option<ItemId>,
 }
 
+#[derive(Default)]
+struct OpenCalls(Slab<OpenCall>);
+
+impl OpenCalls {
+    fn get(&self, id: CallId) -> Option<&OpenCall> {
+        self.0.get(id.position).filter(|it| it.number == id.number)
+    }
+
+    fn get_mut(&mut self, id: CallId) -> Option<&mut OpenCall> {
+        self.0.get_mut(id.position).filter(|it| it.number == id.number)
+    }
+}
+
 pub(crate) struct Calls {
     mark: Option<Mark>,
-    open: FxHashMap<CallId, OpenCall>,
-    expiries: BTreeSet<(Time, CallId)>,
-    answered: Vec<(CallId, Answers)>,
-    resumable: VecDeque<(ItemId, Answers)>,
-    count: u64,
+    open: OpenCalls,
+    /// When each runs out of time, by its position. Nearly all are answered first, so they are not sorted.
+    expiries: Vec<Time>,
+    /// None of those is earlier than this.
+    next_expiry: Time,
+    answered: Vec<CallId>,
+    resumable: VecDeque<(ItemId, CallId)>,
+    newest: CallId,
     weight: usize,
     reads: usize,
     payer_backlogs: FxHashMap<AccountId, Backlog>,
+    /// How many of those are [busy](Self::is_busy).
+    busy_payers: usize,
     shard_backlogs: Vec<ShardBacklog>,
     now: Time,
     next_window: Time,
@@ -122,14 +154,16 @@ impl Calls {
     pub(crate) fn new(mark: Option<Mark>) -> Self {
         Self {
             mark,
-            open: FxHashMap::default(),
-            expiries: BTreeSet::new(),
+            open: OpenCalls::default(),
+            expiries: Vec::new(),
+            next_expiry: Time::MAX,
             answered: Vec::new(),
             resumable: VecDeque::new(),
-            count: 0,
+            newest: CallId { number: 0, position: 0 },
             weight: 0,
             reads: 0,
             payer_backlogs: FxHashMap::default(),
+            busy_payers: 0,
             shard_backlogs: vec![ShardBacklog::default(); MAX_SHARDS],
             now: Time::ZERO,
             next_window: WINDOW,
@@ -146,14 +180,14 @@ impl Calls {
 
     /// Opens a call that will be given so many `tasks`.
     pub(crate) fn begin(&mut self, tasks: usize, expires: Time, parent: Option<ItemId>) -> CallId {
-        self.count += 1;
-        let id = CallId(self.count);
-        let items = Vec::with_capacity(tasks);
+        let (number, items) = (self.newest.number + 1, Vec::with_capacity(tasks));
         let (began, acknowledged) = (self.now, None);
         let open =
-            OpenCall { items, unanswered: tasks, weight: 0, began, acknowledged, expires, parent };
-        self.open.insert(id, open);
-        self.expiries.insert((expires, id));
+            OpenCall { number, items, unanswered: tasks, weight: 0, began, acknowledged, parent };
+        let id = CallId { number, position: self.open.0.insert(open) };
+        self.expiries.resize(self.expiries.len().max(id.position() + 1), Time::MAX);
+        self.expiries[id.position()] = expires;
+        (self.newest, self.next_expiry) = (id, self.next_expiry.min(expires));
         if tasks == 0 {
             self.close(id);
         }
@@ -190,6 +224,7 @@ impl Calls {
             is_read,
             work,
             shard,
+            since: self.now,
             clearance: None,
             earlier: None,
             has_checked_payees: false,
@@ -203,7 +238,7 @@ impl Calls {
             used: None,
             end: None,
         };
-        let open = self.open.get_mut(&call).expect("a call is open until all its tasks have ended");
+        let open = self.open.get_mut(call).expect("a call is open until all its tasks have ended");
         // What was refused must not keep others out while the rest of its call waits.
         if room.is_ok() {
             open.weight += weight;
@@ -214,29 +249,29 @@ impl Calls {
         (ItemId { call, index: open.items.len() as u32 - 1 }, room)
     }
 
-    /// The last call that has begun. Later ones have greater ids.
+    /// The last call that has begun.
     pub(crate) fn newest(&self) -> CallId {
-        CallId(self.count)
+        self.newest
     }
 
     /// The task, unless it has ended.
     pub(crate) fn get(&mut self, id: ItemId) -> Option<&mut Item> {
-        let item = &mut self.open.get_mut(&id.call)?.items[id.index as usize];
+        let item = &mut self.open.get_mut(id.call)?.items[id.index as usize];
         item.end.is_none().then_some(item)
     }
 
     /// The procedure that a task is part of.
     pub(crate) fn parent_of(&self, id: ItemId) -> Option<ItemId> {
-        self.open.get(&id.call)?.parent
+        self.open.get(id.call)?.parent
     }
 
     /// When the call of a task that has not ended runs out of time.
     pub(crate) fn expiry_of(&self, id: ItemId) -> Time {
-        self.open[&id.call].expires
+        self.expiries[id.call.position()]
     }
 
     pub(crate) fn is_busy(&self, payer: AccountId) -> bool {
-        self.payer_backlogs.get(&payer).is_some_and(|backlog| backlog.legs > BUSY_PAYER_LEGS)
+        self.busy_payers > 0 && self.payer_backlogs.get(&payer).is_some_and(Backlog::is_busy)
     }
 
     /// The task's key has an outcome.
@@ -245,10 +280,11 @@ impl Calls {
     }
 
     fn uncount(&mut self, id: ItemId, is_acknowledged: bool) {
-        let Some(open) = self.open.get_mut(&id.call) else { return };
+        let Some(open) = self.open.get_mut(id.call) else { return };
         let item = &mut open.items[id.index as usize];
         let Some(traffic) = item.backlog.take() else { return };
         if is_acknowledged {
+            item.since = self.now;
             open.acknowledged = Some(self.now.saturating_sub(open.began));
         }
         let request = item.work.request().expect("it is a write");
@@ -257,7 +293,9 @@ impl Calls {
         self.shard_backlogs[shard.index()].leave(traffic, weight, is_acknowledged);
         let backlog = self.payer_backlogs.get_mut(&payer).expect("it was counted");
         backlog.payments -= 1;
+        self.busy_payers -= usize::from(backlog.is_busy());
         backlog.legs -= legs;
+        self.busy_payers += usize::from(backlog.is_busy());
         if backlog.payments == 0 {
             self.payer_backlogs.remove(&payer);
         }
@@ -269,7 +307,7 @@ impl Calls {
 
     pub(crate) fn end(&mut self, id: ItemId, end: End) {
         self.uncount(id, false);
-        let Some(open) = self.open.get_mut(&id.call) else { return };
+        let Some(open) = self.open.get_mut(id.call) else { return };
         let item = &mut open.items[id.index as usize];
         if item.end.is_some() {
             return;
@@ -288,20 +326,31 @@ impl Calls {
         }
     }
 
-    /// The tasks of a call whose time is up.
-    pub(crate) fn next_expired(&self, now: Time) -> Option<impl Iterator<Item = ItemId> + use<>> {
-        let &(_, call) = self.expiries.first().filter(|(expires, _)| *expires <= now)?;
-        Some(self.tasks_of(call))
+    /// The calls whose time is up, oldest first. All their tasks must be ended.
+    pub(crate) fn expired(&mut self, now: Time) -> Vec<CallId> {
+        let mut expired = Vec::new();
+        if self.next_expiry <= now {
+            self.next_expiry = Time::MAX;
+            for (position, &expires) in (0..).zip(&self.expiries) {
+                if expires > now {
+                    self.next_expiry = self.next_expiry.min(expires);
+                } else if let Some(open) = self.open.0.get(position) {
+                    expired.push(CallId { number: open.number, position });
+                }
+            }
+        }
+        expired.sort_unstable();
+        expired
     }
 
     pub(crate) fn tasks_of(&self, call: CallId) -> impl Iterator<Item = ItemId> + use<> {
-        let count = self.open.get(&call).map_or(0, |open| open.items.len() as u32);
+        let count = self.open.get(call).map_or(0, |open| open.items.len() as u32);
         (0..count).map(move |index| ItemId { call, index })
     }
 
     /// A procedure whose call has been answered.
     pub(crate) fn next_resumable(&mut self) -> Option<(ItemId, Answers)> {
-        self.resumable.pop_front()
+        self.resumable.pop_front().map(|(procedure, call)| (procedure, self.take_answers(call)))
     }
 
     pub(crate) fn has_resumable(&self) -> bool {
@@ -309,7 +358,7 @@ impl Calls {
     }
 
     pub(crate) fn next_answered(&mut self) -> Option<(CallId, Answers)> {
-        self.answered.pop()
+        self.answered.pop().map(|call| (call, self.take_answers(call)))
     }
 
     pub(crate) fn weight(&self) -> usize {
@@ -324,7 +373,7 @@ impl Calls {
 
     fn traffic_of(&self, call: CallId, payer: AccountId) -> Traffic {
         let is_large = |it: &OpenCall| it.items.capacity() > BUSY_PAYER_LEGS;
-        let is_bulk = self.open.get(&call).is_some_and(is_large) || self.is_busy(payer);
+        let is_bulk = self.open.get(call).is_some_and(is_large) || self.is_busy(payer);
         if is_bulk { Traffic::Bulk } else { Traffic::Single }
     }
 
@@ -336,7 +385,9 @@ impl Calls {
     ) -> Result<(), Limit> {
         let of_payer = self.payer_backlogs.entry(request.id.scope).or_default();
         of_payer.payments += 1;
+        self.busy_payers -= usize::from(of_payer.is_busy());
         of_payer.legs += request.steps.len();
+        self.busy_payers += usize::from(of_payer.is_busy());
         let has_room = self.shard_backlogs[shard.index()].join(traffic, call, weight_of(request));
         if of_payer.payments.max(of_payer.legs) > MAX_PAYER_BACKLOG {
             return Err(Limit::PayerBacklog);
@@ -359,14 +410,24 @@ impl Calls {
     }
 
     fn close(&mut self, id: CallId) {
-        let open = self.open.remove(&id).expect("it is closed once");
-        self.expiries.remove(&(open.expires, id));
+        let open = self.open.get(id).expect("it is closed once");
         self.weight -= open.weight;
-        let answers = Answers(open.items.into_iter(), self.mark, open.acknowledged);
+        self.expiries[id.position()] = Time::MAX;
         match open.parent {
-            Some(procedure) => self.resumable.push_back((procedure, answers)),
-            None => self.answered.push((id, answers)),
+            Some(procedure) => self.resumable.push_back((procedure, id)),
+            None => self.answered.push(id),
         }
+    }
+
+    fn take_answers(&mut self, id: CallId) -> Answers {
+        let open = self.open.0.remove(id.position).expect("they are taken once");
+        Answers(open.items.into_iter(), self.mark, open.acknowledged)
+    }
+}
+
+impl Backlog {
+    fn is_busy(&self) -> bool {
+        self.legs > BUSY_PAYER_LEGS
     }
 }
 

@@ -62,9 +62,9 @@ impl Congestion {
         (refusal, retry_after): (Refusal, Duration),
         is_busy: bool,
     ) {
-        self.is_for_load = !matches!(
+        self.is_for_load = matches!(
             refusal,
-            Refusal::Overloaded { cause: Overload::Disk | Overload::Unanchored, .. }
+            Refusal::Overloaded { cause: Overload::Queue | Overload::BlockFull, .. }
         );
         let mut pause = retry_after.clamp(PAUSES.0, PAUSES.1);
         if !is_busy {

@@ -3,7 +3,7 @@
 use kedge_ledger::{
     AccountId, Currency, KeyedRequest, Leg, OrderId, Record, Step, Steps, Timestamp,
 };
-use kedge_service::{Deed, Effects, Hold, HoldChange};
+use kedge_service::{Deed, Effects, Hold, HoldChange, Recorded, fixed_leg};
 
 use crate::{
     Kind,
@@ -38,6 +38,9 @@ struct Detail {
     payees: Vec<AccountId>,
     leg_ids: Vec<OrderId>,
     effects: Effects,
+    binds: bool,
+    /// Each later stay of a travelling entry that debited, with the position of its first leg.
+    stays: Vec<(usize, Recorded)>,
 }
 
 /// The spelling of a call is no part of what it asked for.
@@ -61,6 +64,7 @@ impl Content {
             return (Self { names, ..plain }, effects.records);
         };
         let refund_of = claimed_leg(&request).zip(request.second_key.map(refund_position));
+        let binds = request.binds();
         let KeyedRequest { mut steps, metadata, .. } = request;
         // A request that was declined has no records, and did nothing.
         let deed = Deed::of(&steps, &effects.records).unwrap_or_default();
@@ -80,9 +84,56 @@ impl Content {
                 *step = Step::Pay(it.leg());
             }
         }
-        let detail = Detail { kind, refund_of, step_of_hold, payees, leg_ids, effects };
-        let detail = Some(Box::new(detail));
-        (Self { detail, names, ..Self::plain(steps, metadata) }, payments)
+        steps.iter_mut().for_each(|step| *step = fixed_leg(*step).map_or(*step, Step::Pay));
+        // What the ledger lends to make a payment is no part of that.
+        let mut effects = effects;
+        effects.records.retain(|record| !matches!(record, Record::Lent(_)));
+        let (records, stays) = (effects.records.clone(), Vec::new());
+        let detail =
+            Detail { kind, refund_of, step_of_hold, payees, leg_ids, effects, binds, stays };
+        let mut content =
+            Self { detail: Some(Box::new(detail)), names, ..Self::plain(steps, metadata) };
+        content.pass(&records, None);
+        (content, payments)
+    }
+
+    /// Takes in the legs of the stay that the last of `records` closes, if it closes one. It is `later` if
+    /// the entry came to it from another shard.
+    pub(crate) fn pass(&mut self, records: &[Record], later: Option<Recorded>) {
+        let (Some((Record::Stayed(stay), before)), Some(detail)) =
+            (records.split_last(), &mut self.detail)
+        else {
+            return;
+        };
+        let known = std::mem::take(&mut detail.leg_ids).len();
+        for (step, (state, _)) in self.steps.iter_mut().zip(stay.steps(before)) {
+            if let Some(leg) = state.leg() {
+                *step = Step::Pay(leg.leg());
+                detail.leg_ids.push(leg.id());
+            }
+        }
+        let later = later.filter(|_| detail.leg_ids.len() > known);
+        detail.stays.extend(later.map(|it| (known, Recorded { anchored: None, ..it })));
+    }
+
+    /// Whether it is an entry that has left its first shard.
+    pub(crate) fn has_set_out(&self) -> bool {
+        matches!(self.records(), [.., Record::Stayed(_)])
+    }
+
+    /// Whether its legs pass a closing because its signer had looked at the payees, and no till paid one.
+    pub(crate) fn binds(&self) -> bool {
+        self.detail.as_ref().is_some_and(|detail| detail.binds)
+    }
+
+    /// The stay that debited the leg at `position`, if that was not on the key's shard.
+    pub fn stay_of_leg(&self, position: usize) -> Option<&Recorded> {
+        self.detail.as_ref()?.stays.iter().rfind(|it| it.0 <= position).map(|it| &it.1)
+    }
+
+    /// Every such stay.
+    pub fn stays(&self) -> impl Iterator<Item = &Recorded> {
+        self.detail.iter().flat_map(|detail| &detail.stays).map(|it| &it.1)
     }
 
     /// The call that it came from, unless that was a plain transfer.
@@ -100,7 +151,16 @@ impl Content {
         (0..).zip(&self.steps).filter(|(_, step)| matches!(step, Step::Pay(_))).map(|it| it.0)
     }
 
-    /// The id of each of its legs, if it is no plain transfer and was done.
+    /// How many of a travelling entry's [legs](Self::legs) will keep their positions. A step that has yet
+    /// to work out its amount may add a leg, or may not, so no leg after it has a position.
+    pub fn placed_legs(&self) -> usize {
+        let debited = self.ids_of_legs().count();
+        let passed = self.steps_of_legs().take(debited).last().map_or(0, |it| usize::from(it) + 1);
+        let to_come = self.steps[passed..].iter().filter(|step| step.pays());
+        debited + to_come.take_while(|step| matches!(step, Step::Pay(_))).count()
+    }
+
+    /// The id of each of its legs, if it is no plain transfer, as far as they were debited.
     pub fn ids_of_legs(&self) -> impl Iterator<Item = OrderId> {
         self.detail.iter().flat_map(|detail| detail.leg_ids.iter().copied())
     }
@@ -132,9 +192,9 @@ impl Content {
         self.is_refund_unknown = true;
     }
 
-    /// The payer of its second leg, if it is an exchange.
+    /// The payer of its second leg, if it is an exchange that a till may have paid.
     pub fn second_payer(&mut self) -> Option<&mut AccountId> {
-        let is_exchange = self.kind() == Some(Kind::Exchange);
+        let is_exchange = self.kind() == Some(Kind::Exchange) && !self.binds();
         match &mut self.steps[..] {
             [_, Step::Pay(buy)] if is_exchange => Some(&mut buy.payer),
             _ => None,

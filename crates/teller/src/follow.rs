@@ -9,7 +9,7 @@ use kedge_ledger::{
     CallKind, Debit, Height, KeyUse, KeyedRequest, Leg, OrderId, Outcome, Place, Record, ScopedKey,
     Seen, ShardId, Step, Ticket,
 };
-use kedge_service::{Arrival, BulkReply, Effects, Executed, Mark, Recorded, Reply};
+use kedge_service::{Arrival, BulkReply, Effects, Executed, Mark, Recorded, Reply, entry_id};
 use smallvec::SmallVec;
 
 use crate::{
@@ -17,6 +17,7 @@ use crate::{
     TransferId, WaitFor,
     calls::{End, Item, ItemId},
     inquiry::{Entry, Topic},
+    journey::Journey,
     kind::are_alike,
     task::{Work, legs_of},
     teller::Purpose,
@@ -31,7 +32,7 @@ pub(crate) struct Used {
     id: TransferId,
     shard: ShardId,
     place: Place,
-    outcome: Outcome,
+    pub(crate) outcome: Outcome,
     is_final: bool,
     /// Which of the shard's committees it was found in. A rebuilt one gives its place to another.
     rebuilds: u32,
@@ -40,14 +41,16 @@ pub(crate) struct Used {
     replayed: bool,
     /// Whether nothing needs reading from its block, or that has been done.
     pub(crate) is_whole: bool,
-    legs: SmallVec<[Whereabouts; 1]>,
+    pub(crate) legs: SmallVec<[Whereabouts; 1]>,
     /// What its block says was asked for, if that is to be shown.
-    content: Option<Box<Content>>,
+    pub(crate) content: Option<Box<Content>>,
+    /// While it has one, its only leg stands for the whole entry.
+    pub(crate) journey: Option<Box<Journey>>,
 }
 
 /// Where one leg's money is.
 #[derive(Debug)]
-enum Whereabouts {
+pub(crate) enum Whereabouts {
     Sent(Ticket, Option<Box<Detour>>),
     /// Its ticket has been credited, and is its own if its block turns out to be final.
     Unconfirmed,
@@ -57,7 +60,7 @@ enum Whereabouts {
 
 /// What is known of a leg that has been returned or forwarded.
 #[derive(Debug)]
-struct Detour {
+pub(crate) struct Detour {
     /// The debit's own ticket.
     first: Ticket,
     /// The ticket that its way ended at, when that was last followed.
@@ -68,7 +71,8 @@ struct Detour {
 #[derive(Default)]
 pub(crate) struct Unfinal {
     blocks: BTreeMap<Height, Vec<ItemId>>,
-    is_watched: bool,
+    /// The block of the newest watch, until that is answered.
+    watched: Option<Height>,
     next_watch: Time,
     /// As the shard last told.
     rebuilds: u32,
@@ -139,9 +143,12 @@ impl Teller {
         let Some(Item { work: Work::ReadRecord(recorded), used, .. }) = self.calls.get(id) else {
             return;
         };
-        let rebuilds = self.shards.entry(recorded.shard).or_default().unfinal.rebuilds;
+        let rebuilds = self.shards.of(recorded.shard).unfinal.rebuilds;
         *used = Used::of_order(recorded).map(|it| Used { rebuilds, is_whole: false, ..it });
-        self.enqueue(Topic::Content, id.into());
+        match (recorded.shard, recorded.request.take()) {
+            (shard, Some(request)) => self.handle_content(shard, id, request),
+            (_, None) => self.enqueue(Topic::Content, id.into()),
+        }
     }
 
     /// Takes what a block holds of a request. A payment by nonce belongs to none.
@@ -152,8 +159,13 @@ impl Teller {
         executed: Option<Executed>,
     ) {
         let Some(item) = self.calls.get(id) else { return };
+        if item.used.as_ref().is_some_and(|used| used.journey.is_some()) {
+            return self.handle_stay(id, executed);
+        }
         let mut used = match (executed, &item.work) {
-            (Some(it), Work::ReadRecord(lost)) if !it.records.contains(&lost.record) => {
+            (Some(it), Work::ReadRecord(lost))
+                // A later stay of an entry has no request.
+                if !it.records.contains(&lost.record) || it.request.steps.is_empty() && matches!(lost.record, Record::Debited(..)) => {
                 return self.calls.fail(id, Failure::NotFound);
             }
             (Some(it), work)
@@ -178,7 +190,7 @@ impl Teller {
     }
 
     /// Asks what has become of an earlier request's receipts so far.
-    fn catch_up(&mut self, id: ItemId) {
+    pub(crate) fn catch_up(&mut self, id: ItemId) {
         if !self.ask_about_receipts(id, Self::check_arrival) {
             self.pursue(id);
         }
@@ -195,7 +207,7 @@ impl Teller {
             self.ask_about_receipts(id, Self::await_arrival);
         } else {
             // No receipt is delivered before its block is final, so none is watched for until then.
-            let unfinal = &mut self.shards.entry(used.shard).or_default().unfinal;
+            let unfinal = &mut self.shards.of(used.shard).unfinal;
             unfinal.blocks.entry(used.place.height).or_default().push(id);
         }
     }
@@ -212,24 +224,28 @@ impl Teller {
     }
 
     pub(crate) fn watch_finality(&mut self) {
-        let unwatched = self.shards.iter().filter(|(_, view)| view.unfinal.needs_watch());
-        for shard in Vec::from_iter(unwatched.map(|(&shard, _)| shard)) {
+        for shard in self.shards.select(|view| view.unfinal.needs_watch()) {
             let (now, view) = (self.now, self.shard(shard));
             let due = view.leader.paused_until.max(view.unfinal.next_watch);
             if due > now {
                 self.wake_by(due);
                 continue;
             }
-            (view.unfinal.is_watched, view.unfinal.next_watch) =
-                (true, now + view.leader.watch_gap());
             let (seat, height) = (view.leader.seat, view.unfinal.blocks.keys().next().copied());
+            let next_watch = now + view.leader.watch_gap();
+            (view.unfinal.watched, view.unfinal.next_watch) = (height, next_watch);
             let watch = view.leader.watch(height, Vec::new());
-            self.ask(shard, seat, Question::Read(watch), Purpose::Finality);
+            self.ask(shard, seat, Question::Read(watch), Purpose::Finality(height));
         }
     }
 
-    pub(crate) fn handle_finality(&mut self, shard: ShardId, response: Response) {
-        let unfinal = &mut self.shards.entry(shard).or_default().unfinal;
+    pub(crate) fn handle_finality(
+        &mut self,
+        shard: ShardId,
+        watched: Option<Height>,
+        response: Response,
+    ) {
+        let unfinal = &mut self.shards.of(shard).unfinal;
         let mut final_height = None;
         if let Some(Ok(Reply::Bulk(BulkReply::Progress {
             final_height: height, rebuilds, ..
@@ -238,7 +254,7 @@ impl Teller {
             (final_height, unfinal.rebuilds) = (Some(height), rebuilds);
         }
         let rebuilds = unfinal.rebuilds;
-        unfinal.is_watched = false;
+        unfinal.watched.take_if(|it| Some(*it) == watched);
         let over = unfinal.blocks.extract_if(.., |&height, ids| {
             Some(height) <= final_height || ids.iter().rev().all(|&id| self.calls.get(id).is_none())
         });
@@ -277,6 +293,9 @@ impl Teller {
     }
 
     pub(crate) fn handle_recalled(&mut self, entry: Entry, found: Option<Recorded>) {
+        if self.calls.get(entry.item).and_then(|it| it.used.as_ref()?.journey.as_ref()).is_some() {
+            return self.handle_stay_found(entry.item, found);
+        }
         match found.and_then(|recorded| Arrival::of(&recorded.record)) {
             Some(arrival) => self.handle_arrival(entry, arrival),
             None => self.retry(Topic::Arrivals, entry),
@@ -293,10 +312,11 @@ impl Teller {
             (Arrival::Pending, _) => {}
             _ if !used.is_final => {
                 used.has_early_arrival = true;
-                if arrival == Arrival::Credited {
+                if arrival == Arrival::Credited && used.journey.is_none() {
                     *leg = Whereabouts::Unconfirmed;
                 }
             }
+            _ if used.journey.is_some() => return self.enqueue(Topic::Recall, entry),
             (Arrival::Archived, _) => return self.enqueue(Topic::Recall, entry),
             (Arrival::Onward(next), detour) => {
                 let first = std::mem::replace(ticket, next);
@@ -319,8 +339,9 @@ impl Teller {
 }
 
 impl Unfinal {
+    /// A status check may ask about an earlier block than the one that a watch is waiting for.
     fn needs_watch(&self) -> bool {
-        !self.is_watched && !self.blocks.is_empty()
+        self.blocks.keys().next().is_some_and(|&first| self.watched.is_none_or(|it| first < it))
     }
 }
 
@@ -334,7 +355,7 @@ impl Item {
             .any(|leg| matches!(leg, Whereabouts::Sent(..) | Whereabouts::Unconfirmed));
         match self.wait_for {
             WaitFor::Acknowledged => true,
-            WaitFor::Final => used.is_final,
+            WaitFor::Final => used.is_final && used.journey.is_none(),
             WaitFor::Credited => is_credited,
             WaitFor::Settled => used.is_final && is_credited,
         }
@@ -355,6 +376,9 @@ impl Item {
 
     /// Where one of its records is.
     pub(crate) fn place(&self) -> Option<(ShardId, Place)> {
+        if let Some(stay) = self.used.as_ref().and_then(|it| it.journey.as_ref()?.arrived) {
+            return Some((stay.shard, stay.place));
+        }
         match &self.work {
             Work::ReadRecord(recorded) => Some((recorded.shard, recorded.place)),
             _ => self.used.as_ref().map(|used| (used.shard, used.place)),
@@ -388,6 +412,7 @@ impl Used {
             is_whole: true,
             legs: row.first.iter().chain(later).map(|it| Whereabouts::leaving(shard, it)).collect(),
             content: None,
+            journey: None,
         }
     }
 
@@ -403,9 +428,11 @@ impl Used {
     fn set_content(&mut self, request: KeyedRequest, effects: Effects) {
         let key = request.id;
         let (content, payments) = Content::of(request, effects);
-        let first = payments.first().and_then(Record::order).map(|order| order.id());
+        let first = || Some(payments.first()?.order()?.id());
+        let first = if content.has_set_out() { entry_id(content.records()) } else { first() };
         self.id = first.map_or(TransferId::Key(key), TransferId::Nonce);
         self.legs = payments.iter().map(Whereabouts::after).collect();
+        self.pass(content.records());
         self.content = Some(Box::new(content));
     }
 
@@ -420,10 +447,11 @@ impl Used {
         Effects { records: legs_of(&request.steps).zip(debits).map(record).collect(), made: None }
     }
 
-    /// A payment by nonce, as a transfer of one leg.
+    /// A payment by nonce, or the arrival of any payment, as a transfer of one leg.
     fn of_order(&Recorded { record, shard, place, anchored, .. }: &Recorded) -> Option<Self> {
         let (transfer, outcome) = match record {
             Record::Paid(it) | Record::Sent(it, _) => (it, Outcome::Done { records: 1 }),
+            Record::Received(receipt, ..) => (*receipt.transfer(), Outcome::Done { records: 1 }),
             Record::Declined(it, why) => (it, Outcome::Declined { step: 0, why }),
             _ => return None,
         };
@@ -444,6 +472,7 @@ impl Used {
                 .into_iter()
                 .collect(),
             content: Some(Box::new(Content::plain(steps.into(), Vec::new()))),
+            journey: None,
         })
     }
 
@@ -453,14 +482,19 @@ impl Used {
 
     /// The answer, given what the task itself `asked` for.
     pub(crate) fn into_transfer(self, asked: Option<Content>, mark: Option<Mark>) -> Transfer {
-        let legs = SmallVec::from_iter(self.legs.iter().map(|leg| match leg {
+        let mut legs = SmallVec::from_iter(self.legs.iter().map(|leg| match leg {
             Whereabouts::Sent(..) | Whereabouts::Unconfirmed => LegStatus::InFlight,
             Whereabouts::Credited => LegStatus::Credited,
             Whereabouts::Returned => LegStatus::Returned,
         }));
         let block = self.block();
         let content = self.content.map(|it| *it).or(asked);
+        if self.journey.is_some() {
+            let debited = content.iter().flat_map(Content::ids_of_legs);
+            legs = debited.map(|_| LegStatus::InFlight).collect();
+        }
         let status = match (self.outcome, content.as_ref().and_then(Content::kind)) {
+            _ if self.journey.is_some() => Status::InFlight,
             (Outcome::Done { .. }, Some(kind)) if !kind.pays() && legs.is_empty() => Status::Done,
             (Outcome::Done { .. }, Some(_)) if legs.is_empty() => Status::Credited,
             (Outcome::Done { .. }, _) => Status::of(&legs),
@@ -470,7 +504,8 @@ impl Used {
             }
         };
         let content = content.filter(|_| status != Status::Cancelled);
-        let Self { id, is_final, replayed, .. } = self;
+        let Self { id, replayed, .. } = self;
+        let is_final = self.is_final && self.journey.is_none();
         Transfer {
             id,
             mark,

@@ -176,7 +176,9 @@ pub(crate) fn claimed_leg(request: &KeyedRequest) -> Option<OrderId> {
 
 /// Whether `payment` goes from the payee of the leg with this `debit` to its payer, and is no larger.
 pub fn pays_back(payment: &Leg, debit: &Record) -> bool {
-    let (Record::Paid(leg) | Record::Sent(leg, _)) = debit else { return false };
+    let (Record::Paid(leg) | Record::Sent(leg, _) | Record::Debited(leg, _)) = debit else {
+        return false;
+    };
     (payment.payer, payment.payee, payment.currency) == (leg.payee, leg.payer, leg.currency)
         && payment.amount <= leg.amount
 }

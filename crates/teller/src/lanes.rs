@@ -24,6 +24,13 @@ pub struct Custodian {
     pub lanes: Range<u64>,
 }
 
+impl Custodian {
+    /// The key that owns its accounts while they are being imported.
+    pub fn stager(&self) -> SecretKey {
+        self.key.subkey("import")
+    }
+}
+
 /// What a teller can sign for.
 pub struct Keyring {
     /// The custodian, if there is one.

@@ -159,20 +159,21 @@ impl Teller {
     /// Gives up the questions that former leaders hold, and checks on leaders that are silent.
     pub(crate) fn review_leaders(&mut self) {
         let (now, shards) = (self.now, &self.shards);
-        let lost = self.asked.extract_if(.., |_, asked| {
-            let is_deposed =
-                asked.purpose.is_for_leader() && shards[&asked.shard].leader.seat != asked.seat;
+        let lost = self.asked.extract_if(|_, asked| {
+            let is_deposed = asked.purpose.is_for_leader()
+                && shards.get(asked.shard).is_some_and(|it| it.leader.seat != asked.seat);
             now >= asked.at + if is_deposed { SILENCE } else { QUESTION_TIMEOUT }
         });
-        for (_, asked) in Vec::from_iter(lost) {
+        for asked in BTreeMap::from_iter(lost).into_values() {
             self.conclude(asked, None);
         }
 
         let mut oldest = BTreeMap::new();
         for asked in self.asked.values().filter(|asked| asked.purpose.is_for_leader()) {
-            oldest.entry(asked.shard).or_insert(asked.at);
+            let at = oldest.entry(asked.shard).or_insert(asked.at);
+            *at = asked.at.min(*at);
         }
-        for (&shard, _) in self.shards.iter().filter(|(_, view)| view.leader.is_relay()) {
+        for shard in self.shards.select(|view| view.leader.is_relay()) {
             oldest.entry(shard).or_insert(now);
         }
         let (has_calls, held) = (self.calls.weight() > 0, 2 * self.own_gap());

@@ -11,6 +11,7 @@
 //! | `lookup` | Three members of the payer's shard, and of each earlier home, must agree that its key is unused. |
 //! | `submit` | It is signed in a batch, with the height that all had searched, and sent on a lane. |
 //! | `follow` | Its block becomes final, and its receipts arrive. |
+//! | `journey` | If it is an entry that travels, another shard decides it before that. |
 //!
 //! Members skip a request whose key was used after the signed height. So whatever becomes of one
 //! attempt, another is safe, from this teller or any other.
@@ -27,9 +28,11 @@ mod congestion;
 mod content;
 mod credits;
 mod debits;
+mod dense;
 mod fingerprint;
 mod follow;
 mod inquiry;
+mod journey;
 mod kind;
 mod lanes;
 mod leader;
@@ -40,6 +43,7 @@ mod marked;
 mod procedure;
 mod queue;
 mod remarks;
+mod stages;
 mod submit;
 mod task;
 mod teller;
@@ -59,6 +63,7 @@ pub use procedure::{
     HoldReport, Instruction, Keyed, Leftovers, LegId, MAX_REFUNDS, Manner, NewAccount, Refund,
     Refunds, StepFlaw, Unrefundable, account_name, naming,
 };
+pub use stages::{Part, Spread, Stage, Stages};
 pub use task::{Call, InvalidPayment, Payment, Payout, Task, WaitFor};
 pub use teller::{Event, Output, Question, QuestionId, Response, Setup, Teller, Unsigned};
 

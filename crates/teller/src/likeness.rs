@@ -10,7 +10,7 @@ use kedge_ledger::{
     AccountId, Amount, Digest, Key, KeyedRequest, Leg, OrderId, Reference, Spelling, Step,
     Timestamp,
 };
-use kedge_service::Executed;
+use kedge_service::{Executed, refund_claim};
 
 use crate::{
     Capture, Change, Failure, Keyed, Teller,
@@ -117,10 +117,8 @@ impl Likeness {
         keyed: &Keyed,
     ) -> Self {
         Self::new(keyed, move |request| {
-            let ([Step::Pay(leg)], Some(key)) = (&request.steps[..], request.second_key) else {
-                return false;
-            };
-            refunded_leg(key, leg) == Some(refunded) && has_terms(leg, amount, reference)
+            let Some((key, leg)) = refund_claim(request) else { return false };
+            refunded_leg(key, &leg) == Some(refunded) && has_terms(&leg, amount, reference)
         })
     }
 
@@ -134,14 +132,15 @@ impl Likeness {
 
     pub(crate) fn of_change(account: AccountId, change: Change, keyed: &Keyed) -> Self {
         Self::new(keyed, move |request| {
-            let till = |step: &Step| match *step {
-                Step::Limit { till, .. } => Some(till),
-                _ => None,
+            // A limit is the same whoever lends it.
+            let gist = |step: &Step| match *step {
+                Step::Limit { account, limit, .. } => Step::Min(account, limit),
+                step => step,
             };
-            let till = request.steps.iter().find_map(till).unwrap_or(account);
+            let theirs = Vec::from_iter(request.steps.iter().map(gist));
             // Tellers of different versions put the steps in different orders.
-            let steps = change.steps(account, Some(till));
-            steps.len() == request.steps.len() && steps.iter().all(|it| request.steps.contains(it))
+            let steps = change.steps(account, Some(account));
+            steps.len() == theirs.len() && steps.iter().all(|it| theirs.contains(&gist(it)))
         })
     }
 

@@ -12,7 +12,7 @@ use kedge_ledger::{
 use kedge_service::{BatchAnswer, Fate, Refusal, Reply};
 
 use crate::{
-    Event, Failure, Kind, Question, Response, Teller, Time, Unsigned,
+    Event, Failure, Kind, Part, Question, Response, Stage, Teller, Time, Unsigned, WaitFor,
     calls::ItemId,
     inquiry::Topic,
     lanes::{Lane, Route},
@@ -57,6 +57,8 @@ struct Draft {
     seen: Option<Seen>,
     items: Vec<ItemId>,
     requests: Vec<KeyedRequest>,
+    /// Whether a task ends with its acknowledgement.
+    is_awaited: bool,
 }
 
 impl Outboxes {
@@ -131,7 +133,7 @@ impl Teller {
             }
             return false;
         };
-        let Draft { seen: Some(seen), items, requests } = self.draft(route) else {
+        let Draft { seen: Some(seen), items, requests, is_awaited } = self.draft(route) else {
             self.lanes.keep(route, lane);
             return false;
         };
@@ -143,9 +145,12 @@ impl Teller {
         let spread = (outbox.round_trip / LANES_PER_SHARD).min(MAX_SPREAD);
         (outbox.in_flight, outbox.next_batch) = (outbox.in_flight + 1, self.now + gap.max(spread));
         let requests = Requests { lane: lane.next, seen, requests };
-        let leader = &self.shard(route.shard).leader;
-        let (seat, is_relayed) = (leader.seat, leader.is_relay());
-        let batch = Box::new(Unsigned { ledger: self.genesis.id(), requests, key, is_relayed });
+        // A busy route's next batch waits for this one's lane.
+        let is_lazy = !is_awaited && route.own.is_none() && outbox.queue.is_empty();
+        let (ledger, view) = (self.genesis.id(), self.shard(route.shard));
+        view.ticks.has_batch = true;
+        let (seat, is_relayed) = (view.leader.seat, view.leader.is_relay());
+        let batch = Box::new(Unsigned { ledger, requests, key, is_relayed, is_lazy });
         let purpose = Purpose::Submission(Submission { route, lane, items });
         self.ask(route.shard, seat, Question::Submit(batch), purpose);
         true
@@ -181,6 +186,7 @@ impl Teller {
             draft.seen = Some(Seen { height: seen.height.min(clearance.seen.height), ..seen });
             draft.requests.push(KeyedRequest { epoch: clearance.epoch, ..request });
             draft.items.push(id);
+            draft.is_awaited |= item.wait_for == WaitFor::Acknowledged;
             item.in_doubt += 1;
         }
         self.outboxes.0.entry(route).or_default().queue = queue;
@@ -202,6 +208,10 @@ impl Teller {
                 if ran.fates.len() == items.len() =>
             {
                 self.shard(shard).obstacle = None;
+                let cleared = self.calls.get(items[0]).and_then(|it| it.clearance);
+                let waited = self.now.saturating_sub(cleared.map_or(self.now, |it| it.at) + took);
+                self.stages.record((Stage::Batch, Part::Tick), waited, items.len());
+                self.stages.record((Stage::Batch, Part::Answer), took, items.len());
                 self.shard(shard).congestion.note_success();
                 self.lanes.keep(route, moved_on(next_nonce));
                 for (id, fate) in items.into_iter().zip(ran.fates) {
@@ -306,6 +316,8 @@ impl Teller {
             Unused::OtherCurrency => Failure::CurrencyNeeded,
             Unused::OtherLoan => Failure::LoanChanged,
             Unused::Hold(step, fault) => Failure::Hold(step, fault),
+            Unused::TooLong => Failure::Refused(Refusal::TooLarge),
+            Unused::NoDebts => Failure::Refused(Refusal::Unsupported),
             Unused::ZeroAmount => Failure::Refused(Refusal::ZeroAmount),
         };
         self.calls.fail(id, failure);
@@ -333,5 +345,6 @@ fn needs_rights(request: &KeyedRequest) -> bool {
             Step::Open { .. } | Step::OpenChild { .. } | Step::Freeze(..) | Step::Close(..)
         )
     };
-    request.steps.iter().any(is_officers)
+    request.steps.iter().any(|it| is_officers(it) || crate::task::needs_credit(it))
+        || request.binds()
 }

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use kedge_ledger::{
     AccountId, Amount, BucketId, Currency, Digest, Height, Key, KeyedRequest, Leg,
-    MAX_METADATA_BYTES, MAX_STEPS, OrderId, Reference, ScopedKey, ShardId, Step, Steps, Timestamp,
+    MAX_METADATA_BYTES, MAX_STEPS, OrderId, Record, Reference, ScopedKey, ShardId, Step, Steps,
+    Timestamp,
 };
-use kedge_service::{KeySeries, Naming, Recorded, Request};
+use kedge_service::{Executed, KeySeries, Naming, Recorded, Request};
 
 use crate::{Keyed, Kind, LegId, kind::refund_key, procedure::Procedure};
 
@@ -58,12 +59,27 @@ pub(crate) enum Work {
         id: ScopedKey,
         since: (ShardId, Height),
     },
-    ReadRecord(Box<Recorded>),
+    ReadRecord(Box<Sighted>),
     ReadAccount(Naming),
     ReadHold(OrderId),
     /// A question that is not gathered with others.
     Ask(Target, Box<Request>),
     Run(Procedure),
+}
+
+/// A record to read the transfer of.
+#[derive(Clone, Debug, derive_more::Deref)]
+pub(crate) struct Sighted {
+    #[deref]
+    recorded: Recorded,
+    /// The request that left it, or none, if its block need not be asked about.
+    pub(crate) request: Option<Option<Executed>>,
+}
+
+impl From<Recorded> for Box<Sighted> {
+    fn from(recorded: Recorded) -> Self {
+        Self::new(Sighted { recorded, request: None })
+    }
 }
 
 /// Which shard is asked.
@@ -233,7 +249,10 @@ impl Task {
 
     /// Reads the transfer that `recorded` is a leg of.
     pub fn read_record(recorded: Recorded) -> Self {
-        Self(Work::ReadRecord(Box::new(recorded)))
+        match recorded.record {
+            Record::Debited(leg, key) => Self::read_entry(recorded, leg.id(), key),
+            _ => Self(Work::ReadRecord(recorded.into())),
+        }
     }
 
     /// Reads an account as it stands, by its number or its name.
@@ -325,6 +344,11 @@ pub(crate) fn request(
         metadata,
         ..KeyedRequest::new(ScopedKey { scope, key }, digest, steps)
     }
+}
+
+/// Whether `step` may have the ledger lend, which takes a lane with the right `credit`.
+pub(crate) fn needs_credit(step: &Step) -> bool {
+    step.is_forced() || matches!(step, Step::Min(..) | Step::Convert { .. })
 }
 
 /// The payments among `steps`.

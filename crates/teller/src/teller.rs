@@ -1,21 +1,22 @@
 //! The machine that a driver runs: calls and responses in, questions and answers out.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use kedge_ledger::{
-    BucketId, BucketMap, Genesis, Input, LedgerId, Level, NodeId, Requests, ScopedKey, Seat,
-    SecretKey, ShardId, Signed, Timestamp,
+    BucketId, BucketMap, Genesis, Height, Input, LedgerId, Level, NodeId, Requests, ScopedKey,
+    Seat, SecretKey, ShardId, Signed, Timestamp,
 };
-use kedge_service::{Counters, Naming, Refusal, Reply, Request};
+use kedge_service::{Counters, Naming, Refusal, Reply, Request, Timing};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Answers, Call, CallId, Failure, Keyring, Task, Time, TransferId, WaitFor,
+    Answers, Call, CallId, Failure, Keyring, Stage, Stages, Task, Time, TransferId, WaitFor,
     calls::{Calls, End, ItemId},
     congestion::Congestion,
     credits::{Asking, Credits},
+    dense::ByShard,
     follow::Unfinal,
     inquiry::{Entry, Inquiries, InquiryId, Topic},
     lanes::Lanes,
@@ -49,7 +50,7 @@ pub struct Setup {
 }
 
 /// Matches a [`Response`] with its question.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QuestionId(pub u64);
 
 /// What a node said, or `None` if it could not be reached or took too long.
@@ -81,6 +82,9 @@ pub struct Unsigned {
     pub(crate) key: SecretKey,
     /// Whether the node is to pass it on to its leader, which this teller cannot reach.
     pub is_relayed: bool,
+    /// Whether all its callers wait for more than the acknowledgement, which can then be
+    /// [lazy](kedge_service::Holding).
+    pub is_lazy: bool,
 }
 
 impl Unsigned {
@@ -128,6 +132,7 @@ pub(crate) struct Asked {
     pub(crate) seat: Seat,
     pub(crate) at: Time,
     pub(crate) purpose: Purpose,
+    timing: Option<Timing>,
 }
 
 pub(crate) enum Purpose {
@@ -137,7 +142,7 @@ pub(crate) enum Purpose {
     /// Where the buckets of this silent shard are.
     Map(ShardId),
     Submission(Submission),
-    Finality,
+    Finality(Option<Height>),
     Deliveries(Vec<Entry>),
     Credits(Asking),
     /// Who leads.
@@ -167,15 +172,16 @@ pub struct Teller {
     pub(crate) homes: Vec<ShardId>,
     pub(crate) shard_count: usize,
     pub(crate) level: Level,
-    pub(crate) shards: BTreeMap<ShardId, ShardView>,
+    pub(crate) shards: ByShard<ShardView>,
     pub(crate) calls: Calls,
     pub(crate) procedures: FxHashMap<ItemId, Running>,
     pub(crate) inquiries: Inquiries,
     pub(crate) lanes: Lanes,
     pub(crate) outboxes: Outboxes,
-    pub(crate) asked: BTreeMap<QuestionId, Asked>,
+    pub(crate) asked: FxHashMap<QuestionId, Asked>,
     pub(crate) random: ChaCha8Rng,
     pub(crate) counters: Counters<Event>,
+    pub(crate) stages: Stages,
     refuses_keys: bool,
     old_keys: Option<Box<OldKeys>>,
     next_review: Time,
@@ -196,14 +202,15 @@ impl Teller {
             genesis,
             homes: map.lines().map(|(_, home)| home.shard).collect(),
             shard_count: map.shards(),
-            shards: BTreeMap::new(),
+            shards: ByShard::default(),
             procedures: FxHashMap::default(),
             inquiries: Inquiries::default(),
             lanes: Lanes::new(keyring),
             outboxes: Outboxes::default(),
-            asked: BTreeMap::new(),
+            asked: FxHashMap::default(),
             random: ChaCha8Rng::seed_from_u64(seed),
             counters: Counters::default(),
+            stages: Stages::default(),
             next_review: Time::ZERO,
             wake_at: None,
             frames: Frames::default(),
@@ -264,6 +271,11 @@ impl Teller {
         }
     }
 
+    /// Notes where a question's time went at its member, before the response.
+    pub fn handle_timing(&mut self, id: QuestionId, timing: Timing) {
+        self.asked.entry(id).and_modify(|asked| asked.timing = Some(timing));
+    }
+
     /// Takes the response to a question. One that never comes is given up after some seconds.
     pub fn handle_response(&mut self, now: Time, id: QuestionId, response: Response) {
         self.now = now;
@@ -292,15 +304,16 @@ impl Teller {
         if now >= self.next_review {
             self.next_review = now + REVIEW_INTERVAL;
             self.expire_calls();
-            self.review_inquiries();
             self.review_leaders();
         }
+        self.review_inquiries();
         self.resume_procedures();
         self.send_batches();
         self.ask_for_credits();
         self.send_inquiries();
         self.watch_finality();
         self.release_frames();
+        self.inquiries.deadline().into_iter().for_each(|it| self.wake_by(it));
         if self.calls.has_resumable() {
             self.wake_by(now);
         }
@@ -337,12 +350,17 @@ impl Teller {
         &self.counters
     }
 
+    /// Where its tasks' time has gone since it started.
+    pub fn stages(&self) -> &Stages {
+        &self.stages
+    }
+
     pub(crate) fn set_home(&mut self, bucket: BucketId, shard: ShardId) {
         self.homes[bucket.index()] = shard;
     }
 
     pub(crate) fn shard(&mut self, shard: ShardId) -> &mut ShardView {
-        self.shards.entry(shard).or_default()
+        self.shards.of(shard)
     }
 
     pub(crate) fn wake_by(&mut self, time: Time) {
@@ -352,13 +370,19 @@ impl Teller {
     pub(crate) fn ask(&mut self, shard: ShardId, seat: Seat, question: Question, purpose: Purpose) {
         self.counters.count(Event::NodeCalls);
         let id = QuestionId(self.counters.get(Event::NodeCalls));
-        self.asked.insert(id, Asked { shard, seat, at: self.now, purpose });
-        self.frames.waiting.entry(NodeId::Shard(shard, seat)).or_default().push((id, question));
+        let (waits, frame) = self.frames.waiting.entry(NodeId::Shard(shard, seat)).or_default();
+        let can_wait = matches!(purpose, Purpose::Submission(_) | Purpose::Finality(_));
+        *waits = can_wait && (*waits || frame.is_empty());
+        frame.push((id, question));
+        self.asked.insert(id, Asked { shard, seat, at: self.now, purpose, timing: None });
     }
 
     pub(crate) fn conclude(&mut self, asked: Asked, response: Response) {
-        let Asked { shard, seat, at, purpose } = asked;
+        let Asked { shard, seat, at, purpose, timing } = asked;
         let (now, took) = (self.now, self.now.saturating_sub(at));
+        if let Some((stage, timing)) = purpose.stage().zip(timing) {
+            self.stages.record_reply(stage, took, timing);
+        }
         if purpose.is_for_leader() {
             let view = self.shard(shard);
             view.leader.handle_response(now, (seat, at), &response);
@@ -368,12 +392,14 @@ impl Teller {
         }
         match purpose {
             Purpose::Inquiry(id, topic) => {
-                self.handle_answer((id, topic), (shard, seat), took, response)
+                // A held answer says nothing of how near its member is.
+                let held = timing.map_or(Duration::ZERO, |it| it.held.min(kedge_service::MAX_HOLD));
+                self.handle_answer((id, topic), (shard, seat), took.saturating_sub(held), response)
             }
             Purpose::Retentions(id) => self.handle_retentions(id, response),
             Purpose::Map(silent) => self.handle_map(silent, response),
             Purpose::Submission(it) => self.handle_submitted(shard, it, took, response),
-            Purpose::Finality => self.handle_finality(shard, response),
+            Purpose::Finality(height) => self.handle_finality(shard, height, response),
             Purpose::Deliveries(entries) => self.handle_deliveries(entries, response),
             Purpose::Credits(asking) => self.handle_credits((shard, seat), asking, response),
             Purpose::Probe => self.shard(shard).leader.handle_probe(now, seat, &response),
@@ -401,8 +427,8 @@ impl Teller {
     }
 
     fn expire_calls(&mut self) {
-        while let Some(ids) = self.calls.next_expired(self.now) {
-            ids.for_each(|id| self.expire(id));
+        for call in self.calls.expired(self.now) {
+            self.calls.tasks_of(call).for_each(|id| self.expire(id));
         }
     }
 
@@ -410,7 +436,7 @@ impl Teller {
     pub(crate) fn expire(&mut self, id: ItemId) {
         self.hurry(id);
         let Some(item) = self.calls.get(id) else { return };
-        let obstacle = self.shards.get(&item.shard).and_then(|view| view.obstacle);
+        let obstacle = self.shards.get(item.shard).and_then(|view| view.obstacle);
         let end = match &item.used {
             // A leg whose shard has not answered may have been credited, and a read must show that.
             Some(_) if item.may_be_behind() && !item.work.is_write() => {
@@ -438,11 +464,22 @@ impl ShardView {
 }
 
 impl Purpose {
+    fn stage(&self) -> Option<Stage> {
+        match self {
+            Self::Inquiry(_, topic) => topic.stage(),
+            Self::Submission(_) => Some(Stage::Batch),
+            Self::Finality(_) => Some(Stage::Finality),
+            Self::Credits(Asking::Watch(_)) => Some(Stage::Credit),
+            Self::Credits(Asking::Read(..)) => Some(Stage::Ranges),
+            _ => None,
+        }
+    }
+
     pub(crate) fn is_for_leader(&self) -> bool {
         matches!(
             self,
             Self::Submission(_)
-                | Self::Finality
+                | Self::Finality(_)
                 | Self::Deliveries(_)
                 | Self::Credits(Asking::Watch(_))
         )

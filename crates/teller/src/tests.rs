@@ -3,6 +3,7 @@
 mod credits;
 mod exchanges;
 mod frames;
+mod full_size;
 mod liars;
 mod pruned;
 mod reach;
@@ -158,6 +159,7 @@ fn member(node: NodeId, request: &Request, height: u64, status: KeyStatus) -> Re
         }
         // Every receipt has arrived before these ranges begin, so each is asked about by its ticket.
         Request::Bulk(Bulk::Credits { .. }) => credits::report(0, 1, 1000..1000, &[]),
+        Request::Probes(asked) => Reply::Traces(Traces(vec![None; asked.0.len()])),
         Request::Query(Query::Requests { .. } | Query::Taken(_)) => {
             return Some(Err(Refusal::HistoryIncomplete));
         }
@@ -366,16 +368,22 @@ fn a_payer_whose_batches_a_full_shard_refuses_holds_up_no_other() {
 
 #[test]
 fn reads_are_shed_only_for_a_refusal_that_fewer_reads_would_ease() {
-    for cause in [Overload::Queue, Overload::Disk, Overload::Unanchored] {
-        let (mut rig, retry_after) = (Rig::new(), Duration::from_secs(1));
-        let refuse = |_, _: &Requests| Some(Err(Refusal::Overloaded { cause, retry_after }));
+    let overloaded = |cause| Refusal::Overloaded { cause, retry_after: Duration::from_secs(1) };
+    for (refusal, sheds) in [
+        (overloaded(Overload::Queue), true),
+        (overloaded(Overload::Disk), false),
+        (overloaded(Overload::Unanchored), false),
+        (Refusal::NeedsUpgrade, false),
+    ] {
+        let mut rig = Rig::new();
+        let refuse = |_, _: &Requests| Some(Err(refusal));
         rig.call([pay(2, 0, 4, 5)], WaitFor::Acknowledged);
         rig.run(50, honest, refuse);
         let id = ScopedKey { scope: account(6), key: Key([1; 16]) };
         let read = rig.call([Task::read_key(id, false)], WaitFor::Acknowledged);
         rig.run(50, honest, refuse);
         let is_shed = rig.outcome(read) == Err(Failure::Full(Limit::Reads));
-        assert_eq!(is_shed, cause == Overload::Queue, "{cause}");
+        assert_eq!(is_shed, sheds, "{refusal}");
     }
 }
 

@@ -3,13 +3,14 @@
 //! A shard that has been asked nothing for a gap is asked at once. While the teller is busy, the gaps
 //! are the [`Cadence`] that the members ask for, or the teller's own if that is slower.
 //!
-//! Its own gap keeps all its links within a budget of frames. While that binds, it is **frugal**: nothing
-//! at all leaves between ticks, and members are asked to answer a frame with one frame.
+//! Its own gap keeps all its links within a budget of frames. While that binds, it is **frugal**: batches
+//! too wait for ticks. So that a batch does not just miss one, a tick then gives by half a gap: it waits
+//! for a lookup that is out, and comes early for a batch that is ready.
 
 use std::{collections::BTreeMap, num::NonZeroU32, time::Duration};
 
 use kedge_ledger::{NodeId, SEATS, ShardId};
-use kedge_service::Cadence;
+use kedge_service::{Cadence, MAX_HOLD};
 
 use crate::{Event, Question, QuestionId, Teller, Time};
 
@@ -24,8 +25,8 @@ const WINDOW: Duration = Duration::from_millis(100);
 const MAX_OWN_GAP: Duration = Duration::from_millis(100);
 /// The gap narrows by at most this factor in a window, so that a lull does not end in a burst.
 const NARROWING: f64 = 0.9;
-/// A frugal teller looks over all its shards only so many times in a gap.
-const ADVANCES_PER_GAP: u32 = 8;
+/// A frugal teller looks over all its shards no more often than this.
+const BEAT: Duration = Duration::from_millis(2);
 
 pub(crate) type Frame = Vec<(QuestionId, Question)>;
 
@@ -33,7 +34,12 @@ pub(crate) type Frame = Vec<(QuestionId, Question)>;
 #[derive(Default)]
 pub(crate) struct Ticks {
     last: Option<Time>,
+    /// When that one would have been, had none given.
+    on_grid: Time,
     last_with_lookups: Option<Time>,
+    /// Whether the last tick's lookups are unanswered, and whether a batch waits for the next tick.
+    pub(crate) awaits_lookups: bool,
+    pub(crate) has_batch: bool,
     told: [Cadence; SEATS],
     /// The slowest that two members have asked for, so that one liar slows nothing.
     cadence: Cadence,
@@ -41,7 +47,8 @@ pub(crate) struct Ticks {
 
 /// The questions that have yet to leave, and what all links may send.
 pub(crate) struct Frames {
-    pub(crate) waiting: BTreeMap<NodeId, Frame>,
+    /// Each with whether it may wait for a tick. Any other was made at one, or stands in for a slow member.
+    pub(crate) waiting: BTreeMap<NodeId, (bool, Frame)>,
     pub(crate) due: Vec<(NodeId, Frame)>,
     budget_per_s: u32,
     /// It is zero while the budget does not bind.
@@ -74,13 +81,20 @@ impl Teller {
         ticks.cadence = told[SEATS - 2];
     }
 
-    /// The gap between ticks that its budget of frames calls for, or zero. A member may hold an answer
-    /// for as long, to send it with the others.
+    /// The gap between ticks that its budget of frames calls for, or zero.
     pub fn own_gap(&self) -> Duration {
         if self.calls.weight() <= FEW_TASKS { Duration::ZERO } else { self.frames.own_gap }
     }
 
-    pub(crate) fn is_frugal(&self) -> bool {
+    /// How long `node` may [hold](kedge_service::Holding) an answer. It spans a tick and a round of reads.
+    pub fn hold(&self, node: NodeId) -> Duration {
+        let NodeId::Shard(shard, _) = node else { return Duration::ZERO };
+        let gap = self.cadence(shard).frame_gap;
+        if gap > Cadence::QUICKEST.frame_gap { MAX_HOLD.min(2 * gap) } else { Duration::ZERO }
+    }
+
+    /// Whether its budget of frames binds.
+    pub fn is_frugal(&self) -> bool {
         !self.own_gap().is_zero()
     }
 
@@ -91,20 +105,29 @@ impl Teller {
             return false;
         }
         self.review_budget();
-        self.frames.next_advance = self.now + self.own_gap() / ADVANCES_PER_GAP;
+        self.frames.next_advance = self.now + BEAT;
         true
     }
 
     /// Whether `shard` may be asked questions in this advance. If not, the loop is woken when it may.
     pub(crate) fn is_tick(&mut self, shard: ShardId) -> bool {
         let (now, gap) = (self.now, self.cadence(shard).frame_gap);
-        let last = &mut self.shard(shard).ticks.last;
-        let due = last.filter(|&it| it < now).map_or(now, |it| it + gap);
+        let give = if self.is_frugal() { gap / 2 } else { Duration::ZERO };
+        let ticks = &mut self.shard(shard).ticks;
+        let due = match ticks.last {
+            Some(last) if last == now => return true,
+            None => now,
+            Some(last) if give.is_zero() => last + gap,
+            Some(_) if ticks.has_batch => ticks.on_grid + gap - give,
+            Some(_) if ticks.awaits_lookups => ticks.on_grid + gap + give,
+            Some(_) => ticks.on_grid + gap,
+        };
         if due > now {
             self.wake_by(due);
             return false;
         }
-        *last = Some(now);
+        ticks.on_grid = (ticks.on_grid + gap).clamp(now.saturating_sub(give), now + give);
+        (ticks.last, ticks.awaits_lookups, ticks.has_batch) = (Some(now), false, false);
         true
     }
 
@@ -120,16 +143,18 @@ impl Teller {
         }
         let is_tick = self.is_tick(shard);
         if is_tick {
-            self.shard(shard).ticks.last_with_lookups = Some(now);
+            let ticks = &mut self.shard(shard).ticks;
+            (ticks.last_with_lookups, ticks.awaits_lookups) = (Some(now), true);
         }
         is_tick
     }
 
-    pub(crate) fn cadence(&mut self, shard: ShardId) -> Cadence {
+    pub(crate) fn cadence(&self, shard: ShardId) -> Cadence {
         if self.calls.weight() <= FEW_TASKS {
             return Cadence { frame_gap: LEAST_GAP, batch_gap: LEAST_GAP };
         }
-        let (own, told) = (self.own_gap(), self.shard(shard).ticks.cadence);
+        let told = self.shards.get(shard).map(|view| view.ticks.cadence).unwrap_or_default();
+        let own = self.own_gap();
         Cadence { frame_gap: told.frame_gap.max(own), batch_gap: told.batch_gap.max(own) }
     }
 
@@ -137,11 +162,11 @@ impl Teller {
     pub(crate) fn release_frames(&mut self) {
         let mut waiting = std::mem::take(&mut self.frames.waiting);
         let is_frugal = self.is_frugal();
-        let is_due = |node: &NodeId, _: &mut Frame| match *node {
-            NodeId::Shard(shard, _) if is_frugal => self.is_tick(shard),
+        let is_due = |node: &NodeId, (waits, _): &mut (bool, Frame)| match *node {
+            NodeId::Shard(shard, _) if is_frugal && *waits => self.is_tick(shard),
             _ => true,
         };
-        for (node, frame) in Vec::from_iter(waiting.extract_if(.., is_due)) {
+        for (node, (_, frame)) in Vec::from_iter(waiting.extract_if(.., is_due)) {
             for (id, _) in frame.iter().filter(|_| is_frugal) {
                 self.asked.entry(*id).and_modify(|asked| asked.at = self.now);
             }

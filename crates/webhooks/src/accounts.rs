@@ -58,6 +58,10 @@ impl Accounts {
             }
         };
         let accounts = self.wanted.as_ref().map(|all| all.iter().map(&mut range).collect());
-        Ok(Filter { buckets: self.buckets.clone(), accounts: accounts.transpose()? })
+        Ok(Filter {
+            buckets: self.buckets.clone(),
+            accounts: accounts.transpose()?,
+            with_neighbours: false,
+        })
     }
 }

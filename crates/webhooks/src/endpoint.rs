@@ -291,7 +291,7 @@ impl Endpoint {
         run: &Run,
     ) -> Result<Option<(Position, Message)>, Stop> {
         let _turn = run.readers.acquire().await;
-        let filter = Filter { accounts: Some(vec![account..=account]), buckets: None };
+        let filter = Filter { accounts: Some(vec![account..=account]), ..Filter::default() };
         let open = || self.stream.open(Start::After(after), filter.clone());
         let mut reader = self.persist(open).await?;
         while reader.position() < *run.read.lock() {

@@ -13,12 +13,14 @@ impl Message {
                 ToShard::FullPulse(_)
                 | ToShard::ProveStreamed(..)
                 | ToShard::StreamedSegment { .. }
+                | ToShard::Preloading(_)
                 | ToShard::Moving(Moving::WantTime(_) | Moving::Time(..))
                 | ToShard::Detour(Detour {
                     errand: Errand::Moving(Moving::WantTime(_) | Moving::Time(..)),
                     ..
                 }),
-            ) => Level::VERSIONED,
+            )
+            | Self::Preload(_) => Level::VERSIONED,
             Self::Deposit(deposit) => deposit.level(),
             Self::Committee(message) => message.level(),
             Self::CatchUp(_)

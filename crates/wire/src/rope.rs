@@ -7,7 +7,7 @@ use bytes::Bytes;
 use derive_more::Debug;
 use kedge_ledger::Format;
 
-use crate::{Message, ToShard};
+use crate::{Message, Preload, Preloading, ToShard};
 
 /// Bytes in parts that others may share. They are encoded as one run, and decoded as one part.
 #[derive(Clone, Debug, Default)]
@@ -57,8 +57,11 @@ impl Message {
         let tail = match &mut self {
             Self::Verifier(request) => std::mem::take(&mut request.proof),
             Self::Shard(
-                ToShard::Segment { bytes, .. } | ToShard::StreamedSegment { bytes, .. },
-            ) => Rope(vec![std::mem::take(bytes)]),
+                ToShard::Segment { bytes, .. }
+                | ToShard::StreamedSegment { bytes, .. }
+                | ToShard::Preloading(Preloading::Begun { bytes, .. }),
+            )
+            | Self::Preload(Preload::Segment { bytes, .. }) => Rope(vec![std::mem::take(bytes)]),
             _ => Rope::default(),
         };
         let head = (Self::VERSION, &self);
@@ -77,15 +80,17 @@ mod tests {
     use kedge_proof::Span;
 
     use super::*;
-    use crate::ToVerifier;
+    use crate::{Digest, ToVerifier};
 
     #[test]
     fn a_head_and_its_tail_are_the_encoding_of_their_message() {
         let (height, span) = (Height(7), Span { start: 1, end: 2 });
-        let messages: [Message; 4] = [
+        let messages: [Message; 6] = [
             ToVerifier { height, proof: Rope(vec!["one".into(), "two".into()]) }.into(),
             ToVerifier { height, proof: Rope::default() }.into(),
             ToShard::Segment { height, span, bytes: "three".into() }.into(),
+            ToShard::Preloading(Preloading::Begun { height, span, bytes: "four".into() }).into(),
+            Preload::Segment { height, digest: Digest(5), bytes: "five".into() }.into(),
             ToShard::WantEndorsement(height).into(),
         ];
         for message in messages {

@@ -12,7 +12,7 @@ use kedge_ledger::{
 };
 use kedge_proof::{Share, Span};
 
-use crate::limits::MAX_ITEMS;
+use crate::{Preloading, limits::MAX_ITEMS};
 
 /// A message for a shard's member.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -92,6 +92,8 @@ pub enum ToShard {
         #[debug("{} bytes", bytes.len())]
         bytes: Bytes,
     },
+    /// About a segment whose bytes travel during its burn.
+    Preloading(Preloading),
 }
 
 /// A message between two shards' leaders that have lost their link, or a warning of full disks in case
@@ -228,7 +230,7 @@ pub struct Forecast {
 pub struct Pull {
     /// The first receipt that is wanted.
     pub from: Sequence,
-    /// How many are welcome. The last bundle may run past that.
+    /// How many are welcome, with an entry counted as its weight. The last bundle may run past that.
     pub window: u32,
     /// Nothing has come for a while, so it may be held for long. A source that cannot answer it
     /// must [nudge](ToShard::Nudge).

@@ -4,6 +4,7 @@ Which file backs which published figure, and which figures have nothing behind t
 
 | file | backs | lacks |
 |---|---|---|
+| `one-machine-53b4e6d0.txt`, `wait-against-load.jsonl` | [the figures of journal 770](../../decisions/770-the-figures-of-this-version.md), and the plot of wait against load | audits, but for their verdicts; timelines |
 | `full-target.jsonl` | the README's 200,000 and 1,000,000 a second, and the tables of [the full target](../performance.md#the-full-target) | audits; the number of accounts and machines |
 | `rehearsal-2fe1068a.jsonl` | the README's 37,500 a second, and [the rehearsal in three regions](../../decisions/206-rehearsing-the-full-size.md) | the nodes' logs |
 | `scaling.jsonl` | [Shards add speed](../performance.md#shards-add-speed), and its plot | the same |

@@ -1,7 +1,9 @@
 //! A few blocks of an honest ledger, which leave behind a genuine value of each of its formats.
 
+mod debts;
 mod entries;
 mod requests;
+mod travel;
 
 use std::sync::LazyLock;
 
@@ -68,6 +70,8 @@ impl Story {
         story.amend();
         let state = story.make_requests(near.clone());
         story.make_entries(state);
+        story.keep_travel();
+        story.keep_debts(&near);
         Self { state: near, ..story }
     }
 

@@ -55,7 +55,7 @@ const BATCH_CASES: u64 = 500;
 /// How many blocks of a history are tried for a case, before it moves on to another history.
 const DRAWS_PER_HISTORY: usize = 64;
 /// How many histories are tried for a case. A kind that applies to none of them fails the run.
-const HISTORIES_PER_CASE: usize = 16;
+const HISTORIES_PER_CASE: usize = 96;
 
 /// What to run.
 #[derive(Clone, Debug, clap::Args)]
@@ -136,6 +136,9 @@ fn judge(genesis: &Genesis, prior_root: Hash, bytes: &[u8]) -> Outcome {
 struct Batch<'a> {
     random: Random,
     history: History,
+    /// The last history that was made for a kind which did not apply to the batch's own. The other kinds
+    /// keep that, or they would meet only the ledgers that suit such a kind.
+    spare: Option<History>,
     report: &'a mut Report,
 }
 
@@ -143,7 +146,7 @@ impl<'a> Batch<'a> {
     fn new(seed: u64, first_case: u64, report: &'a mut Report) -> Self {
         let mut random = Random::seed_from_u64(seed);
         random.set_stream(first_case);
-        Self { history: Self::honest_history(&mut random, report), random, report }
+        Self { history: Self::honest_history(&mut random, report), spare: None, random, report }
     }
 
     /// A new history, once each of its blocks and the forger's lawful version have been judged.
@@ -162,21 +165,39 @@ impl<'a> Batch<'a> {
     fn run_case(&mut self, kinds: &[Kind], case: u64) {
         let count = kinds.len() as u64;
         let (kind, turn) = (&kinds[(case % count) as usize], case / count);
-        for _ in 0..HISTORIES_PER_CASE {
-            for _ in 0..DRAWS_PER_HISTORY {
-                if let Some(trial) = self.attempt(kind, turn) {
-                    return self.report.count_case(kind.name, case, trial);
-                }
-                self.report.count_redraw(kind.name);
+        let mut trial = self.draw(kind, turn);
+        for _ in 1..HISTORIES_PER_CASE {
+            if trial.is_some() {
+                break;
             }
-            self.history = Self::honest_history(&mut self.random, self.report);
+            let spare = self.spare.take();
+            let spare =
+                spare.unwrap_or_else(|| Self::honest_history(&mut self.random, self.report));
+            let own = std::mem::replace(&mut self.history, spare);
+            trial = self.draw(kind, turn);
+            let spare = std::mem::replace(&mut self.history, own);
+            self.spare = trial.is_some().then_some(spare);
         }
-        self.report.count_unbuilt(kind.name, case);
+        match trial {
+            Some(trial) => self.report.count_case(kind.name, case, trial),
+            None => self.report.count_unbuilt(kind.name, case),
+        }
+    }
+
+    /// Tries some of the history's blocks, until the attack applies to one.
+    fn draw(&mut self, kind: &Kind, turn: u64) -> Option<Trial> {
+        for _ in 0..DRAWS_PER_HISTORY {
+            if let Some(trial) = self.attempt(kind, turn) {
+                return Some(trial);
+            }
+            self.report.count_redraw(kind.name);
+        }
+        None
     }
 
     /// Attacks a random block, unless the attack does not apply to it or changes nothing.
     fn attempt(&mut self, kind: &Kind, turn: u64) -> Option<Trial> {
-        let Self { random, history, report } = self;
+        let Self { random, history, report, .. } = self;
         let scene = history.scenes.choose(random)?;
         let forge = |forge: kind::Forge, random: &mut Random| {
             forge(Forger::new(history, scene, random)).filter(|it| *it != scene.honest())

@@ -5,6 +5,8 @@ use derive_more::Display;
 use serde::Serialize;
 use strum::IntoStaticStr;
 
+use crate::terms::Step;
+
 /// A shard's number.
 pub type Shard = u16;
 /// An account's number.
@@ -49,6 +51,8 @@ plain_data! {
         pub currency: Currency,
         /// Whether a closed payee takes it.
         pub is_binding: bool,
+        /// Whether it has been between two shards inside an entry.
+        pub is_carried: bool,
     }
 
     /// One use of a nonce.
@@ -106,6 +110,42 @@ plain_data! {
         Expired(OrderId),
         /// A payment whose amount is worked out came to nothing.
         PaidNothing,
+        /// A leg of the travelling entry with this scope and key was debited.
+        Debited(Transfer, (Account, u128)),
+        /// Where a leg went when its travelling entry was decided.
+        Resolved(Transfer, Delivery),
+        /// Any other step of a travelling entry.
+        Step(Progress),
+        Passport(Passport),
+        /// The ledger has lent an account more or less than it had.
+        Lent { account: Account, currency: Currency, before: u64, after: u64 },
+        /// The `records` before this one are those of a travelling entry.
+        Stayed { key: (Account, u128), arrival: Option<Ticket>, end: End, records: u8 },
+    }
+
+    /// How far a step of a travelling entry has come.
+    #[derive(Copy)]
+    pub enum Progress {
+        Pending(Step),
+        Debited(Transfer),
+        PaidNothing,
+        Found(i128),
+    }
+
+    /// What a travelling entry has of its request.
+    #[derive(Copy)]
+    pub struct Passport {
+        pub signer: Owner,
+        pub deadline: Option<u64>,
+        pub is_binding: bool,
+    }
+
+    /// How a travelling entry left a shard.
+    #[derive(Copy)]
+    pub enum End {
+        Onward(Ticket),
+        Done,
+        Declined(u8, Decline),
     }
 
     /// A bucket on its way to the home of `epoch`.
@@ -129,6 +169,10 @@ plain_data! {
         NoSuchHold,
         CheckFailed,
         AmountTooLarge,
+        AboveMax,
+        NoSuchAccount,
+        NotOwner,
+        NoRemoteDebits,
     }
 
     /// What became of a receipt.
@@ -209,7 +253,13 @@ impl Fact {
         match *self {
             Self::Cancelled(id) => Some(Order::Cancel(id)),
             Self::Declined(it, _) | Self::Paid(it) | Self::Sent(it, _) => Some(Order::Pay(it)),
+            Self::Debited(it, _) => Some(Order::Pay(it)),
             Self::Opened(..)
+            | Self::Resolved(..)
+            | Self::Step(_)
+            | Self::Lent { .. }
+            | Self::Passport(_)
+            | Self::Stayed { .. }
             | Self::Received { .. }
             | Self::HandedOver(..)
             | Self::Adopted(..)

@@ -95,6 +95,8 @@ pub enum Cargo {
     Return(Transfer),
     /// A bucket that moves.
     Bucket(HandOver),
+    /// The entry with this scope and key, and its money of the first currency.
+    Entry((Account, u128), u64),
 }
 
 /// A shard's sums at one moment.
@@ -135,6 +137,7 @@ impl Cargo {
         match self {
             Self::Credit(it) | Self::Return(it) => it.total(),
             Self::Bucket(it) => it.total,
+            Self::Entry(_, total) => *total,
         }
     }
 
@@ -143,7 +146,7 @@ impl Cargo {
         match self {
             Self::Credit(it) => Some(it.payee),
             Self::Return(it) => Some(it.id.payer),
-            Self::Bucket(_) => None,
+            Self::Bucket(_) | Self::Entry(..) => None,
         }
     }
 }

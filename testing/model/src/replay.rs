@@ -13,9 +13,10 @@ use self::authority::Authority;
 use crate::{
     BUCKETS, Broken, Cargo, Channel, Life, Line, Passage, Past, Stay, Totals, bucket,
     facts::{
-        Account, Decline, Delivery, Entry, Epoch, Fact, HandOver, OrderId, Owner, Place,
+        Account, Decline, Delivery, End, Entry, Epoch, Fact, HandOver, OrderId, Owner, Place,
         Promise::*, Shard, Standing, Ticket, Transfer,
     },
+    requests::travel::Traveller,
     require,
     terms::{Signatures, State},
 };
@@ -39,7 +40,7 @@ impl Past {
         signatures: &Signatures,
         mut report: impl FnMut(Broken),
     ) -> Self {
-        let mut authority = Authority::new(signatures, &feeds);
+        let (mut authority, travellers) = (Authority::new(signatures, &feeds), &travellers(&feeds));
         let first_home = |bucket| {
             vec![Stay { shard: (bucket % founders as u64) as Shard, came: None, left: None }]
         };
@@ -62,7 +63,7 @@ impl Past {
             let entry @ Entry { place, fact, .. } = past.feed(shard)[position];
             let totals = past.totals[usize::from(shard)][position];
             let residents = &mut residents;
-            let mut step = Step { past: &mut past, residents, shard, position, totals };
+            let mut step = Step { past: &mut past, residents, travellers, shard, position, totals };
             let placed = step.check_place(entry);
             let applied = authority.apply(&mut step, entry);
             let totals = step.totals;
@@ -87,6 +88,17 @@ impl Past {
     }
 }
 
+/// Every entry that has left a shard.
+fn travellers(feeds: &[Vec<Entry>]) -> BTreeMap<Ticket, Traveller> {
+    let ends = feeds.iter().flat_map(|feed| (0..feed.len()).map(move |end| &feed[..=end]));
+    let leaving = |so_far: &[Entry]| {
+        let Fact::Stayed { records, .. } = so_far.last()?.fact else { return None };
+        let own = &so_far[so_far.len().checked_sub(usize::from(records) + 1)?..];
+        Traveller::leaving(&Vec::from_iter(own.iter().map(|entry| entry.fact)))
+    };
+    ends.filter_map(leaving).collect()
+}
+
 impl Channel {
     /// Just what went in has come out.
     fn check(&self, (source, destination): &(Shard, Shard)) -> Result<(), Broken> {
@@ -109,6 +121,7 @@ struct Step<'a> {
     past: &'a mut Past,
     /// The accounts of each bucket.
     residents: &'a mut [Vec<Account>],
+    travellers: &'a BTreeMap<Ticket, Traveller>,
     shard: Shard,
     position: usize,
     totals: Totals,
@@ -147,33 +160,7 @@ impl Step<'_> {
                 self.debit(transfer).and(sent)
             }
             Fact::Received { transfer, is_return, ticket, delivery } => {
-                let cargo =
-                    if is_return { Cargo::Return(transfer) } else { Cargo::Credit(transfer) };
-                self.receive(ticket, cargo)?;
-                let owed = if is_return { transfer.id.payer } else { transfer.payee };
-                match delivery {
-                    Delivery::Credited => {
-                        let is_welcome = is_return || self.takes(transfer);
-                        self.credit(owed, transfer)?;
-                        require!(is_welcome, Rules, "account {owed} does not take that money");
-                        Ok(())
-                    }
-                    Delivery::Forwarded(onward) => {
-                        self.send(onward, cargo)?;
-                        let was_here =
-                            self.past.homes(owed).iter().any(|it| it.shard == self.shard);
-                        require!(was_here, P5, "it has never had account {owed}");
-                        Ok(())
-                    }
-                    Delivery::Returned(onward) => {
-                        self.check_unwelcome(owed, transfer)?;
-                        self.send(onward, Cargo::Return(transfer))
-                    }
-                    Delivery::Refunded => {
-                        self.check_unwelcome(owed, transfer)?;
-                        self.credit(transfer.id.payer, transfer)
-                    }
-                }
+                self.deliver((transfer, is_return), ticket, delivery)
             }
             Fact::HandedOver(it, ticket) => {
                 let sent = self.send(ticket, Cargo::Bucket(it));
@@ -184,7 +171,21 @@ impl Step<'_> {
                 self.adopt(it).and(received)
             }
             Fact::Requested { scope, .. } => self.existing(scope).map(drop),
-            Fact::Expired(_) | Fact::PaidNothing => Ok(()),
+            Fact::Expired(_) | Fact::PaidNothing | Fact::Step(_) | Fact::Passport(_) => Ok(()),
+            Fact::Lent { account, currency, before, after } => {
+                self.lend((account, currency), before, after)
+            }
+            Fact::Debited(leg, _) => self.debit(leg),
+            Fact::Resolved(leg, Delivery::Credited) => self.credit(leg.payee, leg),
+            Fact::Resolved(leg, Delivery::Refunded) => self.credit(leg.id.payer, leg),
+            Fact::Resolved(leg, Delivery::Forwarded(by)) => self.send(by, Cargo::Credit(leg)),
+            Fact::Resolved(leg, Delivery::Returned(by)) => self.send(by, Cargo::Return(leg)),
+            Fact::Stayed { key, arrival, end, .. } => {
+                let travellers = self.travellers;
+                let cargo = |by| Cargo::Entry(key, travellers.get(&by).map_or(0, Traveller::total));
+                arrival.map_or(Ok(()), |by| self.receive(by, cargo(by)))?;
+                if let End::Onward(by) = end { self.send(by, cargo(by)) } else { Ok(()) }
+            }
             Fact::Changed(account) => self.existing(account).map(|it| self.set(account, it)),
             Fact::Issued(account, _) => {
                 let standing = self.existing(account)?;
@@ -194,12 +195,63 @@ impl Step<'_> {
         }
     }
 
+    fn deliver(
+        &mut self,
+        (transfer, is_return): (Transfer, bool),
+        ticket: Ticket,
+        delivery: Delivery,
+    ) -> Result<(), Broken> {
+        let cargo = if is_return { Cargo::Return(transfer) } else { Cargo::Credit(transfer) };
+        self.receive(ticket, cargo)?;
+        let owed = if is_return { transfer.id.payer } else { transfer.payee };
+        match delivery {
+            Delivery::Credited => {
+                let is_welcome = is_return || self.takes(transfer);
+                self.credit(owed, transfer)?;
+                require!(is_welcome, Rules, "account {owed} does not take that money");
+                Ok(())
+            }
+            Delivery::Forwarded(onward) => {
+                self.send(onward, cargo)?;
+                let was_here = self.past.homes(owed).iter().any(|it| it.shard == self.shard);
+                require!(was_here, P5, "it has never had account {owed}");
+                Ok(())
+            }
+            Delivery::Returned(onward) => {
+                self.check_unwelcome(owed, transfer)?;
+                self.send(onward, Cargo::Return(transfer))
+            }
+            Delivery::Refunded => {
+                self.check_unwelcome(owed, transfer)?;
+                self.credit(transfer.id.payer, transfer)
+            }
+        }
+    }
+
+    fn lend(
+        &mut self,
+        (account, currency): (Account, u16),
+        before: u64,
+        after: u64,
+    ) -> Result<(), Broken> {
+        let standing = self.existing(account)?;
+        let balance = standing.balance.checked_add(after).and_then(|it| it.checked_sub(before));
+        let balance = balance.ok_or(Broken(P4, "the account cannot repay that".into()))?;
+        self.set(account, Standing { balance, ..standing });
+        if currency == 0 {
+            self.totals.balances = self.totals.balances + u128::from(after) - u128::from(before);
+        }
+        Ok(())
+    }
+
     fn decline(&mut self, transfer: Transfer, reason: Decline) -> Result<(), Broken> {
         let balance = self.take_nonce(transfer.id)?;
         let is_local = self.is_local(transfer.payee);
         let holds = match (self.obstacle(transfer), reason) {
             (Some(obstacle), _) => reason == obstacle,
-            (None, Decline::NoSuchPayee) => is_local && !self.takes(transfer),
+            (None, Decline::NoSuchPayee | Decline::AboveMax) => {
+                is_local && self.refusal(transfer) == Some(reason)
+            }
             (None, Decline::DestinationBusy) => !is_local,
             (None, _) => false,
         };
@@ -256,10 +308,14 @@ impl Step<'_> {
     }
 
     fn takes(&self, transfer: Transfer) -> bool {
-        self.state(transfer.payee).is_some_and(|mut payee| {
-            payee.terms.is_closed &= !transfer.is_binding;
-            payee.takes(transfer.currency)
-        })
+        self.refusal(transfer).is_none()
+    }
+
+    fn refusal(&self, transfer: Transfer) -> Option<Decline> {
+        let Some(mut payee) = self.state(transfer.payee) else { return Some(Decline::NoSuchPayee) };
+        payee.terms.is_closed &= !transfer.is_binding;
+        let is_passed = |why: &Decline| transfer.is_binding && *why == Decline::AboveMax;
+        payee.refusal(transfer.currency, transfer.amount).filter(|why| !is_passed(why))
     }
 
     /// Only an account's home can tell that it does not take a payment.

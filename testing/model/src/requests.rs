@@ -4,13 +4,15 @@
 //! none, money enters and leaves a hold only by its own steps, a frozen account does not pay, and no
 //! owner or terms change but by somebody who has the right.
 
+mod debts;
 mod entries;
+pub(crate) mod travel;
 
 use std::collections::BTreeMap;
 
 use crate::{
     BUCKETS, bucket,
-    facts::{Account, Decline, Fact, OrderId, Owner, Standing, Transfer},
+    facts::{Account, Bucket, Decline, Fact, OrderId, Owner, Standing, Transfer},
     terms::{Leg, Request, Rights, Role, State, Step, Terms},
 };
 
@@ -36,21 +38,15 @@ enum Stop {
 
 /// The change that goes with each of the scene's records, if `request` explains those.
 pub(crate) fn explain(request: &Request, scene: &Scene) -> Result<Vec<Option<Change>>, String> {
-    let rights = rights_of(scene.lane);
-    let mut run = Run {
-        request,
-        scene,
-        rights,
-        copies: BTreeMap::new(),
-        records: Vec::new(),
-        results: Vec::new(),
-    };
+    let mut run = Run::new(request, scene, rights_of(scene.lane));
     let declined = run.all_steps().map_err(|why| format!("it should be void, since {why}"))?;
     if declined != request.declined {
         return Err(format!("its decline should be {declined:?}"));
     }
     let is_till = |id| (scene.find)(id).is_some_and(|it| it.source_of_till().is_some());
     let is_binding = match request.steps[..] {
+        _ if request.binds() => true,
+        _ if request.travels() => false,
         [Step::Pay(leg)] => run.source_behind(leg) == Some(leg.payee),
         [Step::Pay(one), Step::Pay(other)] if one.payer != other.payer => {
             (run.rights.freeze || one.currency != other.currency)
@@ -59,13 +55,15 @@ pub(crate) fn explain(request: &Request, scene: &Scene) -> Result<Vec<Option<Cha
         _ => false,
     };
     let due = if declined.is_some() { Vec::new() } else { run.records };
-    let is_alike = |(&(due, _), &found): (&(Fact, _), &Fact)| match (due, found) {
+    let is_alike = |(at, (&(due, _), &found)): (usize, (&(Fact, _), &Fact))| match (due, found) {
         (Fact::Paid(due), Fact::Sent(found, _)) => {
+            let is_binding = is_binding || run.repayments.contains(&at);
             Transfer { is_binding, ..due } == found && !(scene.is_local)(due.payee)
         }
-        _ => due == found,
+        _ => due == travel::without_tickets(found),
     };
-    if due.len() != scene.records.len() || !due.iter().zip(scene.records).all(is_alike) {
+    if due.len() != scene.records.len() || !due.iter().zip(scene.records).enumerate().all(is_alike)
+    {
         return Err(format!("its records should be {due:?}"));
     }
     Ok(due.into_iter().map(|(_, change)| change).collect())
@@ -82,14 +80,32 @@ struct Run<'a> {
     request: &'a Request,
     scene: &'a Scene<'a>,
     rights: Rights,
+    /// The bucket that is being visited.
+    bucket: Bucket,
     copies: BTreeMap<Account, State>,
     /// A payment to another shard is written as `Paid` too.
     records: Vec<(Fact, Option<Change>)>,
     /// What each step so far has paid, or found.
     results: Vec<i128>,
+    /// The positions among the records of the payments that repay a lender, and so bind.
+    repayments: Vec<usize>,
 }
 
-impl Run<'_> {
+impl<'a> Run<'a> {
+    fn new(request: &'a Request, scene: &'a Scene<'a>, rights: Rights) -> Self {
+        let (copies, records, results, repayments) = Default::default();
+        Self {
+            request,
+            scene,
+            rights,
+            bucket: bucket(request.scope),
+            copies,
+            records,
+            results,
+            repayments,
+        }
+    }
+
     fn time(&self) -> u64 {
         self.request.ran_at.unwrap_or(self.scene.time)
     }
@@ -99,8 +115,14 @@ impl Run<'_> {
         if !self.owns(&scope) && !self.may_use_key() {
             return Err("its scope is somebody else's");
         }
+        if self.request.binds() && !self.rights.freeze {
+            return Err("its lane may not bind payees");
+        }
         if self.request.deadline.is_some_and(|deadline| deadline < self.time()) {
             return Ok(Some((0, Decline::Expired)));
+        }
+        if self.request.travels() {
+            return self.set_out();
         }
         for (position, &step) in (0..).zip(&self.request.steps) {
             self.results.push(0);
@@ -181,7 +203,45 @@ impl Run<'_> {
             Step::Capture { hold, payer, to, amount, reference, keep } => {
                 self.capture((hold, payer), (to, amount, reference), keep)
             }
+            Step::RemoteDebits(account, is_on) => self.opt_in(account, is_on),
+            Step::Max(account, max) => self.cap(account, max),
+            Step::Min(account, limit) => self.min(account, limit),
+            Step::Force { leg, less } => {
+                match self.amount_due(leg, Some(leg.amount), false, less)? {
+                    Some(amount) => self.force(Leg { amount, ..leg }),
+                    None => self.compute(leg, Some(leg.amount), false, less),
+                }
+            }
+            Step::Convert { account, lender, lent } => self.convert(account, lender, lent),
         }
+    }
+
+    fn opt_in(&mut self, account: Option<Account>, is_on: bool) -> Result<(), Stop> {
+        let is_new = |it: &(Fact, _)| match it.0 {
+            Fact::Opened(account, _) => Some(account),
+            _ => None,
+        };
+        let id = account.or(self.records.iter().find_map(is_new));
+        let id = id.ok_or(Stop::Void("it has opened nothing"))?;
+        let mut state = self.beside(id)?;
+        state.terms.remote_debits = is_on;
+        self.change(id, account.is_none() || self.may_configure(&state), state)
+    }
+
+    fn cap(&mut self, account: Account, max: Option<u64>) -> Result<(), Stop> {
+        let mut state = self.beside(account)?;
+        let may = self.may_configure(&state);
+        state.terms.role = match state.terms.role {
+            Role::Borrower { .. } => return Err(Stop::Void("its line is funded")),
+            Role::Debtor { lent, limit, .. } => Role::Debtor { lent, limit, max },
+            _ => max.map_or(Role::Plain, Role::Capped),
+        };
+        self.change(account, may, state)
+    }
+
+    fn may_configure(&self, state: &State) -> bool {
+        let is_free = self.rights.freeze || !state.terms.is_frozen;
+        self.owns(state) && is_free && state.source_of_till().is_none()
     }
 
     fn check_payer(&self, leg: Leg) -> Result<(), Stop> {
@@ -192,11 +252,16 @@ impl Run<'_> {
 
     fn pay(&mut self, leg: Leg) -> Result<(), Stop> {
         self.check_payer(leg)?;
-        let is_taken = self.find(leg.payee).is_some_and(|mut payee| {
-            payee.terms.is_closed &= self.source_behind(leg) != Some(leg.payee);
-            payee.takes(leg.currency)
+        self.hand_out(leg)
+    }
+
+    fn hand_out(&mut self, leg: Leg) -> Result<(), Stop> {
+        let refusal = self.find(leg.payee).map_or(Some(Decline::NoSuchPayee), |payee| {
+            let is_source = self.source_behind(leg) == Some(leg.payee);
+            let is_bound = is_source && payee.terms.currency == leg.currency && !payee.is_hold();
+            payee.refusal(leg.currency, leg.amount).filter(|_| !is_bound)
         });
-        decline((!is_taken && (self.scene.is_local)(leg.payee)).then_some(Decline::NoSuchPayee))?;
+        decline(refusal.filter(|_| (self.scene.is_local)(leg.payee)))?;
         self.transfer(leg, None);
         self.note_result(leg.amount.into());
         Ok(())
@@ -247,6 +312,10 @@ impl Run<'_> {
         let (currency, (before, _)) = (borrower.terms.currency, borrower.credit_line());
         decline((account == till).then_some(Decline::NoSuchPayee))?;
         self.decline_for(&lender, (!lender.takes(currency)).then_some(Decline::NoSuchPayee))?;
+        void_unless(
+            !matches!(borrower.terms.role, Role::Capped(_) | Role::Debtor { .. }),
+            "it has bounds",
+        )?;
         let leg = |payer, payee, amount| Leg { payer, payee, currency, amount, reference: 0 };
         let repaid = before.saturating_sub(limit).min(borrower.standing.balance);
         let at_start = (self.scene.find)(account);
@@ -268,9 +337,9 @@ impl Run<'_> {
     }
 
     fn change(&mut self, account: Account, is_allowed: bool, after: State) -> Result<(), Stop> {
-        let role = self.beside(account)?.terms.role;
+        let is_customer = self.beside(account)?.is_customer();
         void_unless(is_allowed, "its signer may not make that change")?;
-        void_unless(matches!(role, Role::Plain | Role::Borrower { .. }), "that is no customer")?;
+        void_unless(is_customer, "that is no customer")?;
         self.copies.insert(account, after);
         self.records.push((Fact::Changed(account), Some((account, after.owner, after.terms))));
         Ok(())
@@ -282,24 +351,25 @@ impl Run<'_> {
     }
 
     fn transfer(&mut self, leg: Leg, change: Option<Change>) {
-        let Leg { payer, payee, currency, amount, reference } = leg;
+        let transfer = self.debit(leg);
+        self.credit(leg.payee, leg.amount);
+        self.records.push((Fact::Paid(transfer), change));
+    }
+
+    fn debit(&mut self, Leg { payer, payee, currency, amount, reference }: Leg) -> Transfer {
         let mut state = self.find(payer).expect("the payer has been checked");
         let Standing { nonce, balance } = state.standing;
         state.standing = Standing { nonce: nonce + 1, balance: balance - amount };
         self.copies.insert(payer, state);
+        let id = OrderId { payer, nonce };
+        Transfer { id, payee, amount, reference, currency, is_binding: false, is_carried: false }
+    }
+
+    fn credit(&mut self, payee: Account, amount: u64) {
         if let Some(mut state) = self.find(payee) {
             state.standing.balance = state.standing.balance.saturating_add(amount);
             self.copies.insert(payee, state);
         }
-        let transfer = Transfer {
-            id: OrderId { payer, nonce },
-            payee,
-            amount,
-            reference,
-            currency,
-            is_binding: false,
-        };
-        self.records.push((Fact::Paid(transfer), change));
     }
 
     /// The leader's choice shows in the next record. A request that was declined shows none, and any
@@ -321,7 +391,7 @@ impl Run<'_> {
     }
 
     fn beside(&self, account: Account) -> Result<State, Stop> {
-        void_unless(bucket(account) == bucket(self.request.scope), "it reaches another bucket")?;
+        void_unless(bucket(account) == self.bucket, "it reaches another bucket")?;
         self.find(account).ok_or(Stop::Void("it uses an account that does not exist"))
     }
 

@@ -25,6 +25,7 @@ plain_data! {
         pub currency: Currency,
         pub is_frozen: bool,
         pub is_closed: bool,
+        pub remote_debits: bool,
         pub role: Role,
         pub name: Option<u128>,
         /// A sub-account's parent, and its label.
@@ -39,6 +40,8 @@ plain_data! {
         Officer(Rights),
         Hold { payer: Account, payee: Account, expires: u64, changes: u16 },
         Borrower { lent: u64, limit: u64 },
+        Capped(u64),
+        Debtor { lent: u64, limit: u64, max: Option<u64> },
     }
 
     /// What a lane's batches may do to the accounts of others.
@@ -47,6 +50,7 @@ plain_data! {
         pub open: bool,
         pub freeze: bool,
         pub recover: bool,
+        pub credit: bool,
     }
 
     /// A payment that has no nonce yet.
@@ -78,12 +82,20 @@ plain_data! {
         Check { account: Account, at_least: Option<i64>, at_most: Option<i64> },
         Adjust { hold: OrderId, payer: Account, amount: Option<u64>, expires: Option<u64>, may_grow: bool },
         Capture { hold: OrderId, payer: Account, to: Option<Account>, amount: Option<u64>, reference: u128, keep: bool },
+        /// With no account, it is for the one that the request has opened.
+        RemoteDebits(Option<Account>, bool),
+        Max(Account, Option<u64>),
+        Min(Account, u64),
+        Force { leg: Leg, less: u64 },
+        Convert { account: Account, lender: Account, lent: u64 },
     }
 
     /// A signed request, and the decline that a feed shows for it, if any.
+    #[derive(Default)]
     pub struct Request {
         pub signer: Owner,
         pub scope: Account,
+        pub key: u128,
         pub deadline: Option<u64>,
         pub steps: Vec<Step>,
         pub declined: Option<(u8, Decline)>,
@@ -91,6 +103,9 @@ plain_data! {
         pub ran_at: Option<u64>,
         /// Whether each of its keys begins as its signer's public key does.
         pub has_signers_keys: bool,
+        pub has_full_digest: bool,
+        /// Whether its signer says that its payees take their legs.
+        pub assumes_payees: bool,
     }
 }
 
@@ -127,6 +142,29 @@ impl State {
         self.terms.currency == currency && !self.terms.is_closed && !self.is_hold()
     }
 
+    /// Why it does not accept so much, if it does not.
+    pub fn refusal(&self, currency: Currency, amount: u64) -> Option<Decline> {
+        let after = self.own_funds() + i128::from(amount);
+        match self.max() {
+            _ if !self.takes(currency) => Some(Decline::NoSuchPayee),
+            Some(max) if after > max.into() => Some(Decline::AboveMax),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn max(&self) -> Option<u64> {
+        match self.terms.role {
+            Role::Capped(max) => Some(max),
+            Role::Debtor { max, .. } => max,
+            _ => None,
+        }
+    }
+
+    /// Whether it is neither a lane with rights nor a hold.
+    pub(crate) fn is_customer(&self) -> bool {
+        !matches!(self.terms.role, Role::Officer(_) | Role::Hold { .. })
+    }
+
     /// Whose money it keeps, if it is a till. Such a name has a tag, and ends with that number.
     pub(crate) fn source_of_till(&self) -> Option<Account> {
         let name = self.terms.name?.to_le_bytes();
@@ -136,7 +174,11 @@ impl State {
 
     /// What it has been given on credit, and how much of that it may spend.
     pub fn credit_line(&self) -> (u64, u64) {
-        if let Role::Borrower { lent, limit } = self.terms.role { (lent, limit) } else { (0, 0) }
+        if let Role::Borrower { lent, limit } | Role::Debtor { lent, limit, .. } = self.terms.role {
+            (lent, limit)
+        } else {
+            (0, 0)
+        }
     }
 
     /// Why it cannot pay so much, if it cannot.

@@ -6,8 +6,8 @@ use kedge_ledger::{self as ledger, Currency, Receipt, Record, ShardId};
 use kedge_service::Recorded;
 
 use crate::facts::{
-    Account, Decline, Delivery, Entry, Fact, HandOver, Order, OrderId, Owner, Place, Shard,
-    Standing, Ticket, Transfer,
+    Account, Decline, Delivery, End, Entry, Fact, HandOver, Order, OrderId, Owner, Passport, Place,
+    Progress, Shard, Standing, Ticket, Transfer,
 };
 use crate::terms::{Leg, Request, Rights, Role, State, Step, Terms};
 use crate::{BUCKETS, bucket};
@@ -29,6 +29,7 @@ pub fn transfer(it: ledger::Transfer) -> Transfer {
         reference,
         currency: it.currency.0,
         is_binding: it.is_binding,
+        is_carried: it.is_carried,
     }
 }
 
@@ -89,6 +90,31 @@ pub fn fact(record: Record) -> Fact {
         Record::Changed(account) => Fact::Changed(account.get()),
         Record::Noted(ledger::Note::Expired(hold)) => Fact::Expired(id(hold)),
         Record::Noted(ledger::Note::PaidNothing) => Fact::PaidNothing,
+        Record::Noted(ledger::Note::Step(state)) => Fact::Step(progress(state)),
+        Record::Noted(ledger::Note::Passport(ledger::Passport {
+            signer,
+            deadline,
+            is_binding,
+        })) => {
+            let deadline = deadline.map(|time| time.0);
+            Fact::Passport(Passport { signer: signer.0, deadline, is_binding })
+        }
+        Record::Lent(ledger::Loan { account, currency, before, after }) => Fact::Lent {
+            account: account.get(),
+            currency: currency.0,
+            before: before.0,
+            after: after.0,
+        },
+        Record::Debited(it, id) => Fact::Debited(transfer(it), key(id)),
+        Record::Resolved(it, end) => Fact::Resolved(transfer(it), delivery(end)),
+        Record::Stayed(ledger::Stay { id, arrival, end, records }) => {
+            let end = match end {
+                ledger::StayEnd::Onward(by) => End::Onward(ticket(by)),
+                ledger::StayEnd::Done => End::Done,
+                ledger::StayEnd::Declined { step, why } => End::Declined(step, decline(why)),
+            };
+            Fact::Stayed { key: key(id), arrival: arrival.map(ticket), end, records }
+        }
         Record::Issued(account, currency) => Fact::Issued(account.get(), currency.0),
         Record::Received(receipt, by, end) => Fact::Received {
             transfer: transfer(*receipt.transfer()),
@@ -109,6 +135,9 @@ pub fn request(
         scope: it.id.scope.get(),
         deadline: it.deadline.map(|time| time.0),
         steps: it.steps.iter().copied().map(step).collect(),
+        key: key(it.id).1,
+        has_full_digest: it.digest.is_full(),
+        assumes_payees: it.remarks.assumes == ledger::Assumption::Payees,
         ran_at: None,
         has_signers_keys: it.keys().all(|id| id.key.0[..8] == signer.0[..8]),
         declined: match outcome {
@@ -123,10 +152,13 @@ pub fn new_terms(
     name: Option<ledger::AccountName>,
     rights: ledger::Rights,
 ) -> Terms {
-    let ledger::Rights { open, freeze, recover } = rights;
-    let is_officer = open || freeze || recover;
-    let role =
-        if is_officer { Role::Officer(Rights { open, freeze, recover }) } else { Role::Plain };
+    let ledger::Rights { open, freeze, recover, credit } = rights;
+    let is_officer = open || freeze || recover || credit;
+    let role = if is_officer {
+        Role::Officer(Rights { open, freeze, recover, credit })
+    } else {
+        Role::Plain
+    };
     let name = name.map(|name| u128::from_le_bytes(name.0));
     Terms { currency: currency.0, role, name, ..Terms::default() }
 }
@@ -136,8 +168,8 @@ pub fn ledger_account(State { owner, terms, standing }: State) -> ledger::Accoun
     let number = |it| ledger::AccountId::new(it).expect("it came from the ledger");
     let role = match terms.role {
         Role::Plain => ledger::Role::Plain,
-        Role::Officer(Rights { open, freeze, recover }) => {
-            ledger::Role::Officer(ledger::Rights { open, freeze, recover })
+        Role::Officer(Rights { open, freeze, recover, credit }) => {
+            ledger::Role::Officer(ledger::Rights { open, freeze, recover, credit })
         }
         Role::Hold { payer, payee, expires, changes } => ledger::Role::Hold {
             payer_slot: number(payer).slot(),
@@ -148,8 +180,14 @@ pub fn ledger_account(State { owner, terms, standing }: State) -> ledger::Accoun
         Role::Borrower { lent, limit } => {
             ledger::Role::Borrower { lent: ledger::Amount(lent), limit: ledger::Amount(limit) }
         }
+        Role::Debtor { lent, limit, max } => ledger::Role::Debtor {
+            lent: ledger::Amount(lent),
+            limit: ledger::ShortAmount::new(ledger::Amount(limit)).expect("it was lent"),
+            max: max.map_or(ledger::Role::NO_MAX, ledger::Amount),
+        },
+        Role::Capped(max) => ledger::Role::Capped { max: ledger::Amount(max) },
     };
-    let Terms { currency, is_frozen, is_closed, name, parent, .. } = terms;
+    let Terms { currency, is_frozen, is_closed, remote_debits, name, parent, .. } = terms;
     let name = match parent {
         Some((parent, label)) => {
             let label = borsh::from_slice(&label).expect("it came from the ledger");
@@ -161,7 +199,14 @@ pub fn ledger_account(State { owner, terms, standing }: State) -> ledger::Accoun
         owner: ledger::PublicKey(owner),
         balance: ledger::Amount(standing.balance),
         nonce: ledger::Nonce(standing.nonce),
-        terms: ledger::Terms { currency: Currency(currency), is_frozen, is_closed, role, name },
+        terms: ledger::Terms {
+            currency: Currency(currency),
+            is_frozen,
+            is_closed,
+            remote_debits,
+            role,
+            name,
+        },
     }
 }
 
@@ -191,6 +236,13 @@ fn step(step: ledger::Step) -> Step {
         }
         ledger::Step::Freeze(account, is_so) => Step::Freeze(account.get(), is_so),
         ledger::Step::Close(account, is_so) => Step::Close(account.get(), is_so),
+        ledger::Step::Min(account, limit) => Step::Min(account.get(), limit.0),
+        ledger::Step::Convert { account, lender, lent } => {
+            Step::Convert { account: account.get(), lender: lender.get(), lent: lent.0 }
+        }
+        ledger::Step::Compute { leg: it, measure: ledger::Measure::Forced, less } => {
+            Step::Force { leg: leg(it), less: less.0 }
+        }
         ledger::Step::Compute { leg: it, measure, less } => Step::Compute {
             leg: leg(it),
             amount: (measure != ledger::Measure::All).then_some(it.amount.0),
@@ -220,6 +272,23 @@ fn step(step: ledger::Step) -> Step {
             reference: u128::from_le_bytes(reference.0),
             keep,
         },
+        ledger::Step::RemoteDebits(id, is_on) => Step::RemoteDebits(id.map(|it| it.get()), is_on),
+        ledger::Step::Max(account, max) => Step::Max(account.get(), max.map(|it| it.0)),
+    }
+}
+
+fn key(id: ledger::ScopedKey) -> (Account, u128) {
+    (id.scope.get(), u128::from_le_bytes(id.key.0))
+}
+
+fn progress(state: ledger::StepState) -> Progress {
+    match state {
+        ledger::StepState::Pending(it) => Progress::Pending(step(it)),
+        ledger::StepState::Debited(it) => Progress::Debited(transfer(it)),
+        ledger::StepState::PaidNothing => Progress::PaidNothing,
+        ledger::StepState::Checked { balance, lent } => {
+            Progress::Found(i128::from(balance.0) - i128::from(lent.0))
+        }
     }
 }
 
@@ -234,6 +303,10 @@ fn decline(decline: ledger::Decline) -> Decline {
         ledger::Decline::NoSuchHold => Decline::NoSuchHold,
         ledger::Decline::CheckFailed => Decline::CheckFailed,
         ledger::Decline::AmountTooLarge => Decline::AmountTooLarge,
+        ledger::Decline::AboveMax => Decline::AboveMax,
+        ledger::Decline::NoSuchAccount => Decline::NoSuchAccount,
+        ledger::Decline::NotOwner => Decline::NotOwner,
+        ledger::Decline::NoRemoteDebits => Decline::NoRemoteDebits,
     }
 }
 

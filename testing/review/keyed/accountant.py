@@ -10,6 +10,7 @@ from urllib.parse import urlencode
 from ..api import Api, until
 from .callers import moment
 from .cast import ACCOUNTS, MARKET_FUNDS, WAITERS
+from .entry_books import in_first_currency
 from .tellers import Json
 
 
@@ -70,18 +71,31 @@ class Accountant:
         until(is_at_rest, "all money to arrive and be final")
         with ThreadPoolExecutor(5 * ledger["shards"]) as threads:
             copies = [threads.map(partial(copy, it), range(5)) for it in range(ledger["shards"])]
+        wholes = []
         for shard, feeds in enumerate(map(list, copies)):
             holds = all(it == feeds[0] for it in feeds)
             self.api.record.expect(holds, "D16 B18", "members' feeds differ", shard)
-            self.api.record.write("feed", shard=shard, records=feeds[0])
+            wholes.append(feeds[0])
+        for shard, records in enumerate(in_first_currency(wholes)):
+            self.api.record.write("feed", shard=shard, records=records)
+            self.copy_plain_feed(shard)
         self.api.record.write("closed", supply=int(ledger["supply"]), first_shards=first_shards)
 
-    def final_feed(self, shard: int, node: str | None, query: str = "") -> list[Json]:
+    def copy_plain_feed(self, shard: int) -> None:
+        """As a program reads it that knows only one currency."""
+        records: list[Json] = []
+        page: Json = {"next": "0.0", "more": True}
+        while page["more"]:
+            page = self.api.read(None, f"/shards/{shard}/feed?from={page['next']}&limit=4096")
+            records += page["records"]
+        self.api.record.write("plain feed", shard=shard, records=records)
+
+    def final_feed(self, shard: int, node: str | None) -> list[Json]:
         """Nothing, until all of it is final."""
         records: list[Json] = []
         page: Json = {"next": "0.0", "more": True}
         while page["more"]:
-            path = f"/shards/{shard}/feed?from={page['next']}&limit=4096{query}"
+            path = f"/shards/{shard}/feed?from={page['next']}&limit=4096&level=2"
             page = self.api.read(None, path, node=node)
             records += page["records"]
         return records if all(it.get("anchored_height") for it in records) else []

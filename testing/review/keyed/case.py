@@ -7,10 +7,11 @@ from math import inf
 from typing import Any
 
 from ..books import RULES, Books, Fact, Step
+from .entry_books import EntryBooks
 from .tellers import Json
 
 
-class PlainBooks(Books):
+class PlainBooks(EntryBooks):
     def is_next(self, sequence: int, due: int) -> bool:
         """Other currencies share the channels. The market's books have those, and allow no gap."""
         return sequence >= due

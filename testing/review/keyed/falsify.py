@@ -32,7 +32,7 @@ T = TypeVar("T", bound=Copy)
 
 
 class Forgery(Copy):
-    UNREAD = ("deal", "cancel deal", "whole feed", "all events", "read events")
+    UNREAD = ("deal", "cancel deal", "whole feed", "plain feed", "all events", "read events")
 
     def __init__(self, lines: list[str]) -> None:
         super().__init__(lines)

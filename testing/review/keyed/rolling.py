@@ -11,6 +11,7 @@ import argparse
 import csv
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -173,6 +174,18 @@ class Fleet(DevLedger):
             self.wait()
             self.run("revoke", node)
 
+    def replace_tokens(self) -> bool:
+        """As the manual asks after an upgrade. It gives whether only the new tokens then work."""
+        stale = Path(shutil.copy(self.cluster_file, self.folder / "stale.toml"))
+        token = self.run("token", "operate", "--expires-in", "never").strip()
+        text = re.sub(r'(?m)^token = ".*"', f'token = "{token}"', stale.read_text())
+        self.cluster_file.write_text(text)  # The tellers of `kedge dev` share it.
+        self.restart_tellers(self.new)
+        self.run("revoke", 0)
+        load = ["--workload", "peak", "--rate", 100, "--seconds", 2, "--check"]
+        self.run("bench", "--keyed", *load, *(f"--teller={it}" for it in self.tellers))
+        return "revoked" in self.cli("balance", 1, "--cluster", stale).stderr
+
 
 def exercise(fleet: Fleet, flags: argparse.Namespace) -> tuple[list[Step], Any]:
     """Gives each step with its seconds into the load, and the load's report."""
@@ -254,6 +267,7 @@ def main() -> int:
         try:
             fleet.open_with_tellers()
             steps, report = exercise(fleet, flags)
+            require(flags.same_level or fleet.replace_tokens(), "the old token still works")
         finally:
             fleet.close()
         return 0 if pronounce(steps, report, flags) else 1

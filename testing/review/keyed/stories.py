@@ -13,7 +13,7 @@ from ..api import until
 from ..books import BUCKETS
 from ..faults import Faults, a_while
 from ..impostor import flip
-from ..ledger import NetworkedLedger
+from ..ledger import NetworkedLedger, hidden
 from . import guards
 from .callers import Callers
 from .cast import ACCOUNTS, STRANGERS
@@ -152,8 +152,7 @@ def store_down(storm: Storm) -> None:
     store = storm.ledger.folder.with_name("objects")
     if not store.exists():
         return
-    away = store.rename(store.with_name("objects-away"))
-    with storm.operating():
+    with hidden(store), storm.operating():
         storm.see_progress(0)
         node = random.choice(storm.ledger.members(1))
         storm.ledger.stop(node)
@@ -161,7 +160,6 @@ def store_down(storm: Storm) -> None:
         storm.start(node)
         a_while()
         storm.see_progress(1)
-    away.rename(store)
 
 
 def growth(storm: Storm) -> None:

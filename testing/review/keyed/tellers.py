@@ -31,12 +31,18 @@ def is_transient(code: int | None) -> bool:
 def insist(attempt: Callable[[], Json]) -> Json:
     """The first attempt that the documents do not say to repeat."""
 
-    def decided() -> Json | None:
-        entry = attempt()
-        return None if is_transient(entry["code"]) else entry
+    last: Json = {}
 
-    found: Json = until(decided, "a teller's answer")
-    return found
+    def is_decided() -> bool:
+        nonlocal last
+        last = attempt()
+        return not is_transient(last["code"])
+
+    try:
+        until(is_decided, "a teller's answer")
+    except TimeoutError as error:
+        raise TimeoutError(f"{error}; the last attempt was {last}") from None
+    return last
 
 
 def free_port() -> int:
@@ -59,13 +65,19 @@ class Tellers:
         #: The proxy's port for each teller that is called over HTTP/2.
         self.fronts: dict[str, int] = {}
         self.connections = threading.local()
+        #: More flags for `kedge teller init`.
+        self.rights: list[str] = []
+        #: More lines for the top of their settings.
+        self.settings = ""
 
     def open(self, secret: bytes = CUSTODIAN.private_bytes_raw()) -> None:
         """They get one row of lanes between them, so they also race for lanes."""
         key = self.folder.with_name("custodian.key")
         key.touch(0o600)
         key.write_text(secret.hex())
-        self.ledger.insist("teller", "init", self.folder, "--key", key, "--rows", 1)
+        self.ledger.insist("teller", "init", self.folder, "--key", key, "--rows", 1, *self.rights)
+        settings = self.folder / "teller.toml"
+        settings.write_text(self.settings + settings.read_text())
         self.tls = ssl.create_default_context(cafile=self.folder / "teller.pem")
         self.token = self.issue("read,pay,cancel")["token"]
         for name in NAMES:

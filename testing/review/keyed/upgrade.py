@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from ..ledger import shell
 from .callers import Callers
 from .cast import MIXED, RICH, SHOPS
 from .stories import Storm
@@ -55,8 +56,15 @@ class Upgrade:
             stopped = time.monotonic()
             ledger.stop(*group, number=random.choice([signal.SIGTERM, signal.SIGKILL]))
             for node in group:
-                words = ["migrate" if it == "node" else it for it in ledger.argv[node]]
-                subprocess.run(words, check=True, capture_output=True)
+                argv = ledger.argv[node]
+                shell(
+                    self.new,
+                    "migrate",
+                    "--config",
+                    argv[argv.index("--config") + 1],
+                    "--data",
+                    ledger.data(node),
+                )
             for node in group[::2]:
                 ledger.start(node)
                 time.sleep(random.uniform(0, 0.2))

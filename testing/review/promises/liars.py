@@ -26,6 +26,10 @@ from .timing import at_once
 MAIN_BLOCK_BYTES, VOTE_BYTES = 168, 1 + 64
 #: The index of a roster among the kinds of gossip, and how a gRPC message begins.
 ROSTER, PREFIX_BYTES = 1, 5
+#: A frame between nodes adds this to its version, for a ledger at level 5.
+LEVEL_STEPS = 3
+#: The protocol of a teller's link. A message's head ends with its length.
+LINK, LINK_HEAD_BYTES = "kedge-link/1", 13
 
 
 def forged_rosters(true, operator, ledger_id):
@@ -48,8 +52,12 @@ def forged_rosters(true, operator, ledger_id):
     }
 
 
+def protocol_of(writer):
+    return writer.get_extra_info("ssl_object").selected_alpn_protocol()
+
+
 class Doors:
-    """They stand before all nodes, and alter the messages of gRPC calls.
+    """They stand before all nodes, and alter the messages of gRPC calls and of tellers' links.
 
     An altered question gets a true answer to another question, which is the best of lies.
     """
@@ -59,15 +67,18 @@ class Doors:
         self.loop, self.servers, self.tasks = asyncio.new_event_loop(), [], []
 
     async def pass_on(self, reader, writer, way):
+        is_link = protocol_of(writer) == LINK
         with suppress(OSError, EOFError):
-            if way == 0:
+            if way == 0 and not is_link:
                 writer.write(await reader.readexactly(len(PREFACE)))
             while True:
-                head = await reader.readexactly(9)
-                body = await reader.readexactly(int.from_bytes(head[:3], "big"))
+                head = await reader.readexactly(LINK_HEAD_BYTES if is_link else 9)
+                length = int.from_bytes(head[-4:], "little") if is_link else int.from_bytes(head[:3], "big")
+                body = await reader.readexactly(length)
                 if writer.is_closing():
                     break
-                if head[3] == DATA and len(body) > PREFIX_BYTES and (lie := self.alter(body, way)) != body:
+                is_message = is_link or head[3] == DATA
+                if is_message and len(body) > PREFIX_BYTES and (lie := self.alter(body, way)) != body:
                     body, self.altered = lie, self.altered + 1
                 writer.write(head + body)
         writer.close()
@@ -77,14 +88,14 @@ class Doors:
 
     async def listen(self, node, listener=None, behind=None):
         server = context(self.folder, node, ssl.PROTOCOL_TLS_SERVER)
-        client = ssl.create_default_context(cafile=self.api.file("authority"))
         server.verify_mode = ssl.CERT_NONE
-        for it in server, client:
-            it.set_alpn_protocols(["h2"])
+        server.set_alpn_protocols(["h2", LINK])
         host, port = behind or self.api.cluster["nodes"][node].rsplit(":", 1)
 
         async def serve(reader, writer):
             self.tasks.append(asyncio.current_task())  # The loop does not keep it alive.
+            client = ssl.create_default_context(cafile=self.api.file("authority"))
+            client.set_alpn_protocols([protocol_of(writer) or "h2"])
             back, onward = await asyncio.open_connection(host, port, ssl=client, server_hostname=node)
             await asyncio.gather(self.pass_on(reader, onward, 0), self.pass_on(back, writer, 1))
 
@@ -111,10 +122,11 @@ def send_as(api, sender, node, kind, body, timeout):
     tls = context(api.cluster_file.parent, sender)
     with suppress(ConnectionError), tls.wrap_socket(raw, server_hostname=node) as stream:
         theirs = receive(stream, HELLO_BYTES)
-        noise = theirs[:1] + b"\xee"
+        version = theirs[0] + LEVEL_STEPS
+        noise = bytes([version, 0xEE])
         # Their version, ledger and clock; any instance; control traffic; no generations.
         stream.sendall(theirs[:34] + b"instance\1" + bytes(48) + theirs[-8:])
-        for it in bytes([theirs[0], KINDS.index(kind)]) + body, noise:
+        for it in bytes([version, KINDS.index(kind)]) + body, noise:
             stream.sendall(struct.pack("<I", len(it)) + it)
         while stream.recv(4096):
             pass
@@ -136,26 +148,27 @@ class Liars(Rollbacks):
         """Three nodes miss an amendment. Two get forgeries of it, and one is left to learn it."""
         main, shard = self.line_up("main"), self.line_up(0)
         sleeper, victims = self.line_up(1)[4], [main[4], shard[4]]
+        old = self.edition()
         self.kill(sleeper)
         self.part(victims[:1], victims[1:])
         self.shut_out(victims)
-        self.tried(int(self.amend(self.api.operator_key(), 2, 7401) == "made"), "amendment was made")
+        self.tried(int(self.amend(self.api.operator_key(), old + 1, 7401) == "made"), "amendment was made")
         asked = self.rpc.read(None, "Node/Ask", {"roster": {}}, node=main[0])
         true, ledger_id = bytes.fromhex(asked["roster"]), bytes.fromhex(self.api.ledger_id)
         forgeries = forged_rosters(true, self.api.operator_key(), ledger_id)
         for node in victims:
             for what, roster in forgeries.items():
                 self.gossip(node, main[0] if node in shard else shard[0], roster)
-                if not self.expect("", self.own_status(node)["edition"] == 2,
+                if not self.expect("", self.own_status(node)["edition"] == old,
                                    f"a node took a roster with {what}", node):  # fmt: skip
                     break
             self.gossip(node, main[0] if node in shard else shard[0], true)
-            has_heard = self.within(10, lambda: self.own_status(node)["edition"] == 3)
+            has_heard = self.within(10, lambda: self.own_status(node)["edition"] == old + 1)
             self.tried(has_heard, "true roster was taken by the same way")
         self.mend(self.ledger.argv)
         with self.stopped(*main):
             self.start(sleeper)
-            has_heard = self.within(25, lambda: self.own_status(sleeper)["edition"] == 3)
+            has_heard = self.within(25, lambda: self.own_status(sleeper)["edition"] == old + 1)
             self.expect("", has_heard, "a node that was down did not learn the roster", sleeper)
 
     def make_a_past(self):

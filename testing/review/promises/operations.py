@@ -35,10 +35,10 @@ class Operations(Faults):
         entry = self.rpc.call(None, "Node/Ask", question, node=node, timeout=1.5)
         return entry["outcome"] == "answered"
 
-    def restart_beside_a_silent_committee(self, committee, silent, its_name):
+    def restart_beside_silent_committees(self, committee, silent, its_name):
         """Two may restart with no wait. Three must wait, also beside two that stayed up."""
         members = random.sample(self.line_up(committee), 5)
-        with self.paused(*(sleepers := self.line_up(silent))):
+        with self.paused(*(sleepers := [it for each in silent for it in self.line_up(each)])):
             self.lose_power(members[:2])
             are_back = self.within(25, lambda: all(map(self.serves, members)))
             self.expect("", are_back, "two that restarted waited for another committee", members)
@@ -60,10 +60,16 @@ class Operations(Faults):
 
     @second("D88")
     def main_shard_stops_and_members_restart(self):
-        self.restart_beside_a_silent_committee(random.choice(SHARDS), "main", "the main shard")
+        self.restart_beside_silent_committees(random.choice(SHARDS), ["main"], "the main shard")
         self.heal()
-        shard = random.choice(SHARDS)
-        self.restart_beside_a_silent_committee("main", shard, f"shard {shard}")
+        shards = sorted(random.sample(SHARDS, 2))
+        self.restart_beside_silent_committees("main", shards, f"shard {shards[0]}")
+        self.heal()
+        main = self.line_up("main")
+        with self.paused(*self.line_up(shards[0])):
+            self.lose_power(main[:3])
+            are_back = self.within(25, lambda: all(map(self.serves, main)))
+            self.expect("", are_back, "the main shard waited for fewer than half of the shards")
 
     @second("D34 D86")
     def stopping_all_that_are_safe_to_stop(self):

@@ -112,15 +112,16 @@ class Rollbacks(Apart):
             return self.main_height() == before and before
 
         last = self.within(25, is_at_rest)
+        old = self.edition()
         self.copy_disks(main)
         self.shut_out(hermits)
         # `kedge revoke` would tell the hermits too, through their clients' ports.
-        made = self.amend(self.api.operator_key(), 2, 46)
+        made = self.amend(self.api.operator_key(), old + 1, 46)
         self.tried(int(made == "made"), "amendment was confirmed")
 
         def have_heard():
             said = {name: it for each in SHARDS for name, it in self.said(each).items()}
-            return sum(it["edition"] == 3 for it in said.values()) == 15 - len(hermits)
+            return sum(it["edition"] == old + 1 for it in said.values()) == 15 - len(hermits)
 
         self.tried(int(self.within(25, have_heard)), "amendment was heard of")
         time.sleep(5)

@@ -70,7 +70,7 @@ class Books:
     def change_hold(self, at: int, step: Json) -> int:
         hold = self.holds[step.get("capture") or step["adjust"]]
         if not hold.amount:
-            raise RefusedError(*((404, "not_found") if "by" in step else (402, "no_such_hold")))
+            raise RefusedError(402, "no_such_hold")
         amount = int(step.get("amount", hold.amount))
         if amount > hold.amount and ("capture" in step or "by" in step):
             raise RefusedError(409, "exceeds_hold")

@@ -8,16 +8,18 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
+from ..api import until
 from ..keyed.tellers import NAMES
-from ..ledger import shell
+from ..ledger import hidden, shell
 from ..trials import stores
 from ..trials.trial import Trial, report, tried
 from .healing import spares
-from .watchers import CROWD, FAMILIES, WATCHERS
+from .watchers import CROWD
 
-SHARDS = 2
-#: One on each shard.
+#: On two different shards.
 CLOSED = [990, 991]
+#: Payments a second. The last is far more than the tellers' six threads take on any machine.
+FLOOD_RATES = [50_000, 125_000, 333_333, 1_000_000]
 
 
 def crowd(trial: Trial, rate: int, seconds: int) -> list[object]:
@@ -40,11 +42,10 @@ def leader(trial: Trial, committee: int | str) -> str:
 
 def move_some(trial: Trial, count: int) -> None:
     def move(account: int) -> None:
-        trial.ledger.cli("move", account, "--to", random.randrange(SHARDS), "--timeout", 3)
+        trial.ledger.cli("move", account, "--to", random.randrange(trial.shards), "--timeout", 3)
 
     with ThreadPoolExecutor(count) as threads:
-        accounts = [it for three in WATCHERS + FAMILIES for it in three]
-        list(threads.map(move, random.sample(accounts, count)))
+        list(threads.map(move, random.sample(trial.movers, count)))
 
 
 @contextmanager
@@ -69,7 +70,7 @@ def moves(trial: Trial) -> None:
 def deposed(trial: Trial) -> None:
     """A leader and a follower are cut off from every other node, and tellers still reach them."""
     ledger = trial.ledger
-    for shard in range(SHARDS):
+    for shard in range(trial.shards):
         first = leader(trial, shard)
         inside = [first, random.choice([it for it in ledger.members(shard) if it != first])]
         outside = [it for it in ledger.argv if it not in inside]
@@ -84,15 +85,23 @@ def deposed(trial: Trial) -> None:
 def laggards(trial: Trial) -> None:
     """Two members sleep through some blocks, and wake with old questions in their sockets."""
     for _ in range(5):
-        with paused(trial, random.sample(trial.ledger.members(random.randrange(SHARDS)), 2)):
+        with paused(trial, random.sample(trial.ledger.members(random.randrange(trial.shards)), 2)):
             time.sleep(random.uniform(0.3, 2))
         time.sleep(0.3)
+
+
+def hiccups(trial: Trial) -> None:
+    """Leaders, followers and verifiers stall for about as long as it takes to ask another."""
+    nodes = list(trial.ledger.argv) + [leader(trial, it) for it in range(trial.shards)] * 3
+    for _ in range(30):
+        with paused(trial, random.sample(nodes, 2)):
+            time.sleep(random.uniform(0.02, 0.5))
 
 
 def wiped(trial: Trial) -> None:
     """Members come back with empty disks, and so know only the newest credits by heart."""
     ledger = trial.ledger
-    for shard in range(SHARDS):
+    for shard in range(trial.shards):
         ledger.stop(*(nodes := random.sample(ledger.members(shard), 2)))
         for node in nodes:
             shutil.rmtree(ledger.argv[node][ledger.argv[node].index("--data") + 1])
@@ -116,7 +125,7 @@ def crashes(trial: Trial) -> None:
 def links_fail(trial: Trial) -> None:
     """The tellers' connections to a leader and a follower are reset, fall silent and crawl."""
     ledger = trial.ledger
-    for shard in range(SHARDS):
+    for shard in range(trial.shards):
         nodes = {leader(trial, shard), random.choice(ledger.members(shard))}
         hosts = [ledger.hosts[it] for it in nodes]
         for _ in range(20):
@@ -143,35 +152,63 @@ def tellers_fail(trial: Trial) -> None:
         trial.tellers.start(name)
 
 
+def start_of_loss(trial: Trial, shard: int) -> float:
+    """The present time, once all that the shard has acknowledged by then is final, and so safe."""
+    began, ledger = time.monotonic(), trial.ledger
+    sealed = until(lambda: ledger.status()[shard]["sealed"], "a shard's height")
+    until(lambda: (ledger.status()[shard]["anchored"] or 0) > sealed, "its next anchor")
+    return began
+
+
+def rebuild_shard(trial: Trial, shard: int, began: float) -> None:
+    lost_by = stores.rebuild(trial, shard)
+    # No bucket leaves until the shard has made its lost credits again.
+    for home in (shard, (shard + 1) % trial.shards):
+        trial.ledger.insist("move", CROWD - 1, "--to", home)
+    trial.record.write("rebuilt", began=began, lost_by=lost_by)
+
+
+def rebuild_behind_the_store(trial: Trial) -> None:
+    """The store stalls just before a shard is lost, so only main members have its last final blocks."""
+    ledger, shard = trial.ledger, random.randrange(trial.shards)
+    store, members = trial.folder / "objects", ledger.members(shard)
+    began = start_of_loss(trial, shard)
+    with hidden(store):
+        time.sleep(random.uniform(0.6, 1.5))
+        for node in members:
+            ledger.send(node, signal.SIGSTOP)
+    rebuild_shard(trial, shard, began)
+
+
 def rebuild(trial: Trial) -> None:
     """A shard loses debits, credits and closings that were not final, and uses their numbers again.
 
     One teller sleeps through it all.
     """
-    ledger, shard = trial.ledger, random.randrange(SHARDS)
-    sleeper, began = random.choice(NAMES), time.monotonic()
-    time.sleep(1)
+    ledger, shard = trial.ledger, random.randrange(trial.shards)
+    sleeper, began = random.choice(NAMES), start_of_loss(trial, shard)
     ledger.insist("proof-cost", 8000, "--shard", shard)
     time.sleep(1.5)
     trial.tellers.processes.send(sleeper, signal.SIGSTOP)
-    lost_by = stores.rebuild(trial, shard)
-    # No bucket leaves until the shard has made its lost credits again.
-    for home in (shard, 1 - shard):
-        ledger.insist("move", CROWD - 1, "--to", home)
-    trial.record.write("rebuilt", began=began, lost_by=lost_by)
+    rebuild_shard(trial, shard, began)
     trial.tellers.processes.send(sleeper, signal.SIGCONT)
     time.sleep(2)
     move_some(trial, 6)
 
 
 def overload(trial: Trial) -> None:
-    """Callers who retry offer the tellers far more single payments and reads than they can take."""
-    flags = [*crowd(trial, 50_000, 5), "--reads", "1,1,0.01", "--drain-seconds", 2]
-    found = report(trial.bench(*flags))
-    tried(found["admitted_share"] < 0.9, "overload")
+    """Callers who retry offer the tellers more single payments and reads, until it is too many."""
+
+    def admitted_share(rate: int) -> float:
+        flags = [*crowd(trial, rate, 5), "--reads", "1,1,0.01", "--drain-seconds", 2]
+        share = float(report(trial.bench(*flags))["admitted_share"])
+        print(f"{share:.0%} of {rate} a second were admitted", flush=True)
+        return share
+
+    tried(any(admitted_share(it) < 0.9 for it in FLOOD_RATES), "overload")
 
 
-FAULTS = [calm, moves, deposed, laggards, spares, wiped, crashes, links_fail, tellers_fail]
+FAULTS = [calm, moves, deposed, laggards, hiccups, spares, wiped, crashes, links_fail, tellers_fail]
 STORIES: dict[str, Callable[[Trial], None]] = {
-    it.__name__: it for it in [*FAULTS, rebuild, overload]
+    it.__name__: it for it in [*FAULTS, rebuild, rebuild_behind_the_store, overload]
 }

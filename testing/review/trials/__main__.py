@@ -11,28 +11,44 @@ from ..api import Record, load
 from ..keeper import enter_namespace, keep
 from ..keyed.judge import judge
 from ..promises.verdict import print_promises
-from . import operating, overload, rebalancing, refunds, stolen_keys, stores, tokens
+from . import (
+    conversions,
+    credentials,
+    lost_decisions,
+    lost_entries,
+    lost_premises,
+    operating,
+    overload,
+    rebalancing,
+    refunds,
+    stolen_keys,
+    stores,
+    surges,
+    tokens,
+)
 from .trial import Trial
 
-PARTS = [operating.TRIALS, overload.TRIALS, rebalancing.TRIALS, refunds.TRIALS]
-PARTS += [stolen_keys.TRIALS, stores.TRIALS, tokens.TRIALS]
-TRIALS = {it.__name__: it for part in PARTS for it in part}
+MODULES = [operating, overload, rebalancing, refunds, stolen_keys, stores, tokens]
+MODULES += [lost_premises, lost_decisions, lost_entries, conversions, surges, credentials]
+PARTS = {it.__name__.rpartition(".")[2]: [trial.__name__ for trial in it.TRIALS] for it in MODULES}
+TRIALS = {it.__name__: it for module in MODULES for it in module.TRIALS}
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m testing.review.trials")
     add = parser.add_argument
-    add("trials", nargs="*", help=f"only these: {', '.join(TRIALS)}")
+    add("trials", nargs="*", help=f"only these files or trials: {', '.join([*PARTS, *TRIALS])}")
     add("--kedge", type=Path, default="target/release/kedge", help="the program under review")
     add("--dir", type=Path, required=True, help="a new folder for the record and the logs")
     flags = parser.parse_args()
-    if unknown := set(flags.trials) - set(TRIALS):
+    names = [name for it in flags.trials or PARTS for name in PARTS.get(it, [it])]
+    if unknown := set(names) - set(TRIALS):
         parser.error(f"no such trial: {', '.join(unknown)}")
     keep()
     enter_namespace()
     (folder := flags.dir.resolve()).mkdir()
     record, has_failed = Record(folder / "record.jsonl"), False
-    for name in flags.trials or TRIALS:
+    for name in names:
         print(f"\n{name}", flush=True)
         try:
             TRIALS[name](Trial(flags.kedge.resolve(), folder / name, record))

@@ -9,7 +9,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from ..api import until
-from ..keyed.cast import MARKET_FUNDS
 from ..keyed.market.traders import Traders
 from ..keyed.rolling import Fleet
 from ..keyed.tellers import NAMES, Json, insist
@@ -156,34 +155,33 @@ def a_clock_is_past_its_certificate(trial: Trial) -> None:
         trial.expect("D94", holds, "not just that node doubts its clock", alarms)
 
 
-def an_exchange_is_abandoned(trial: Trial) -> None:
-    """Its teller dies while the dealer's money is on its way to a till, and nobody resends."""
+def a_loan_is_abandoned(trial: Trial) -> None:
+    """Its teller dies while the lender's money is on its way to a till, and nobody resends."""
 
-    def spent() -> int:
-        return MARKET_FUNDS // 4 - int(insist(lambda: tellers.balance(dealer))["reply"]["balance"])
+    def funds() -> int:
+        return int(insist(lambda: tellers.balance(lender))["reply"]["balance"])
 
     def send(teller: str) -> Json:
-        return traders.call("deal", "POST", "/v1/exchanges", body=body, key="fx", teller=teller)
+        path, body = "/v1/accounts/@ann:GBP", {"limit": "7"}
+        return traders.call("deal", "PATCH", path, body=body, key="loan", teller=teller)
 
     with trial.running(2) as ledger, ThreadPoolExecutor(1) as thread:
         (tellers := trial.tellers).open_for_trial_accounts()
         (traders := Traders(trial.api, tellers, threading.Event())).open()
-        traders.deposit("ann:USD", 100)
-        dealer = traders.numbers["dealer:GBP"]
-        for shard, account in enumerate([dealer, traders.numbers["ann:USD"]]):
+        lender = traders.numbers["float:GBP"]
+        for shard, account in enumerate([lender, traders.numbers["ann:GBP"]]):
             ledger.insist("move", account, "--to", shard)
-        body = {"sell": traders.side("ann:USD", "dealer:USD", 10)}
-        body["buy"] = traders.side("dealer:GBP", "ann:GBP", 7)
+        before = funds()
         ledger.insist("proof-cost", 5000)
         thread.submit(send, NAMES[0])
-        until(spent, "the dealer to pay the till")
+        until(lambda: funds() < before, "the lender to pay the till")
         tellers.processes.stop(NAMES[0])
         began = time.monotonic()
         ledger.insist("proof-cost", 30)
-        is_back = within(600, lambda: not spent())
+        is_back = within(600, lambda: funds() == before)
         trial.expect("D124", is_back, "it stays in the till", f"{time.monotonic() - began:.0f} s")
-        got = [insist(lambda: send(NAMES[1]))["reply"]["status"] for _ in range(2)], spent()
-        trial.expect("D124", got == (["credited"] * 2, 7), "a late resend did not pay once", got)
+        got = [insist(lambda: send(NAMES[1]))["reply"]["limit"] for _ in range(2)], before - funds()
+        trial.expect("D124", got == (["7"] * 2, 7), "a late resend did not lend once", got)
 
 
 def dev_on_two_cores(trial: Trial) -> None:
@@ -202,5 +200,5 @@ def dev_on_two_cores(trial: Trial) -> None:
 
 
 TRIALS = [tellers_after_a_restore, retentions, a_committee_needs_an_operator]
-TRIALS += [a_clock_is_past_its_certificate, a_large_ledger, an_exchange_is_abandoned]
+TRIALS += [a_clock_is_past_its_certificate, a_large_ledger, a_loan_is_abandoned]
 TRIALS += [dev_on_two_cores]

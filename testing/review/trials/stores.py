@@ -14,7 +14,7 @@ def store(trial: Trial) -> Json:
     return {"url": f'"{folder}"', "local_blocks": 4, "sync_ms": 300}
 
 
-def rebuild(trial: Trial, shard: int) -> float:
+def rebuild(trial: Trial, shard: int, waits: bool = True) -> float:
     """Loses all five machines, and rebuilds them. Gives a time before the new ones started."""
     ledger = trial.ledger
     ledger.stop(*(members := ledger.members(shard)))
@@ -25,7 +25,8 @@ def rebuild(trial: Trial, shard: int) -> float:
         shutil.rmtree(ledger.data(node), ignore_errors=True)
         (ledger.folder / "nodes" / node / "data").rename(ledger.data(node))
         ledger.place(node, ledger.hosts[node])
-    ledger.wait()
+    if waits:
+        ledger.wait()
     ledger.insist("proof-cost", 30, "--shard", shard)
     return lost_by
 

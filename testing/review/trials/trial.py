@@ -43,11 +43,14 @@ class Trial:
     def __init__(self, kedge: Path, folder: Path, record: Record) -> None:
         folder.mkdir()
         self.kedge, self.folder, self.record = kedge, folder, record
+        #: The accounts whose buckets a story may move.
+        self.movers: list[int] = []
 
     @contextmanager
     def running(
         self, shards: int, accounts: int = 10_000, tables: str = "", **settings: Json
     ) -> Iterator[TrialLedger]:
+        self.shards = shards
         ledger = self.ledger = TrialLedger(self.kedge, self.folder / f"ledger-{accounts}")
         ledger.tables = f"[trial]\naccounts = {accounts}\nbalance = {10**9}\ncustodial = true\n"
         ledger.tables += tables

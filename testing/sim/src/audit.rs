@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_ledger::{
-    Account, AccountId, Amount, Bundle, Currency, Epoch, Evidence, Height, MainHeight, NodeId,
+    Account, AccountId, Bundle, Currency, Epoch, Evidence, Height, Issue, MainHeight, NodeId,
     Place, Seat, ShardId, Snapshot, Timestamp,
 };
 use kedge_service::{Cursor, Failure, Hold, Query, Recorded, Refusal, Reply, Request};
@@ -28,10 +28,13 @@ const CALLS_AT_ONCE: usize = 64;
 /// Twice as long as a market's longest hold.
 const HOLDS_END_WITHIN: Duration = seconds(120);
 
-type Money = (Currency, Amount);
+type Money = (Currency, i128);
 
-fn money_in((_, account): (AccountId, Account)) -> Money {
-    (account.terms.currency, account.balance)
+fn money_in((_, account): &(AccountId, Account)) -> Money {
+    (
+        account.terms.currency,
+        i128::from(account.balance.0) - i128::from(account.terms.role.minted().0),
+    )
 }
 
 impl Run {
@@ -226,12 +229,12 @@ impl Run {
         self.insist_on_all(blocks.iter().map(call).collect())?.into_iter().map(snapshot).collect()
     }
 
-    /// The money in the buckets that these bundles hand over, by their accounts just before.
+    /// The accounts in the buckets that these bundles hand over, as they were just before.
     fn handed_over(
         &mut self,
         seat: Seat,
         bundles: &[(ShardId, Evidence<Bundle>)],
-    ) -> Check<Vec<Money>> {
+    ) -> Check<Vec<(AccountId, Account)>> {
         let moving = Vec::from_iter(bundles.iter().filter(|it| !it.1.claim.hand_overs.is_empty()));
         let block_before = |(shard, bundle): &&(ShardId, Evidence<Bundle>)| {
             (*shard, Height(bundle.anchor.header.height().0 - 1))
@@ -242,7 +245,7 @@ impl Run {
             self.world.paths.count(Path::HeightsAuditedWithABucketInFlight);
             let has_left =
                 |id: AccountId| bundle.claim.hand_overs.iter().any(|it| it.bucket == id.bucket());
-            found.extend(before.accounts().filter(|it| has_left(it.0)).map(money_in));
+            found.extend(before.accounts().filter(|it| has_left(it.0)));
         }
         Ok(found)
     }
@@ -259,8 +262,7 @@ impl Run {
             snapshots.get(shard).is_none_or(|it| it.books().height != *block)
         });
         snapshots.extend(changed.iter().map(|it| it.0).zip(self.snapshots_at(seat, &changed)?));
-        let accounts = snapshots.values().flat_map(Snapshot::accounts);
-        let mut found = Vec::from_iter(accounts.map(money_in));
+        let mut accounts = Vec::from_iter(snapshots.values().flat_map(Snapshot::accounts));
         let in_flight = |&(shard, block): &(ShardId, Height)| {
             let received = snapshots
                 .iter()
@@ -276,19 +278,28 @@ impl Run {
             };
             bundles.extend(sent.into_iter().map(|bundle| (shard, bundle)));
         }
-        let receipts = bundles.iter().flat_map(|(_, bundle)| bundle.claim.receipts.iter());
-        found.extend(receipts.map(|it| (it.transfer().currency, it.transfer().amount)));
-        found.extend(self.handed_over(seat, &bundles)?);
+        let payments = bundles.iter().flat_map(|(_, bundle)| bundle.claim.transfers());
+        let payments = payments.map(|it| (it.currency, it.amount.0.into()));
+        accounts.extend(self.handed_over(seat, &bundles)?);
         let mut sums = BTreeMap::from([(Currency::FIRST, 0)]);
-        for (currency, amount) in found.into_iter().filter(|it| it.1 != Amount::ZERO) {
-            *sums.entry(currency).or_default() += u128::from(amount);
+        for (currency, amount) in accounts.iter().map(money_in).chain(payments) {
+            *sums.entry(currency).or_default() += amount;
         }
-        // A later currency has no money at all until its block of issue is anchored.
+        // A later currency has no supply until its block of issue is anchored. What is lent in it before
+        // that must cancel against the debts.
+        let has_issuer = |issue: &&Issue| {
+            let issuer = accounts.iter().find(|it| it.0 == issue.issuer.account);
+            issuer.is_some_and(|(_, it)| {
+                it.terms.currency == issue.currency && !issue.is_reserved_as(it)
+            })
+        };
+        let issued = self.world.roster.currencies().filter(has_issuer);
+        let mut supplies = BTreeMap::from_iter(issued.map(|it| (it.currency, Currency::SUPPLY.0)));
+        supplies.insert(Currency::FIRST, self.world.fixture.genesis.supply.0);
         for (currency, money) in sums {
-            let first = self.world.fixture.genesis.supply;
-            let supply = if currency == Currency::FIRST { first } else { Currency::SUPPLY };
+            let supply = supplies.get(&currency).copied().unwrap_or(0);
             require!(
-                money == supply.into(),
+                money == i128::from(supply),
                 "P4",
                 "anchored height {height} holds {money} of the {supply} of currency {currency}"
             );

@@ -121,6 +121,7 @@ pub(crate) enum Path {
     RecordsChanged,
     RecordsCredited,
     RecordsExpired,
+    RecordsLent,
     RecordsOfNothingPaid,
     RecordsForwarded,
     RecordsHandedOver,
@@ -139,6 +140,9 @@ pub(crate) enum Path {
     SplitsPaid,
     SplitsUndone,
     StartsFailed,
+    /// A record of a travelling entry, by what it says.
+    #[strum(to_string = "entries_{0}")]
+    Entry(&'static str),
     /// A step that was done, by its kind.
     #[strum(to_string = "steps_{0}")]
     Step(&'static str),

@@ -14,8 +14,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use kedge_committee::MessageKind;
 use kedge_ledger::{
-    Amount, Anchor, Candidate, Epoch, Finding, Format, Genesis, Hash, Header, Home, LedgerId,
-    NodeId, Receipt, RosterEvidence, Seat, Signature, Verdict, VerifierId,
+    Amount, Anchor, Bundle, Candidate, Epoch, Finding, Format, Genesis, Hash, Header, Home,
+    LedgerId, NodeId, Receipt, RosterEvidence, Seat, Signature, Verdict, VerifierId,
     testing::{Fixture, Keys},
 };
 use kedge_proof::Proof;
@@ -295,13 +295,17 @@ impl Liars {
         let Some(Receipt::Credit(transfer) | Receipt::Return(transfer)) =
             bundle.claim.receipts.first_mut()
         else {
+            if let Some((_, entry)) = bundle.claim.entries.first_mut() {
+                self.flip_bit(&mut entry.passport.signer.0);
+                return Injected::ForgedBundle;
+            }
             self.flip_bit(&mut bundle.claim.hand_overs[0].summary.root.0);
             return Injected::ForgedHandOver;
         };
         match self.dice.within(0..6) {
             0 => transfer.amount = Amount(transfer.amount.0 + 1),
             1 => transfer.payee = transfer.payer,
-            2 => drop(bundle.claim.receipts.pop()),
+            2 => withhold_last_receipt(&mut bundle.claim),
             3 => bundle.main.signatures.0[0].1.0[0] ^= 1,
             4 => receipts.bundles.insert(index, original),
             _ => {
@@ -411,10 +415,49 @@ impl Liars {
     }
 }
 
+/// The entries behind it move up, so that the bundle still decodes and only its evidence gives it away.
+fn withhold_last_receipt(bundle: &mut Bundle) {
+    let Some((gap, _)) = bundle.numbered_receipts().last() else { return };
+    bundle.receipts.pop();
+    for (at, _) in &mut bundle.entries {
+        *at -= u16::from(bundle.first.plus((*at).into()) > gap);
+    }
+}
+
 pub(super) fn is_corrupted(payload: &[u8]) -> bool {
     find(payload, &CORRUPTED).is_some()
 }
 
 fn find(bytes: &[u8], mark: &[u8]) -> Option<usize> {
     bytes.windows(mark.len()).position(|window| window == mark)
+}
+
+#[cfg(test)]
+mod tests {
+    use kedge_ledger::{
+        Passport, PublicKey, Sequence, Step, StepState, TravellingEntry,
+        testing::{key, leg, shard, transfer},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_bundle_still_decodes_without_a_receipt_that_entries_followed() {
+        let entry = TravellingEntry {
+            id: key(1, "k"),
+            passport: Passport { signer: PublicKey([1; 32]), deadline: None, is_binding: false },
+            steps: vec![StepState::Pending(Step::Pay(leg(2, 1, 1)))],
+        };
+        let bundle = |receipts, places: [u16; 3]| Bundle {
+            entries: places.map(|at| (at, entry.clone())).into(),
+            ..Bundle::new(
+                shard(1),
+                Sequence(23),
+                vec![Receipt::Credit(transfer(1, 0, 2, 3)); receipts],
+            )
+        };
+        let mut told = bundle(2, [1, 3, 4]);
+        withhold_last_receipt(&mut told);
+        assert_eq!(Bundle::decode(&told.encode()).unwrap(), bundle(1, [1, 2, 3]));
+    }
 }

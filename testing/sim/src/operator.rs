@@ -135,6 +135,7 @@ impl Operator {
             }
             Growth::Currency => Clause::Currency(bank::euros()),
             Growth::Retention(blocks) => Clause::Retention(blocks),
+            Growth::Debts => Clause::Debts,
             Growth::Level(level) => Clause::Level(level),
             Growth::Policy => Clause::Policy(self.policy),
             #[cfg(test)]
@@ -162,6 +163,7 @@ impl Operator {
             #[cfg(test)]
             Growth::Key(_) | Growth::Strike => {}
             Growth::Retention(_)
+            | Growth::Debts
             | Growth::Spare
             | Growth::Currency
             | Growth::Level(_)

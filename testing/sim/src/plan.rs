@@ -46,6 +46,8 @@ pub(super) struct Plan {
     pub(super) bank: bool,
     /// Whether one more follows that, in which a marketplace makes every call that a teller has.
     pub(super) market: bool,
+    /// Whether the bank and the marketplace have the ledger lend often.
+    pub(super) debts: bool,
     /// Whether the very last storm is one in which members die for good, and spares take their seats.
     pub(super) healing: bool,
     /// Whether two members of every committee then die, and stay dead.
@@ -74,6 +76,8 @@ pub(super) enum Growth {
     Relocation,
     /// The operator signs a retention of so many blocks.
     Retention(u64),
+    /// Lets the ledger lend.
+    Debts,
     Level(Level),
     /// A ledger that began without a policy gets its plan's.
     Policy,
@@ -131,6 +135,7 @@ impl Plan {
             tellers: false,
             bank: false,
             market: false,
+            debts: false,
             healing: false,
             attrition: false,
             divergence: false,
@@ -168,6 +173,7 @@ impl Plan {
         settings.proof.segments = Dice::new(seed.rotate_right(5)).pick(&[1, 2, 4, 4, 5]);
         let provers = &mut Dice::new(seed.rotate_right(23));
         settings.proof.streamed = provers.percent(75);
+        settings.proof.preloaded = Dice::new(seed.rotate_right(29)).percent(80);
         let move_gap = move_gap(moves);
         if moves.percent(40) {
             settings.limits.uncopied_accounts = moves.within(0..2);
@@ -194,6 +200,7 @@ impl Plan {
             tellers: false,
             bank: false,
             market: false,
+            debts: false,
             healing: false,
             growth: growth(dice),
             move_gap,

@@ -14,7 +14,8 @@ use std::{
 };
 
 use kedge_ledger::{
-    Founding, Level, MAJORITY, NodeId, Record, SEATS, ShardId, Ticket, testing::account,
+    Founding, Level, MAJORITY, NodeId, Record, SEATS, ShardId, Stay, StayEnd, Ticket,
+    testing::account,
 };
 use kedge_service::{Counter, Failure, Outlook, Readiness, Request, RequestId};
 
@@ -297,7 +298,7 @@ impl Run {
         self.calm()
     }
 
-    /// Waits until every record so far is final, and gives a receipt that they show in flight.
+    /// Waits until every record so far is final, and gives a receipt or entry that they show in flight.
     fn await_present_blocks(&mut self) -> Check<Option<Ticket>> {
         let mut records = Vec::new();
         for shard in self.world.shards() {
@@ -310,8 +311,7 @@ impl Run {
             records.extend(feed.into_iter().map(|recorded| recorded.record));
         }
         let arrived = BTreeSet::from_iter(records.iter().filter_map(Record::arrival));
-        let mut sent = records.iter().filter_map(Record::departure).map(|(ticket, _)| ticket);
-        Ok(sent.find(|ticket| !arrived.contains(ticket)))
+        Ok(records.iter().filter_map(ticket_sent_by).find(|ticket| !arrived.contains(ticket)))
     }
 
     fn siege(&mut self) -> Check {
@@ -459,6 +459,14 @@ impl Run {
         self.world.machine(follower).soundness = Soundness::Misled;
         let payment = self.clients.wallets.pay(account(payer), account(0), 1);
         self.clients.submit(self.world.now, payment);
+    }
+}
+
+/// The ticket of the payment or the travelling entry that left with `record`.
+fn ticket_sent_by(record: &Record) -> Option<Ticket> {
+    match *record {
+        Record::Stayed(Stay { end: StayEnd::Onward(ticket), .. }) => Some(ticket),
+        _ => record.departure().map(|(ticket, _)| ticket),
     }
 }
 

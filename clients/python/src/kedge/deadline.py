@@ -5,16 +5,17 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future
 from threading import Thread, get_native_id
-
-import httpx
+from typing import TypeVar
 
 # The longest wait for a thread that has done its work.
 EXIT_SECONDS = 0.5
 
+T = TypeVar("T")
 
-def within(seconds: float, send: Callable[[], httpx.Response]) -> httpx.Response:
-    """httpx limits each read, but neither a slow trickle nor a name lookup. This limits it all."""
-    future: Future[httpx.Response] = Future()
+
+def within(seconds: float, send: Callable[[], T]) -> T:
+    """A socket limits each read, but neither a slow trickle nor a name lookup. This limits it all."""
+    future: Future[T] = Future()
 
     def run() -> None:
         try:

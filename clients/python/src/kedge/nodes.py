@@ -1,10 +1,10 @@
 """Calls that go from node to node until one answers, or the deadline comes."""
 
 import random
-import re
 import time
 import tomllib
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -17,6 +17,7 @@ from .connections import Connections, Forked
 from .deadline import within
 from .errors import InvalidArgument, KedgeError, Pruned
 from .model import Model, Problem
+from .spares import Routes, SeatedSpares
 from .text import read_text
 from .trust import context
 
@@ -30,12 +31,11 @@ CONNECT_PATIENCE = 2.0
 FIRST_PAUSE, LONGEST_PAUSE = 0.01, 0.5
 # No retry begins with less time left. Being cut short would turn a refusal into an unknown.
 LEAST_FOR_RETRY = 0.25
+# The most that an answer is kept back, while its node is asked where the spares are.
+SPARES_PATIENCE = 0.5
 
 # The reasons of the problems that give each order's state, as a success does.
 WITH_PAYMENTS = ("not_paid", "not_all_paid", "wait_timed_out")
-
-# An address that is listed under any other name, such as a load balancer's, may lead to any node.
-NODE_NAME = re.compile(r"(main|verifier|shard-\d+)-\d+")
 
 M = TypeVar("M", bound=Model)
 
@@ -74,7 +74,8 @@ class Call:
 
 class Nodes:
     def __init__(self, cluster: Cluster, transport: httpx.BaseTransport | None) -> None:
-        self._addresses = cluster.nodes
+        self._routes = Routes(cluster.nodes, cluster.retired)
+        self._follows_spares = transport is None
         self._names = random.sample(list(cluster.nodes), len(cluster.nodes))
         self.current = self._names[0]
         tls = context(cluster.authority, cluster.retired)
@@ -109,6 +110,7 @@ class Nodes:
                 elif answer.outcome == "refused":
                     raise error
             else:
+                self._ask_for_spares(node, deadline)
                 yield answer
                 # It fell short, and this node may be unable to see any further.
                 self._leave(node)
@@ -116,6 +118,15 @@ class Nodes:
             if time.monotonic() + pause + LEAST_FOR_RETRY > deadline:
                 raise error
             time.sleep(pause)
+
+    def _ask_for_spares(self, node: str, deadline: float) -> None:
+        """Asks a node that has just answered, if another could not be reached."""
+        seconds = min(SPARES_PATIENCE, deadline - time.monotonic())
+        if self._follows_spares and seconds > 0 and self._routes.take_question():
+            request = self._request(node, Call("spares"), seconds, 0)
+            with suppress(httpx.HTTPError, OSError, ValidationError):
+                response = within(seconds, lambda: self._connections.send(request))
+                self._routes.follow(SeatedSpares.model_validate_json(response.content))
 
     def _leave(self, node: str) -> None:
         self.current = self._names[self._names.index(node) - 1]
@@ -142,6 +153,7 @@ class Nodes:
         except Forked as error:
             problem = Problem(outcome="refused", reason="forked", detail=str(error))
         except (httpx.ConnectError, httpx.ConnectTimeout) as error:
+            self._routes.note_miss(node)
             problem = _unsent(f"cannot connect to {node}: {error}")
         except (httpx.HTTPError, OSError, ValidationError) as error:
             detail = f"no proper answer from {node}: {error!r}"
@@ -153,16 +165,16 @@ class Nodes:
         return problem
 
     def _request(self, node: str, call: Call, time_left: float, extra: float) -> httpx.Request:
-        body = call.body
+        body, (address, name) = call.body, self._routes.to(node)
         if body and "wait_for" in body:
             body = {**body, "timeout_ms": max(1, int(1000 * min(HOLD + extra, time_left / 2)))}
         return self._connections.http.build_request(
             "GET" if body is None else "POST",
-            f"https://{self._addresses[node]}/v1/{call.path}",
+            f"https://{address}/v1/{call.path}",
             params=call.query,
             json=body,
             timeout=httpx.Timeout(PATIENCE + extra, connect=min(CONNECT_PATIENCE, time_left / 2)),
-            extensions={"sni_hostname": node if NODE_NAME.fullmatch(node) else "kedge.internal"},
+            extensions={"sni_hostname": name},
         )
 
 

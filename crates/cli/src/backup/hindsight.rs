@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use kedge_client::payout_keys;
 use kedge_ledger::{
     Anchor, Block, Currency, Delivery, Genesis, Height, Input, Issue, MAX_SHARDS, MainHeight,
-    OrderId, Receipt, Record, Screened, ShardId, Signed, Summary, Transfer,
+    OrderId, PublicKey, Receipt, Record, ScopedKey, Screened, ShardId, Signed, Summary, Transfer,
 };
 use kedge_service::{Entry, Fact, Section};
 
@@ -78,7 +78,8 @@ impl Hindsight {
             }
             let last = anchors.get(shard.index()).map_or(genesis.header(shard), |it| it.header);
             let context = || format!("cannot read the blocks of shard {shard}");
-            let blocks = survivors.blocks(shard).with_context(context)?;
+            let known = if notes.has_every_key_of(shard) { last.height() } else { Height(0) };
+            let blocks = survivors.blocks_after(shard, known).with_context(context)?;
             let whole_to =
                 hindsight.read_after(&blocks, last.state, &mut lost).with_context(context)?;
             ends.push(format!("block {whole_to} of shard {shard}"));
@@ -158,7 +159,7 @@ impl Hindsight {
         let mut tellers = HashMap::new();
         for input in block.pieces.iter().flat_map(|it| &it.inputs) {
             if let Input::Requests(batch) = input {
-                let Signed { body, signer, .. } = &*batch.signed;
+                let Signed { body, signer, .. } = &**batch.signed;
                 let ran = body
                     .requests
                     .iter()
@@ -168,19 +169,20 @@ impl Hindsight {
                 payout_keys(body).for_each(|key| _ = tellers.remove(&key));
             }
         }
+        self.list_legs_of_entries(block, has_anchor, &tellers, lost)?;
         let (height, mut next) = (block.header.height(), Some(0));
         while let Some(first) = next {
             let section = Section::of(block, anchored, first);
             let section = section.with_context(|| format!("block {height} is damaged"))?;
             for entry in &section.entries {
+                if is_leg_of_entry(&block.records[entry.index as usize]) {
+                    continue;
+                }
                 if let Fact::Changed(id, alteration) = entry.fact {
                     let shard = block.header.shard();
                     self.restrictions.take(id, Change { anchored, shard, height, alteration });
                 } else if let Some((transfer, outcome)) = payment(entry, has_anchor) {
-                    let Transfer { payer, nonce, payee, amount, reference, .. } = transfer;
-                    let code = self.code(transfer.currency);
-                    let line =
-                        format!("{payer},{nonce},{payee},{amount},{reference},{outcome},{code}");
+                    let line = self.line(transfer, outcome);
                     // A return does not show how its payment was made.
                     match (entry.cause.as_ref().and_then(|it| tellers.get(&it.key)), &entry.fact) {
                         (None, _) => writeln!(lost.by_nonce, "{line}")?,
@@ -196,6 +198,34 @@ impl Hindsight {
         Ok(())
     }
 
+    /// Lists the debits of travelling entries. Each entry has a key, so its caller makes it again.
+    fn list_legs_of_entries(
+        &self,
+        block: &Block,
+        has_anchor: bool,
+        tellers: &HashMap<ScopedKey, PublicKey>,
+        lost: &mut Lists,
+    ) -> Result<()> {
+        let shipments = block.pieces.iter().flat_map(|it| &it.inputs).filter_map(Input::shipment);
+        let entries = shipments.flat_map(|it| &it.claim.entries);
+        let arrived =
+            HashMap::<_, _>::from_iter(entries.map(|(_, it)| (it.id, it.passport.signer)));
+        for record in &block.records {
+            if let Record::Debited(leg, id) = *record
+                && let Some(signer) = arrived.get(&id).or(tellers.get(&id))
+            {
+                let line = self.line(leg, if has_anchor { "debited" } else { "unanchored" });
+                writeln!(lost.with_keys, "{line},{signer}")?;
+            }
+        }
+        Ok(())
+    }
+
+    fn line(&self, transfer: Transfer, outcome: &str) -> String {
+        let Transfer { payer, nonce, payee, amount, reference, currency, .. } = transfer;
+        format!("{payer},{nonce},{payee},{amount},{reference},{outcome},{}", self.code(currency))
+    }
+
     /// A later currency that no roster names goes by its number.
     fn code(&self, currency: Currency) -> String {
         if currency == Currency::FIRST || self.currencies.issue(currency).is_some() {
@@ -204,6 +234,10 @@ impl Hindsight {
             format!("#{}", currency.0)
         }
     }
+}
+
+fn is_leg_of_entry(record: &Record) -> bool {
+    matches!(record, Record::Debited(..) | Record::Resolved(..) | Record::Stayed(_))
 }
 
 /// The payment that `entry` tells of, and how it ended.

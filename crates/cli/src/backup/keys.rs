@@ -12,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::{Client, Error};
 use kedge_ledger::{Height, NodeId, Outcome, Place, Record, ShardId};
-use kedge_service::{Counter, MAX_LISTED_BLOCKS, Readiness, Refusal, Status};
+use kedge_service::{Counter, MAX_LISTED_BLOCKS, Readiness, Refusal, Status, Usage};
 use kedge_shard::{AnchoredBlock, BlockSettings, Settings};
 use kedge_teller_server::OldKey;
 use tokio::task::block_in_place;
@@ -62,6 +62,8 @@ pub(super) struct KeysWriter {
     hasher: blake3::Hasher,
     /// Whether the last record opened an account.
     follows_opening: bool,
+    /// Whether the last record sent an entry on from its first shard.
+    follows_departure: bool,
     /// The blocks whose keys have come from another list.
     listed: HashSet<Height>,
 }
@@ -77,6 +79,7 @@ impl KeysWriter {
             path,
             hasher: blake3::Hasher::new(),
             follows_opening: false,
+            follows_departure: false,
             listed: HashSet::new(),
         })
     }
@@ -86,13 +89,18 @@ impl KeysWriter {
     pub(super) fn take(&mut self, height: Height, record: &Record) -> io::Result<()> {
         let follows_opening =
             std::mem::replace(&mut self.follows_opening, record.opening().is_some());
-        let Some(requested) = record.requested() else { return Ok(()) };
-        let was_done = match requested.outcome {
-            Outcome::Done { records: 1 } if follows_opening => return Ok(()),
-            Outcome::Done { records } => records > 0,
-            Outcome::Declined { .. } => false,
+        let follows_departure =
+            std::mem::replace(&mut self.follows_departure, Usage::is_departure(record));
+        let Some(requested) = record.requested() else {
+            let decision = Usage::of_decision(record);
+            return decision.map_or(Ok(()), |(id, it)| self.push(height, OldKey::new(id, it)));
         };
-        self.push(height, OldKey::new(requested.id, was_done))
+        let usage = match requested.outcome {
+            Outcome::Done { records: 1 } if follows_opening => return Ok(()),
+            _ if follows_departure => Usage::SetOut,
+            outcome => Usage::of_outcome(outcome),
+        };
+        self.push(height, OldKey::new(requested.id, usage))
     }
 
     pub(super) fn push(&mut self, height: Height, key: OldKey) -> io::Result<()> {
@@ -205,7 +213,7 @@ impl KeysWriter {
             while let Some(from) = next {
                 let Ok(page) = feed.read_keys((first, end), from).await else { return Ok(false) };
                 for key in page.keys {
-                    self.push(key.height, OldKey::from_index(key.fingerprint, key.was_done))?;
+                    self.push(key.height, OldKey::from_index(key.fingerprint, key.usage))?;
                 }
                 next = page.next;
             }

@@ -1,9 +1,11 @@
 //! What a backup knows beyond the anchored roots. A checksum ties it to the backup's cut.
 
+use std::io;
+
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::Cut;
-use kedge_ledger::{Anchor, OrderId, Receipt, ShardId, Ticket};
+use kedge_ledger::{Anchor, OrderId, Receipt, ScopedKey, ShardId, Ticket, Transfer};
 
 use super::{
     folder::{Folder, Part},
@@ -16,19 +18,68 @@ pub(super) struct Notes {
     pub(super) keys: Vec<KeyList>,
     /// The payments in flight that their payees' shards have since sent back, in order.
     pub(super) came_back: Vec<OrderId>,
+    #[borsh(serialize_with = "write_partial", deserialize_with = "read_partial")]
     pub(super) partial: Option<Partial>,
 }
 
 /// How a partial backup differs from a cut.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone)]
 pub(super) struct Partial {
     /// The shards that were not read from their members, or not up to their last final blocks.
     pub(super) unheard: Vec<ShardId>,
     /// The receipts that have arrived, and that their sources' blocks have yet to send, in order.
     pub(super) unsent: Vec<(Ticket, Receipt)>,
+    /// The same for entries.
+    pub(super) unsent_entries: Vec<UnsentEntry>,
+}
+
+/// An entry that a shard has taken in.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct UnsentEntry {
+    pub(super) ticket: Ticket,
+    pub(super) id: ScopedKey,
+    /// Those that it came with.
+    pub(super) legs: Vec<Transfer>,
+    /// Whether it has debited more since, or may have.
+    pub(super) debits_more: bool,
+}
+
+/// With no entries, it is written as an `Option` of its other fields.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Written {
+    Whole,
+    Partial(Vec<ShardId>, Vec<(Ticket, Receipt)>),
+    WithEntries(Vec<ShardId>, Vec<(Ticket, Receipt)>, Vec<UnsentEntry>),
+}
+
+fn write_partial(partial: &Option<Partial>, writer: &mut impl io::Write) -> io::Result<()> {
+    let written = match partial.clone() {
+        None => Written::Whole,
+        Some(it) if it.unsent_entries.is_empty() => Written::Partial(it.unheard, it.unsent),
+        Some(it) => Written::WithEntries(it.unheard, it.unsent, it.unsent_entries),
+    };
+    written.serialize(writer)
+}
+
+fn read_partial(reader: &mut impl io::Read) -> io::Result<Option<Partial>> {
+    let (unheard, unsent, unsent_entries) = match Written::deserialize_reader(reader)? {
+        Written::Whole => return Ok(None),
+        Written::Partial(unheard, unsent) => (unheard, unsent, Vec::new()),
+        Written::WithEntries(unheard, unsent, entries) => (unheard, unsent, entries),
+    };
+    Ok(Some(Partial { unheard, unsent, unsent_entries }))
 }
 
 impl Partial {
+    /// All that is unsent, as an audit takes it.
+    pub(super) fn all_unsent(&self) -> Vec<kedge_load::Unsent> {
+        let receipts = self.unsent.iter().map(|(ticket, it)| (*ticket, vec![*it.transfer()]));
+        let entries = self.unsent_entries.iter().map(|it| (it.ticket, it.legs.clone()));
+        let mut all = Vec::from_iter(receipts.chain(entries));
+        all.sort_by_key(|(ticket, _)| *ticket);
+        all
+    }
+
     /// Its blocks, in the form of a cut at the newest height among them.
     pub(super) fn cut(anchors: Vec<Anchor>) -> Cut {
         Cut { height: anchors.iter().map(Anchor::main_height).max().unwrap_or_default(), anchors }
@@ -54,8 +105,13 @@ impl Notes {
         Ok(notes)
     }
 
-    pub(super) fn unsent(&self) -> impl Iterator<Item = &Receipt> {
-        self.partial.iter().flat_map(|it| &it.unsent).map(|(_, receipt)| receipt)
+    /// The payment of each unsent receipt, and the legs of each unsent entry.
+    pub(super) fn unsent(&self) -> impl Iterator<Item = Transfer> {
+        self.partial.iter().flat_map(Partial::all_unsent).flat_map(|(_, payments)| payments)
+    }
+
+    pub(super) fn unsent_entries(&self) -> impl Iterator<Item = &UnsentEntry> {
+        self.partial.iter().flat_map(|it| &it.unsent_entries)
     }
 
     pub(super) fn has_every_key_of(&self, shard: ShardId) -> bool {

@@ -1,6 +1,7 @@
 //! Sorting a backup's keys into the file by which a restored ledger's tellers refuse them.
 
 use std::{
+    collections::BTreeSet,
     fs::File,
     io::{self, BufWriter, Read, Seek, Write},
     path::Path,
@@ -8,10 +9,31 @@ use std::{
 
 use anyhow::{Context, Result};
 use kedge_files::{PUBLIC, draft_in, sync};
-use kedge_ledger::{Genesis, ShardId};
+use kedge_ledger::{Genesis, ScopedKey, ShardId};
+use kedge_service::Usage;
 use kedge_teller_server::{OldKey, OldKeys};
 
-use super::{folder::Folder, keys::KeyList, lost_with_keys};
+use super::{folder::Folder, keys::KeyList, lost_with_keys, notes::Notes, uses};
+
+/// The keys of the entries that a backup caught between shards.
+pub(super) struct Entries {
+    /// The restore gives back all that these have debited, so a resend may run them again.
+    undone: BTreeSet<OldKey>,
+    /// A partial backup may have some of their debits and lack their keys.
+    split: Vec<OldKey>,
+}
+
+impl Entries {
+    pub(super) fn of(undecided: &BTreeSet<ScopedKey>, notes: &Notes) -> Self {
+        let departure = |id| OldKey::new(id, Usage::SetOut);
+        let split =
+            notes.unsent_entries().filter(|it| it.debits_more && !undecided.contains(&it.id));
+        Self {
+            undone: undecided.iter().copied().map(departure).collect(),
+            split: split.map(|it| departure(it.id)).collect(),
+        }
+    }
+}
 
 /// The sorted keys, in a temporary file.
 pub(super) struct Sorted {
@@ -26,15 +48,18 @@ impl Sorted {
     /// the keys that were used, the file says so. A 256th of all keys is in memory at once.
     pub(super) fn of<'a>(
         lists: impl Iterator<Item = (&'a Folder, ShardId, KeyList)>,
-        inherited: Option<OldKeys>,
+        (inherited, entries): (Option<OldKeys>, Entries),
         are_all: bool,
     ) -> Result<Self> {
         let piles = (0..=u8::MAX).map(|_| tempfile::tempfile().map(BufWriter::new));
         let mut piles = piles.collect::<io::Result<Vec<_>>>()?;
         let mut deal = |key: OldKey| piles[usize::from(key.0[0])].write_all(&key.0);
         for (folder, shard, list) in lists {
-            list.read((folder, shard), |_, key| deal(key))?;
+            list.read((folder, shard), |_, key| {
+                if entries.undone.contains(&key) { Ok(()) } else { deal(key) }
+            })?;
         }
+        entries.split.into_iter().try_for_each(&mut deal)?;
         for page in inherited.iter().flat_map(OldKeys::pages) {
             page?.into_iter().filter(|it| *it != OldKey::UNLISTED).try_for_each(&mut deal)?;
         }
@@ -49,9 +74,8 @@ impl Sorted {
             pile.read_to_end(&mut bytes)?;
             let keys = bytes.as_chunks_mut().0;
             keys.sort_unstable();
-            // Of two uses of one key, one that was carried out comes last.
-            let uses = keys.chunk_by(|left, right| OldKey(*left).hash() == OldKey(*right).hash());
-            let distinct = Vec::from_iter(uses.filter_map(|it| it.last().copied()));
+            let by_key = keys.chunk_by(|left, right| OldKey(*left).hash() == OldKey(*right).hash());
+            let distinct = Vec::from_iter(by_key.filter_map(uses::sum).map(|it| it.0));
             file.write_all(distinct.as_flattened())?;
             hasher.update(distinct.as_flattened());
             count += distinct.len() as u64;

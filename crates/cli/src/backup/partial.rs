@@ -14,8 +14,8 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::Cut;
 use kedge_ledger::{
-    Books, Bundle, Evidence, Height, Receipt, Record, Residents, RosterEvidence, Scan, Sequence,
-    ShardId, State, Ticket,
+    Books, Bundle, Delivery, Evidence, Height, OrderId, Place, Receipt, Record, Residents,
+    RosterEvidence, Scan, Sequence, ShardId, State, StepState, Ticket,
 };
 
 use super::{
@@ -24,7 +24,7 @@ use super::{
     feed::Feed,
     folder::Part,
     keys::{KeyList, KeysWriter},
-    notes::{Notes, Partial},
+    notes::{Notes, Partial, UnsentEntry},
     remains::{Remains, Search},
 };
 use crate::output;
@@ -42,8 +42,43 @@ struct Salvage<'a> {
 struct Unsent {
     /// In order of ticket.
     receipts: Vec<(Ticket, Receipt)>,
+    entries: Vec<UnsentEntry>,
+    /// Those of the receipts that their payees did not take.
+    came_back: Vec<OrderId>,
     /// The first at each shard that has any.
     adoptions: BTreeMap<ShardId, Adoption>,
+}
+
+impl Unsent {
+    /// Takes what `is_unsent` among the arrivals in a block's `records`.
+    fn take(&mut self, height: Height, records: &[Record], is_unsent: impl Fn(&Ticket) -> bool) {
+        for (index, record) in records.iter().enumerate() {
+            let Some(ticket) = record.arrival().filter(&is_unsent) else { continue };
+            match *record {
+                Record::Received(receipt, _, delivery) => {
+                    self.receipts.push((ticket, receipt));
+                    if let Delivery::Returned(_) | Delivery::Refunded = delivery {
+                        self.came_back.push(receipt.transfer().id());
+                    }
+                }
+                Record::Stayed(stay) => {
+                    let (id, legs) = (stay.id, stay.carried_in(&records[..index]));
+                    let pays = |(state, _): &(StepState, _)| {
+                        state.leg().is_some() || state.pending().is_some_and(|step| step.pays())
+                    };
+                    let debits_more =
+                        stay.steps(&records[..index]).filter(pays).count() > legs.len();
+                    self.entries.push(UnsentEntry { ticket, id, legs, debits_more });
+                }
+                Record::Adopted(..) => {
+                    let adoption = Adoption { height, source: ticket.source };
+                    let first = self.adoptions.entry(ticket.destination).or_insert(adoption);
+                    *first = adoption.min(*first);
+                }
+                _ => {}
+            }
+        }
+    }
 }
 
 /// The block in which a bucket arrived, and the shard that it came from.
@@ -70,10 +105,10 @@ pub(super) async fn write(copying: &Copying, search: &Search<'_>, with_keys: boo
 
     let copies = stream::iter(shards()).map(|shard| salvage.copy_accounts(shard));
     let mut books: Vec<Books> = copies.buffered(SHARDS_AT_ONCE).try_collect().await?;
-    let unsent = loop {
-        let Unsent { receipts, adoptions } = salvage.unsent(&books).await?;
+    let (unsent, unsent_entries, mut came_back) = loop {
+        let Unsent { receipts, entries, came_back, adoptions } = salvage.unsent(&books).await?;
         if adoptions.is_empty() {
-            break receipts;
+            break (receipts, entries, came_back);
         }
         for (shard, adoption) in adoptions {
             salvage.set_back(shard, adoption, &roster).await?;
@@ -89,12 +124,12 @@ pub(super) async fn write(copying: &Copying, search: &Search<'_>, with_keys: boo
     let copies = stream::iter(shards().filter(|_| with_keys)).map(|shard| salvage.copy_keys(shard));
     let keys = copies.buffered(SHARDS_AT_ONCE).try_collect().await?;
 
-    let mut came_back = copying.returns(&salvage.cut, &running).await?;
+    came_back.extend(copying.returns(&salvage.cut, &running).await?);
     came_back.extend(search.older.iter().flat_map(|it| &it.notes.came_back));
     came_back.sort();
     came_back.dedup();
-    Notes { keys, came_back, partial: Some(Partial { unheard: Vec::from_iter(unheard), unsent }) }
-        .write(folder, &salvage.cut.anchors)
+    let partial = Some(Partial { unheard: Vec::from_iter(unheard), unsent, unsent_entries });
+    Notes { keys, came_back, partial }.write(folder, &salvage.cut.anchors)
 }
 
 fn unreadable(shard: ShardId) -> String {
@@ -161,27 +196,17 @@ impl Salvage<'_> {
         let sent = |peer: ShardId| {
             all.get(peer.index()).map(|it| it.channel(own.shard).sent.count).unwrap_or_default()
         };
-        let arrivals = match &self.remains[own.shard.index()] {
-            Remains::Members => self.arrivals_at_members(own, sent).await?,
-            Remains::Store(stored) => stored.arrivals(sent)?,
-            Remains::Origin => Vec::new(),
+        let is_unsent = |it: &Ticket| it.destination == own.shard && it.sequence >= sent(it.source);
+        let take = |height, records: &[Record]| unsent.take(height, records, is_unsent);
+        match &self.remains[own.shard.index()] {
+            Remains::Members => self.arrivals_at_members(own, sent, take).await?,
+            Remains::Store(stored) => stored.arrivals(sent, take)?,
+            Remains::Origin => {}
             Remains::Older(older) => {
                 let known = older.notes.partial.iter().flat_map(|it| &it.unsent).copied();
-                let is_unsent =
-                    |it: &Ticket| it.destination == own.shard && it.sequence >= sent(it.source);
                 unsent.receipts.extend(known.filter(|(ticket, _)| is_unsent(ticket)));
-                return Ok(());
-            }
-        };
-        for (height, record) in arrivals {
-            match record {
-                Record::Received(receipt, ticket, _) => unsent.receipts.push((ticket, receipt)),
-                Record::Adopted(_, Ticket { source, .. }) => {
-                    let adoption = Adoption { height, source };
-                    let first = unsent.adoptions.entry(own.shard).or_insert(adoption);
-                    *first = adoption.min(*first);
-                }
-                _ => {}
+                let entries = older.notes.unsent_entries().filter(|it| is_unsent(&it.ticket));
+                unsent.entries.extend(entries.cloned());
             }
         }
         Ok(())
@@ -214,8 +239,9 @@ impl Salvage<'_> {
         &self,
         own: &Books,
         sent: impl Fn(ShardId) -> Sequence,
-    ) -> Result<Vec<(Height, Record)>> {
-        let (client, mut firsts, mut found) = (&self.copying.client, Vec::new(), Vec::new());
+        mut take: impl FnMut(Height, &[Record]),
+    ) -> Result<()> {
+        let (client, mut firsts) = (&self.copying.client, Vec::new());
         for channel in own.channels.iter().filter(|it| it.received.count > sent(it.peer)) {
             let ticket = Ticket {
                 source: channel.peer,
@@ -224,17 +250,22 @@ impl Salvage<'_> {
             };
             firsts.push(client.wary().delivery(ticket).await?.context("one is not found")?.place);
         }
-        let (mut feed, mut next) = (Feed::new(client, own.shard), firsts.into_iter().min());
+        // An entry's other records come before that of its arrival, in the same block.
+        let mut next = firsts.into_iter().min().map(|first| Place { index: 0, ..first });
+        let (mut feed, mut block) = (Feed::new(client, own.shard), (Height(0), Vec::new()));
         while let Some(from) = next.filter(|it| it.height <= own.height) {
             let page = feed.read(from).await?;
-            let records = page.items.iter().map(|it| (it.place.height, it.record));
-            found.extend(records.filter(|(height, record)| {
-                *height <= own.height
-                    && record.arrival().is_some_and(|it| it.sequence >= sent(it.source))
-            }));
+            for it in page.items.iter().filter(|it| it.place.height <= own.height) {
+                if it.place.height != block.0 {
+                    take(block.0, &mem::take(&mut block.1));
+                    block.0 = it.place.height;
+                }
+                block.1.push(it.record);
+            }
             next = page.more.then_some(page.next);
         }
-        Ok(found)
+        take(block.0, &block.1);
+        Ok(())
     }
 
     /// Keys that cannot be read do not keep the money from being saved. The restore warns of them.

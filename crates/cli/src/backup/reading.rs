@@ -11,7 +11,7 @@ use kedge_client::Cut;
 use kedge_ledger::{
     Account, AccountId, Anchor, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Epoch,
     Evidence, Genesis, Height, Issue, MainBlock, Policy, Receipt, Residents, Roster,
-    RosterEvidence, Scan, Scanned, Sequence, ShardId,
+    RosterEvidence, Scan, Scanned, Sequence, ShardId, TravellingEntry,
 };
 use kedge_load::{Audit, Source, audit_uneven, check_final};
 use tokio::task::block_in_place;
@@ -34,6 +34,8 @@ pub(super) struct Contents {
     /// The accounts that a restore may change: the issuers, the lenders, and the parties to the receipts.
     pub(super) accounts: BTreeMap<AccountId, Account>,
     pub(super) receipts: Vec<Receipt>,
+    /// The entries in flight.
+    pub(super) entries: Vec<TravellingEntry>,
     pub(super) currencies: Vec<Issue>,
     pub(super) policy: Option<Policy>,
     pub(super) notes: Notes,
@@ -113,11 +115,10 @@ pub(super) async fn check_with(
     let bundles: Arc<[Vec<Evidence<Bundle>>]> = bundles.collect::<Result<_>>()?;
     let receipts =
         Vec::from_iter(bundles.iter().flatten().flat_map(|it| &it.claim.receipts).copied());
-    let parties = receipts
-        .iter()
-        .chain(notes.unsent())
-        .map(Receipt::transfer)
-        .flat_map(|it| [it.payer, it.payee]);
+    let claims = || bundles.iter().flatten().map(|it| &it.claim);
+    let entries = Vec::from_iter(claims().flat_map(|it| &it.entries).map(|(_, it)| it.clone()));
+    let payments = claims().flat_map(Bundle::transfers).copied().chain(notes.unsent());
+    let parties = payments.flat_map(|it| [it.payer, it.payee]);
     let has_roster = !folder.is_of_first_format()? || folder.path(Part::Roster).try_exists()?;
     let roster = if has_roster {
         Some(read_roster(genesis, &folder, &notes)?)
@@ -137,7 +138,8 @@ pub(super) async fn check_with(
     let found = match &notes.partial {
         None => audit::audit(&reading, &cut).await?,
         Some(partial) => {
-            audit_uneven(&Watched::new(&reading), &cut, &partial.unsent, &partial.unheard).await?
+            audit_uneven(&Watched::new(&reading), &cut, &partial.all_unsent(), &partial.unheard)
+                .await?
         }
     };
     ensure!(found.ok, "the backup is damaged; use another:\n{}", audit::summary(&found));
@@ -165,7 +167,10 @@ pub(super) async fn check_with(
     let (anchors, currencies) = (cut.anchors, reading.currencies);
     let predates_keys = !has_roster && !kept.has_terms;
     let policy = roster.and_then(|it| it.policy());
-    Ok((found, Contents { receipts, notes, currencies, policy, anchors, predates_keys, ..kept }))
+    Ok((
+        found,
+        Contents { receipts, entries, notes, currencies, policy, anchors, predates_keys, ..kept },
+    ))
 }
 
 /// A main block commits to its roster, and so shows whether that was ever amended.

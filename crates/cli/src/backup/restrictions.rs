@@ -120,7 +120,8 @@ fn alter(mut account: Account, alteration: Alteration) -> Account {
         Alteration::Owner(owner) => account.owner = owner,
         Alteration::Dismissed => account.terms.role = Role::Plain,
         // The money that a credit line moves goes with the lost payments.
-        Alteration::Limit(_) => {}
+        Alteration::Limit(_) | Alteration::Max(_) => {}
+        Alteration::RemoteDebits(is_on) => account.terms.remote_debits = is_on,
     }
     account
 }
@@ -158,6 +159,10 @@ fn restrict(account: &mut Account, old_owner: PublicKey, later: &Account) -> Vec
     if later.terms.is_closed && !terms.is_closed {
         terms.is_closed = true;
         changes.push("closed");
+    }
+    if terms.remote_debits && !later.terms.remote_debits {
+        terms.remote_debits = false;
+        changes.push("opted_out");
     }
     if is_officer(terms.role) && (has_old_key || !is_officer(later.terms.role)) {
         terms.role = Role::Plain;

@@ -86,12 +86,9 @@ impl Search {
 
 /// The payments that a bundle takes to their payees.
 fn credits(bundle: &Evidence<Bundle>) -> impl Iterator<Item = (Ticket, OrderId)> {
-    let (source, Bundle { destination, first, .. }) = (bundle.anchor.header.shard(), &bundle.claim);
-    (0..).zip(&bundle.claim.receipts).filter_map(move |(nth, receipt)| {
+    let (source, Bundle { destination, .. }) = (bundle.anchor.header.shard(), &bundle.claim);
+    bundle.claim.numbered_receipts().filter_map(move |(sequence, receipt)| {
         let Receipt::Credit(transfer) = receipt else { return None };
-        Some((
-            Ticket { source, destination: *destination, sequence: first.plus(nth) },
-            transfer.id(),
-        ))
+        Some((Ticket { source, destination: *destination, sequence }, transfer.id()))
     })
 }

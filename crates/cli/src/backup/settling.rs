@@ -1,38 +1,59 @@
 //! Deciding who has the money of each payment that a backup caught between two shards.
 
-use std::{collections::BTreeMap, fmt::Write};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Write,
+};
 
 use anyhow::{Context, Result};
-use kedge_ledger::{Account, AccountId, Amount, Issue, OrderId, Receipt, Transfer};
+use kedge_ledger::{
+    Account, AccountId, Amount, Issue, OrderId, Receipt, ScopedKey, Transfer, TravellingEntry,
+};
 
 use super::{advances::Shortfall, notes::Notes};
 use crate::currency::Currencies;
 
 pub(super) struct Settlement {
-    /// What was done with each payment, as CSV. If the ledger has defined any currencies, a last
-    /// column has each payment's.
+    /// What was done with each payment, as CSV. If the ledger has defined any currencies, a
+    /// column has each payment's. If any is the leg of an entry, a last one has that entry's key.
     pub(super) list: String,
     /// What each payee of a reversed payment could not give back.
     pub(super) shortfalls: BTreeMap<AccountId, Shortfall>,
 }
 
-/// Gives the money of each receipt in flight to whom the ledger would have. It then takes back each
-/// payment that has arrived, though the backup lacks its debit.
+/// Gives the money of each receipt in flight to whom the ledger would have, and that of each `undecided` entry
+/// back. It then takes back each payment that has arrived, though the backup lacks its debit.
 pub(super) fn settle(
-    receipts: &[Receipt],
-    notes: &Notes,
+    (receipts, entries): (&[Receipt], &[TravellingEntry]),
+    (notes, undecided): (&Notes, &BTreeSet<ScopedKey>),
     accounts: &mut BTreeMap<AccountId, Account>,
     currencies: &[Issue],
 ) -> Result<Settlement> {
     let known = Currencies::from(currencies.to_vec());
     let last = |cell| if known.are_undefined() { String::new() } else { format!(",{cell}") };
-    let mut list = format!("payer,nonce,payee,amount,reference,outcome{}\n", last("currency"));
+    let carried = entries.iter().flat_map(|it| it.legs().map(|leg| (leg.id(), it.id)));
+    let unsent = notes.unsent_entries().flat_map(|it| it.legs.iter().map(|leg| (leg.id(), it.id)));
+    let keys = BTreeMap::<OrderId, ScopedKey>::from_iter(carried.chain(unsent));
+    let entry = |cell: &str| if keys.is_empty() { String::new() } else { format!(",{cell}") };
+    let mut list = format!(
+        "payer,nonce,payee,amount,reference,outcome{}{}\n",
+        last("currency"),
+        entry("entry")
+    );
     let mut note = |transfer: &Transfer, outcome: &str| {
         let Transfer { payer, nonce, payee, amount, reference, currency, .. } = *transfer;
         let code = last(known.code(currency));
-        writeln!(list, "{payer},{nonce},{payee},{amount},{reference},{outcome}{code}")
+        let key = entry(&keys.get(&transfer.id()).map(ToString::to_string).unwrap_or_default());
+        writeln!(list, "{payer},{nonce},{payee},{amount},{reference},{outcome}{code}{key}")
     };
-    let (in_flight, reversed) = cancel_out(receipts, notes.unsent());
+    let went_back = |leg: &Transfer| {
+        notes.came_back.binary_search(&leg.id()).is_ok()
+            || accounts.get(&leg.payee).is_none_or(|it| it.terms.currency != leg.currency)
+    };
+    let Remainder { in_flight, reversed, void } =
+        cancel_out((receipts, entries), notes, |id, leg| {
+            undecided.contains(&id) && !went_back(leg)
+        });
     for receipt in in_flight {
         let transfer = receipt.transfer();
         let is_taken =
@@ -60,33 +81,86 @@ pub(super) fn settle(
         }
         note(&transfer, "reversed")?;
     }
+    void.iter().try_for_each(|leg| note(leg, "reversed"))?;
     Ok(Settlement { list, shortfalls })
 }
 
-/// A payment that has passed through a shard which is behind is both in flight and unsent, and its
-/// money is where it belongs. Gives the other receipts in flight, and the other unsent payments.
-fn cancel_out<'a>(
-    in_flight: &[Receipt],
-    unsent: impl Iterator<Item = &'a Receipt>,
-) -> (Vec<Receipt>, Vec<Transfer>) {
-    let mut surplus = BTreeMap::<OrderId, Vec<Transfer>>::new();
-    for transfer in unsent.map(Receipt::transfer) {
-        surplus.entry(transfer.id()).or_default().push(*transfer);
+/// What is left to settle.
+#[derive(Debug, Default, PartialEq)]
+struct Remainder {
+    /// The legs of entries are among them, as returns.
+    in_flight: Vec<Receipt>,
+    /// The payments whose payees give the money back.
+    reversed: Vec<Transfer>,
+    /// The legs of kept entries that lack both their debits and their credits. No money moves for them,
+    /// but a resend of their entries would not pay them.
+    void: Vec<Transfer>,
+}
+
+/// The unsent copies of each payment.
+struct Twins(BTreeMap<OrderId, Vec<Transfer>>);
+
+impl Twins {
+    fn of(unsent: impl Iterator<Item = Transfer>) -> Self {
+        let mut twins = BTreeMap::<_, Vec<_>>::new();
+        unsent.for_each(|it| twins.entry(it.id()).or_default().push(it));
+        Self(twins)
     }
-    let mut has_twin =
-        |it: &Receipt| surplus.get_mut(&it.transfer().id()).and_then(Vec::pop).is_some();
-    let mut left = in_flight.to_vec();
-    // Of a payment's two receipts, a return is the later, and so is the one to keep.
-    left.retain(|it| matches!(it, Receipt::Return(_)) || !has_twin(it));
-    left.retain(|it| !has_twin(it));
-    (left, surplus.into_values().flatten().collect())
+
+    fn take(&mut self, transfer: &Transfer) -> bool {
+        self.0.get_mut(&transfer.id()).and_then(Vec::pop).is_some()
+    }
+}
+
+/// A payment that has passed through a shard which is behind is both in flight and unsent, and its
+/// money is where it belongs. But a leg that `is_undone` goes back even if its payee has had it.
+fn cancel_out(
+    (receipts, entries): (&[Receipt], &[TravellingEntry]),
+    notes: &Notes,
+    is_undone: impl Fn(ScopedKey, &Transfer) -> bool,
+) -> Remainder {
+    let unsent = || notes.partial.iter().flat_map(|it| &it.unsent).map(|(_, receipt)| receipt);
+    let returns = unsent().filter(|it| matches!(it, Receipt::Return(_)));
+    let returned = BTreeSet::from_iter(returns.map(|it| it.transfer().id()));
+    let mut sent = Twins::of(unsent().map(|it| *it.transfer()));
+    let mut carried = Twins::of(notes.unsent_entries().flat_map(|it| &it.legs).copied());
+
+    // The latest of a payment's receipts is the one to keep. Its entry comes first, and its return last.
+    let mut going_back = Vec::new();
+    for (id, leg) in entries.iter().flat_map(|it| it.legs().map(|leg| (it.id, leg))) {
+        let stays_put = returned.contains(&leg.id()) || !is_undone(id, leg);
+        if !(carried.take(leg) || (stays_put && sent.take(leg))) {
+            going_back.push(Receipt::Return(*leg));
+        }
+    }
+    let (mut in_flight, mut void) = (receipts.to_vec(), Vec::new());
+    in_flight.retain(|receipt| {
+        let Receipt::Credit(credit) = receipt else { return true };
+        if sent.take(credit) {
+            return false;
+        }
+        let is_void = carried.take(credit);
+        void.extend(is_void.then_some(*credit));
+        !is_void
+    });
+    in_flight.retain(|it| !(sent.take(it.transfer()) || carried.take(it.transfer())));
+    in_flight.extend(going_back);
+    let mut reversed =
+        Vec::from_iter(sent.0.into_values().chain(carried.0.into_values()).flatten());
+    reversed.sort_by_key(Transfer::id);
+    Remainder { in_flight, reversed, void }
 }
 
 #[cfg(test)]
 mod tests {
-    use kedge_ledger::{Currency, Nonce, PublicKey, Reference, Role, Terms};
+    use kedge_ledger::{
+        Currency, Nonce, Passport, PublicKey, Reference, Role, Sequence, Step, StepState, Terms,
+        Ticket,
+        testing::{key, shard, transfer},
+    };
 
     use super::*;
+    use crate::backup::notes::{Partial, UnsentEntry};
 
     #[test]
     fn money_on_its_way_back_goes_to_the_payer_though_the_payee_has_been_opened_since() {
@@ -97,7 +171,7 @@ mod tests {
         let mut accounts = [(payer, empty), (payee, empty)].into();
 
         assert!(
-            settle(&[back], &Notes::default(), &mut accounts, &[])
+            settle((&[back], &[]), (&Notes::default(), &BTreeSet::new()), &mut accounts, &[])
                 .unwrap()
                 .list
                 .ends_with(",returned\n")
@@ -114,7 +188,14 @@ mod tests {
         let receipts = [first, Transfer { currency, ..first }].map(Receipt::Return);
         let mut accounts = [(account, Account::new(owner, Amount::ZERO))].into();
 
-        let list = settle(&receipts, &Notes::default(), &mut accounts, &[euros]).unwrap().list;
+        let list = settle(
+            (&receipts, &[]),
+            (&Notes::default(), &BTreeSet::new()),
+            &mut accounts,
+            &[euros],
+        )
+        .unwrap()
+        .list;
         let column = Vec::from_iter(list.lines().filter_map(|line| line.rsplit(',').next()));
         assert_eq!(column, ["currency", "XXX", "EUR"]);
     }
@@ -132,7 +213,13 @@ mod tests {
             (Terms { role, ..plain }, [5, 0]),
         ] {
             let mut accounts = [(payer, empty), (payee, Account { terms, ..empty })].into();
-            settle(&[Receipt::Credit(transfer)], &Notes::default(), &mut accounts, &[]).unwrap();
+            settle(
+                (&[Receipt::Credit(transfer)], &[]),
+                (&Notes::default(), &BTreeSet::new()),
+                &mut accounts,
+                &[],
+            )
+            .unwrap();
             assert_eq!([payer, payee].map(|id| accounts[&id].balance.0), balances);
         }
     }
@@ -146,8 +233,52 @@ mod tests {
             [Receipt::Credit(bounced), Receipt::Return(forwarded), Receipt::Credit(forwarded)];
         let unsent = [Receipt::Return(bounced), Receipt::Credit(forwarded), Receipt::Credit(lost)];
         assert_eq!(
-            cancel_out(&in_flight, unsent.iter()),
-            (vec![Receipt::Return(forwarded)], vec![lost])
+            cancel_out((&in_flight, &[]), &notes(&unsent, &[]), |_, _| true),
+            Remainder {
+                in_flight: vec![Receipt::Return(forwarded)],
+                reversed: vec![lost],
+                void: vec![]
+            }
+        );
+    }
+
+    fn notes(receipts: &[Receipt], carried: &[Transfer]) -> Notes {
+        let ticket = Ticket { source: shard(1), destination: shard(2), sequence: Sequence(0) };
+        let entry =
+            UnsentEntry { ticket, id: key(1, "k"), legs: carried.into(), debits_more: true };
+        let unsent = receipts.iter().map(|&it| (ticket, it)).collect();
+        let partial = Partial { unheard: Vec::new(), unsent, unsent_entries: vec![entry] };
+        Notes { partial: Some(partial), ..Notes::default() }
+    }
+
+    /// Its first leg is debited, and it is on its way to the shard of the second, which is behind.
+    fn caught() -> ([Transfer; 2], [TravellingEntry; 1]) {
+        let [first, second] = [1, 2].map(|payer| transfer(payer, 0, 3, 5));
+        let passport = Passport { signer: PublicKey([0; 32]), deadline: None, is_binding: true };
+        let steps = vec![StepState::Debited(first), StepState::Pending(Step::Pay(second.leg()))];
+        ([first, second], [TravellingEntry { id: key(1, "k"), passport, steps }])
+    }
+
+    #[test]
+    fn an_undecided_entry_is_undone_whatever_a_lost_block_did_with_it() {
+        let ([first, second], entries) = caught();
+        let back = Remainder { in_flight: vec![Receipt::Return(first)], ..Remainder::default() };
+        let left =
+            |unsent: &[Receipt]| cancel_out((&[], &entries), &notes(unsent, &[]), |_, _| true);
+        assert_eq!(left(&[]), back);
+        let paid = [first, second].map(Receipt::Credit);
+        assert_eq!(left(&paid), Remainder { reversed: vec![first, second], ..back });
+        assert_eq!(left(&[Receipt::Return(first)]), Remainder::default());
+    }
+
+    #[test]
+    fn a_kept_entry_lists_a_leg_that_lacks_both_its_debit_and_its_credit() {
+        let ([first, second], entries) = caught();
+        // The third shard has decided it, and sent both legs to their payee on the second.
+        let (sent, notes) = ([first, second].map(Receipt::Credit), notes(&[], &[first, second]));
+        assert_eq!(
+            cancel_out((&sent, &entries), &notes, |_, _| false),
+            Remainder { in_flight: vec![sent[0]], reversed: vec![], void: vec![second] }
         );
     }
 }

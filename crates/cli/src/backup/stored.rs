@@ -136,24 +136,20 @@ impl StoredShard {
         Ok(found)
     }
 
-    /// The records of what arrived past the counts that the sources have `sent`.
+    /// Gives `take` the records of each block that took in anything past the counts that the sources have `sent`.
     pub(super) fn arrivals(
         &self,
         sent: impl Fn(ShardId) -> Sequence,
-    ) -> Result<Vec<(Height, Record)>> {
-        let mut found = Vec::new();
+        mut take: impl FnMut(Height, &[Record]),
+    ) -> Result<()> {
         for anchored in self.newest_first() {
             let block = anchored?.block;
-            let is_later =
-                |it: &&Record| it.arrival().is_some_and(|it| it.sequence >= sent(it.source));
-            found.extend(
-                block.records.iter().filter(is_later).map(|it| (block.header.height(), *it)),
-            );
+            take(block.header.height(), &block.records);
             if block.prior_channels.iter().all(|it| it.received.count <= sent(it.peer)) {
                 break;
             }
         }
-        Ok(found)
+        Ok(())
     }
 
     /// Writes the keys of the window. Gives its first block, unless the store lacks one of its blocks.

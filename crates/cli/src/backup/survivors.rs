@@ -31,7 +31,7 @@ const FOLDER_BLOCKS: u64 = 256;
 /// A store that takes so long to fail is not asked again for the next committee.
 const SLOW_FAILURE: Duration = Duration::from_secs(3);
 
-pub(super) struct Survivors<'a> {
+pub(crate) struct Survivors<'a> {
     genesis: Arc<Genesis>,
     ledger: Option<Ledger>,
     assignments: &'a [Assignment],
@@ -43,7 +43,7 @@ pub(super) struct Survivors<'a> {
 }
 
 /// One shard's blocks, as far as they have survived.
-pub(super) struct Blocks {
+pub(crate) struct Blocks {
     pub(super) surviving_data: SurvivingData,
     /// No block is outside these heights.
     heights: Option<RangeInclusive<u64>>,
@@ -67,7 +67,7 @@ impl<'a> Survivors<'a> {
     }
 
     /// Those that the ledger's `folder` leads to, if it is that.
-    pub(super) fn of_folder(
+    pub(crate) fn of_folder(
         genesis: &Arc<Genesis>,
         folder: &Path,
         assignments: &'a [Assignment],
@@ -137,10 +137,31 @@ impl<'a> Survivors<'a> {
         Ok(self.surviving_data(None)?.0.anchors_before(later, first)?)
     }
 
+    /// With all that its logs have, which takes a member's memory.
     pub(super) fn blocks(&self, shard: ShardId) -> Result<Blocks> {
+        self.gather(shard, |_| true)
+    }
+
+    /// For a reader that needs no block up to `known`. No log is executed unless it may have more.
+    pub(super) fn blocks_after(&self, shard: ShardId, known: Height) -> Result<Blocks> {
+        self.gather(shard, |it| it.may_logs_add(known))
+    }
+
+    /// Its final blocks in the store and in archives, with the `anchors` that may be missing there.
+    pub(crate) fn stored(&self, shard: ShardId, anchors: &[Anchor]) -> Result<Blocks> {
+        self.gather(shard, |_| false).inspect(|it| it.surviving_data.learn(anchors))
+    }
+
+    fn gather(
+        &self,
+        shard: ShardId,
+        needs_logs: impl Fn(&SurvivingData) -> bool,
+    ) -> Result<Blocks> {
         let (mut surviving_data, configured) = self.surviving_data(Some(shard))?;
-        for error in surviving_data.replay_logs() {
-            output::remark!("A log of shard {shard} cannot be read: {error}.");
+        if needs_logs(&surviving_data) {
+            for error in surviving_data.replay_logs() {
+                output::remark!("A log of shard {shard} cannot be read: {error}.");
+            }
         }
         let stored = surviving_data.stored_heights()?;
         let stored = stored.map(|it| *it.start()..=it.end().saturating_add(FOLDER_BLOCKS));
@@ -284,7 +305,7 @@ impl Blocks {
     }
 
     /// The block at each height from `height` down, if it has survived.
-    pub(super) fn down_from(
+    pub(crate) fn down_from(
         &self,
         height: Height,
     ) -> impl Iterator<Item = Result<Option<AnchoredBlock>>> {

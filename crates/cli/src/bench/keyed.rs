@@ -5,11 +5,14 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use kedge_load::{Keyed, Plan, TellerAddress};
 use kedge_teller_server::MAX_BATCH_TRANSFERS;
 
 use super::read_json;
+
+/// They must all be opened and funded within five minutes.
+const MAX_NAMED_ACCOUNTS: u64 = 500_000;
 
 #[derive(clap::Args)]
 pub(super) struct Flags {
@@ -47,6 +50,11 @@ pub(super) struct Flags {
     #[arg(long, value_name = "N", requires = "keyed")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     connections: Option<u16>,
+    /// Open so many named accounts of the second currency, unless an earlier run has. They stand in for
+    /// the plan's accounts, and every call gives their names
+    #[arg(long, value_name = "N", requires = "keyed")]
+    #[arg(value_parser = clap::value_parser!(u64).range(2..=MAX_NAMED_ACCOUNTS))]
+    by_name: Option<u64>,
     /// What each call to a teller waits for. Earlier stages are timed at the same answer
     #[arg(long, value_name = "STAGE", requires = "keyed", default_value = "settled")]
     #[arg(value_parser = ["acknowledged", "final", "credited", "settled"])]
@@ -67,6 +75,10 @@ impl Flags {
         if !self.keyed {
             return Ok(None);
         }
+        ensure!(
+            self.by_name.is_none() || !plan.is_marketplace(),
+            "--by-name is for payments, and not for the workload `marketplace`"
+        );
         let of_dev = [cluster_file.with_file_name("teller.json")];
         let files = if self.teller.is_empty() { &of_dev[..] } else { &self.teller };
         let read = |file: &PathBuf| {
@@ -83,6 +95,7 @@ impl Flags {
             batch: self.batch(plan),
             connections: self.connections.map(usize::from),
             wait_for: self.wait_for.clone(),
+            named_accounts: self.by_name,
             market: None,
         }))
     }

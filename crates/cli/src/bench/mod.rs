@@ -135,7 +135,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
         let trial = trial(&connection.cluster)?;
         let (mut keyed, mut coverage) =
             (args.keyed.read(&args.target.cluster, &plan)?, Coverage::First);
-        if let Some(keyed) = keyed.as_mut().filter(|_| plan.is_marketplace()) {
+        let needs_market = |it: &&mut Keyed| plan.is_marketplace() || it.named_accounts.is_some();
+        if let Some(keyed) = keyed.as_mut().filter(needs_market) {
             keyed.market = Some(Market::open(&connection.client, trial, keyed).await?);
             coverage = Coverage::Every;
         }

@@ -84,6 +84,11 @@ pub(crate) struct Args {
     /// Start no teller, open no lanes for one, and add no currency
     #[arg(long)]
     no_teller: bool,
+    /// Allow debts for good, and let the teller lend: overdrafts with no float, and forced payments
+    // Off by default, because the teller can then make money. Turn it on to try `min` and `force`. See
+    // journal/decisions/681-debts-through-a-teller.md.
+    #[arg(long, conflicts_with = "no_teller")]
+    credit: bool,
 }
 
 /// What is fixed when a ledger is made.
@@ -143,7 +148,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         tokio::select! {
             () = signals.received() => Ok(()),
             hangup = tether::hangup() => hangup,
-            Err(error) = supervise(&folder, &mut ports, &mut fleet, with_payment, !args.no_teller) => Err(error),
+            Err(error) = supervise(&folder, &mut ports, &mut fleet, with_payment, (!args.no_teller, args.credit)) => Err(error),
         }
     })
 }
@@ -236,7 +241,7 @@ async fn supervise(
     ports: &mut Claim,
     fleet: &mut Fleet,
     with_payment: bool,
-    with_teller: bool,
+    (with_teller, credit): (bool, bool),
 ) -> Result<Infallible> {
     let (mut deaths, mut growth) =
         (signal(SignalKind::child())?, signal(SignalKind::user_defined1())?);
@@ -276,7 +281,7 @@ async fn supervise(
     let proofs = Sharing::choose(&ledger.topology)?.explanation;
     let mut teller = None;
     if with_teller {
-        match Teller::start(folder, &ledger, &client, fleet, is_new).await {
+        match Teller::start(folder, &ledger, &client, fleet, (is_new, credit)).await {
             Ok(started) => teller = Some(started),
             Err(error) => output::remark!("warning: the ledger runs without a teller: {error:#}"),
         }

@@ -47,12 +47,15 @@ impl Teller {
         ledger: &Ledger,
         client: &Client,
         fleet: &mut Fleet,
-        is_new: bool,
+        (is_new, credit): (bool, bool),
     ) -> Result<Self> {
         let listen = SocketAddr::from((Ipv4Addr::LOCALHOST, ports::of_teller(&ledger.topology)));
-        let path = write_config(&folder.join("teller"), listen, ledger.topology.trial)?;
+        let path = write_config(&folder.join("teller"), listen, (ledger.topology.trial, credit))?;
         let config = Config::load(&path)?;
         add_currencies(&config.cluster, client, ledger.topology.trial, is_new).await?;
+        if credit {
+            crate::debts::allow(&config.cluster, &client.with_timeout(LANES_TIMEOUT)).await?;
+        }
         let config = appoint(&path, config, &client.with_timeout(LANES_TIMEOUT)).await?;
 
         let argv = [env::current_exe()?, "teller".into(), "--config".into(), path];
@@ -98,10 +101,11 @@ fn first_lane(trial: TrialAccounts) -> u64 {
 
 /// Makes the lanes officers. If some cannot be, because they are open or dismissed, the next are taken.
 async fn appoint(path: &Path, mut config: Config, client: &Client) -> Result<Config> {
+    let rights = kedge_ledger::Rights { credit: config.file.keys.credit, ..RIGHTS };
     loop {
         let Some(custodian) = config.keyring()?.custodian else { return Ok(config) };
-        if officers::obstacle(client, &custodian, RIGHTS).await?.is_none() {
-            officers::appoint(client, operator_key(&config.cluster)?, &custodian, RIGHTS).await?;
+        if officers::obstacle(client, &custodian, rights).await?.is_none() {
+            officers::appoint(client, operator_key(&config.cluster)?, &custodian, rights).await?;
             return Ok(config);
         }
         config.file.keys.first_lane = custodian.lanes.end;
@@ -134,7 +138,11 @@ async fn add_currencies(
 }
 
 /// Settings that are there already are kept, but for the address.
-fn write_config(folder: &Path, listen: SocketAddr, trial: TrialAccounts) -> Result<PathBuf> {
+fn write_config(
+    folder: &Path,
+    listen: SocketAddr,
+    (trial, credit): (TrialAccounts, bool),
+) -> Result<PathBuf> {
     let path = folder.join(ConfigFile::NAME);
     let mut config = if path.exists() {
         ConfigFile { listen, ..ConfigFile::load(&path)? }
@@ -144,6 +152,7 @@ fn write_config(folder: &Path, listen: SocketAddr, trial: TrialAccounts) -> Resu
     if config.keys.lanes == 0 {
         config.keys = KeysFile { first_lane: first_lane(trial), lanes: ROW, ..config.keys };
     }
+    config.keys.credit |= credit;
     fs::create_dir_all(folder)?;
     ensure_seed(&folder.join(TOKEN_SECRET), new_seed())?;
     write_file(&path, toml::to_string(&config)?, PUBLIC)?;

@@ -9,7 +9,7 @@ use std::{
     future::pending,
     io::{self, Read, Write},
     num::NonZeroU32,
-    path::Path,
+    path::{Path, PathBuf},
     process::{self, Command},
 };
 
@@ -34,8 +34,21 @@ const PID_FILE: OutputKind = OutputKind {
     },
 };
 
+#[derive(clap::Args)]
+pub(crate) struct PidFile {
+    /// Write the process's id to this file, and keep it locked
+    #[arg(long, value_name = "FILE")]
+    pid_file: Option<PathBuf>,
+}
+
+impl PidFile {
+    pub(crate) fn claim(&self) -> Result<()> {
+        self.pid_file.as_deref().map_or(Ok(()), claim)
+    }
+}
+
 /// Locks a pid file until this process ends.
-pub(crate) fn claim(path: &Path) -> Result<()> {
+pub(super) fn claim(path: &Path) -> Result<()> {
     let shown = path.display();
     let mut file = PID_FILE.append(path)?;
     let is_locked = fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive).is_ok();

@@ -12,6 +12,8 @@ use kedge_ledger::{AccountId, Amount, NodeId, Reference, Seat};
 
 use super::teller::Teller;
 
+use crate::tokens::{DEFAULT_LIFETIME, expiry_in};
+
 /// The first payment waits this long, in case proofs are dear or the machine is busy.
 const PAYMENT_TIMEOUT: Duration = Duration::from_secs(120);
 /// Its id is the first that `kedge token` never draws.
@@ -47,10 +49,12 @@ pub(super) async fn greet(
     }
 }
 
-/// It is plain HTTP, which no browser warns of on loopback. Its token can only read.
+/// It is plain HTTP, which no browser warns of on loopback. Its token can only read, and it
+/// expires, since a browser shows the token itself.
 fn console_link(cluster: &Cluster) -> Result<String> {
     let operator = cluster.operator.as_ref().context("the operator's key is not known")?;
-    let token = Token::issue(cluster.genesis.id(), operator, CONSOLE);
+    let expires_s = expiry_in(DEFAULT_LIFETIME)?.as_second().try_into()?;
+    let token = Token::expiring(cluster.genesis.id(), operator, CONSOLE, expires_s);
     Ok(format!("http://{}/#token={token}", cluster.nodes[&NodeId::Main(Seat::ALL[0])]))
 }
 

@@ -90,7 +90,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
             .filter(|it| it.lanes.end - it.lanes.start >= BUCKETS as u64);
         let custodian =
             custodian.context("that teller has no lanes; run `kedge teller init` again")?;
-        let stager = custodian.key.subkey("import");
+        let stager = custodian.stager();
         let owners = Owners { custodian: custodian.key.public(), stager: stager.public() };
         let currencies = Currencies::read(client).await?;
         let only = args.currency.as_deref().map(|code| currencies.find(code)).transpose()?;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_client::{Client, Error};
-use kedge_ledger::{AccountId, Amount, Currency, Nonce, PublicKey, Record, Role, Terms};
+use kedge_ledger::{AccountId, Amount, Currency, Nonce, PublicKey, Record, Terms};
 use kedge_load::{Spool, SpooledRun};
 use kedge_service::{Cursor, Holder, Naming, Refusal};
 
@@ -218,11 +218,7 @@ impl Owners {
     /// How an account that is not staged differs from its line, apart from its balance.
     pub(super) fn difference(self, customer: &Customer, holder: &Holder) -> Option<String> {
         let Holder { id, account, .. } = holder;
-        let limit = if let Role::Borrower { limit, .. } = account.terms.role {
-            limit
-        } else {
-            Amount::ZERO
-        };
+        let limit = account.terms.role.limit();
         Some(if account.terms.currency != customer.currency {
             format!("account {id} has another currency")
         } else if account.owner == self.stager {

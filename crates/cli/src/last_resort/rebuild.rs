@@ -5,17 +5,19 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use kedge_client::Client;
-use kedge_ledger::{Anchor, BucketMap, Grounds, Height, MAJORITY, NodeId, SEATS, Seat, ShardId};
+use kedge_ledger::{Anchor, Clause, Grounds, Height, MAJORITY, NodeId, SEATS, Seat, ShardId};
 use kedge_node::{Assignment, Config, Rebuilder, begin_rebuild, file, finish_rebuild};
 use kedge_service::{Gauges, Reply, Request};
 use tokio::time::{Instant, sleep};
 
 use super::{
     POLL_INTERVAL, REQUEST_TIMEOUT,
+    extent::{self, Kept},
     new_disks::{self, Note, is_empty},
-    truncation::{Extent, ensure_others_heard},
+    truncation::ensure_others_heard,
 };
 use crate::{
+    backup::survivors::Survivors,
     enrol::{Office, Placement, committee},
     output,
     provision::{Address, Ledger},
@@ -77,7 +79,7 @@ fn rebuild(
     fenced.context("the old committee may be fenced, and has no successor; run this again")?;
     let finished = args.catch_up(ledger, &mut rebuilder).and_then(|()| {
         let configs = args.configs(ledger, members)?;
-        let loss = args.extent(ledger, &rebuilder)?.into_clause(true);
+        let loss = args.loss(ledger, &rebuilder)?;
         let (roster, operator) = args.office.run(ledger, async |session| {
             session.amend(loss).await?;
             Ok((session.client.known_roster(), session.operator.clone()))
@@ -207,47 +209,22 @@ impl Args {
         ledger.end_moves()
     }
 
+    fn loss(&self, ledger: &mut Ledger, rebuilder: &Rebuilder) -> Result<Clause> {
+        let (height, map, books) =
+            (rebuilder.height(), rebuilder.map().clone(), Some(rebuilder.snapshot().books()));
+        let kept = Kept { shard: self.shard, height, map, books };
+        let deadline = Instant::now() + self.office.timeout;
+        self.office.run(ledger, async |it| {
+            let survivors =
+                Survivors::of_folder(it.client.genesis(), &self.office.dir, &self.assignments);
+            let loss = extent::truncation((&it.client, &survivors), kept, true, deadline).await?;
+            Ok(Clause::Truncation(loss.into()))
+        })
+    }
+
     /// Replays all blocks that the main shard has anchored.
     fn catch_up(&self, ledger: &mut Ledger, rebuilder: &mut Rebuilder) -> Result<()> {
         let anchors = self.anchors(ledger)?;
-        self.replay(ledger, rebuilder, anchors)
-    }
-
-    /// Which buckets the loss touches. The store has the moves of a shard that does not answer.
-    fn extent(&self, ledger: &mut Ledger, rebuilder: &Rebuilder) -> Result<Extent> {
-        let (kept, map) = ((self.shard, rebuilder.height()), rebuilder.map().clone());
-        let deadline = Instant::now() + self.office.timeout;
-        let mut extent = self
-            .office
-            .run(ledger, async |it| Extent::ask(&it.client, kept, map, deadline).await)?;
-        for (shard, anchors) in extent.silent() {
-            match self.stored_map(ledger, shard, anchors) {
-                Ok(map) => extent.learn(shard, &map),
-                Err(error) => output::remark!("Nor does the store give shard {shard}: {error:#}."),
-            }
-        }
-        Ok(extent)
-    }
-
-    /// The map that another shard had at the newest of `anchors`.
-    fn stored_map(
-        &self,
-        ledger: &mut Ledger,
-        shard: ShardId,
-        anchors: Vec<Anchor>,
-    ) -> Result<BucketMap> {
-        let settings = settings_file(ledger, NodeId::Shard(shard, Seat::ALL[0]))?;
-        let mut other = begin_rebuild(&Config::load(&settings, &self.assignments)?, shard)?;
-        self.replay(ledger, &mut other, anchors)?;
-        Ok(other.map().clone())
-    }
-
-    fn replay(
-        &self,
-        ledger: &mut Ledger,
-        rebuilder: &mut Rebuilder,
-        anchors: Vec<Anchor>,
-    ) -> Result<()> {
         let (first, newest) = (rebuilder.height(), rebuilder.learn(anchors));
         let bar = output::progress("blocks", newest.since(first));
         self.with_deposits(ledger, || {

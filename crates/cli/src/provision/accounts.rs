@@ -126,7 +126,7 @@ fn write_origin(
         let mut scan = Scan::new(Books::origin(shard, map.clone()), ());
         for batch in batches {
             for (id, account) in batch? {
-                scan.push(id, account)?;
+                scan.push_first(id, account)?;
                 writer.as_mut().map_or(Ok(()), |writer| writer.push((id, account)))?;
             }
         }

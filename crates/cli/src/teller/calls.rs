@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow, ensure};
 use jiff::SignedDuration;
 use kedge_client::Cluster;
-use kedge_ledger::{Amount, Genesis, SecretKey};
+use kedge_ledger::{Amount, Genesis, Label, SecretKey};
 use kedge_teller::{Custodian, Keyring};
 use kedge_teller_server::{Acceptance, Config, Counter};
 use serde_json::{Map, Value, json};
@@ -18,6 +18,9 @@ use crate::{
     pay::{parse_amount, salt},
     target::{Connection, LONG_TIMEOUT},
 };
+
+/// What the API writes as null.
+const NO_BOUND: &str = "none";
 
 const HELP: &str = "\
 An account is its number or @NAME, and a sub-account is PARENT~LABEL. Amounts are in minor units. With --json, the answer is that of the \
@@ -109,6 +112,16 @@ pub(crate) enum AccountAction {
         #[command(flatten)]
         actor: Actor,
     },
+    /// List an account's sub-accounts
+    List {
+        /// Its number, or @NAME
+        parent: AccountRef,
+        /// Where to go on from, as `next` gave it
+        #[arg(long, value_name = "LABEL")]
+        from: Option<Label>,
+        #[command(flatten)]
+        actor: Actor,
+    },
     /// Stop an account from paying. It still receives
     Freeze(Subject),
     /// Let it pay again
@@ -125,13 +138,40 @@ pub(crate) enum AccountAction {
         #[arg(long, value_name = "PUBLIC_KEY")]
         owner: String,
     },
+    /// Set the most that payments may bring an account's balance to
+    Max {
+        #[command(flatten)]
+        subject: Subject,
+        /// In minor units, or `none`
+        #[arg(value_parser = parse_bound)]
+        amount: String,
+    },
+    /// Let entries that began in other buckets debit an account, or stop that
+    RemoteDebits {
+        #[command(flatten)]
+        subject: Subject,
+        /// Whether they may
+        #[arg(action = clap::ArgAction::Set, value_name = "true|false")]
+        allowed: bool,
+    },
+    /// Have the ledger take over an overdraft that another account has funded, and repay that account
+    Convert {
+        #[command(flatten)]
+        subject: Subject,
+        /// The account that is repaid
+        #[arg(long, value_name = "ACCOUNT")]
+        lender: AccountRef,
+        /// All that it has lent, as `kedge account show` gives it
+        #[arg(long, value_name = "AMOUNT")]
+        lent: Amount,
+    },
     /// Set how far an account may overdraw
     Limit {
         #[command(flatten)]
         subject: Subject,
         /// In minor units; 0 ends the overdraft
         amount: Amount,
-        /// The account that lends or is repaid [default: the float, or whoever history shows to be owed]
+        /// The account that lends or is repaid [default: the ledger if it allows debts, or else the float, or whoever history shows to be owed]
         #[arg(long, value_name = "ACCOUNT")]
         lender: Option<AccountRef>,
     },
@@ -246,6 +286,9 @@ pub(crate) enum TransferAction {
         /// Which leg of a split, from 0
         #[arg(long, value_name = "N")]
         leg: Option<u8>,
+        /// Pass the payer's limit and a freeze, on the ledger's credit
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         writer: Writer,
     },
@@ -270,11 +313,23 @@ pub(crate) fn account(Args { action }: Args<AccountAction>) -> Result<()> {
             json!({ "name": name, "currency": currency, "parent": text(parent), "owner": owner }),
         ),
         AccountAction::Show { account, actor } => actor.read(&format!("accounts/{account}")),
+        AccountAction::List { parent, from, actor } => {
+            let from = from.map(|from| format!("&from={from}")).unwrap_or_default();
+            // In a query, a plus sign stands for a space.
+            actor.read(&format!("accounts?parent={parent}{from}").replace('+', "%2B"))
+        }
         AccountAction::Freeze(subject) => change(subject, json!({ "frozen": true })),
         AccountAction::Unfreeze(subject) => change(subject, json!({ "frozen": false })),
         AccountAction::Close(subject) => change(subject, json!({ "closed": true })),
         AccountAction::Reopen(subject) => change(subject, json!({ "closed": false })),
         AccountAction::Rekey { subject, owner } => change(subject, json!({ "owner": owner })),
+        AccountAction::Max { subject, amount } => change(subject, json!({ "max": amount })),
+        AccountAction::RemoteDebits { subject, allowed } => {
+            change(subject, json!({ "remote_debits": allowed }))
+        }
+        AccountAction::Convert { subject, lender, lent } => {
+            change(subject, json!({ "lender": lender.to_string(), "lent": lent.to_string() }))
+        }
         AccountAction::Limit { subject, amount, lender } => {
             let lender = lender.map(|it| it.to_string());
             change(subject, json!({ "limit": amount.to_string(), "lender": lender }))
@@ -319,8 +374,9 @@ pub(crate) fn transfer(Args { action }: Args<TransferAction>) -> Result<()> {
         TransferAction::Entry { steps, writer } => {
             writer.write("POST", "entries", json!({ "steps": steps }))
         }
-        TransferAction::Refund { id, amount, leg, writer } => {
-            let body = json!({ "amount": text(amount), "leg": leg });
+        TransferAction::Refund { id, amount, leg, force, writer } => {
+            let body =
+                json!({ "amount": text(amount), "leg": leg, "force": force.then_some(true) });
             writer.write("POST", &format!("transfers/{id}/refunds"), body)
         }
         TransferAction::Show { id, actor } => actor.read(&format!("transfers/{id}")),
@@ -408,6 +464,7 @@ impl Actor {
 /// Drops what was not given, and makes sure that an owner is no secret.
 fn complete(fields: &mut Map<String, Value>, cluster: &Cluster, timeout_ms: u128) -> Result<()> {
     fields.retain(|_, value| !value.is_null());
+    fields.get_mut("max").filter(|it| *it == NO_BOUND).map(Value::take);
     let check_owner = |fields: &mut Map<String, Value>| {
         if let Some(Value::String(text)) = fields.get_mut("owner") {
             *text = owner::parse(text, cluster)?.to_string();
@@ -423,6 +480,11 @@ fn complete(fields: &mut Map<String, Value>, cluster: &Cluster, timeout_ms: u128
 
 fn text(value: Option<impl ToString>) -> Option<String> {
     value.map(|value| value.to_string())
+}
+
+fn parse_bound(text: &str) -> Result<String> {
+    ensure!(text == NO_BOUND || text.parse::<u64>().is_ok(), "give minor units, or `{NO_BOUND}`");
+    Ok(text.to_owned())
 }
 
 /// Whatever else it is, an id must stay one part of a path.

@@ -15,7 +15,7 @@ use kedge_client::Client;
 use kedge_ledger::{Account, AccountId, Appointment, BucketId, PublicKey, Rights, SecretKey};
 use serde_json::json;
 
-use super::init::{MAX_ROWS, ROW};
+use super::init::{CREDIT_FIRST_LANE, MAX_ROWS, ROW};
 use crate::{
     finality::Unconfirmed,
     output::{self, grouped},
@@ -138,7 +138,8 @@ impl Dismissal {
         Ok(Some(officer.1.owner))
     }
 
-    /// Fails unless lanes were dismissed, and none of their key's is left beside them.
+    /// Fails unless lanes were dismissed, and none of their key's is left beside them, or among those
+    /// that lend.
     async fn check(&mut self, client: &Client) -> Result<()> {
         let first = self.first;
         if self.key.is_none() {
@@ -157,6 +158,13 @@ impl Dismissal {
             !before.is_some_and(|it| self.is_due(&it)),
             "the lanes from {first} on are dismissed, but those before them have the same key and \
              still have their rights; give the first of them"
+        );
+        // `kedge teller init --credit` opens these far from the others, though no flag names them.
+        let lending = client.account(AccountId::new(CREDIT_FIRST_LANE)?).await?;
+        ensure!(
+            !lending.is_some_and(|it| self.is_due(&it)),
+            "the lanes from {first} on are dismissed, but the same key can still make money through \
+             its lanes with the right `credit`; run `kedge teller dismiss {CREDIT_FIRST_LANE}`"
         );
         Ok(())
     }

@@ -11,7 +11,7 @@ use kedge_client::{
     Client, Cluster, ClusterFile, Grant, Scope, Token, new_seed, read_seed, write_seed,
 };
 use kedge_files::{PUBLIC, SECRET, create_file, create_folder, write_file};
-use kedge_ledger::{Account, AccountId, BUCKETS, Charter, Format, Rights, SecretKey};
+use kedge_ledger::{Account, AccountId, BUCKETS, Charter, Format, Level, Rights, SecretKey};
 use kedge_teller::Custodian;
 use kedge_teller_server::{ConfigFile, KeysFile, TlsFile};
 use rustls::{
@@ -38,6 +38,8 @@ pub(crate) const DEFAULT_FIRST_LANE: u64 = 1 << 32;
 pub(super) const MAX_ROWS: u32 = 256;
 /// Where a recovery officer's lanes begin, beyond all the rows that tellers can have.
 const RECOVERY_FIRST_LANE: u64 = DEFAULT_FIRST_LANE + (MAX_ROWS * ROW) as u64;
+/// Where lanes with the right `credit` begin, beyond as many rows again.
+pub(super) const CREDIT_FIRST_LANE: u64 = RECOVERY_FIRST_LANE + (MAX_ROWS * ROW) as u64;
 const DEFAULT_LISTEN: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7200);
 
 const CLUSTER: &str = "cluster.toml";
@@ -56,7 +58,8 @@ pub(super) struct Args {
     /// Rows of 4,096 lanes to open: one for each teller that will run at once [default: 4]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_ROWS)))]
     rows: Option<u32>,
-    /// The number of the first lane. Lanes are accounts, with consecutive numbers [default: 4294967296]
+    /// The number of the first lane. Lanes are accounts, with consecutive numbers [default: 4294967296,
+    /// or 4296015872 with --recover, or 4297064448 with --credit]
     #[arg(long, value_name = "ACCOUNT")]
     first_lane: Option<AccountId>,
     /// A name or an IP address by which callers reach the tellers, for a new self-signed certificate
@@ -69,6 +72,12 @@ pub(super) struct Args {
     // folder can take any money. See journal/decisions/166-authority.md.
     #[arg(long)]
     recover: bool,
+    /// Open lanes that can have the ledger lend to this key's accounts, once `kedge allow-debts` has run.
+    /// Whoever has the key can then make money
+    // It gives overdrafts with no float, and forced payments. Off by default, because it gives up the fixed
+    // supply. See journal/decisions/681-debts-through-a-teller.md.
+    #[arg(long, conflicts_with = "recover")]
+    credit: bool,
 }
 
 pub(super) fn run(args: Args) -> Result<()> {
@@ -78,7 +87,7 @@ pub(super) fn run(args: Args) -> Result<()> {
     if path.exists() {
         ensure_seed(&args.dir.join(&config.token_secret), new_seed())?;
     }
-    let KeysFile { first_lane, lanes, recover, .. } = config.keys;
+    let KeysFile { first_lane, lanes, recover, credit, .. } = config.keys;
     let last_lane = first_lane + u64::from(lanes) - 1;
     let custodian = Custodian { key: SecretKey::from_seed(seed), lanes: first_lane..last_lane + 1 };
     args.target.run_with_timeout(LONG_TIMEOUT, async |connection| {
@@ -95,8 +104,8 @@ pub(super) fn run(args: Args) -> Result<()> {
             !recover || !tellers.is_some_and(is_tellers),
             "that is the tellers' key; make one for the recovery officer with `kedge key new`"
         );
-        open_lanes(client, operator, &custodian, recover).await?;
-        args.write_folder(&config, seed, cluster)?;
+        open_lanes(client, operator, &custodian, Rights { recover, credit, ..officers::RIGHTS }).await?;
+        args.write_folder(&config, seed, cluster, client.roster().await?.roster.level())?;
         unconfirmed.await_finality().await.context("the appointment is not confirmed; run this again")
     })?;
 
@@ -124,9 +133,14 @@ impl Args {
             ensure!(is_empty, "{folder} holds files, and is not a teller's; choose another folder");
             let keys = KeysFile {
                 custodian: Some(CUSTODIAN_KEY.into()),
-                first_lane: if self.recover { RECOVERY_FIRST_LANE } else { DEFAULT_FIRST_LANE },
+                first_lane: match (self.recover, self.credit) {
+                    (true, _) => RECOVERY_FIRST_LANE,
+                    (false, true) => CREDIT_FIRST_LANE,
+                    (false, false) => DEFAULT_FIRST_LANE,
+                },
                 lanes: if self.recover { ROW } else { DEFAULT_ROWS * ROW },
                 recover: self.recover,
+                credit: self.credit,
             };
             let tls = Some(TlsFile { certificate: "teller.pem".into(), key: "tls.key".into() });
             ConfigFile { tls, ..plain_config(DEFAULT_LISTEN, CLUSTER.into(), keys) }
@@ -134,6 +148,10 @@ impl Args {
         ensure!(
             config.keys.recover || !self.recover,
             "{folder} is a teller's; choose another folder for --recover"
+        );
+        ensure!(
+            config.keys.credit || !self.credit,
+            "{folder} has lanes without that right; choose another folder for --credit"
         );
         let key = config.keys.custodian.as_ref().map(|name| self.dir.join(name));
         let key =
@@ -162,7 +180,13 @@ impl Args {
     }
 
     /// The settings come first, so that a run that is interrupted can be repeated.
-    fn write_folder(&self, config: &ConfigFile, seed: [u8; 32], cluster: &Cluster) -> Result<()> {
+    fn write_folder(
+        &self,
+        config: &ConfigFile,
+        seed: [u8; 32],
+        cluster: &Cluster,
+        level: Level,
+    ) -> Result<()> {
         let folder = &self.dir;
         create_folder(folder, 0o700)?;
         let path = folder.join(ConfigFile::NAME);
@@ -183,7 +207,7 @@ impl Args {
         // One by another name is the operator's own choice, and may be the operator's own file.
         if config.cluster == Path::new(CLUSTER) {
             old_keys::hand_out(&cluster.genesis, &self.target.cluster, folder)?;
-            write_cluster(folder, cluster)?;
+            write_cluster(folder, cluster, level)?;
         }
         Ok(())
     }
@@ -237,9 +261,8 @@ async fn open_lanes(
     client: &Client,
     operator: &SecretKey,
     of: &Custodian,
-    recover: bool,
+    rights: Rights,
 ) -> Result<()> {
-    let rights = Rights { recover, ..officers::RIGHTS };
     match officers::obstacle(client, of, rights).await? {
         None => officers::appoint(client, operator, of, rights).await,
         Some((lane, it)) if it.owner == of.key.public() => bail!(
@@ -252,13 +275,13 @@ async fn open_lanes(
 }
 
 /// A cluster file that can pay and no more, with a token of its own.
-fn write_cluster(folder: &Path, cluster: &Cluster) -> Result<()> {
+fn write_cluster(folder: &Path, cluster: &Cluster, level: Level) -> Result<()> {
     let (path, genesis) = (folder.join(CLUSTER), &cluster.genesis);
     let grant = Grant { id: rand::random::<u32>().into(), scope: Scope::Pay };
     let kept = ClusterFile::load(&path).ok().map(|file| file.token);
     let token = match kept.filter(|token| token.check(genesis).is_ok()) {
         Some(token) => token,
-        None => Token::issue(genesis.id(), operator_key(cluster)?, grant),
+        None => Token::lasting(genesis, level, operator_key(cluster)?, grant),
     };
     let file = ClusterFile {
         genesis: "genesis.bin".into(),

@@ -72,9 +72,8 @@ struct RunArgs {
     /// How many threads to serve on [default: one for each core, up to 8]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=256))]
     threads: Option<u16>,
-    /// Write the process's id to this file, and keep it locked
-    #[arg(long, value_name = "FILE")]
-    pid_file: Option<PathBuf>,
+    #[command(flatten)]
+    pid_file: tether::PidFile,
     #[command(flatten)]
     logging: Logging,
 }
@@ -112,14 +111,13 @@ fn serve(args: &RunArgs) -> Result<()> {
     /// The loop runs on one thread, which about seven others keep busy.
     const MAX_DEFAULT_THREADS: usize = 8;
 
-    #[cfg(target_os = "linux")]
-    crate::allocator::restart_with_huge_pages()?;
+    crate::allocator::keep_huge_pages();
     let mut config = Config::load(&args.location.file()?)?;
     config.file.listen = args.listen.unwrap_or(config.file.listen);
     if config.cluster.genesis.is_restored() && !config.accepts_restore() {
         tracing::warn!("{}", kedge_teller::Failure::Restored);
     }
-    args.pid_file.as_deref().map(tether::claim).transpose()?;
+    args.pid_file.claim()?;
     kedge_node::allow_many_files();
     // The ledger may be on this machine.
     kedge_node::keep_off_provers()?;

@@ -12,7 +12,8 @@ use kedge_teller::Custodian;
 use super::init::ROW;
 
 /// What the lanes of every teller may do.
-pub(crate) const RIGHTS: Rights = Rights { open: true, freeze: true, recover: false };
+pub(crate) const RIGHTS: Rights =
+    Rights { open: true, freeze: true, recover: false, credit: false };
 
 /// A lane that is open already, and can never be the officer that is wanted.
 pub(crate) async fn obstacle(

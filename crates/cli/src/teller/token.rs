@@ -27,7 +27,7 @@ pub(super) struct Args {
     #[command(flatten)]
     location: Location,
     /// What it allows, with commas between: read, pay, cancel, open, freeze, rekey, hold, refund, lend,
-    /// events, metrics
+    /// force, events, metrics
     #[arg(required = true, value_delimiter = ',')]
     #[arg(value_parser = |text: &str| text.parse::<Action>().or(Err("--help lists the actions")))]
     actions: Vec<Action>,

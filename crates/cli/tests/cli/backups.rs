@@ -177,13 +177,13 @@ fn a_restore_that_stops_before_it_has_listed_the_receipts_leaves_no_ledger() {
 
 /// A main member shows a cut only once it has heard that a shard has logged it.
 pub(crate) fn await_first_cut(dev: &Dev) {
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = Client::connect(&dev.cluster()).unwrap();
-        for seat in kedge_ledger::Seat::ALL {
-            let member = client.node(kedge_ledger::NodeId::Main(seat));
-            member.ask(kedge_service::Request::Cut(None)).await.unwrap();
-        }
-    });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::connect(&dev.cluster()) }).unwrap();
+    for seat in kedge_ledger::Seat::ALL {
+        let node = kedge_ledger::NodeId::Main(seat);
+        let ask = async || client.node(node).ask(kedge_service::Request::Cut(None)).await;
+        eventually("a main member shows a cut", || runtime.block_on(ask()).ok());
+    }
 }
 
 #[test]

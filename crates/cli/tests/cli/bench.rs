@@ -5,6 +5,7 @@ use std::{
     collections::BTreeMap,
     fs,
     process::Stdio,
+    thread,
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
@@ -298,6 +299,15 @@ fn the_parts_of_a_split_run_send_the_whole_plan_between_them() {
     refuse(one_short.current_dir(dev.path()), "not what the outcomes imply");
 }
 
+/// No proof of this cost ends during a test.
+const STALL: &str = "proof-cost 600000";
+
+/// Ends a [`STALL`] in three seconds. A proof of that cost could take a starved prover minutes.
+fn end_stall_soon(dev: &Dev) {
+    thread::sleep(Duration::from_secs(3));
+    dev.ask("proof-cost 5");
+}
+
 #[test]
 fn reconcile_goes_by_payments_that_are_acknowledged_and_not_yet_anchored() {
     let dev = Dev::start(&["--shards", "1"]);
@@ -305,21 +315,32 @@ fn reconcile_goes_by_payments_that_are_acknowledged_and_not_yet_anchored() {
     write("before.csv", succeed(&mut dev.kedge(&["export"])));
     let header = "at_us,from,to,amount,outcome,acked_us,final_us,credited_us";
     write("paid.csv", format!("{header}\n0,1,3,5,credited,9,,9\n"));
-    dev.ask("proof-cost 3000");
-    dev.ask("pay 1 3 5 --wait acknowledged");
-    assert_eq!(ask(&dev, "reconcile --before before.csv paid.csv")["mismatches"], 0);
-
-    dev.ask("pay 1 3 5 --wait acknowledged");
-    let mut paid_twice = dev.kedge(&["reconcile", "--before", "before.csv", "paid.csv"]);
-    refuse(paid_twice.current_dir(dev.path()), "not what the outcomes imply");
+    let pay_and = |reconcile: &dyn Fn(&str)| {
+        dev.ask(STALL);
+        dev.ask("pay 1 3 5 --wait acknowledged");
+        thread::scope(|scope| {
+            scope.spawn(|| end_stall_soon(&dev));
+            reconcile("reconcile --before before.csv paid.csv");
+        });
+    };
+    pay_and(&|line| assert_eq!(dev.ask(line)["mismatches"], 0));
+    pay_and(&|line| refuse(&mut dev.command_line(line), "not what the outcomes imply"));
 }
 
 #[test]
 fn a_check_goes_by_payments_that_the_drain_did_not_see_anchored() {
     let dev = Dev::start(&["--shards", "1"]);
     fs::write(dev.path().join("trace.csv"), "at_us,from,to,amount\n0,1,3,5\n").unwrap();
-    dev.ask("proof-cost 8000");
-    let report = ask(&dev, "bench --trace trace.csv --drain-seconds 5 --check --timeout 120");
+    dev.ask(STALL);
+    let report = thread::scope(|scope| {
+        scope.spawn(|| {
+            let is_paid = || dev.ask("balance 1")["accounts"][0]["nonce"] == 1;
+            common::eventually("the payment is made", || is_paid().then_some(()));
+            thread::sleep(Duration::from_secs(5));
+            end_stall_soon(&dev);
+        });
+        dev.ask("bench --trace trace.csv --drain-seconds 5 --check")
+    });
     assert_eq!((&report["credited"], &report["check"]["ok"]), (&json!(1), &json!(true)));
 }
 
@@ -407,4 +428,15 @@ fn a_marketplace_captures_each_hold_for_three_payees_in_two_currencies() {
         is_trial.push(hold.payer.get() < 1 << 20);
     }
     assert!(is_trial.contains(&true) && is_trial.contains(&false));
+}
+
+#[test]
+fn payments_and_reads_by_name_reach_the_accounts_that_were_opened_for_them() {
+    let dev = Dev::with_teller(&["--custodial"]);
+    let flags = "bench --workload scatter --rate 200 --seconds 1 --reads 1,1,0.1 --check";
+    let report = ask(&dev, &format!("{flags} --keyed --by-name 100 --outcomes named.csv"));
+    assert_eq!((&report["check"]["ok"], &report["credited"]), (&true.into(), &report["offered"]));
+    assert!(["balance_ms", "status_ms"].iter().all(|it| report[it]["max"].is_number()), "{report}");
+    let mut rows = kedge_load::Row::read(&dev.path().join("named.csv")).unwrap();
+    assert!(rows.all(|row| row.unwrap().payment.payer.get() >= 1 << 20));
 }

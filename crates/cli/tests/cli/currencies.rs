@@ -98,7 +98,7 @@ fn tellers_can_open_and_freeze_until_they_are_dismissed_and_only_another_key_can
         succeed(kedge(["key", "new", key]).current_dir(dev.path()));
     }
     dev.ask("teller init custody --rows 2 --key bank.key");
-    let tellers = Rights { open: true, freeze: true, recover: false };
+    let tellers = Rights { open: true, freeze: true, recover: false, credit: false };
     assert_eq!([FIRST, FIRST + 8191].map(|lane| rights(&dev, lane)), [Some(tellers); 2]);
 
     refuse(&mut dev.command_line("teller init custody --recover --key bank.key"), "is a teller's");

@@ -48,3 +48,18 @@ fn a_dismissal_that_is_run_again_spares_the_custodian_that_has_its_lane_by_then(
     refuse(&mut dev.command_line(&format!("teller dismiss {}", FIRST + 1)), "has no rights");
     assert!(is_officer(&dev, 4096) && is_officer(&dev, 8191));
 }
+
+#[test]
+fn a_dismissal_does_not_succeed_while_its_key_can_still_make_money() {
+    let dev = Dev::start(&["--shards", "1"]);
+    custodian(&dev, "stolen", FIRST, 1);
+    dev.ask("allow-debts");
+    let opened = dev.ask("teller init lending --credit --rows 1 --key stolen.key");
+    let lending = opened["first_lane"].as_u64().unwrap();
+
+    let advice = format!("kedge teller dismiss {lending}");
+    refuse(&mut dev.command_line(&format!("teller dismiss {FIRST}")), &advice);
+    assert!(!is_officer(&dev, 0) && rights(&dev, lending).unwrap().credit);
+    assert_eq!(dev.ask(&format!("teller dismiss {lending}"))["dismissed"], 4096);
+    assert!(!rights(&dev, lending).unwrap().credit);
+}

@@ -3,7 +3,11 @@
 //! A rule that a test depends on is marked in its guide as `<a id="name"></a>`. So the rule can be
 //! reworded freely, and the test shows what goes wrong if it is taken out.
 
-pub(crate) const RESTORING: Guide = Guide(include_str!("../../../../docs/operating/restoring.md"));
+/// The operator's steps, and then those of owners and callers.
+pub(crate) const RESTORING: Guide = Guide(concat!(
+    include_str!("../../../../docs/operating/restoring.md"),
+    include_str!("../../../../docs/integrating/after-a-restore.md"),
+));
 pub(crate) const PAYING_BY_NONCE: Guide =
     Guide(include_str!("../../../../docs/integrating/paying-by-nonce.md"));
 

@@ -5,12 +5,13 @@ use std::{fs, process::Stdio};
 use kedge_client::{Client, Error, Grant, Scope, Token};
 use kedge_ledger::{Amendment, Clause, Generation, Signed, Vacancy};
 use kedge_service::{Refusal, Request};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::common::{Dev, Process, eventually, glance, kedge, refuse, succeed};
 
-const HASTY: [&str; 4] = ["--set", "heal.after_ms=1000", "--set", "committee.excuse_closed_ms=500"];
+/// A spare that is not heard within `heal.after_ms` loses its seat to the next one.
+const HASTY: [&str; 4] = ["--set", "heal.after_ms=9000", "--set", "committee.excuse_closed_ms=500"];
 
 fn start(spares: &str) -> Dev {
     Dev::with_teller(&[&["--shards", "1", "--custodial", "--spares", spares][..], &HASTY].concat())
@@ -27,6 +28,12 @@ fn await_seated(dev: &Dev, count: usize) -> Value {
     })
 }
 
+fn signal_healer(dev: &Dev, signal: Signal) {
+    let listing = fs::read(dev.path().join("healer.json")).unwrap();
+    let pid = serde_json::from_slice::<Value>(&listing).unwrap()["pid"].as_i64().unwrap();
+    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+}
+
 fn operate(dev: &Dev, line: &str) -> std::process::Command {
     let mut command = kedge(line.split(' '));
     command.arg("--dir").arg(dev.path());
@@ -36,12 +43,15 @@ fn operate(dev: &Dev, line: &str) -> std::process::Command {
 #[test]
 fn two_dead_members_are_replaced_under_load_and_the_ledger_then_outlives_two_more() {
     let mut dev = start("2");
-    let line = "bench --workload peak --rate 100 --seconds 10 --check --json";
+    let line = "bench --workload peak --rate 100 --seconds 25 --check --json";
     let mut bench = Process(dev.command_line(line).stdout(Stdio::piped()).spawn().unwrap());
+    // Otherwise the shortage could be over before a slow `kedge status` had seen it.
+    signal_healer(&dev, Signal::STOP);
     ["shard-0-0", "shard-0-1"].into_iter().for_each(|name| dev.node(name).kill());
     eventually("the shortage shows", || {
         glance(&mut dev.command_line("status")).contains("ALARM: shard 0 has only").then_some(())
     });
+    signal_healer(&dev, Signal::CONT);
     await_seated(&dev, 2);
     assert!(bench.wait().success());
     let report: Value = serde_json::from_reader(bench.0.stdout.take().unwrap()).unwrap();

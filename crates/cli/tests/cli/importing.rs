@@ -226,6 +226,7 @@ fn funded_from_an_ordinary_till(names: &[&str]) -> Dev {
                 amount: Amount(5),
                 reference: Reference(*b"opening balance\0"),
                 is_binding: false,
+                is_carried: false,
             };
             let orders =
                 Signed::new(cluster.genesis.id(), Orders(vec![Order::Pay(transfer)]), &stager);

@@ -50,6 +50,7 @@ mod rebalancing;
 mod recovery;
 mod replacing;
 mod resends;
+mod restored_entries;
 mod restores;
 mod retention;
 mod seats;

@@ -35,9 +35,13 @@ fn used(settings: &[&str]) -> (Dev, Vec<Value>) {
     (dev, opened)
 }
 
-/// Every member's files whose names begin with `start`.
 fn files(dev: &Dev, start: &str) -> Vec<PathBuf> {
-    let folders = (0..5).map(|seat| dev.path().join(format!("data/shard-0-{seat}")));
+    files_of(dev, 0, start)
+}
+
+/// Every member's files whose names begin with `start`.
+pub(crate) fn files_of(dev: &Dev, shard: u64, start: &str) -> Vec<PathBuf> {
+    let folders = (0..5).map(|seat| dev.path().join(format!("data/shard-{shard}-{seat}")));
     let all = folders.flat_map(|it| fs::read_dir(it).unwrap().flatten());
     all.filter(|it| it.file_name().to_string_lossy().starts_with(start))
         .map(|it| it.path())

@@ -106,8 +106,9 @@ fn a_ledger_gets_its_first_store_later_and_another_once_that_is_lost() {
     let first = give_id();
     assert_eq!(give_id(), first, "it is safe to run again");
 
-    fs::rename(&objects, dev.path().join("lost")).unwrap();
-    fs::create_dir(&objects).unwrap();
+    let empty = dev.path().join("empty");
+    fs::create_dir(&empty).unwrap();
+    dev.swap_store_with(&empty);
     dev.ask("pay 1 2 1 --wait final");
     await_alarm(&dev, "ALARM at main-0: objects.url names a store that lacks the ledger's id");
     eventually("the new store has another id", || (give_id() != first).then_some(()));

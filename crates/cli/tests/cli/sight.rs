@@ -37,7 +37,7 @@ impl Ledger {
         let ledger = Self::on(Dev::start(&[]));
         let owner = ledger.owner(ISSUER).public();
         ledger.dev.ask(&format!("currency add EUR --decimals 2 --issuer {ISSUER} --owner {owner}"));
-        let rights = Rights { open: true, freeze: true, recover: true };
+        let rights = Rights { open: true, freeze: true, recover: true, credit: false };
         let all = [(SAVER, Currency(1), Rights::default()), (OFFICER, Currency::FIRST, rights)];
         let all = all.map(|(number, currency, rights)| {
             let opening =

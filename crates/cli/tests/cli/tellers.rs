@@ -35,10 +35,8 @@ impl Teller {
         let mut command = kedge(["teller", "--listen", "127.0.0.1:0", "--config"]);
         let mut process = Process(command.arg(folder).stderr(Stdio::piped()).spawn().unwrap());
         let line = Lines::of(process.0.stderr.take().unwrap()).expect("serves callers at ");
-        let token = succeed(
-            kedge(["teller", "token", "read,pay,refund,hold,open,cancel,metrics", "--config"])
-                .arg(folder),
-        );
+        let actions = "read,pay,refund,hold,open,cancel,lend,force,metrics";
+        let token = succeed(kedge(["teller", "token", actions, "--config"]).arg(folder));
         Self { process, url: line.rsplit(' ').next().unwrap().into(), token: token.trim().into() }
     }
 

@@ -10,11 +10,11 @@ use std::{io, mem, pin::pin, time::Duration};
 
 use kedge_api::{
     Error, MAX_REPLY_BYTES, MAX_REQUEST_BYTES,
-    link::{self, Gaps, Kind, Received, WHOLE_LINK},
+    link::{self, Kind, Received, Spans, WHOLE_LINK},
     proto,
 };
 use kedge_ledger::Input;
-use kedge_service::{Cadence, Refusal, Reply, Request};
+use kedge_service::{Cadence, MAX_HOLD, Refusal, Reply, Request, Timing};
 pub use pipe::Pipe;
 use prost::Message;
 use rustc_hash::FxHashMap;
@@ -43,6 +43,8 @@ pub enum Ask {
     Read(Request),
     /// As [`Member::submit`].
     Submit(Input),
+    /// The same, with an answer that is [lazy](kedge_service::Holding).
+    SubmitLazily(Input),
     /// As [`Member::pass_on`].
     PassOn(Input),
 }
@@ -52,6 +54,8 @@ pub enum Ask {
 pub struct Heard {
     /// By the ids of their questions. Only [`Error::Refused`] shows that a submission had no effect.
     pub answers: Vec<(u64, Result<Reply, Error>)>,
+    /// Where the time of those that got a reply went.
+    pub timings: Vec<(u64, Timing)>,
     /// How often the member wants to hear from this teller, if it has said.
     pub cadence: Option<Cadence>,
 }
@@ -79,7 +83,7 @@ impl Link {
         hold: Duration,
     ) {
         // The task ends only with its runtime.
-        let _ = self.0.send(Frame { asks: Box::new(asks), hold: hold.min(link::MAX_HOLD) });
+        let _ = self.0.send(Frame { asks: Box::new(asks), hold: hold.min(MAX_HOLD) });
     }
 }
 
@@ -144,8 +148,8 @@ impl Carrier {
         mut entry: watch::Receiver<()>,
         first: Frame,
     ) -> Result<(), Error> {
-        let token = self.member.access.authorization.as_encoded_bytes();
-        link::put_bytes(pipe.frame(), Kind::Token, WHOLE_LINK, token);
+        let token = self.member.access.credential.shown_to(self.member.id());
+        link::put_bytes(pipe.frame(), Kind::Token, WHOLE_LINK, token.as_encoded_bytes());
         self.hold = Duration::ZERO;
         self.write(&mut pipe, first)?;
         let (mut messages, mut long_reply) = (Vec::new(), Vec::new());
@@ -184,8 +188,9 @@ impl Carrier {
     }
 
     fn write(&mut self, pipe: &mut Connection, frame: Frame) -> Result<(), Error> {
-        let submission =
-            |input: Input, relay| Ok(proto::Submission { relay, ..(&input).try_into()? });
+        let submission = |input: Input, relay| {
+            Ok(self.member.with_onward_pass(proto::Submission { relay, ..(&input).try_into()? }))
+        };
         if mem::replace(&mut self.hold, frame.hold) != frame.hold {
             link::put(pipe.frame(), Kind::Hold, WHOLE_LINK, &(frame.hold.as_micros() as u32));
         }
@@ -194,10 +199,14 @@ impl Carrier {
             let written = match ask {
                 Ask::Read(request) => {
                     let question = proto::Question::try_from(&request).map_err(Error::from);
-                    question.and_then(|it| put(pipe, Kind::Question, id, &it))
+                    let kind = if request.is_lazy() { Kind::LazyQuestion } else { Kind::Question };
+                    question.and_then(|it| put(pipe, kind, id, &it))
                 }
                 Ask::Submit(input) => {
                     submission(input, false).and_then(|it| put(pipe, Kind::Submission, id, &it))
+                }
+                Ask::SubmitLazily(input) => {
+                    submission(input, false).and_then(|it| put(pipe, Kind::LazySubmission, id, &it))
                 }
                 Ask::PassOn(input) => {
                     submission(input, true).and_then(|it| put(pipe, Kind::Submission, id, &it))
@@ -222,7 +231,12 @@ impl Carrier {
         let answer = match kind {
             Kind::Cadence => {
                 self.heard.cadence =
-                    Some(link::read::<Gaps>(payload).map_err(|_| bad_reply())?.into());
+                    Some(link::read::<Spans>(payload).map_err(|_| bad_reply())?.into());
+                return Ok(());
+            }
+            Kind::Timing if self.heard.timings.len() < MAX_UNANSWERED => {
+                let spans = link::read::<Spans>(payload).map_err(|_| bad_reply())?;
+                self.heard.timings.push((id, spans.into()));
                 return Ok(());
             }
             Kind::Part | Kind::LastPart if long_reply.len() + payload.len() <= MAX_REPLY_BYTES => {

@@ -9,7 +9,7 @@ use futures_util::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use kedge_api::{Error, proto::question::Feed};
+use kedge_api::Error;
 use kedge_ledger::OrderId;
 use kedge_service::{Cursor, Executed, List, MAX_PAGE, Page, Recorded};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -81,8 +81,7 @@ async fn search(
         }
         let Some(Recorded { shard, place, .. }) = access.order(*id).await? else { break };
         let from = Cursor::from(place).marked(&access.network.genesis, List::Feed(shard));
-        let attempt =
-            |member: Member| async move { member.feed_at(Feed::WHOLE, from, MAX_PAGE).await };
+        let attempt = |member: Member| async move { member.feed(from, MAX_PAGE).await };
         let page = access.persist(Committee::Shard(shard), Errand::Search, attempt).await?;
         found.extend(orders_in(page).filter(|(id, _)| missing.remove(id)));
         if before - missing.len() <= AT_ONCE {

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Instant};
 
 use kedge_api::Error;
-use kedge_ledger::{AccountId, Order, OrderId, Reference};
+use kedge_ledger::{AccountId, Order, OrderId, Record, Reference};
 use kedge_service::{Answer, Query, Recorded, Refusal, Reply, Request};
 use rustc_hash::FxHashMap;
 use tokio::{sync::OnceCell, time::sleep};
@@ -165,6 +165,9 @@ pub(super) fn may_pay_same_bill(order: &Order, winner: &Recorded) -> bool {
 
 /// Asks what [`kedge_service::Executed::has_payment_by_key`] tells a member.
 async fn is_payment_by_key(access: &Access, recorded: &Recorded) -> Result<bool, Error> {
+    if let Record::Debited(..) = recorded.record {
+        return Ok(true);
+    }
     if !matches!(recorded.record.order(), Some(Order::Pay(_))) {
         return Ok(false);
     }

@@ -55,7 +55,7 @@ impl History {
                 let opening = Opening { account: account(slot * STRIDE + bucket), owner };
                 Appointment::Open { opening, currency, name: None, rights }
             };
-            let rights = Rights { open: true, freeze: true, recover: true };
+            let rights = Rights { open: true, freeze: true, recover: true, credit: false };
             let appointments = Appointments(vec![
                 open(1, Currency::FIRST, rights),
                 open(20, DOLLARS, Rights::default()),
@@ -269,6 +269,9 @@ impl History {
     }
 
     fn steps_of_entry(&mut self, leg: Leg, (id, account): (AccountId, Account)) -> Vec<Step> {
+        if self.dice.random_bool(0.1) {
+            return vec![Step::RemoteDebits(Some(leg.payer), self.dice.random())];
+        }
         let (Some(hold), Role::Hold { payer_slot, .. }) =
             (account.live_hold(id), account.terms.role)
         else {

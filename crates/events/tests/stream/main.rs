@@ -144,13 +144,13 @@ async fn nothing_is_missed_or_repeated_through_failures_restarts_and_a_split_by_
 
         let mut parts = Vec::new();
         for buckets in ["0", "1-4095"] {
-            let filter = Filter { buckets: Some(buckets.parse().unwrap()), accounts: None };
+            let filter = Filter { buckets: Some(buckets.parse().unwrap()), ..Filter::default() };
             parts.extend(read_roughly(&history, filter, seed + 100).await);
         }
         parts.sort_by_key(|event| event.position);
         assert!(parts == whole, "seed {seed}");
 
-        let filter = Filter { buckets: None, accounts: Some(vec![account(1)..=account(1)]) };
+        let filter = Filter { accounts: Some(vec![account(1)..=account(1)]), ..Filter::default() };
         let own = Vec::from_iter(whole.into_iter().filter(|event| event.account == account(1)));
         assert!(read_roughly(&history, filter, seed + 200).await == own, "seed {seed}");
     }

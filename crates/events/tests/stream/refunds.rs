@@ -64,7 +64,7 @@ async fn read_beside_a_stopped_leg(accounts: Option<u64>) -> Result<Vec<Event>, 
     let source = Replay::calm(&history.finish());
     source.stop(Some(shard(0)));
     let accounts = accounts.map(|it| vec![account(it)..=account(it)]);
-    let filter = Filter { accounts, buckets: None };
+    let filter = Filter { accounts, ..Filter::default() };
     let (mut reader, mut all) = (Stream::new(source, ROOMY).open(start, filter).await?, Vec::new());
     while let Some(events) = reader.read(usize::MAX).await? {
         all.extend(events);

@@ -12,6 +12,7 @@ mod overview;
 mod parameters;
 mod problem;
 mod records;
+mod spares;
 mod statements;
 mod verdict;
 
@@ -45,7 +46,7 @@ use crate::{
     Gateway, ledger,
     meter::OpenCall,
     sight::Sight,
-    tokens::{Caller, Tokens},
+    tokens::{Caller, Reach, Tokens},
 };
 
 /// The largest body that is read. The largest submission takes three quarters of it.
@@ -113,7 +114,7 @@ async fn guard(
     let (mut head, body) = request.into_parts();
     let (gateway, tokens) = &*door;
     let caller = tokens.identify(&head.headers).map_err(Error::from)?;
-    caller.ensure_not_revoked()?;
+    caller.ensure_admitted(Reach::Ledger)?;
     let call = head.extensions.remove().ok_or(Error::from(TokenError::Missing))?;
     let level =
         Query::<json::Level>::try_from_uri(&head.uri).map_err(|it| Malformed(it.body_text()))?;

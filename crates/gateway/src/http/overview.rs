@@ -97,6 +97,8 @@ struct Traffic {
 struct Supply {
     anchored_height: u64,
     supply: Amount,
+    /// What the ledger has lent beyond the supply.
+    lent: String,
     balances: String,
     in_flight: String,
     holds: bool,
@@ -238,9 +240,11 @@ impl Supply {
         Self {
             anchored_height: cut.height.0,
             supply: Amount(supply),
+            lent: cut.lent().to_string(),
             balances: balances.to_string(),
             in_flight: in_flight.unwrap_or(0).to_string(),
-            holds: in_flight.and_then(|it| it.checked_add(balances)) == Some(supply.into()),
+            holds: in_flight.and_then(|it| it.checked_add(balances))
+                == Some(cut.lent().saturating_add(supply.into())),
         }
     }
 }

@@ -111,7 +111,7 @@ enum Event {
     /// A transfer took its nonce and moved no money.
     Declined {
         transfer: Transfer,
-        /// `insufficient_funds`, `no_such_payee`, `destination_busy`, `wrong_currency` or `frozen`.
+        /// `insufficient_funds`, `no_such_payee`, `destination_busy`, `wrong_currency`, `frozen` or `above_max`.
         reason: String,
     },
     /// A transfer was debited and credited in one step, within one shard.
@@ -154,6 +154,43 @@ enum Event {
     Issued { account: u64, amount: Amount },
     /// Something that moves no money itself, such as that a hold has expired.
     Noted {},
+    /// The ledger lent an account more or less, and its funds changed by the difference.
+    Lent { account: u64, before: Amount, after: Amount },
+    /// A leg of an entry across buckets was debited. It is no payment yet: the entry can still be declined.
+    Debited {
+        transfer: Transfer,
+        /// The account that the entry's key belongs to.
+        account: u64,
+        /// A hash of the key.
+        key: Hex,
+    },
+    /// Such an entry was decided, and this is where the money of one leg went.
+    Resolved {
+        transfer: Transfer,
+        /// - `credited`: the payee can spend it.
+        /// - `forwarded`: it is on its way to the payee.
+        /// - `refunded`: the payer has it again.
+        /// - `returned`: it is on its way back.
+        delivery: &'static str,
+        /// The receipt that carries the money on, if it was forwarded or returned.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        onward: Option<Ticket>,
+    },
+    /// Such an entry set out, went on or was decided. It is done if it has no `onward` and no `reason`.
+    Stayed {
+        account: u64,
+        /// A hash of the key.
+        key: Hex,
+        /// The receipt that it came as, unless it began here.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        ticket: Option<Ticket>,
+        /// The receipt that it went on as, if it is undecided.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        onward: Option<Ticket>,
+        /// Why it was declined, if it was.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        reason: Option<String>,
+    },
 }
 
 /// A whole bucket on its way between two shards.
@@ -181,16 +218,49 @@ impl Event {
         use ledger::Record::{
             Changed, Declined, Issued, OpenedIn, Paid, Received, Requested, Sent,
         };
+        let of_key = |id: ledger::ScopedKey| (id.scope.get(), Hex(id.key.0.to_vec().into()));
+        let of_leg = |leg: ledger::Transfer| proto::Transfer::from(leg).into();
+        let of_ticket = |it: ledger::Ticket| proto::Ticket::from(it).into();
+        let in_a_word = |why: ledger::Decline| why.to_string().replace(' ', "_");
         match &mut record {
+            &mut ledger::Record::Debited(leg, id) => {
+                let (account, key) = of_key(id);
+                return Some(Self::Debited { transfer: of_leg(leg), account, key });
+            }
+            &mut ledger::Record::Resolved(leg, delivery) => {
+                let (delivery, onward) = match delivery {
+                    ledger::Delivery::Credited => ("credited", None),
+                    ledger::Delivery::Forwarded(it) => ("forwarded", Some(of_ticket(it))),
+                    ledger::Delivery::Refunded => ("refunded", None),
+                    ledger::Delivery::Returned(it) => ("returned", Some(of_ticket(it))),
+                };
+                return Some(Self::Resolved { transfer: of_leg(leg), delivery, onward });
+            }
+            &mut ledger::Record::Stayed(ledger::Stay { id, arrival, end, .. }) => {
+                let ((account, key), ticket) = (of_key(id), arrival.map(of_ticket));
+                let (onward, reason) = match end {
+                    ledger::StayEnd::Onward(it) => (Some(of_ticket(it)), None),
+                    ledger::StayEnd::Done => (None, None),
+                    ledger::StayEnd::Declined { why, .. } => (None, Some(in_a_word(why))),
+                };
+                return Some(Self::Stayed { account, key, ticket, onward, reason });
+            }
+            &mut Declined(transfer, why @ ledger::Decline::AboveMax) => {
+                return Some(Self::Declined { transfer: of_leg(transfer), reason: in_a_word(why) });
+            }
             &mut Requested(ledger::Requested { id, outcome, .. }) => {
                 let (records, reason) = match outcome {
                     Outcome::Done { records } => (records, None),
-                    Outcome::Declined { why, .. } => (0, Some(why.to_string().replace(' ', "_"))),
+                    Outcome::Declined { why, .. } => (0, Some(in_a_word(why))),
                 };
-                let (account, key) = (id.scope.get(), Hex(id.key.0.to_vec().into()));
+                let (account, key) = of_key(id);
                 return Some(Self::Requested { account, key, records, reason });
             }
             &mut OpenedIn(opening, _) => record = ledger::Record::Opened(opening),
+            &mut ledger::Record::Lent(ledger::Loan { account, before, after, .. }) => {
+                let [before, after] = [before, after].map(|it| Amount(it.0));
+                return Some(Self::Lent { account: account.get(), before, after });
+            }
             ledger::Record::Noted(_) => return Some(Self::Noted {}),
             Changed(account) => return Some(Self::Changed { account: account.get() }),
             Issued(account, _) => {
@@ -304,23 +374,38 @@ pub(super) struct Terms {
     currency: u16,
     frozen: bool,
     closed: bool,
-    /// `plain`, `officer`, `hold`, `till` or `borrower`.
+    /// `plain`, `officer`, `hold`, `till`, `borrower` or `debtor`.
     role: &'static str,
     /// The part of its funds that the account was given on credit.
     lent: Amount,
+    /// Whether entries from other buckets may debit it.
+    remote_debits: bool,
+    /// Its ceiling, if it has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max: Option<Amount>,
 }
 
 impl From<ledger::Terms> for Terms {
-    fn from(ledger::Terms { currency, is_frozen, is_closed, role, name }: ledger::Terms) -> Self {
+    fn from(terms: ledger::Terms) -> Self {
+        let ledger::Terms { currency, is_frozen, is_closed, remote_debits, role, name } = terms;
         let name = match role {
             Role::Plain if name.hashed().and_then(ledger::Till::named).is_some() => "till",
-            Role::Plain => "plain",
+            Role::Plain | Role::Capped { .. } => "plain",
             Role::Officer(_) => "officer",
             Role::Hold { .. } => "hold",
             Role::Borrower { .. } => "borrower",
+            Role::Debtor { .. } => "debtor",
         };
-        let lent = Amount(role.lent().0);
-        Self { currency: currency.0, frozen: is_frozen, closed: is_closed, role: name, lent }
+        let (lent, max) = (Amount(role.lent().0), role.max().map(|it| Amount(it.0)));
+        Self {
+            currency: currency.0,
+            frozen: is_frozen,
+            closed: is_closed,
+            role: name,
+            lent,
+            remote_debits,
+            max,
+        }
     }
 }
 

@@ -5,7 +5,6 @@
 //! A teller that does not read its answers, or has refusals to pay for, is not read either.
 
 mod census;
-mod holding;
 mod hub;
 
 use std::{collections::VecDeque, io, mem, pin::pin, sync::Arc, time::Duration};
@@ -17,22 +16,22 @@ use futures_util::{
     future::{BoxFuture, Fuse, FusedFuture},
     stream::FuturesUnordered,
 };
-pub(crate) use hub::Hub;
+pub(crate) use hub::{Hub, Mailbox};
 use kedge_api::{
     Error, Malformed, TokenError,
-    link::{self, Gaps, Kind, PART_BYTES, PATIENCE, Received, WHOLE_LINK},
+    link::{self, Kind, PART_BYTES, PATIENCE, Received, Spans, WHOLE_LINK},
     proto,
 };
 use kedge_client::Pipe;
-use kedge_service::Cadence;
+use kedge_service::{Cadence, Holding, Timing};
 use prost::Message;
 use tokio::{
     io::{AsyncWriteExt, copy, sink},
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 use tokio_rustls::server::TlsStream;
 
-use self::{census::Busy, holding::Holding, hub::Counter};
+use self::{census::Busy, hub::Counter};
 use crate::{
     Gateway,
     connections::Connection,
@@ -41,7 +40,7 @@ use crate::{
     node,
     room::Lease,
     sight::Sight,
-    tokens::{Caller, Tokens},
+    tokens::{Caller, Reach, Tokens},
 };
 
 /// How long a new link may take to show its token, and how long that may be.
@@ -61,7 +60,16 @@ const REFUSAL_COST: Duration = Duration::from_micros(2);
 /// What a message holds from its header until its answer has been written.
 type Held = (Lease, Option<Pages>);
 type Stream = Pipe<TlsStream<Connection>, Option<Held>>;
-type Answered = (u64, Result<proto::Reply, Error>, Held);
+
+struct Answered {
+    id: u64,
+    answer: Result<proto::Reply, Error>,
+    room: Held,
+    /// The number of its frame, and whether it is lazy.
+    question: (u64, bool),
+    read_at: Instant,
+    ready_at: Instant,
+}
 
 /// Reads a new link's token, and if that is good, has the hub serve it.
 pub(crate) async fn greet(
@@ -101,7 +109,7 @@ fn identify<T>(tokens: &Tokens, greeting: Received<T>) -> Result<(Arc<Caller>, L
     };
     let caller =
         tokens.holder_of(&HeaderValue::try_from(header).or(Err(TokenError::Malformed))?)?;
-    caller.ensure_not_revoked()?;
+    caller.ensure_admitted(Reach::Node)?;
     let lease = caller.limits.streams.take(&caller.usage.holdings, 1)?;
     Ok((caller, lease))
 }
@@ -122,9 +130,10 @@ struct Link<'a> {
     caller: &'a Arc<Caller>,
     counter: &'a Counter,
     pipe: &'a mut Stream,
-    /// Each with the number of its frame.
-    open: FuturesUnordered<BoxFuture<'a, (u64, Answered)>>,
+    open: FuturesUnordered<BoxFuture<'a, Answered>>,
     holding: Holding<Answered>,
+    /// What the holding's times count from.
+    began: Instant,
     /// The room of the answers that are in the pipe.
     unwritten: Vec<Held>,
     long_replies: VecDeque<LongReply>,
@@ -161,6 +170,7 @@ impl<'a> Link<'a> {
             pipe,
             open,
             holding,
+            began: Instant::now(),
             unwritten,
             long_replies,
             debt,
@@ -190,21 +200,22 @@ impl<'a> Link<'a> {
                 let debt = mem::take(&mut self.debt);
                 paying = caller.limits.pay_for_refusals(&caller.usage, debt).boxed().fuse();
             }
-            if let Some(deadline) = self.holding.deadline().filter(|&it| it != held.deadline()) {
+            let deadline = self.holding.deadline().map(|it| self.began + it);
+            if let Some(deadline) = deadline.filter(|&it| it != held.deadline()) {
                 held.as_mut().reset(deadline);
             }
             let is_in_use =
                 self.frames.0 > self.frames.1 || !self.open.is_empty() || self.busy.is_some();
             let is_reading = paying.is_terminated()
-                && [self.open.len(), self.holding.len(), self.long_replies.len()]
+                && [self.open.len(), self.holding.count(), self.long_replies.len()]
                     .iter()
                     .sum::<usize>()
                     < MAX_OPEN
                 && self.pipe.backlog_bytes() < MAX_BACKLOG_BYTES;
             tokio::select! {
                 biased;
-                Some((frame, answered)) = self.open.next() => self.hold(frame, answered),
-                () = &mut held, if self.holding.deadline().is_some() => self.release(),
+                Some(answered) = self.open.next() => self.hold(answered),
+                () = &mut held, if deadline.is_some() => self.release(),
                 () = &mut paying => {}
                 () = &mut review, if is_in_use => {
                     review.as_mut().reset(Instant::now() + REVIEW.0);
@@ -227,7 +238,7 @@ impl<'a> Link<'a> {
         }
         self.caller.ensure_not_revoked()?;
         self.frames.0 = self.frames.0.wrapping_add(1);
-        let frame = self.frames.0;
+        let (frame, read_at) = (self.frames.0, Instant::now());
         let (gateway, caller, counter) = (self.gateway, self.caller, self.counter);
         for Received { kind, id, payload } in messages.drain(..) {
             if kind == Kind::Hold {
@@ -235,42 +246,52 @@ impl<'a> Link<'a> {
                 self.holding.set_hold(Duration::from_micros(hold_us.into()));
                 continue;
             }
-            if !matches!(kind, Kind::Question | Kind::Submission) || id == WHOLE_LINK {
+            let is_submission = matches!(kind, Kind::Submission | Kind::LazySubmission);
+            let is_lazy = matches!(kind, Kind::LazyQuestion | Kind::LazySubmission);
+            if !(is_submission || is_lazy || kind == Kind::Question) || id == WHOLE_LINK {
                 return Err(Malformed("a link takes only questions and submissions".into()).into());
             }
-            let Some((payload, Some(held))) = payload else {
+            let Some((payload, Some(room))) = payload else {
                 self.refuse(id, FULL);
                 continue;
             };
+            if payload.len() > PART_BYTES {
+                counter.keep_awake();
+            }
             let serve = async move {
-                if kind == Kind::Submission {
-                    return node::submit(gateway, caller, link::read(payload)?).await;
+                if is_submission {
+                    let route = |responder| counter.route(responder);
+                    return node::submit(gateway, caller, link::read(payload)?, route).await;
                 }
                 let (question, hand_in) = (link::read(payload)?, |call| counter.hand_in(call));
                 node::ask(gateway, caller.clone(), question, (Sight::Whole, Way::Link), hand_in)
                     .await
             };
-            self.holding.note_question(frame);
+            self.holding.note_question(read_at - self.began, frame, is_lazy);
             // The backend skips the work of a question that has been dropped.
-            let serve = timeout(PATIENCE, serve);
-            self.open.push(
-                serve.map(move |it| (frame, (id, it.unwrap_or(Err(Error::Unknown)), held))).boxed(),
-            );
+            let serve = timeout_at(read_at + PATIENCE, serve).map(move |answer| {
+                let answer = answer.unwrap_or(Err(Error::Unknown));
+                let (question, ready_at) = ((frame, is_lazy), Instant::now());
+                Answered { id, answer, room, question, read_at, ready_at }
+            });
+            self.open.push(serve.boxed());
         }
         Ok(())
     }
 
     /// A long reply is not held, since it takes packets of its own, and has yet to be charged for.
-    fn hold(&mut self, frame: u64, answered: Answered) {
-        let is_long = answered.1.as_ref().is_ok_and(|reply| reply.encoded_len() > PAGE_BYTES);
+    fn hold(&mut self, answered: Answered) {
+        let is_long = answered.answer.as_ref().is_ok_and(|reply| reply.encoded_len() > PAGE_BYTES);
         // What is about to be written takes the rest along.
-        if self.holding.add(frame, answered) || is_long || !self.pipe.is_flushed() {
+        let (now, question) = (answered.ready_at - self.began, answered.question);
+        if self.holding.add(now, question, answered) || is_long || !self.pipe.is_flushed() {
             self.release();
         }
     }
 
     fn release(&mut self) {
-        self.holding.release().into_iter().for_each(|answered| self.answer(answered));
+        let now = Instant::now();
+        self.holding.release(now - self.began).into_iter().for_each(|it| self.answer(now, it));
         if self.cadence.1 != Some(self.cadence.0) {
             self.tell_cadence();
         }
@@ -279,20 +300,26 @@ impl<'a> Link<'a> {
 
     fn tell_cadence(&mut self) {
         self.cadence.1 = Some(self.cadence.0);
-        link::put(self.pipe.frame(), Kind::Cadence, WHOLE_LINK, &Gaps::from(self.cadence.0));
+        link::put(self.pipe.frame(), Kind::Cadence, WHOLE_LINK, &Spans::from(self.cadence.0));
     }
 
-    fn answer(&mut self, (id, answer, held): Answered) {
+    fn answer(
+        &mut self,
+        now: Instant,
+        Answered { id, answer, room, read_at, ready_at, .. }: Answered,
+    ) {
         let reply = match answer {
             Ok(reply) => reply,
             Err(error) => {
-                self.unwritten.push(held);
+                self.unwritten.push(room);
                 return self.refuse(id, error);
             }
         };
         let length_bytes = reply.encoded_len();
         if length_bytes <= PART_BYTES {
-            self.unwritten.push(held);
+            self.unwritten.push(room);
+            let timing = Timing { served: ready_at - read_at, held: now - ready_at };
+            link::put(self.pipe.frame(), Kind::Timing, id, &Spans::from(timing));
             return link::put(self.pipe.frame(), Kind::Reply, id, &reply);
         }
         // It may be the reply to a submission, so a want of pages is no refusal.
@@ -300,7 +327,7 @@ impl<'a> Link<'a> {
             return self.refuse(id, Error::Unknown);
         };
         let bytes = reply.encode_to_vec();
-        self.long_replies.push_back(LongReply { id, bytes, sent_bytes: 0, _room: (held, pages) });
+        self.long_replies.push_back(LongReply { id, bytes, sent_bytes: 0, _room: (room, pages) });
     }
 
     fn refuse(&mut self, id: u64, error: Error) {
@@ -311,6 +338,7 @@ impl<'a> Link<'a> {
     /// It is called only when all else has been written, so a short answer waits for one part at most.
     fn write_part(&mut self) {
         let Some(reply) = self.long_replies.front_mut() else { return };
+        self.counter.keep_awake();
         let end = reply.sent_bytes.saturating_add(PART_BYTES).min(reply.bytes.len());
         let part = &reply.bytes[mem::replace(&mut reply.sent_bytes, end)..end];
         let is_last = end == reply.bytes.len();

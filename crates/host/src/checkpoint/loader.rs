@@ -6,7 +6,7 @@ use std::{
 };
 
 use kedge_committee::Position;
-use kedge_ledger::{Height, ShardId, Threads};
+use kedge_ledger::{AccountTable, Height, ShardId, ThisThread, Threads};
 use kedge_shard::{CheckpointError, CheckpointReader, Parent};
 use kedge_store::{Checkpoints, Result, StoreError};
 
@@ -14,7 +14,7 @@ use super::{StateSource, write::write};
 use crate::kind::{Checkpoint, Kind, Loaded};
 
 /// So much is parsed at once, which is some dozens of buckets for threads to share.
-pub(super) const BATCH_BYTES: u64 = 8 << 20;
+const BATCH_BYTES: u64 = 8 << 20;
 
 #[derive(Clone)]
 pub(crate) struct Loader {
@@ -46,11 +46,8 @@ impl Loader {
     pub(crate) fn load_newest(&self, checkpoints: &Checkpoints) -> Result<Option<Loaded>> {
         for position in checkpoints.list() {
             let load = |stream: &mut dyn io::Read| {
-                let (mut intake, mut batch) = (self.begin(), Vec::new());
-                while stream.take(BATCH_BYTES).read_to_end(&mut batch)? > 0 {
-                    intake.push(&batch);
-                    batch.clear();
-                }
+                let mut intake = self.begin();
+                in_batches(stream, |batch| intake.push(batch))?;
                 self.check(intake, position)
             };
             match checkpoints.read(position, load) {
@@ -122,6 +119,27 @@ impl Loader {
         }
         Ok(loaded)
     }
+}
+
+/// The position and the block of a shard's newest checkpoint. It holds none of its accounts in memory.
+pub(crate) fn newest_place(checkpoints: &Checkpoints) -> Result<(Position, Height)> {
+    let Some(&position) = checkpoints.list().first() else { return Ok(Default::default()) };
+    let read = |stream: &mut dyn Read| {
+        let mut reader = CheckpointReader::new(Arc::new(|| Ok(AccountTable::default())));
+        reader.keep_only(|_| false);
+        in_batches(stream, |batch| reader.push(batch, &ThisThread))?;
+        reader.height().map_err(io::Error::other)
+    };
+    Ok((position, checkpoints.read(position, read)?))
+}
+
+pub(super) fn in_batches(stream: &mut dyn Read, mut take: impl FnMut(&[u8])) -> io::Result<()> {
+    let mut batch = Vec::new();
+    while stream.take(BATCH_BYTES).read_to_end(&mut batch)? > 0 {
+        take(&batch);
+        batch.clear();
+    }
+    Ok(())
 }
 
 fn needs_origin(error: &io::Error) -> bool {

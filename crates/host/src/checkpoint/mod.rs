@@ -29,7 +29,7 @@ use self::{
 pub(crate) use self::{
     checkpointer::KEPT,
     fetch::{Allowance, Fetch, MAX_WINDOW, Received},
-    loader::Loader,
+    loader::{Loader, newest_place},
     origin_fetch::{Copied, OriginFetch},
     outcome::CheckpointOutcome,
     serve::Served,

@@ -10,7 +10,7 @@ use kedge_ledger::{BucketId, BucketSummary, ThisThread};
 use kedge_shard::CheckpointReader;
 use kedge_store::{Checkpoints, StoreError};
 
-use super::{StateSource, loader::BATCH_BYTES};
+use super::{StateSource, loader::in_batches};
 
 /// A share is as large as the log between so many checkpoints, unless that would make too many.
 const SHARE_LOGS: u64 = 2;
@@ -60,11 +60,7 @@ impl Trial {
         let load = |stream: &mut dyn Read| {
             let mut reader = CheckpointReader::new(source.origin_in(wanted));
             reader.keep_only(wanted);
-            let mut batch = Vec::new();
-            while stream.take(BATCH_BYTES).read_to_end(&mut batch)? > 0 {
-                reader.push(&batch, &ThisThread);
-                batch.clear();
-            }
+            in_batches(stream, |batch| reader.push(batch, &ThisThread))?;
             reader.add_summaries(&mut self.summaries).map_err(io::Error::other)
         };
         self.loaded += 1;

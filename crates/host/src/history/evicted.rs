@@ -87,10 +87,15 @@ impl History {
         self.evicted() > self.pruned().0 && self.shelf().is_some()
     }
 
+    /// How far the records up to `through` can be evicted. Only whole files leave the disk.
+    pub(crate) fn last_evictable(&self, through: u64) -> u64 {
+        let has_none = self.archive.first_from(1).is_none_or(|first| first > through);
+        if has_none { through } else { self.archive.file_end_through(through) }
+    }
+
     /// Removes the files whose records are all up to `through`.
     pub(crate) fn evict(&self, through: u64) -> Result<()> {
-        let has_none = self.archive.first_from(1).is_none_or(|first| first > through);
-        let through = if has_none { through } else { self.archive.file_end_through(through) };
+        let through = self.last_evictable(through);
         if through <= self.evicted().max(self.pruned().0) {
             return Ok(());
         }

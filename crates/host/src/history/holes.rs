@@ -171,8 +171,9 @@ impl History {
         }
     }
 
-    /// Notes the losses that the operator has signed.
+    /// Notes the losses that the operator has signed, and the ledger's level.
     pub(crate) fn accept_losses(&self, roster: &Roster) {
+        self.set_level(roster.level());
         let mut holes = self.holes.lock();
         let own = roster.losses().filter(|it| it.shard == self.shard);
         for slots in own.map(|it| it.first..it.last.saturating_add(1)).filter(|it| !it.is_empty()) {

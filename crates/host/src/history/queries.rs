@@ -137,7 +137,9 @@ impl Queue {
 fn without_the_disk(history: &History, search: &Search) -> Result<Reply, Refusal> {
     match search {
         Search::Recall(recall, _) => history.recall_kept(recall).0.or(Err(Queries::REFUSAL)),
-        Search::Query(_) | Search::Arrivals(_) | Search::Cut(_) => Err(Queries::REFUSAL),
+        Search::Query(_) | Search::Arrivals(_) | Search::Probes(_) | Search::Cut(_) => {
+            Err(Queries::REFUSAL)
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use kedge_ledger::{Height, MainHeight};
 use kedge_service::{Refusal, Reply};
 use kedge_shard::{Recall, View};
 
-use super::{Arrivals, History, query::Reading};
+use super::{Arrivals, History, Probing, query::Reading};
 
 /// The work of one step, in records read from the archive. Its last block may go beyond that.
 pub(super) const STEP_RECORDS: usize = 16_384;
@@ -24,6 +24,7 @@ pub(crate) enum Search {
     /// Records from up to this block.
     Recall(Recall, Height),
     Arrivals(Arrivals),
+    Probes(Probing),
     /// Of the main shard's archive. It takes one step, which reads about one record for each shard.
     Cut(MainHeight),
 }
@@ -43,6 +44,7 @@ impl Search {
             Self::Query(reading) => view.map_or(Ok(None), |view| reading.step(history, view)),
             Self::Recall(recall, archived) => history.recall(recall, *archived),
             Self::Arrivals(arrivals) => Ok(arrivals.step(history)),
+            Self::Probes(probing) => Ok(Some(Reply::Traces(probing.finish(history)))),
             Self::Cut(height) => Ok(Some(Reply::Cut(history.cut(*height)?))),
         }
     }

@@ -434,6 +434,7 @@ impl Leadership {
             colleagues: Seat::ALL.map(|seat| self.meter.distance(seat)),
             to_main_leader: self.reports(now).map(|it| it.map(to_main).unwrap_or_default()),
             verifiers: self.surveys.verifiers.links(),
+            main_leader: self.surveys.verifiers.main_leader,
         });
         let (reports, distances) = (self.reports(now), self.distances.colleagues);
         self.feeder =

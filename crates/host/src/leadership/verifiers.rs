@@ -1,6 +1,7 @@
 //! Finding out which verifiers a shard's member hears, and how far away they and the main leader are.
 //!
 //! Each round it pings one main member and one further verifier, in turn, and any that has just failed to answer.
+//! Verifiers fail together when a region does, so all are pinged once one has missed two rounds.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -14,7 +15,7 @@ const SILENT_PINGS: u32 = 3;
 #[derive(Default)]
 pub(super) struct Verifiers {
     links: BTreeMap<VerifierId, Link>,
-    main_leader: Option<VerifierId>,
+    pub(super) main_leader: Option<VerifierId>,
     turn: usize,
 }
 
@@ -31,12 +32,13 @@ impl Verifiers {
     pub(super) fn begin_round(&mut self, count: usize, wants_all_main: bool) -> Vec<NodeId> {
         self.turn += 1;
         let further = self.turn.checked_rem(count.saturating_sub(SEATS)).map(|it| SEATS + it);
-        let mut chosen = Vec::new();
+        let (mut chosen, wants_all) =
+            (Vec::new(), self.links.values().any(|it| it.unanswered == 2));
         for id in VerifierId::first(count) {
             let (link, index) = (self.links.entry(id).or_default(), id.index());
             let has_turn = index == self.turn % SEATS || Some(index) == further;
             let is_in_doubt = (1..=SILENT_PINGS).contains(&link.unanswered);
-            if has_turn || is_in_doubt || (wants_all_main && index < SEATS) {
+            if has_turn || is_in_doubt || wants_all || (wants_all_main && index < SEATS) {
                 link.unanswered = link.unanswered.saturating_add(1);
                 chosen.push(NodeId::of_verifier(id));
             }

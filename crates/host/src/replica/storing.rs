@@ -27,6 +27,7 @@ impl Replica {
     pub(crate) fn store_sealed(&mut self, outlet: &mut Outlet, chain: &Chain) {
         if self.is_keeping() {
             let is_leading = self.is_storing();
+            self.keeper.gate.set_distances(self.leadership.distances());
             self.keeper.advance_sealed(outlet, chain, is_leading);
         }
     }

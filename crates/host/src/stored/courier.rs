@@ -31,6 +31,8 @@ pub(super) struct Courier {
     delivered: Option<(Batch, Option<Inquiry>)>,
     /// Where to go on while colleagues confirm nothing. A rebuild may need the later deposits even so.
     ahead: Option<SpoolPlace>,
+    /// It then pauses, since each job makes several calls to a store that is slow already.
+    has_caught_up: bool,
 }
 
 /// How a member can tell that the store which it has written to is the ledger's.
@@ -52,7 +54,7 @@ pub(crate) struct Batch {
 
 impl Courier {
     pub(super) fn new(spool: Arc<Spool>) -> Self {
-        Self { spool, chore: Chore::default(), delivered: None, ahead: None }
+        Self { spool, chore: Chore::default(), delivered: None, ahead: None, has_caught_up: false }
     }
 
     pub(super) fn handle_answer(&mut self, from: NodeId, answer: &Deposit) {
@@ -77,6 +79,7 @@ impl Courier {
         let spool = self.spool.clone();
         if let Some((batch, probe)) = self.delivered.take() {
             let is_safe = probe.is_none_or(|it| it.is_confirmed());
+            self.has_caught_up = batch.is_last;
             self.ahead = (!is_safe && !batch.is_last).then_some(batch.end);
             if is_safe && batch.is_oldest {
                 self.chore.is_busy = true;
@@ -115,7 +118,7 @@ impl Courier {
     }
 
     pub(super) fn handle_released(&mut self, outlet: &mut Outlet, is_released: bool) {
-        self.chore.finish(outlet, None, PAUSE * u32::from(!is_released));
+        self.chore.finish(outlet, None, PAUSE * u32::from(!is_released || self.has_caught_up));
     }
 }
 

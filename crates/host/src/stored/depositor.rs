@@ -1,7 +1,8 @@
 //! Leaving sealed blocks with the main shard's members while the store is behind, so that no block is
 //! final and only on its own committee's disks.
 //!
-//! Finality needs three main members anyway, so it can afford to wait for three.
+//! Finality needs three main members anyway, so it can afford to wait for three. A deposit that only
+//! [hedges](super::hedging) a slow write counts for nothing unless three keep it.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -13,10 +14,10 @@ use bytes::Bytes;
 use kedge_committee::Moment;
 use kedge_ledger::{Block, Format, Hash, MAJORITY, NodeId, SEATS, Seat};
 use kedge_service::Counter;
-use kedge_shard::Chain;
+use kedge_shard::{Chain, Distances};
 use kedge_wire::{BlockPart, Deposit, Traffic};
 
-use super::{StoreOutcome, parts::split, shelf::body_of};
+use super::{StoreOutcome, hedging::Hedging, parts::split, shelf::body_of};
 use crate::{Lane, ObjectSettings, effect::Outlet, kind::Kind};
 
 /// How long a part waits for three main members, once it has been sent. After that, one will do.
@@ -24,6 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// Three are asked at first. All are asked after this time, and again after each twice as long.
 const FIRST_REPEAT: Duration = Duration::from_millis(500);
 const LONGEST_REPEAT: Duration = Duration::from_secs(4);
+/// A hedge goes to the three nearest, and to a fourth after this time.
+const SPARE_AFTER: Duration = Duration::from_millis(150);
 /// The most blocks that are on their way at once.
 const MAX_UNDER_WAY: usize = 8;
 /// A main member takes any longer message from a shard's member for a proof.
@@ -42,6 +45,9 @@ pub(super) struct Depositor {
     awaited: Option<(u64, Moment)>,
     /// Once the store has been too slow, blocks are deposited at once until it has them all.
     is_store_behind: bool,
+    hedging: Hedging,
+    pub(super) distances: Arc<Distances>,
+    /// In order, so any hedges are the last.
     under_way: VecDeque<Parcel>,
     /// The blocks up to here need wait for nothing more.
     through: u64,
@@ -62,6 +68,10 @@ struct Parcel {
     is_short: bool,
     /// No message holds it, and it may not be split. Only the store can take it.
     is_too_large: bool,
+    /// Whether the store may still take the block in time.
+    is_hedge: bool,
+    /// The fourth member to ask, and when.
+    spare: Option<(Moment, Seat)>,
 }
 
 impl Depositor {
@@ -74,6 +84,8 @@ impl Depositor {
             may_split: false,
             awaited: None,
             is_store_behind: false,
+            hedging: Hedging::new(settings.hedge_percent, settings.wait()),
+            distances: Arc::default(),
             under_way: VecDeque::new(),
             through: 0,
             unhelpful: BTreeSet::new(),
@@ -91,14 +103,19 @@ impl Depositor {
 
     /// The block that waits for the store because it cannot be deposited, if there is one.
     pub(super) fn too_large(&self) -> Option<u64> {
-        self.under_way.iter().find(|it| it.is_too_large).map(|it| it.part.height.0)
+        self.under_way.iter().find(|it| it.is_too_large && !it.is_hedge).map(|it| it.part.height.0)
     }
 
     pub(super) fn deadline(&self) -> Option<Moment> {
-        self.awaited.filter(|_| !self.is_store_behind).map(|(_, since)| since + self.wait)
+        let awaited = self.awaited.filter(|_| !self.is_store_behind);
+        let spares = self.under_way.iter().filter_map(|it| Some(it.spare?.0));
+        spares
+            .chain(awaited.map(|(_, since)| since + self.wait))
+            .chain(self.hedging.deadline())
+            .min()
     }
 
-    /// Deposits the unanchored blocks after the one that is `stored`, if the store is behind.
+    /// Deposits the unanchored blocks after the one that is `stored`, if the store is behind or slow.
     pub(super) fn lead(&mut self, outlet: &mut Outlet, chain: &Chain, stored: u64) {
         let (now, sealed) = (outlet.now.moment, chain.sealed().0);
         self.awaited.take_if(|(height, _)| sealed.min(*height) <= stored);
@@ -111,8 +128,13 @@ impl Depositor {
             }
         }
         self.is_store_behind &= stored < sealed;
+        let safe = stored.max(self.through).max(chain.finality().height.0);
+        let needless = if self.is_store_behind { sealed } else { safe };
+        let hedged = self.hedging.advance(now, [stored, needless, sealed]);
         if self.is_store_behind {
             self.deposit(outlet, chain, (stored, sealed));
+        } else if let Some(last) = hedged {
+            self.begin_through(outlet, chain, (stored, last), true);
         }
     }
 
@@ -123,28 +145,55 @@ impl Depositor {
         chain: &Chain,
         (stored, last): (u64, u64),
     ) {
+        for parcel in self.under_way.iter_mut().filter(|it| it.part.height.0 <= last) {
+            parcel.is_hedge = false;
+        }
+        self.begin_through(outlet, chain, (stored, last), false);
+    }
+
+    fn begin_through(
+        &mut self,
+        outlet: &mut Outlet,
+        chain: &Chain,
+        (stored, last): (u64, u64),
+        is_hedge: bool,
+    ) {
         let begun = self.under_way.back().map_or(self.through, |it| it.part.height.0).max(stored);
         let due = chain.unanchored_blocks().take_while(|it| it.header.height().0 <= last);
         let due = due.filter(|it| it.header.height().0 > begun);
         for block in due.take(MAX_UNDER_WAY.saturating_sub(self.under_way.len())) {
-            self.begin(outlet, block.clone());
+            self.begin(outlet, block.clone(), is_hedge);
         }
     }
 
     /// Forgets how the store did under this member's lead.
     pub(super) fn follow(&mut self) {
         (self.awaited, self.is_store_behind) = (None, false);
+        self.hedging.follow();
+        self.under_way.retain(|it| !it.is_hedge);
     }
 
     /// Ends the deposits that are done, and goes on with the others. A large block is not worth sending
     /// once it is `safe` by other means.
     pub(super) fn advance(&mut self, outlet: &mut Outlet, safe: u64) {
         let now = outlet.now.moment;
+        self.under_way.retain(|it| !it.is_hedge || it.part.height.0 > safe);
+        // A later block vouches for all before it, so it cannot outlast one that has failed.
+        let has_failed =
+            |it: &Parcel| it.is_hedge && it.is_part_over(now) && it.copies() < MAJORITY;
+        if let Some(first) = self.under_way.iter().position(has_failed) {
+            self.under_way.truncate(first);
+        }
         for parcel in &mut self.under_way {
+            if let Some((_, seat)) = parcel.spare.take_if(|(at, _)| now >= *at)
+                && !parcel.is_part_over(now)
+            {
+                parcel.send(outlet, &[seat]);
+            }
             if parcel.is_part_over(now) && !parcel.is_over(now) {
                 parcel.is_short |= parcel.copies() < MAJORITY;
                 parcel.part.index = parcel.part.index.saturating_add(1);
-                parcel.send_next(outlet, &self.unhelpful);
+                parcel.send_next(outlet, &self.unhelpful, &self.distances);
             }
         }
         let is_needless = |it: &Parcel| it.is_large() && it.part.height.0 <= safe;
@@ -152,6 +201,9 @@ impl Depositor {
             self.under_way.pop_front_if(|it| it.is_over(now) || is_needless(it))
         {
             self.through = parcel.part.height.0;
+            if parcel.is_hedge {
+                self.hedging.handle_won();
+            }
             let is_short = parcel.is_over(now) && (parcel.is_short || parcel.copies() < MAJORITY);
             outlet.counters.add(Counter::DepositsFailed, is_short.into());
         }
@@ -173,7 +225,7 @@ impl Depositor {
         parcel.is_too_large = parts.iter().any(|it| it.len() > MAX_OBJECT_BYTES);
         if !parcel.is_too_large {
             (parcel.part.count, parcel.later_parts) = (parts.len() as u32, parts.into());
-            parcel.send_next(outlet, &self.unhelpful);
+            parcel.send_next(outlet, &self.unhelpful, &self.distances);
         }
     }
 
@@ -189,7 +241,8 @@ impl Depositor {
         }
     }
 
-    fn begin(&mut self, outlet: &mut Outlet, block: Arc<Block>) {
+    fn begin(&mut self, outlet: &mut Outlet, block: Arc<Block>, is_hedge: bool) {
+        outlet.counters.add(Counter::StoreWritesHedged, is_hedge.into());
         let header = block.header.hash();
         self.under_way.push_back(Parcel {
             part: BlockPart::whole(block.header.height(), header),
@@ -199,6 +252,8 @@ impl Depositor {
             answers: BTreeMap::new(),
             is_short: false,
             is_too_large: false,
+            is_hedge,
+            spare: None,
         });
         let kind = self.kind.clone();
         let most_bytes = if self.may_split { self.part_bytes } else { usize::MAX };
@@ -232,11 +287,20 @@ impl Parcel {
         self.is_part_over(now) && (self.later_parts.is_empty() || self.copies() == 0)
     }
 
-    /// Main members take turns by height, so that their disks fill evenly.
-    fn send_next(&mut self, outlet: &mut Outlet, unhelpful: &BTreeSet<Seat>) {
+    /// Main members take turns by height, so that their disks fill evenly. A hedge has no time for that.
+    fn send_next(
+        &mut self,
+        outlet: &mut Outlet,
+        unhelpful: &BTreeSet<Seat>,
+        distances: &Distances,
+    ) {
         let mut seats = Seat::ALL;
         seats.rotate_left(self.part.height.0 as usize % SEATS);
-        seats.sort_by_key(|it| unhelpful.contains(it));
+        seats.sort_by_key(|seat| {
+            let way = NodeId::Main(*seat).verifier().and_then(|it| distances.grains_to(it));
+            (way.is_none(), unhelpful.contains(seat), way.filter(|_| self.is_hedge))
+        });
+        self.spare = self.is_hedge.then(|| (outlet.now.moment + SPARE_AFTER, seats[MAJORITY]));
         self.sent = self.later_parts.pop_front().map(|object| (object, outlet.now.moment));
         self.answers.clear();
         self.send(outlet, &seats[..MAJORITY]);

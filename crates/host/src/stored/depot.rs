@@ -63,7 +63,8 @@ pub(crate) enum DepotOutcome {
     Delivered(objects::Result<Option<Batch>>),
     /// With whether the disk let it.
     Released(bool),
-    Looked(Vec<(NodeId, Deposit)>),
+    /// With its lane.
+    Looked(u8, Vec<(NodeId, Deposit)>),
     Marker(MarkerOutcome),
 }
 
@@ -218,7 +219,7 @@ impl Depot {
             }
             DepotOutcome::Delivered(it) => self.courier.handle_delivered(outlet, it),
             DepotOutcome::Released(it) => self.courier.handle_released(outlet, it),
-            DepotOutcome::Looked(answers) => self.lookout.handle_looked(outlet, answers),
+            DepotOutcome::Looked(lane, it) => self.lookout.handle_looked(outlet, lane, it),
             DepotOutcome::Marker(it) => self.marker.handle_outcome(outlet, it),
         }
     }

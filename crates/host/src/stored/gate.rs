@@ -3,11 +3,11 @@
 //!
 //! No clock opens the gate: a candidate that is overdue only has this member deposit its block.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use kedge_committee::Moment;
 use kedge_ledger::NodeId;
-use kedge_shard::Chain;
+use kedge_shard::{Chain, Distances};
 use kedge_wire::{Message, ToMain};
 
 use super::depositor::Depositor;
@@ -33,6 +33,10 @@ impl Gate {
     pub(super) fn new(kind: Kind, settings: &ObjectSettings) -> Self {
         let (secured, told, overdue, held) = Default::default();
         Self { depositor: Depositor::new(kind, settings), secured, told, overdue, held }
+    }
+
+    pub(crate) fn set_distances(&mut self, distances: &Arc<Distances>) {
+        self.depositor.distances.clone_from(distances);
     }
 
     pub(super) fn stored(&self) -> u64 {

@@ -6,8 +6,12 @@
 
 use std::sync::Arc;
 
-use kedge_ledger::{PublicKey, Seat};
-use kedge_store::objects::{ObjectError, Result};
+use kedge_ledger::{Anchor, Block, Format, PublicKey, Seat};
+use kedge_shard::AnchoredBlock;
+use kedge_store::{
+    Part, Spot,
+    objects::{ObjectError, Result},
+};
 
 use super::{Records, Shelf};
 use crate::{history::History, kind::Record};
@@ -44,11 +48,25 @@ impl Inspector {
     /// Reads the pack of each of `slots`. Those up to `writable` that are wrong or missing are
     /// written from the archive, and are read again.
     pub(super) fn secure(&self, slots: &[u64], writable: u64) -> Result<Vec<Verdict>> {
+        self.secure_by(Self::compare, slots, writable)
+    }
+
+    /// The same for packs that are about to leave the disk, which are held against their anchors alone.
+    pub(super) fn secure_for_good(&self, slots: &[u64]) -> Result<Vec<Verdict>> {
+        self.secure_by(Self::inspect, slots, u64::MAX)
+    }
+
+    fn secure_by(
+        &self,
+        inspect: fn(&Self, &[u64]) -> Result<Vec<Verdict>>,
+        slots: &[u64],
+        writable: u64,
+    ) -> Result<Vec<Verdict>> {
         if slots.is_empty() {
             return Ok(Vec::new());
         }
         self.in_own_store(|| {
-            let mut verdicts = self.inspect(slots)?;
+            let mut verdicts = inspect(self, slots)?;
             let (mut objects, mut written, mut revised) = (Vec::new(), Vec::new(), Vec::new());
             for (&slot, verdict) in slots.iter().zip(&mut verdicts) {
                 if matches!(verdict, Verdict::Lacking(_))
@@ -62,7 +80,7 @@ impl Inspector {
             }
             if !objects.is_empty() {
                 self.shelf.objects.put_all(objects)?;
-                revised.into_iter().zip(self.inspect(&written)?).for_each(|(old, new)| *old = new);
+                revised.into_iter().zip(inspect(self, &written)?).for_each(|(old, new)| *old = new);
             }
             Ok(verdicts)
         })
@@ -75,6 +93,32 @@ impl Inspector {
 
     fn inspect(&self, slots: &[u64]) -> Result<Vec<Verdict>> {
         slots.iter().zip(self.shelf.read(slots)).map(|(&slot, it)| self.judge(slot, it)).collect()
+    }
+
+    /// Does what [`inspect`](Self::inspect) does. But a block that has the very bytes of this member's
+    /// own is not decoded and hashed again, which would cost as much as executing it did.
+    fn compare(&self, slots: &[u64]) -> Result<Vec<Verdict>> {
+        if self.shelf.kind.shard.is_none() {
+            return self.inspect(slots);
+        }
+        let judge = |(&slot, found): (&u64, Result<(Anchor, Result<Vec<_>>)>)| match found {
+            Ok((anchor, Ok(parts))) if self.is_own(&anchor, &parts) => Ok(Verdict::Stored),
+            found => {
+                let block = found.and_then(|(anchor, parts)| self.shelf.checked(&anchor, parts));
+                self.judge(slot, block.map(|it| vec![Record::Shard(it)]))
+            }
+        };
+        slots.iter().zip(self.shelf.bodies(self.shelf.anchors(slots))).map(judge).collect()
+    }
+
+    /// Whether the archive has this anchor and this body, and a rebuild needs nothing else to replay it.
+    fn is_own(&self, anchor: &Anchor, body: &[Vec<u8>]) -> bool {
+        let ([body], height) = (body, anchor.header.height()) else { return false };
+        let Some((&Block::VERSION, block)) = body.split_first() else { return false };
+        let head = borsh::to_vec(&(AnchoredBlock::VERSION, anchor)).expect("it is in memory");
+        let is_same = |own: Part| own.is_last && own.bytes.strip_prefix(&*head) == Some(block);
+        self.history.adopts_nothing(height)
+            && self.history.part(Spot::start_of(height.0)).is_some_and(is_same)
     }
 
     fn judge(&self, slot: u64, found: Result<Records>) -> Result<Verdict> {

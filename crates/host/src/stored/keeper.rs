@@ -43,6 +43,10 @@ use crate::{
 
 /// The most sealed blocks that are remembered to be stored.
 const MAX_REMEMBERED: usize = 1024;
+/// A job reads its member's word twice, however few blocks it checks. So a follower that finds no more
+/// than this many pauses, and runs only so many jobs between two syncs.
+const FOLLOWERS_BATCH: usize = 6;
+const FOLLOWERS_READS_PER_SYNC: u32 = 3;
 
 /// How far a member's history may leave its disk.
 #[derive(Clone, Default)]
@@ -283,7 +287,7 @@ impl Keeper {
     ) {
         match outcome {
             StoreOutcome::Sealed(result) => self.handle_sealed(outlet, result),
-            StoreOutcome::Uploaded(result) => self.handle_uploaded(outlet, result),
+            StoreOutcome::Uploaded(result) => self.handle_uploaded(outlet, result, is_leading),
             StoreOutcome::Synced(sought, result) => self.handle_sync(outlet, sought, result),
             StoreOutcome::Packed(header, parts) => {
                 return self.gate.depositor.handle_packed(outlet, header, parts);
@@ -331,9 +335,20 @@ impl Keeper {
         }
     }
 
-    fn handle_uploaded(&mut self, outlet: &mut Outlet, result: Result<Vec<(u64, Verdict)>>) {
+    fn handle_uploaded(
+        &mut self,
+        outlet: &mut Outlet,
+        result: Result<Vec<(u64, Verdict)>>,
+        is_leading: bool,
+    ) {
         let is_further = result.iter().flatten().any(|(_, it)| *it == Verdict::Stored);
-        self.uploading.finish(outlet, result.clone().err(), PAUSE * u32::from(!is_further));
+        let is_small = result.as_ref().is_ok_and(|it| it.len() <= FOLLOWERS_BATCH);
+        let pause = match is_further {
+            true if is_small && !is_leading => self.settings.sync() / FOLLOWERS_READS_PER_SYNC,
+            true => Duration::ZERO,
+            false => PAUSE,
+        };
+        self.uploading.finish(outlet, result.clone().err(), pause);
         for (end, verdict) in result.into_iter().flatten() {
             match verdict {
                 Verdict::Stored => self.stored.insert(self.slots_of_pack(end)),

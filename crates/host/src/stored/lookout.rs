@@ -1,7 +1,8 @@
 //! A main member as a [witness](super::witnesses): it looks in its own store for what others have written.
 
-use std::mem;
+use std::{mem, time::Duration};
 
+use kedge_committee::Moment;
 use kedge_ledger::{NodeId, StoreId};
 use kedge_store::objects::{ObjectError, Want, unpack};
 use kedge_wire::{Deposit, Sought};
@@ -11,13 +12,18 @@ use crate::{Lane, effect::Outlet};
 
 /// The most questions of one node that wait. More are dropped, and are asked again.
 const MAX_WAITING_EACH: usize = 16;
+/// A job waits for its slowest read. So that one slow object does not hold up every shard, another job
+/// begins beside it after this time, up to so many.
+const OVERTAKE_AFTER: Duration = Duration::from_millis(40);
+const MAX_JOBS: usize = 4;
 
 type Question = (NodeId, Sought);
 
 #[derive(Default)]
 pub(super) struct Lookout {
     waiting: Vec<Question>,
-    is_busy: bool,
+    /// When each lane's job began.
+    lanes: [Option<Moment>; MAX_JOBS],
 }
 
 impl Lookout {
@@ -36,18 +42,26 @@ impl Lookout {
         shelf: &Shelf,
         (id, is_given): (StoreId, bool),
     ) {
-        if self.is_busy || self.waiting.is_empty() {
+        let now = outlet.now.moment;
+        let is_busy = self.lanes.iter().flatten().any(|&began| now.since(began) < OVERTAKE_AFTER);
+        let free = (0..).zip(&mut self.lanes).find(|(_, began)| began.is_none());
+        let Some((lane, began)) = free.filter(|_| !is_busy && !self.waiting.is_empty()) else {
             return;
-        }
-        self.is_busy = true;
+        };
+        *began = Some(now);
         let (shelf, questions) = (shelf.clone(), mem::take(&mut self.waiting));
-        outlet.run(Lane::StoreSealed, move |_| {
-            DepotOutcome::Looked(look(&shelf, (id, is_given), questions)).into()
+        outlet.run(Lane::Look(lane), move |_| {
+            DepotOutcome::Looked(lane, look(&shelf, (id, is_given), questions)).into()
         });
     }
 
-    pub(super) fn handle_looked(&mut self, outlet: &mut Outlet, answers: Vec<(NodeId, Deposit)>) {
-        self.is_busy = false;
+    pub(super) fn handle_looked(
+        &mut self,
+        outlet: &mut Outlet,
+        lane: u8,
+        answers: Vec<(NodeId, Deposit)>,
+    ) {
+        self.lanes.iter_mut().skip(lane.into()).take(1).for_each(|began| *began = None);
         answers.into_iter().for_each(|(to, answer)| outlet.send(to, answer));
     }
 }

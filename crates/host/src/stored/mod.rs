@@ -11,6 +11,7 @@ mod courier;
 mod depositor;
 mod depot;
 mod gate;
+mod hedging;
 mod inspector;
 mod keeper;
 mod lookout;

@@ -134,7 +134,7 @@ impl Offload {
             self.inspector.in_own_store(|| shelf.check_listing())?;
             cursors.has_listed = true;
         }
-        let verdicts = self.inspector.secure(&ends, u64::MAX)?;
+        let verdicts = self.inspector.secure_for_good(&ends)?;
         let sound = verdicts.iter().take_while(|it| **it == Verdict::Stored).count();
         shelf.shield(&ends[..sound], self.stored)?;
         for (&end, verdict) in ends.iter().zip(verdicts) {
@@ -169,7 +169,9 @@ impl Offload {
     fn fill(&mut self, disk: &mut kedge_store::Result<()>) -> Result<bool> {
         let Inspector { shelf, history, .. } = &self.inspector;
         self.cursors.fill_below.take_if(|below| *below == 0 && self.are_words_fresh);
-        let from = self.horizons.blocks.max(self.words.pruned()).saturating_add(1);
+        // A file that stays must be whole, though colleagues that lack it have evicted its first records.
+        let evictable = history.last_evictable(self.horizons.blocks);
+        let from = evictable.max(self.words.pruned()).saturating_add(1);
         // The store lacks the main shard's newest records, and a colleague's get the closer check.
         let through = if shelf.kind.shard.is_some() { u64::MAX } else { self.words.vouched() };
         let below = |slot: &u64| {

@@ -125,19 +125,35 @@ impl Shelf {
 
     /// The blocks of `anchors`, which have been checked. One that is only there in parts is joined.
     pub(crate) fn blocks(&self, anchors: Vec<Result<Anchor>>) -> Vec<Result<AnchoredBlock>> {
+        let check = |(anchor, parts)| self.checked(&anchor, parts);
+        self.bodies(anchors).map(|found| found.and_then(check)).collect()
+    }
+
+    /// Each of `anchors` with the parts of its body, of which only the checksums are known to be right.
+    pub(super) fn bodies(
+        &self,
+        anchors: Vec<Result<Anchor>>,
+    ) -> impl Iterator<Item = Result<(Anchor, Result<Vec<Vec<u8>>>)>> + use<> {
         let names = anchors.iter().flatten().map(|it| self.body_name(&it.header));
         let mut bodies = self.fetch(names.collect());
-        let check = |anchor: Result<Anchor>| {
-            let (anchor, parts) = (anchor?, bodies.next().expect("one was fetched for each"));
-            let corrupt = ObjectError::Corrupt(self.body_name(&anchor.header));
-            match parts.and_then(|parts| anchored(anchor.clone(), &parts).ok_or(corrupt)) {
-                Err(lost @ (ObjectError::Missing(_) | ObjectError::Corrupt(_))) => {
-                    self.block_from_parts(&anchor)?.ok_or(lost)
-                }
-                found => found,
+        let with_body =
+            move |it: Result<_>| Ok((it?, bodies.next().expect("one was fetched for each")));
+        anchors.into_iter().map(with_body)
+    }
+
+    /// The block that `anchor` commits to, given what came of fetching its body.
+    pub(super) fn checked(
+        &self,
+        anchor: &Anchor,
+        parts: Result<Vec<Vec<u8>>>,
+    ) -> Result<AnchoredBlock> {
+        let corrupt = ObjectError::Corrupt(self.body_name(&anchor.header));
+        match parts.and_then(|parts| anchored(anchor.clone(), &parts).ok_or(corrupt)) {
+            Err(lost @ (ObjectError::Missing(_) | ObjectError::Corrupt(_))) => {
+                self.block_from_parts(anchor)?.ok_or(lost)
             }
-        };
-        anchors.into_iter().map(check).collect()
+            found => found,
+        }
     }
 
     fn anchor_in(&self, height: u64, parts: &[Vec<u8>]) -> Result<Anchor> {

@@ -3,12 +3,16 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use kedge_committee::Position;
-use kedge_ledger::{HandOver, Height, Residents, Seat, SecretKey, ShardId};
+use kedge_ledger::{HandOver, Height, Limits, Residents, Seat, SecretKey, ShardId};
 use kedge_shard::{Chain, Member, SealedBlock};
 use kedge_store::{Checkpoints, Disk, Log, Settings};
 
 use super::SurvivingData;
-use crate::{OpenError, Rebuilder, StateSource, checkpoint::Loader, kind::Loaded};
+use crate::{
+    OpenError, Rebuilder, StateSource,
+    checkpoint::{Loader, newest_place},
+    kind::Loaded,
+};
 
 /// A member's disk, with what it takes to load its state.
 pub(super) struct MemberDisk {
@@ -18,6 +22,16 @@ pub(super) struct MemberDisk {
 }
 
 impl SurvivingData {
+    /// Whether [replaying the logs](Self::replay_logs) may give a block after `known` that nothing else
+    /// has. That takes a member's memory, and this does not.
+    pub fn may_logs_add(&self, known: Height) -> bool {
+        let Some(newest) = self.disks.iter().max_by_key(|it| it.last_entry()) else { return false };
+        let Some((start, end)) = newest.reach(&self.kind.genesis.limits) else { return true };
+        let survives = |height| self.blocks(&[height]).is_ok_and(|it| it[0].is_some());
+        let follows_on = start <= known || self.archived(start.0).is_some();
+        !(follows_on && (start.max(known).next().0..=end.0).all(survives))
+    }
+
     /// Executes the most recent log, which has every committed entry if three disks are left. Another
     /// follows only if it fails, is cut short by damage, or no archive has the block that it starts
     /// from. Gives the failures.
@@ -113,6 +127,17 @@ impl SurvivingData {
 }
 
 impl MemberDisk {
+    /// The block that its log starts from, and the last that it can make, unless anything is damaged.
+    fn reach(&self, limits: &Limits) -> Option<(Height, Height)> {
+        let written = self.last_entry();
+        let checkpoints = Checkpoints::open(self.disk.clone(), &self.settings).ok()?;
+        let (position, start) = newest_place(&checkpoints).ok()?;
+        let (_, log, _) = Log::open(self.disk.clone(), &self.settings, position).ok()?;
+        let reached = log.entries.last().map_or(position, |it| it.position);
+        let end = Height(start.0.saturating_add(Member::most_blocks_of(&log.entries, limits)));
+        (Some(reached) >= written).then_some((start, end))
+    }
+
     fn last_entry(&self) -> Option<Position> {
         Log::written_entries(&*self.disk).ok()?.last().map(|it| it.position)
     }

@@ -88,7 +88,21 @@ impl Account {
     /// Whether it accepts `transfer`, which has been debited on another shard.
     #[inline]
     pub fn takes_receipt_of(&self, transfer: &Transfer) -> bool {
-        self.takes(transfer.currency) || (transfer.is_binding && self.could_take(transfer.currency))
+        self.can_take(transfer.currency, transfer.amount).is_ok()
+            || (transfer.is_binding && self.could_take(transfer.currency))
+    }
+
+    /// Checks that it accepts a payment of so much of `currency`.
+    #[inline]
+    pub fn can_take(&self, currency: Currency, amount: Amount) -> Result<(), Decline> {
+        if !self.takes(currency) {
+            return Err(Decline::NoSuchPayee);
+        }
+        let exceeds = |max: Amount| self.own_funds().saturating_add(amount.0.into()) > max.0.into();
+        if self.terms.role.max().is_some_and(exceeds) {
+            return Err(Decline::AboveMax);
+        }
+        Ok(())
     }
 
     /// Whether it would accept a payment in `currency` if it were not closed.

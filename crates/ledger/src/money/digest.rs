@@ -72,6 +72,8 @@ pub enum Assumption {
     Currency,
     /// A change of limit repays [no other](crate::Unused::OtherLoan) part of the loan than this.
     Repays(LoanShare),
+    /// Its signer has seen that each payee takes its leg, so the legs [bind](KeyedRequest::binds).
+    Payees,
 }
 
 /// The part of a borrower's loan that is owed to one lender. The default is none of it.
@@ -194,6 +196,7 @@ enum Form {
 }
 
 /// Writes a request's second key and digest.
+#[inline(always)]
 pub(super) fn write_identity(
     (second_key, digest): (Option<Key>, Digest),
     writer: &mut impl Write,

@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Account, AccountId, Amount, MAX_BATCH, Nonce, OrderId, Role, at_most};
+use crate::{
+    Account, AccountId, Amount, MAX_BATCH, Nonce, OrderId, Passport, Role, StepState, at_most,
+};
 
 /// How often a hold can be adjusted, or captured in part. It can always be ended.
 pub const MAX_HOLD_CHANGES: u16 = 1000;
@@ -19,6 +21,9 @@ pub enum Measure {
     UpTo,
     /// The amount is all that the payer has without borrowing, whatever the leg says.
     All,
+    /// It pays what the amount comes to, through the payer's limit and a freeze. The ledger lends what the payer
+    /// lacks, so it takes the right [`credit`](crate::Rights::credit).
+    Forced,
 }
 
 /// Some of a request's steps, by position.
@@ -47,6 +52,10 @@ pub enum Note {
     Expired(OrderId),
     /// A computed payment came to nothing. Without this, a later step's record could pass for its own.
     PaidNothing,
+    /// A step of a travelling entry, as it stood when the entry went on or was decided.
+    Step(StepState),
+    /// The passport with which a travelling entry went on.
+    Passport(Passport),
 }
 
 /// Why a step could not change the hold that it names.
@@ -96,6 +105,6 @@ mod tests {
     #[test]
     fn entries_cost_a_plain_payment_and_a_named_account_no_memory() {
         assert_eq!([size_of::<Step>(), size_of::<Terms>()], [64, 48]);
-        assert!(size_of::<Record>() <= 112);
+        assert!(size_of::<Record>() <= 104);
     }
 }

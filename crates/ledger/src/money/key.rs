@@ -120,7 +120,8 @@ impl ScopedKey {
 /// What came of a request that used its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Outcome {
-    /// Every step was done.
+    /// Every step was done, unless the last of the records is a [`Stay`](crate::Stay). The entry has then
+    /// set out, and another shard decides it.
     Done {
         /// How many of the records just before the [`Requested`] are the request's own.
         records: u8,
@@ -160,6 +161,7 @@ pub struct KeyUse {
 
 impl KeyUse {
     /// The use that the record at `place` shows, given its block's records.
+    #[inline]
     pub fn at(place: Place, records: &[Record]) -> Option<Self> {
         let (Record::Requested(requested), before) =
             records.get(..=place.index as usize)?.split_last()?
@@ -240,10 +242,17 @@ pub enum Unused {
     /// The request [assumes its currency](crate::Assumption::Currency), and its payer has another.
     #[error("the payer holds another currency than the one that was assumed")]
     OtherCurrency,
-    /// A change of limit would repay more than the share that it [assumes](crate::Assumption::Repays).
+    /// A change of limit would repay more than the share that it [assumes](crate::Assumption::Repays). Or the
+    /// account has a funded line that must be [converted](crate::Step::Convert) first, or has not that one.
     #[error("the loan has changed since its lender was chosen")]
     OtherLoan,
     /// The step at this position could not change its hold.
     #[error("{1}")]
     Hold(u8, HoldFault),
+    /// It has more than [`MAX_VISITS`](crate::MAX_VISITS), or more steps than this ledger's bundles hold.
+    #[error("the entry has too many visits or steps to travel")]
+    TooLong,
+    /// It would have the ledger lend, and the operator has not [allowed](crate::Clause::Debts) that.
+    #[error("this ledger does not allow debts")]
+    NoDebts,
 }

@@ -22,19 +22,24 @@ impl Record {
     fn subject(&self) -> Option<AccountId> {
         match *self {
             Self::Opened(opening) | Self::OpenedIn(opening, _) => Some(opening.account),
+            Self::Lent(loan) => Some(loan.account),
             Self::Cancelled(id) => Some(id.payer),
-            Self::Declined(it, _) | Self::Paid(it) | Self::Sent(it, _) => Some(it.payer),
+            Self::Declined(it, _) | Self::Paid(it) | Self::Sent(it, _) | Self::Debited(it, _) => {
+                Some(it.payer)
+            }
             Self::Changed(id) | Self::Issued(id, _) => Some(id),
             Self::Received(..)
             | Self::HandedOver(..)
             | Self::Adopted(..)
             | Self::Requested(_)
+            | Self::Resolved(..)
+            | Self::Stayed(_)
             | Self::Noted(_) => None,
         }
     }
 
     /// What it added to `account`'s balance. A debit is negative.
-    #[inline]
+    #[inline(always)]
     pub fn change_to(&self, account: AccountId) -> i128 {
         let signed = |posting: Posting| match posting.side {
             Side::Credit => i128::from(posting.amount.0),
@@ -44,7 +49,7 @@ impl Record {
     }
 
     /// How it left `account`, which stood as `before`.
-    #[inline]
+    #[inline(always)]
     pub fn leaves(&self, account: AccountId, before: Standing) -> Standing {
         let own_order = self.order().map(|order| order.id()).filter(|id| id.payer == account);
         Standing {

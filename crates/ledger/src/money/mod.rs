@@ -1,6 +1,7 @@
 //! Accounts, what owners can ask of them, and the transition function that does it.
 
 mod account;
+mod debts;
 mod digest;
 mod entry;
 mod key;
@@ -15,10 +16,13 @@ mod request_bytes;
 mod role_bytes;
 mod step;
 mod terms;
+mod terms_bytes;
 mod till;
 mod transition;
+mod travel;
 
 pub use account::*;
+pub use debts::*;
 pub use digest::*;
 pub use entry::*;
 pub use key::*;
@@ -30,3 +34,4 @@ pub use request::*;
 pub use terms::*;
 pub use till::*;
 pub use transition::*;
+pub use travel::*;

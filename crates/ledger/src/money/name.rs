@@ -28,8 +28,9 @@ pub enum Name {
     Hashed(AccountName),
     /// It is a sub-account. Only its parent's owner can give it this name.
     Child {
-        /// The slot of its parent, in the same bucket.
-        parent_slot: u32,
+        /// The slot of its parent, in the same bucket, in little-endian bytes. A number would be aligned,
+        /// and so would add to every account that is not plain.
+        parent_slot: [u8; 4],
         /// What tells it from its parent's other sub-accounts.
         label: Label,
     },
@@ -38,7 +39,7 @@ pub enum Name {
 impl Name {
     /// The name of the sub-account of `parent` that has `label`.
     pub fn child(parent: AccountId, label: Label) -> Self {
-        Self::Child { parent_slot: parent.slot(), label }
+        Self::Child { parent_slot: parent.slot().to_le_bytes(), label }
     }
 
     /// The hash, if it is one.
@@ -57,7 +58,7 @@ impl Account {
     /// The parent and the label of this account, which has the number `id`, if it is a sub-account.
     pub fn parent(&self, id: AccountId) -> Option<(AccountId, Label)> {
         let Name::Child { parent_slot, label } = self.terms.name else { return None };
-        Some((id.bucket().account(parent_slot).ok()?, label))
+        Some((id.bucket().account(u32::from_le_bytes(parent_slot)).ok()?, label))
     }
 }
 

@@ -57,19 +57,26 @@ pub struct Transfer {
     pub currency: Currency,
     /// Whether its payee takes it even while closed. Only a shard sets this, and never for an order.
     pub is_binding: bool,
+    /// Whether an [entry](crate::TravellingEntry) took it away from the shard that debited it. Its receipt is
+    /// then sent by a later block, perhaps of the same shard. Only a shard sets this too.
+    pub is_carried: bool,
 }
 
 /// The currency is written in the top two bytes of the payer's number, which needs only five.
 const CURRENCY_SHIFT: u32 = 48;
-/// The bit between those says that the transfer is binding.
+/// A bit between those says that the transfer is binding.
 const IS_BINDING: u64 = 1 << 47;
+/// The bit below that one says that the transfer was carried.
+const IS_CARRIED: u64 = 1 << 46;
 
 impl BorshSerialize for Transfer {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { payer, nonce, payee, amount, reference, currency, is_binding } = self;
+        let Self { payer, nonce, payee, amount, reference, currency, is_binding, is_carried } =
+            self;
         let binding = if *is_binding { IS_BINDING } else { 0 };
-        let payer = payer.get() | binding | u64::from(currency.0) << CURRENCY_SHIFT;
+        let carried = if *is_carried { IS_CARRIED } else { 0 };
+        let payer = payer.get() | binding | carried | u64::from(currency.0) << CURRENCY_SHIFT;
         let (payer, nonce) = (payer.to_le_bytes(), nonce.0.to_le_bytes());
         let (payee, amount) = (payee.get().to_le_bytes(), amount.0.to_le_bytes());
         write_at_once!(writer, 48, payer, nonce, payee, amount, reference.0)
@@ -80,11 +87,13 @@ impl BorshDeserialize for Transfer {
     #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let packed = u64::deserialize_reader(reader)?;
-        let payer = AccountId::new(packed & !(u64::MAX << CURRENCY_SHIFT | IS_BINDING));
+        let payer =
+            AccountId::new(packed & !(u64::MAX << CURRENCY_SHIFT | IS_BINDING | IS_CARRIED));
         Ok(Self {
             payer: payer.map_err(io::Error::other)?,
             currency: Currency((packed >> CURRENCY_SHIFT) as u16),
             is_binding: packed & IS_BINDING != 0,
+            is_carried: packed & IS_CARRIED != 0,
             nonce: Nonce::deserialize_reader(reader)?,
             payee: AccountId::deserialize_reader(reader)?,
             amount: Amount::deserialize_reader(reader)?,
@@ -110,7 +119,14 @@ impl Transfer {
             reference,
             currency: Currency::FIRST,
             is_binding: false,
+            is_carried: false,
         }
+    }
+
+    /// The transfer as its payer would order it, without the marks that only a shard sets.
+    #[inline]
+    pub const fn unmarked(self) -> Self {
+        Self { is_binding: false, is_carried: false, ..self }
     }
 
     /// What it adds to the total of a channel.
@@ -136,8 +152,8 @@ pub enum Order {
 
 fn read_ordered(reader: &mut impl io::Read) -> io::Result<Transfer> {
     let transfer = Transfer::deserialize_reader(reader)?;
-    if transfer.is_binding {
-        return Err(io::Error::other("an order cannot be binding"));
+    if transfer.is_binding || transfer.is_carried {
+        return Err(io::Error::other("an order cannot be binding or carried"));
     }
     Ok(transfer)
 }

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 
 use crate::{
-    AccountId, Amount, Currency, HandOver, Height, Note, Opening, Order, OrderId, Receipt,
-    Requested, Ticket, Transfer, formats,
+    AccountId, Amount, Currency, HandOver, Height, Loan, Note, Opening, Order, OrderId, Receipt,
+    Requested, ScopedKey, Stay, Ticket, Transfer, formats,
 };
 
 /// One thing that happened. A void input leaves none.
@@ -37,6 +37,14 @@ pub enum Record {
     OpenedIn(Opening, Currency),
     /// Something that the records beside it do not show.
     Noted(Note),
+    /// A leg of the travelling entry with this key was debited. It shows no payment: the entry can still fail.
+    Debited(Transfer, ScopedKey),
+    /// A travelling entry was decided, and this is where the money of one of its legs went.
+    Resolved(Transfer, Delivery),
+    /// A travelling entry set out, went on, or was decided.
+    Stayed(Stay),
+    /// The ledger made money for a debtor, or took some away again.
+    Lent(Loan),
 }
 
 /// Why a transfer moved no money.
@@ -66,21 +74,34 @@ pub enum Decline {
     /// A checked balance was outside its bounds.
     #[display("check failed")]
     CheckFailed,
-    /// A computed payment came to more than [`MAX_COMPUTED`](crate::MAX_COMPUTED).
+    /// A computed payment came to more than [`MAX_COMPUTED`](crate::MAX_COMPUTED), or the shard would have lent
+    /// more than its [ceiling](crate::Debts::ceiling).
     #[display("amount too large")]
     AmountTooLarge,
+    /// The payment would take its payee above that account's ceiling.
+    #[display("above max")]
+    AboveMax,
+    /// An account that a later visit debits or checks does not exist.
+    #[display("no such account")]
+    NoSuchAccount,
+    /// The signer does not own an account that a later visit debits or checks.
+    #[display("not owner")]
+    NotOwner,
+    /// The payer in a later visit has not [opted in](crate::Terms::remote_debits).
+    #[display("no remote debits")]
+    NoRemoteDebits,
 }
 
-/// What became of a receipt.
+/// What became of a receipt, or of a leg that an entry carried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Delivery {
     /// Its beneficiary was credited, and can spend the money.
     Credited,
-    /// The payee does not exist. This receipt takes the money back to the payer.
+    /// The payee does not take it, or its entry was declined. This receipt takes the money back to the payer.
     Returned(Ticket),
-    /// The payee does not exist, and the payer, who has since moved here, was credited.
+    /// The same, but the payer is on this shard, and was credited.
     Refunded,
-    /// The beneficiary's bucket has moved. This receipt follows it.
+    /// The beneficiary is on another shard. This receipt takes the money there.
     Forwarded(Ticket),
 }
 
@@ -105,8 +126,8 @@ pub enum Side {
 }
 
 impl Record {
-    /// Whether a reader that knows only payments by nonce, in the first currency, understands it.
-    /// No other record is shown to such a reader.
+    /// Whether it is shown to a reader that knows only the first currency. All that moves that currency is,
+    /// even if the reader may not know its kind, since the reader's books would otherwise be silently wrong.
     pub fn is_plain(&self) -> bool {
         let is_known = match self {
             Self::Declined(_, why) => matches!(
@@ -120,8 +141,15 @@ impl Record {
             | Self::Sent(..)
             | Self::Received(..)
             | Self::HandedOver(..)
-            | Self::Adopted(..) => true,
-            Self::Requested(_) | Self::Changed(_) | Self::Noted(_) | Self::Issued(..) => false,
+            | Self::Adopted(..)
+            | Self::Debited(..)
+            | Self::Resolved(..)
+            | Self::Lent(_) => true,
+            Self::Requested(_)
+            | Self::Changed(_)
+            | Self::Noted(_)
+            | Self::Issued(..)
+            | Self::Stayed(_) => false,
         };
         is_known && self.currency() == Currency::FIRST
     }
@@ -130,10 +158,13 @@ impl Record {
     #[inline]
     pub fn currency(&self) -> Currency {
         match self {
-            Self::Declined(transfer, _) | Self::Paid(transfer) | Self::Sent(transfer, _) => {
-                transfer.currency
-            }
+            Self::Declined(transfer, _)
+            | Self::Paid(transfer)
+            | Self::Sent(transfer, _)
+            | Self::Debited(transfer, _)
+            | Self::Resolved(transfer, _) => transfer.currency,
             Self::Received(receipt, ..) => receipt.transfer().currency,
+            Self::Lent(loan) => loan.currency,
             Self::Issued(_, currency) | Self::OpenedIn(_, currency) => *currency,
             Self::Opened(_)
             | Self::Cancelled(_)
@@ -141,6 +172,7 @@ impl Record {
             | Self::Adopted(..)
             | Self::Requested(_)
             | Self::Changed(_)
+            | Self::Stayed(_)
             | Self::Noted(_) => Currency::FIRST,
         }
     }
@@ -156,15 +188,15 @@ impl Record {
         if let Self::Requested(requested) = self { Some(requested) } else { None }
     }
 
-    /// The order that took a nonce here, if any did. It is as its payer would give it, and so is
-    /// never binding.
-    #[inline]
+    /// The order that took a nonce here, if any did. Its transfer is [unmarked](Transfer::unmarked).
+    #[inline(always)]
     pub fn order(&self) -> Option<Order> {
         match *self {
             Self::Cancelled(id) => Some(Order::Cancel(id)),
-            Self::Declined(transfer, _) | Self::Paid(transfer) | Self::Sent(transfer, _) => {
-                Some(Order::Pay(Transfer { is_binding: false, ..transfer }))
-            }
+            Self::Declined(transfer, _)
+            | Self::Paid(transfer)
+            | Self::Sent(transfer, _)
+            | Self::Debited(transfer, _) => Some(Order::Pay(transfer.unmarked())),
             Self::Opened(_)
             | Self::OpenedIn(..)
             | Self::Received(..)
@@ -173,14 +205,18 @@ impl Record {
             | Self::Requested(_)
             | Self::Changed(_)
             | Self::Noted(_)
+            | Self::Resolved(..)
+            | Self::Stayed(_)
+            | Self::Lent(_)
             | Self::Issued(..) => None,
         }
     }
 
-    /// The ticket of the receipt or hand-over that arrived here, if any did.
+    /// The ticket of the receipt, entry or hand-over that arrived here, if any did.
     pub fn arrival(&self) -> Option<Ticket> {
         match *self {
             Self::Received(_, ticket, _) | Self::Adopted(_, ticket) => Some(ticket),
+            Self::Stayed(stay) => stay.arrival,
             Self::Opened(_)
             | Self::OpenedIn(..)
             | Self::Cancelled(_)
@@ -191,6 +227,9 @@ impl Record {
             | Self::Requested(_)
             | Self::Changed(_)
             | Self::Noted(_)
+            | Self::Debited(..)
+            | Self::Resolved(..)
+            | Self::Lent(_)
             | Self::Issued(..) => None,
         }
     }
@@ -200,10 +239,16 @@ impl Record {
         if let Self::Received(receipt, ..) = self { Some(receipt.transfer()) } else { None }
     }
 
-    /// The receipt that left here, if any did.
+    /// The receipt that left here, if any did. An entry [leaves](Stay::departure) with several records.
     pub fn departure(&self) -> Option<(Ticket, Receipt)> {
         match *self {
-            Self::Sent(transfer, ticket) => Some((ticket, Receipt::Credit(transfer))),
+            Self::Sent(transfer, ticket)
+            | Self::Resolved(transfer, Delivery::Forwarded(ticket)) => {
+                Some((ticket, Receipt::Credit(transfer)))
+            }
+            Self::Resolved(transfer, Delivery::Returned(ticket)) => {
+                Some((ticket, Receipt::Return(transfer)))
+            }
             Self::Received(receipt, _, Delivery::Forwarded(ticket)) => Some((ticket, receipt)),
             Self::Received(receipt, _, Delivery::Returned(ticket)) => {
                 Some((ticket, Receipt::Return(*receipt.transfer())))
@@ -219,6 +264,10 @@ impl Record {
             | Self::Requested(_)
             | Self::Changed(_)
             | Self::Noted(_)
+            | Self::Debited(..)
+            | Self::Resolved(_, Delivery::Credited | Delivery::Refunded)
+            | Self::Stayed(_)
+            | Self::Lent(_)
             | Self::Issued(..) => None,
         }
     }
@@ -238,12 +287,16 @@ impl Record {
             | Self::Requested(_)
             | Self::Changed(_)
             | Self::Noted(_)
+            | Self::Debited(..)
+            | Self::Resolved(..)
+            | Self::Stayed(_)
+            | Self::Lent(_)
             | Self::Issued(..) => None,
         }
     }
 
     /// Every change that this record made to a balance, the debit first.
-    #[inline]
+    #[inline(always)]
     pub fn postings(&self) -> impl Iterator<Item = Posting> + use<> {
         let posting = |account, side, transfer: &Transfer| {
             Some(Posting { account, side, amount: transfer.amount })
@@ -252,12 +305,24 @@ impl Record {
             Self::Paid(it) => {
                 [posting(it.payer, Side::Debit, it), posting(it.payee, Side::Credit, it)]
             }
-            Self::Sent(it, _) => [posting(it.payer, Side::Debit, it), None],
+            Self::Sent(it, _) | Self::Debited(it, _) => [posting(it.payer, Side::Debit, it), None],
+            Self::Resolved(it, Delivery::Credited) => [None, posting(it.payee, Side::Credit, it)],
+            Self::Resolved(it, Delivery::Refunded) => [None, posting(it.payer, Side::Credit, it)],
             Self::Received(receipt, _, Delivery::Credited) => {
                 [None, posting(receipt.beneficiary(), Side::Credit, receipt.transfer())]
             }
             Self::Received(receipt, _, Delivery::Refunded) => {
                 [None, posting(receipt.transfer().payer, Side::Credit, receipt.transfer())]
+            }
+            Self::Lent(loan) => {
+                let part = |side, amount| {
+                    (amount != Amount::ZERO).then_some(Posting {
+                        account: loan.account,
+                        side,
+                        amount,
+                    })
+                };
+                [part(Side::Debit, loan.repayment()), part(Side::Credit, loan.growth())]
             }
             &Self::Issued(account, _) => {
                 [None, Some(Posting { account, side: Side::Credit, amount: Currency::SUPPLY })]
@@ -271,6 +336,8 @@ impl Record {
             | Self::Adopted(..)
             | Self::Requested(_)
             | Self::Changed(_)
+            | Self::Resolved(_, Delivery::Returned(_) | Delivery::Forwarded(_))
+            | Self::Stayed(_)
             | Self::Noted(_) => [None, None],
         };
         let [debit, credit] = postings;

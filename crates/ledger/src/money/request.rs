@@ -6,9 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
 use crate::{
-    AccountId, AccountName, Amount, Currency, Digest, Epoch, Height, Key, Label, Level, MAX_BATCH,
-    Measure, Nonce, OrderId, Outcome, PublicKey, Reference, Remarks, Requested, ScopedKey, ShardId,
-    Signature, Signed, StepSet, Timestamp, Transfer, Unused, at_most, encoded_length, formats,
+    AccountId, AccountName, Amount, Currency, Digest, EncodedRequests, Epoch, Height, Key, Label,
+    Level, MAX_BATCH, Measure, Nonce, OrderId, Outcome, PublicKey, Reference, Remarks, Requested,
+    ScopedKey, ShardId, Signature, Signed, StepSet, Timestamp, Transfer, Unused, at_most, formats,
 };
 
 /// The most steps in a request. A [capture](Step::Capture) that pays counts as two.
@@ -108,27 +108,37 @@ impl KeyedRequest {
         self.steps.iter().map(Step::level).max().unwrap_or_default()
     }
 
-    /// Whether it is two payers' payments in two currencies.
+    /// Whether its steps and its metadata are within their limits.
+    pub(crate) fn is_bounded(&self) -> bool {
+        Step::weigh(&self.steps) <= MAX_STEPS && self.metadata.len() <= MAX_METADATA_BYTES
+    }
+
+    /// Whether it [binds](Self::binds), or is two payers' payments in two currencies.
     pub fn is_exchange(&self) -> bool {
+        if self.binds() {
+            return true;
+        }
         let [Step::Pay(sell), Step::Pay(buy)] = &self.steps[..] else { return false };
         sell.payer != buy.payer && sell.currency != buy.currency
     }
 
     /// The record that it leaves if it comes to `outcome`.
+    #[inline]
     pub fn ended(&self, outcome: Outcome) -> Requested {
         Requested { id: self.id, second_key: self.second_key, digest: self.digest, outcome }
     }
 
     /// How many of a block's operations it takes up. An operation looks at two accounts at most,
-    /// so the scope counts too, unless the first step pays from it.
+    /// so the scope counts too, unless the first step pays from it. So do the records of setting out.
     pub fn weight(&self) -> usize {
         let pays_from_scope =
             matches!(self.steps.first(), Some(Step::Pay(leg)) if leg.payer == self.id.scope);
-        Step::weigh(&self.steps) + usize::from(!pays_from_scope)
+        Step::weigh(&self.steps) + usize::from(!pays_from_scope || self.travels())
     }
 }
 
-/// One part of a request. Every account that it names, but a payee, is in the scope's bucket.
+/// One part of a request. Every account that it names, but a payee, is in the scope's bucket, unless the
+/// request [travels](KeyedRequest::travels).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Step {
     /// Makes a payment, which takes its payer's next nonce.
@@ -234,6 +244,22 @@ pub enum Step {
         /// Whether the rest stays in the hold.
         keep: bool,
     },
+    /// Lets entries from other buckets debit an account of the signer's, or with `false`, no longer. With
+    /// no account, it is for the one that an earlier step has opened.
+    RemoteDebits(Option<AccountId>, bool),
+    /// Sets the [ceiling](crate::Role::Capped) of an account of the signer's, or takes it away.
+    Max(AccountId, Option<Amount>),
+    /// Lets an account of the signer's go so far below zero, on money that the ledger [lends](crate::Debts).
+    Min(AccountId, Amount),
+    /// Has the ledger take over a funded credit line, and repay its lender by a binding payment.
+    Convert {
+        /// The borrower.
+        account: AccountId,
+        /// Who is repaid. No account names its lender, so this is the signer's word.
+        lender: AccountId,
+        /// What the borrower has been lent, as the signer has seen it.
+        lent: Amount,
+    },
 }
 
 /// A transfer that has no nonce yet.
@@ -253,9 +279,10 @@ pub struct Leg {
 
 impl Leg {
     /// The transfer that it becomes by taking `nonce`.
+    #[inline]
     pub fn with(self, nonce: Nonce) -> Transfer {
         let Self { payer, payee, currency, amount, reference } = self;
-        Transfer { payer, nonce, payee, amount, reference, currency, is_binding: false }
+        Transfer { currency, ..Transfer::new(payer, nonce, payee, amount, reference) }
     }
 }
 
@@ -271,7 +298,7 @@ impl Transfer {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
     /// The requests.
-    pub signed: Arc<Signed<Requests>>,
+    pub signed: Arc<EncodedRequests>,
     /// One for each request. Every member writes them for itself, just before it executes.
     #[borsh(deserialize_with = "at_most::<MAX_BATCH, _>")]
     pub screened: Vec<Screened>,
@@ -297,24 +324,17 @@ impl Batch {
     /// Whether its lists are within their bounds, so that it decodes again and screening cannot
     /// change its size, and whether its digests are [true](KeyedRequest::has_true_digest).
     pub(crate) fn is_well_formed(&self) -> bool {
-        let requests = &self.signed.body.requests;
-        let is_bounded = |request: &KeyedRequest| {
-            Step::weigh(&request.steps) <= MAX_STEPS && request.metadata.len() <= MAX_METADATA_BYTES
-        };
-        !requests.is_empty()
-            && self.screened.len() == requests.len()
-            && self.slots.len() <= requests.len()
+        self.screened.len() == self.signed.count()
+            && self.slots.len() <= self.signed.count()
             && self.slots.is_sorted_by(|left, right| left.0 < right.0)
-            && requests.iter().all(is_bounded)
-            && encoded_length(requests) <= MAX_REQUESTS_BYTES
-            && requests.iter().all(KeyedRequest::has_true_digest)
+            && self.signed.is_well_formed()
     }
 }
 
 impl From<Signed<Requests>> for Batch {
     fn from(signed: Signed<Requests>) -> Self {
         let screened = vec![Screened::Passed; signed.body.requests.len()];
-        Self { signed: Arc::new(signed), screened, slots: Vec::new() }
+        Self { signed: Arc::new(signed.into()), screened, slots: Vec::new() }
     }
 }
 
@@ -352,4 +372,4 @@ pub struct BatchRun {
     pub made: Vec<(u16, OrderId)>,
 }
 
-formats!(Requests = "requests");
+formats!(Requests = "requests" signed_hash hash_if_long);

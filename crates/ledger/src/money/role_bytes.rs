@@ -4,7 +4,7 @@ use std::{io, num::NonZeroU16};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{AccountId, Amount, Rights, Role, Timestamp};
+use crate::{AccountId, Amount, Rights, Role, ShortAmount, Timestamp};
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Written {
@@ -13,6 +13,8 @@ enum Written {
     Hold(u32, AccountId, Timestamp),
     Borrower(Amount, Amount),
     ChangedHold(u32, AccountId, Timestamp, NonZeroU16),
+    Capped(Amount),
+    Debtor(Amount, ShortAmount, Amount),
 }
 
 impl BorshSerialize for Role {
@@ -26,6 +28,8 @@ impl BorshSerialize for Role {
                 Some(changes) => Written::ChangedHold(payer_slot, payee, expires, changes),
             },
             Self::Borrower { lent, limit } => Written::Borrower(lent, limit),
+            Self::Capped { max } => Written::Capped(max),
+            Self::Debtor { lent, limit, max } => Written::Debtor(lent, limit, max),
         };
         written.serialize(writer)
     }
@@ -41,6 +45,8 @@ impl BorshDeserialize for Role {
                 Self::Hold { payer_slot, payee, expires, changes: 0 }
             }
             Written::Borrower(lent, limit) => Self::Borrower { lent, limit },
+            Written::Capped(max) => Self::Capped { max },
+            Written::Debtor(lent, limit, max) => Self::Debtor { lent, limit, max },
             Written::ChangedHold(payer_slot, payee, expires, changes) => {
                 Self::Hold { payer_slot, payee, expires, changes: changes.get() }
             }

@@ -1,6 +1,6 @@
 //! What can be told of a [`Step`] without running it.
 
-use crate::{AccountId, BucketId, Leg, Level, Name, OrderId, PublicKey, Step};
+use crate::{AccountId, BucketId, Leg, Level, Measure, Name, OrderId, PublicKey, Step};
 
 impl Step {
     /// How many of a block's operations `steps` take up. A capture that pays looks at three accounts.
@@ -27,11 +27,15 @@ impl Step {
             | Self::Check { .. }
             | Self::OpenChild { .. }
             | Self::Adjust { .. }
-            | Self::Capture { .. } => Level::VERSIONED,
+            | Self::Capture { .. }
+            | Self::RemoteDebits(..)
+            | Self::Max(..)
+            | Self::Min(..)
+            | Self::Convert { .. } => Level::VERSIONED,
         }
     }
 
-    /// The first account that it names, which must be in the scope's bucket. An opening may name none.
+    /// The first account that it names. An opening may name none.
     pub fn subject(&self) -> Option<AccountId> {
         match *self {
             Self::Pay(leg) | Self::Hold { leg, .. } | Self::Compute { leg, .. } => Some(leg.payer),
@@ -41,11 +45,15 @@ impl Step {
             | Self::Rekey(account, _)
             | Self::Freeze(account, _)
             | Self::Close(account, _)
+            | Self::Max(account, _)
+            | Self::Min(account, _)
+            | Self::Convert { account, .. }
             | Self::Check { account, .. }
             | Self::OpenChild { parent: account, .. } => Some(account),
             Self::Adjust { hold, payer_slot, .. } | Self::Capture { hold, payer_slot, .. } => {
                 hold.payer.bucket().account(payer_slot).ok()
             }
+            Self::RemoteDebits(account, _) => account,
             Self::Open { .. } => None,
         }
     }
@@ -57,6 +65,7 @@ impl Step {
             | Self::Sweep { .. }
             | Self::Hold { .. }
             | Self::Release(_)
+            | Self::Convert { .. }
             | Self::Compute { .. } => [self.subject(), None],
             Self::Limit { account, till, .. } => [Some(account), Some(till)],
             Self::Adjust { hold, .. } | Self::Capture { hold, .. } => {
@@ -66,6 +75,9 @@ impl Step {
             | Self::Open { .. }
             | Self::Freeze(..)
             | Self::Close(..)
+            | Self::RemoteDebits(..)
+            | Self::Max(..)
+            | Self::Min(..)
             | Self::Check { .. }
             | Self::OpenChild { .. } => [None; 2],
         };
@@ -78,6 +90,7 @@ impl Step {
         match *self {
             Self::Pay(Leg { payee, .. })
             | Self::Sweep { payee, .. }
+            | Self::Convert { lender: payee, .. }
             | Self::Compute { leg: Leg { payee, .. }, .. } => Some(payee),
             Self::Capture { to, .. } => to.filter(|&to| Some(to) != self.subject()),
             Self::Hold { .. }
@@ -87,6 +100,9 @@ impl Step {
             | Self::Open { .. }
             | Self::Freeze(..)
             | Self::Close(..)
+            | Self::RemoteDebits(..)
+            | Self::Max(..)
+            | Self::Min(..)
             | Self::Check { .. }
             | Self::OpenChild { .. }
             | Self::Adjust { .. } => None,
@@ -96,6 +112,11 @@ impl Step {
     /// Whether its last record, if that is a payment, is a leg. Money that is held, released or lent is none.
     pub fn pays(&self) -> bool {
         self.payee().is_some() || matches!(self, Self::Capture { to: None, .. })
+    }
+
+    /// Whether it is a [forced](Measure::Forced) payment.
+    pub fn is_forced(&self) -> bool {
+        matches!(self, Self::Compute { measure: Measure::Forced, .. })
     }
 
     /// The id of the hold that it changes or ends.

@@ -5,8 +5,8 @@ use derive_more::{Debug, Display};
 
 use super::key::shortened;
 use crate::{
-    Account, AccountId, Amount, BucketId, MAX_BATCH, Name, Opening, Tag, Timestamp, at_most,
-    formats,
+    Account, AccountId, Amount, BucketId, Level, MAX_BATCH, Name, Opening, ShortAmount, Tag,
+    Timestamp, at_most, formats,
 };
 
 /// A kind of money. An account has one for life.
@@ -57,7 +57,7 @@ pub struct Issue {
 impl Issue {
     /// An amount has at most 19 digits.
     const MAX_DECIMALS: u8 = 18;
-    const RESERVED: Rights = Rights { open: true, freeze: false, recover: false };
+    const RESERVED: Rights = Rights { open: true, freeze: false, recover: false, credit: false };
 
     /// The code as text, unless it is malformed.
     pub fn code(&self) -> Option<&str> {
@@ -138,7 +138,7 @@ impl AccountName {
 }
 
 /// Everything about an account but its owner, balance and nonce. A plain account has the default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Terms {
     /// The only money that the account holds.
     pub currency: Currency,
@@ -146,6 +146,9 @@ pub struct Terms {
     pub is_frozen: bool,
     /// A closed account sends new credits back, but can pay out.
     pub is_closed: bool,
+    /// Whether an entry that began in another bucket may debit it. That goes by the word of the shard that
+    /// sends the entry on, and not by a signature.
+    pub remote_debits: bool,
     /// What the account is for.
     pub role: Role,
     /// What it can be found by.
@@ -167,6 +170,7 @@ impl Terms {
                 currency: Currency::FIRST,
                 is_frozen: false,
                 is_closed: false,
+                remote_debits: false,
                 role: Role::Plain,
                 name: Name::None
             }
@@ -200,9 +204,26 @@ pub enum Role {
         /// How much of that it may spend.
         limit: Amount,
     },
+    /// It has a ceiling.
+    Capped {
+        /// No payment takes its balance above this. A return, a release or a binding leg can.
+        max: Amount,
+    },
+    /// The ledger itself [lends](crate::Debts) to it, or once did.
+    Debtor {
+        /// The money that has been made for it.
+        lent: Amount,
+        /// How much of that it may spend.
+        limit: ShortAmount,
+        /// Its ceiling, or [`Self::NO_MAX`].
+        max: Amount,
+    },
 }
 
 impl Role {
+    /// The ceiling of a debtor that has none.
+    pub const NO_MAX: Amount = Amount(u64::MAX);
+
     /// Whether this is the role of a hold, ended or not.
     #[inline]
     pub fn is_hold(&self) -> bool {
@@ -211,7 +232,10 @@ impl Role {
 
     /// Whether it is neither an officer's nor a hold's.
     pub fn is_customer(&self) -> bool {
-        matches!(self, Self::Plain | Self::Borrower { .. })
+        matches!(
+            self,
+            Self::Plain | Self::Borrower { .. } | Self::Capped { .. } | Self::Debtor { .. }
+        )
     }
 
     /// What the account's batches may do to the accounts of others.
@@ -220,20 +244,64 @@ impl Role {
     }
 
     /// The money that the account has been given on credit.
+    #[inline]
     pub fn lent(&self) -> Amount {
-        if let Self::Borrower { lent, .. } = *self { lent } else { Amount::ZERO }
+        if let Self::Borrower { lent, .. } | Self::Debtor { lent, .. } = *self {
+            lent
+        } else {
+            Amount::ZERO
+        }
+    }
+
+    /// The part of that which the ledger has made, beyond the supply.
+    pub fn minted(&self) -> Amount {
+        if let Self::Debtor { lent, .. } = *self { lent } else { Amount::ZERO }
+    }
+
+    /// How far below zero its own payments may take it.
+    #[inline]
+    pub fn limit(&self) -> Amount {
+        match *self {
+            Self::Borrower { limit, .. } => limit,
+            Self::Debtor { limit, .. } => limit.get(),
+            Self::Plain | Self::Officer(_) | Self::Hold { .. } | Self::Capped { .. } => {
+                Amount::ZERO
+            }
+        }
+    }
+
+    /// The same role with this ceiling, unless it can have none.
+    pub(crate) fn with_max(self, max: Option<Amount>) -> Option<Self> {
+        match self {
+            Self::Plain | Self::Capped { .. } => {
+                Some(max.map_or(Self::Plain, |max| Self::Capped { max }))
+            }
+            Self::Debtor { lent, limit, .. } => {
+                Some(Self::Debtor { lent, limit, max: max.unwrap_or(Self::NO_MAX) })
+            }
+            Self::Officer(_) | Self::Hold { .. } | Self::Borrower { .. } => None,
+        }
+    }
+
+    /// The account's ceiling, if it has one.
+    #[inline]
+    pub fn max(&self) -> Option<Amount> {
+        match *self {
+            Self::Capped { max } => Some(max),
+            Self::Debtor { max, .. } => Some(max).filter(|&max| max != Self::NO_MAX),
+            Self::Plain | Self::Officer(_) | Self::Hold { .. } | Self::Borrower { .. } => None,
+        }
     }
 
     /// The part of the credit that is over the limit. The account cannot spend the last so much.
     #[inline]
     pub fn overdue(&self) -> Amount {
-        let Self::Borrower { lent, limit } = *self else { return Amount::ZERO };
-        lent.saturating_sub(limit)
+        self.lent().saturating_sub(self.limit())
     }
 }
 
 /// What the batches of a lane may do to accounts that their signer does not own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Rights {
     /// Open accounts.
     pub open: bool,
@@ -241,6 +309,9 @@ pub struct Rights {
     pub freeze: bool,
     /// Replace the owner of any account. Whoever has this right can take any money.
     pub recover: bool,
+    /// Have the ledger lend to the signer's own accounts. Whoever has this right can make money, once the
+    /// operator has [allowed debts](crate::Clause::Debts).
+    pub credit: bool,
 }
 
 /// What the operator signs to give or end authority: 1 to [`MAX_BATCH`] appointments on one shard.
@@ -268,6 +339,12 @@ pub enum Appointment {
 }
 
 impl Appointment {
+    /// The lowest level at which every node can read it.
+    pub fn level(&self) -> Level {
+        let lends = matches!(self, Self::Open { rights, .. } if rights.credit);
+        if lends { Level::VERSIONED } else { Level::BASE }
+    }
+
     /// The account that it is about.
     pub fn account(&self) -> AccountId {
         match *self {

@@ -17,8 +17,9 @@ pub use self::{
     executor::*, overlay::Touched, residents::*, scan::*, snapshot::*, table::*, trees::*,
 };
 use crate::{
-    Account, AccountId, Accounts, Block, Books, BucketMap, Checked, Flaws, Genesis, Hash, Height,
-    OpenBlock, Piece, ShardId, Summary, ThisThread, Threads, Void, Witness,
+    Account, AccountId, Accounts, BUCKETS, Block, Books, BucketId, BucketMap, Checked, Debts,
+    Flaws, Genesis, Hash, Height, OpenBlock, Piece, ShardId, Summary, ThisThread, Threads, Void,
+    Witness,
 };
 
 /// The accounts, their trees, and the open block on top. A member works the two halves on two
@@ -86,7 +87,14 @@ impl State {
         accounts: AccountTable,
         threads: &dyn Threads,
     ) -> Result<Self, StateError> {
-        Self::build(Books::origin(shard, map), accounts, threads, Hashes::Kept)
+        let mut books = Books::origin(shard, map);
+        for (bucket, residents) in BucketId::first(BUCKETS).zip(&accounts.0) {
+            for (slot, account) in residents.with_terms() {
+                let id = bucket.account(slot).expect("a resident has a number");
+                Debts::inherit(&mut books.debts, id, &account);
+            }
+        }
+        Self::build(books, accounts, threads, Hashes::Kept)
     }
 
     /// The state of a shard that starts with no account.

@@ -204,9 +204,9 @@ impl Overlay {
     }
 
     /// The account as the block has it, taken from `prior` if this is the first look.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn touch(&mut self, prior: &impl Accounts, id: AccountId) -> &mut Touched {
-        let index = self.find(id).unwrap_or_else(|| self.add(id, prior.account(id)));
+        let index = self.find(id).unwrap_or_else(|| self.add(prior, id));
         &mut self.touched[index as usize]
     }
 
@@ -229,15 +229,21 @@ impl Overlay {
         (self.existing, self.absent) = Default::default();
     }
 
-    #[inline]
+    #[inline(always)]
     fn find(&self, id: AccountId) -> Option<u32> {
         let is_it = |index| self.touched[index as usize].id == id;
-        self.existing.find(spread(id.get()), is_it).or_else(|| self.absent.get(&id).copied())
+        self.existing.find(spread(id.get()), is_it).or_else(|| self.find_absent(id))
     }
 
-    #[inline]
-    fn add(&mut self, id: AccountId, before: Option<Account>) -> u32 {
-        let index = self.touched.len() as u32;
+    #[inline(never)]
+    fn find_absent(&self, id: AccountId) -> Option<u32> {
+        self.absent.get(&id).copied()
+    }
+
+    /// It is kept out of line, so that the usual look at an account is a few instructions.
+    #[inline(never)]
+    fn add(&mut self, prior: &impl Accounts, id: AccountId) -> u32 {
+        let (index, before) = (self.touched.len() as u32, prior.account(id));
         self.touched.push(Touched::new(id, before));
         match before {
             Some(_) => self.existing.insert(spread(id.get()), index),

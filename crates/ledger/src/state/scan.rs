@@ -5,7 +5,7 @@ use std::{io, mem};
 use borsh::BorshDeserialize;
 
 use crate::{
-    Account, AccountId, Amount, Books, BucketId, BucketSummary, Hash, Residents, Snapshot,
+    Account, AccountId, Amount, Books, BucketId, BucketSummary, Debts, Hash, Residents, Snapshot,
     StateError, Summary,
 };
 
@@ -81,6 +81,12 @@ impl<S: BucketSink> Scan<S> {
         self.bucket.set(id.slot(), Some(account));
         self.last = Some(id);
         Ok(())
+    }
+
+    /// Takes the next account that a shard starts with, whose books count what it has been lent.
+    pub fn push_first(&mut self, id: AccountId, account: Account) -> Result<(), StateError> {
+        Debts::inherit(&mut self.outline.books.debts, id, &account);
+        self.push(id, account)
     }
 
     /// Ends it, and gives back the sink.

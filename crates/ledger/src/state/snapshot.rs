@@ -84,6 +84,8 @@ impl Snapshot {
         self.books.balances = block.prior_balances;
         self.books.struck.rewind(self.books.height);
         self.books.strict.take_if(|since| since.0 > self.books.height);
+        self.books.undo_loans(&block.records);
+        self.books.debts.take_if(|debts| debts.since > self.books.height);
         for change in &block.changes {
             let before = self.account(change.id).and_then(|after| change.undo(after));
             self.bucket_mut(change.id.bucket()).accounts.set(change.id.slot(), before);
@@ -202,8 +204,17 @@ impl BorshSerialize for Snapshot {
 impl Books {
     /// The books that `shard` starts with, before its accounts are added up.
     pub fn origin(shard: ShardId, map: BucketMap) -> Self {
-        let (channels, struck, strict) = Default::default();
-        Self { shard, height: Height(0), map, channels, balances: Amount::ZERO, struck, strict }
+        let (channels, struck, strict, debts) = Default::default();
+        Self {
+            shard,
+            height: Height(0),
+            map,
+            channels,
+            balances: Amount::ZERO,
+            struck,
+            strict,
+            debts,
+        }
     }
 
     /// Each channel that has been used, with its path to the header.

@@ -9,7 +9,7 @@ use kedge_ledger::{
 use serde::Serialize;
 use serde_with::{As, DisplayFromStr};
 
-use super::tally::{Finding, Total};
+use super::tally::{Credit, Finding, Total};
 
 /// What an audit found of one later currency.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -24,6 +24,12 @@ pub struct CurrencyAudit {
     /// The part of the supply that the issuer does not have.
     #[serde(with = "As::<DisplayFromStr>")]
     pub issued: Amount,
+    /// What the ledger has lent beyond the supply.
+    #[serde(with = "As::<DisplayFromStr>")]
+    pub lent: u128,
+    /// The part of that which its debtors have spent or hold, and so owe.
+    #[serde(with = "As::<DisplayFromStr>")]
+    pub debts: u128,
     /// The sum of its accounts that are on a shard.
     #[serde(with = "As::<DisplayFromStr>")]
     pub balances: u128,
@@ -41,6 +47,7 @@ pub struct CurrencyAudit {
 pub(super) struct Purses {
     issues: Arc<[Issue]>,
     totals: BTreeMap<Currency, Total>,
+    credit: BTreeMap<Currency, Credit>,
     /// What each issuer that was among them has left.
     unissued: BTreeMap<Currency, Amount>,
 }
@@ -53,7 +60,7 @@ impl Purses {
     /// The receipts of `bundles`, added up in the same way.
     pub(super) fn of_receipts(bundles: &[Evidence<Bundle>]) -> Self {
         let mut purses = Self::default();
-        for transfer in bundles.iter().flat_map(|it| &it.claim.receipts).map(|it| it.transfer()) {
+        for transfer in bundles.iter().flat_map(|it| it.claim.transfers()) {
             purses.add(transfer.currency, Total { count: 1, amount: transfer.amount.into() });
         }
         purses
@@ -65,6 +72,11 @@ impl Purses {
         }
     }
 
+    fn add_credit(&mut self, currency: Currency, credit: Credit) {
+        let sum = self.credit.entry(currency).or_default();
+        *sum = *sum + credit;
+    }
+
     fn total(&self, currency: Currency) -> Total {
         self.totals.get(&currency).copied().unwrap_or_default()
     }
@@ -74,6 +86,7 @@ impl BucketSink for Purses {
     fn take(&mut self, bucket: BucketId, accounts: &Residents, _: BucketSummary) {
         for (_, account) in accounts.with_terms() {
             self.add(account.terms.currency, Total { count: 1, amount: account.balance.into() });
+            self.add_credit(account.terms.currency, Credit::of(&account));
         }
         for issue @ Issue { currency, issuer, .. } in self.issues.iter() {
             let account = accounts.get(issuer.account.slot());
@@ -89,6 +102,7 @@ impl Sum for Purses {
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
         parts.fold(Self::default(), |mut sum, part| {
             part.totals.into_iter().for_each(|(currency, total)| sum.add(currency, total));
+            part.credit.into_iter().for_each(|(currency, it)| sum.add_credit(currency, it));
             sum.unissued.extend(part.unissued);
             sum
         })
@@ -111,6 +125,8 @@ pub(super) fn check(
         let money = all.totals.remove(&issue.currency).unwrap_or_default().amount;
         let own = unsent.iter().filter(|it| it.currency == issue.currency);
         let money = money.saturating_sub(own.map(|it| u128::from(it.amount)).sum());
+        let Credit { lent, debts } = all.credit.get(&issue.currency).copied().unwrap_or_default();
+        let money = money.saturating_sub(lent);
         if money != supply.into() {
             findings.push(Finding::CurrencySupply(code.clone(), money));
         }
@@ -121,6 +137,8 @@ pub(super) fn check(
             issuer: issue.issuer.account,
             supply,
             issued: supply.saturating_sub(unissued.unwrap_or_default()),
+            lent,
+            debts,
             balances: settled.amount,
             in_flight: moving.amount + receipts.amount,
             accounts: settled.count + moving.count,

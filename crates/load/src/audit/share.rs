@@ -13,7 +13,7 @@ use super::{
 };
 use crate::{Fingerprint, Part};
 
-/// One part's shards. On a ledger at rest, the balances of all parts add up to the supply.
+/// One part's shards. On a ledger at rest, the balances of all parts add up to the supply and what is lent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Share {
     /// Whose shards these are.
@@ -23,7 +23,10 @@ pub struct Share {
     /// The whole ledger's supply of the first currency.
     #[serde(with = "As::<DisplayFromStr>")]
     pub supply: Amount,
-    /// What these shards' accounts have of it.
+    /// What the whole ledger has lent beyond it.
+    #[serde(with = "As::<DisplayFromStr>")]
+    pub lent: u128,
+    /// What these shards' accounts have of both.
     #[serde(with = "As::<DisplayFromStr>")]
     pub balances: u128,
     /// How many accounts they have.
@@ -50,6 +53,7 @@ pub async fn share(client: &Client, cut: &Cut, part: Part) -> Result<Share, Erro
         part,
         height: cut.height,
         supply: client.genesis().supply,
+        lent: cut.lent(),
         balances: census.total.amount,
         accounts: census.total.count,
         fingerprint: census.fingerprint,

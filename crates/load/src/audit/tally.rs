@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    Anchor, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Channel, Currency,
-    Evidence, EvidenceError, Genesis, HandOver, MainHeight, Receipt, Residents, Scanned, Sequence,
-    ShardId, Ticket,
+    Account, Anchor, BUCKETS, Books, BucketId, BucketSink, BucketSummary, Bundle, Channel,
+    Currency, Evidence, EvidenceError, Genesis, HandOver, MainHeight, Residents, Scanned, Sequence,
+    ShardId, Ticket, Transfer,
 };
 
 use crate::Fingerprint;
@@ -34,6 +34,9 @@ pub enum Finding {
     /// Money was made or lost.
     #[error("balances and receipts in flight add up to {0}, which is not the supply")]
     Supply(u128),
+    /// An account has been lent money that no shard has counted, or the other way round.
+    #[error("accounts have been lent {0}, which is not what the shards' books say")]
+    Lent(u128),
     /// Money of a later currency was made or lost.
     #[error("balances and receipts in flight of {0} add up to {1}, which is not its supply")]
     CurrencySupply(String, u128),
@@ -42,6 +45,10 @@ pub enum Finding {
     UnknownCurrency(Currency),
 }
 
+/// A receipt that has arrived and has not been sent, with the payments whose money it has. Only an entry has
+/// other than one.
+pub type Unsent = (Ticket, Vec<Transfer>);
+
 /// A count of things, and the money in them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, derive_more::Add, derive_more::Sum)]
 pub(crate) struct Total {
@@ -49,11 +56,26 @@ pub(crate) struct Total {
     pub(crate) amount: u128,
 }
 
+/// What the ledger has lent to some accounts, and how much of that they have spent.
+#[derive(Clone, Copy, Debug, Default, derive_more::Add, derive_more::Sum)]
+pub(crate) struct Credit {
+    pub(crate) lent: u128,
+    pub(crate) debts: u128,
+}
+
+impl Credit {
+    pub(crate) fn of(account: &Account) -> Self {
+        let lent = account.terms.role.minted();
+        Self { lent: lent.into(), debts: lent.saturating_sub(account.balance).into() }
+    }
+}
+
 /// Some accounts of the first currency, added up.
 #[derive(Clone, Copy, Debug, Default, derive_more::Add, derive_more::Sum)]
 pub(crate) struct Census {
     pub(crate) total: Total,
     pub(crate) fingerprint: Fingerprint,
+    pub(crate) credit: Credit,
 }
 
 impl BucketSink for Census {
@@ -61,7 +83,8 @@ impl BucketSink for Census {
         for (id, account) in accounts.of(bucket).filter(|it| it.1.terms.currency == Currency::FIRST)
         {
             let total = Total { count: 1, amount: account.total().into() };
-            *self = *self + Self { total, fingerprint: Fingerprint::of_resident(id, &account) };
+            let fingerprint = Fingerprint::of_resident(id, &account);
+            *self = *self + Self { total, fingerprint, credit: Credit::of(&account) };
         }
     }
 }
@@ -112,7 +135,7 @@ pub(crate) fn add_receipts(
     source: &Books,
     books: &[Books],
     bundles: &[Evidence<Bundle>],
-    (unsent, unheard): (&[(Ticket, Receipt)], &[ShardId]),
+    (unsent, unheard): (&[Unsent], &[ShardId]),
 ) -> Result<Total, Finding> {
     let mut reached: BTreeMap<_, _> =
         books.iter().map(|it| (it.shard, it.channel(source.shard).received)).collect();
@@ -132,24 +155,23 @@ pub(crate) fn add_receipts(
         tally.count = bundle.end();
         tally.amount += bundle.total();
         let each = bundle
-            .receipts
-            .iter()
-            .filter(|it| it.transfer().currency == Currency::FIRST)
-            .map(|it| Total { count: 1, amount: it.transfer().total().into() });
+            .transfers()
+            .filter(|it| it.currency == Currency::FIRST)
+            .map(|it| Total { count: 1, amount: it.total().into() });
         total = total + each.sum();
     }
     for (destination, tally) in reached {
         let Channel { mut sent, .. } = source.channel(destination);
-        let ends = |(it, _): &(Ticket, Receipt)| (it.source, it.destination);
+        let ends = |(it, _): &Unsent| (it.source, it.destination);
         let later = &unsent[unsent.partition_point(|it| ends(it) < (source.shard, destination))..];
-        for (ticket, receipt) in
+        for (ticket, payments) in
             later.iter().take_while(|it| ends(it) == (source.shard, destination))
         {
             if ticket.sequence != sent.count {
                 return Err(Finding::Channel(source.shard, destination));
             }
             sent.count = sent.count.next();
-            sent.amount += u128::from(receipt.transfer().total());
+            sent.amount += payments.iter().map(|it| u128::from(it.total())).sum::<u128>();
         }
         if tally != sent {
             return Err(Finding::Channel(source.shard, destination));

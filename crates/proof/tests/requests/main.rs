@@ -1,10 +1,13 @@
 //! Keyed requests, currencies, holds, credit lines and officers, as the transition function runs
 //! them. Every block here is proved whole and in segments, decoded again, and undone.
 
+mod debts;
 mod entries;
+mod plain;
 mod random;
 mod rules;
 mod signers;
+mod travel;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -22,7 +25,7 @@ const BALANCE: u64 = 1000;
 const DOLLARS: Currency = Currency(1);
 /// The issuer of dollars, in bucket 0.
 const ISSUER: u64 = 2 * STRIDE;
-/// The time of every piece.
+/// The time of every piece, unless a test sets another.
 const NOW: Timestamp = Timestamp(5);
 
 /// Three shards, of which shard n starts with bucket n. Account n has money, and account
@@ -35,6 +38,7 @@ struct World {
     /// Everything that has been executed.
     inputs: Vec<Input>,
     busy: Vec<Busy>,
+    now: Timestamp,
 }
 
 /// A block, and what its execution told besides.
@@ -57,7 +61,7 @@ impl World {
         let ledger = setup.build();
         let states = (0..SHARDS).map(|number| ledger.origin(shard(number))).collect();
         let (in_flight, inputs, busy) = Default::default();
-        let mut world = Self { ledger, states, in_flight, inputs, busy };
+        let mut world = Self { ledger, states, in_flight, inputs, busy, now: NOW };
 
         world.ledger.amend(Clause::Currency(world.dollars()));
         let edition = world.ledger.roster().roster.edition();
@@ -65,11 +69,17 @@ impl World {
         let evidence = world.ledger.roster().of_amendment(edition).unwrap();
         let issue = Input::Amended(Arc::new(evidence));
         for bucket in 0..SHARDS {
-            let rights = Rights { open: true, freeze: true, recover: true };
+            let rights = Rights { open: true, freeze: true, recover: true, credit: false };
             let officer = world.appointment(STRIDE + bucket, Currency::FIRST, rights);
             world.block(bucket as usize, vec![officer, issue.clone()]);
         }
         world
+    }
+
+    fn allow_debts(&mut self) {
+        self.ledger.amend(Clause::Debts);
+        let leave = Input::Amended(Arc::new(self.ledger.roster().of_edition().unwrap()));
+        (0..self.states.len()).for_each(|shard| _ = self.block(shard, vec![leave.clone()]));
     }
 
     fn dollars(&self) -> Issue {
@@ -113,7 +123,7 @@ impl World {
         let mut voids = Vec::new();
         for input in &inputs {
             let piece = self.ledger.piece([input.clone()]);
-            let piece = Piece { time: NOW, busy: self.busy.clone(), ..piece };
+            let piece = Piece { time: self.now, busy: self.busy.clone(), ..piece };
             voids.extend(state.execute(genesis, piece).unwrap().voids);
         }
         let runs = state.open().batches().iter();
@@ -158,30 +168,41 @@ impl World {
 
     /// Delivers the oldest bundle, and tells whether there was one.
     fn deliver(&mut self) -> bool {
-        let Some((bundle, block)) = self.in_flight.pop_front() else { return false };
+        self.deliver_next().is_some()
+    }
+
+    fn deliver_next(&mut self) -> Option<Made> {
+        let (bundle, block) = self.in_flight.pop_front()?;
         let (destination, count) = (bundle.claim.destination.index(), bundle.claim.count());
         stage(&mut self.states[destination], &block);
-        assert_eq!(self.block(destination, vec![bundle.into()]).sealed.block.records.len(), count);
-        true
+        let made = self.block(destination, vec![bundle.into()]);
+        assert_eq!(made.sealed.block.records.iter().filter_map(Record::arrival).count(), count);
+        Some(made)
     }
 
     fn check_supplies(&self) {
-        let mut sums = [0u128; 2];
+        let (mut sums, mut lent) = ([0u128; 2], [0u128; 2]);
         let moving = self.in_flight.iter().flat_map(|(_, block)| &block.departed);
         let moving = moving.flat_map(|bucket| bucket.from(0)).map(|(_, account)| account);
         for account in self.accounts().into_iter().map(|(_, account)| account).chain(moving) {
             sums[usize::from(account.terms.currency.0)] += u128::from(account.balance);
+            lent[usize::from(account.terms.currency.0)] += u128::from(account.terms.role.minted());
         }
-        for receipt in self.in_flight.iter().flat_map(|(bundle, _)| &bundle.claim.receipts) {
-            let Transfer { currency, amount, .. } = *receipt.transfer();
+        for transfer in self.in_flight.iter().flat_map(|(bundle, _)| bundle.claim.transfers()) {
+            let Transfer { currency, amount, .. } = *transfer;
             sums[usize::from(currency.0)] += u128::from(amount);
         }
-        assert_eq!(sums, [self.ledger.genesis.supply.into(), Currency::SUPPLY.into()]);
+        assert_eq!(
+            [sums[0] - lent[0], sums[1] - lent[1]],
+            [self.ledger.genesis.supply.into(), Currency::SUPPLY.into()]
+        );
 
         // This is what the main shard checks.
         let net = |it: &Summary| i128::from(it.balances.0) + it.sent as i128 - it.received as i128;
         let total: i128 = self.states.iter().map(|state| net(state.summary())).sum();
-        assert_eq!(total, i128::from(SHARDS * BALANCE));
+        let loans = self.states.iter().filter_map(|state| state.summary().loans);
+        let counted: i128 = loans.map(|it| it.lent as i128 - it.repaid as i128).sum();
+        assert_eq!((total - counted, counted), (i128::from(SHARDS * BALANCE), lent[0] as i128));
     }
 }
 

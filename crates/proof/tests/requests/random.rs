@@ -7,6 +7,9 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 
+/// The first bucket's lane that has every right.
+const BANKER: u64 = 20 * STRIDE;
+
 struct Run {
     world: World,
     random: ChaCha8Rng,
@@ -27,7 +30,12 @@ impl Run {
         let leg = Leg { payer, payee, currency, amount, reference };
         let owner = self.pick(&[bucket, bucket, bucket, 9]);
         let owner = self.world.owner(owner).public();
-        match self.random.random_range(0..26) {
+        match self.random.random_range(0..32) {
+            26 | 27 => Step::Min(payer, amount),
+            28 => Step::Compute { leg, measure: Measure::Forced, less: StepSet(0) },
+            29 => Step::Convert { account: payer, lender: payee, lent: account.terms.role.lent() },
+            30 => Step::Max(payer, self.pick(&[None, Some(amount)])),
+            31 => Step::RemoteDebits(self.pick(&[None, Some(payer)]), self.random.random()),
             18..26 => self.step_of_entry(leg, near),
             0 | 1 => Step::Hold { leg, expires: Timestamp(self.random.random_range(4..7)) },
             2 | 3 => {
@@ -97,7 +105,7 @@ impl Run {
 
     fn batch(&mut self, bucket: u64, epoch: Epoch, ahead: u64) -> Input {
         let requests = (0..6).map(|_| self.request(bucket, epoch)).collect();
-        let mut batch = self.world.batch(STRIDE + bucket, ahead, requests);
+        let mut batch = self.world.batch(BANKER + bucket, ahead, requests);
         batch.slots = (0..6).map(|at| (at, self.random.random_range(2..9))).collect();
         batch.screened[self.random.random_range(0..6)] =
             self.pick(&[Screened::Passed, Screened::Repeated, Screened::Stale]);
@@ -159,6 +167,12 @@ fn every_currency_is_conserved_every_block_verifies_and_no_replay_has_an_effect(
     let mut seen = BTreeSet::new();
     for seed in 0..12 {
         let mut run = Run { world: World::new(), random: ChaCha8Rng::seed_from_u64(seed), seen };
+        run.world.allow_debts();
+        for bucket in 0..SHARDS {
+            let rights = Rights { open: true, freeze: true, recover: true, credit: true };
+            let banker = run.world.appointment(BANKER + bucket, Currency::FIRST, rights);
+            run.world.block(bucket as usize, vec![banker]);
+        }
         for _ in 0..150 {
             run.turn();
             run.world.check_supplies();
@@ -169,7 +183,7 @@ fn every_currency_is_conserved_every_block_verifies_and_no_replay_has_an_effect(
     }
     let wanted = "Opened Paid Sent Changed Requested Declined InsufficientFunds NoSuchPayee Expired \
                   WrongCurrency Frozen NoSuchHold Repeated Stale Busy NotAllowed ZeroAmount NoSlot \
-                  Noted CheckFailed AmountTooLarge Hold";
+                  Noted CheckFailed AmountTooLarge Hold Lent AboveMax OtherLoan";
     let missed = Vec::from_iter(wanted.split(' ').filter(|&kind| !seen.contains(kind)));
     assert!(missed.is_empty(), "the runs never came to {missed:?}");
 }

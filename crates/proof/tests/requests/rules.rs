@@ -138,7 +138,8 @@ fn only_an_officer_with_the_right_opens_freezes_or_recovers_and_only_until_dismi
     assert_eq!(world.as_officer([open]), Err(Unused::NoSlot));
     assert_eq!(world.account(DEALT).terms.currency, DOLLARS);
 
-    let (clerk, rights) = (7 * STRIDE, Rights { open: true, freeze: true, recover: false });
+    let (clerk, rights) =
+        (7 * STRIDE, Rights { open: true, freeze: true, recover: false, credit: false });
     world.block(0, vec![world.appointment(clerk, Currency::FIRST, rights)]);
     let recover = steps(STRANGER, [Step::Rekey(id, owner)]);
     assert_eq!(world.run(clerk, recover.clone()), not_allowed(STRANGER));
@@ -430,10 +431,12 @@ fn a_binding_leg_reads_as_the_order_with_its_terms() {
 }
 
 #[test]
-fn no_signer_can_make_its_order_binding() {
-    let binding = Transfer { is_binding: true, ..transfer(0, 0, 1, 5) };
-    assert_eq!(borsh::from_slice::<Transfer>(&borsh::to_vec(&binding).unwrap()).unwrap(), binding);
-    assert!(borsh::from_slice::<Order>(&borsh::to_vec(&Order::Pay(binding)).unwrap()).is_err());
+fn no_signer_can_make_its_order_binding_or_carried() {
+    let plain = transfer(0, 0, 1, 5);
+    for it in [Transfer { is_binding: true, ..plain }, Transfer { is_carried: true, ..plain }] {
+        assert_eq!(borsh::from_slice::<Transfer>(&borsh::to_vec(&it).unwrap()).unwrap(), it);
+        assert!(borsh::from_slice::<Order>(&borsh::to_vec(&Order::Pay(it)).unwrap()).is_err());
+    }
 }
 
 /// No total covers dollars, so only the verifier's own sum stands in the way.
@@ -471,7 +474,9 @@ fn a_batch_is_flawed_if_it_is_out_of_bounds_or_was_changed_after_signing() {
     assert_eq!(flaw(of(1, weak)), Some(Flaw::WeakKey));
 
     let mut forged = of(1, payment.clone());
-    Arc::make_mut(&mut forged.signed).body.seen.height = Height(1);
+    let mut changed = (**forged.signed).clone();
+    changed.body.seen.height = Height(1);
+    forged.signed = Arc::new(changed.into());
     assert_eq!(flaw(forged), Some(Flaw::Signature));
 }
 

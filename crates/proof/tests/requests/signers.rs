@@ -10,8 +10,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::*;
 
-const NONE: Rights = Rights { open: false, freeze: false, recover: false };
-const CUSTODIAN: Rights = Rights { open: true, freeze: true, recover: false };
+const NONE: Rights = Rights { open: false, freeze: false, recover: false, credit: false };
+const CUSTODIAN: Rights = Rights { open: true, freeze: true, recover: false, credit: false };
 /// The rights of each signer's lane.
 const SIGNERS: [Rights; 6] = [
     NONE,

@@ -7,11 +7,12 @@ use std::{
 
 use kedge_ledger::{
     AccountId, Amount, Block, Delivery, Input, KeyedRequest, MainHeight, Nonce, Note, Order,
-    OrderId, Outcome, Piece, Place, Receipt, Record, Screened, Stamp, Step, Transfer,
+    OrderId, Outcome, Piece, Place, Receipt, Record, Screened, Stamp, Stay, StayEnd, Step,
+    StepState, Transfer,
 };
 
 use super::{Alteration, Cause, Entry, Fact, Held, SECTION_BYTES, Section};
-use crate::{Deed, HoldChange, refund_claim};
+use crate::{Deed, HoldChange, entry_id, fixed_leg, refund_claim};
 
 impl Section {
     /// The section of `block` that starts at its record `first`. It is `None` if the block's
@@ -77,6 +78,16 @@ impl<'a> Reading<'a> {
                 entries.push(self.entry(earlier.len(), fact, 0));
                 continue;
             }
+            if let Record::Stayed(stay) = record {
+                let start = before.len().saturating_sub(stay.own(before).len());
+                let own = &self.block.records[start..=before.len()];
+                let (key, first, second_key) = (stay.id, entry_id(own), Some(Cause::PARTIAL));
+                let cause = Cause { key, second_key, first, released: None, metadata: Vec::new() };
+                let (cause, own) = (Some(Arc::new(cause)), self.stay(start, own).into_iter());
+                entries.extend(own.rev().map(|it| Entry { cause: cause.clone(), ..it }));
+                rest = &before[..start];
+                continue;
+            }
             let Record::Requested(requested) = record else {
                 let fact = self.fact_of(record);
                 entries.extend(fact.map(|fact| self.entry(before.len(), fact, 0)));
@@ -121,12 +132,44 @@ impl<'a> Reading<'a> {
             }
             Record::Changed(officer) => Fact::Changed(officer, Alteration::Dismissed),
             Record::Issued(issuer, currency) => Fact::Issued(issuer, currency),
+            Record::Debited(transfer, _) => Fact::Sent(transfer),
+            Record::Resolved(transfer, Delivery::Credited) => Fact::Credited(transfer),
+            Record::Resolved(transfer, Delivery::Refunded) => Fact::Returned(transfer),
             Record::Received(_, _, Delivery::Returned(_) | Delivery::Forwarded(_))
+            | Record::Resolved(_, Delivery::Returned(_) | Delivery::Forwarded(_))
+            | Record::Stayed(_)
             | Record::HandedOver(..)
             | Record::Adopted(..)
             | Record::Noted(_)
+            | Record::Lent(_)
             | Record::Requested(_) => return None,
         })
+    }
+
+    /// The entries of a travelling entry's stay, whose records begin at `start`, oldest first.
+    fn stay(&self, start: usize, records: &[Record]) -> Vec<Entry> {
+        let Some((Record::Stayed(stay), own)) = records.split_last() else { return Vec::new() };
+        let states = Vec::from_iter(stay.steps(own).map(|(state, _)| state));
+        let leg_of = |state: &StepState| match *state {
+            StepState::Pending(Step::Pay(leg)) => Some(leg),
+            _ => state.leg().map(Transfer::leg),
+        };
+        let legs_before = |step| states.iter().take(step).filter_map(leg_of).count() as u8;
+        let entry = |(record, index): (&Record, usize)| {
+            let (fact, step) = match *record {
+                Record::Debited(it, _) | Record::Resolved(it, _) => {
+                    let step = states.iter().position(|state| state.leg() == Some(&it));
+                    (self.fact_of(record)?, step?)
+                }
+                Record::Stayed(Stay { id, end: StayEnd::Declined { step, why }, .. }) => {
+                    let leg = states.get(usize::from(step)).and_then(leg_of);
+                    (Fact::RequestDeclined(id.scope, leg, why), step.into())
+                }
+                _ => return None,
+            };
+            Some(self.entry(index, fact, legs_before(step)))
+        };
+        records.iter().zip(start..).filter_map(entry).collect()
     }
 
     /// Adds the entries of a request whose `own` records begin at `start`, oldest first.
@@ -138,14 +181,15 @@ impl<'a> Reading<'a> {
         entries: &mut Vec<Entry>,
     ) -> Option<Arc<Cause>> {
         let (key, metadata) = (request.id, request.metadata.clone());
-        let second_key = refund_claim(request).map(|(key, _)| key);
+        let second_key =
+            refund_claim(request).map(|(key, _)| key).filter(|&it| it != Cause::PARTIAL);
         let cause = Cause { key, second_key, first: None, released: None, metadata };
         if let Outcome::Declined { step, why } = outcome {
-            let is_leg = |step: &&Step| matches!(step, Step::Pay(_));
+            let is_leg = |step: &&Step| fixed_leg(**step).is_some();
             let earlier_legs = request.steps.iter().take(step.into()).filter(is_leg).count();
             let leg = match request.steps.get(usize::from(step)) {
-                Some(&(Step::Pay(leg) | Step::Hold { leg, .. })) => Some(leg),
-                _ => None,
+                Some(&Step::Hold { leg, .. }) => Some(leg),
+                step => step.copied().and_then(fixed_leg),
             };
             let fact = Fact::RequestDeclined(key.scope, leg, why);
             entries.push(self.entry(start, fact, earlier_legs as u8));
@@ -155,6 +199,10 @@ impl<'a> Reading<'a> {
             entries.push(self.entry(start, Fact::KeyCancelled(key.scope), 0));
         }
 
+        if let [.., Record::Stayed(_)] = own {
+            entries.extend(self.stay(start, own));
+            return Some(Arc::new(Cause { first: entry_id(own), ..cause }));
+        }
         let (deed, mut indexes, mut leg) = (Deed::of(&request.steps, own)?, start.., 0u8);
         for &(step, records) in deed.steps() {
             let change = HoldChange::of(step, records);
@@ -204,6 +252,7 @@ fn fact_of(step: Step, change: Option<HoldChange>, record: Record) -> Option<Fac
     Some(match (step, record) {
         (_, Record::Paid(it)) if step.pays() => Fact::Paid(it),
         (_, Record::Sent(it, _)) => Fact::Sent(it),
+        (_, Record::Lent(loan)) => Fact::Loan(loan),
         (Step::Hold { leg, expires }, Record::Paid(it)) => {
             let hold = OrderId { payer: it.payee, nonce: Nonce(0) };
             Fact::Held(Box::new(Held { leg, hold, expires }))
@@ -214,8 +263,13 @@ fn fact_of(step: Step, change: Option<HoldChange>, record: Record) -> Option<Fac
         (Step::Open { currency, .. } | Step::OpenChild { currency, .. }, _) => {
             Fact::Opened(record.opening()?, currency)
         }
+        (Step::Min(id, limit), Record::Changed(_)) => Fact::Changed(id, Alteration::Limit(limit)),
         (Step::Rekey(id, owner), _) => Fact::Changed(id, Alteration::Owner(owner)),
         (Step::Freeze(id, is), _) => Fact::Changed(id, Alteration::Frozen(is)),
+        (Step::RemoteDebits(_, is), Record::Changed(id)) => {
+            Fact::Changed(id, Alteration::RemoteDebits(is))
+        }
+        (Step::Max(id, max), _) => Fact::Changed(id, Alteration::Max(max)),
         (Step::Close(id, is), _) => Fact::Changed(id, Alteration::Closed(is)),
         _ => return None,
     })

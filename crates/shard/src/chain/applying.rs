@@ -147,7 +147,8 @@ impl Chain {
         self.screen_names(&mut piece);
         let indexed = catalog::indexed_accounts(&piece);
         let known = self.executor.open().records().len();
-        let reopened = self.reopened_by(&piece);
+        let (reopened, known_unsure) =
+            (self.reopened_by(&piece), self.executor.open().unsure_arrivals().len());
         if piece.inputs.iter().any(|input| input.sound().is_err()) {
             self.doubt();
         }
@@ -166,20 +167,24 @@ impl Chain {
         self.open_directory.extend(self.executor.open(), known);
         self.update_index(&indexed, known);
         self.note_openings(&reopened, known);
+        self.note_unsure_arrivals(known_unsure);
         self.note_credits(position.index, known);
         for (it, ticket) in hand_overs(&self.executor.open().records()[known..]) {
             self.departed.keep(it, ticket, self.executor.residents(it.bucket));
         }
     }
 
-    /// The closed accounts that `piece` asks to reopen.
+    /// The closed accounts that `piece` asks to reopen, and those whose ceilings it asks to change.
     fn reopened_by(&self, piece: &Piece<Checked>) -> BTreeSet<AccountId> {
         let batches = piece.inputs.iter().filter_map(|input| input.as_ref().batch());
         let reopens = |step: &Step| {
+            if let Step::Max(id, _) = *step {
+                return Some(id);
+            }
             let Step::Close(id, false) = *step else { return None };
             self.account(id).ok()??.terms.is_closed.then_some(id)
         };
-        batches.flat_map(|it| it.signed.body.steps()).filter_map(reopens).collect()
+        batches.flat_map(|it| it.signed.other_steps()).filter_map(reopens).collect()
     }
 
     /// Notes the openings after the open block's first `known` records, and the credits that rest on any.
@@ -203,6 +208,14 @@ impl Chain {
         }
     }
 
+    /// Keeps back what became of the open block's unsure arrivals after the first `known`, until it is final.
+    fn note_unsure_arrivals(&mut self, known: usize) {
+        let open = self.closed().next();
+        for ticket in &self.executor.open().unsure_arrivals()[known..] {
+            self.unsure_credits.insert((ticket.source, ticket.sequence), open);
+        }
+    }
+
     fn close(&mut self, context: &mut Context, position: Position, coming: Option<&Move>) {
         let Some(closed) = self.executor.close().map(Arc::new) else { return };
         let Size { operations, bytes } = closed.block().size();
@@ -210,6 +223,9 @@ impl Chain {
         let directory = Box::new(self.open_directory.take());
         self.open_copy.take();
         self.recent_keys.close(self.closed(), &directory.keys);
+        if directory.has_decisions {
+            self.recent_keys.note_keyed(self.closed());
+        }
         let checkpoint = self.note_seal(position, &closed);
         let mut foreseen = BTreeSet::new();
         if let (Some(order), Hashing::Idle(trees)) = (coming, &self.hashing) {

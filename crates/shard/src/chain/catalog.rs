@@ -40,6 +40,12 @@ impl Chain {
                 CatalogReply::Credit(all.iter().map(|&id| self.credit(id)).collect())
             }
             Catalog::Officers(bucket) => CatalogReply::Officers(self.officers(bucket)?),
+            Catalog::Children { parent, after, limit } => {
+                self.holder(parent.into()).map_err(Refusal::Elsewhere)?;
+                let child = |label| self.holder(Naming::ChildOfNumber(parent, label)).ok()?;
+                let children = self.index.labels(parent, after).filter_map(child);
+                CatalogReply::Children(children.take((limit as usize).min(MAX_BULK)).collect())
+            }
             Catalog::Tills { after } => {
                 let tills = self.index.tills(after).filter_map(|id| self.holder(id.into()).ok()?);
                 let filled = tills.filter(|till| till.account.balance != Amount::ZERO);
@@ -74,6 +80,10 @@ impl Chain {
     /// Skips each request that would give an account a name that is not free. Like the screening of
     /// keys, this decides what executes, so it goes only by the accounts and the piece.
     pub(super) fn screen_names(&self, piece: &mut Piece<Checked>) {
+        let mut batches = piece.inputs.iter().filter_map(|input| input.as_ref().batch());
+        if batches.all(|batch| batch.signed.other_steps().next().is_none()) {
+            return;
+        }
         let appointed = appointments(piece).filter_map(Appointment::named);
         let mut in_piece =
             BTreeSet::from_iter(appointed.map(|(_, it)| (it.bucket(), Name::Hashed(it))));
@@ -149,7 +159,7 @@ impl Chain {
         };
         let tills = self.index.credit_tills(id.bucket()).filter_map(with_source);
         Ok(Credit {
-            lent: account.terms.role.lent(),
+            lent: Credit::lent_to(account.terms.role),
             tills: tills.take(Credit::MAX_TILLS).collect(),
         })
     }
@@ -192,7 +202,7 @@ pub(super) fn indexed_accounts(piece: &Piece<Checked>) -> Indexed {
     let mut ids = Vec::from_iter(appointments(piece).map(Appointment::account));
     for batch in piece.inputs.iter().filter_map(|input| input.as_ref().batch()) {
         ids.extend(batch.dealt());
-        ids.extend(batch.signed.body.steps().filter_map(Step::changed_hold).map(|it| it.payer));
+        ids.extend(batch.signed.other_steps().filter_map(Step::changed_hold).map(|it| it.payer));
     }
     for input in &piece.inputs {
         if let Input::Expiries(holds) = input.as_ref() {

@@ -61,6 +61,7 @@ impl Credited {
         for record in records {
             let Some(ticket) = record.arrival() else { continue };
             let end = match Arrival::of(record) {
+                _ if matches!(record, Record::Stayed(_)) => End::Other,
                 Some(Arrival::Credited) if is_unsure(ticket) => End::Unsure,
                 Some(Arrival::Credited) => End::Credited,
                 _ => End::Other,

@@ -1,13 +1,16 @@
 //! Finding what became of an order, a batch or a receipt, in the blocks that are still in memory.
 
-use std::sync::Arc;
+use std::{
+    cell::{Cell, RefCell},
+    sync::Arc,
+};
 
 use kedge_ledger::{
     Account, BatchRun, Debit, Height, KeyUse, KeyedRequest, MainHeight, OpenBlock, Order, OrderId,
     Outcome, Place, Record, Requests, Signed, Stamp, Step, Ticket,
 };
 use kedge_locality::{HashIndex, WINDOW, spread};
-use kedge_service::{Effects, Executed, Fate, Ran, Recorded};
+use kedge_service::{Effects, Executed, Fate, Ran, Recorded, Usage};
 
 use super::{Adoption, Chain, Hashing};
 use crate::block_keys::BlockKeys;
@@ -23,43 +26,71 @@ pub(crate) enum Lookup {
 #[derive(Debug, Default)]
 pub(super) struct Directory {
     /// No client chooses nonces or tickets freely, so a fast hash will do.
-    orders: HashIndex,
-    arrivals: HashIndex,
+    orders: LazyIndex,
+    arrivals: LazyIndex,
+    /// The positions in `batches`, by their lanes' nonces.
+    lanes: HashIndex,
     /// It is shared only once the block is closed.
     pub(super) keys: Arc<BlockKeys>,
     pub(super) adoptions: Vec<Adoption>,
+    /// Whether the block decides an entry that had set out.
+    pub(super) has_decisions: bool,
     batches: Vec<BatchRun>,
+}
+
+/// An index of records that is brought up to date only when it is asked. Most blocks never are.
+#[derive(Debug, Default)]
+struct LazyIndex {
+    index: RefCell<HashIndex>,
+    known: Cell<usize>,
+}
+
+impl LazyIndex {
+    /// The position of the record for which `name_of` gives `name`. Records are only ever added.
+    fn find<T: PartialEq + Copy>(
+        &self,
+        records: &[Record],
+        (name_of, hash_of): (impl Fn(&Record) -> Option<T>, impl Fn(T) -> u64),
+        name: T,
+    ) -> Option<u32> {
+        let (mut index, known) = (self.index.borrow_mut(), self.known.replace(records.len()));
+        if known < records.len() {
+            let new = records[known..].iter().zip(known as u32..);
+            index.extend(new.filter_map(|(it, at)| Some((hash_of(name_of(it)?), at))));
+        }
+        index.find(hash_of(name), |at| name_of(&records[at as usize]) == Some(name))
+    }
 }
 
 impl Directory {
     /// Takes in what `block` has done since it had `known` records.
     pub(super) fn extend(&mut self, block: &OpenBlock, known: usize) {
         let keys = Arc::make_mut(&mut self.keys);
-        const RUN_RECORDS: usize = 8 * WINDOW;
-        let runs = block.records()[known..].chunks(RUN_RECORDS);
-        for (run, first) in runs.zip((known as u32..).step_by(RUN_RECORDS)) {
-            let all = || run.iter().zip(first..);
-            self.orders
-                .extend(all().filter_map(|(it, at)| Some((hash_of_order(it.order()?.id()), at))));
-            self.arrivals
-                .extend(all().filter_map(|(it, at)| Some((hash_of_ticket(it.arrival()?), at))));
-            let requested = all().filter_map(|(it, at)| Some((it.requested()?, at)));
-            keys.extend(requested.flat_map(|(it, at)| it.keys().map(move |key| (key, at))));
-            for record in run {
-                // The map's old line for the bucket was only this shard's guess at the source.
-                if let Record::Adopted(hand_over, ticket) = record {
+        keys.extend(|all| {
+            for (record, at) in block.records()[known..].iter().zip(known as u32..) {
+                if let Record::Requested(requested) = record {
+                    requested.keys().for_each(|key| all.push((key, at)));
+                } else if let Record::Adopted(hand_over, ticket) = record {
+                    // The map's old line for the bucket was only this shard's guess at the source.
                     self.adoptions.push((hand_over.bucket, hand_over.epoch, ticket.source));
+                } else if Usage::of_decision(record).is_some() {
+                    self.has_decisions = true;
                 }
             }
+        });
+        for run in &block.batches()[self.batches.len()..] {
+            let lane = block.records()[run.lane_record as usize].order();
+            let lane = lane.expect("a batch begins by taking its lane's nonce").id();
+            self.lanes.insert(hash_of_order(lane), self.batches.len() as u32);
+            self.batches.push(run.clone());
         }
-        self.batches.extend_from_slice(&block.batches()[self.batches.len()..]);
     }
 
     /// Leaves an empty one, with room for a block of the same size.
     pub(super) fn take(&mut self) -> Self {
         let mut next = Self::default();
-        next.orders.reserve(self.orders.count());
-        next.arrivals.reserve(self.arrivals.count());
+        next.orders.index.get_mut().reserve(self.orders.index.get_mut().count());
+        next.arrivals.index.get_mut().reserve(self.arrivals.index.get_mut().count());
         Arc::make_mut(&mut next.keys).reserve(self.keys.len());
         std::mem::replace(self, next)
     }
@@ -82,15 +113,22 @@ pub(super) struct InMemory<'a> {
     anchored: Option<MainHeight>,
 }
 
-impl InMemory<'_> {
+impl<'a> InMemory<'a> {
     fn order(&self, id: OrderId) -> Option<u32> {
-        let is_it = |at| self.records[at as usize].order().is_some_and(|order| order.id() == id);
-        self.directory.orders.find(hash_of_order(id), is_it)
+        let id_of = |record: &Record| Some(record.order()?.id());
+        self.directory.orders.find(self.records, (id_of, hash_of_order), id)
     }
 
     fn arrival(&self, ticket: Ticket) -> Option<u32> {
-        let is_it = |at| self.records[at as usize].arrival() == Some(ticket);
-        self.directory.arrivals.find(hash_of_ticket(ticket), is_it)
+        self.directory.arrivals.find(self.records, (Record::arrival, hash_of_ticket), ticket)
+    }
+
+    /// The batch that took this nonce of its lane.
+    fn batch(&self, lane: OrderId) -> Option<&'a BatchRun> {
+        let Directory { lanes, batches, .. } = self.directory;
+        let record = |at: u32| self.records[batches[at as usize].lane_record as usize];
+        let at = lanes.find(hash_of_order(lane), |at| record(at) == Record::Cancelled(lane))?;
+        Some(&batches[at as usize])
     }
 }
 
@@ -127,17 +165,16 @@ impl Chain {
         self.find(|block| block.arrival(ticket))
     }
 
-    /// Whether a receipt has arrived, and its credit rests on an opening that is not final.
+    /// Whether a receipt has arrived, and the loss of a block that is not final could give it another end.
     pub(crate) fn is_unsure(&self, ticket: Ticket) -> bool {
         self.unsure_credits.contains_key(&(ticket.source, ticket.sequence))
     }
 
     /// What came of this very batch, if it took its lane's nonce in a block that is in memory.
     pub(crate) fn batch(&self, signed: &Signed<Requests>) -> Option<Ran> {
-        let (lane_record, block) =
-            self.in_memory().find_map(|block| Some((block.order(signed.body.lane)?, block)))?;
-        let runs = &block.directory.batches;
-        let run = &runs[runs.binary_search_by_key(&lane_record, |run| run.lane_record).ok()?];
+        let (run, block) =
+            self.in_memory().find_map(|block| Some((block.batch(signed.body.lane)?, block)))?;
+        let lane_record = run.lane_record;
         if run.signature != signed.signature {
             return None;
         }
@@ -152,7 +189,8 @@ impl Chain {
             let row = rows.next().expect("every other request has left a record");
             let own = row.outcome.records(&block.records[..row.place.index as usize]);
             let has_effects = matches!(row.outcome, Outcome::Done { .. })
-                && !request.steps.iter().all(|step| matches!(step, Step::Pay(_)));
+                && (request.travels()
+                    || !request.steps.iter().all(|step| matches!(step, Step::Pay(_))));
             let effects = has_effects.then(|| {
                 let made = made.next_if(|next| next.0 == position).map(|it| it.1);
                 Box::new(Effects { records: own.to_vec(), made })

@@ -1,7 +1,7 @@
 //! Credits that are not told yet, because a lost block could turn them back.
 
 use kedge_ledger::{
-    Input, Opening, Openings, Sequence,
+    Amount, Input, Opening, Openings, Sequence,
     testing::{account, shard, transfer},
 };
 use kedge_service::{Arrival, BulkReply, CreditedRange, Reply};
@@ -60,6 +60,24 @@ fn a_credit_is_told_once_its_payees_reopening_is_final_however_many_follow() {
     assert_eq!(told(&home), [false, true]);
     home.hash_and_anchor(*job);
     assert_eq!(told(&home), [true, true]);
+}
+
+#[test]
+fn a_credit_under_a_ceiling_is_told_once_it_is_final_and_so_is_one_after_the_ceilings_removal() {
+    for is_removed in [false, true] {
+        let mut home = Rig::with_officers(0);
+        let cap = |key, max| doing(key, [Step::Max(account(PAYER), max)]);
+        assert_eq!(home.send(home.chain.seen(), cap("cap", Some(Amount(1 << 40)))), None);
+        home.finish_block();
+        if is_removed {
+            assert_eq!(home.send(home.chain.seen(), cap("uncap", None)), None);
+        }
+        credit(&mut home, [PAYER, PAYEE]);
+        assert_eq!(told(&home), [false, true]);
+        assert_eq!(home.chain.credit_report(0).ranges[0].exceptions, [0]);
+        home.finish_block();
+        assert_eq!(told(&home), [true, true]);
+    }
 }
 
 #[test]

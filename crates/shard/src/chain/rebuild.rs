@@ -9,9 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_committee::{LogIndex, Position, Seating, Term};
 use kedge_ledger::{
     Anchor, Channel, Checked, Edition, Evidence, Format, Generation, Genesis, HandOver, Hash,
-    Header, Height, KeyUse, Level, Parcel, Piece, Residents, SEATS, SecretKey, Signature, Snapshot,
+    Header, Height, Level, Parcel, Piece, Record, Residents, SEATS, SecretKey, Signature, Snapshot,
     Staging, Summary, Threads, formats,
 };
+
+use kedge_service::Usage;
 
 use super::{Chain, Hashing};
 use crate::{
@@ -136,7 +138,8 @@ impl Replay {
             .hand_overs()
             .for_each(|(it, ticket, all)| chain.departed.keep(it, ticket, all.clone()));
         chain.departed.settle(&chain.outbox);
-        if KeyUse::all(height, &block.records).next().is_some() {
+        let is_keyed = |it: &Record| it.requested().is_some() || Usage::of_decision(it).is_some();
+        if block.records.iter().any(is_keyed) {
             chain.recent_keys.note_keyed(height);
         }
         chain.anchored = Some((anchor, chain.executor.closed().books().clone()));

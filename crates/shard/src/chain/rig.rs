@@ -128,8 +128,13 @@ impl Rig {
 
     /// One whose lane has every right.
     pub(crate) fn with_officers(number: u64) -> Self {
-        let rights = Rights { open: true, freeze: true, recover: true };
+        let rights = Rights { open: true, freeze: true, recover: true, credit: false };
         Self::with_lanes(number, Role::Officer(rights), Self::setup())
+    }
+
+    /// One whose bundles have room for entries.
+    pub(crate) fn with_long_bundles(number: u64) -> Self {
+        Self::with_lanes(number, Role::Plain, Setup { limits: Limits::default(), ..Self::setup() })
     }
 
     pub(crate) fn opening(&self, text: &str, name: Option<AccountName>) -> KeyedRequest {

@@ -82,7 +82,7 @@ impl CheckpointReader {
         self.hashes = Hashes::Shed;
     }
 
-    /// Has it pass over all buckets but the `wanted` ones. Only [`add_summaries`](Self::add_summaries) can end it then.
+    /// Has it pass over all buckets but the `wanted` ones. It cannot be [finished](Self::finish) then.
     pub fn keep_only(&mut self, wanted: impl Fn(BucketId) -> bool) {
         self.skipped = BucketId::first(BUCKETS).filter(|&it| !wanted(it)).collect();
     }
@@ -98,6 +98,11 @@ impl CheckpointReader {
         self.skipped.into_iter().for_each(|id| *accounts.bucket_mut(id) = Residents::default());
         summaries.extend(accounts.summaries().ok_or(CheckpointError::State)?);
         Ok(books.summary_over(summaries) == anchor.header.state)
+    }
+
+    /// The checkpoint's last block, by its own word.
+    pub fn height(self) -> Result<Height, CheckpointError> {
+        Ok(Head::read(&self.unread, &mut self.accounts?)?.anchor.header.height())
     }
 
     /// Takes the next bytes. What is wrong with them is told at the [finish](Self::finish).

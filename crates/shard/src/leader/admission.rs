@@ -10,8 +10,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kedge_committee::{LogIndex, Moment};
 use kedge_ledger::{
-    AccountId, Appointment, Batch, Busy, Checked, Input, Invalid, Nonce, Opening, Order, OrderId,
-    Orders, Requests, Signed, Size,
+    AccountId, Appointment, Batch, Busy, Checked, EncodedRequests, Input, Invalid, Nonce, Opening,
+    Order, OrderId, Orders, Signed, Size,
 };
 use kedge_service::{Counter, Failure, Overload, Refusal, Reply, RequestId};
 use rustc_hash::FxHashMap;
@@ -50,7 +50,7 @@ enum Asked {
     Orders(Vec<Order>, Foreseen),
     Openings(Vec<Opening>),
     Appointments(Vec<Appointment>),
-    Requests { signed: Arc<Signed<Requests>>, weight: usize },
+    Requests(Arc<EncodedRequests>),
 }
 
 #[derive(Default)]
@@ -193,7 +193,7 @@ impl Admission {
                 self.pending -= waiter.asked.len();
                 self.release(&waiter.reserved);
                 waiter.dealt.iter().for_each(|&it| self.dealer.take_back(chain, it));
-                if let Asked::Requests { signed, .. } = &waiter.asked
+                if let Asked::Requests(signed) = &waiter.asked
                     && !waiter.reserved.is_empty()
                 {
                     self.batches.remove(signed.signer);
@@ -265,7 +265,7 @@ impl Admission {
                     awaited
                         .extend(reserved.iter().map(|(&payer, &nonce)| OrderId { payer, nonce }));
                 }
-                if let Asked::Requests { signed, .. } = &asked {
+                if let Asked::Requests(signed) = &asked {
                     self.batches.add(chain, signed);
                 }
                 let mut input = submission.input;
@@ -306,8 +306,7 @@ impl Admission {
                 (judge_openings(chain, &signed.body.0)?, Asked::Openings(signed.body.0.clone()))
             }
             Input::Requests(batch) => {
-                let (signed, weight) = (batch.signed.clone(), batch.signed.body.weight());
-                (self.judge_batch(chain, batch)?, Asked::Requests { signed, weight })
+                (self.judge_batch(chain, batch)?, Asked::Requests(batch.signed.clone()))
             }
             Input::Appointments(signed) => {
                 let is_news = appointments::is_news(chain, &signed.body.0)?;
@@ -401,7 +400,7 @@ impl Admission {
         if !batch.slots.is_empty() {
             return Err(Refusal::Unsupported);
         }
-        let OrderId { payer, nonce } = batch.signed.body.lane;
+        let OrderId { payer, nonce } = batch.signed.lane();
         let lane = chain.account(payer)?.ok_or(Refusal::NoSuchAccount(payer))?;
         if nonce >= lane.nonce && !lane.obeys(batch.signed.signer) {
             return Err(Refusal::NotOwner(payer));
@@ -479,7 +478,7 @@ impl Asked {
             Self::Orders(orders, _) => orders.len(),
             Self::Openings(openings) => openings.len(),
             Self::Appointments(appointments) => appointments.len(),
-            Self::Requests { weight, .. } => *weight,
+            Self::Requests(signed) => signed.weight(),
         }
     }
 }
@@ -498,7 +497,7 @@ impl Waiter {
             Asked::Appointments(asked) => {
                 appointments::results(chain, &asked).map(|it| answer_opened(chain, self.id, it))
             }
-            Asked::Requests { signed, .. } => {
+            Asked::Requests(signed) => {
                 let answer =
                     batches::answer(chain, &signed, !self.reserved.is_empty()).map(Reply::Batch);
                 Some(Action::Answer(self.id, answer.map_err(Failure::from)))

@@ -355,7 +355,7 @@ impl Leader {
         let id = key(lane.get(), &self.submitted.to_string());
         let lane = OrderId { payer: lane, nonce: chain.account(lane).unwrap().unwrap().nonce };
         let requests = vec![KeyedRequest::new(id, Digest::default(), [step])];
-        let body = Requests { lane, seen: chain.seen(), requests };
+        let body = kedge_ledger::Requests { lane, seen: chain.seen(), requests };
         let id = self.submit(ledger.sign(body, &ledger.keys.owner(account(signer))).into());
         self.commit();
         let fate = self.batch_answer(id).ran.unwrap().fates.remove(0);
@@ -371,7 +371,7 @@ impl Leader {
 #[test]
 fn one_of_several_custodians_controls_only_the_accounts_that_it_owns() {
     let mut leader = Leader::new();
-    let rights = Rights { open: true, freeze: true, recover: false };
+    let rights = Rights { open: true, freeze: true, recover: false, credit: false };
     let [own, others, unheld, issuer] =
         [11, 12, 13, 14].map(|it| leader.appoint(it, it.into(), Rights::default()));
     let custodian = (11, leader.appoint(1, 11, rights));
@@ -403,7 +403,7 @@ fn one_of_several_custodians_controls_only_the_accounts_that_it_owns() {
 #[test]
 fn a_custodian_cannot_freeze_the_account_of_another_while_its_opening_is_in_the_log() {
     let mut leader = Leader::new();
-    let rights = Rights { open: true, freeze: true, recover: false };
+    let rights = Rights { open: true, freeze: true, recover: false, credit: false };
     let [lane, _] = [1, 2].map(|it| leader.appoint(it, it.into(), rights));
     let (ledger, new) = (&leader.rig.ledger, lane.bucket().account(3).unwrap());
     let opening = Opening { account: new, owner: ledger.keys.owner(account(2)).public() };

@@ -42,10 +42,13 @@ fn sent_by_last_settlement(chain: &Chain, source: ShardId, tip: &FinalTip) -> Op
     (evidence.anchor.header.height() >= tip.height).then_some(evidence.claim.sent.count)
 }
 
-/// Has each request that closes an account sent again. The rest of its batch goes ahead.
+/// Has each request that closes an account or sets a ceiling sent again. The rest of its batch goes ahead.
 pub(super) fn put_off_closings(batch: &Requests, verdicts: &mut [Screened]) {
     for (request, verdict) in batch.requests.iter().zip(verdicts) {
-        let closes = request.steps.iter().any(|step| matches!(step, Step::Close(_, true)));
+        let closes = request
+            .steps
+            .iter()
+            .any(|step| matches!(step, Step::Close(_, true) | Step::Max(_, Some(_))));
         if closes && *verdict == Screened::Passed {
             *verdict = Screened::Repeated;
         }

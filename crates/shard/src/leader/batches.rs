@@ -12,7 +12,8 @@ use std::{
 };
 
 use kedge_ledger::{
-    AccountId, Batch, Input, Order, Orders, PublicKey, Requests, Signed, Size, Step,
+    AccountId, Batch, EncodedRequests, Input, Order, Orders, PublicKey, Requests, Signed, Size,
+    Step,
 };
 use kedge_service::{BatchAnswer, Ran, Refusal};
 
@@ -35,7 +36,7 @@ struct OfSigner {
 }
 
 struct Pending {
-    signed: Arc<Signed<Requests>>,
+    signed: Arc<EncodedRequests>,
     /// Most signers give no orders by nonce, so this is made only once one does.
     payers: OnceCell<BTreeSet<AccountId>>,
     /// Whether its lane may give any account another owner.
@@ -43,8 +44,8 @@ struct Pending {
 }
 
 impl PendingBatches {
-    pub(super) fn add(&mut self, chain: &Chain, signed: &Arc<Signed<Requests>>) {
-        let lane = chain.account(signed.body.lane.payer).ok().flatten();
+    pub(super) fn add(&mut self, chain: &Chain, signed: &Arc<EncodedRequests>) {
+        let lane = chain.account(signed.lane().payer).ok().flatten();
         let can_recover = lane.is_some_and(|lane| lane.terms.role.rights().recover);
         let pending = Pending { signed: signed.clone(), payers: OnceCell::new(), can_recover };
         for account in pending.recovered() {
@@ -92,7 +93,7 @@ impl PendingBatches {
 
 impl Pending {
     fn recovered(&self) -> impl Iterator<Item = AccountId> {
-        self.signed.body.steps().take_while(|_| self.can_recover).filter_map(rekeyed)
+        self.signed.other_steps().take_while(|_| self.can_recover).filter_map(rekeyed)
     }
 }
 
@@ -121,7 +122,7 @@ fn rekeyed(step: &Step) -> Option<AccountId> {
 /// The most that `input` takes up, once its requests have their slots.
 pub(super) fn size_when_dealt(input: &Input) -> Size {
     const SLOT_BYTES: u64 = 6;
-    let steps = input.batch().into_iter().flat_map(|batch| batch.signed.body.steps());
+    let steps = input.batch().into_iter().flat_map(|batch| batch.signed.other_steps());
     let slots = steps.filter(|step| step.needs_slot()).count() as u64;
     input.size() + Size { operations: 0, bytes: slots.saturating_mul(SLOT_BYTES) }
 }

@@ -46,6 +46,11 @@ impl Room {
         (self.orders + self.credits).operations
     }
 
+    /// How many of those are orders.
+    pub(crate) fn orders(&self) -> u64 {
+        self.orders.operations
+    }
+
     pub(crate) fn add_orders(&mut self, size: Size) {
         self.orders = self.orders + size;
     }

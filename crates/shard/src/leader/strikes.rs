@@ -1,4 +1,4 @@
-//! Putting the roster's level and last strike into the shard's state, where verifiers enforce them too.
+//! Putting the roster's level, last strike and leave for debts into the shard's state, where verifiers enforce them too.
 
 use std::{sync::Arc, time::Duration};
 
@@ -27,7 +27,8 @@ impl Strikes {
     ) -> Option<Checked> {
         let evidence = context.roster_evidence.as_ref().filter(|_| context.now >= self.retry_at)?;
         let level = level_due(evidence, context.rules(chain), are_submissions_held);
-        let edition = level.or_else(|| strike_due(evidence, chain))?;
+        let debts = evidence.roster.debts_allowed().filter(|_| chain.books().debts.is_none());
+        let edition = level.or_else(|| strike_due(evidence, chain)).or(debts)?;
         self.retry_at = context.now + RETRY;
         let amendment = evidence.of_amendment(edition)?;
         check_inputs(&context.genesis, [Input::Amended(Arc::new(amendment))]).pop()

@@ -83,6 +83,9 @@ impl Member {
             {
                 self.handle_verdict(height, prover, verdict);
             }
+            (_, ToShard::Preloading(message)) if let Some(verifier) = from.verifier() => {
+                self.prover.handle_verifiers_preloading(&mut self.context, verifier, &message);
+            }
             _ => self.context.counters.count(Counter::MessagesOutOfRole),
         }
     }
@@ -145,6 +148,9 @@ impl Member {
             }
             ToShard::Segment { height, span, bytes } => {
                 prover.handle_segment(chain, height, span, Segment { bytes, share: None });
+            }
+            ToShard::Preloading(it) => {
+                prover.handle_colleagues_preloading(context, chain, seat, it)
             }
             ToShard::Proved(candidate) => {
                 let height = candidate.header.height();

@@ -1,7 +1,7 @@
 //! Making the blocks of a stopped member's log again, with no committee.
 
 use kedge_committee::{self as committee, Position, Seating};
-use kedge_ledger::{Checked, HandOver, Residents, Threads};
+use kedge_ledger::{Checked, Format, HandOver, Limits, Residents, Size, Threads};
 
 use super::Member;
 use crate::{Action, Entry, SealedBlock, chain::Diverged};
@@ -10,6 +10,22 @@ use crate::{Action, Entry, SealedBlock, chain::Diverged};
 const BATCH_ENTRIES: usize = 256;
 
 impl Member {
+    /// The most blocks that [`reenact`](Self::reenact) can make of `entries`. It takes no state.
+    pub fn most_blocks_of(entries: &[committee::Entry], limits: &Limits) -> u64 {
+        let (mut blocks, mut open) = (0_u64, None::<Size>);
+        for entry in entries.iter().filter_map(|it| Entry::decode(&it.payload).ok()) {
+            if let Entry::Piece(piece) = &entry {
+                let grown = open.map(|it| [it, piece.size()].into_iter().sum::<Size>());
+                let grown = grown.filter(|it| it.fits(limits.block()));
+                blocks = blocks.saturating_add(grown.is_none().into());
+                open = grown.or(Some(piece.size()));
+            } else if let Entry::Seal | Entry::Suspend(_) = entry {
+                open = None;
+            }
+        }
+        blocks
+    }
+
     /// Applies `entries`, which follow its chain and need not be committed, and gives `take` each block
     /// that they make. The open block comes last, sealed as it stands. Gives the accounts of the
     /// buckets that arrive meanwhile, which are in none of those blocks.

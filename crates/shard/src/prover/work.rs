@@ -4,14 +4,15 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use kedge_committee::Moment;
-use kedge_ledger::{Block, Height, Quorum, Seat, Verdict, VerifierId};
+use kedge_ledger::{Block, Height, Level, Piece, Quorum, Seat, Verdict, VerifierId};
 use kedge_proof::{MAX_SEGMENTS, Proof, Share, Span};
 use kedge_service::Counter;
-use kedge_wire::{MAX_COLLEAGUE_BYTES, Rope, ToShard};
+use kedge_wire::{MAX_COLLEAGUE_BYTES, MAX_PRELOAD_BYTES, Preloading, Rope, ToShard};
 
-use super::{EarlyJob, ProveJob, job::JobHandle, note_time};
+use super::{EarlyJob, ProveJob, job::JobHandle, note_time, preloads::Preloads};
 use crate::{
-    Action, Chain, Hearing, context::Context, endorsements::Endorsements, settings::millis,
+    Action, Chain, Experience, Hearing, context::Context, endorsements::Endorsements,
+    settings::millis,
 };
 
 /// How long to wait for endorsements before asking for them, besides the way.
@@ -22,6 +23,8 @@ const LATE_START: Duration = millis(200);
 /// The longest proof that is made of colleagues' segments. A verifier takes its length as this
 /// member's word that twice as much can be needed, and a colleague may have sent rubbish.
 const MAX_JOINED_BYTES: usize = MAX_COLLEAGUE_BYTES / 2;
+/// A block with more operations is not held in a second form during its burns.
+const MAX_PRELOADED_OPERATIONS: u64 = 1 << 16;
 
 #[derive(Default)]
 pub(super) struct Work {
@@ -31,6 +34,9 @@ pub(super) struct Work {
     ask_at: Option<Moment>,
     /// What colleagues have proved, for this member to gather. The verifiers will judge it.
     pub(super) received: BTreeMap<Span, Segment>,
+    /// What colleagues are still burning for, or were. It counts for nothing until they have ended.
+    pub(super) begun: BTreeMap<(Seat, Span), Bytes>,
+    pub(super) preloads: Preloads,
     pub(super) hearing: Option<Hearing>,
     /// Acceptances of colleagues' proofs, which the hearing has yet to count.
     pub(super) overheard: BTreeMap<VerifierId, Verdict>,
@@ -46,6 +52,8 @@ pub(super) struct Task {
     /// Present if it is streamed.
     pub(super) share: Option<Share>,
     pub(super) stage: Stage,
+    /// The gatherer that was given its bytes during the burn.
+    pub(super) preloaded_to: Option<Seat>,
 }
 
 pub(super) enum Stage {
@@ -110,7 +118,11 @@ impl Work {
                 None => is_streamed && chain.has_open_segment(height, span),
             };
             let Some(thread) = is_ready.then(|| idle.next()).flatten() else { continue };
-            let handle = JobHandle::new(thread, task.cost(context, block, span));
+            let operations = block.iter().flat_map(|it| &it.pieces).map(Piece::operations);
+            let is_preloaded = context.settings.proof.preloaded
+                && context.level(chain) >= Level::VERSIONED
+                && operations.sum::<u64>() <= MAX_PRELOADED_OPERATIONS;
+            let handle = JobHandle::new(thread, task.cost(context, block, span), is_preloaded);
             let genesis = context.genesis.clone();
             context.act(match provable {
                 Some(it) => Action::Prove(ProveJob::new(genesis, it.clone(), span, &handle).into()),
@@ -122,6 +134,37 @@ impl Work {
                 }
             });
             task.stage = Stage::Burning(handle);
+        }
+    }
+
+    /// Sends the bytes of its burning tasks to their gatherers, and a gatherer's on to the verifiers.
+    pub(super) fn preload(
+        &mut self,
+        context: &mut Context,
+        chain: &Chain,
+        height: Height,
+        experience: &mut Experience,
+    ) {
+        // Until the leader has named a gatherer, each task names its own prover.
+        let whole = chain.provable(height).map(|it| Span::whole(&it.block));
+        let is_whole = whole.is_some_and(|it| self.tasks.contains_key(&it));
+        let gathers = self.is_gatherer(context) && (is_whole || !self.begun.is_empty());
+        for (&span, task) in &mut self.tasks {
+            let Stage::Burning(handle) = &task.stage else { continue };
+            let bytes = handle.segment().filter(|it| it.len() <= MAX_PRELOAD_BYTES);
+            let Some(bytes) = bytes.filter(|_| task.preloaded_to != Some(task.gatherer)) else {
+                continue;
+            };
+            if task.gatherer != context.seat {
+                let begun = Preloading::Begun { height, span, bytes: bytes.clone() };
+                context.tell(task.gatherer, ToShard::Preloading(begun));
+            } else if !is_whole || Some(span) == whole {
+                self.preloads.add(bytes);
+            }
+            task.preloaded_to = Some(task.gatherer);
+        }
+        if gathers {
+            self.preloads.advance(context, height, experience);
         }
     }
 
@@ -139,7 +182,8 @@ impl Work {
         note_time(context, block.header.height(), Counter::ProvingUs, self.since);
         self.since = context.now;
         self.is_late |= self.proved_at.is_some_and(|at| context.now.since(at) >= LATE_START);
-        let hearing = Hearing::new(block.header, endorsements.clone(), proof, context.seat);
+        let hearing = Hearing::new(block.header, endorsements.clone(), proof, context.seat)
+            .preferring(self.preloads.holders());
         self.hearing = Some(if self.is_late { hearing.hurried() } else { hearing });
     }
 
@@ -218,6 +262,9 @@ impl Task {
         let segment = self.segment().filter(|_| self.gatherer != context.seat);
         let Some(Segment { bytes, share }) = segment else { return };
         let message = match share {
+            _ if self.preloaded_to == Some(self.gatherer) => {
+                ToShard::Preloading(Preloading::Proved(height, span, share))
+            }
             Some(share) => ToShard::StreamedSegment { height, span, share, bytes },
             None => ToShard::Segment { height, span, bytes },
         };

@@ -5,6 +5,9 @@
 //! them LZ4 blocks. An *extent* finds a block: its offset (u64), its size as stored and as given (u32
 //! each) and its CRC-32. The contents are a count (u32) and the extent of each part.
 //!
+//! A record with an annex has its first part and that annex in [pages](super::pages). Its contents have
+//! the extents of the other parts, and then say where those two are.
+//!
 //! A slot is the extent of the contents, and then the CRC-32 of the height (u64) and that extent. A
 //! slot that fails its check, as a blank one does, is a hole.
 
@@ -13,6 +16,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::pages::{ANNEX_PAGE_BYTES, PART_PAGE_BYTES, Pages};
 use super::{MAX_HEIGHT, MAX_PART_BYTES, PREFIX, Part};
 use crate::settings::MAX_SEGMENT_HEIGHTS;
 use crate::{DiskFile, frame};
@@ -20,7 +24,7 @@ use crate::{DiskFile, frame};
 pub(super) const SLOT_BYTES: usize = 24;
 const PARTIAL: &str = ".partial";
 /// LZ4 cannot shrink anything by more than this factor.
-const MAX_COMPRESSION: usize = 255;
+pub(super) const MAX_COMPRESSION: usize = 255;
 
 /// The heights that share a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,11 +84,12 @@ pub(super) struct Extent {
 }
 
 impl Extent {
-    /// The extent of `given`, which was compressed to `stored` and written at `offset`.
-    pub(super) fn new(offset: u64, given: &[u8], stored: &[u8]) -> Self {
+    /// What to write at `offset` for `given`, and its extent.
+    pub(super) fn compress(offset: u64, given: &[u8]) -> (Vec<u8>, Self) {
         let size = |bytes: &[u8]| u32::try_from(bytes.len()).expect("parts are limited");
-        let checksum = frame::checksum(&[stored]);
-        Self { offset, stored_bytes: size(stored), given_bytes: size(given), checksum }
+        let stored = lz4_flex::block::compress(given);
+        let (stored_bytes, checksum) = (size(&stored), frame::checksum(&[&stored]));
+        (stored, Self { offset, stored_bytes, given_bytes: size(given), checksum })
     }
 
     fn is_possible(&self) -> bool {
@@ -100,6 +105,34 @@ impl Extent {
         let mut given = vec![0; self.given_bytes as usize];
         let size = lz4_flex::block::decompress_into(&stored, &mut given).ok();
         (size == Some(given.len())).then_some(given).ok_or(io::ErrorKind::InvalidData.into())
+    }
+}
+
+/// Where a record's parts are.
+#[derive(Default)]
+pub(super) struct Contents {
+    /// The first part and the annex, if the record has one.
+    pub(super) paged: Option<(Pages<PART_PAGE_BYTES>, Pages<ANNEX_PAGE_BYTES>)>,
+    /// The parts that are not in pages.
+    pub(super) extents: Vec<Extent>,
+}
+
+impl Contents {
+    pub(super) fn count(&self) -> usize {
+        usize::from(self.paged.is_some()) + self.extents.len()
+    }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        frame::encode(&mut bytes, &self.extents);
+        self.paged.iter().for_each(|paged| frame::encode(&mut bytes, paged));
+        bytes
+    }
+
+    fn decode(mut bytes: &[u8]) -> Option<Self> {
+        let extents = Vec::deserialize(&mut bytes).ok()?;
+        let paged = (!bytes.is_empty()).then(|| borsh::from_slice(bytes)).transpose().ok()?;
+        Some(Self { paged, extents }).filter(|it| it.count() > 0)
     }
 }
 
@@ -133,9 +166,17 @@ impl Slot {
         file: &(dyn DiskFile + 'static),
         index: usize,
     ) -> io::Result<Option<Part>> {
-        let contents = borsh::from_slice::<Vec<Extent>>(&self.0.read(file)?).ok();
-        let contents = contents.filter(|it| !it.is_empty()).ok_or(io::ErrorKind::InvalidData)?;
-        let Some(extent) = contents.get(index) else { return Ok(None) };
-        Ok(Some(Part { bytes: extent.read(file)?, is_last: index + 1 == contents.len() }))
+        let contents = self.contents(file)?;
+        let mut extents = contents.extents.iter();
+        let bytes = match (contents.paged, index) {
+            (Some((first, _)), 0) => Some(first.read(file)),
+            (Some(_), _) => extents.nth(index - 1).map(|it| it.read(file)),
+            (None, _) => extents.nth(index).map(|it| it.read(file)),
+        };
+        Ok(bytes.transpose()?.map(|bytes| Part { bytes, is_last: index + 1 == contents.count() }))
+    }
+
+    pub(super) fn contents(&self, file: &(dyn DiskFile + 'static)) -> io::Result<Contents> {
+        Contents::decode(&self.0.read(file)?).ok_or(io::ErrorKind::InvalidData.into())
     }
 }

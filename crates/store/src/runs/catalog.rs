@@ -68,9 +68,15 @@ impl Catalog {
         self.entries.iter().filter(|it| it.run.is_in_memory()).map(|it| it.run.size_bytes).sum()
     }
 
-    /// The runs in memory that are due to become a file: those of a span that is complete, or the
-    /// largest stretch if there is too much in memory.
+    /// The runs in memory that are due to become a file: one that is large enough by itself, those of a
+    /// span that is complete, or the largest stretch if there is too much in memory.
     pub(super) fn next_flush(&self, layout: &Layout) -> Option<&[Entry]> {
+        // Merging it with a neighbour or two would cost a pass over its rows, and save few files.
+        let is_large =
+            |it: &&Entry| it.run.is_in_memory() && it.run.size_bytes >= layout.buffer_bytes / 4;
+        if let Some(large) = self.entries.iter().rev().find(is_large) {
+            return Some(std::slice::from_ref(large));
+        }
         let stretches =
             || self.stretches(layout.flush_heights).filter(|it| it[0].run.is_in_memory());
         if self.buffered_bytes() >= layout.buffer_bytes {

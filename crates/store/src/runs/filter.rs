@@ -15,6 +15,7 @@ const GROUPS_PER_LINE: u64 = 32;
 const SKETCH_HASHES: usize = 256;
 
 /// Which of a filter's `lines` has the bits of `hash`.
+#[inline(always)]
 pub(super) fn line_of(hash: u64, lines: u64) -> u64 {
     ((u128::from(hash) * u128::from(lines)) >> 64) as u64
 }
@@ -26,15 +27,18 @@ pub(super) struct Line([u64; 8]);
 
 impl Line {
     /// The bits that `hash` sets.
+    #[inline(always)]
     pub(super) fn of(hash: u64) -> Self {
         let choices = hash_of(hash).to_le_bytes();
         Self(choices.map(|choice| 1 << (choice % 64)))
     }
 
+    #[inline(always)]
     pub(super) fn insert(&mut self, bits: &Self) {
         self.0.iter_mut().zip(bits.0).for_each(|(word, bit)| *word |= bit);
     }
 
+    #[inline(always)]
     pub(super) fn contains(&self, bits: &Self) -> bool {
         self.0.iter().zip(&bits.0).fold(0, |lacking, (word, bit)| lacking | bit & !word) == 0
     }
@@ -61,29 +65,36 @@ pub(super) struct Census {
 }
 
 impl Census {
-    /// Of rows with these hashes, which are in order.
-    pub(super) fn of(hashes: impl ExactSizeIterator<Item = u64>) -> Self {
-        let mut census = Self { rows: hashes.len() as u64, ..Self::default() };
+    /// Of so many rows, whose hashes are yet to be [sampled](Self::sample).
+    pub(super) fn of_rows(rows: usize) -> Self {
+        Self { rows: rows as u64, ..Self::default() }
+    }
+
+    /// Whether higher hashes than those that it has sampled would still count.
+    pub(super) fn wants_more(&self) -> bool {
+        self.lowest.len() < SKETCH_HASHES
+    }
+
+    /// Takes in the next hashes, in order.
+    pub(super) fn sample(&mut self, hashes: impl Iterator<Item = u64>) {
         for hash in hashes {
-            if census.lowest.len() == SKETCH_HASHES {
+            if !self.wants_more() {
                 break;
             }
-            if census.lowest.last() != Some(&hash) {
-                census.lowest.push(hash);
+            if self.lowest.last() != Some(&hash) {
+                self.lowest.push(hash);
             }
         }
-        census
     }
 
     pub(super) fn join(mut self, other: &Self) -> Self {
         self.lowest.extend(&other.lowest);
         self.lowest.sort();
         let earliest = self.earliest.into_iter().chain(other.earliest).min();
-        Self {
-            rows: self.rows.saturating_add(other.rows),
-            earliest,
-            ..Self::of(self.lowest.into_iter())
-        }
+        let rows = self.rows.saturating_add(other.rows);
+        let mut joined = Self { rows, lowest: Vec::new(), earliest };
+        joined.sample(self.lowest.into_iter());
+        joined
     }
 
     pub(super) fn filter_lines(&self) -> u64 {

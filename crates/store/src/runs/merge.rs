@@ -9,7 +9,7 @@ use std::sync::Arc;
 use super::builder::Builder;
 use super::filter::Census;
 use super::page::{Segment, damage};
-use super::run::{Label, READ_AHEAD_PAGES, Run};
+use super::run::{Label, READ_AHEAD_PAGES, Run, Source};
 use crate::disk::remove_if_present;
 use crate::{Disk, DiskFile, frame};
 
@@ -59,6 +59,11 @@ impl Merge {
     /// After a failure the merge must be dropped.
     pub(super) fn step(&mut self, disk: &dyn Disk, step_bytes: u64) -> Result<bool, MergeError> {
         let file = self.file.clone().map_or_else(|| self.begin(disk), Ok)?;
+        if let [Leaves { run, .. }] = &self.inputs[..]
+            && let Source::Memory(bytes) = run.source.clone()
+        {
+            return self.copy(disk, &*file, &bytes, step_bytes).map_err(MergeError::Output);
+        }
         while self.builder.pending_bytes() < step_bytes
             && let Some(mut head) = self.heads.peek_mut()
         {
@@ -91,6 +96,25 @@ impl Merge {
         }
         self.remaining_bytes = self.remaining_bytes.saturating_sub(self.builder.pending_bytes());
         self.builder.drain_into(file)?;
+        self.commit(disk, file, is_done)
+    }
+
+    /// A lone run in memory has the very bytes that its file is to have.
+    fn copy(
+        &mut self,
+        disk: &dyn Disk,
+        file: &dyn DiskFile,
+        bytes: &[u8],
+        step_bytes: u64,
+    ) -> io::Result<bool> {
+        let offset = bytes.len() as u64 - self.remaining_bytes;
+        let length = self.remaining_bytes.min(step_bytes);
+        file.write_at(offset, &bytes[offset as usize..][..length as usize])?;
+        self.remaining_bytes -= length;
+        self.commit(disk, file, self.remaining_bytes == 0)
+    }
+
+    fn commit(&self, disk: &dyn Disk, file: &dyn DiskFile, is_done: bool) -> io::Result<bool> {
         file.sync()?;
         if is_done {
             disk.rename(&self.draft_name(), &self.label.name)?;

@@ -26,7 +26,7 @@ mod tests;
 
 use std::ops::RangeInclusive;
 
-pub use self::batch::Batch;
+pub use self::batch::{Batch, ValueRoom};
 pub use self::reader::{ReadError, Reader};
 pub use self::stored::{Outline, StoredRun};
 pub use self::table::Table;

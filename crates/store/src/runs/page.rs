@@ -15,7 +15,7 @@ use unsigned_varint::{decode, encode};
 use super::{Row, RowId};
 use crate::frame::{self, Frame};
 
-const SEGMENT_HEAD_BYTES: usize = 10;
+pub(super) const SEGMENT_HEAD_BYTES: usize = 10;
 /// Few rows take less.
 const SHORT_ROW_BYTES: usize = 12;
 

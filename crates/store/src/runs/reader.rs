@@ -47,11 +47,13 @@ struct Probe {
 }
 
 impl Probe {
+    #[inline]
     fn of(group: u64) -> Self {
         let hash = hash_of(group);
         Self { hash, bits: Line::of(hash) }
     }
 
+    #[inline(always)]
     fn line_in<'a>(&self, lines: &'a [Line]) -> &'a Line {
         &lines[line_of(self.hash, lines.len() as u64) as usize]
     }
@@ -266,19 +268,20 @@ impl<'a> Reader<'a> {
         std::iter::successors(first, move |gap| covered.first_gap(gap.end().checked_add(1)?, last))
     }
 
-    #[inline]
+    #[inline(always)]
     fn may_have(&self, entry: &Entry, probe: &Probe) -> Result<bool, ReadError> {
         match &entry.filter {
             Some(lines) => Ok(probe.line_in(lines).contains(&probe.bits)),
-            None if entry.run.blob().is_some() => {
-                let found = self.trips.probe(&self.catalog, entry, probe.hash);
-                found.map_err(|error| self.failure(entry, error))
-            }
-            None => {
-                let line = entry.run.read_filter_line(probe.hash);
-                Ok(line.map_err(|error| self.failure(entry, error))?.contains(&probe.bits))
-            }
+            None => self.read_filter(entry, probe).map_err(|error| self.failure(entry, error)),
         }
+    }
+
+    /// Probes a filter that is not in memory.
+    fn read_filter(&self, entry: &Entry, probe: &Probe) -> io::Result<bool> {
+        if entry.run.blob().is_some() {
+            return self.trips.probe(&self.catalog, entry, probe.hash);
+        }
+        Ok(entry.run.read_filter_line(probe.hash)?.contains(&probe.bits))
     }
 
     fn walk(&self, entry: &Entry, walk: Walk) -> Result<ControlFlow<()>, ReadError> {

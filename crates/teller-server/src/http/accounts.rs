@@ -2,13 +2,9 @@
 
 use axum::{http::StatusCode, response::Response};
 use kedge_events::decode_metadata;
-use kedge_ledger::{
-    AccountId, AccountName, Amount, Currency, Label, LoanShare, PublicKey, ScopedKey,
-};
+use kedge_ledger::{AccountId, AccountName, Amount, Currency, Label, PublicKey, Role, ScopedKey};
 use kedge_service::{Holder, Naming};
-use kedge_teller::{
-    Answer, Call, Change, CreditLine, Failure, Keyed, NewAccount, Task, Transfer, WaitFor,
-};
+use kedge_teller::{Answer, Call, Change, Failure, NewAccount, Task, Transfer, WaitFor};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::time::timeout;
@@ -18,19 +14,17 @@ use super::{
     bounded::Metadata,
     fields::{self, Code, Field, Text, Timeout},
     flaws::Flaw,
+    limits::{Floor, is_funded},
     parse, respond,
     writes::{GRACE, result_word, write_request},
 };
 use crate::{
     Action,
-    directory::NO_CODE,
-    lending::{Lender, Unpayable, choose_lender},
+    directory::{Currencies, NO_CODE},
 };
 
 /// How the name of a currency's lender begins.
 const FLOAT: &str = "float:";
-/// How often one call chooses a lender while racing calls keep changing the loan.
-const MAX_CHOICES: usize = 16;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,6 +35,8 @@ struct OpeningRequest {
     currency: Option<Text<Code>>,
     owner: Option<Text<PublicKey>>,
     metadata: Option<Metadata>,
+    #[serde(default)]
+    remote_debits: bool,
     #[serde(default)]
     wait_for: Text<WaitFor>,
     #[serde(default)]
@@ -77,6 +73,14 @@ write_request! {
         limit: Option<Text<Amount>>,
         #[serde(default, deserialize_with = "fields::not_null")]
         lender: Option<Text<Naming>>,
+        #[serde(default, deserialize_with = "fields::not_null")]
+        remote_debits: Option<bool>,
+        #[serde(default, deserialize_with = "fields::not_null")]
+        max: Option<Option<Text<Amount>>>,
+        #[serde(default, deserialize_with = "fields::not_null")]
+        min: Option<Text<Floor>>,
+        #[serde(default, deserialize_with = "fields::not_null")]
+        lent: Option<Text<Amount>>,
     }
 }
 
@@ -89,6 +93,16 @@ struct AccountView<'a> {
     held: Text<Amount>,
     limit: Text<Amount>,
     available: Text<Amount>,
+    /// What another account has lent to it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lent: Option<Text<Amount>>,
+    /// The negative of its limit, if the ledger lends that.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    min: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max: Option<Text<Amount>>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    remote_debits: bool,
     frozen: bool,
     closed: bool,
     /// Whether it is closed, and an exchange's leg may still arrive.
@@ -104,6 +118,22 @@ struct AccountView<'a> {
     owner: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     replayed: Option<bool>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Listing {
+    parent: Text<Naming>,
+    from: Option<String>,
+    limit: Option<u32>,
+}
+
+#[derive(Serialize)]
+struct AccountList<'a> {
+    accounts: Vec<AccountView<'a>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next: Option<String>,
+    more: bool,
 }
 
 #[derive(Serialize)]
@@ -133,6 +163,7 @@ pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
         currency,
         owner,
         metadata,
+        remote_debits,
         wait_for,
         timeout_ms,
     } = parse(&caller.body().await?)?;
@@ -141,6 +172,9 @@ pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
     caller.may(Action::Read)?;
     if caller.permit.accounts.is_some() {
         return Err(Problem::new(Reason::Forbidden, "opening takes a token for all accounts"));
+    }
+    if remote_debits {
+        caller.may_open_with_remote_debits(owner.is_some()).await?;
     }
     let child = match parent {
         Some(_) if owner.is_some() => {
@@ -169,15 +203,13 @@ pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
         earlier.ok_or_else(|| Problem::malformed(flaw))?;
     }
     let task = match child {
-        Some(child) => Task::open_child(child, currency, metadata),
-        None => Task::open(NewAccount { name, currency, owner, metadata }),
+        Some(child) => Task::open_child(child, currency, metadata, remote_debits),
+        None => Task::open(NewAccount { name, currency, owner, metadata, remote_debits }),
     };
     let result = caller.run(task?).await;
     caller.app.metrics.note_writes(result_word(&result), 1);
     let Answer::Changed { holder, replayed } = result? else { unreachable!("it opens an account") };
-    if replayed {
-        Box::pin(caller.ensure_shows(holder.id, &holder.account)).await?;
-    }
+    let holder = if replayed { Box::pin(caller.as_reopened(*holder)).await? } else { *holder };
     let awaits_finality = matches!(caller.wait_for, WaitFor::Final | WaitFor::Settled);
     // Somebody else may have opened it, under a key that this teller cannot follow.
     if replayed && awaits_finality {
@@ -187,21 +219,30 @@ pub(super) async fn open(mut caller: Caller) -> Result<Response, Problem> {
     if awaits_finality {
         caller.app.directory.names.insert_final(naming, holder.id);
     }
-    caller.show_account(*holder, Some(replayed)).await
+    caller.show_account(holder, Some(replayed)).await
 }
 
 pub(super) async fn update(mut caller: Caller) -> Result<Response, Problem> {
     let (request, keyed) = UpdateRequest::read(&mut caller).await?;
     let UpdateRequest { frozen: is_frozen, closed: is_closed, owner, limit, lender, .. } = request;
-    if lender.is_some() && limit.is_none() {
-        return Err(Problem::malformed("`lender` goes only with `limit`"));
+    let (remote_debits, max) = (request.remote_debits, request.max.map(|it| it.map(|it| it.0)));
+    let (debt_limit, lent) = (request.min.map(|Text(Floor(it))| it), request.lent);
+    if lender.is_some() != lent.is_some() && (lent.is_some() || limit.is_none()) {
+        return Err(Problem::malformed(
+            "`lender` goes only with `limit` or `lent`, which needs it",
+        ));
     }
+    if limit.is_some() && (debt_limit.is_some() || lent.is_some()) {
+        return Err(Problem::malformed("`limit` goes with neither `min` nor `lent`"));
+    }
+    let is_versioned =
+        remote_debits.is_some() || max.is_some() || debt_limit.is_some() || lent.is_some();
     let needs = [
         // The answer shows the account.
         (Action::Read, true),
         (Action::Freeze, is_frozen.or(is_closed).is_some()),
         (Action::Rekey, owner.is_some()),
-        (Action::Lend, limit.is_some()),
+        (Action::Lend, limit.is_some() || is_versioned),
     ];
     needs.into_iter().filter(|it| it.1).try_for_each(|(action, _)| caller.may(action))?;
     let id = ScopedKey { scope: caller.account_in_path().await?, key: keyed.key };
@@ -209,10 +250,18 @@ pub(super) async fn update(mut caller: Caller) -> Result<Response, Problem> {
         Some(Text(lender)) => Some(caller.subject(lender).await?),
         None => None,
     };
-    let change = Change { is_frozen, is_closed, owner: owner.map(|it| it.0), limit: None };
-    let answer = match limit {
-        Some(Text(limit)) => Box::pin(caller.set_limit(id, (limit, named), change, keyed)).await?,
-        None => caller.write(id, Ok(Task::update(id.scope, change, keyed)?)).await?,
+    if is_versioned {
+        caller.ensure_level_for("any of `min`, `max`, `lent` and `remote_debits`").await?;
+    }
+    let owner = owner.map(|it| it.0);
+    let change =
+        Change { is_frozen, is_closed, owner, remote_debits, max, debt_limit, ..Change::default() };
+    let answer = match (limit, named.zip(lent)) {
+        (Some(Text(it)), _) => Box::pin(caller.set_limit(id, (it, named), change, keyed)).await?,
+        (_, Some((lender, Text(lent)))) => {
+            Box::pin(caller.convert(id, (lender, lent), change, keyed)).await?
+        }
+        (None, None) => caller.write(id, Ok(Task::update(id.scope, change, keyed)?)).await?,
     };
     let awaits_finality = matches!(caller.wait_for, WaitFor::Final | WaitFor::Settled);
     match answer {
@@ -228,14 +277,34 @@ pub(super) async fn update(mut caller: Caller) -> Result<Response, Problem> {
     }
 }
 
-fn is_about_lender(problem: &Problem) -> bool {
-    matches!(problem.reason, Reason::LenderUnknown | Reason::WrongLender)
-}
-
 pub(super) async fn read(mut caller: Caller) -> Result<Response, Problem> {
     let id = caller.account_in_path().await?;
     caller.forget_head();
     Box::pin(caller.show_account(caller.customer(id).await?, None)).await
+}
+
+/// Lists an account's sub-accounts. One that is closed is shown as closing, since nothing is waited for.
+pub(super) async fn list(caller: Caller) -> Result<Response, Problem> {
+    let Listing { parent: Text(parent), from, limit } = caller.query()?;
+    let refusal = |_| Problem::malformed("`from` must be the `next` of an earlier page");
+    let after = from.map(|it| it.parse::<Label>()).transpose().map_err(refusal)?;
+    let (limit, parent) = (fields::page_limit(limit)?, caller.subject(parent).await?);
+    caller.customer(parent).await?;
+    let mut children = Vec::new();
+    if caller.is_versioned().await? {
+        let client = caller.app.client.corroborating();
+        children = caller.in_time(client.children(parent, after, limit + 1)).await?;
+    }
+    let more = children.len() > limit as usize;
+    children.truncate(limit as usize);
+    let last = children.last().and_then(|it| it.account.parent(it.id)).filter(|_| more);
+    let hidden = caller.hidden(children.iter().map(|it| it.id).collect()).await?;
+    children.retain(|it| !hidden.contains(&it.id));
+
+    let known = caller.currencies_for(children.iter().map(|it| it.account.terms.currency)).await?;
+    let view = |it| AccountView::new(it, &known);
+    let (accounts, next) = (children.iter().map(view).collect(), last.map(|it| it.1.to_string()));
+    Ok(respond(StatusCode::OK, &AccountList { accounts, next, more }, children.len() * 256))
 }
 
 /// The metadata is in the block that opened the account, so a read of the balance does not wait for it.
@@ -269,6 +338,14 @@ pub(super) async fn currencies(caller: Caller) -> Result<Response, Problem> {
 }
 
 impl Caller {
+    async fn may_open_with_remote_debits(&self, has_owner: bool) -> Result<(), Problem> {
+        if has_owner {
+            return Err(Problem::malformed("only an account's owner can give it `remote_debits`"));
+        }
+        self.may(Action::Lend)?;
+        self.ensure_level_for("`remote_debits`").await
+    }
+
     /// The number of an account that is to have a sub-account.
     async fn parent(&self, parent: Naming) -> Result<AccountId, Problem> {
         self.ensure_level_for("a sub-account").await?;
@@ -333,69 +410,6 @@ impl Caller {
         Ok(*holder)
     }
 
-    /// Makes `change`, and sets a limit with it. The lender is chosen anew if the loan changes meanwhile.
-    async fn set_limit(
-        &self,
-        id: ScopedKey,
-        (amount, named): (Amount, Option<AccountId>),
-        change: Change,
-        keyed: Keyed,
-    ) -> Result<Answer, Problem> {
-        let mut choices = 1;
-        loop {
-            let choice = Box::pin(self.lender_for(id.scope, amount, named));
-            let choice = timeout(self.time_left() * 3 / 4, choice).await;
-            // A resend needs no lender, so the key's outcome comes before the reason why there is none.
-            let (chosen, setback) = match choice.unwrap_or(Err(Failure::Unavailable(None).into())) {
-                Err(problem) if problem.reason.is_transient() || is_about_lender(&problem) => {
-                    (None, Some(problem))
-                }
-                found => (found?, None),
-            };
-            let (lender, share) = chosen.unzip();
-            let limit = Some(CreditLine { amount, lender, named, share });
-            let task = Task::update(id.scope, Change { limit, ..change }, keyed.clone())?;
-            let result = self.write(id, Ok(task)).await;
-            let may_choose_again = choices < MAX_CHOICES && !self.time_left().is_zero();
-            match result {
-                Err(it) if it.reason == Reason::CannotFund => return Err(setback.unwrap_or(it)),
-                Err(it) if it.reason == Reason::Unavailable && may_choose_again => choices += 1,
-                result => return result,
-            }
-        }
-    }
-
-    /// The account that lends or is repaid when `borrower` gets this `limit`, if it exists, and its
-    /// share of the loan. The token must cover it.
-    async fn lender_for(
-        &self,
-        borrower: AccountId,
-        limit: Amount,
-        named: Option<AccountId>,
-    ) -> Result<Option<(AccountId, LoanShare)>, Problem> {
-        let borrower = self.holder(borrower).await?;
-        let chosen = choose_lender(&self.app.client, &borrower, limit, named).await;
-        let (lender, share) = match chosen.or(Err(Failure::Unavailable(None)))? {
-            Ok((Lender::Account(id), share)) => (id.into(), share),
-            Ok((Lender::Float, share)) => {
-                // A teller that has yet to hear the currency's code would name another float.
-                let currency = borrower.account.terms.currency;
-                let known = self.app.directory.currencies(|it| it.has_code_of(currency)).await?;
-                (known.lender(currency).ok_or(Failure::Unavailable(None))?.into(), share)
-            }
-            Err(why @ Unpayable::LenderUnknown) => {
-                return Err(Problem::new(Reason::LenderUnknown, why));
-            }
-            Err(why @ Unpayable::WrongLender) => {
-                return Err(Problem::new(Reason::WrongLender, why));
-            }
-        };
-        match self.subject(lender).await {
-            Err(problem) if problem.reason == Reason::NoSuchAccount => Ok(None),
-            lender => Ok(Some((lender?, share))),
-        }
-    }
-
     async fn named(&self, name: Naming) -> Result<Option<Holder>, Problem> {
         match self.run(Task::read_account(name)).await {
             Ok(Answer::Account(holder)) => Ok(Some(*holder)),
@@ -425,29 +439,39 @@ impl Caller {
 
     async fn show_as(
         &self,
-        holder @ &Holder { id, account, held }: &Holder,
+        holder: &Holder,
         closing: bool,
         replayed: Option<bool>,
     ) -> Result<Response, Problem> {
-        let terms = account.terms;
-        let known = self.currencies_for([terms.currency].into_iter()).await?;
-        let (parent, label) = account.parent(id).unzip();
-        let view = AccountView {
+        let known = self.currencies_for([holder.account.terms.currency].into_iter()).await?;
+        let view = AccountView { closing, replayed, ..AccountView::new(holder, &known) };
+        Ok(respond(StatusCode::OK, &view, 256))
+    }
+}
+
+impl<'a> AccountView<'a> {
+    fn new(holder @ &Holder { id, account, held }: &Holder, known: &'a Currencies) -> Self {
+        let (terms, (parent, label)) = (account.terms, account.parent(id).unzip());
+        Self {
             id: Text(id),
             currency: known.code(terms.currency),
             balance: holder.own_balance().to_string(),
             held: Text(held),
             limit: Text(holder.limit()),
             available: Text(holder.available()),
+            lent: is_funded(holder).then_some(Text(terms.role.lent())),
+            min: matches!(terms.role, Role::Debtor { .. })
+                .then(|| (-i128::from(holder.limit().0)).to_string()),
+            max: terms.role.max().map(Text),
+            remote_debits: terms.remote_debits,
             frozen: terms.is_frozen,
             closed: terms.is_closed,
-            closing,
+            closing: terms.is_closed,
             till_of: account.till().map(|till| Text(till.source)),
             parent: parent.map(Text),
             name: label.map(|label| label.to_string()),
             owner: account.owner.to_string(),
-            replayed,
-        };
-        Ok(respond(StatusCode::OK, &view, 256))
+            replayed: None,
+        }
     }
 }

@@ -18,13 +18,15 @@ use super::{
     bounded::Head,
     fields::{Code, Field, Text, not_null},
     holds::{DEFAULT_LIFETIME_S, lifetime_s},
+    limits::Floor,
     parse,
     writes::{Names, currency_in, write_request},
 };
 use crate::{Action, directory::Currencies};
 
 /// A token with none of these can make no entry. Each step asks for its own.
-pub(super) const ACTIONS: [Action; 4] = [Action::Pay, Action::Hold, Action::Freeze, Action::Rekey];
+pub(super) const ACTIONS: [Action; 5] =
+    [Action::Pay, Action::Hold, Action::Freeze, Action::Rekey, Action::Lend];
 
 write_request! {
     struct EntryRequest {
@@ -75,7 +77,7 @@ steps! {
     Pay {
         from: Naming, to: Naming;
         amount: Text<Amount>, up_to: Text<Ceiling>, less: Head<u8, MAX_STEPS>,
-        currency: Text<Code>, reference: Text<Reference>
+        currency: Text<Code>, reference: Text<Reference>, force: bool
     }
     Check { check: Naming; at_least: Text<Bound>, at_most: Text<Bound> }
     Hold {
@@ -88,7 +90,8 @@ steps! {
         by: Text<Naming>
     }
     Adjust { adjust: Marked<HoldId>; amount: Text<Amount>, expires_in_s: u64, by: Text<Naming> }
-    Update { update: Naming; frozen: bool, closed: bool, owner: Text<PublicKey> }
+    Update { update: Naming; frozen: bool, closed: bool, owner: Text<PublicKey>,
+        remote_debits: bool, min: Text<Floor>, max: Option<Text<Amount>> }
 }
 
 /// The most that a step pays, or `None` for all.
@@ -153,8 +156,15 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
             step.into_iter().fold(Problem::malformed(why), |it, step| it.in_step(step.into()))
         })
     };
-    let answer =
-        caller.write_to(ScopedKey { scope, key: keyed.key }, (&names, &payees), make).await;
+    let id = ScopedKey { scope, key: keyed.key };
+    let mut answer = caller.write_to(id, (&names, &payees), make).await;
+    let by_payee =
+        |(step, &by): (&StepRequest, _)| step.hold().and_then(|it| it.1.and(Some((it.0, by))));
+    let holds = Vec::from_iter(steps.iter().zip(&askers).filter_map(by_payee));
+    if caller.has_ended_for_payees(&answer, holds).await? {
+        let make = |names: &Names| make(names).map(Task::by_proven_payee);
+        answer = Box::pin(caller.write_to(id, (&names, &payees), make)).await;
+    }
     let answer =
         answer.map_err(|problem| match step_behind(&problem, &steps, (&names, &askers)) {
             Some(position) => problem.in_step(position),
@@ -197,6 +207,16 @@ fn step_behind(
                 |(step, &asker): (&StepRequest, _)| step.hold().map_or(asker, |it| it.0.payer);
             steps.iter().zip(askers).map(subject).position(|it| it == id)
         }
+        Either::Right(Failure::NoCredit(id) | Failure::FundedLine(id)) => {
+            let borrows = |step: &StepRequest| {
+                matches!(
+                    step,
+                    StepRequest::Pay(Pay { force: Some(true), .. })
+                        | StepRequest::Update(Update { min: Some(_), .. })
+                )
+            };
+            steps.iter().zip(askers).position(|(step, &asker)| asker == id && borrows(step))
+        }
         Either::Right(_) => None,
     }
 }
@@ -205,10 +225,15 @@ impl StepRequest {
     /// What its token must allow.
     fn actions(&self) -> impl Iterator<Item = Action> {
         let actions = match self {
-            Self::Pay(_) => [Some(Action::Pay), None],
+            Self::Pay(it) => [Some(Action::Pay), (it.force == Some(true)).then_some(Action::Force)],
             Self::Check(_) => [Some(Action::Read), None],
             Self::Hold(_) | Self::Adjust(_) => [Some(Action::Hold), None],
             Self::Capture(it) => [Some(Action::Hold), it.to.map(|_| Action::Pay)],
+            Self::Update(it)
+                if it.remote_debits.is_some() || it.min.is_some() || it.max.is_some() =>
+            {
+                [Some(Action::Lend), None]
+            }
             Self::Update(it) => {
                 [it.frozen.or(it.closed).map(|_| Action::Freeze), it.owner.map(|_| Action::Rekey)]
             }
@@ -271,8 +296,12 @@ impl StepRequest {
             Ok::<_, Problem>(Leg { payer: asker, payee, currency, amount, reference })
         };
         Ok(match *self {
-            Self::Pay(Pay { to, amount, up_to, ref less, reference, .. }) => {
+            Self::Pay(Pay { to, amount, up_to, ref less, reference, force, .. }) => {
                 let (measure, amount) = match (amount, up_to) {
+                    (Some(Text(amount)), None) if force == Some(true) => (Measure::Forced, amount),
+                    (None, Some(_)) if force == Some(true) => {
+                        return Err(Problem::malformed("`force` goes only with `amount`"));
+                    }
                     (Some(Text(amount)), None) => (Measure::Exactly, amount),
                     (None, Some(Text(Ceiling(Some(amount))))) => (Measure::UpTo, amount),
                     (None, Some(Text(Ceiling(None)))) => (Measure::All, Amount::ZERO),
@@ -308,10 +337,21 @@ impl StepRequest {
                     by: by.map(|_| asker),
                 })
             }
-            Self::Update(Update { frozen: is_frozen, closed: is_closed, owner, .. }) => {
-                let owner = owner.map(|it| it.0);
-                Instruction::Update(asker, Change { is_frozen, is_closed, owner, limit: None })
-            }
+            Self::Update(ref update) => Instruction::Update(asker, update.change()),
         })
+    }
+}
+
+impl Update {
+    fn change(&self) -> Change {
+        Change {
+            is_frozen: self.frozen,
+            is_closed: self.closed,
+            owner: self.owner.map(|it| it.0),
+            remote_debits: self.remote_debits,
+            max: self.max.map(|it| it.map(|it| it.0)),
+            debt_limit: self.min.map(|Text(Floor(it))| it),
+            ..Change::default()
+        }
     }
 }

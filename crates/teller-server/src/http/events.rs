@@ -24,6 +24,7 @@ use tokio::{
 
 use super::{
     Caller, JSON, Problem, Reason,
+    parents::Covered,
     places::{Place, Places},
     privacy::OwnEvents,
 };
@@ -156,7 +157,8 @@ impl Caller {
     fn selection(&self) -> Result<(Start, Filter, Option<usize>), Problem> {
         let Parameters { from, buckets, limit } = self.parameters()?;
         let buckets = buckets.map(|text| text.parse()).transpose().map_err(Problem::malformed)?;
-        let filter = Filter { buckets, accounts: self.permit.accounts.clone() };
+        let filter =
+            Filter { buckets, accounts: self.permit.accounts.clone(), with_neighbours: true };
         let from = from.as_deref().unwrap_or("beginning");
         Ok((Start::parse(from, self.app.client.genesis().id())?, filter, limit))
     }
@@ -169,7 +171,7 @@ pub(super) async fn page(caller: Caller) -> Result<Response, Problem> {
         return Err(Problem::malformed(format!("`limit` must be from 1 to {MAX_EVENTS}")));
     }
     let (place, stream) = (events.places.take(caller.permit.id)?, events.stream.clone());
-    let sieve = events.sieve.clone();
+    let sieve = Covered::sieve(&caller.permit, &events.sieve);
     let fill = async move {
         let reader = stream.open(start, filter).await?.through(sieve);
         fill_page(&stream, reader, limit).await
@@ -235,7 +237,7 @@ async fn open_stream(caller: &Caller, start: Start, filter: Filter) -> Result<Re
     let events = &caller.app.events;
     let (place, stream) = (events.places.take(caller.permit.id)?, events.stream.clone());
     let needs_starting_point = start == Start::Now && caller.is_event_source();
-    let sieve = events.sieve.clone();
+    let sieve = Covered::sieve(&caller.permit, &events.sieve);
     // Missing history gets its status, which stops a browser from connecting again and again.
     let begin = async move {
         let mut reader = stream.open(start, filter).await?.through(sieve);

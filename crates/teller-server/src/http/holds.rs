@@ -13,7 +13,7 @@ use kedge_ledger::{
     AccountId, Amount, Currency, KeyedRequest, Leg, MAX_STEPS, OrderId, Reference, ScopedKey, Step,
     Timestamp,
 };
-use kedge_service::{Arrival, Hold, Mark, Naming, Selection};
+use kedge_service::{Arrival, Executed, Hold, Mark, Naming, Selection};
 use kedge_teller::{
     Adjustment, Answer, Capture, Captured, Ending, Failure, FullId, HoldId, HoldReport, Manner,
     Marked, Status, Task, Transfer, TransferId,
@@ -23,7 +23,7 @@ use serde_json::Value;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{
-    Caller, Problem,
+    Caller, Problem, Reason,
     fields::{Code, Text, page_limit, rfc_3339},
     respond,
     transfers::LegRequest,
@@ -185,11 +185,12 @@ pub(super) async fn capture(mut caller: Caller) -> Result<Response, Problem> {
         caller.ensure_level_for("`keep`").await?;
     }
     let id = ScopedKey { scope: hold.payer, key: keyed.key };
-    let task = |capture| Ok(Task::draw(hold, Some(capture), manner, keyed.clone())?);
+    let task =
+        |capture| Task::draw(hold, Some(capture), manner, keyed.clone()).map_err(Problem::from);
     let answer = match (amount, reference, legs) {
         (amount, reference, None) => {
             let (amount, reference) = (amount.map(|it| it.0), reference.unwrap_or_default().0);
-            caller.write(id, task(Capture::Payee { amount, reference })).await?
+            caller.write_by(id, (hold, by), task(Capture::Payee { amount, reference })?).await?
         }
         (None, None, Some(legs)) => {
             caller.may(Action::Pay)?;
@@ -211,7 +212,7 @@ pub(super) async fn release(mut caller: Caller) -> Result<Response, Problem> {
     let (hold, by) = caller.hold_in_path(by).await?;
     let (manner, keyed) = (Manner { keep: false, by }, keyed.by(by));
     let id = ScopedKey { scope: hold.payer, key: keyed.key };
-    let answer = caller.write(id, Ok(Task::draw(hold, None, manner, keyed)?)).await?;
+    let answer = caller.write_by(id, (hold, by), Task::draw(hold, None, manner, keyed)?).await?;
     caller.show_written(transfer_in(answer), Reference::default()).await
 }
 
@@ -224,7 +225,7 @@ pub(super) async fn adjust(mut caller: Caller) -> Result<Response, Problem> {
     let (now, keyed) = (caller.in_time(caller.app.client.time()).await?, keyed.by(by));
     let id = ScopedKey { scope: hold.payer, key: keyed.key };
     let task = Task::adjust(Adjustment { hold, amount, lifetime_s, by }, now, keyed);
-    let answer = caller.write(id, Ok(task.map_err(Problem::malformed)?)).await?;
+    let answer = caller.write_by(id, (hold, by), task.map_err(Problem::malformed)?).await?;
     caller.show_written(transfer_in(answer), Reference::default()).await
 }
 
@@ -282,6 +283,50 @@ impl Caller {
         let asker = self.subject(by.map_or(id.0.payer.into(), |it| it.0)).await?;
         self.ensure_shown(id.0.payer).await?;
         Ok((id.on(self.app.mark())?, by.map(|_| asker)))
+    }
+
+    /// Changes a hold, whose payee may be who the call is `by`.
+    async fn write_by(
+        &self,
+        id: ScopedKey,
+        (hold, by): (HoldId, Option<AccountId>),
+        task: Task,
+    ) -> Result<Answer, Problem> {
+        let result = self.write(id, Ok(task.clone())).await;
+        if self.has_ended_for_payees(&result, by.map(|by| (hold, by))).await? {
+            return self.write(id, Ok(task.by_proven_payee())).await;
+        }
+        result
+    }
+
+    /// Whether a write found no hold, although each of these `holds` is or was for that payee.
+    pub(super) async fn has_ended_for_payees(
+        &self,
+        result: &Result<Answer, Problem>,
+        holds: impl IntoIterator<Item = (HoldId, AccountId)>,
+    ) -> Result<bool, Problem> {
+        let holds = Vec::from_iter(holds);
+        if holds.is_empty() || !result.as_ref().is_err_and(|it| it.reason == Reason::NotFound) {
+            return Ok(false);
+        }
+        for (id, by) in holds {
+            match Box::pin(self.payee_of(id)).await {
+                Ok(payee) if payee == by => {}
+                Err(problem) if problem.reason.is_transient() => return Err(problem),
+                _ => return Ok(false),
+            }
+        }
+        Ok(true)
+    }
+
+    async fn payee_of(&self, id: HoldId) -> Result<AccountId, Problem> {
+        let ended = match *self.report(Task::read_hold_at_home(id, Vec::new())).await? {
+            HoldReport::Live(hold) | HoldReport::Changed(hold, _) => return Ok(hold.payee),
+            HoldReport::Ended { recorded, .. } => recorded.time,
+        };
+        let client = self.app.client.corroborating().wary();
+        let found = self.in_time(client.placing_of(id.hold, Some(ended))).await?;
+        Ok(Placing::of(id.hold, found)?.leg.payee)
     }
 
     async fn show_hold(&self, id: HoldId, is_payers: bool) -> Result<Response, Problem> {
@@ -352,17 +397,14 @@ impl Caller {
             return Ok(None);
         }
         let client = self.app.client.corroborating().wary();
-        let Ok(Ok(found)) = timeout_at(deadline, Box::pin(client.placing_of(id, ended))).await
-        else {
-            return Ok(None);
+        let find = async {
+            match self.run(Task::trace_placing(id)).await {
+                Ok(Answer::Placing(found)) => Ok(*found),
+                _ => client.placing_of(id, ended).await,
+            }
         };
-        let KeyedRequest { steps, metadata, .. } = found.request;
-        let placed = steps.into_iter().find_map(|step| match step {
-            Step::Hold { leg, expires } if found.made == Some(id) => Some((leg, expires)),
-            _ => None,
-        });
-        let (leg, expires) = placed.ok_or(Failure::NoSuchHold)?;
-        Ok(Some(Placing { leg, expires, metadata }))
+        let Ok(Ok(found)) = timeout_at(deadline, Box::pin(find)).await else { return Ok(None) };
+        Placing::of(id, found).map(Some)
     }
 
     /// The hold may have changed or ended since it was read, and another may have been placed where it was.
@@ -436,6 +478,18 @@ impl Caller {
             &HoldView { reference, metadata, written, ..view },
             TRANSFER_BYTES,
         ))
+    }
+}
+
+impl Placing {
+    fn of(id: OrderId, found: Executed) -> Result<Self, Failure> {
+        let KeyedRequest { steps, metadata, .. } = found.request;
+        let placed = steps.into_iter().find_map(|step| match step {
+            Step::Hold { leg, expires } if found.made == Some(id) => Some((leg, expires)),
+            _ => None,
+        });
+        let (leg, expires) = placed.ok_or(Failure::NoSuchHold)?;
+        Ok(Self { leg, expires, metadata })
     }
 }
 

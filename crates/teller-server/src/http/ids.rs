@@ -120,6 +120,7 @@ impl Caller {
     ) -> Result<Option<FullId>, Problem> {
         let looked_up = self.id_of(line, rebuilds, senders);
         let transfer = match line.record {
+            _ if is_carried(&line) => return looked_up.await,
             Record::Received(Receipt::Credit(it), ticket, _)
                 if !senders.contains_key(&ticket.source) =>
             {
@@ -127,9 +128,11 @@ impl Caller {
             }
             _ => return looked_up.await,
         };
+        let (client, home) = (&self.app.client, self.app.client.shard_of(transfer.payer));
+        let traced = async { client.debit_block(line).await.ok()?.filter(|it| it.0 == home) };
         tokio::select! {
             id = looked_up => id,
-            Ok(Some(block)) = self.app.client.debit_block(line) => {
+            Some(block) = traced => {
                 let rebuild = rebuilds.behind(block, transfer.payer);
                 Ok(Some(FullId { id: TransferId::Nonce(transfer.id()), rebuild }))
             }
@@ -158,6 +161,7 @@ impl Caller {
 
     /// A channel is in the order of its blocks, so its first and last credit speak for those between.
     async fn senders(&self, lines: &[Recorded], rebuilds: &Rebuilds) -> Result<Senders, Problem> {
+        let lines = Vec::from_iter(lines.iter().filter(|it| !is_carried(it)));
         let mut ends = BTreeMap::new();
         for (index, line) in lines.iter().enumerate() {
             if let Record::Received(Receipt::Credit(it), ticket, Delivery::Credited) = line.record
@@ -172,7 +176,7 @@ impl Caller {
         let mut senders = Senders::from_iter(sources.map(|ticket| (ticket.source, ANY_BLOCK)));
         for (source, ((_, first), (_, last))) in ends {
             if let (Some(first), Some(last)) =
-                tokio::try_join!(self.sent_in(&lines[first]), self.sent_in(&lines[last]))?
+                tokio::try_join!(self.sent_in(lines[first]), self.sent_in(lines[last]))?
             {
                 senders.insert(source, [first, last]);
             }
@@ -202,8 +206,10 @@ impl Caller {
         rebuilds: &Rebuilds,
         senders: &Senders,
     ) -> Result<Option<FullId>, Problem> {
+        let none = Senders::new();
+        let senders = if is_carried(&line) { &none } else { senders };
         let (order, rebuild) = match line.record {
-            Record::Paid(it) | Record::Sent(it, _) => {
+            Record::Paid(it) | Record::Sent(it, _) | Record::Debited(it, _) => {
                 (it.id(), rebuilds.behind(line.block(), it.payer))
             }
             Record::Received(receipt, ..) if rebuilds.is_empty() => (receipt.transfer().id(), None),
@@ -219,8 +225,10 @@ impl Caller {
                 let Some(height) = self.sent_in(&line).await? else { return Ok(None) };
                 (it.id(), rebuilds.behind((ticket.source, height), it.payer))
             }
-            Record::Received(receipt, ..) => {
-                let order = receipt.transfer().id();
+            Record::Resolved(it, _) if rebuilds.is_empty() => (it.id(), None),
+            Record::Received(Receipt::Credit(it) | Receipt::Return(it), ..)
+            | Record::Resolved(it, _) => {
+                let order = it.id();
                 let Some(debit) = self.debit(order).await? else { return Ok(None) };
                 (order, rebuilds.behind(debit.block(), order.payer))
             }
@@ -240,6 +248,12 @@ impl Caller {
     pub(super) async fn known_as_of(&self, it: &Recorded) -> Result<Arc<Currencies>, Problem> {
         Ok(self.app.directory.as_of(it).await?)
     }
+}
+
+/// Whether a line is the arrival of an entry's leg that a later block sent than the one that debited it. Only
+/// its payer's shard can tell its id.
+fn is_carried(line: &Recorded) -> bool {
+    line.record.received().is_some_and(|it| it.is_carried)
 }
 
 /// The ending of the ids of `payer`, if it is the same all through these `blocks` of `shard`.

@@ -98,7 +98,7 @@ impl Caller {
         let Answer::Account(till) = self.at_once(Task::read_account(bought.payer)).await? else {
             unreachable!("an account was asked for")
         };
-        Ok(till.account.till().map(|till| till.source))
+        Ok(Some(till.account.till().map_or(bought.payer, |till| till.source)))
     }
 
     async fn at_once(&self, task: Task) -> Result<Answer, Failure> {

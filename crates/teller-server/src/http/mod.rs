@@ -12,6 +12,7 @@ mod health;
 mod holds;
 mod ids;
 mod keys;
+mod limits;
 mod lost_names;
 mod parents;
 mod places;
@@ -72,8 +73,8 @@ use crate::{
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The operations that take query parameters.
-const WITH_QUERY: [&str; 5] =
-    ["getStatement", "listHolds", "listRefunds", "listEvents", "streamEvents"];
+const WITH_QUERY: [&str; 6] =
+    ["listAccounts", "getStatement", "listHolds", "listRefunds", "listEvents", "streamEvents"];
 
 const JSON: HeaderValue = HeaderValue::from_static("application/json");
 const OPENAPI: &str = include_str!("../../openapi.json");
@@ -132,6 +133,7 @@ pub(crate) fn routes(app: Arc<App>) -> Router {
         .route("/v1/holds/{id}/release", guarded("releaseHold", Hold, holds::release))
         .route("/v1/currencies", guarded("listCurrencies", Read, accounts::currencies))
         .route("/v1/accounts", guarded("createAccount", Open, accounts::open))
+        .route("/v1/accounts", guarded("listAccounts", Read, accounts::list))
         .route("/v1/accounts/{id}", guarded("getAccount", Read, accounts::read).merge(update))
         .route(
             "/v1/accounts/{id}/metadata",

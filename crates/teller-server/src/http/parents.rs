@@ -1,10 +1,15 @@
 //! Sub-accounts in calls: a token that covers a parent covers them, and a ledger below level 5 has none.
 
-use kedge_ledger::{AccountId, BUCKETS, Level};
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures_util::future::BoxFuture;
+use kedge_events::{Error, Event, Sieve, meets_bucket_of};
+use kedge_ledger::{AccountId, Level};
 use kedge_service::Naming;
 use kedge_teller::{Answer, Call, Failure, Task, Transfer, TransferId, WaitFor};
 
-use super::{Caller, Problem, writes::Names};
+use super::{Caller, Problem, privacy::OwnEvents, writes::Names};
+use crate::Permit;
 
 /// The accounts of a call that its token covers only by their parents, or that could not be read.
 #[derive(Clone, Default)]
@@ -16,14 +21,43 @@ impl Parents {
     }
 }
 
+/// Leaves out the events of accounts that a token covers neither by themselves nor by their parents.
+pub(super) struct Covered {
+    permit: Permit,
+    own: Arc<OwnEvents>,
+}
+
+impl Covered {
+    pub(super) fn sieve(permit: &Permit, own: &Arc<OwnEvents>) -> Arc<dyn Sieve> {
+        Arc::new(Self { permit: permit.clone(), own: own.clone() })
+    }
+}
+
+impl Sieve for Covered {
+    fn sift<'a>(&'a self, events: &'a mut Vec<Event>) -> BoxFuture<'a, Result<(), Error>> {
+        Box::pin(async move {
+            let Self { permit, own } = self;
+            let accounts = events.iter().map(|event| event.account);
+            let mut others = BTreeSet::from_iter(accounts.filter(|&it| !permit.covers(it)));
+            if !others.is_empty() {
+                let asked = Vec::from_iter(others.iter().copied().map(Naming::Number));
+                for it in own.client.holders(&asked).await?.into_iter().flatten() {
+                    if it.account.parent(it.id).is_some_and(|(parent, _)| permit.covers(parent)) {
+                        others.remove(&it.id);
+                    }
+                }
+                events.retain(|event| !others.contains(&event.account));
+            }
+            own.sift(events).await
+        })
+    }
+}
+
 impl Caller {
-    /// Looks up `accounts`, and the parents that the token may have to cover them by: those of the first
-    /// so many `subjects`, and of any that are written as sub-accounts.
+    /// Looks up `accounts`, and the parents that the token may have to cover the first so many by.
     pub(super) async fn names_with_parents(&self, accounts: Vec<Naming>, subjects: usize) -> Names {
         let mut names = self.numbers(accounts.iter().copied()).await;
-        let may_be_child = |(at, it): &(usize, &Naming)| *at < subjects || it.parent().is_some();
-        let ids =
-            accounts.iter().enumerate().filter(may_be_child).flat_map(|it| names.number(*it.1));
+        let ids = accounts.iter().take(subjects).flat_map(|&it| names.number(it));
         let mut ids = Vec::from_iter(ids.filter(|&id| self.may_cover_parent_of(id)));
         ids.sort_unstable();
         ids.dedup();
@@ -66,16 +100,12 @@ impl Caller {
 
     /// Whether the token does not cover `id`, and covers another account of its bucket.
     fn may_cover_parent_of(&self, id: AccountId) -> bool {
-        let row = BUCKETS as u64;
-        let mut ranges =
-            self.permit.accounts.iter().flatten().map(|it| (it.start().get(), it.end().get()));
         !self.permit.covers(id)
-            && ranges
-                .any(|(first, last)| first + (id.bucket().get() + row - first % row) % row <= last)
+            && self.permit.accounts.iter().flatten().any(|range| meets_bucket_of(range, id))
     }
 
     /// Whether the ledger is at level 5. A no is never from an old roster.
-    async fn is_versioned(&self) -> Result<bool, Problem> {
+    pub(super) async fn is_versioned(&self) -> Result<bool, Problem> {
         let is_known = || self.app.client.known_roster().level() >= Level::VERSIONED;
         if !is_known() {
             self.in_time(Box::pin(self.app.directory.refresh())).await?;

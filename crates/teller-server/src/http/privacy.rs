@@ -1,18 +1,19 @@
-//! Keeping callers from the accounts of other [custodians](crate::custodians), whatever their tokens cover.
+//! Keeping callers from the accounts that may be those of other [custodians](crate::custodians), whatever their tokens cover.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures_util::future::BoxFuture;
 use kedge_client::Client;
 use kedge_events::{Error, Event, Sieve};
-use kedge_ledger::{Account, AccountId};
+use kedge_ledger::{Account, AccountId, Amount, Nonce, Terms};
+use kedge_service::Holder;
 use kedge_teller::Transfer;
 
 use super::{Caller, Problem, Reason};
 use crate::custodians::Custodians;
 
 impl Caller {
-    /// Those of `accounts` that are another custodian's.
+    /// Those of `accounts` that are withheld.
     pub(super) async fn hidden(
         &self,
         accounts: Vec<AccountId>,
@@ -34,8 +35,31 @@ impl Caller {
         id: AccountId,
         account: &Account,
     ) -> Result<(), Problem> {
-        let others = self.in_time(self.app.custodians.others(&self.app.client, id)).await?;
-        if others.own(account) { Err(another_custodians()) } else { Ok(()) }
+        if self.hides(id, account).await? { Err(another_custodians()) } else { Ok(()) }
+    }
+
+    async fn hides(&self, id: AccountId, account: &Account) -> Result<bool, Problem> {
+        let (custodians, client) = (&self.app.custodians, &self.app.client);
+        let others = self.in_time(custodians.others(client, id)).await?;
+        Ok(others.exist()
+            && Box::pin(self.in_time(custodians.hides(client, &others, id, *account))).await?)
+    }
+
+    /// What an opening that is sent again shows of its account. If that was opened for a customer's own key
+    /// and is withheld, it is the answer to the first opening, since a resend must learn that it succeeded.
+    pub(super) async fn as_reopened(&self, holder: Holder) -> Result<Holder, Problem> {
+        let (Holder { id, account, .. }, custodians) = (holder, &self.app.custodians);
+        if !self.hides(id, &account).await? {
+            return Ok(holder);
+        }
+        let others = self.in_time(custodians.others(&self.app.client, id)).await?;
+        if others.include(account.owner) {
+            return Err(another_custodians());
+        }
+        let Terms { currency, name, .. } = account.terms;
+        let terms = Terms { currency, name, ..Terms::default() };
+        let account = Account { balance: Amount::ZERO, nonce: Nonce(0), terms, ..account };
+        Ok(Holder { id, account, held: Amount::ZERO })
     }
 
     /// Another custodian's transfer is shown only if its money moved, and none of it to a hidden account.
@@ -64,10 +88,11 @@ impl Caller {
 }
 
 pub(super) fn another_custodians() -> Problem {
-    Problem::new(Reason::Forbidden, "the account that this call needs is another custodian's")
+    let why = "the account that this call needs is another custodian's, or may be";
+    Problem::new(Reason::Forbidden, why)
 }
 
-/// Leaves out the events of other custodians' accounts.
+/// Leaves out the events of the accounts that are withheld.
 pub(super) struct OwnEvents {
     pub(super) custodians: Arc<Custodians>,
     pub(super) client: Client,

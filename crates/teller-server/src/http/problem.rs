@@ -184,6 +184,8 @@ impl From<Failure> for Problem {
             | Failure::NotAllowed(_)
             | Failure::NoOfficer => Reason::NotOwner,
             Failure::WhichLeg | Failure::CurrencyNeeded => Reason::Malformed,
+            Failure::NoCredit(_) => Reason::NoCredit,
+            Failure::FundedLine(_) => Reason::FundedLine,
             Failure::NameTaken => Reason::NameTaken,
             Failure::Hold(_, HoldFault::Changed) => Reason::Unavailable,
             Failure::Hold(..) | Failure::ExceedsHold(_) => Reason::ExceedsHold,
@@ -201,9 +203,10 @@ impl From<Failure> for Problem {
             Failure::Full(_) | Failure::Unavailable(Some(Refusal::Overloaded { .. })) => {
                 Reason::Overloaded
             }
-            Failure::Restored | Failure::DoneBeforeRestore | Failure::SpentBeforeRestore => {
-                Reason::RestoredLedger
-            }
+            Failure::Restored
+            | Failure::DoneBeforeRestore
+            | Failure::UnknownBeforeRestore
+            | Failure::SpentBeforeRestore => Reason::RestoredLedger,
             Failure::Refused(refusal) => return Error::Refused(refusal).into(),
             Failure::BadLane(_) | Failure::LoanChanged | Failure::Unavailable(_) => {
                 Reason::Unavailable
@@ -211,7 +214,7 @@ impl From<Failure> for Problem {
             Failure::Unknown | Failure::Overtaken => Reason::Unknown,
         };
         let has_a_step = matches!(reason, Reason::NoSuchAccount | Reason::NotOwner)
-            || matches!(failure, Failure::Hold(..));
+            || matches!(failure, Failure::Hold(..) | Failure::NoCredit(_) | Failure::FundedLine(_));
         let extra = has_a_step.then(|| Box::new(Extra::Cause(failure)));
         Self { extra, ..Self::new(reason, failure) }
     }

@@ -1,9 +1,11 @@
 //! Reading a transfer by its id.
 
 use axum::response::Response;
-use kedge_teller::{Answer, Failure, FullId, Marked, Task, TransferId};
+use kedge_ledger::OrderId;
+use kedge_service::Recorded;
+use kedge_teller::{Answer, Failure, FullId, Marked, Task, Transfer, TransferId};
 
-use super::{Caller, Problem, fields::Text, writes::transfer_in};
+use super::{Caller, Problem, Reason, fields::Text, writes::transfer_in};
 
 pub(super) async fn transfer(caller: Caller) -> Result<Response, Problem> {
     let Text(id) = caller.id_in_path::<Text<Marked<FullId>>>()?;
@@ -15,12 +17,12 @@ pub(super) async fn transfer(caller: Caller) -> Result<Response, Problem> {
             TransferId::Key(key) => return caller.run(Task::read_key(key, true)).await,
             TransferId::Nonce(order) => order,
         };
-        let recorded =
-            caller.app.client.corroborating().order(order).await?.ok_or(Failure::NotFound)?;
-        let mut transfer = transfer_in(caller.run(Task::read_record(recorded)).await?);
+        let (recorded, mut transfer) = caller.transfer_of(order).await?;
         caller.ensure_names(id, &recorded).await?;
         // A record does not tell the loop which committee showed it.
-        transfer.block.rebuilds = id.rebuild.map_or(0, |edition| edition.0 as u32);
+        if (transfer.block.shard, transfer.block.height) == recorded.block() {
+            transfer.block.rebuilds = id.rebuild.map_or(0, |edition| edition.0 as u32);
+        }
         Ok(Answer::Transfer(transfer))
     };
     // The id of a line from a hold or a till begins with that account, and not with the payer's.
@@ -34,5 +36,22 @@ pub(super) async fn transfer(caller: Caller) -> Result<Response, Problem> {
         }
         Err(problem) if caller.covers(payer).await? => Err(caller.censor(payer, problem).await),
         Err(problem) => Err(caller.censor(payer, caller.conceal(problem)).await),
+    }
+}
+
+impl Caller {
+    /// The record that took a nonce, and the transfer that it is a leg of.
+    async fn transfer_of(&self, order: OrderId) -> Result<(Recorded, Transfer), Problem> {
+        match self.run(Task::trace_transfer(order)).await {
+            Ok(Answer::Traced(mut found)) => {
+                self.name_dealer(&mut found.1).await?;
+                return Ok(*found);
+            }
+            Err(problem) if problem.reason != Reason::NotFound => return Err(problem),
+            _ => {}
+        }
+        let client = self.app.client.corroborating();
+        let recorded = Box::pin(client.order(order)).await?.ok_or(Failure::NotFound)?;
+        Ok((recorded, transfer_in(self.run(Task::read_record(recorded)).await?)))
     }
 }

@@ -7,8 +7,8 @@ use axum::http::StatusCode;
 pub(super) enum Reason {
     /// 400: The body, path, query or key does not parse or breaks a limit, or a field is unknown. A leg
     /// pays nothing or pays its own payer. A refund of a split names no `leg`. A transfer or sweep
-    /// names no `currency`, and its payer does not hold the first. An entry debits, checks or updates
-    /// accounts of two buckets. A call that does not exist gets this reason with 404 or 405.
+    /// names no `currency`, and its payer does not hold the first. An entry visits over 8 buckets, or
+    /// visits two and does more than pay and check. A call that does not exist gets this reason with 404 or 405.
     Malformed,
     /// 413: The body is over 4 MiB, or the request would not fit in one of this ledger's blocks.
     TooLarge,
@@ -24,7 +24,8 @@ pub(super) enum Reason {
     /// token for some accounts also gets this where another answer would tell what exists beyond them.
     Forbidden,
     /// 403: The teller does not hold the account's signing key, or its lanes lack the right that the
-    /// call needs. The account may also be a lane or a hold, or be frozen against a new owner.
+    /// call needs. The account may also be a lane or a hold, or be frozen against a new owner. Or it
+    /// would have both a `max` and an overdraft that another account funds.
     NotOwner,
     /// 404: There is no such key, transfer, leg or hold so far. An attempt that is on its way may yet
     /// use the key.
@@ -90,6 +91,13 @@ pub(super) enum Reason {
     LenderUnknown,
     /// 409: History shows that another account than `lender` lent the money of this credit line.
     WrongLender,
+    /// 403: A `min`, a conversion or `force` needs the ledger to lend, and so does a new `limit` once debts
+    /// are allowed. But they are not, or the teller's lanes lack the right `credit`, or the account is not
+    /// the custodian's.
+    NoCredit,
+    /// 409: The ledger would lend to an account whose credit line another account has funded, so convert
+    /// that first. Or a conversion's `lent` is not what the account has been lent.
+    FundedLine,
 }
 
 impl Reason {
@@ -101,7 +109,7 @@ impl Reason {
             Self::TokenMissing | Self::TokenInvalid | Self::TokenExpired | Self::TokenRevoked => {
                 StatusCode::UNAUTHORIZED
             }
-            Self::Forbidden | Self::NotOwner => StatusCode::FORBIDDEN,
+            Self::Forbidden | Self::NotOwner | Self::NoCredit => StatusCode::FORBIDDEN,
             Self::NotFound | Self::NoSuchAccount | Self::NoSuchPayee => StatusCode::NOT_FOUND,
             Self::KeyReused
             | Self::NotKept
@@ -114,6 +122,7 @@ impl Reason {
             | Self::NotRefundable
             | Self::LenderUnknown
             | Self::WrongLender
+            | Self::FundedLine
             | Self::CannotFund
             | Self::PartlyReturned => StatusCode::CONFLICT,
             Self::Overloaded | Self::DestinationBusy => StatusCode::TOO_MANY_REQUESTS,

@@ -38,6 +38,8 @@ write_request! {
         #[serde(default, deserialize_with = "super::fields::not_null")]
         amount: Option<Text<Amount>>,
         reference: Option<Text<Reference>>,
+        #[serde(default)]
+        force: bool,
     }
 }
 
@@ -67,8 +69,12 @@ enum Earlier {
 }
 
 pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
-    let (RefundRequest { leg, amount, reference, .. }, keyed) =
+    let (RefundRequest { leg, amount, reference, force, .. }, keyed) =
         RefundRequest::read(&mut caller).await?;
+    if force {
+        caller.may(crate::Action::Force)?;
+        caller.ensure_level_for("`force`").await?;
+    }
     let (transfer, position) = (caller.transfer_in_path(leg).await?, leg);
     let (amount, reference) = (amount.map(|it| it.0), reference.unwrap_or_default().0);
     let replay_of = |refunded| Task::replay_refund(refunded, (amount, reference), &keyed);
@@ -104,7 +110,7 @@ pub(super) async fn create(mut caller: Caller) -> Result<Response, Problem> {
     }
     let leg = found.map_err(|problem| caller.conceal(problem))?;
     let id = ScopedKey { scope: leg.payment.payee, key: keyed.key };
-    let task = Task::refund(Refund { leg, amount, reference }, keyed.clone())?;
+    let task = Task::refund(Refund { leg, amount, reference }, keyed.clone())?.forced(force);
     caller.show_outcome(caller.write(id, Ok(task)).await?).await
 }
 

@@ -216,7 +216,15 @@ impl LineView {
                 (helpers.get(&it.payer).map_or("credit", |kinds| kinds.1), it)
             }
             Record::Paid(it) => (helpers.get(&it.payee).map_or("debit", |kinds| kinds.0), it),
-            Record::Sent(it, _) => ("debit", it),
+            Record::Sent(it, _) | Record::Debited(it, _) => ("debit", it),
+            Record::Resolved(it, Delivery::Credited) => ("credit", it),
+            Record::Resolved(it, Delivery::Refunded) => ("return", it),
+            Record::Lent(loan) => {
+                let kind = if loan.after > loan.before { "limit_raised" } else { "limit_lowered" };
+                let ((nonce, reference), amount) =
+                    (Default::default(), loan.growth().max(loan.repayment()));
+                (kind, Transfer::new(account, nonce, account, amount, reference))
+            }
             Record::Issued(..) => {
                 let (nonce, reference) = Default::default();
                 ("issue", Transfer::new(account, nonce, account, Currency::SUPPLY, reference))

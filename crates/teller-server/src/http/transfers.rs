@@ -182,7 +182,8 @@ pub(super) async fn exchange(mut caller: Caller) -> Result<Response, Problem> {
     let (ExchangeRequest { sell, buy, .. }, keyed) = ExchangeRequest::read(&mut caller).await?;
     caller.flaw = caller.flaw.or(sell.flaw).or(buy.flaw);
     let currencies = caller.currencies_with([sell.currency, buy.currency].into_iter()).await?;
-    let names = caller.names([sell.from, sell.to, buy.from, buy.to].map(|it| it.0)).await;
+    let names =
+        caller.names_with_parents(vec![sell.from.0, buy.from.0, sell.to.0, buy.to.0], 2).await;
     let id = ScopedKey { scope: names.subject(&caller, sell.from.0)?, key: keyed.key };
     let leg = |Side { from, to, amount, currency, reference, flaw }, names: &Names| {
         let (payer, currency) =
@@ -218,7 +219,7 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
     for (index, request) in transfers.iter().enumerate() {
         request.check_before_names(&currencies).map_err(|problem| problem.at(index))?;
     }
-    let names = caller.names(transfers.iter().flat_map(TransferRequest::accounts)).await;
+    let names = caller.names_with_parents(payers_and_payees(&transfers), count).await;
     let (mut keys, mut tasks) = (Vec::with_capacity(count), Vec::with_capacity(count));
     let (mut setbacks, mut flawed, mut kept) = (Vec::new(), Vec::new(), Vec::new());
     for (index, mut request) in transfers.into_iter().enumerate() {
@@ -273,6 +274,11 @@ pub(super) async fn create_many(mut caller: Caller) -> Result<Response, Problem>
     let transfers = keys.into_iter().zip(results);
     let transfers = Vec::from_iter(transfers.map(|(key, it)| BatchResult(key, it, &currencies)));
     Ok(show_batch(&caller, transfers))
+}
+
+fn payers_and_payees(transfers: &[TransferRequest]) -> Vec<Naming> {
+    let payees = transfers.iter().flat_map(|it| it.accounts().skip(1));
+    transfers.iter().map(|it| it.from.0).chain(payees).collect()
 }
 
 /// The result of a batch's transfer that `problem` has kept from being made.

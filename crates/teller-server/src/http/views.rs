@@ -137,10 +137,11 @@ impl Serialize for Legs<'_> {
         let mut own_ids = entry.into_iter().flat_map(Content::ids_of_legs);
         let mut leg_id = |index: usize| {
             if let Some(order) = own_ids.next() {
-                let id = FullId::new(
-                    TransferId::Nonce(order),
-                    known.rebuilds.behind_seen(transfer.block, order.payer),
-                );
+                let rebuild = match entry.and_then(|it| it.stay_of_leg(index)) {
+                    Some(stay) => known.rebuilds.behind(stay.block(), order.payer),
+                    None => known.rebuilds.behind_seen(transfer.block, order.payer),
+                };
+                let id = FullId::new(TransferId::Nonce(order), rebuild);
                 return Some(Text(Marked(id, transfer.mark)));
             }
             let first = first?;
@@ -148,8 +149,11 @@ impl Serialize for Legs<'_> {
             let id = TransferId::Nonce(OrderId { nonce: order.nonce.plus(index as u64), ..order });
             Some(Text(Marked(FullId { id, ..first }, transfer.mark)))
         };
-        let legs = transfer.content.iter().flat_map(|content| content.legs()).enumerate();
-        serializer.collect_seq(legs.map(|(index, leg)| LegView {
+        // Refunds name a leg by its position, so none is shown at a position that may change.
+        let travelling = entry.filter(|_| transfer.status == Status::InFlight);
+        let shown = travelling.map_or(usize::MAX, Content::placed_legs);
+        let legs = transfer.content.iter().flat_map(|content| content.legs()).take(shown);
+        serializer.collect_seq(legs.enumerate().map(|(index, leg)| LegView {
             step: steps.next(),
             leg_id: leg_id(index),
             from: is_mixed.then_some(Text(leg.payer)),
@@ -161,6 +165,7 @@ impl Serialize for Legs<'_> {
                 Some(LegStatus::Credited) => "credited",
                 Some(LegStatus::InFlight) => "in_flight",
                 Some(LegStatus::Returned) => "returned",
+                None if transfer.status == Status::InFlight => "in_flight",
                 None => "declined",
             },
         }))
@@ -190,5 +195,9 @@ fn decline_word(decline: Decline) -> &'static str {
         Decline::NoSuchHold => "no_such_hold",
         Decline::CheckFailed => "check_failed",
         Decline::AmountTooLarge => "amount_too_large",
+        Decline::AboveMax => "above_max",
+        Decline::NoSuchAccount => "no_such_account",
+        Decline::NotOwner => "not_owner",
+        Decline::NoRemoteDebits => "no_remote_debits",
     }
 }

@@ -6,7 +6,7 @@ use axum::{http::StatusCode, response::Response};
 use futures_util::FutureExt;
 use kedge_ledger::{AccountId, AccountName, Currency, Key, ScopedKey};
 use kedge_service::Naming;
-use kedge_teller::{Answer, Call, Content, Failure, Status, Task, Transfer, WaitFor};
+use kedge_teller::{Answer, Call, Content, Failure, Kind, Status, Task, Transfer, WaitFor};
 use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
@@ -199,6 +199,14 @@ impl Caller {
     ) -> Result<Arc<Currencies>, Problem> {
         let home = |it: &Transfer| (it.block.shard, it.id.payer().bucket());
         self.follow_buckets(Vec::from_iter(transfers.iter().map(home))).await?;
+        let entries = transfers.iter().flat_map(|it| &it.content);
+        let entries = entries.filter(|it| it.kind() == Some(Kind::Entry));
+        let stays = Vec::from_iter(entries.flat_map(Content::stays));
+        for stay in stays {
+            if self.in_time(self.app.directory.as_of(stay)).await.is_err() {
+                return Err(self.roster_unread());
+            }
+        }
         // A currency that the newest roster lacks does not exist, so it is not waited for.
         let can_show = |known: &Currencies| shown.clone().all(|it| known.can_show(it));
         let is_read = self.app.directory.currencies(can_show).await.is_ok();
@@ -219,9 +227,12 @@ impl Caller {
                 .await;
         }
         let found = self.in_time(directory.currencies(enough)).await;
-        let found = found.ok().filter(|it| enough(it));
+        found.ok().filter(|it| enough(it)).ok_or_else(|| self.roster_unread())
+    }
+
+    fn roster_unread(&self) -> Problem {
         let reason = if self.head.method.is_safe() { Reason::Unavailable } else { Reason::Unknown };
-        found.ok_or_else(|| Problem::new(reason, "the ledger's roster cannot be read just now"))
+        Problem::new(reason, "the ledger's roster cannot be read just now")
     }
 
     pub(super) fn time_left(&self) -> Duration {

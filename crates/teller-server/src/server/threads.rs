@@ -55,6 +55,11 @@ pub(super) struct Serving {
     pub(super) is_behind: Arc<AtomicBool>,
 }
 
+/// Has this thread, if it is a teller's own, wake only once a [`TICK`] while it `is_busy`.
+pub(crate) fn set_busy(is_busy: bool) {
+    IS_BUSY.set(is_busy);
+}
+
 impl Thread {
     pub(super) fn start(name: String) -> io::Result<Self> {
         let runtime = runtime::Builder::new_current_thread()

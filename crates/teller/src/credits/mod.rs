@@ -6,7 +6,7 @@
 //! |---|---|
 //! | Credited, in a read | Two members' tables |
 //! | In flight | Two members' tables, each read linearizably after the call began |
-//! | Credited, to a call that has waited for it | The leader's table, since followers execute late |
+//! | Credited, to a call that has waited for it | Two members' tables, or the leader's, since followers execute late |
 //!
 //! Whatever the tables leave open is asked about by its ticket: an exception, an old receipt, and any
 //! at a shard whose members fail, differ or are slow. The caller sees to it that a ticket's block is final.
@@ -24,7 +24,7 @@ use kedge_service::{Arrival, Bulk, BulkReply, CreditReport, Reply, Request};
 
 use self::table::Table;
 use crate::{
-    CallId, Event, Question, Response, Teller, Time,
+    CallId, Event, Part, Question, Response, Stage, Teller, Time,
     inquiry::{Entry, Topic},
     teller::Purpose,
 };
@@ -88,11 +88,15 @@ impl Teller {
     /// Waits for a leg's receipt to arrive.
     pub(crate) fn await_arrival(&mut self, entry: Entry, ticket: Ticket) {
         let now = self.now;
+        self.end_stage(Stage::Finality, entry);
         let view = self.shard(ticket.destination);
         let (seat, table) = &view.credits.leader_table;
         let is_current = *seat == Some(view.leader.seat) && table.is_usable(now);
         match if is_current { table.arrival(ticket) } else { Some(Arrival::Pending) } {
             _ if view.leader.is_relay() => self.conclude_leg(entry, None, Topic::Deliveries),
+            Some(Arrival::Pending) if view.credits.is_credited(now, ticket) => {
+                self.conclude_leg(entry, Some(Arrival::Credited), Topic::Deliveries);
+            }
             Some(Arrival::Pending) => {
                 let awaited = view.credits.awaited.entry(ticket.source).or_default();
                 awaited.push(Reverse((ticket.sequence, entry)));
@@ -105,8 +109,10 @@ impl Teller {
     /// have begun at other shards then find their answers waiting.
     pub(crate) fn refresh_credits(&mut self, shard: ShardId) {
         let (now, newest) = (self.now, self.calls.newest());
+        let is_frugal = self.is_frugal();
         let credits = &self.shard(shard).credits;
-        let gap = if now < credits.busy_until { Duration::ZERO } else { CALM_GAP };
+        let is_busy = now < credits.busy_until || (is_frugal && !credits.awaited.is_empty());
+        let gap = if is_busy { Duration::ZERO } else { CALM_GAP };
         let is_due = credits.last_read.is_none_or(|(at, call)| call < newest && now >= at + gap);
         if is_due && now < credits.used_until {
             self.read_credits(shard);
@@ -114,8 +120,7 @@ impl Teller {
     }
 
     pub(crate) fn ask_for_credits(&mut self) {
-        let waiting = self.shards.iter().filter(|(_, view)| view.credits.has_waiters());
-        for shard in Vec::from_iter(waiting.map(|(&shard, _)| shard)) {
+        for shard in self.shards.select(|view| view.credits.has_waiters()) {
             self.review_checks(shard);
             self.watch_credits(shard);
         }
@@ -152,13 +157,13 @@ impl Teller {
     }
 
     fn read_credits(&mut self, shard: ShardId) {
-        let (now, call) = (self.now, self.calls.newest());
+        let (now, call, is_frugal) = (self.now, self.calls.newest(), self.is_frugal());
         let view = self.shard(shard);
         if view.credits.open_reads.len() >= MAX_OPEN_READS {
             return;
         }
         view.credits.last_read = Some((now, call));
-        for seat in view.ranking.best_readers(view.leader.seat) {
+        for seat in view.ranking.best_readers(view.leader.seat, is_frugal) {
             let credits = &mut self.shard(shard).credits;
             let since = credits.tables[seat.index()].cursor(now);
             credits.open_reads.push(call);
@@ -197,6 +202,11 @@ impl Teller {
         for (entry, arrival) in ended {
             self.conclude_leg(entry, arrival, Topic::Arrivals);
         }
+        // The answer to a watch is older, if it has been held for these.
+        self.review_awaited(shard, |credits, ticket| match credits.is_credited(now, ticket) {
+            true => Some(Arrival::Credited),
+            false => Some(Arrival::Pending),
+        });
     }
 
     fn watch_credits(&mut self, shard: ShardId) {
@@ -223,19 +233,30 @@ impl Teller {
 
     fn handle_watch(&mut self, shard: ShardId, since: u64, report: Option<CreditReport>) {
         let now = self.now;
-        let Credits { leader_table: (_, table), awaited, is_watched, .. } =
-            &mut self.shards.entry(shard).or_default().credits;
+        let Credits { leader_table: (_, table), is_watched, .. } = &mut self.shard(shard).credits;
         *is_watched = false;
         let has_failed = report.is_none();
         match report {
             Some(report) => table.update(now, since, report, None),
             None => *table = Table::default(),
         }
-        let mut ended = Vec::new();
+        self.review_awaited(shard, |credits, ticket| {
+            credits.leader_table.1.arrival(ticket).filter(|_| !has_failed)
+        });
+    }
+
+    /// Ends the wait of each source's earliest legs, up to one that the tables `show` as pending.
+    fn review_awaited(
+        &mut self,
+        shard: ShardId,
+        show: impl Fn(&Credits, Ticket) -> Option<Arrival>,
+    ) {
+        let credits = &mut self.shards.of(shard).credits;
+        let (mut awaited, mut ended) = (std::mem::take(&mut credits.awaited), Vec::new());
         awaited.retain(|&source, legs| {
             while let Some(&Reverse((sequence, entry))) = legs.peek() {
                 let ticket = Ticket { source, destination: shard, sequence };
-                let arrival = table.arrival(ticket).filter(|_| !has_failed);
+                let arrival = show(credits, ticket);
                 if arrival == Some(Arrival::Pending) && self.calls.get(entry.item).is_some() {
                     break;
                 }
@@ -244,6 +265,7 @@ impl Teller {
             }
             !legs.is_empty()
         });
+        credits.awaited = awaited;
         for (entry, arrival) in ended {
             self.conclude_leg(entry, arrival, Topic::Deliveries);
         }
@@ -255,10 +277,20 @@ impl Teller {
         self.ask(shard, seat, Question::Read(Request::Bulk(question)), Purpose::Credits(asking));
     }
 
+    fn end_stage(&mut self, stage: Stage, entry: Entry) {
+        if let Some(item) = self.calls.get(entry.item).filter(|_| entry.leg == 0) {
+            let since = std::mem::replace(&mut item.since, self.now);
+            self.stages.record((stage, Part::Answer), self.now.saturating_sub(since), 1);
+        }
+    }
+
     /// Passes on what the tables have told, or else asks about the leg's ticket.
     fn conclude_leg(&mut self, entry: Entry, arrival: Option<Arrival>, otherwise: Topic) {
         if let Some(arrival) = arrival {
             self.counters.count(Event::RangeAnswers);
+            if otherwise == Topic::Deliveries {
+                self.end_stage(Stage::Credit, entry);
+            }
             self.handle_arrival(entry, arrival);
         } else {
             self.counters.count(Event::TicketsAsked);
@@ -283,6 +315,12 @@ impl Credits {
             (_, 2..) => Some(Arrival::Pending),
             _ => None,
         }
+    }
+
+    fn is_credited(&self, now: Time, ticket: Ticket) -> bool {
+        let shows =
+            |it: &&Table| it.is_usable(now) && it.arrival(ticket) == Some(Arrival::Credited);
+        self.tables.iter().filter(shows).count() >= 2
     }
 
     fn has_asked_for(&self, call: CallId) -> bool {

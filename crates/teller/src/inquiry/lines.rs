@@ -4,11 +4,15 @@ use std::time::Duration;
 
 use kedge_ledger::{BucketId, ScopedKey, ShardId};
 use kedge_service::{
-    Bulk, Catalog, DeepLookup, KeyLookup, MAX_BULK, MAX_KEYS, MAX_PLACES, Naming, Query, Request,
+    Bulk, Catalog, DeepLookup, KeyLookup, MAX_BULK, MAX_KEYS, MAX_PLACES, MAX_PROBES, Naming,
+    Query, Request,
 };
 
+use strum::EnumCount;
+
+use super::Inquiries;
 use crate::{
-    Question, Teller, Time,
+    Part, Question, Stage, Teller, Time,
     calls::{Item, ItemId},
     lookup::SECOND_KEY,
     queue::FairQueue,
@@ -22,7 +26,7 @@ const MAX_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_OPEN_ENTRIES: usize = 4 * MAX_KEYS;
 
 /// What a shard is asked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::EnumCount, strum::FromRepr)]
 pub(crate) enum Topic {
     /// Whether keys are unused, before signing.
     Lookup,
@@ -42,6 +46,10 @@ pub(crate) enum Topic {
     Holds,
     /// One task's own question.
     Single,
+    /// Probes of final history.
+    Probes,
+    /// Probes of whether keys are unused.
+    KeyProbes,
     /// What requests asked for, and their legs' records.
     Content,
     /// What has become of receipts so far, where the ranges of [credits](crate::credits) do not tell.
@@ -76,12 +84,42 @@ pub(super) struct LineId {
     is_for_readers: bool,
 }
 
+/// One shard's, by their [positions](LineId::position).
+#[derive(Default)]
+pub(super) struct Lines {
+    all: Vec<Line>,
+    /// Has a bit for each in which anything may be waiting.
+    waiting: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Line {
     queue: FairQueue<Entry>,
     /// How many of its inquiries are open, and their entries.
     pub(super) open: (usize, usize),
     watched_at: Time,
+}
+
+impl LineId {
+    fn position(self) -> usize {
+        const { assert!(2 * Topic::COUNT <= u64::BITS as usize) };
+        2 * self.topic as usize + usize::from(self.is_for_readers)
+    }
+
+    fn at(shard: ShardId, position: usize) -> Self {
+        let topic = Topic::from_repr(position / 2).expect("a line has that position");
+        Self { shard, topic, is_for_readers: position % 2 == 1 }
+    }
+}
+
+impl Inquiries {
+    pub(super) fn line(&mut self, id: LineId) -> &mut Line {
+        let all = &mut self.lines.of(id.shard).all;
+        if all.is_empty() {
+            all.resize_with(2 * Topic::COUNT, Line::default);
+        }
+        &mut all[id.position()]
+    }
 }
 
 impl Topic {
@@ -95,9 +133,21 @@ impl Topic {
             Work::ReadAccount(Naming::Number(_)) => Self::Accounts,
             Work::ReadAccount(_) => Self::Names,
             Work::ReadHold(_) => Self::Holds,
-            Work::Ask(..) => Self::Single,
+            Work::Ask(_, request) => match &**request {
+                Request::Probes(it) if it.needs_fresh_state() => Self::KeyProbes,
+                Request::Probes(_) => Self::Probes,
+                _ => Self::Single,
+            },
             Work::Run(_) => return None,
         })
+    }
+
+    pub(crate) fn stage(self) -> Option<Stage> {
+        match self {
+            Self::Lookup => Some(Stage::Lookup),
+            Self::KeyRead | Self::Accounts | Self::Names => Some(Stage::Read),
+            _ => None,
+        }
     }
 
     /// The fewest members that must answer. With two, one that lies can neither have a key paid twice, nor
@@ -126,6 +176,7 @@ impl Topic {
             | Self::Arrivals
             | Self::Deliveries => (MAX_BULK, 32),
             Self::Content => (MAX_PLACES, 4),
+            Self::Probes | Self::KeyProbes => (MAX_PROBES, 32),
             Self::Recall | Self::Single | Self::Debit => (1, 32),
         }
     }
@@ -145,6 +196,7 @@ impl Teller {
     /// Has `entry` asked about, at the shard that can answer.
     pub(crate) fn enqueue(&mut self, topic: Topic, entry: Entry) {
         let Some(item) = self.calls.get(entry.item) else { return };
+        item.since = self.now;
         let scope = item.work.key().map(|id| id.scope);
         let home = |bucket: BucketId| self.homes[bucket.index()];
         let shard = match topic {
@@ -153,7 +205,9 @@ impl Teller {
             Topic::Payees | Topic::Accounts | Topic::Names => {
                 item.account(entry.leg).map(|it| home(it.bucket()))
             }
-            Topic::Holds | Topic::Single => Some(item.work.shard(&self.homes)),
+            Topic::Holds | Topic::Single | Topic::Probes | Topic::KeyProbes => {
+                Some(item.work.shard(&self.homes))
+            }
             Topic::Content | Topic::Debit => item.place().map(|(shard, _)| shard),
             Topic::Arrivals | Topic::Deliveries | Topic::Recall => {
                 item.ticket(entry.leg).map(|ticket| ticket.destination)
@@ -163,17 +217,19 @@ impl Teller {
         let is_busy = |&payer: &_| self.calls.is_busy(payer);
         let busy_payer = scope.filter(|_| topic.members() > 1).filter(is_busy);
         let line = self.line_of(shard, topic, entry);
-        self.inquiries.lines.entry(line).or_default().queue.push(entry, busy_payer);
+        self.inquiries.line(line).queue.push(entry, busy_payer);
+        self.inquiries.lines.of(shard).waiting |= 1 << line.position();
     }
 
     pub(super) fn line_of(&mut self, shard: ShardId, topic: Topic, entry: Entry) -> LineId {
-        use Topic::{Content, OldKeys, OldRetrace, Recall, Single};
+        use Topic::{Content, OldKeys, OldRetrace, Probes, Recall, Single};
         let reads_history = |item: &mut Item| match &item.work {
             Work::Ask(_, request) if matches!(**request, Request::Catalog(_)) => false,
             _ => item.is_read,
         };
-        let is_for_readers = matches!(topic, Single | Content | Recall | OldKeys | OldRetrace)
-            && self.calls.get(entry.item).is_some_and(reads_history);
+        let is_for_readers =
+            matches!(topic, Single | Probes | Content | Recall | OldKeys | OldRetrace)
+                && self.calls.get(entry.item).is_some_and(reads_history);
         LineId { shard, topic, is_for_readers }
     }
 
@@ -194,10 +250,16 @@ impl Teller {
         if let Some(&next) = self.inquiries.resting.keys().next() {
             self.wake_by(next);
         }
-        let waiting = self.inquiries.lines.iter().filter(|(_, line)| line.queue.len() > 0);
-        for line in Vec::from_iter(waiting.map(|(&key, _)| key)) {
-            while let Some(entries) = self.next_entries(line) {
-                self.ask_about(line.shard, line.topic, entries);
+        for shard in self.inquiries.lines.select(|it| it.waiting != 0) {
+            let mut waiting = self.inquiries.lines.of(shard).waiting;
+            while waiting != 0 {
+                let line = LineId::at(shard, waiting.trailing_zeros() as usize);
+                while let Some(entries) = self.next_entries(line) {
+                    self.ask_about(shard, line.topic, entries);
+                }
+                let is_empty = self.inquiries.line(line).queue.len() == 0;
+                self.inquiries.lines.of(shard).waiting &= !(u64::from(is_empty) << line.position());
+                waiting &= waiting - 1;
             }
         }
     }
@@ -211,14 +273,14 @@ impl Teller {
             return None;
         }
         let ((most, window), skips_busy) = (topic.limits(), is_backed_up(true));
-        let line = self.inquiries.lines.get_mut(&id)?;
+        let line = self.inquiries.line(id);
         let length = if skips_busy { line.queue.shared_len() } else { line.queue.len() };
         let ((inquiries, entries), watched_at) = (line.open, line.watched_at);
         if length == 0 || inquiries >= window || entries >= MAX_OPEN_ENTRIES {
             return None;
         }
         if topic == Topic::Deliveries {
-            let leader = &self.shards.entry(shard).or_default().leader;
+            let leader = &self.shards.of(shard).leader;
             let mut due = leader.paused_until;
             if leader.is_relay() && length < most {
                 due = due.max(watched_at + leader.watch_gap());
@@ -233,13 +295,18 @@ impl Teller {
             Topic::Lookup => self.is_tick_for_lookups(shard),
             _ => self.is_tick(shard),
         };
-        let line = self.inquiries.lines.get_mut(&id).filter(|_| is_due)?;
+        let line = is_due.then(|| self.inquiries.line(id))?;
         let queued =
             std::iter::from_fn(
                 || if skips_busy { line.queue.pop_shared() } else { line.queue.pop() },
             );
-        let live =
-            queued.filter(|entry| self.calls.get(entry.item).is_some_and(|it| it.awaits(topic)));
+        let live = queued.filter(|entry| {
+            let item = self.calls.get(entry.item).filter(|it| it.awaits(topic));
+            if let Some((item, stage)) = item.as_ref().zip(topic.stage()) {
+                self.stages.record((stage, Part::Tick), self.now.saturating_sub(item.since), 1);
+            }
+            item.is_some()
+        });
         Some(Vec::from_iter(live.take(most))).filter(|entries| !entries.is_empty())
     }
 
@@ -273,6 +340,7 @@ impl Teller {
                 };
                 self.gather(&entries, question).remove(0)
             }
+            Topic::Probes | Topic::KeyProbes => self.probes_of(&entries),
             Topic::Arrivals => Request::Bulk(Bulk::Arrivals(self.gather(&entries, Item::ticket))),
             Topic::Recall => Request::Delivery(self.gather(&entries, Item::ticket)[0]),
             Topic::Debit => Request::Query(Query::Taken(self.gather(&entries, Item::debit_id)[0])),
@@ -325,14 +393,18 @@ impl Teller {
     /// A watch waits at the leader, so it is not counted among the line's inquiries.
     fn watch_deliveries(&mut self, shard: ShardId, entries: Vec<Entry>) {
         let id = self.line_of(shard, Topic::Deliveries, entries[0]);
-        self.inquiries.lines.entry(id).or_default().watched_at = self.now;
+        self.inquiries.line(id).watched_at = self.now;
         let tickets = self.gather(&entries, Item::ticket);
         let leader = &self.shard(shard).leader;
         let (seat, watch) = (leader.seat, leader.watch(None, tickets));
         self.ask(shard, seat, Question::Read(watch), Purpose::Deliveries(entries));
     }
 
-    fn gather<T>(&mut self, entries: &[Entry], part: impl Fn(&Item, u8) -> Option<T>) -> Vec<T> {
+    pub(super) fn gather<T>(
+        &mut self,
+        entries: &[Entry],
+        part: impl Fn(&Item, u8) -> Option<T>,
+    ) -> Vec<T> {
         let mut part = |entry: &Entry| part(self.calls.get(entry.item)?, entry.leg);
         entries.iter().map(|entry| part(entry).expect("it had that when it was queued")).collect()
     }

@@ -1,18 +1,23 @@
 //! Gathering many tasks' questions into one, and putting it to members until enough have answered.
 
 mod lines;
+mod probes;
 mod pruning;
 mod quorum;
 mod ranking;
 mod witnesses;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kedge_ledger::{SEATS, Seat, ShardId};
 use kedge_service::{
     Arrival, Bulk, BulkReply, Catalog, CatalogReply, DeepLookup, Query, Refusal, Reply, Request,
 };
 use rand::{RngExt, seq::IteratorRandom};
+use rustc_hash::FxHashMap;
 
 pub(crate) use self::{
     lines::{Entry, Topic},
@@ -20,12 +25,13 @@ pub(crate) use self::{
     ranking::Ranking,
 };
 use self::{
-    lines::{Line, LineId},
+    lines::{LineId, Lines},
     ranking::Order,
 };
 use crate::{
-    Failure, Question, Response, Teller, Time,
+    Failure, Part, Question, Response, Teller, Time,
     calls::{End, ItemId},
+    dense::ByShard,
     leader::QUESTION_TIMEOUT,
     teller::Purpose,
 };
@@ -35,22 +41,27 @@ const MAP_INTERVAL: Duration = Duration::from_millis(500);
 /// A write goes on without news of a leg once its payee's shard has been silent about it for this long,
 /// or has failed so many times in a row, which takes about as long. A read never does.
 const ARRIVAL_PATIENCE: (Duration, u8) = (Duration::from_secs(1), 16);
+/// A brief question goes to one more member once it has taken half as long again as usual, and this.
+const HEDGE_MARGIN: Duration = Duration::from_millis(25);
+/// How often slow members are looked for.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(8);
 /// A question with this many entries costs more than its frame does, so the leader is spared it.
 const LONG_QUESTION: usize = 256;
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct InquiryId(u64);
 
 #[derive(Default)]
 pub(crate) struct Inquiries {
-    lines: BTreeMap<LineId, Line>,
+    lines: ByShard<Lines>,
     /// What rests after a setback, by the time at which it joins a line again.
     resting: BTreeMap<Time, Vec<(Topic, Entry)>>,
-    open: BTreeMap<InquiryId, Inquiry>,
+    open: FxHashMap<InquiryId, Box<Inquiry>>,
     /// When each resent split stops waiting for its block alone.
     debits_due: BTreeMap<Time, Vec<ItemId>>,
     count: u64,
     next_map: Time,
+    next_review: Time,
 }
 
 struct Inquiry {
@@ -76,6 +87,12 @@ struct Inquiry {
     could_end_at: Option<Time>,
 }
 
+impl Inquiries {
+    pub(crate) fn deadline(&self) -> Option<Time> {
+        (!self.open.is_empty()).then_some(self.next_review)
+    }
+}
+
 impl Teller {
     fn begin_inquiry(
         &mut self,
@@ -85,7 +102,7 @@ impl Teller {
         request: Request,
     ) {
         let line = self.line_of(shard, topic, entries[0]);
-        let open = &mut self.inquiries.lines.entry(line).or_default().open;
+        let open = &mut self.inquiries.line(line).open;
         *open = (open.0 + 1, open.1 + entries.len());
         self.inquiries.count += 1;
         let (id, now) = (InquiryId(self.inquiries.count), self.now);
@@ -109,7 +126,7 @@ impl Teller {
             could_end_at: None,
         };
         let wanted = inquiry.wanted();
-        self.inquiries.open.insert(id, inquiry);
+        self.inquiries.open.insert(id, Box::new(inquiry));
         (0..wanted).for_each(|_| self.ask_next(id));
         if let Some(seat) = self.shard(shard).ranking.of(topic).next_to_sample(now) {
             self.ask_member(id, seat);
@@ -119,15 +136,15 @@ impl Teller {
     /// Asks the best of the members that have been asked least.
     fn ask_next(&mut self, id: InquiryId) {
         let (inquiry, is_frugal) = (&self.inquiries.open[&id], self.is_frugal());
-        let view = self.shards.entry(inquiry.shard).or_default();
+        let view = self.shards.of(inquiry.shard);
         let free = Seat::ALL.into_iter().filter(|seat| !inquiry.is_engaged[seat.index()]);
         let leader = view.leader.seat;
         let order = match inquiry.topic {
-            Topic::Lookup if is_frugal => Order::InUse(view.ranking.best_readers(leader)),
+            Topic::Lookup if is_frugal => Order::InUse(view.ranking.best_readers(leader, true)),
             // If the leader has stopped, a payment would wait for it twice.
             Topic::Lookup => Order::LeaderLast,
             _ if inquiry.entries.len() >= LONG_QUESTION => Order::LeaderLast,
-            _ => Order::Usual,
+            _ => Order::of_reads(is_frugal),
         };
         let rank = |&seat: &Seat| {
             (
@@ -147,8 +164,12 @@ impl Teller {
             return;
         }
         inquiry.attempts[seat.index()] += 1;
-        inquiry.hedge_at = self.now + inquiry.topic.hedge_delay() + held;
         let (shard, topic) = (inquiry.shard, inquiry.topic);
+        let longest = topic.hedge_delay() + held;
+        let usual = self.shards.of(shard).ranking.usual(seat, topic);
+        let is_brief = topic.stage().is_some() && inquiry.entries.len() < LONG_QUESTION;
+        let delay = usual.filter(|_| is_brief).map_or(longest, |it| it * 3 / 2 + HEDGE_MARGIN);
+        inquiry.hedge_at = inquiry.hedge_at.max(self.now + delay.min(longest));
         let question = Question::Read(inquiry.request.clone());
         self.ask(shard, seat, question, Purpose::Inquiry(id, topic));
     }
@@ -160,14 +181,17 @@ impl Teller {
         took: Duration,
         response: Response,
     ) {
-        let view = self.shards.entry(shard).or_default();
+        let view = self.shards.of(shard);
         match response {
-            Some(Ok(_)) => view.ranking.of(topic).note_reply(seat, took),
+            Some(Ok(_)) => view.ranking.of(topic).note_reply(self.now, seat, took),
             _ => view.ranking.demote(seat),
         }
         let Some(inquiry) = self.inquiries.open.get_mut(&id) else { return };
         match response {
             Some(Ok(reply)) if fits(shard, &inquiry.request, &reply) => {
+                if topic.is_of_probes() {
+                    return self.handle_traces(id, seat, reply);
+                }
                 if inquiry.needs_witness {
                     return self.handle_testimony(id, seat, reply);
                 }
@@ -217,12 +241,16 @@ impl Teller {
     /// Asks one more member wherever those that were asked are slow.
     pub(crate) fn review_inquiries(&mut self) {
         let now = self.now;
+        if now < self.inquiries.next_review {
+            return;
+        }
+        self.inquiries.next_review = now + REVIEW_INTERVAL;
         while let Some(due) = self.inquiries.debits_due.first_entry().filter(|it| *it.key() <= now)
         {
             due.remove().into_iter().for_each(|id| _ = self.read_debits(id));
         }
         let slow = self.inquiries.open.iter().filter(|(_, inquiry)| inquiry.hedge_at <= now);
-        for id in Vec::from_iter(slow.map(|(&id, _)| id)) {
+        for id in BTreeSet::from_iter(slow.map(|(&id, _)| id)) {
             if self.settle(id) {
                 continue;
             }
@@ -231,15 +259,11 @@ impl Teller {
             let has_replied = |seat| inquiry.replies.iter().any(|&(by, _)| by == seat);
             for seat in Seat::ALL {
                 if inquiry.is_engaged[seat.index()] && !has_replied(seat) {
-                    self.shards
-                        .entry(shard)
-                        .or_default()
-                        .ranking
-                        .of(inquiry.topic)
-                        .note_wait(seat, age);
+                    self.shards.of(shard).ranking.of(inquiry.topic).note_wait(seat, age);
                 }
             }
-            let is_overdue = inquiry.topic == Topic::Arrivals && age >= ARRIVAL_PATIENCE.0;
+            let is_optional = inquiry.topic == Topic::Arrivals || inquiry.topic.is_of_probes();
+            let is_overdue = is_optional && age >= ARRIVAL_PATIENCE.0;
             if inquiry.has_fewest() {
                 if inquiry.attempts.contains(&0) {
                     self.ask_next(id);
@@ -289,6 +313,8 @@ impl Teller {
             });
             if topic == Topic::Arrivals && is_overdue {
                 self.handle_arrival(entry, Arrival::Pending);
+            } else if topic.is_of_probes() {
+                self.end_probe(entry, None);
             } else {
                 self.retry(topic, entry);
             }
@@ -307,9 +333,16 @@ impl Teller {
     }
 
     fn close_inquiry(&mut self, id: InquiryId) -> Inquiry {
-        let inquiry = self.inquiries.open.remove(&id).expect("it is open");
-        let open = &mut self.inquiries.lines.entry(inquiry.line).or_default().open;
+        let inquiry = *self.inquiries.open.remove(&id).expect("it is open");
+        let open = &mut self.inquiries.line(inquiry.line).open;
         *open = (open.0 - 1, open.1 - inquiry.entries.len());
+        if inquiry.topic == Topic::Lookup {
+            self.shards.of(inquiry.shard).ticks.awaits_lookups = false;
+        }
+        if let Some(stage) = inquiry.topic.stage() {
+            let took = self.now.saturating_sub(inquiry.began);
+            self.stages.record((stage, Part::Answer), took, inquiry.entries.len());
+        }
         inquiry
     }
 
@@ -398,6 +431,7 @@ fn fits(shard: ShardId, request: &Request, reply: &Reply) -> bool {
             Request::Bulk(Bulk::Arrivals(asked)),
             Reply::Bulk(BulkReply::Progress { arrivals, .. }),
         ) => asked.len() == arrivals.len(),
+        (Request::Probes(asked), Reply::Traces(found)) => asked.0.len() == found.0.len(),
         (Request::Query(Query::Requests { indexes, .. }), Reply::Requests(found)) => {
             indexes.len() == found.len()
         }

@@ -29,7 +29,7 @@ impl Teller {
         }
         let common = inquiry.common_reply();
         if common.is_none() && !inquiry.has_enough_reports() {
-            let times = self.shards.entry(inquiry.shard).or_default().ranking.of(inquiry.topic);
+            let times = self.shards.of(inquiry.shard).ranking.of(inquiry.topic);
             let is_late = self.now >= *inquiry.could_end_at.get_or_insert(self.now) + PATIENCE;
             for seat in Seat::ALL.into_iter().filter(|&seat| is_late && inquiry.awaits(seat)) {
                 times.note_silence(seat);
@@ -99,6 +99,7 @@ impl Inquiry {
     /// How many members are asked at first.
     pub(super) fn wanted(&self) -> usize {
         match self.topic {
+            Topic::KeyProbes => 3,
             _ if self.needs_witness => 2,
             Topic::Lookup | Topic::Retrace | Topic::OldKeys | Topic::OldRetrace => 3,
             Topic::Single if matches!(self.request, Request::Catalog(Catalog::HoldsOf { .. })) => 2,

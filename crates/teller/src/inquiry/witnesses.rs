@@ -28,7 +28,7 @@ impl Teller {
         match topic {
             Topic::Single => !matches!(request, Request::Catalog(_)),
             Topic::Content => entries.iter().any(is_decisive),
-            Topic::Debit => true,
+            Topic::Debit | Topic::Probes | Topic::KeyProbes => true,
             _ => false,
         }
     }
@@ -36,7 +36,17 @@ impl Teller {
     /// Takes a reply once another member has given the same. While replies differ, one more is asked.
     pub(super) fn handle_testimony(&mut self, id: InquiryId, seat: Seat, reply: Reply) {
         let inquiry = self.inquiries.open.get_mut(&id).expect("it is open");
-        if inquiry.replies.iter().any(|(_, earlier)| agree(earlier, &reply)) {
+        if let Some((_, earlier)) = inquiry.replies.iter().find(|(_, it)| agree(it, &reply)) {
+            // A record is final only if both say so.
+            let reply = match earlier {
+                Reply::Record(Some(Recorded { anchored: None, .. })) => earlier.clone(),
+                Reply::Requests(all)
+                    if matches!(all[..], [Some(Executed { anchored: None, .. })]) =>
+                {
+                    earlier.clone()
+                }
+                _ => reply,
+            };
             let Inquiry { shard, topic, entries, .. } = self.close_inquiry(id);
             return self.handle_replies(shard, (topic, true), entries, vec![(seat, reply)]);
         }

@@ -34,10 +34,19 @@ pub struct NewAccount {
     pub owner: Option<PublicKey>,
     /// Kept with the first opening for good.
     pub metadata: Vec<u8>,
+    /// Whether entries from other buckets may debit it.
+    pub remote_debits: bool,
+}
+
+impl NewAccount {
+    /// An account of the custodian's, with nothing else.
+    pub fn new(name: AccountName, currency: Currency) -> Self {
+        Self { name, currency, owner: None, metadata: Vec::new(), remote_debits: false }
+    }
 }
 
 /// What to change of an account. All is changed, or nothing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Change {
     /// Whether it cannot pay.
     pub is_frozen: Option<bool>,
@@ -47,6 +56,28 @@ pub struct Change {
     pub owner: Option<PublicKey>,
     /// How far it may overdraw.
     pub limit: Option<CreditLine>,
+    /// Whether entries from other buckets may debit it.
+    pub remote_debits: Option<bool>,
+    /// Its ceiling, or that it has none.
+    pub max: Option<Option<Amount>>,
+    /// How far it may overdraw on the ledger's own credit. It is no other call than the same `limit`, so a
+    /// resend is known whichever way its teller chooses.
+    pub debt_limit: Option<Amount>,
+    /// Has the ledger take over its funded line: who is repaid, and all that is lent.
+    pub conversion: Option<(AccountId, Amount)>,
+}
+
+/// A digest covers this, so a change that needs no level 5 keeps the bytes that it always had.
+impl BorshSerialize for Change {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { is_frozen, is_closed, owner, limit, remote_debits, max, debt_limit, conversion } =
+            *self;
+        let as_line = |amount| CreditLine { amount, lender: None, named: None, share: None };
+        let limit = limit.or(debt_limit.map(as_line));
+        (is_frozen, is_closed, owner, limit).serialize(writer)?;
+        let later = (remote_debits, max, conversion);
+        if later == Default::default() { Ok(()) } else { (u8::MAX, later).serialize(writer) }
+    }
 }
 
 /// An overdraft limit.
@@ -105,11 +136,12 @@ impl Task {
         (parent, label): (AccountId, Label),
         currency: Currency,
         metadata: Vec<u8>,
+        remote_debits: bool,
     ) -> Result<Self, InvalidPayment> {
         InvalidPayment::check_metadata(&metadata)?;
         let keyed = Keyed { metadata, ..own_key("open child", &label).into() };
         let step = Step::OpenChild { parent, label, currency };
-        let opening = request(parent, Kind::Update.digest(&step), [step], keyed);
+        let opening = opening(parent, step, remote_debits, keyed);
         Ok(Self::procedure(opening, move |desk, opening| async move {
             let is_same = |it: &Account| it.terms.currency == currency;
             let (holder, replayed) =
@@ -139,16 +171,22 @@ fn check_owner(owner: Option<PublicKey>) -> Result<(), InvalidPayment> {
 /// Gives the account, and whether it was open already. Members keep a name unique for good. The key
 /// only lets a retry wait for the first opening to be final.
 pub(super) async fn open(desk: &Desk, account: NewAccount) -> Result<(Holder, bool), Halt> {
-    let NewAccount { name, currency, owner, metadata } = account;
+    let NewAccount { name, currency, owner, metadata, remote_debits } = account;
     let owner = owner.map_or_else(|| desk.custodian(), Ok)?;
     let step = Step::Open { owner, currency, name: Some(name) };
     let keyed = Keyed { metadata, ..own_key("open", &name).into() };
-    let opening = request(desk.lane_in(name.bucket())?, Kind::Update.digest(&step), [step], keyed);
+    let opening = opening(desk.lane_in(name.bucket())?, step, remote_debits, keyed);
     let is_same = |it: &Account| (it.terms.currency, it.owner) == (currency, owner);
     match open_once(desk, opening, name.into(), is_same).await {
         Err(Halt::Failed(Failure::NotAllowed(_))) => Err(Failure::NoOfficer.into()),
         opened => opened,
     }
+}
+
+fn opening(scope: AccountId, step: Step, remote_debits: bool, keyed: Keyed) -> KeyedRequest {
+    let opt_in = remote_debits.then_some(Step::RemoteDebits(None, true));
+    let digest = opt_in.map_or(Kind::Update.digest(&step), |it| Kind::Update.digest(&(step, it)));
+    request(scope, digest, [step].into_iter().chain(opt_in), keyed)
 }
 
 /// An account that has the `name` already will do, if it `is_same` as the one that was asked for.
@@ -170,8 +208,9 @@ async fn open_once(
                 let made = made.ok_or(Failure::Unavailable(None))?;
                 return if replayed { open_already(made) } else { Ok((made, false)) };
             }
-            Err(Halt::Failed(Failure::NameTaken | Failure::KeyReused)) => {}
-
+            Err(Halt::Failed(
+                Failure::NameTaken | Failure::KeyReused | Failure::DoneBeforeRestore,
+            )) => {}
             Err(halt) => return Err(halt),
         }
         if let [Some(found)] = desk.accounts([name]).await? {
@@ -202,6 +241,10 @@ async fn update(
             let reopens = change.is_closed == Some(false);
             set_limit(&desk, (id, digest), limit, (reopens, &keyed.metadata), with_till).await
         }
+        None if let Some((lender, _)) = change.conversion => {
+            let made = secure_lender(&desk, account, lender).await.map(|()| with_till(None));
+            desk.write_or_replay((id, digest), made.map_err(Into::into)).await
+        }
         None => desk.write(with_till(None)).await,
     };
     let outcome = match (outcome, twin) {
@@ -212,11 +255,20 @@ async fn update(
         }
         (outcome, _) => outcome?,
     };
-    if outcome.status != Status::Done {
+    // A conversion has a leg, which repays its lender.
+    if !matches!(outcome.status, Status::Done | Status::Credited | Status::InFlight) {
         return Ok(Answer::Transfer(outcome));
     }
     let holder = Box::new(desk.account(account).await?);
     Ok(Answer::Changed { holder, replayed: outcome.replayed })
+}
+
+/// Waits until `lender` is sure to take a repayment. One that came back would be the borrower's own money.
+async fn secure_lender(desk: &Desk, borrower: AccountId, lender: AccountId) -> Result<(), Failure> {
+    let [account, found] = desk.accounts([borrower.into(), lender.into()]).await?;
+    let currency = account.ok_or(Failure::NoSuchAccount(borrower))?.account.terms.currency;
+    found.filter(|it| it.account.could_take(currency)).ok_or(Failure::NoSuchPayee(lender))?;
+    desk.await_final_openings([lender]).await
 }
 
 async fn set_limit(
@@ -257,6 +309,10 @@ impl Change {
             freeze(false),
             close(false),
             limit.map(|(limit, till)| Step::Limit { account, till, limit: limit.amount }),
+            self.conversion.map(|(lender, lent)| Step::Convert { account, lender, lent }),
+            self.debt_limit.map(|limit| Step::Min(account, limit)),
+            self.max.map(|max| Step::Max(account, max)),
+            self.remote_debits.map(|is_on| Step::RemoteDebits(Some(account), is_on)),
             self.owner.map(|owner| Step::Rekey(account, owner)),
             close(true),
             freeze(true),

@@ -1,6 +1,7 @@
 //! What a procedure can ask of its teller.
 
 use std::{
+    collections::BTreeSet,
     future::poll_fn,
     ops::Range,
     sync::{Arc, Mutex, MutexGuard},
@@ -9,17 +10,18 @@ use std::{
 };
 
 use kedge_ledger::{
-    AccountId, BUCKETS, BucketId, Digest, KeyedRequest, Level, OrderId, PublicKey, ScopedKey, Seen,
-    ShardId, Timestamp,
+    AccountId, BUCKETS, BucketId, Digest, KeyedRequest, Level, Measure, OrderId, PublicKey,
+    ScopedKey, Seen, ShardId, Step, StepSet, Timestamp,
 };
 use kedge_service::{
-    Executed, HoldState, Holder, Naming, Query, Recorded, Refusal, Reply, Request,
+    Catalog, Executed, HoldState, Holder, Naming, Query, Recorded, Refusal, Reply, Request,
 };
 
+use super::traces::Traced;
 use crate::{
     Answer, Answers, Failure, Transfer, WaitFor,
     calls::Found,
-    task::{Target, Work},
+    task::{Target, Work, needs_credit},
 };
 
 /// How long a search of all shards waits for one that is silent, before it first asks again.
@@ -52,6 +54,10 @@ pub(super) struct Desk {
     /// How long keys and records are waited for, if the procedure has so long.
     patience: Duration,
     premise: Option<Seen>,
+    /// See [`Task::by_proven_payee`](crate::Task::by_proven_payee).
+    pub(super) has_proven_payee: bool,
+    /// Whether its payments are [forced](crate::Task::forced).
+    pub(super) forces: bool,
 }
 
 #[derive(Default)]
@@ -62,6 +68,7 @@ struct Tray {
     /// A payer whose signer the procedure wants to know, and then that signer.
     payer: Option<AccountId>,
     signer: Option<PublicKey>,
+    traced: Option<Traced>,
 }
 
 /// A call that a procedure waits for.
@@ -88,6 +95,8 @@ impl Desk {
             shards,
             patience: Duration::MAX,
             premise: None,
+            has_proven_payee: false,
+            forces: false,
         }
     }
 
@@ -96,7 +105,17 @@ impl Desk {
     }
 
     pub(super) fn deliver(&self, answers: Answers, is_late: bool) {
-        *self.tray() = Tray { answers: Some(answers), is_late, ..Tray::default() };
+        let traced = self.tray().traced.take();
+        *self.tray() = Tray { answers: Some(answers), is_late, traced, ..Tray::default() };
+    }
+
+    /// Keeps the request of a final record, so that it is not asked for again.
+    pub(super) fn remember(&self, recorded: Recorded, request: Option<Box<Executed>>) {
+        self.tray().traced = Some(Traced(recorded, request));
+    }
+
+    fn remembered(&self, of: &Recorded) -> Option<Option<Executed>> {
+        self.tray().traced.as_ref()?.request_of(of)
     }
 
     /// Answers [`signs_for`](Self::signs_for), if that is what the procedure waits for.
@@ -155,7 +174,10 @@ impl Desk {
     }
 
     /// Does `works` side by side, each of which is about a key or a record.
-    pub(super) async fn transfers(&self, works: Vec<Work>) -> Vec<Result<Transfer, Halt>> {
+    pub(super) async fn transfers(&self, mut works: Vec<Work>) -> Vec<Result<Transfer, Halt>> {
+        if let [Work::ReadRecord(sighted)] = &mut works[..] {
+            sighted.request = sighted.request.take().or_else(|| self.remembered(sighted));
+        }
         let transfer = |found| match found {
             Found::Answer(Answer::Transfer(transfer)) => Ok(transfer),
             Found::Answer(Answer::Unfinished(it)) => Err(Halt::Unfinished(Box::new(it))),
@@ -169,11 +191,27 @@ impl Desk {
     }
 
     /// A step that some node cannot read would have its whole batch refused.
-    pub(super) async fn write(&self, request: KeyedRequest) -> Result<Transfer, Halt> {
+    pub(super) async fn write(&self, mut request: KeyedRequest) -> Result<Transfer, Halt> {
+        if let (true, &[Step::Pay(leg)]) = (self.forces, &request.steps[..]) {
+            request.steps[0] = Step::Compute { leg, measure: Measure::Forced, less: StepSet(0) };
+        }
         if request.level() > self.level.max(Level::BASE) {
             return Err(Failure::Refused(Refusal::NeedsUpgrade).into());
         }
-        self.transfer(Work::Write(request)).await
+        let debtors = request.steps.iter().filter(|it| needs_credit(it)).filter_map(Step::subject);
+        let debtors = Vec::from_iter(debtors);
+        let outcome = self.transfer(Work::Write(request)).await;
+        let (Err(Halt::Failed(why)), Some(&first)) = (&outcome, debtors.first()) else {
+            return outcome;
+        };
+        Err(Halt::Failed(match *why {
+            Failure::LoanChanged => Failure::FundedLine(first),
+            Failure::Refused(Refusal::Unsupported) => Failure::NoCredit(first),
+            Failure::NotAllowed(it) | Failure::NotOwner(it) if debtors.contains(&it) => {
+                Failure::NoCredit(it)
+            }
+            why => why,
+        }))
     }
 
     /// What a write with this key and digest would be told, if the key is used.
@@ -208,23 +246,41 @@ impl Desk {
         &self,
         accounts: [Naming; N],
     ) -> Result<[Option<Holder>; N], Failure> {
-        let found = self.call(accounts.map(Work::ReadAccount).into(), Duration::MAX).await;
-        let mut holders = [None; N];
-        for (holder, found) in holders.iter_mut().zip(found) {
-            *holder = match found {
-                Found::Answer(Answer::Account(it)) => Some(*it),
-                Found::Answer(Answer::Failed(Failure::NoSuchAccount(_) | Failure::NoSuchName)) => {
-                    None
-                }
-                other => return Err(failure(other)),
-            };
-        }
-        Ok(holders)
+        let found = self.many_accounts(accounts.into()).await?;
+        Ok(std::array::from_fn(|index| found[index]))
+    }
+
+    /// The same for any number of accounts.
+    pub(super) async fn many_accounts(
+        &self,
+        accounts: Vec<Naming>,
+    ) -> Result<Vec<Option<Holder>>, Failure> {
+        let holder = |found| match found {
+            Found::Answer(Answer::Account(it)) => Ok(Some(*it)),
+            Found::Answer(Answer::Failed(Failure::NoSuchAccount(_) | Failure::NoSuchName)) => {
+                Ok(None)
+            }
+            other => Err(failure(other)),
+        };
+        let works = accounts.into_iter().map(Work::ReadAccount).collect();
+        self.call(works, Duration::MAX).await.into_iter().map(holder).collect()
     }
 
     pub(super) async fn account(&self, id: AccountId) -> Result<Holder, Failure> {
         let [found] = self.accounts([id.into()]).await?;
         found.ok_or(Failure::NoSuchAccount(id))
+    }
+
+    /// Waits until no loss of blocks can take the openings of `accounts`, which must exist.
+    pub(super) async fn await_final_openings(
+        &self,
+        accounts: impl IntoIterator<Item = AccountId>,
+    ) -> Result<(), Failure> {
+        let ask = |id: AccountId| {
+            (Target::HomeOf(id), Request::Catalog(Catalog::FinalAccounts(vec![id.into()])))
+        };
+        let questions = BTreeSet::from_iter(accounts).into_iter().map(ask).collect();
+        self.ask_all(questions).await.into_iter().try_for_each(|reply| reply.map(drop))
     }
 
     pub(super) async fn holds(&self, ids: Vec<OrderId>) -> Result<Vec<HoldState>, Failure> {
@@ -266,6 +322,9 @@ impl Desk {
 
     /// What took a nonce, in whichever of its payer's homes.
     pub(super) async fn order(&self, id: OrderId) -> Result<Recorded, Failure> {
+        if let Some(recorded) = self.trace_order(id).await {
+            return Ok(recorded);
+        }
         match self.record(Target::HomeOf(id.payer), Request::Order(id)).await {
             Err(Failure::Refused(Refusal::Earlier)) => {}
             Err(Failure::Refused(Refusal::NoSuchAccount(_))) => return Err(Failure::NotFound),
@@ -306,6 +365,11 @@ impl Desk {
         &self,
         all: &[Recorded],
     ) -> Vec<Result<Option<Executed>, Failure>> {
+        if let [one] = all
+            && let Some(request) = self.remembered(one)
+        {
+            return vec![Ok(request)];
+        }
         let question = |of: &Recorded| {
             let query = Query::Requests { height: of.place.height, indexes: vec![of.place.index] };
             (Target::Shard(of.shard), Request::Query(query))

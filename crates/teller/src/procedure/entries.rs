@@ -5,8 +5,8 @@ use std::num::NonZeroU64;
 
 use borsh::BorshSerialize;
 use kedge_ledger::{
-    AccountId, Amount, HoldFault, KeyedRequest, Leg, MAX_STEPS, Measure, Reference, Step, StepSet,
-    Timestamp,
+    AccountId, Amount, HoldFault, KeyedRequest, Leg, MAX_STEPS, MAX_VISITS, Measure, Reference,
+    Step, StepSet, Timestamp,
 };
 use kedge_service::HoldState;
 
@@ -63,7 +63,7 @@ pub enum Instruction {
     },
     /// Changes a hold.
     Adjust(Adjustment),
-    /// Changes one thing about an account, other than its limit.
+    /// Changes one thing about an account, other than a funded limit.
     Update(AccountId, Change),
 }
 
@@ -102,12 +102,15 @@ pub enum StepFlaw {
     /// Another call does all that it does.
     #[error("an entry must do more than check balances and update its first account")]
     Idle,
-    /// It reaches into a second bucket.
+    /// It reaches into a second bucket, and does more than pay and check.
     #[error(
-        "account {0} is not in the same bucket as the first step's account, and only payees may be \
-         elsewhere; an account shares its bucket with its sub-accounts"
+        "an entry that holds, captures, adjusts, updates or forces has all accounts but its payees in one \
+         bucket; an account shares its bucket with its sub-accounts"
     )]
-    OtherBucket(AccountId),
+    OtherBucket,
+    /// It has too many runs of steps in one bucket.
+    #[error("an entry visits {MAX_VISITS} buckets at most, and a return to one counts again")]
+    Visits,
     /// It places a second hold.
     #[error("an entry places one hold at most")]
     SecondHold,
@@ -118,7 +121,9 @@ pub enum StepFlaw {
     #[error("`at_least` is above `at_most`")]
     Bounds,
     /// An update changes several things, or a limit.
-    #[error("an update changes one of `frozen`, `closed` and `owner`")]
+    #[error(
+        "an update changes one of `frozen`, `closed`, `owner`, `min`, `max` and `remote_debits`"
+    )]
     Update,
     /// A payee would send its hold's money elsewhere.
     #[error("a payee captures only for itself, so `by` does not go with `to`")]
@@ -145,11 +150,23 @@ impl Instruction {
         }
     }
 
+    fn can_travel(&self) -> bool {
+        match *self {
+            Self::Pay { measure, .. } => measure != Measure::Forced,
+            _ => matches!(self, Self::Check { .. }),
+        }
+    }
+
     /// Checks it, as the step after the `earlier` ones.
     fn check(&self, earlier: &[Self]) -> Result<(), StepFlaw> {
         let require = |holds: bool, flaw: StepFlaw| holds.then_some(()).ok_or(flaw);
-        let (subject, first) = (self.subject(), earlier.first().unwrap_or(self).subject());
-        require(subject.bucket() == first.bucket(), StepFlaw::OtherBucket(subject))?;
+        let (subject, so_far) = (self.subject(), || earlier.iter().chain([self]));
+        let pairs = so_far().zip(so_far().skip(1));
+        let moves =
+            pairs.filter(|(it, next)| it.subject().bucket() != next.subject().bucket()).count();
+        let can_travel = so_far().all(|it| it.can_travel());
+        require(moves == 0 || can_travel, StepFlaw::OtherBucket)?;
+        require(moves < MAX_VISITS, StepFlaw::Visits)?;
         match *self {
             Self::Pay { leg, measure, ref less } => {
                 let has_result = |(index, &it): (usize, &u8)| {
@@ -271,15 +288,37 @@ async fn run(
 ) -> Result<Answer, Halt> {
     desk.ensure_versioned()?;
     let asked = (request.id, request.digest);
-    let made = look_ahead(&desk, &given).await.map(|()| request).map_err(Into::into);
+    let binds = request.binds();
+    let looked = match binds {
+        // A resend needs no payee's shard.
+        true if let Some(outcome) = desk.replay(request.id, request.digest).await? => {
+            return Ok(Answer::Transfer(outcome));
+        }
+        true => secure_payees(&desk, &given).await,
+        false => look_ahead(&desk, &given).await,
+    };
+    let made = looked.map(|()| request).map_err(Into::into);
     let updates =
         |account| given.iter().any(|it| matches!(it, Instruction::Update(id, _) if *id == account));
     match desk.write_or_replay(asked, made).await {
-        Err(Halt::Failed(Failure::NotOwner(it))) if updates(it) => {
+        Err(Halt::Failed(Failure::NotOwner(it))) if binds || updates(it) => {
             Err(Failure::NotAllowed(it).into())
         }
         outcome => outcome.map(Answer::Transfer),
     }
+}
+
+/// Waits until each payee exists for good. Were one payer's leg to come back, the others would have paid alone.
+async fn secure_payees(desk: &Desk, given: &[Instruction]) -> Result<(), Failure> {
+    let legs = Vec::from_iter(given.iter().filter_map(|step| match *step {
+        Instruction::Pay { leg, .. } => Some(leg),
+        _ => None,
+    }));
+    let payees = desk.many_accounts(legs.iter().map(|leg| leg.payee.into()).collect()).await?;
+    for (leg, payee) in legs.iter().zip(payees) {
+        payee.filter(|it| it.account.takes(leg.currency)).ok_or(Failure::NoSuchPayee(leg.payee))?;
+    }
+    desk.await_final_openings(Vec::from_iter(legs.iter().map(|leg| leg.payee))).await
 }
 
 /// Checks what the ledger cannot: who a hold's payee is, if that asks, and whether a capture's other payee
@@ -291,7 +330,7 @@ async fn look_ahead(desk: &Desk, given: &[Instruction]) -> Result<(), Failure> {
         if id.payer.bucket() != id.hold.payer.bucket() {
             return Err(unknown);
         }
-        if let Some(by) = by {
+        if let Some(by) = by.filter(|_| !desk.has_proven_payee) {
             let HoldState::Live(hold) = desk.hold(id.hold).await? else { return Err(unknown) };
             ((hold.payer, hold.payee) == (id.payer, by)).then_some(()).ok_or(unknown)?;
         }

@@ -172,10 +172,12 @@ async fn draw(
                 desk.write_or_replay((key, digest), made.map_err(Into::into)).await
             }
             // Only a live hold shows its payee, and nobody else may leave records in the payer's account.
-            HoldState::Ended if manner.by.is_none() => match desk.replay(key, digest).await? {
-                Some(outcome) => Ok(outcome),
-                None => decline(&desk, id, release.clone()).await,
-            },
+            HoldState::Ended if manner.by.is_none() || desk.has_proven_payee => {
+                match desk.replay(key, digest).await? {
+                    Some(outcome) => Ok(outcome),
+                    None => decline(&desk, id, release.clone()).await,
+                }
+            }
             _ => desk.write_or_replay((key, digest), Err(Failure::NoSuchHold.into())).await,
         };
         if !matches!(outcome, Err(Halt::Failed(Failure::Hold(_, HoldFault::Changed)))) {

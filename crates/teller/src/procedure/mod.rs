@@ -16,6 +16,8 @@ mod holds;
 mod leftovers;
 mod refunds;
 mod tills;
+mod traces;
+mod travel;
 
 use std::{
     fmt,
@@ -115,6 +117,30 @@ impl Task {
     fn with_likeness(self, likeness: Likeness) -> Self {
         let Work::Run(procedure) = self.0 else { return self };
         Self(Work::Run(Procedure { likeness: Some(likeness), ..procedure }))
+    }
+
+    /// The same change of holds, by a caller whom history has shown to be the payee of each. The ledger
+    /// shows that only of a hold that has not ended.
+    #[must_use]
+    pub fn by_proven_payee(self) -> Self {
+        self.at_desk(|desk| desk.has_proven_payee = true)
+    }
+
+    /// The same refund. If it `is_forced`, it passes its payer's limit and a freeze. That is how it is made,
+    /// and no part of its content.
+    #[must_use]
+    pub fn forced(self, is_forced: bool) -> Self {
+        if is_forced { self.at_desk(|desk| desk.forces = true) } else { self }
+    }
+
+    fn at_desk(self, prepare: fn(&mut Desk)) -> Self {
+        let Work::Run(procedure) = self.0 else { return self };
+        let inner = procedure.start.clone();
+        let start = Arc::new(move |mut desk| {
+            prepare(&mut desk);
+            inner(desk)
+        });
+        Self(Work::Run(Procedure { start, ..procedure }))
     }
 
     /// The same procedure, for one that changes nothing.

@@ -3,23 +3,27 @@
 //! A leg's refunds form a list. Each has its position in that list as its second key, and is written
 //! only by a teller that has read all before it. Two that race meet on one key, and the loser reads on.
 //! Each amount, and each reason not to count one, is the word of two members.
+//!
+//! A refund is written only once the arrivals that it rests on are final: the leg's credit, and the returns
+//! that make room for it. A rebuild could otherwise put the refund before them, or undo them.
 
 use kedge_ledger::{
     AccountId, Amount, Currency, Digest, Height, Leg, Order, OrderId, Record, Reference, ScopedKey,
     Seen, ShardId, Step,
 };
-use kedge_service::{Arrival, Effects, Recorded, Request};
+use kedge_service::{Arrival, Effects, Recorded};
 
 use super::{
     Keyed, are_of_one_committee,
     desk::{Desk, Halt},
     tills::{has_a_till, may_serve_a_till},
+    travel::{as_paid, debit_of},
 };
 use crate::{
     Answer, Content, Failure, InvalidPayment, Kind, Status, Task, Transfer, WaitFor,
     kind::{pays_back, refund_key},
     likeness::Likeness,
-    task::{Target, Work, request},
+    task::{Sighted, Work, request},
 };
 
 /// The most refunds of one leg, counting those that were declined.
@@ -89,6 +93,15 @@ pub struct Refund {
     pub reference: Reference,
 }
 
+/// Which arrivals of money are believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Arrivals {
+    /// All that have been acknowledged. That will do for showing them.
+    Acknowledged,
+    /// Any that is not final yet is waited for.
+    Final,
+}
+
 /// A leg's refunds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Refunds {
@@ -100,8 +113,10 @@ pub struct Refunds {
     pub refundable: Amount,
     /// The currency of the leg.
     pub currency: Currency,
-    /// The amount and the debit of each that is in `refunded`.
-    counted: Vec<(Amount, Record)>,
+    /// The amount, the debit and the status of each that is in `refunded`.
+    counted: Vec<(Amount, Record, Status)>,
+    /// The returns that take a refund out of `refunded`.
+    returns: Arrivals,
 }
 
 impl Task {
@@ -155,8 +170,8 @@ impl Task {
 }
 
 async fn list(desk: &Desk, leg: &FoundLeg) -> Result<Answer, Halt> {
-    let mut refunds = Refunds::of(leg);
-    match leg.credit(desk).await {
+    let mut refunds = Refunds::of(leg, Arrivals::Acknowledged);
+    match leg.credit(desk, Arrivals::Acknowledged).await {
         Ok(since) => refunds.read_on(desk, leg, since).await?,
         Err(Failure::NotRefundable(_) | Failure::NotCredited) => refunds.refundable = Amount::ZERO,
         Err(failure) => return Err(failure.into()),
@@ -166,6 +181,14 @@ async fn list(desk: &Desk, leg: &FoundLeg) -> Result<Answer, Halt> {
 
 async fn find(desk: Desk, LegId { transfer, position }: LegId) -> Result<Answer, Halt> {
     let recorded = desk.order(transfer).await?;
+    if let Record::Debited(_, key) = recorded.record {
+        let (debit, kind) = debit_of(&desk, (recorded, key), LegId { transfer, position }).await?;
+        let Record::Debited(payment, _) = debit.record else {
+            return Err(Failure::NotFound.into());
+        };
+        let obstacle = (kind == Some(Kind::Exchange)).then_some(Unrefundable::LegInExchange);
+        return Ok(Answer::Leg(Box::new(FoundLeg { payment, debit, obstacle, counterpart: None })));
+    }
     let request = desk.request_of(&recorded).await?;
     let is_by_nonce = request.is_none();
     let may_serve_a_till = request.as_ref().is_some_and(|it| may_serve_a_till(&it.request));
@@ -228,11 +251,15 @@ async fn pay_back(desk: Desk, refund: Refund, keyed: Keyed) -> Result<Transfer, 
         return Ok(outcome);
     }
     leg.outlast_rebuilds(&desk).await?;
-    let (mut refunds, since) = (Refunds::of(&leg), leg.credit(&desk).await);
+    let since = leg.credit(&desk, Arrivals::Final).await;
+    let mut refunds = Refunds::of(&leg, Arrivals::Final);
     let mut was_overtaken = false;
     loop {
         let next = async {
             refunds.catch_up(&desk, &leg, since?, was_overtaken).await?;
+            if amount.is_none_or(|it| it > refunds.refundable) {
+                refunds.discount_returns(&desk, |it| it != Status::Credited).await?;
+            }
             let amount = refunds.room_for(amount)?;
             let step = Step::Pay(Leg { payer, payee, currency, amount, reference });
             let mut next = request(payer, digest, [step], keyed.clone());
@@ -251,16 +278,27 @@ async fn pay_back(desk: Desk, refund: Refund, keyed: Keyed) -> Result<Transfer, 
 
 impl FoundLeg {
     /// The block that credited it. A leg in flight may yet come back, and would then be repaid twice.
-    async fn credit(&self, desk: &Desk) -> Result<(ShardId, Height), Failure> {
+    async fn credit(&self, desk: &Desk, believed: Arrivals) -> Result<(ShardId, Height), Failure> {
         if let Some(obstacle) = self.obstacle {
             return Err(obstacle.into());
         }
         if let Some(other) = self.counterpart
-            && !has_come_back(desk, other).await?
+            && !has_come_back(desk, other, believed).await?
         {
             return Err(Unrefundable::LegInExchange.into());
         }
-        let last = arrival_of(desk, self.debit.record).await?.unwrap_or(self.debit);
+        let paid = as_paid(desk, self.debit).await?;
+        // A travelling entry has credited it where it was decided, and a rebuild could decide otherwise.
+        if let (Record::Debited(..), Record::Paid(_)) = (self.debit.record, paid.record)
+            && believed == Arrivals::Final
+            && paid.anchored.is_none()
+        {
+            await_height_of(desk, paid).await?;
+            if !as_paid(desk, self.debit).await?.is_same(&paid) {
+                return Err(Failure::Unavailable(None));
+            }
+        }
+        let last = believed.of(desk, paid.record, |it| !is_return(it)).await?.unwrap_or(paid);
         if is_return(&last) {
             return Err(Unrefundable::LegReturned.into());
         }
@@ -273,11 +311,7 @@ impl FoundLeg {
         if self.debit.anchored.is_some() || !matches!(self.debit.record, Record::Paid(_)) {
             return Ok(());
         }
-        match desk.until(WaitFor::Final).transfer(Work::ReadRecord(self.debit.into())).await {
-            Ok(_) => Ok(()),
-            Err(Halt::Unfinished(_)) => Err(Failure::Unavailable(None)),
-            Err(Halt::Failed(why)) => Err(why),
-        }
+        await_finality(desk, self.debit.into()).await
     }
 
     fn refunded_by(&self, refund: Transfer) -> Transfer {
@@ -290,26 +324,63 @@ impl FoundLeg {
     }
 }
 
+impl Arrivals {
+    /// The [arrival](arrival_of) of `debit`. Only one that `allows_a_refund` may have to be final.
+    async fn of(
+        self,
+        desk: &Desk,
+        debit: Record,
+        allows_a_refund: fn(&Recorded) -> bool,
+    ) -> Result<Option<Recorded>, Failure> {
+        let mut awaited = None::<Recorded>;
+        loop {
+            let Some(arrival) = arrival_of(desk, debit).await? else { return Ok(None) };
+            let is_final =
+                arrival.anchored.is_some() || awaited.is_some_and(|it| arrival.is_same(&it));
+            if is_final || self == Self::Acknowledged || !allows_a_refund(&arrival) {
+                return Ok(Some(arrival));
+            }
+            await_height_of(desk, arrival).await?;
+            awaited = Some(arrival);
+        }
+    }
+}
+
+/// Waits until a block is final that has the height of `recorded`. A rebuilt shard uses heights again, so
+/// the record is final only if it is still there afterwards.
+async fn await_height_of(desk: &Desk, recorded: Recorded) -> Result<(), Failure> {
+    let mut alone = Box::<Sighted>::from(recorded);
+    alone.request = Some(None);
+    await_finality(desk, alone).await
+}
+
+async fn await_finality(desk: &Desk, record: Box<Sighted>) -> Result<(), Failure> {
+    match desk.until(WaitFor::Final).transfer(Work::ReadRecord(record)).await {
+        Ok(_) => Ok(()),
+        Err(Halt::Unfinished(_)) => Err(Failure::Unavailable(None)),
+        Err(Halt::Failed(why)) => Err(why),
+    }
+}
+
 /// The record with which the money of `debit` came to rest, unless it never left its shard.
 async fn arrival_of(desk: &Desk, debit: Record) -> Result<Option<Recorded>, Failure> {
     let Record::Sent(payment, mut ticket) = debit else { return Ok(None) };
     // A rebuilt shard uses the tickets of its lost payments again.
     let is_own = |it: &Recorded| it.record.received() == Some(&payment);
     loop {
-        let found = desk.record(Target::Shard(ticket.destination), Request::Delivery(ticket));
-        let arrival = found.await?.filter(is_own).ok_or(Failure::NotCredited)?;
+        let arrival = desk.delivery(ticket).await?.filter(is_own).ok_or(Failure::NotCredited)?;
         let Some((onward, _)) = arrival.record.departure() else { return Ok(Some(arrival)) };
         ticket = onward;
     }
 }
 
-async fn has_come_back(desk: &Desk, debit: Record) -> Result<bool, Failure> {
-    Ok(arrival_of(desk, debit).await?.as_ref().is_some_and(is_return))
+async fn has_come_back(desk: &Desk, debit: Record, believed: Arrivals) -> Result<bool, Failure> {
+    Ok(believed.of(desk, debit, is_return).await?.as_ref().is_some_and(is_return))
 }
 
 /// The same, and `false` of money that is still in flight.
-async fn is_back_yet(desk: &Desk, debit: Record) -> Result<bool, Failure> {
-    match has_come_back(desk, debit).await {
+async fn is_back_yet(desk: &Desk, debit: Record, believed: Arrivals) -> Result<bool, Failure> {
+    match has_come_back(desk, debit, believed).await {
         Err(Failure::NotCredited) => Ok(false),
         found => found,
     }
@@ -320,9 +391,10 @@ fn is_return(arrival: &Recorded) -> bool {
 }
 
 impl Refunds {
-    fn of(FoundLeg { payment, .. }: &FoundLeg) -> Self {
+    fn of(FoundLeg { payment, .. }: &FoundLeg, returns: Arrivals) -> Self {
         let (refundable, currency) = (payment.amount, payment.currency);
-        Self { all: Vec::new(), refunded: Amount::ZERO, refundable, currency, counted: Vec::new() }
+        let (all, counted) = Default::default();
+        Self { all, refunded: Amount::ZERO, refundable, currency, counted, returns }
     }
 
     /// Reads to the end of the list, in all history `since` the leg's credit.
@@ -332,6 +404,9 @@ impl Refunds {
         leg: &FoundLeg,
         since: (ShardId, Height),
     ) -> Result<(), Halt> {
+        if self.all.is_empty() && desk.is_surely_unused(leg.key_of_refund(0), since).await {
+            return Ok(());
+        }
         while self.all.len() < MAX_REFUNDS {
             let positions = self.all.len()..(4 * self.all.len() + 4).min(MAX_REFUNDS);
             let read = |position| Work::ReadOldKey { id: leg.key_of_refund(position), since };
@@ -361,7 +436,7 @@ impl Refunds {
             let has_new_committee = (was_overtaken && self.all.len() == known)
                 || unfinal.iter().any(|&block| !are_of_one_committee(block, unfinal[0]));
             if has_new_committee {
-                *self = Self::of(leg);
+                *self = Self::of(leg, self.returns);
                 self.read_on(&desk.until(WaitFor::Final), leg, since).await?;
             }
             Ok(())
@@ -390,17 +465,17 @@ impl Refunds {
                 (None, _) => content.deny_refund(),
                 (Some(&Leg { amount, .. }), &[debit]) => {
                     // The status is one member's word.
-                    let is_back =
-                        refund.status == Status::Returned && is_back_yet(desk, debit).await?;
+                    let is_back = refund.status == Status::Returned
+                        && is_back_yet(desk, debit, self.returns).await?;
                     if !is_back && amount > self.refundable {
-                        self.discount_returns(desk).await?;
+                        self.discount_returns(desk, |_| true).await?;
                     }
                     match self.refundable.checked_sub(amount) {
                         _ if is_back => {}
                         Some(left) => {
                             self.refunded = Amount(self.refunded.0.saturating_add(amount.0));
                             self.refundable = left;
-                            self.counted.push((amount, debit));
+                            self.counted.push((amount, debit, refund.status));
                         }
                         // Only a payee that signs for itself can pay back more than is left.
                         None => content.deny_refund(),
@@ -415,14 +490,18 @@ impl Refunds {
     }
 
     /// Takes out those that have come back since they were counted. The writer of a later refund may have
-    /// seen that, and its refund must not be passed over as too large.
-    async fn discount_returns(&mut self, desk: &Desk) -> Result<(), Failure> {
-        for (amount, debit) in std::mem::take(&mut self.counted) {
-            if is_back_yet(desk, debit).await? {
+    /// seen that, and its refund must not be passed over as too large, or leave too little room.
+    async fn discount_returns(
+        &mut self,
+        desk: &Desk,
+        is_in_doubt: fn(Status) -> bool,
+    ) -> Result<(), Failure> {
+        for (amount, debit, status) in std::mem::take(&mut self.counted) {
+            if is_in_doubt(status) && is_back_yet(desk, debit, self.returns).await? {
                 self.refunded = self.refunded.saturating_sub(amount);
                 self.refundable = Amount(self.refundable.0.saturating_add(amount.0));
             } else {
-                self.counted.push((amount, debit));
+                self.counted.push((amount, debit, status));
             }
         }
         Ok(())

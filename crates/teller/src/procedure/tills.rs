@@ -1,6 +1,7 @@
-//! Paying with the money of an account in another bucket, as an exchange and an overdraft do.
+//! Paying with the money of an account in another bucket, where no entry can travel there: below level 5,
+//! for a dealer with a key of its own, and for a funded overdraft.
 //!
-//! A request debits only its own bucket. So the other account, the **source**, has a **till** there.
+//! Such a request debits only its own bucket. So the other account, the **source**, has a **till** there.
 //! The source first puts in what the request needs, and afterwards gets back what it did not use.
 //! Each request brings its own money. One that still finds its till short is void, so its key stays
 //! free, and it brings the money anew.
@@ -10,9 +11,10 @@
 use std::time::Duration;
 
 use kedge_ledger::{
-    AccountId, Amount, Currency, Digest, Key, KeyedRequest, Leg, OrderId, Reference, ScopedKey,
-    Step, Till, Timestamp,
+    AccountId, AccountName, Amount, BUCKETS, Currency, Digest, Key, KeyedRequest, Leg, OrderId,
+    Reference, ScopedKey, Step, Till, Timestamp,
 };
+use kedge_service::Holder;
 
 use super::{
     NewAccount,
@@ -64,6 +66,15 @@ impl Errand<'_> {
             Some(outcome) => outcome,
             None => self.write(desk, need, with_till).await,
         };
+        self.conclude(desk, outcome).await
+    }
+
+    /// Gives the `outcome`, once the source has what its request did not use.
+    pub(super) async fn conclude(
+        self,
+        desk: &Desk,
+        outcome: Result<Transfer, Halt>,
+    ) -> Result<Transfer, Halt> {
         match outcome {
             // The till had just what such an exchange has paid out.
             Ok(it) if it.status == Status::Credited => Ok(it),
@@ -82,7 +93,7 @@ impl Errand<'_> {
     }
 
     /// The need is worked out for each try, since a racing request may have changed it.
-    async fn write<F: Future<Output = Result<Amount, Failure>>>(
+    pub(super) async fn write<F: Future<Output = Result<Amount, Failure>>>(
         self,
         desk: &Desk,
         need: impl Fn() -> F,
@@ -136,8 +147,7 @@ impl Errand<'_> {
     async fn open_till(self, desk: &Desk, need: Amount) -> Result<AccountId, Halt> {
         let (Self { till: Till { source, .. }, currency, .. }, custodian) =
             (self, desk.custodian()?);
-        let name = self.till.name_in(self.id.scope.bucket());
-        let [till, funds] = desk.accounts([name.into(), source.into()]).await?;
+        let (name, [till, funds]) = self.find_till(desk).await?;
         let funds = funds.ok_or(Failure::NoSuchAccount(source))?;
         let may_spend = need != Amount::ZERO || !self.till.is_for_credit;
         // A closed source could not be given anything back, and a freeze covers its tills' money too.
@@ -149,7 +159,7 @@ impl Errand<'_> {
             // A name is taken for good, so only a teller that can fill this till may take its name.
             None if !desk.signs_for(&funds).await => return Err(Failure::NotOwner(source).into()),
             None => {
-                let till = NewAccount { name, currency, owner: None, metadata: Vec::new() };
+                let till = NewAccount::new(name, currency);
                 open(&desk.until(WaitFor::Acknowledged), till).await?.0
             }
         };
@@ -158,6 +168,24 @@ impl Errand<'_> {
             return Err(Failure::NotAllowed(till.id).into());
         }
         Ok(till.id)
+    }
+
+    /// The name of the custodian's till, and the till if it is open, and then the source if that is wanted.
+    /// A former custodian's till keeps its name, so the next takes another that gives the same bucket.
+    async fn find_till<const N: usize>(
+        self,
+        desk: &Desk,
+    ) -> Result<(AccountName, [Option<Holder>; N]), Failure> {
+        let mut name = self.till.name_in(self.id.scope.bucket());
+        loop {
+            let both = [name.into(), self.till.source.into()];
+            let found = desk.accounts::<N>(std::array::from_fn(|index| both[index])).await?;
+            let is_foreign = |it: Holder| desk.custodian().is_ok_and(|key| !it.account.obeys(key));
+            match name.0[1].checked_add((BUCKETS >> 8) as u8) {
+                Some(next) if found[0].is_some_and(is_foreign) => name.0[1] = next,
+                _ => return Ok((name, found)),
+            }
+        }
     }
 
     /// The last fill from number `first` on, if its money is still the errand's, or else the next to
@@ -213,14 +241,16 @@ impl Errand<'_> {
 
     /// Gives the source what the errand has left in the till, so that it need not wait for that.
     async fn give_back(self, desk: &Desk, outcome: Option<&Transfer>) -> Result<(), Halt> {
-        let name = self.till.name_in(self.id.scope.bucket());
-        let [Some(till)] = desk.accounts([name.into()]).await? else { return Ok(()) };
+        let (_, [Some(till)]) = self.find_till(desk).await? else { return Ok(()) };
         let fill = self.claim(desk, till.id, 0).await?;
         // An attempt may have passed over a fill that was too old or too small for it.
+        let mut withheld = 0;
         for number in fill.number.saturating_sub(MAX_TRIES)..fill.number {
             let left = self.left_of(desk, till.id, number).await?;
             if left != Amount::ZERO {
                 self.pay_back(desk, till.id, number, left).await?;
+            } else if fill.amount != Amount::ZERO {
+                withheld += self.withheld_of(desk, till.id, number).await?;
             }
         }
         let mut surplus = i128::from(fill.amount.0);
@@ -236,6 +266,8 @@ impl Errand<'_> {
             let returned = legs.filter(|(_, status)| **status == LegStatus::Returned);
             surplus += returned.map(|(leg, _)| i128::from(leg.amount.0)).sum::<i128>();
         }
+        // A racing attempt may have charged the request's spending to an earlier fill.
+        surplus += withheld.min(i128::from(fill.amount.0) - surplus).max(0);
         // What the request itself put in went back with the last payment back.
         if fill.amount == Amount::ZERO
             && surplus > 0
@@ -270,6 +302,14 @@ impl Errand<'_> {
             }
         }
         Ok(())
+    }
+
+    /// How much less than a fill brought has gone back, if any has.
+    async fn withheld_of(self, desk: &Desk, till: AccountId, number: u32) -> Result<i128, Halt> {
+        let (settled, id) = (desk.until(WaitFor::Settled), self.back_key(till, number));
+        let Ok(Some(back)) = settled.replay(id, self.digest).await else { return Ok(0) };
+        let fill = self.read_fill(desk, number, WaitFor::Acknowledged).await?;
+        Ok(fill.map_or(0, |it| i128::from(brought_by(&it).0) - i128::from(brought_by(&back).0)))
     }
 
     async fn is_given_back(self, desk: &Desk, till: AccountId, number: u32) -> Result<bool, Halt> {
@@ -332,7 +372,14 @@ async fn is_in(desk: &Desk, till: AccountId, payment: OrderId) -> Result<bool, H
 impl Halt {
     /// Whether the key was used before a restore. What such a fill brought is left over.
     fn is_for_old_key(&self) -> bool {
-        matches!(self, Self::Failed(Failure::DoneBeforeRestore | Failure::SpentBeforeRestore))
+        matches!(
+            self,
+            Self::Failed(
+                Failure::DoneBeforeRestore
+                    | Failure::UnknownBeforeRestore
+                    | Failure::SpentBeforeRestore
+            )
+        )
     }
 
     /// The same about a write that is not the caller's own, whose outcome the caller must not be shown.

@@ -11,6 +11,8 @@ enum Story {
     SmallerRefund,
     DeclinedRefund,
     ReturnedRefund,
+    /// Only probes are told so.
+    NoRefund,
     /// The payment is the first leg of an exchange.
     Exchange {
         is_whole: bool,
@@ -37,8 +39,7 @@ fn tell(story: Story, node: NodeId, request: &Request) -> Reaction {
         Record::Received(Receipt::Credit(transfers[at]), asked, how)
     };
     let (place, time, anchored) = (Place { height: Height(3), index: 2 }, Timestamp(0), None);
-    let found =
-        |record| Reply::Record(Some(Recorded { record, shard: home, place, time, anchored }));
+    let recorded = |record| Recorded { record, shard: home, place, time, anchored };
     let second_key = refund_key(transfers[0].id(), 0);
     let (kind, own) = match story {
         _ if home == shard(1) => (Some(Kind::Refund), 2..3),
@@ -50,8 +51,11 @@ fn tell(story: Story, node: NodeId, request: &Request) -> Reaction {
     let mut made = KeyedRequest::new(id, digest, own.clone().map(|at| Step::Pay(legs[at])));
     made.second_key = (kind == Some(Kind::Refund)).then_some(second_key);
     Some(Ok(match request {
-        Request::Order(_) => found(debit(0)),
-        Request::Delivery(ticket) => found(arrival(*ticket)),
+        Request::Order(_) => Reply::Record(Some(recorded(debit(0)))),
+        Request::Delivery(ticket) => {
+            let anchored = Some(MainHeight(1));
+            Reply::Record(Some(Recorded { anchored, ..recorded(arrival(*ticket)) }))
+        }
         Request::Query(Query::Requests { .. }) => {
             let (outcome, records) = match (story, kind) {
                 (Story::DeclinedRefund, Some(Kind::Refund)) => {
@@ -224,4 +228,186 @@ fn tell_of_two_refunds(node: NodeId, request: &Request) -> Reaction {
 #[test]
 fn a_refund_counts_though_it_fits_only_because_an_earlier_one_has_since_come_back() {
     assert_eq!(refundable_if(tell_of_two_refunds), 0);
+}
+
+/// A teller that has found the leg, and is asked to refund all that is left.
+fn refunding_all(read: impl Fn(NodeId, &Request) -> Reaction) -> Rig {
+    let (mut rig, transfer) = (Rig::new(), OrderId { payer: account(2), nonce: Nonce(0) });
+    let call =
+        rig.call([Task::find_leg(LegId { transfer, position: Some(0) })], WaitFor::Acknowledged);
+    rig.run(100, read, execute);
+    let Answer::Leg(leg) = &rig.answers[&call][0] else { panic!("no leg was found") };
+    let refund = crate::Refund { leg: **leg, amount: None, reference: Reference::default() };
+    rig.call([Task::refund(refund, Key([1; 16]).into()).unwrap()], WaitFor::Acknowledged);
+    rig
+}
+
+fn amounts_sent(rig: &Rig) -> Vec<u64> {
+    let steps = rig.sent.iter().flat_map(|(_, batch)| batch.steps());
+    steps.map(|step| if let Step::Pay(leg) = step { leg.amount.0 } else { 0 }).collect()
+}
+
+/// What becomes of the block with an arrival that is not final when a teller first reads it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Sequel {
+    Final,
+    Stuck,
+    /// Its shard is rebuilt without it, and makes another block of its height final.
+    Lost,
+}
+
+/// What a teller pays when it is asked to refund all that is left, and `unsure` has just arrived.
+fn refunded_after(unsure: Ticket, sequel: Sequel) -> Vec<u64> {
+    let (block, has_ended) = (Height(7), std::cell::Cell::new(false));
+    let read = |node, request: &Request| {
+        let mut reply = tell(Story::ReturnedRefund, node, request)?;
+        match (request, &mut reply) {
+            (&Request::Delivery(ticket), Ok(Reply::Record(found))) if ticket == unsure => {
+                let place = Place { height: block, index: 0 };
+                let is_lost = has_ended.get() && sequel == Sequel::Lost;
+                *found =
+                    found.map(|it| Recorded { place, anchored: None, ..it }).filter(|_| !is_lost);
+            }
+            (
+                Request::Bulk(Bulk::Watch { .. }),
+                Ok(Reply::Bulk(BulkReply::Progress { final_height, .. })),
+            ) if !has_ended.get() => *final_height = Height(6),
+            _ => {}
+        }
+        Some(reply)
+    };
+    let mut rig = refunding_all(read);
+    rig.run(500, read, execute);
+    assert_eq!(rig.sent, [], "a refund rests on an arrival that is not final");
+    has_ended.set(sequel != Sequel::Stuck);
+    rig.run(2000, read, execute);
+    amounts_sent(&rig)
+}
+
+/// RF1. Had the 100 been paid, a teller that did not see the return would pass them over, and pay 40 more.
+#[test]
+fn a_return_makes_room_for_another_refund_only_once_it_is_final() {
+    let paid =
+        [Sequel::Final, Sequel::Stuck, Sequel::Lost].map(|it| refunded_after(ticket(1, 0), it));
+    assert_eq!(paid, [vec![100], vec![], vec![40]]);
+}
+
+/// Refunds are searched for from the leg's credit on, so one that came before it would not be counted.
+#[test]
+fn a_leg_is_refunded_only_once_its_credit_is_final() {
+    let paid =
+        [Sequel::Final, Sequel::Stuck, Sequel::Lost].map(|it| refunded_after(ticket(0, 0), it));
+    assert_eq!(paid, [vec![100], vec![], vec![]]);
+}
+
+#[test]
+fn all_that_is_left_includes_a_refund_that_came_back_while_the_list_was_read() {
+    let read = |node, request: &Request| match request {
+        Request::Bulk(Bulk::Arrivals(_)) => tell_of_two_refunds(node, request),
+        _ => tell(Story::ReturnedRefund, node, request),
+    };
+    let mut rig = refunding_all(read);
+    rig.run(500, read, execute);
+    assert_eq!(amounts_sent(&rig), [100]);
+}
+
+/// What a member finds that has all of a story in its archive.
+fn trace(story: Story, node: NodeId, probe: Probe) -> Option<Trace> {
+    let ask = |request| tell(story, node, &request).unwrap().unwrap();
+    let record = |request| if let Reply::Record(found) = ask(request) { found } else { None };
+    Some(match probe {
+        Probe::Transfer(id) => {
+            let query = Query::Requests { height: Height(3), indexes: vec![2] };
+            let Reply::Requests(mut found) = ask(Request::Query(query)) else { unreachable!() };
+            Trace::Transfer(record(Request::Order(id))?, found.pop()?.map(Box::new))
+        }
+        Probe::Delivery(ticket) => Trace::Record(record(Request::Delivery(ticket))?),
+        Probe::Unused(..) if story == Story::NoRefund => Trace::Unused,
+        _ => return None,
+    })
+}
+
+#[test]
+fn a_probe_takes_as_many_liars_to_mislead_as_the_ordinary_question_does() {
+    let left_if = |lie, liars: &[Seat]| {
+        refundable_if(|node, request| {
+            let story = if liars.contains(&node.seat().unwrap()) { lie } else { Story::True };
+            match request {
+                Request::Probes(Probes(all)) => {
+                    let traces = all.iter().map(|&probe| trace(story, node, probe));
+                    Some(Ok(Reply::Traces(Traces(traces.collect()))))
+                }
+                // So only a probe can bear a lie out.
+                _ => tell(Story::True, node, request),
+            }
+        })
+    };
+    assert_eq!([Story::LargerLeg, Story::NoRefund].map(|it| left_if(it, &Seat::ALL)), [440, 100]);
+    for liar in Seat::ALL {
+        assert_eq!(left_if(Story::LargerLeg, &[liar]), 40);
+        assert!(liar.others().all(|other| left_if(Story::NoRefund, &[liar, other]) == 40));
+    }
+}
+
+#[test]
+fn the_legs_of_many_refunds_are_found_with_one_question_to_each_of_two_members() {
+    let (mut rig, transfer) = (Rig::new(), OrderId { payer: account(2), nonce: Nonce(0) });
+    let read = |node, request: &Request| {
+        let Request::Probes(Probes(all)) = request else { return None };
+        let traces = all.iter().map(|&probe| trace(Story::True, node, probe));
+        Some(Ok(Reply::Traces(Traces(traces.collect()))))
+    };
+    let finds = (0..100).map(|_| Task::find_leg_to_refund(LegId { transfer, position: None }));
+    let call = rig.call(finds, WaitFor::Acknowledged);
+    rig.run(20, read, execute);
+    assert!(rig.answers[&call].iter().all(|it| matches!(it, Answer::Leg(_))));
+    // A third member may be sampled for its speed.
+    assert!(rig.questions <= 3, "{} questions", rig.questions);
+}
+
+/// The members of shard 0 tell of an entry of accounts 2 and 6 to account 4, which was decided in block 7.
+fn tell_of_an_entry(node: NodeId, request: &Request, how: Delivery, final_height: u64) -> Reaction {
+    let legs = [testing::leg(2, 4, 100), testing::leg(6, 4, 5)];
+    let id = ScopedKey { scope: account(2), key: Key([7; 16]) };
+    let transfers = legs.map(|leg| leg.with(Nonce(0)));
+    let declined = StayEnd::Declined { step: 1, why: Decline::AboveMax };
+    let end = if how == Delivery::Credited { StayEnd::Done } else { declined };
+    let records = [
+        &transfers.map(|it| Record::Debited(it, id))[..],
+        &transfers.map(|it| Record::Resolved(it, how)),
+        &[Record::Stayed(Stay { id, arrival: None, end, records: 4 })],
+    ]
+    .concat();
+    let (at, time, anchored) = (|index| Place { height: Height(7), index }, Timestamp(0), None);
+    Some(Ok(match request {
+        Request::Order(_) => {
+            let (record, shard, place) = (records[0], shard(0), at(1));
+            Reply::Record(Some(Recorded { record, shard, place, time, anchored }))
+        }
+        Request::Query(Query::Requests { .. }) => {
+            let request = KeyedRequest::new(id, Kind::Entry.digest(&0), legs.map(Step::Pay));
+            let (outcome, place, made) = (Outcome::Done { records: 5 }, at(6), None);
+            let executed =
+                kedge_service::Executed { request, outcome, place, records, made, time, anchored };
+            Reply::Requests(vec![Some(executed)])
+        }
+        Request::DeepKeys(deep) => return honest(node, &Request::Keys(deep.lookup.clone())),
+        Request::Bulk(Bulk::Watch { .. }) => {
+            let (final_height, arrivals) = (Height(final_height), Vec::new());
+            Reply::Bulk(BulkReply::Progress { final_height, rebuilds: 0, arrivals })
+        }
+        _ => return honest(node, request),
+    }))
+}
+
+#[test]
+fn a_leg_that_a_travelling_entry_has_paid_is_refunded_only_once_that_decision_is_final() {
+    for (in_the_end, paid) in [(Delivery::Credited, &[100][..]), (Delivery::Refunded, &[])] {
+        let unfinal = |node, it: &Request| tell_of_an_entry(node, it, Delivery::Credited, 6);
+        let mut rig = refunding_all(unfinal);
+        rig.run(500, unfinal, execute);
+        assert_eq!(rig.sent, [], "a refund rests on a decision that is not final");
+        rig.run(1000, |node, it| tell_of_an_entry(node, it, in_the_end, 9), execute);
+        assert_eq!(amounts_sent(&rig), paid);
+    }
 }

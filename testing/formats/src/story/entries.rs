@@ -48,6 +48,8 @@ impl Story {
             Naming::ChildOfNumber(account(0), label),
             Naming::ChildOfName(AccountName([7; 16]), label),
         ]));
+        self.keep(&Catalog::Children { parent: account(0), after: Some(label), limit: 9 });
+        self.keep(&CatalogReply::Children(Vec::new()));
         let section = |block| Section::of(&block, MainHeight(1), 0).expect("the block is whole");
         self.keep(&Sections([changed, expired].map(section).into()));
         let faults = [

@@ -34,7 +34,7 @@ impl Story {
             opening: opening(number),
             currency: Currency::FIRST,
             name: None,
-            rights: Rights { open: true, freeze: true, recover: false },
+            rights: Rights { open: true, freeze: true, recover: false, credit: false },
         };
         let all = vec![officer(OFFICER), officer(at(9)), Appointment::Dismiss(account(at(9)))];
         let appointments = ledger.sign(Appointments(all), &keys.operator());

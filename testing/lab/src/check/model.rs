@@ -57,6 +57,12 @@ fn kind(fact: &Fact) -> &'static str {
         | Fact::Changed(_)
         | Fact::Expired(_)
         | Fact::PaidNothing
+        | Fact::Lent { .. }
+        | Fact::Debited(..)
+        | Fact::Resolved(..)
+        | Fact::Step(_)
+        | Fact::Passport(_)
+        | Fact::Stayed { .. }
         | Fact::Issued(..) => "ledger: other",
     }
 }

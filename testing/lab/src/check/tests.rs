@@ -30,6 +30,7 @@ const fn pay(payer: u64, nonce: u64, payee: u64, amount: u64) -> Transfer {
         reference: 0,
         currency: 0,
         is_binding: false,
+        is_carried: false,
     }
 }
 

@@ -290,7 +290,8 @@ fn setup(random: &mut Random) -> Setup {
         limits: Limits {
             block_operations: random.random_range(16..=64),
             block_bytes: random.random_range(9_000..=20_000),
-            bundle_receipts: random.random_range(1..=3),
+            // Only the largest has room for an entry.
+            bundle_receipts: [1, 2, 3, 5][random.random_range(0..4)],
         },
         extra_verifiers: random.random_range(0..3),
         balances: ids.into_iter().map(|id| (id, Amount(random.random_range(0..richest)))).collect(),

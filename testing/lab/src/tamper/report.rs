@@ -202,6 +202,10 @@ fn record_name(record: &Record) -> &'static str {
         Record::Requested(_) => "requested",
         Record::Changed(_) => "changed",
         Record::Noted(_) => "noted",
+        Record::Debited(..) => "debited",
+        Record::Resolved(..) => "resolved",
+        Record::Stayed(_) => "stayed",
+        Record::Lent(_) => "lent",
         Record::Issued(..) => "issued",
     }
 }

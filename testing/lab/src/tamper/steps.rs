@@ -26,7 +26,10 @@ macro_rules! field {
     };
 }
 
+pub(super) mod debts;
+pub(super) mod departures;
 pub(super) mod entries;
+pub(super) mod travel;
 
 pub(super) const KINDS: &[Kind] = &[
     field!("sweep's payer", sweep, Step::Sweep { payer, payee, .. } => *payer = *payee),
@@ -80,7 +83,7 @@ pub(super) const KINDS: &[Kind] = &[
 const OFFICER: u32 = 600;
 const CUSTOMER: u32 = 601;
 const DEALT: u32 = 602;
-const ALL_RIGHTS: Rights = Rights { open: true, freeze: true, recover: true };
+const ALL_RIGHTS: Rights = Rights { open: true, freeze: true, recover: true, credit: true };
 
 /// An account with money, whose owner is about to get an officer and a customer beside it.
 struct Stage {
@@ -162,16 +165,17 @@ impl Forger<'_> {
     }
 
     fn batch(&self, stage: &Stage, steps: Vec<Step>) -> Batch {
+        self.batch_with(stage, steps, Digest::default())
+    }
+
+    fn batch_with(&self, stage: &Stage, steps: Vec<Step>, digest: Digest) -> Batch {
         let (books, scope) = (&self.vault.books, stage.leg.payer);
         let id = ScopedKey { scope, key: Key(stage.leg.reference.0) };
         let epoch = books.map.home(scope.bucket()).epoch;
         let body = Requests {
             lane: OrderId { payer: stage.at(OFFICER), nonce: Nonce(0) },
             seen: Seen { shard: books.shard, rebuilds: 0, height: books.height },
-            requests: vec![KeyedRequest {
-                epoch,
-                ..KeyedRequest::new(id, Digest::default(), steps)
-            }],
+            requests: vec![KeyedRequest { epoch, ..KeyedRequest::new(id, digest, steps) }],
         };
         Batch { slots: vec![(0, DEALT)], ..self.ledger.sign(body, &stage.key).into() }
     }
@@ -192,7 +196,8 @@ impl Forger<'_> {
         change(steps.last_mut()?);
         let mut shown = self.batch(&stage, steps);
         if self.random.random() {
-            shown.signed = Arc::new(Signed { body: done.signed.body.clone(), ..*shown.signed });
+            shown.signed =
+                Arc::new(Signed { body: done.signed.body.clone(), ..**shown.signed }.into());
         }
         self.pretend(Input::Requests(done), Input::Requests(shown));
         // Two requests that the payer's funds decline alike are no lie.

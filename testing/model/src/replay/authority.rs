@@ -15,6 +15,8 @@ pub(super) struct Authority<'a> {
     signatures: &'a Signatures,
     /// Where each signed request's records begin, and the position of its `Requested`.
     starts: BTreeMap<Spot, usize>,
+    /// The same for each entry that has arrived, and the position of its `Stayed`.
+    arrivals: BTreeMap<Spot, usize>,
     shards: Vec<Running>,
     names: BTreeSet<u128>,
     labels: BTreeSet<(Account, [u8; 12])>,
@@ -38,8 +40,17 @@ impl<'a> Authority<'a> {
             Fact::Requested { legs, .. } => Some(((shard, end.checked_sub(legs.into())?), end)),
             _ => None,
         };
+        let spots =
+            (0..).zip(feeds).flat_map(|(shard, it)| (0..it.len()).map(move |at| (shard, at)));
+        let arrival = |(shard, end): Spot| match feeds[usize::from(shard)][end].fact {
+            Fact::Stayed { arrival: Some(_), records, .. } => {
+                Some(((shard, end.checked_sub(records.into())?), end))
+            }
+            _ => None,
+        };
         Self {
             signatures,
+            arrivals: spots.filter_map(arrival).collect(),
             starts: signatures.requests.keys().filter_map(start).collect(),
             shards: vec![Running::default(); feeds.len()],
             names: BTreeSet::new(),
@@ -50,9 +61,11 @@ impl<'a> Authority<'a> {
 
     /// Applies a record, with the change of owner or terms that goes with it.
     pub(super) fn apply(&mut self, step: &mut Step, entry: Entry) -> Result<(), Broken> {
-        let begun = match self.starts.get(&(step.shard, step.position)) {
-            Some(&end) => self.begin_request(step, end, entry.time),
-            None => Ok(()),
+        let spot = (step.shard, step.position);
+        let begun = match (self.starts.get(&spot), self.arrivals.get(&spot)) {
+            (Some(&end), _) => self.begin_request(step, end, entry.time),
+            (None, Some(&end)) => self.begin_arrival(step, end, entry.time),
+            (None, None) => Ok(()),
         };
         let allowed = match self.shards[usize::from(step.shard)].changes.pop_front() {
             Some(change) => Ok(change),
@@ -92,6 +105,26 @@ impl<'a> Authority<'a> {
             }
         }
         Err(Broken(Rules, why))
+    }
+
+    fn begin_arrival(&mut self, step: &Step, end: usize, time: u64) -> Result<(), Broken> {
+        let feed = &step.past.feed(step.shard)[step.position..=end];
+        let records = &Vec::from_iter(feed.iter().map(|entry| entry.fact));
+        self.shards[usize::from(step.shard)].changes = vec![None; records.len()].into();
+        let Some(Fact::Stayed { arrival: Some(ticket), .. }) = records.last() else {
+            unreachable!("that is where an arrival ends");
+        };
+        let came =
+            step.travellers.get(ticket).ok_or(Broken(P5, "no such entry has left".into()))?;
+        let scene = Scene {
+            find: &|account| step.state(account),
+            is_local: &|account| step.is_local(account),
+            lane: Terms::default(),
+            time,
+            records,
+        };
+        came.explain_arrival(&scene)
+            .map_err(|why| Broken(Rules, format!("{came:?} came, and {why}")))
     }
 
     fn outside_requests(
@@ -137,6 +170,7 @@ impl<'a> Authority<'a> {
                 // A record of a request gets here only if nobody knows what was signed.
                 let may_be_leg = self.signatures.requests.is_empty();
                 require!(may_be_leg || !transfer.is_binding, Rules, "no order is binding");
+                require!(!transfer.is_carried, Rules, "no entry has carried it");
                 let source = step.state(transfer.id.payer).and_then(|it| it.source_of_till());
                 let is_binding = may_be_leg && source == Some(transfer.payee);
                 let transfer = crate::facts::Transfer { is_binding, ..transfer };
@@ -147,7 +181,13 @@ impl<'a> Authority<'a> {
             Fact::Expired(id) => {
                 require!(expired.take() == Some(id), Rules, "it has not just expired")
             }
-            Fact::PaidNothing => return Err(Broken(Rules, "no request left it".into())),
+            Fact::PaidNothing
+            | Fact::Debited(..)
+            | Fact::Resolved(..)
+            | Fact::Step(_)
+            | Fact::Lent { .. }
+            | Fact::Passport(_)
+            | Fact::Stayed { .. } => return Err(Broken(Rules, "no request left it".into())),
             Fact::Declined(..)
             | Fact::Received { .. }
             | Fact::HandedOver(..)

@@ -23,8 +23,10 @@ impl Run<'_> {
 
     pub(super) fn parents_owner(&self, parent: Account) -> Result<Owner, Stop> {
         let state = self.owned(parent)?;
-        let is_customer = matches!(state.terms.role, Role::Plain | Role::Borrower { .. });
-        void_unless(is_customer && state.source_of_till().is_none(), "that is no customer")?;
+        void_unless(
+            state.is_customer() && state.source_of_till().is_none(),
+            "that is no customer",
+        )?;
         void_unless(state.terms.parent.is_none(), "sub-accounts do not nest")?;
         void_unless(!state.terms.is_closed, "the parent is closed").map(|()| state.owner)
     }
@@ -48,6 +50,20 @@ impl Run<'_> {
         is_up_to: bool,
         less: u64,
     ) -> Result<(), Stop> {
+        let Some(amount) = self.amount_due(leg, amount, is_up_to, less)? else {
+            self.records.push((Fact::PaidNothing, None));
+            return Ok(());
+        };
+        self.pay(Leg { amount, ..leg })
+    }
+
+    pub(super) fn amount_due(
+        &self,
+        leg: Leg,
+        amount: Option<u64>,
+        is_up_to: bool,
+        less: u64,
+    ) -> Result<Option<u64>, Stop> {
         let payer = self.owned(leg.payer)?;
         decline((payer.terms.currency != leg.currency).then_some(Decline::WrongCurrency))?;
         let mut due = amount.map_or(payer.own_funds(), i128::from);
@@ -58,11 +74,10 @@ impl Run<'_> {
             due = payer.own_funds();
         }
         if due < 1 {
-            self.records.push((Fact::PaidNothing, None));
-            return Ok(());
+            return Ok(None);
         }
         let amount = i64::try_from(due).or(Err(Stop::Declined(Decline::AmountTooLarge)))?;
-        self.pay(Leg { amount: amount as u64, ..leg })
+        Ok(Some(amount as u64))
     }
 
     pub(super) fn adjust(

@@ -4,17 +4,18 @@ from collections import defaultdict
 from dataclasses import dataclass, replace
 
 from ...books import Books, Fact
+from ..entry_books import EntryBooks
 from ..tellers import Json
 
 SUPPLY = 2**63 - 1
 
 
-class WholeBooks(Books):
-    def __init__(self, closable: set[int], *rest: object) -> None:
+class WholeBooks(EntryBooks):
+    def __init__(self, closable: set[int], feeds: dict[int, list[Json]], *rest: object) -> None:
         #: A feed does not say when these were closed, so the events judge their returns.
         self.closable = closable
         self.currencies: defaultdict[int, int] = defaultdict(int)
-        Books.__init__(self, *rest)
+        EntryBooks.__init__(self, feeds, *rest)
 
     def opened(self, fact: Fact, record: Json) -> None:
         Books.opened(self, fact, record)
@@ -53,6 +54,11 @@ class WholeBooks(Books):
                     x for x in self.residents[record["bucket"]] if self.currencies[x] == currency
                 )
                 total += sum(step.balance for x in own if (step := self.at(x, height)))
+            elif record["kind"] == "stayed":
+                legs = (x.record for x in self.cargoes[it.sent])
+                total += sum(
+                    int(x["transfer"]["amount"]) for x in legs if x.get("currency", 0) == currency
+                )
             elif record.get("currency", 0) == currency:
                 total += it.amount
         return total

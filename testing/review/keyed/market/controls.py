@@ -52,6 +52,8 @@ def check_event(case: Market, it: Happening) -> None:
     elif it.type == "account.limited":
         is_met = it.after.lent == it.after.limit or it.after.on_hand == 0 < it.after.floor
         case.need("D116", is_met, "what is lent does not follow the limit", it)
+    elif (it.deal or "").startswith("exchange") and it.data.get("leg") == 1:
+        pass  # A decline is then for the dealer's state, and its event is the customer's.
     elif it.type == "transfer.declined" and it.data["reason"] == "frozen":
         case.need("D102", it.before.is_frozen, "declined as frozen, and it was not", it)
     elif it.type == "transfer.declined" and it.data["reason"] == "insufficient_funds":

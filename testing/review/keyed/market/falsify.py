@@ -40,10 +40,10 @@ class Forgery(Copy):
             it for it in self.records("paid", "sent") if it["transfer"]["reference"] == reference
         )
 
-    def tills_leg(self) -> Json:
-        """The dealer's payment into its till has the same reference, so this goes by the payee."""
+    def bought_leg(self) -> Json:
+        """A dealer's payment into a till would have the same reference, so this goes by the payee."""
         bought = next(self.answers("exchange"))["reply"]["legs"][1]
-        paid: Iterator[Json] = (it["transfer"] for it in self.records("paid", "sent"))
+        paid: Iterator[Json] = (it["transfer"] for it in self.records("paid", "sent", "debited"))
         wanted = bought["reference"], bought["to"]
         return next(it for it in paid if (it["reference"], str(it["payee"])) == wanted)
 
@@ -103,7 +103,7 @@ def a_false_past_balance(it: Forgery) -> None:
 
 
 def half_an_exchange(it: Forgery) -> None:
-    it.tills_leg()["reference"] = "ff" * 16
+    it.bought_leg()["reference"] = "ff" * 16
 
 
 def a_hold_ends_twice(it: Forgery) -> None:
@@ -195,7 +195,12 @@ def a_sweep_leaves_money(it: Forgery) -> None:
 
 
 def money_stays_in_a_till(it: Forgery) -> None:
-    it.tills_leg()["amount"] = "0"
+    """A lender's money goes through a till, which then passes on none of it."""
+    numbers = {x["body"]["name"]: int(x["reply"]["id"]) for x in it.answered("sign up")}
+    lenders = {number for name, number in numbers.items() if name.startswith("float:")}
+    paid = [x["transfer"] for x in it.records("paid", "sent")]
+    tills = {x["payee"] for x in paid if x["payer"] in lenders} - set(numbers.values())
+    next(x for x in paid if x["payer"] in tills)["amount"] = "0"
 
 
 def an_overdraft_beyond_its_limit(it: Forgery) -> None:
@@ -208,7 +213,7 @@ def a_false_held(it: Forgery) -> None:
 
 def another_currency_in_a_plain_feed(it: Forgery) -> None:
     opening = next(x for x in it.records("opened") if "currency" in x)
-    feed = next(x for x in it.calls("feed") if x["shard"] == opening["shard"])
+    feed = next(x for x in it.calls("plain feed") if x["shard"] == opening["shard"])
     feed["records"].insert(0, {name: x for name, x in opening.items() if name != "currency"})
 
 

@@ -51,6 +51,8 @@ def verdict(entry: Json) -> str | None:
         return {"key_cancelled": "cancelled", "partly_returned": "done"}.get(
             reply.get("reason", "")
         )
+    if (reply.get("kind"), reply.get("status")) == ("exchange", "in_flight"):
+        return None  # It may still be declined.
     if reply.get("status") == "declined":
         return str(reply["reason"])
     return "cancelled" if reply.get("status") == "cancelled" else "done"
@@ -72,6 +74,10 @@ class Deal:
         self.legs = [it for it in legs if "reference" in it]
         self.debits: list[Fact] = [it for leg in self.legs for it in case.debits[leg["reference"]]]
         self.debits = [it for it in self.debits if not self.is_between_dealer_and_till(it)]
+        if not self.is_done:  # A later shard may have declined it.
+            self.debits = [
+                it for it in self.debits if (it.record["kind"], it.state) != ("debited", "returned")
+            ]
         self.events = case.of_deal[self.asked["key"]]
 
     def is_between_dealer_and_till(self, debit: Fact) -> bool:
@@ -108,7 +114,7 @@ class Deal:
         for it in self.attempts:
             if verdict(it):
                 self.need("B26 D111", verdict(it) == self.verdict, "a key has two outcomes", it)
-            elif not is_transient(it["code"]):
+            elif it["code"] != 200 and not is_transient(it["code"]):
                 is_due = it["reply"]["reason"] in REFUSALS.get(self.kind, [])
                 self.need("D100", is_due, f"a valid {self.kind} got {it['reply']['reason']}", it)
         own = [it["reply"] for it in self.told if it["call"] == "deal" and "id" in it["reply"]]
@@ -137,7 +143,9 @@ class Deal:
                     transfer["payee"],
                     str(transfer["payee"]),
                 )
-        holds &= len({(it.record["shard"], it.block) for it in self.debits}) < 2
+        blocks = {(it.record["shard"], it.block) for it in self.debits}
+        holds &= len(blocks) < 2 or all(it.record["kind"] == "debited" for it in self.debits)
+        holds &= self.kind != "exchange" or all(it.state == "credited" for it in self.debits)
         self.need(ids, holds, what)
         for reply in told if self.is_done else []:
             for leg, debit in zip(reply["legs"], self.debits, strict=False):

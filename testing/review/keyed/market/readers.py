@@ -108,7 +108,7 @@ class Readers:
     def close(self, accountant: Accountant) -> list[Json]:
         """Once all is at rest, copies the whole feeds and the whole stream."""
         for shard in range(self.api.read(None, "/ledger")["shards"]):
-            feed = until(partial(accountant.final_feed, shard, None, "&level=2"), "a whole feed")
+            feed = until(partial(accountant.final_feed, shard, None), "a whole feed")
             self.api.record.write("whole feed", shard=shard, records=feed)
         events: list[Json] = []
         page: Json = {"next": "beginning", "more": True}

@@ -11,8 +11,6 @@ from .books import SUPPLY, Happening, WholeBooks, happenings
 from .readers import RANGES, digest
 from .traders import DOOR, SECOND
 
-NEW_KINDS = ("requested", "changed", "noted", "issued")
-
 
 class Market(Case):
     """What the market's judges share."""
@@ -30,7 +28,7 @@ class Market(Case):
         self.whole = WholeBooks({self.numbers[DOOR]}, *terms)
         self.debits = defaultdict(list)
         for fact in self.whole.orders.values():
-            if fact.record["kind"] in ("paid", "sent"):
+            if fact.record["kind"] in ("paid", "sent", "debited"):
                 self.debits[fact.record["transfer"]["reference"]].append(fact)
         self.events = self.calls["all events"][0]["events"]
         self.happenings = happenings(self.events)
@@ -127,16 +125,14 @@ def on_hand(standing: Json) -> str:
 
 
 def check_plain_feeds(case: Market) -> None:
-    """The whole feeds were copied later, and so may be longer."""
-    for feed in case.calls["feed"]:
-        records = (it.record for it in case.whole.feeds[feed["shard"]])
-        due = [it for it in records if "currency" not in it and it["kind"] not in NEW_KINDS]
-        # A cancellation names no currency, and has that of its account.
-        due = [
-            it for it in due if it["kind"] != "cancelled" or not case.whole.currencies[it["payer"]]
-        ]
-        unequal = [it for it in zip(feed["records"], due, strict=False) if it[0] != it[1]]
+    """One has every record that moves the first currency. It was copied last."""
+    for feed, plain in zip(case.calls["feed"], case.calls["plain feed"], strict=True):
+        due, got = (
+            [it for it in each["records"] if it["kind"] != "stayed"] for each in (feed, plain)
+        )
+        unequal = [it for it in zip(got, due, strict=False) if it[0] != it[1]]
         case.need("D118", not unequal, "a plain feed is not the first currency's", unequal[:1])
+        case.need("D118", len(got) >= len(due), "a plain feed ends too soon", due[len(got) :][:1])
     for entry in case.calls["plain balances"]:
         if entry["outcome"] == "answered":
             standings = zip(entry["accounts"], entry["reply"]["standings"], strict=True)

@@ -211,7 +211,10 @@ class Traders:
         number = self.numbers[name] = int(self.open_account(name, FIRST)["reply"]["id"])
         self.deposit(name, 100)
         pay = partial(self.pay, name, f"shop:{FIRST}", 1)
-        if at_once(partial(self.update, name, owner=f"public:{public(heir)}"), pay, pay)[0]["code"] != 200:
+        if (
+            at_once(partial(self.update, name, owner=f"public:{public(heir)}"), pay, pay)[0]["code"]
+            != 200
+        ):
             return
         pay()
         nonce = self.api.read(None, f"/accounts/{number}")["nonce"]

@@ -124,7 +124,9 @@ def print_figures(case: Case) -> None:
             if all(map(any, own)):
                 print(f"  {f'{kind} of {role}':26}", *(f"{max(it) / 1e6:7.0f}" for it in own))
     if not has_outlasted_keys(case):
-        print("The index is NOT shown to level off. It grows for a key window, which takes 14 laps.")
+        print(
+            "The index is NOT shown to level off. It grows for a key window, which takes 14 laps."
+        )
 
 
 Lie = Callable[[Copy], None]

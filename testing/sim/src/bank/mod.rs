@@ -5,10 +5,10 @@
 
 mod requests;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use kedge_ledger::{
-    AccountId, Appointment, Appointments, BucketId, Currency, Height, Input, NodeId, Nonce,
+    AccountId, Appointment, Appointments, BucketId, Currency, Height, Input, Level, NodeId, Nonce,
     Opening, OrderId, Place, Requests, Rights, SEATS, Seat, ShardId, Signed, Timestamp, Unused,
     check_inputs, testing::account,
 };
@@ -68,6 +68,12 @@ impl Bank {
             storm_until: Time::ZERO,
             dice,
         }
+    }
+
+    /// Has it work from `now` for so long.
+    pub(super) fn work(&mut self, now: Time, length: Duration) {
+        self.storm_until = now + length;
+        self.agenda.add(now, ());
     }
 
     pub(super) fn next_at(&self) -> Time {
@@ -140,6 +146,7 @@ impl Bank {
             CatalogReply::Holds(_)
             | CatalogReply::Tills(_)
             | CatalogReply::Credit(_)
+            | CatalogReply::Children(_)
             | CatalogReply::Officers(_) => {}
         }
     }
@@ -219,7 +226,7 @@ fn at(bucket: BucketId, slot: u32) -> AccountId {
 
 impl Run {
     /// A storm in which the bank is at work too, and the operator adds its second currency.
-    pub(super) fn bank_storm(&mut self, length: std::time::Duration) -> Check {
+    pub(super) fn bank_storm(&mut self, length: Duration) -> Check {
         for bucket in BucketId::first(BUCKETS) {
             self.open_bank_accounts(bucket)?;
         }
@@ -229,8 +236,11 @@ impl Run {
         }
         self.calm()?;
         self.operator.begin(self.world.now, Growth::Currency);
-        self.bank.storm_until = self.world.now + length;
-        self.bank.agenda.add(self.world.now, ());
+        if self.world.roster.level() >= Level::VERSIONED {
+            self.operator.begin(self.world.now, Growth::Debts);
+        }
+        self.bank.book.lends_freely = self.plan.debts;
+        self.bank.work(self.world.now, length);
         self.storm(length)?;
         self.calm()?;
         // The issuer's shard may hear of the currency only now.
@@ -263,7 +273,11 @@ impl Run {
     fn open_bank_accounts(&mut self, bucket: BucketId) -> Check {
         let shard = self.clients.home_of(bucket).shard;
         self.bank.homes.insert(bucket, shard);
-        let lanes = LANES.map(|(slot, owner, rights)| (slot, owner, Currency::FIRST, rights));
+        let can_lend = self.world.roster.level() >= Level::VERSIONED;
+        let lanes = LANES.map(|(slot, owner, rights)| {
+            let credit = can_lend && slot == LANES[0].0;
+            (slot, owner, Currency::FIRST, Rights { credit, ..rights })
+        });
         let customers = CUSTOMERS.map(|(slot, currency)| (slot, 0, currency, Rights::default()));
         for (slot, owner, currency, rights) in lanes.into_iter().chain(customers) {
             let opening = Opening { account: at(bucket, slot), owner: key_of(owner).public() };

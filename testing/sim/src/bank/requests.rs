@@ -5,9 +5,9 @@ mod entries;
 use std::collections::BTreeMap;
 
 use kedge_ledger::{
-    Account, AccountId, AccountName, Amount, BucketId, Currency, Decline, Digest, Epoch, Issue,
-    Key, KeyedRequest, Leg, Level, Opening, Order, OrderId, Orders, Outcome, Reference, Rights,
-    ScopedKey, SecretKey, Signed, Step, Timestamp, testing::account,
+    Account, AccountId, AccountName, Amount, BucketId, CallKind, Currency, Decline, Digest, Epoch,
+    Issue, Key, KeyedRequest, Leg, Level, Opening, Order, OrderId, Orders, Outcome, Reference,
+    Rights, ScopedKey, SecretKey, Signed, Step, Timestamp, testing::account,
 };
 use kedge_service::{Catalog, Effects, Naming};
 
@@ -16,8 +16,8 @@ use crate::{coverage::Path, dice::Dice, oracle::LONG_AGO, world::World};
 
 const EUROS: Currency = Currency(1);
 const OWNERS: [u8; 2] = [0, 1];
-const CLERK: Rights = Rights { open: true, freeze: true, recover: false };
-const NO_RIGHTS: Rights = Rights { open: false, freeze: false, recover: false };
+const CLERK: Rights = Rights { open: true, freeze: true, recover: false, credit: false };
+const NO_RIGHTS: Rights = Rights { open: false, freeze: false, recover: false, credit: false };
 /// Each bucket's lanes, the busiest first: a slot, an owner and its rights.
 pub(super) const LANES: [(u32, u8, Rights); 5] = [
     (100, 0, CLERK),
@@ -54,6 +54,8 @@ pub(super) struct Book {
     /// The slot of the payer of each hold that the bank has placed.
     payers: BTreeMap<OrderId, u32>,
     keys: u64,
+    /// Whether most of its entries are about debts.
+    pub(super) lends_freely: bool,
     dice: Dice,
 }
 
@@ -61,7 +63,14 @@ impl Book {
     pub(super) fn new(dice: Dice) -> Self {
         let of = |bucket| CUSTOMERS.map(|(slot, currency)| (at(bucket, slot), currency));
         let accounts = BucketId::first(BUCKETS).flat_map(of).chain([(issuer(), EUROS)]).collect();
-        Self { accounts, holds: Vec::new(), payers: BTreeMap::new(), keys: 0, dice }
+        Self {
+            accounts,
+            holds: Vec::new(),
+            payers: BTreeMap::new(),
+            keys: 0,
+            lends_freely: false,
+            dice,
+        }
     }
 
     pub(super) fn note(&mut self, id: AccountId, account: &Account) {
@@ -148,6 +157,11 @@ impl Book {
             requests.extend(
                 (weight + entry.weight() <= room).then_some(KeyedRequest { epoch, ..entry }),
             );
+            let id = ScopedKey { scope: lane, key: self.new_key() };
+            let digest = Digest::of_call(CallKind::Entry, &[]);
+            let journey = KeyedRequest::new(id, digest, self.journey(lane.bucket()));
+            let weight = requests.iter().chain([&journey]).map(KeyedRequest::weight).sum::<usize>();
+            requests.extend((weight < room).then_some(KeyedRequest { epoch, ..journey }));
         }
         requests
     }
@@ -275,10 +289,15 @@ fn step_name(step: &Step) -> &'static str {
         Step::Open { .. } => "open",
         Step::Freeze(..) => "freeze",
         Step::Close(..) => "close",
+        Step::Compute { .. } if step.is_forced() => "forced",
         Step::Compute { .. } => "compute",
         Step::Check { .. } => "check",
         Step::OpenChild { .. } => "open_child",
         Step::Adjust { .. } => "adjust",
         Step::Capture { .. } => "capture",
+        Step::RemoteDebits(..) => "remote_debits",
+        Step::Max(..) => "max",
+        Step::Min(..) => "min",
+        Step::Convert { .. } => "convert",
     }
 }

@@ -76,6 +76,8 @@ fn kind(from: NodeId, message: &Message) -> &'static str {
         Message::Committee(_) if matches!(from, NodeId::Main(_)) => "main_log",
         Message::Committee(_) => "log",
         Message::Verifier(_)
+        | Message::Preload(_)
+        | Message::Shard(ToShard::Preloading(_))
         | Message::Shard(ToShard::Segment { .. } | ToShard::StreamedSegment { .. }) => "proofs",
         Message::Shard(ToShard::Receipts(_)) => "receipts",
         Message::Shard(ToShard::Pull(_) | ToShard::Nudge) => "pulls",

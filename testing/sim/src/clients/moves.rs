@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use kedge_ledger::{
-    AccountId, BucketId, BucketMap, Checked, Epoch, Home, Input, Move, MoveOrder, Nonce, Order,
-    OrderId, Place, ShardId, check_inputs,
+    AccountId, BucketId, BucketMap, Checked, Epoch, Height, Home, Input, Move, MoveOrder, Nonce,
+    Order, OrderId, Place, ShardId, check_inputs,
 };
 use kedge_service::{Answer, Cursor, Query, Reply, Request};
 
@@ -17,6 +17,8 @@ use crate::{dice::Dice, plan::Plan, world::World};
 pub(super) struct Mover {
     /// It goes by each hand-over, so it may order a bucket on that has yet to arrive.
     map: BucketMap,
+    /// Each of those with its block, which a rebuild may lose.
+    hand_overs: Vec<((ShardId, Height), BucketId, Home)>,
     /// The mean time between two orders, if there are any.
     pub(super) gap: Option<Duration>,
     /// The buckets that it may choose from.
@@ -32,6 +34,7 @@ impl Mover {
         let first = if plan.divergence { plan.setup.shards } else { 0 };
         Self {
             map: world.fixture.genesis.map(),
+            hand_overs: Vec::new(),
             gap: plan.move_gap,
             movable: BucketId::first(plan.setup.balances.len() + 1).skip(first).collect(),
             orders: Vec::new(),
@@ -68,6 +71,17 @@ impl Clients {
         self.submit(world.now, (source, order));
     }
 
+    /// Forgets the hand-overs that `shard` has lost with its blocks after `last`.
+    #[cfg(test)]
+    pub(crate) fn forget_moves_after(&mut self, world: &World, shard: ShardId, last: Height) {
+        let Mover { map, hand_overs, .. } = &mut self.mover;
+        hand_overs.retain(|&((source, height), ..)| source != shard || height <= last);
+        *map = world.fixture.genesis.map();
+        for &(_, bucket, home) in &*hand_overs {
+            map.learn(bucket, home);
+        }
+    }
+
     /// Where the operator last saw `bucket` go.
     pub(crate) fn home_of(&self, bucket: BucketId) -> Home {
         self.mover.map.home(bucket)
@@ -75,7 +89,7 @@ impl Clients {
 
     /// Orders a few buckets to any shard, or gives an old order again.
     pub(super) fn order_move(&mut self, world: &mut World) {
-        let Mover { map, gap, movable, orders, dice } = &mut self.mover;
+        let Mover { map, gap, movable, orders, dice, .. } = &mut self.mover;
         let Some(gap) = *gap else { return };
         self.agenda.add(world.now + dice.up_to(2 * gap), Due::Move);
         if let Some(old) = dice.pick_any(orders).filter(|_| dice.percent(10)) {
@@ -127,7 +141,9 @@ impl Clients {
                 &Errand::Ask(_, Query::Departure(bucket, epoch)),
                 &Reply::Departure(Some((height, to))),
             ) => {
-                self.mover.map.learn(bucket, Home { shard: to, epoch: epoch.next() });
+                let home = Home { shard: to, epoch: epoch.next() };
+                self.mover.map.learn(bucket, home);
+                self.mover.hand_overs.push(((shard, height), bucket, home));
                 let from = Place { height, index: 0 };
                 next.push(Errand::Ask(shard, Query::Feed { from, limit: 40 }));
             }

@@ -60,6 +60,10 @@ pub struct Options {
     /// How long a proof takes, in hundredths of its cost. The default is that of a quiet machine.
     #[arg(long, default_value_t = 105, value_parser = clap::value_parser!(u32).range(100..))]
     pub proof_percent: u32,
+    /// Gives each member a core for a second proof, so that blocks are streamed. The load then comes
+    /// after a pause, which takes the shards' seals out of step.
+    #[arg(long)]
+    pub spare_cores: bool,
     /// Microseconds that a member takes to check an order or a receipt. A high cost makes a light load
     /// stand for a heavy one.
     #[arg(long, default_value_t = 0)]
@@ -113,7 +117,7 @@ pub fn run(options: &Options) -> Result<Timings> {
     let mut plan = Plan::quiet(options.shards);
     (plan.round_trips, plan.priorities) = (round_trips.map(millis), PRIORITIES);
     plan.settings = Default::default();
-    plan.settings.disk.reserve_bytes = 0;
+    (plan.settings.disk.reserve_bytes, plan.has_spare_cores) = (0, options.spare_cores);
     let timing = &mut plan.settings.committee;
     timing.excuse_silent_ms = options.excuse_silent_ms.unwrap_or(timing.excuse_silent_ms);
     plan.setup =
@@ -142,6 +146,9 @@ impl Drill {
             let is_home =
                 |run: &Run| run.world.leader(committee).map(Region::of) == Some(Region::A);
             self.run.wait_for(|run| (!is_home(run)).then(|| "a lead is not at home".into()))?;
+        }
+        if options.spare_cores {
+            self.run.run_for(seconds(1))?;
         }
         self.load.go_on(&mut self.run, WARM_UP)?;
         let length = seconds(options.seconds.into());

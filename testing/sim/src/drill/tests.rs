@@ -24,13 +24,26 @@ fn a_lost_region_costs_under_five_seconds_and_its_return_nothing() {
     }
 }
 
+/// With four shards a bundle is a sixth of a block, and one of each three comes just before a seal.
+#[test]
+fn a_large_bundle_just_before_a_seal_delays_no_proof() {
+    let line =
+        "regions --spare-cores --shards 4 --rate 160 --accounts 64 --proof-percent 102 --seconds 5";
+    let timings = run(&Options::parse_from(line.split(' '))).unwrap();
+    assert!(timings.phases[0].worst_shard_p99_ms <= 950, "{timings}");
+}
+
 /// A few proofs go to distant verifiers by chance, so a calm of seconds is too small a sample.
 #[test]
 fn proofs_are_verified_at_home() {
     let timings = run(&Options::parse_from("regions none --seconds 40".split(' '))).unwrap();
     let crossed =
         |kind| timings.phases[0].wide_bytes_by_kind.get(kind).copied().unwrap_or_default();
-    assert!(5 * crossed("Proof") < crossed("Segment"), "proofs are not verified at home");
+    let proofs = crossed("Proof") + crossed("SegmentPreloaded") + crossed("ProofPreloaded");
+    assert!(
+        5 * proofs < crossed("Segment") + crossed("SegmentBegun"),
+        "proofs are not verified at home"
+    );
 }
 
 /// The costs are those of 4,700 payments a second. A member that returns then has the log long before

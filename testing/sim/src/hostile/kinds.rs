@@ -4,7 +4,8 @@
 //! So give each message a kind of its own.
 
 use kedge_wire::{
-    CatchUp, Deposit, Gossip, Message, Moving, NewestAnchor, Probe, Reach, Relayed, ToMain, ToShard,
+    CatchUp, Deposit, Gossip, Message, Moving, NewestAnchor, Preload, Preloading, Probe, Reach,
+    Relayed, ToMain, ToShard,
 };
 use strum::{Display, VariantArray};
 
@@ -103,6 +104,13 @@ pub(crate) enum Kind {
     Seen,
     Unseen,
     Marked,
+    SegmentBegun,
+    SegmentProved,
+    WantSegment,
+    SegmentPreloaded,
+    SegmentHeld,
+    ProofPreloaded,
+    WantProof,
 }
 
 impl Kind {
@@ -125,6 +133,8 @@ impl Kind {
             Message::Deposit(Deposit::Unseen(_)) => Self::Unseen,
             Message::Deposit(Deposit::Marked(_)) => Self::Marked,
             Message::Verifier(_) => Self::Proof,
+            Message::Preload(Preload::Segment { .. }) => Self::SegmentPreloaded,
+            Message::Preload(Preload::Proof { .. }) => Self::ProofPreloaded,
             Message::Shard(message) => Self::to_shard(message),
             Message::CatchUp(message) => Self::catching_up(message),
             Message::Main(ToMain::Candidate(_)) => Self::Candidate,
@@ -168,6 +178,11 @@ impl Kind {
             ToShard::Receipts(_) => Self::Receipts,
             ToShard::Nudge => Self::Nudge,
             ToShard::Segment { .. } | ToShard::StreamedSegment { .. } => Self::Segment,
+            ToShard::Preloading(Preloading::Begun { .. }) => Self::SegmentBegun,
+            ToShard::Preloading(Preloading::Proved(..)) => Self::SegmentProved,
+            ToShard::Preloading(Preloading::WantSegment(..)) => Self::WantSegment,
+            ToShard::Preloading(Preloading::Held(..)) => Self::SegmentHeld,
+            ToShard::Preloading(Preloading::WantProof(_)) => Self::WantProof,
             ToShard::Detour(_) => Self::Detour,
             ToShard::Endorsed(..) => Self::Endorsed,
             ToShard::WantMainBlock(..) => Self::WantMainBlock,

@@ -136,7 +136,9 @@ impl Run {
             if let Some((victim, message)) = traitor.speak(&self.world) {
                 self.world.trace(victim, format_args!("is told by {} {message:?}", traitor.node));
                 self.world.faults.count(Injected::Traitor(Kind::of(&message)));
-                self.world.oracle.sent_in_fact(traitor.node, victim, &message);
+                let oracle = &mut self.world.oracle;
+                let whole = oracle.burns.preloads.expand(traitor.node, victim, &message);
+                oracle.sent_in_fact(traitor.node, victim, whole.as_ref().unwrap_or(&message));
                 self.world.tell(victim, Event::Message { from: traitor.node, message });
             }
             if let Some(node) = unlucky.take_if(|_| traitor.choices.one_in(128))

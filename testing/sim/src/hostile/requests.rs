@@ -383,6 +383,7 @@ impl<'a> Attacker<'a> {
             | Clause::Revocation(_)
             | Clause::Retirement(..)
             | Clause::Retention(_)
+            | Clause::Debts
             | Clause::Loss(_)
             | Clause::LostKeys(_)
             | Clause::Policy(_)
@@ -479,7 +480,7 @@ pub(super) fn name(request: &Request) -> &'static str {
         Request::Delivery(_) => "delivery",
         Request::Keys(_) | Request::DeepKeys(_) | Request::Query(Query::ListKeys(_)) => "keys",
         Request::Catalog(_) => "catalog",
-        Request::Query(Query::Requests { .. }) => "requests",
+        Request::Query(Query::Requests { .. }) | Request::Probes(_) => "requests",
         Request::Bulk(_) => "bulk",
         Request::Query(Query::Statement { .. } | Query::FirstSince(_)) => "statement",
         Request::Query(Query::Feed { .. } | Query::Events(_)) => "feed",

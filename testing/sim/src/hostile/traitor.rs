@@ -16,10 +16,10 @@ use kedge_ledger::{
 };
 use kedge_proof::{Share, Span};
 use kedge_wire::{
-    Capacity, CatchUp, CommitteeId, Condition, Deposit, Detour, Errand, Forecast, FullPulse,
-    Gossip, Inquiry, MAX_ITEMS, Message, Moving, NewestAnchor, News, Office, Pace, Probe,
-    ProofTask, Pull, Pulse, Reach, Readings, Receipts, Relayed, Report, ToMain, ToShard,
-    ToVerifier, Unheard, Wish,
+    Capacity, CatchUp, CommitteeId, Condition, Deposit, Detour, Digest, Errand, Forecast,
+    FullPulse, Gossip, Inquiry, MAX_ITEMS, Message, Moving, NewestAnchor, News, Office, Pace,
+    Preload, Preloading, Probe, ProofTask, Pull, Pulse, Reach, Readings, Receipts, Relayed, Report,
+    ToMain, ToShard, ToVerifier, Unheard, Wish,
 };
 use strum::VariantArray;
 
@@ -131,6 +131,28 @@ impl<'a> Traitor<'a> {
             Kind::Segment => {
                 ToShard::Segment { height, span: self.span(), bytes: self.bytes() }.into()
             }
+            Kind::SegmentBegun => {
+                let (span, bytes) = (self.span(), self.bytes());
+                ToShard::Preloading(Preloading::Begun { height, span, bytes }).into()
+            }
+            Kind::SegmentProved => {
+                let (span, share) = (self.span(), self.flag().then(|| self.share()));
+                ToShard::Preloading(Preloading::Proved(height, span, share)).into()
+            }
+            Kind::WantSegment => {
+                ToShard::Preloading(Preloading::WantSegment(height, self.span())).into()
+            }
+            Kind::SegmentPreloaded => {
+                Preload::Segment { height, digest: self.digest(), bytes: self.bytes() }.into()
+            }
+            Kind::SegmentHeld => {
+                ToShard::Preloading(Preloading::Held(height, self.digest())).into()
+            }
+            Kind::ProofPreloaded => {
+                let segments = self.list(kedge_proof::MAX_SEGMENTS, Self::digest);
+                Preload::Proof { height, envelope: self.bytes(), segments }.into()
+            }
+            Kind::WantProof => ToShard::Preloading(Preloading::WantProof(height)).into(),
             Kind::Offer => moving(Moving::Offer(self.list(BUCKETS, Self::hand_over))),
             Kind::WantAccounts => moving(Moving::WantAccounts(self.list(MAX_ITEMS, Self::wanted))),
             Kind::Accounts => moving(Moving::Accounts(self.list(MAX_ITEMS, Self::parcel))),
@@ -365,6 +387,10 @@ impl<'a> Traitor<'a> {
             lacks_history: self.flag(),
             has_store: world.store.is_some(),
         }
+    }
+
+    fn digest(&mut self) -> Digest {
+        Digest(self.choices.byte().into())
     }
 
     fn span(&mut self) -> Span {

@@ -107,6 +107,7 @@ impl Judge<'_> {
             }
             (Request::Catalog(question), Reply::Catalog(reply)) => self.catalog(question, reply),
             (Request::Bulk(bulk), Reply::Bulk(reply)) => self.bulk(bulk, reply),
+            (Request::Probes(probes), Reply::Traces(traces)) => self.probes(probes, traces),
             (Request::Query(query), reply) => self.query(query, reply),
             (Request::Status, Reply::Status(_))
             | (Request::Roster, Reply::Roster(_))
@@ -184,7 +185,7 @@ impl Judge<'_> {
     }
 
     /// A record is the same whenever it is shown, but for becoming final. A read must show that too.
-    fn record(&self, shown: Recorded) -> Option<Instant> {
+    pub(super) fn record(&self, shown: Recorded) -> Option<Instant> {
         let before = self.shard.instant_of(shown.place);
         let truth = *self.shard.feed.get(before)?;
         let is_read =
@@ -203,7 +204,7 @@ impl Judge<'_> {
     }
 
     /// Whether a keyed request made the payment at `position`.
-    fn is_payment_by_key(&self, position: usize) -> bool {
+    pub(super) fn is_payment_by_key(&self, position: usize) -> bool {
         let rest = &self.shard.feed[position..];
         let block = rest.iter().take_while(|it| it.place.height == rest[0].place.height);
         let mut ends = (0..).zip(block).filter_map(|(at, it)| Some((at, it.record.requested()?)));
@@ -422,7 +423,11 @@ impl Judge<'_> {
         });
         let shown = bundles.iter().flat_map(|Evidence { claim, .. }| {
             let buckets = claim.hand_overs.iter().copied().map(Cargo::Bucket);
-            let all = buckets.chain(claim.receipts.iter().copied().map(Cargo::Receipt));
+            let mut all =
+                Vec::from_iter(buckets.chain(claim.receipts.iter().copied().map(Cargo::Receipt)));
+            for (at, entry) in &claim.entries {
+                all.insert(all.len().min((*at).into()), Cargo::Entry(entry.total()));
+            }
             (claim.first.0..).zip(all).map(|(sequence, it)| (claim.destination, sequence, it))
         });
         let are_proved = bundles.iter().all(|it| self.proves(it, it.anchor.header.height()));

@@ -14,7 +14,9 @@ use kedge_proof::{Cost, Proof, Segment, Span};
 use kedge_wire::{Message, ToShard, ToVerifier};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Check, broken, logs::Logs, require, shard_of};
+use super::{
+    Check, broken, logs::Logs, preloads::Preloads, require, shard_of, streaming::Streaming,
+};
 use crate::agenda::Time;
 
 type BlockId = (ShardId, Height);
@@ -24,12 +26,8 @@ pub(crate) struct Burns {
     cheapest: Cost,
     endorsers: BTreeMap<BlockId, BTreeMap<Hash, BTreeSet<NodeId>>>,
     burns: BTreeMap<BlockId, Vec<Burn>>,
-    /// Each member and block for which a streamed task has been delivered or dealt, and the shards at
-    /// level 5.
-    streamed: BTreeSet<(NodeId, Height)>,
-    streaming: BTreeSet<ShardId>,
-    /// Those that have led, and so may have dealt themselves such a task unseen.
-    pub(crate) leaders: BTreeSet<NodeId>,
+    pub(crate) streaming: Streaming,
+    pub(crate) preloads: Preloads,
     /// The blocks for which a liar has sent other bytes than the segment that it proved.
     tainted: BTreeSet<BlockId>,
     /// The hash of each segment that a member meant to send, with the span that it named.
@@ -57,12 +55,10 @@ impl Burns {
     pub(super) fn new(cheapest: Cost) -> Self {
         let (endorsers, burns, tainted, segments, envelopes, proofs, submitted) =
             Default::default();
-        let (streamed, streaming, leaders) = Default::default();
         Self {
             cheapest,
-            streamed,
-            streaming,
-            leaders,
+            streaming: Streaming::default(),
+            preloads: Preloads::default(),
             endorsers,
             burns,
             tainted,
@@ -102,32 +98,21 @@ impl Burns {
         Ok(())
     }
 
-    /// Takes a message that reaches `to`, from whoever it may be.
-    pub(crate) fn delivered(&mut self, to: NodeId, message: &Message) {
-        match message {
-            Message::Shard(ToShard::ProveStreamed(task, _)) => {
-                _ = self.streamed.insert((to, task.height))
-            }
-            Message::Shard(ToShard::FullPulse(_)) => self.streaming.extend(shard_of(to)),
-            _ => {}
-        }
-    }
-
     /// Takes a burn as begun if its task may have been streamed, and all of its pieces are committed.
     pub(super) fn began_early(
         &mut self,
         now: Time,
-        prover: NodeId,
+        (prover, span): (NodeId, Span),
         (height, segment): (Height, &[u8]),
         (cpu, logs): (Duration, &Logs),
     ) -> bool {
         let Some(shard) = shard_of(prover).filter(|_| self.cheapest.streamed) else { return false };
-        let is_own = self.leaders.contains(&prover) && self.streaming.contains(&shard);
-        if !is_own && !self.streamed.contains(&(prover, height)) {
+        if !self.streaming.excuses(prover, height, span) {
             return false;
         }
         let is_committed = borsh::from_slice::<Segment>(segment).is_ok_and(|it| {
             !it.pieces.is_empty()
+                && it.pieces.len() == span.range().len()
                 && it.pieces.iter().all(|piece| logs.has_durable_piece(shard, piece.time))
         });
         if is_committed {
@@ -183,9 +168,8 @@ impl Burns {
                 );
                 self.segments.insert((*span, xxh3_64(bytes)));
             }
-            // A deputy has not led, and deals itself its own part of the block unseen.
             (Some(_), Message::Shard(ToShard::ProveStreamed(task, _))) => {
-                self.streamed.insert((from, task.height));
+                self.streaming.dealt(from, task);
             }
             (Some(shard), Message::Verifier(request)) => {
                 return self.gathered(from, shard, request);

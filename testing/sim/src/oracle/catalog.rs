@@ -65,6 +65,16 @@ impl Judge<'_> {
                     false => rest.iter().all(|it| it.expires >= LONG_AGO),
                 }
             }
+            (&Catalog::Children { parent, after, limit }, CatalogReply::Children(shown)) => {
+                let label = |(&id, it): (_, &kedge_ledger::Account)| {
+                    it.parent(id).filter(|&(of, label)| of == parent && Some(label) > after)
+                };
+                let mut labels = Vec::from_iter(accounts.iter().filter_map(label));
+                labels.sort_unstable();
+                let child = |(_, label)| holder(accounts, Naming::ChildOfNumber(parent, label));
+                let children = labels.into_iter().filter_map(child).take(limit as usize);
+                self.shard.holds_at(parent.bucket(), at) && children.eq(shown.iter().copied())
+            }
             (&Catalog::Tills { after }, CatalogReply::Tills(shown)) => {
                 let tills = accounts.iter().filter(|&(&id, it)| {
                     let is_till = it.terms.name.hashed().and_then(Till::named).is_some();

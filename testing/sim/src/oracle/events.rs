@@ -1,6 +1,9 @@
 //! Holds the sections that the stream of events is made of against the feed.
 
-use kedge_ledger::{AccountId, Delivery, Outcome, Place, Receipt, Record, ScopedKey, Transfer};
+use kedge_ledger::{
+    AccountId, Delivery, Outcome, Place, Receipt, Record, Requested, ScopedKey, Stay, StayEnd,
+    Transfer,
+};
 use kedge_service::{Entry, Fact, Hold, HoldChange, Section, Sections};
 
 use super::{answers::Judge, model::Instant};
@@ -36,10 +39,14 @@ impl Judge<'_> {
 
     /// The key of the request that left the record at this position of the feed.
     fn cause(&self, at: usize) -> Option<ScopedKey> {
+        let end = |record| match record {
+            Record::Requested(Requested { id, outcome: Outcome::Done { records }, .. })
+            | Record::Stayed(Stay { id, records, .. }) => Some((id, records)),
+            _ => record.requested().map(|it| (it.id, 0)),
+        };
         let mut later = self.shard.feed[at..].iter().enumerate();
-        let (distance, end) = later.find_map(|(it, next)| Some((it, next.record.requested()?)))?;
-        let own = if let Outcome::Done { records } = end.outcome { records } else { 0 };
-        (distance <= own.into()).then_some(end.id)
+        let (distance, (id, own)) = later.find_map(|(it, next)| Some((it, end(next.record)?)))?;
+        (distance <= own.into()).then_some(id)
     }
 
     fn is_hold(&self, id: AccountId, instant: Instant) -> bool {
@@ -75,7 +82,9 @@ impl Judge<'_> {
                     && (held.hold.payer, Some(held.hold.nonce)) == (it.payee, nonce)
                     && self.is_hold(it.payee, at + 1)
             }
-            (&Fact::Sent(told), Record::Sent(it, _))
+            (&Fact::Sent(told), Record::Sent(it, _) | Record::Debited(it, _))
+            | (&Fact::Credited(told), Record::Resolved(it, Delivery::Credited))
+            | (&Fact::Returned(told), Record::Resolved(it, Delivery::Refunded))
             | (
                 &Fact::Credited(told),
                 Record::Received(Receipt::Credit(it), _, Delivery::Credited),
@@ -84,10 +93,15 @@ impl Judge<'_> {
                 told == *receipt.transfer() && record.change_to(told.payer) > 0
             }
             (&Fact::Declined(told, why), _) => record == Record::Declined(told, why),
+            (&Fact::Loan(told), _) => record == Record::Lent(told),
             (&Fact::Cancelled(id), _) => record == Record::Cancelled(id),
             (&Fact::RequestDeclined(scope, _, told), Record::Requested(it)) => {
                 scope == it.id.scope
                     && matches!(it.outcome, Outcome::Declined { why, .. } if why == told)
+            }
+            (&Fact::RequestDeclined(scope, _, told), Record::Stayed(it)) => {
+                scope == it.id.scope
+                    && matches!(it.end, StayEnd::Declined { why, .. } if why == told)
             }
             (&Fact::KeyCancelled(scope), Record::Requested(it)) => {
                 (scope, Outcome::Done { records: 0 }) == (it.id.scope, it.outcome)
@@ -111,6 +125,8 @@ impl Judge<'_> {
             }
             Record::Noted(_)
             | Record::Cancelled(_)
+            | Record::Stayed(Stay { end: StayEnd::Onward(_) | StayEnd::Done, .. })
+            | Record::Resolved(_, Delivery::Returned(_) | Delivery::Forwarded(_))
             | Record::HandedOver(..)
             | Record::Adopted(..)
             | Record::Received(_, _, Delivery::Returned(_) | Delivery::Forwarded(_)) => true,

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use kedge_committee::{Entry, LogIndex, Position, Term};
 use kedge_ledger::{
     Account, AccountId, Anchor, BucketId, Epoch, Format, Hash, Height, Input, Leg, MAJORITY,
-    NodeId, Note, Order, OrderId, Record, ScopedKey, Sequence, ShardId, Step, Ticket, Timestamp,
+    NodeId, Note, Order, OrderId, Record, ScopedKey, Sequence, ShardId, Stay, Step, Ticket,
+    Timestamp,
 };
 use kedge_service::{Recorded, Request};
 
@@ -41,6 +42,8 @@ enum Item {
     Computation,
     /// A change of an account's owner or terms.
     Touch(AccountId),
+    /// Any entry that arrives, or may set out.
+    Travel,
     Receipt(Ticket),
     Header(Hash),
     /// The move that begins this epoch.
@@ -247,11 +250,16 @@ fn causes_of(record: &Record) -> Vec<Item> {
         }
         Record::Received(_, ticket, _) | Record::Adopted(_, ticket) => vec![Item::Receipt(ticket)],
         Record::Requested(it) => vec![Item::Key(it.id)],
+        Record::Lent(loan) => vec![Item::Touch(loan.account)],
         Record::Changed(account) => vec![Item::Touch(account)],
         Record::Issued(account, _) => vec![Item::Opening(account)],
         Record::HandedOver(it, _) => vec![Item::Move(it.bucket, it.epoch)],
         Record::Noted(Note::Expired(hold)) => vec![Item::Changing(hold.payer)],
         Record::Noted(Note::PaidNothing) => vec![Item::Computation],
+        Record::Debited(_, id) | Record::Stayed(Stay { id, .. }) => vec![Item::Key(id)],
+        Record::Resolved(..) | Record::Noted(Note::Step(_) | Note::Passport(_)) => {
+            vec![Item::Travel]
+        }
     }
 }
 
@@ -266,10 +274,24 @@ fn items_of_step(step: &Step) -> Vec<Item> {
             let loan = |payer, payee| leg(payer, Some(payee), NO_REFERENCE);
             vec![loan(account, till), loan(till, account), Item::Touch(account)]
         }
-        Step::Rekey(it, _) | Step::Freeze(it, _) | Step::Close(it, _) => vec![Item::Touch(it)],
+        Step::Rekey(it, _)
+        | Step::Freeze(it, _)
+        | Step::Close(it, _)
+        | Step::Max(it, _)
+        | Step::Min(it, _) => {
+            vec![Item::Touch(it)]
+        }
+        Step::RemoteDebits(it, _) => it.map(Item::Touch).into_iter().collect(),
         Step::Open { .. } | Step::OpenChild { .. } | Step::Check { .. } => Vec::new(),
         Step::Compute { leg: it, .. } => {
-            vec![leg(it.payer, Some(it.payee), it.reference.0), Item::Computation]
+            vec![
+                leg(it.payer, Some(it.payee), it.reference.0),
+                Item::Computation,
+                Item::Touch(it.payer),
+            ]
+        }
+        Step::Convert { account, lender, .. } => {
+            vec![leg(account, Some(lender), NO_REFERENCE), Item::Touch(account)]
         }
         Step::Adjust { hold, .. } | Step::Capture { hold, .. } => {
             let Some(payer) = step.subject() else { return Vec::new() };
@@ -307,7 +329,16 @@ fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
             let keys = batch.signed.body.requests.iter().flat_map(|it| it.keys()).map(Item::Key);
             let steps = batch.signed.body.steps().flat_map(items_of_step);
             keys.chain(steps)
-                .chain(batch.dealt().map(Item::Opening))
+                .chain(batch.dealt().flat_map(|it| [Item::Opening(it), Item::Touch(it)]))
+                .chain(
+                    batch
+                        .signed
+                        .body
+                        .requests
+                        .iter()
+                        .any(|it| it.travels())
+                        .then_some(Item::Travel),
+                )
                 .chain([Item::Cancellation(batch.signed.body.lane)])
                 .collect()
         }
@@ -324,7 +355,10 @@ fn items_of(destination: ShardId, input: &Input) -> Vec<Item> {
         Input::Bundle(bundle) => {
             let source = bundle.source;
             let ticket = |sequence| Ticket { source, destination, sequence: Sequence(sequence) };
-            (bundle.claim.first.0..bundle.claim.end().0).map(ticket).map(Item::Receipt).collect()
+            let receipts = (bundle.claim.first.0..bundle.claim.end().0).map(ticket);
+            let entries =
+                bundle.claim.entries.iter().map(|(_, it)| [Item::Key(it.id), Item::Travel]);
+            receipts.map(Item::Receipt).chain(entries.flatten()).collect()
         }
     }
 }

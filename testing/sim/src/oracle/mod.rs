@@ -28,8 +28,11 @@ mod events;
 mod logs;
 mod model;
 mod moves;
+mod preloads;
+mod probes;
 mod requests;
 mod rosters;
+mod streaming;
 mod wishes;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -290,12 +293,12 @@ impl Oracle {
     pub(super) fn burn_began(
         &mut self,
         now: Time,
-        prover: NodeId,
+        (prover, span): (NodeId, kedge_proof::Span),
         segment: (Height, &[u8]),
         cpu: std::time::Duration,
     ) -> Check {
         let Err(early) = self.burns.began(now, prover, segment, cpu) else { return Ok(()) };
-        if self.burns.began_early(now, prover, segment, (cpu, &self.logs)) {
+        if self.burns.began_early(now, (prover, span), segment, (cpu, &self.logs)) {
             Ok(())
         } else {
             Err(early)

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 
 use kedge_ledger::{
     Account, AccountId, BucketId, Decline, Delivery, Epoch, Genesis, HandOver, Height, Home, Note,
-    OrderId, Place, Receipt, Record, Residents, Sequence, ShardId, Ticket, testing::account,
+    OrderId, Place, Receipt, Record, Residents, Sequence, ShardId, Stay, StayEnd, Ticket,
+    testing::account,
 };
 use kedge_model::{Broken, Past, terms::Signatures, translate};
 use kedge_service::{Counters, Recorded};
@@ -21,6 +22,8 @@ pub(super) type Instant = usize;
 pub(super) enum Cargo {
     Receipt(Receipt),
     Bucket(HandOver),
+    /// With so much of the first currency.
+    Entry(u128),
 }
 
 /// That, with the block that sent it.
@@ -103,7 +106,8 @@ impl Model {
         Ok(())
     }
 
-    /// Balances plus receipts in flight of the first currency after these blocks, unless a receipt has arrived unsent.
+    /// Balances plus receipts in flight of the first currency after these blocks, less what is lent, unless
+    /// a receipt has arrived unsent.
     pub(super) fn money_at(&self, cut: &[Height]) -> Option<u128> {
         let mut money = 0;
         for (shard, &height) in self.shards.iter().zip(cut) {
@@ -119,10 +123,20 @@ impl Model {
             let amount = |(cargo, _): &Passage| match cargo {
                 Cargo::Receipt(receipt) => u128::from(receipt.transfer().total()),
                 Cargo::Bucket(hand_over) => hand_over.summary.total.into(),
+                Cargo::Entry(total) => *total,
             };
             money += in_flight.iter().map(amount).sum::<u128>();
         }
-        Some(money)
+        let (mut lent, mut repaid) = (0, 0);
+        for (shard, &height) in self.shards.iter().zip(cut) {
+            for recorded in &shard.feed[..shard.end_of(height)] {
+                if let Record::Lent(loan) = recorded.record {
+                    lent += u128::from(loan.currency.total(loan.after));
+                    repaid += u128::from(loan.currency.total(loan.before));
+                }
+            }
+        }
+        (money + repaid).checked_sub(lent)
     }
 
     fn channels(&self) -> impl Iterator<Item = (ShardId, ShardId, &[Passage], &[Height])> {
@@ -204,12 +218,17 @@ impl Shard {
         self.orders.extend(record.order().map(|order| (order.id(), instant)));
         let departure = match record {
             Record::HandedOver(it, ticket) => Some((ticket, Cargo::Bucket(it))),
+            Record::Stayed(stay) => {
+                let own = &self.feed[instant - 1 - usize::from(stay.records)..instant - 1];
+                let departure = stay.departure(&Vec::from_iter(own.iter().map(|it| it.record)));
+                departure.map(|(ticket, entry)| (ticket, Cargo::Entry(entry.total())))
+            }
             _ => record.departure().map(|(ticket, receipt)| (ticket, Cargo::Receipt(receipt))),
         };
         if let Some((ticket, cargo)) = departure {
             self.sent.entry(ticket.destination).or_default().push((cargo, place.height));
         }
-        if let Record::Received(_, ticket, _) | Record::Adopted(_, ticket) = record {
+        if let Some(ticket) = record.arrival() {
             self.received.entry(ticket.source).or_default().push(place.height);
             self.arrivals.insert(ticket, instant);
         }
@@ -276,6 +295,18 @@ fn path(record: &Record) -> Path {
         Record::Changed(_) => Path::RecordsChanged,
         Record::Noted(Note::Expired(_)) => Path::RecordsExpired,
         Record::Noted(Note::PaidNothing) => Path::RecordsOfNothingPaid,
+        Record::Noted(Note::Step(_) | Note::Passport(_)) | Record::Debited(..) => {
+            Path::Entry("carried")
+        }
+        Record::Resolved(_, Delivery::Credited) => Path::Entry("credited"),
+        Record::Resolved(_, Delivery::Forwarded(_)) => Path::Entry("sent"),
+        Record::Resolved(_, Delivery::Refunded) => Path::Entry("refunded"),
+        Record::Resolved(_, Delivery::Returned(_)) => Path::Entry("returned"),
+        Record::Stayed(Stay { arrival: None, .. }) => Path::Entry("set_out"),
+        Record::Stayed(Stay { end: StayEnd::Onward(_), .. }) => Path::Entry("went_on"),
+        Record::Stayed(Stay { end: StayEnd::Done, .. }) => Path::Entry("done"),
+        Record::Stayed(Stay { end: StayEnd::Declined { .. }, .. }) => Path::Entry("declined"),
+        Record::Lent(_) => Path::RecordsLent,
         Record::Issued(..) => Path::RecordsIssued,
     }
 }

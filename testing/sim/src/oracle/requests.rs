@@ -40,7 +40,13 @@ impl Oracle {
                 self.anchors.check_final(shard, report.finality)
             }
             (_, Reply::Requests(found)) => found.iter().flatten().try_for_each(|it| {
-                self.logs.check_key(shard, it.request.id)?;
+                // An entry's later stay has used no key.
+                if !matches!(
+                    it.records[..],
+                    [.., Record::Stayed(kedge_ledger::Stay { arrival: Some(_), .. })]
+                ) {
+                    self.logs.check_key(shard, it.request.id)?;
+                }
                 let Some(main_height) = it.anchored else { return Ok(()) };
                 self.anchors.check_final(
                     shard,
@@ -141,6 +147,11 @@ impl Judge<'_> {
     pub(super) fn executed(&self, found: &[Option<Executed>]) -> Option<Instant> {
         latest(found.iter().flatten().map(|it| {
             let at = self.shard.instant_of(it.place);
+            if let Record::Stayed(stay) = self.shard.feed.get(at)?.record {
+                let own = self.shard.feed[at - usize::from(stay.records)..=at].iter();
+                let is_true = it.request.id == stay.id && own.map(|it| &it.record).eq(&it.records);
+                return is_true.then_some(at + 1);
+            }
             let truth = self.shard.feed.get(at)?.record.requested()?;
             let is_true = (truth.id, truth.digest, truth.outcome)
                 == (it.request.id, it.request.digest, it.outcome);

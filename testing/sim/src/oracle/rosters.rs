@@ -136,6 +136,7 @@ impl Rosters {
                     | Clause::Revocation(_)
                     | Clause::Retirement(..)
                     | Clause::Retention(_)
+                    | Clause::Debts
                     | Clause::Loss(_)
                     | Clause::LostKeys(_)
                     | Clause::Policy(_)

@@ -13,8 +13,8 @@ use std::{
 };
 
 use kedge_ledger::{
-    Appointment, Input, Issue, KeyedRequest, Note, Order, OrderId, Outcome, PublicKey, Record,
-    Requested, Requests, ScopedKey, Signed,
+    Appointment, EncodedRequests, Input, Issue, KeyedRequest, Note, Order, OrderId, Outcome,
+    PublicKey, Record, Requested, ScopedKey, Stay,
 };
 use kedge_model::{terms::Signatures, translate};
 use kedge_service::{Answer, Failure, Recorded, Reply};
@@ -35,7 +35,7 @@ pub(super) struct Wishes {
     /// Each with its signer, encoded.
     orders: BTreeSet<Vec<u8>>,
     /// By the nonce of their lane.
-    batches: BTreeMap<OrderId, Vec<Arc<Signed<Requests>>>>,
+    batches: BTreeMap<OrderId, Vec<Arc<EncodedRequests>>>,
     appointments: Vec<Appointment>,
 }
 
@@ -110,6 +110,11 @@ impl Wishes {
                 // Nobody signs an expiry. The model checks that the record before it gives a hold back.
                 if let Record::Noted(Note::Expired(_)) = recorded.record {
                     end = at - 1;
+                    continue;
+                }
+                // An entry was signed on its first shard. The model works out what it does on a later one.
+                if let Record::Stayed(Stay { arrival: Some(_), records, .. }) = recorded.record {
+                    end = at.saturating_sub(records.into());
                     continue;
                 }
                 let Record::Requested(left) = recorded.record else {

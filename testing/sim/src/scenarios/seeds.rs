@@ -41,6 +41,22 @@ fn every_lookup_of_keys_is_answered_in_a_mixed_storm() {
     assert_eq!(play_mixed(135, false).failure, None);
 }
 
+/// Four members are drained, and the segment that the fifth sent to its gatherer was lost.
+#[test]
+fn a_block_is_proved_though_its_only_prover_has_lost_a_segment() {
+    assert_eq!(play_storm(1_022_298, false).failure, None);
+}
+
+#[test]
+fn the_audit_waits_for_an_entry_that_is_still_travelling() {
+    assert_eq!(play_storm(200_831, false).failure, None);
+}
+
+#[test]
+fn tills_can_be_read_once_a_full_shard_has_had_its_pause() {
+    assert_eq!(play_mixed(150_177, false).failure, None);
+}
+
 #[test]
 fn tellers_pay_each_key_once_in_a_dozen_storms() {
     let play = |seed| Run::new(Plan::draw(seed).with_tellers(100), false).play();
@@ -94,9 +110,13 @@ fn every_step_of_a_request_keeps_the_rules_in_a_dozen_storms() {
         assert_eq!(outcome.failure, None, "seed {seed}");
     }
     let steps = ["pay", "sweep", "hold", "release", "limit", "rekey", "open", "freeze", "close"];
-    let of_entries = ["compute", "check", "open_child", "adjust", "capture"];
-    for path in steps.into_iter().chain(of_entries).map(Path::Step).chain([
+    let of_entries =
+        ["compute", "check", "open_child", "adjust", "capture", "remote_debits", "max"];
+    let travel = ["set_out", "went_on", "done", "declined", "credited", "refunded", "returned"];
+    let steps = steps.into_iter().chain(of_entries).map(Path::Step);
+    for path in steps.chain(travel.map(Path::Entry)).chain([
         Path::RecordsExpired,
+        Path::RecordsLent,
         Path::RecordsOfNothingPaid,
         Path::HoldSlotsUsedAgain,
         Path::HoldsNotEndedTwice,

@@ -6,6 +6,7 @@ mod distance;
 mod failures;
 mod fallback;
 mod form;
+mod shared;
 mod slowness;
 mod stalls;
 mod starved;

@@ -1,5 +1,6 @@
 //! History in the object store. A file holds four blocks here, and a full run of the index eight.
 
+mod debts;
 mod deposits;
 mod entries;
 mod faults;
@@ -10,6 +11,7 @@ mod retention;
 mod sharing;
 mod spools;
 mod surviving_data;
+mod travelling;
 
 use std::time::Duration;
 
@@ -321,12 +323,12 @@ fn only_a_signed_retention_that_all_five_follow_deletes_from_the_store() -> Chec
 }
 
 /// The leader writes the block, and then main members look for it, so storing takes two round trips.
-/// If those outlast `objects.wait_ms`, the block is deposited at that time, and no sooner.
+/// If those outlast `objects.wait_ms`, and nothing is hedged, the block is deposited at that time, and no sooner.
 #[test]
 fn a_candidate_waits_until_its_block_is_stored() -> Check {
     for (round_trip_ms, wait_ms) in [(350, 1000), (700, 2000), (700, 1000)] {
         let mut plan = plan(1);
-        plan.settings.objects.wait_ms = wait_ms;
+        (plan.settings.objects.wait_ms, plan.settings.objects.hedge_percent) = (wait_ms, 0);
         let mut run = Run::started(plan)?;
         run.set_round_trip(millis(round_trip_ms.into()));
         let (paid, began) = (run.pay(0, 1)?, run.world.now);
@@ -345,7 +347,7 @@ fn a_candidate_waits_until_its_block_is_stored() -> Check {
 #[test]
 fn repeated_candidates_do_not_cut_a_long_wait_for_the_store_short() -> Check {
     let mut plan = plan(1);
-    plan.settings.objects.wait_ms = 120_000;
+    (plan.settings.objects.wait_ms, plan.settings.objects.hedge_percent) = (120_000, 0);
     let mut run = Run::started(plan)?;
     let before = run.world.oracle.final_height(shard(0));
     run.objects().set_weather(Weather::Down);

@@ -128,8 +128,9 @@ pub(super) fn legs_of(id: ScopedKey, records: &[Record]) -> Vec<(Record, LegStat
             _ => return None,
         };
         let is_returned = records.iter().any(|it| {
-            matches!(it, Record::Received(receipt, ..) if *receipt.transfer() == debit)
+            matches!(it, Record::Received(receipt, ..) if receipt.transfer().id() == debit.id())
                 && Arrival::of(it) == Some(Arrival::Returned)
+                || matches!(it, Record::Resolved(leg, kedge_ledger::Delivery::Refunded) if leg.id() == debit.id())
         });
         Some((*record, if is_returned { LegStatus::Returned } else { LegStatus::Credited }))
     };

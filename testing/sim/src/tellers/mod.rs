@@ -13,9 +13,9 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use kedge_ledger::{
     AccountId, Appointment, BUCKETS, Currency, Input, NodeId, Opening, Openings, Rights, Seat,
-    SecretKey, check_inputs, testing::account,
+    SecretKey, ShardId, check_inputs, testing::account,
 };
-use kedge_service::{Reply, Request, RequestId};
+use kedge_service::{Failure, Overload, Refusal, Reply, Request, RequestId};
 use kedge_teller::{
     Answer, Call, CallId, Custodian, Event, Keyring, Output, Question, QuestionId, Setup, Teller,
 };
@@ -32,6 +32,7 @@ use crate::{
     coverage::Path,
     dice::Dice,
     oracle::Check,
+    plan::Growth,
     run::Run,
     world::{Response, World},
 };
@@ -82,6 +83,8 @@ pub(super) struct Tellers {
     calls: BTreeMap<(Process, CallId), Wish>,
     /// The answer to the last chore.
     chore: Option<Answer>,
+    /// When a teller last heard from each shard that it had no room.
+    full_at: BTreeMap<ShardId, Time>,
     /// Whether their wall clocks stand still. No resend is late then, so resends alone must empty the tills.
     pub(super) are_clocks_still: bool,
     dice: Dice,
@@ -106,7 +109,7 @@ fn payers() -> impl Iterator<Item = AccountId> {
 impl Tellers {
     pub(super) fn new(mut dice: Dice) -> Self {
         Self {
-            market: Market::new(Dice::new(0)),
+            market: Market::new(Dice::new(0), false),
             callers: Callers::new(dice.split()),
             running: BTreeMap::new(),
             started: 0,
@@ -119,6 +122,7 @@ impl Tellers {
             questions: BTreeMap::new(),
             calls: BTreeMap::new(),
             chore: None,
+            full_at: BTreeMap::new(),
             are_clocks_still: false,
             dice,
         }
@@ -228,10 +232,15 @@ impl Tellers {
                         .insert(world.ask(node, request), ((process, node), question, lie));
                 }
             }
-            Some(Due::Respond(link @ (process, _), question, response)) => {
+            Some(Due::Respond(link @ (process, node), question, response)) => {
                 if self.links.take_answer(link, question)
                     && let Some(teller) = self.running.get_mut(&process)
                 {
+                    if let NodeId::Shard(shard, _) = node
+                        && is_for_lack_of_room(&response)
+                    {
+                        self.full_at.insert(shard, now);
+                    }
                     teller.handle_response(now, question, response);
                     woken = Some(process);
                 }
@@ -352,6 +361,16 @@ impl Tellers {
     }
 }
 
+fn is_for_lack_of_room(response: &Response) -> bool {
+    matches!(
+        response,
+        Some(Err(Failure::Refused(Refusal::Overloaded {
+            cause: Overload::BlockFull | Overload::Queue,
+            ..
+        })))
+    )
+}
+
 fn count_events(world: &mut World, teller: &Teller) {
     for (event, path) in [
         (Event::BatchesUnknown, Path::TellerBatchesUnknown),
@@ -382,7 +401,12 @@ impl Run {
 
     /// A storm in which a marketplace makes every call that a teller has.
     pub(super) fn market_storm(&mut self, first: usize, length: Duration) -> Check {
-        let clerk = Rights { open: true, freeze: true, recover: false };
+        if self.plan.debts && self.world.roster.debts_allowed().is_none() {
+            self.operator.begin(self.world.now, Growth::Debts);
+            self.calm()?;
+        }
+        let credit = self.world.roster.debts_allowed().is_some();
+        let clerk = Rights { open: true, freeze: true, recover: false, credit };
         let lanes = market::LANES.map(|lane| (account(lane), Currency::FIRST, clerk));
         let customers = market::accounts().map(|(id, currency)| (id, currency, Rights::default()));
         for (id, currency, rights) in lanes.chain(customers) {
@@ -393,7 +417,8 @@ impl Run {
         let funded = market::accounts().filter(|it| it.1 == Currency::FIRST).map(|it| it.0);
         self.fund(first, &Vec::from_iter(funded))?;
 
-        (self.tellers.market, self.tellers.lanes) = (Market::new(self.dice.split()), market::LANES);
+        self.tellers.market = Market::new(self.dice.split(), self.plan.debts);
+        self.tellers.lanes = market::LANES;
         for teller in std::mem::take(&mut self.tellers.running).into_values() {
             count_events(&mut self.world, &teller);
         }

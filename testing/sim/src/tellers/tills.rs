@@ -3,16 +3,23 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use kedge_ledger::ShardId;
-use kedge_teller::{Answer, Call, Leftovers, Task, WaitFor, limits::MAX_TIMEOUT};
+use kedge_service::Holder;
+use kedge_teller::{
+    Answer, Call, Failure, Leftovers, Task, WaitFor,
+    limits::{Limit, MAX_TIMEOUT},
+};
 
 use super::{Due, Wish, market::wall_clock};
 use crate::{
+    agenda::millis,
     oracle::{Check, broken},
     run::Run,
 };
 
 /// One teller alone gives all money back within five minutes.
 const MAX_LOOKS: u64 = 300 / Leftovers::INTERVAL.as_secs();
+/// The longest that a teller sheds a shard's reads after one refusal.
+const SHEDS_FOR: Duration = millis(500);
 
 type Watch = BTreeMap<ShardId, Leftovers>;
 
@@ -33,16 +40,28 @@ impl Run {
     fn look_at_tills(&mut self, watch: &mut Watch) -> Check<u64> {
         let mut total = 0;
         for shard in self.world.shards() {
-            let tills = match self.chore(Task::read_tills(shard), MAX_TIMEOUT)? {
-                Answer::Tills(tills) => tills,
-                other => broken!("tills", "the tills of shard {shard} read as {other:?}"),
-            };
+            let tills = self.read_tills(shard)?;
             total += tills.iter().map(|it| it.account.balance.0).sum::<u64>();
             for task in watch.entry(shard).or_default().note(&tills, wall_clock(&self.world)) {
                 self.chore(task, MAX_TIMEOUT)?;
             }
         }
         Ok(total)
+    }
+
+    /// A teller may shed the read only if the shard has just had no room, and not once that has passed.
+    fn read_tills(&mut self, shard: ShardId) -> Check<Vec<Holder>> {
+        let asked = self.world.now;
+        let mut answer = self.chore(Task::read_tills(shard), MAX_TIMEOUT)?;
+        let was_full = self.tellers.full_at.get(&shard).is_some_and(|&at| asked < at + SHEDS_FOR);
+        if was_full && answer == Answer::Failed(Failure::Full(Limit::Reads)) {
+            self.run_for(SHEDS_FOR)?;
+            answer = self.chore(Task::read_tills(shard), MAX_TIMEOUT)?;
+        }
+        match answer {
+            Answer::Tills(tills) => Ok(tills),
+            other => broken!("tills", "the tills of shard {shard} read as {other:?}"),
+        }
     }
 
     pub(crate) fn chore(&mut self, task: Task, timeout: Duration) -> Check<Answer> {

@@ -1,11 +1,10 @@
 //! Exchanges and changes of limit that are cut short once their money is on its way to a till.
 
 use kedge_ledger::{AccountId, Amount, Currency, Key, Leg, ScopedKey, testing::leg};
-use kedge_teller::{Change, CreditLine, Failure, Status};
+use kedge_teller::{Change, CreditLine, Status};
 
 use super::*;
 use crate::{
-    agenda::millis,
     bank::issuer,
     plan::{Growth, Plan},
     tellers::market,

@@ -246,6 +246,7 @@ impl Machine {
             | Lane::ReaderQuery
             | Lane::Spool
             | Lane::StoreSealed
+            | Lane::Look(_)
             | Lane::StoreFinal
             | Lane::Offload
             | Lane::StoreQuery

@@ -66,6 +66,7 @@ const TRACE_CHARACTERS: usize = 400;
 pub(super) type Response = Option<Result<Reply, Failure>>;
 
 /// Something that the clients or the nemesis may want to act on, before time moves on.
+#[expect(clippy::large_enum_variant, reason = "nearly all notices are responses")]
 pub(super) enum Notice {
     Response(RequestId, Response),
     Cue(Cue, NodeId),
@@ -226,8 +227,8 @@ impl World {
 
     /// Gives `node` an event, unless it is down.
     pub(super) fn tell(&mut self, node: NodeId, event: Event) {
-        if let Event::Message { message, .. } = &event {
-            self.oracle.burns.delivered(node, message);
+        if let Event::Message { from, message } = &event {
+            self.oracle.burns.streaming.delivered(*from, node, message);
         }
         let delay = match &event {
             Event::Message { from, message } => Delay::Message(*from, Kind::of(message)),
@@ -337,7 +338,9 @@ impl World {
         }
         process.inbox.drain(..).for_each(|event| process.host.handle(local, event));
         process.host.advance(local);
-        self.oracle.burns.leaders.extend(process.host.is_leading().then_some(node));
+        if let Some(chain) = process.host.chain().filter(|_| process.host.is_leading()) {
+            self.oracle.burns.streaming.led(node, chain.sealed(), chain.finality().height);
+        }
         let effects: Vec<_> = std::iter::from_fn(|| process.host.poll()).collect();
         let sleep = clock.true_length(process.host.deadline().since(local.moment));
         process.spins = if sleep.is_zero() { process.spins + 1 } else { 0 };
@@ -406,15 +409,22 @@ impl World {
         }
         let process = machine.running();
         process.has_fetched |= matches!(message, Message::CatchUp(CatchUp::WantCheckpoint(_)));
+        let is_waiting = process.readiness <= Readiness::Waiting;
+        let (message, short) = match self.oracle.burns.preloads.expand(from, to, &message) {
+            Some(whole) => (whole.clone(), Some((whole.encode(), message))),
+            None => (message, None),
+        };
         let cue = Cue::of(&message);
-        let votes_blind = cue == Some(Cue::Vote) && process.readiness <= Readiness::Waiting;
+        let votes_blind = cue == Some(Cue::Vote) && is_waiting;
         require!(!votes_blind, "P11", "{from} votes before it knows what it may have forgotten");
         self.notices.extend(cue.map(|cue| Notice::Cue(cue, from)));
         self.notices.extend(cue.and_then(Cue::for_receiver).map(|cue| Notice::Cue(cue, to)));
 
         self.oracle.sent(from, to, &message)?;
         if self.traitor.is_some() {
-            self.overheard.insert(Kind::of(&message), message.clone());
+            for message in [&message].into_iter().chain(short.as_ref().map(|it| &it.1)) {
+                self.overheard.insert(Kind::of(message), message.clone());
+            }
         }
         for (to, message) in self.liars.distort(from, to, message, &mut self.faults) {
             self.oracle.sent_in_fact(from, to, &message);
@@ -425,6 +435,10 @@ impl World {
             let bytes = message.encode();
             self.digest = xxh3_64_with_seed(&bytes, self.digest ^ self.now.as_nanos() as u64);
             let (is_carried, late) = self.meddling.judge(self.now, from, (&message, &bytes));
+            let (bytes, message) = match &short {
+                Some((whole, short)) if *whole == bytes => (short.encode(), short.clone()),
+                _ => (bytes, message),
+            };
             if let Some(at) = late {
                 self.agenda.add(at, Due::Deliver { from, to, bytes: bytes.clone() });
             }
@@ -524,8 +538,8 @@ impl World {
             self.notices.push_back(Notice::Cue(cue, node));
             self.check_archives(node)?;
         }
-        if let Some(segment) = done.segment() {
-            self.oracle.burn_began(self.now, node, segment, burnt)?;
+        if let Some((segment, span)) = done.segment().zip(done.span()) {
+            self.oracle.burn_began(self.now, (node, span), segment, burnt)?;
             let at = self.now + self.job_delay(node, lane, took);
             self.agenda.add(at, Due::MidProof(node));
         }

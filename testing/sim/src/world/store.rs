@@ -88,8 +88,10 @@ impl World {
             return Ok(Duration::ZERO);
         };
         let calls = store.objects.calls() - before;
-        let may_wait =
-            matches!(lane, Lane::StoreSealed | Lane::StoreFinal | Lane::Offload | Lane::StoreQuery);
+        let may_wait = matches!(
+            lane,
+            Lane::StoreSealed | Lane::Look(_) | Lane::StoreFinal | Lane::Offload | Lane::StoreQuery
+        );
         require!(may_wait || calls == 0, "contract", "{node} calls the store in the lane {lane:?}");
         Ok(store.round_trip * calls as u32)
     }

@@ -2,6 +2,7 @@
 
 from .answers import (
     Account,
+    AccountPage,
     Currency,
     Event,
     EventData,
@@ -20,6 +21,7 @@ from .requests import AccountRef, Leg, Side, TransferRequest, WaitFor
 
 __all__ = [
     "Account",
+    "AccountPage",
     "AccountRef",
     "AsyncTeller",
     "Currency",

@@ -4,7 +4,7 @@ from datetime import datetime
 from typing import Any, Literal
 from urllib.parse import urlencode
 
-from .answers import Account, AccountMetadata, Currency, CurrencyList, StatementPage
+from .answers import Account, AccountMetadata, AccountPage, Currency, CurrencyList, StatementPage
 from .attempts import Steps
 from .caller import Caller, Write, or_raise
 from .outcomes import Outcome
@@ -13,7 +13,9 @@ from .requests import (
     WaitFor,
     account_path,
     account_text,
+    bound_text,
     digits,
+    given,
     optional,
     owner_text,
     terms,
@@ -28,6 +30,7 @@ def open_account(
     parent: AccountRef | None = None,
     currency: str | None = None,
     owner: str | bytes | None = None,
+    remote_debits: bool = False,
     metadata: object = None,
     wait_for: WaitFor = "settled",
     timeout: float | None = None,
@@ -38,6 +41,7 @@ def open_account(
     """
     fields = {"name": name, "currency": currency, "owner": owner_text(owner), "metadata": metadata}
     fields["parent"] = optional(account_text, parent)
+    fields["remote_debits"] = remote_debits or None
     outcome, write = Outcome[Account](None), Write("/v1/accounts", fields, wait_for, timeout)
     yield from caller.attempt_write(outcome, Account, write)
     return or_raise(outcome.of_write())
@@ -52,17 +56,25 @@ def update_account(
     owner: str | bytes | None = None,
     limit: int | None = None,
     lender: AccountRef | None = None,
+    lent: int | None = None,
+    min: int | None = None,
+    max: int | Literal["none"] | None = None,
+    remote_debits: bool | None = None,
     key: str | None = None,
     metadata: object = None,
     deadline: datetime | None = None,
     wait_for: WaitFor = "settled",
     timeout: float | None = None,
 ) -> Steps[Account]:
-    """Freezes, closes or rekeys an account, or sets its overdraft limit: all of these or none.
+    """Freezes, closes or rekeys an account, or sets its bounds: all of these or none.
 
+    `max` is its ceiling. With `remote_debits`, an entry that began in another bucket may debit it.
     `lender` lends or is repaid, in place of the float or of whoever history shows to be owed.
+    With `lent`, the ledger takes that loan over. `min` is a limit on the ledger's credit, negated.
     """
-    fields = {"frozen": frozen, "closed": closed, "owner": owner_text(owner)}
+    fields: dict[str, object] = {"frozen": frozen, "closed": closed, "owner": owner_text(owner)}
+    fields |= {"min": optional(digits, min), "lent": optional(digits, lent)}
+    fields |= {"max": bound_text(max), "remote_debits": remote_debits}
     fields["limit"] = None if limit is None else digits(limit)
     fields["lender"] = None if lender is None else account_text(lender)
     write = Write(
@@ -79,6 +91,19 @@ def currencies(caller: Caller, *, timeout: float | None = None) -> Steps[tuple[C
 def account(caller: Caller, account: AccountRef, *, timeout: float | None = None) -> Steps[Account]:
     """An account as it stands."""
     return caller.read(Account, account_path(account), timeout)
+
+
+def sub_accounts(
+    caller: Caller,
+    parent: AccountRef,
+    cursor: str | None = None,
+    *,
+    limit: int = 100,
+    timeout: float | None = None,
+) -> Steps[AccountPage]:
+    """A page of an account's sub-accounts."""
+    query = given({"parent": account_text(parent), "limit": digits(limit), "from": cursor})
+    return caller.read(AccountPage, f"/v1/accounts?{urlencode(query)}", timeout)
 
 
 def account_metadata(

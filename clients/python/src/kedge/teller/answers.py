@@ -70,6 +70,14 @@ class Account(Model):
     held: Amount
     limit: Amount
     available: Amount
+    lent: Amount | None = None
+    """What another account has lent to it."""
+    min: int | None = None
+    """The negative of its limit, if the ledger lends that."""
+    max: Amount | None = None
+    """The most that payments may bring its balance to."""
+    remote_debits: bool = False
+    """Whether an entry that began in another bucket may debit it."""
     frozen: bool
     closed: bool
     closing: bool = False
@@ -81,6 +89,14 @@ class Account(Model):
     """A sub-account has a `parent`, and this is its label."""
     owner: str
     replayed: bool = False
+
+
+class AccountPage(Model):
+    """Sub-accounts, by label. With `more`, go on from the cursor `next`."""
+
+    accounts: tuple[Account, ...]
+    next: str | None = None
+    more: bool
 
 
 class AccountMetadata(Model):
@@ -194,6 +210,9 @@ class EventData(Model):
     expires_at: datetime | None = None
     owner: str | None = None
     limit: Amount | None = None
+    max: Amount | None = None
+    """The new ceiling. In `account.configured`, None with no `remote_debits` takes it away."""
+    remote_debits: bool | None = None
     metadata: Any = None
 
 

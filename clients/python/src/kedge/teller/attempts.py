@@ -8,15 +8,16 @@ import ssl
 import time
 from collections.abc import Generator
 from dataclasses import dataclass
+from http import HTTPStatus
 from typing import TypeVar
 
-import httpx
 from pydantic import ValidationError
 
 from ..closing import Closed
 from ..errors import InvalidArgument
 from ..model import Model
 from .answers import Problem, Transfer
+from .wire import Address, Request, Response
 
 # The longest that one teller is asked to wait, so that one that hangs does not use up the call.
 MAX_WAIT_SECONDS = 10.0
@@ -28,7 +29,7 @@ MAX_PAUSE_SECONDS = 2.0
 T = TypeVar("T")
 M = TypeVar("M", bound=Model)
 
-Steps = Generator[httpx.Request | float, httpx.Response | None, T]
+Steps = Generator[Request | float, Response | None, T]
 """Yields a request and gets its response, or yields the seconds to sleep. Errors are thrown in."""
 
 
@@ -36,8 +37,8 @@ Steps = Generator[httpx.Request | float, httpx.Response | None, T]
 class Tellers:
     """The tellers that a client may use."""
 
-    urls: list[str]
-    headers: httpx.Headers
+    addresses: list[Address]
+    headers: bytes
     preferred: int = 0
     """The position of the one that new calls go to."""
 
@@ -64,7 +65,7 @@ class Attempts:
         key: bytes | None = None,
     ) -> Steps[M | Problem]:
         """Makes one attempt. Anything but a teller's own answer is a problem of unknown outcome."""
-        for _ in self._tellers.urls:
+        for _ in self._tellers.addresses:
             try:
                 answer = yield from self._send_once(model, path, body, method, key)
             except BaseException:
@@ -80,34 +81,29 @@ class Attempts:
     def _send_once(
         self, model: type[M], path: str, body: bytes | None, method: str, key: bytes | None
     ) -> Steps[M | Problem]:
-        url = self._tellers.urls[self._position]
-        timeout = httpx.Timeout(self.wait_ms() / 1000 + GRACE_SECONDS)
-        # That limits a silence. An answer that keeps coming gets all the time that is left.
-        seconds = max(0, self._end - time.monotonic()) + GRACE_SECONDS
+        address, method = self._tellers.addresses[self._position], "GET" if body is None else method
+        headers = self._tellers.headers + (b"Idempotency-Key: %s\r\n" % key if key else b"")
+        silence = self.wait_ms() / 1000 + GRACE_SECONDS
+        # An answer that keeps coming gets all the time that is left.
+        whole = max(0, self._end - time.monotonic()) + GRACE_SECONDS
         try:
-            response = yield httpx.Request(
-                "GET" if body is None else method,
-                url + path,
-                headers=self._tellers.headers.raw + ([(b"Idempotency-Key", key)] if key else []),
-                content=body,
-                extensions={"timeout": timeout.as_dict(), "whole_seconds": seconds},
-            )
+            response = yield Request(address, method, path, headers, body, silence, whole)
         except Closed:
             return Problem(reason="closed", detail="the client is closed", outcome="unknown")
-        except (httpx.RequestError, OSError) as error:
-            if _is_untrusted(error):
-                detail = f"{error}; give the teller's certificate as `authority`"
-                return Problem(reason="untrusted", detail=detail, outcome="refused")
-            return no_answer(f"{url} did not answer: {error!r}")
+        except ssl.SSLCertVerificationError as error:
+            detail = f"{error}; give the teller's certificate as `authority`"
+            return Problem(reason="untrusted", detail=detail, outcome="refused")
+        except OSError as error:
+            return no_answer(f"{address.url} did not answer: {error!r}")
         assert response is not None
         try:
-            if response.status_code == httpx.codes.OK:
-                return model.model_validate_json(response.content)
-            if response.status_code == httpx.codes.PAYMENT_REQUIRED:
-                return _unpaid(Transfer.model_validate_json(response.content))
-            return Problem.model_validate_json(response.content)
+            if response.status == HTTPStatus.OK:
+                return model.model_validate_json(response.body)
+            if response.status == HTTPStatus.PAYMENT_REQUIRED:
+                return _unpaid(Transfer.model_validate_json(response.body))
+            return Problem.model_validate_json(response.body)
         except ValidationError:
-            return no_answer(f"{url} gave HTTP {response.status_code}, but no teller's answer")
+            return no_answer(f"{address.url} gave HTTP {response.status}, but no teller's answer")
 
     def pause(self, retry_after_ms: int) -> Steps[bool]:
         """Turns to the next teller, and backs off. It gives false if there is no time left."""
@@ -120,7 +116,7 @@ class Attempts:
         return True
 
     def _turn(self) -> None:
-        self._position = (self._position + 1) % len(self._tellers.urls)
+        self._position = (self._position + 1) % len(self._tellers.addresses)
         self._tellers.preferred = self._position
 
 
@@ -132,9 +128,3 @@ def _unpaid(transfer: Transfer) -> Problem:
     """Whatever a write gives when it succeeds, it is declined or returned as a transfer."""
     status = transfer.status
     return Problem(reason=status, detail=status, outcome="acknowledged", transfer=transfer)
-
-
-def _is_untrusted(error: Exception) -> bool:
-    """httpx wraps the error of httpcore, whose argument is that of the handshake."""
-    causes = error.__cause__.args if error.__cause__ else ()
-    return any(isinstance(it, ssl.SSLCertVerificationError) for it in causes)

@@ -17,6 +17,7 @@ from .answers import Problem
 from .attempts import Attempts, M, Steps, T, Tellers, no_answer
 from .outcomes import Outcome
 from .requests import WaitFor, key_header, new_key, to_json
+from .wire import Address
 
 
 @dataclass(frozen=True)
@@ -35,8 +36,8 @@ class Caller:
             raise InvalidArgument("a teller's URL is like https://pay.example.com:7200")
         if not isinstance(token, str) or not re.fullmatch(r"[!-~]+", token.strip()):
             raise InvalidArgument("a token is one word, as `kedge teller token` prints it")
-        headers = {"Authorization": f"Bearer {token.strip()}", "Content-Type": "application/json"}
-        self._tellers = Tellers([it.rstrip("/") for it in urls], httpx.Headers(headers))
+        headers = f"Authorization: Bearer {token.strip()}\r\nContent-Type: application/json\r\n"
+        self._tellers = Tellers([Address.of(it.rstrip("/")) for it in urls], headers.encode())
         self._timeout = timeout
 
     def attempts(self, timeout: float | None) -> Attempts:

@@ -8,20 +8,13 @@ from collections.abc import Callable, Coroutine, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self
 
-import httpx
-
-from ..closing import Closed, SharedSocket
-from ..connections import Connections
-from ..deadline import within
-from . import accounts, entries, holds, payments
+from . import accounts, entries, holds, payments, wire
 from .answers import EventPage
 from .attempts import Steps, T
 from .caller import Caller
 from .events import Following, Start, events, take_start, wait_for_events
 
 P = ParamSpec("P")
-
-MAX_IDLE_CONNECTIONS = 256
 
 
 def _blocking(
@@ -68,17 +61,6 @@ def _awaitable(
     return run
 
 
-def _seconds_for(request: httpx.Request) -> float:
-    seconds: float = request.extensions["whole_seconds"]
-    return seconds
-
-
-def _tls(authority: str | Path | None) -> ssl.SSLContext:
-    tls = ssl.create_default_context(cafile=authority)
-    tls.sslsocket_class = SharedSocket
-    return tls
-
-
 class Teller:
     """Pays by idempotency key. Threads may share it, and it may be used after a `fork`.
 
@@ -95,7 +77,7 @@ class Teller:
         timeout: float = 30,
     ) -> None:
         self._caller = Caller(url, token, timeout)
-        self._connections = Connections(_tls(authority), token.strip(), None)
+        self._connections = wire.Blocking(ssl.create_default_context(cafile=authority))
 
     pay = _blocking(payments.pay)
     split = _blocking(payments.split)
@@ -113,6 +95,7 @@ class Teller:
     account = _blocking(accounts.account)
     account_metadata = _blocking(accounts.account_metadata)
     statement = _blocking(accounts.statement)
+    sub_accounts = _blocking(accounts.sub_accounts)
     currencies = _blocking(accounts.currencies)
     place_hold = _blocking(holds.place_hold)
     capture = _blocking(holds.capture)
@@ -149,9 +132,9 @@ class Teller:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _carry_out(self, step: httpx.Request | float) -> httpx.Response | None:
-        if isinstance(step, httpx.Request):
-            return within(_seconds_for(step), lambda: self._connections.send(step))
+    def _carry_out(self, step: wire.Request | float) -> wire.Response | None:
+        if isinstance(step, wire.Request):
+            return self._connections.send(step)
         time.sleep(step)
         return None
 
@@ -168,10 +151,7 @@ class AsyncTeller:
         timeout: float = 30,
     ) -> None:
         self._caller = Caller(url, token, timeout)
-        self._tls = _tls(authority)
-        # Each has one connection. A shared pool would look at every connection for every request.
-        self._idle: list[httpx.AsyncClient] = []
-        self._is_closed = False
+        self._connections = wire.Awaitable(ssl.create_default_context(cafile=authority))
 
     pay = _awaitable(payments.pay)
     split = _awaitable(payments.split)
@@ -189,6 +169,7 @@ class AsyncTeller:
     account = _awaitable(accounts.account)
     account_metadata = _awaitable(accounts.account_metadata)
     statement = _awaitable(accounts.statement)
+    sub_accounts = _awaitable(accounts.sub_accounts)
     currencies = _awaitable(accounts.currencies)
     place_hold = _awaitable(holds.place_hold)
     capture = _awaitable(holds.capture)
@@ -210,9 +191,7 @@ class AsyncTeller:
 
     async def aclose(self) -> None:
         """Sends nothing more. A payment that needs another attempt raises `Unknown`."""
-        self._is_closed = True
-        while self._idle:
-            await self._idle.pop().aclose()
+        await self._connections.close()
 
     async def __aenter__(self) -> Self:
         return self
@@ -220,27 +199,8 @@ class AsyncTeller:
     async def __aexit__(self, *_: object) -> None:
         await self.aclose()
 
-    async def _carry_out(self, step: httpx.Request | float) -> httpx.Response | None:
-        if isinstance(step, httpx.Request):
-            return await self._send(step)
+    async def _carry_out(self, step: wire.Request | float) -> wire.Response | None:
+        if isinstance(step, wire.Request):
+            return await self._connections.send(step)
         await asyncio.sleep(step)
         return None
-
-    async def _send(self, request: httpx.Request) -> httpx.Response:
-        if self._is_closed:
-            raise Closed("it has been closed")
-        if not self._idle:
-            self._idle.append(httpx.AsyncClient(verify=self._tls, trust_env=False))
-        http = self._idle.pop()
-        is_whole = False
-        try:
-            async with asyncio.timeout(_seconds_for(request)):
-                response = await http.send(request)
-            is_whole = True
-            return response
-        finally:
-            # A cancellation can leave a connection in use for good, so that client is not kept.
-            if is_whole and not self._is_closed and len(self._idle) < MAX_IDLE_CONNECTIONS:
-                self._idle.append(http)
-            else:
-                await asyncio.shield(http.aclose())

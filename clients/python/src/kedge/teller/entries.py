@@ -15,6 +15,7 @@ from .requests import (
     Side,
     WaitFor,
     account_text,
+    bound_text,
     check_name,
     digits,
     given,
@@ -40,6 +41,8 @@ class Pay:
     """Earlier steps, from 0, whose results are subtracted: what they paid, or a checked balance."""
     currency: str | None = None
     reference: Reference = None
+    force: bool = False
+    """Whether it passes the payer's limit and a freeze, on the ledger's credit."""
 
 
 @dataclass(frozen=True)
@@ -98,6 +101,9 @@ class Update:
     frozen: bool | None = None
     closed: bool | None = None
     owner: str | bytes | None = None
+    min: int | None = None
+    max: int | Literal["none"] | None = None
+    remote_debits: bool | None = None
 
 
 Step = Pay | Check | PlaceHold | Capture | Adjust | Update
@@ -113,7 +119,7 @@ def entry(
     wait_for: WaitFor = "settled",
     timeout: float | None = None,
 ) -> Steps[Transfer]:
-    """Runs `steps` in order. All accounts but the payees must share a bucket, as sub-accounts do."""
+    """Runs `steps` in order. Payers beyond the first bucket must have `remote_debits`."""
     fields: dict[str, object] = {"steps": [given(step_fields(step)) for step in steps]}
     write = Write("/v1/entries", fields | terms(metadata, deadline), wait_for, timeout)
     return caller.write(Transfer, write, key)
@@ -127,6 +133,7 @@ def step_fields(step: Step) -> dict[str, object]:
                 "to": account_text(step.payee),
                 "amount": optional(digits, step.amount),
                 "up_to": None if step.up_to is None else part_text(step.up_to) or "all",
+                "force": step.force or None,
                 "less": list(step.less) or None,
                 "currency": step.currency,
                 "reference": reference_text(step.reference),
@@ -158,6 +165,13 @@ def step_fields(step: Step) -> dict[str, object]:
                 "by": optional(account_text, step.by),
             }
         case Update():
-            account, owner = account_text(step.account), owner_text(step.owner)
-            return {"update": account, "frozen": step.frozen, "closed": step.closed, "owner": owner}
+            return {
+                "update": account_text(step.account),
+                "frozen": step.frozen,
+                "closed": step.closed,
+                "owner": owner_text(step.owner),
+                "min": optional(digits, step.min),
+                "max": bound_text(step.max),
+                "remote_debits": step.remote_debits,
+            }
     raise InvalidArgument(f"{step!r} is no step of an entry")

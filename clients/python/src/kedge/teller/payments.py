@@ -143,6 +143,7 @@ def refund(
     amount: int | Literal["all"],
     *,
     leg: int | None = None,
+    force: bool = False,
     key: str | None = None,
     reference: Reference = None,
     metadata: object = None,
@@ -151,7 +152,8 @@ def refund(
     timeout: float | None = None,
 ) -> Steps[Transfer]:
     """Pays back part of one leg, or all that is left of it. The key is that leg's payee's."""
-    fields = {"leg": leg, "amount": part_text(amount), "reference": reference_text(reference)}
+    fields: dict[str, object] = {"leg": leg, "amount": part_text(amount), "force": force or None}
+    fields["reference"] = reference_text(reference)
     path = f"/v1/transfers/{segment(transfer)}/refunds"
     write = Write(path, fields | terms(metadata, deadline), wait_for, timeout)
     return caller.write(Transfer, write, key)

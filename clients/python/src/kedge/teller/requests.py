@@ -11,13 +11,15 @@ from urllib.parse import quote
 from uuid import UUID, uuid4
 
 from ..errors import InvalidArgument
-from ..model import PublicKey, reference
+from ..model import PublicKey, is_integer, reference
 
 WaitFor = Literal["acknowledged", "final", "credited", "settled"]
 AccountRef = int | str
 """An account's number, or `@` and its name. A sub-account is also `"@name~label"` or `"17~label"`."""
 Reference = str | bytes | UUID | None
 T = TypeVar("T")
+
+_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
 
 
 def new_key() -> str:
@@ -69,11 +71,29 @@ def encode(request: TransferRequest) -> bytes:
     return to_json(fields | terms(request.metadata, request.deadline))
 
 
+class _Null:
+    """A null that is sent. A field that is None is left out."""
+
+
+def _encode_null(value: object) -> None:
+    if not isinstance(value, _Null):
+        raise TypeError(f"Object of type {type(value).__name__} is not JSON serializable")
+
+
+_ENCODER = json.JSONEncoder(
+    ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_encode_null
+)
+
+
+def bound_text(bound: int | Literal["none"] | None) -> object:
+    """The bound of a balance. "none" takes it away."""
+    return _Null() if bound == "none" else optional(digits, bound)
+
+
 def to_json(fields: Mapping[str, object]) -> bytes:
     """Leaves out the fields that are None."""
     try:
-        text = json.dumps(given(fields), ensure_ascii=False, allow_nan=False, separators=(",", ":"))
-        return text.encode()
+        return _ENCODER.encode(given(fields)).encode()
     except (TypeError, ValueError) as error:
         raise InvalidArgument(f"the request cannot be written as JSON: {error}") from None
 
@@ -94,7 +114,7 @@ def account_text(account: AccountRef) -> str:
     """Digits in a `str` may be a customer's name, and as a number they would pay a stranger."""
     if isinstance(account, str) and (account.startswith("@") or "~" in account):
         return account
-    if isinstance(account, bool) or not isinstance(account, SupportsIndex):
+    if not is_integer(account):
         raise InvalidArgument(f"an account is an int, or '@' and a name, not {account!r}")
     return digits(account)
 
@@ -116,9 +136,9 @@ def owner_text(owner: str | bytes | None) -> str | None:
     return None if owner is None else str(PublicKey.parse(owner))
 
 
-def digits(value: int) -> str:
+def digits(value: SupportsIndex) -> str:
     """`str` would write `Decimal("12")` as 12 minor units, though it may mean 12 dollars."""
-    if isinstance(value, bool) or not isinstance(value, SupportsIndex):
+    if not is_integer(value):
         raise InvalidArgument(f"{value!r} is no int; amounts are in minor units, such as cents")
     return str(operator.index(value))
 

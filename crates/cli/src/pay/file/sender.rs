@@ -1,6 +1,9 @@
 //! Takes one payer's lines as far as their acknowledgements, singly or in batches.
 
-use std::collections::{HashSet, VecDeque};
+use std::{
+    cell::Cell,
+    collections::{HashSet, VecDeque},
+};
 
 use anyhow::{Result, bail};
 use indicatif::ProgressBar;
@@ -16,6 +19,9 @@ use crate::{
 
 /// A batch takes a nonce and a line of the statement for itself, so fewer lines than this go singly.
 const MIN_BATCH_LINES: usize = 16;
+/// From so many lines on, a file is sent in batches of any size. A line by itself takes a signature and
+/// several questions.
+const LARGE_FILE_LINES: usize = 1000;
 /// The batch's own nonce counts towards its limit.
 const MAX_BATCH_LINES: usize = MAX_BATCH - 1;
 /// How fast the window grows while sending succeeds.
@@ -35,23 +41,52 @@ pub(super) enum Ending {
     Unknown(String),
 }
 
+/// What the senders of one file share.
+pub(super) struct Pace {
+    /// The window of the sender that has sent last. The next payer need not begin with single lines.
+    window: Cell<usize>,
+    min_batch_lines: usize,
+}
+
+impl Pace {
+    pub(super) fn for_lines(count: usize) -> Self {
+        let min_batch_lines = if count < LARGE_FILE_LINES { MIN_BATCH_LINES } else { 2 };
+        Self { window: Cell::new(1), min_batch_lines }
+    }
+}
+
 pub(super) struct Sender<'a> {
+    pace: &'a Pace,
     payer: Payer<'a>,
     client: &'a Client,
     bar: &'a ProgressBar,
     /// The lines that have not ended, in the file's order.
     due: VecDeque<&'a Payout>,
     ended: Vec<Line<'a>>,
-    /// How many lines to send next. It starts at one, so that a run that is bound to stop sends little.
+    /// How many lines to send next. A run starts at one, so that a run that is bound to stop sends little.
     window: usize,
     /// It falls whenever a batch is refused, as on a ledger with small blocks.
     max_window: usize,
 }
 
 impl<'a> Sender<'a> {
-    pub(super) fn new(payer: Payer<'a>, client: &'a Client, bar: &'a ProgressBar) -> Self {
+    pub(super) fn new(
+        payer: Payer<'a>,
+        client: &'a Client,
+        (bar, pace): (&'a ProgressBar, &'a Pace),
+    ) -> Self {
         let due = payer.payouts.iter().copied().collect();
-        Self { payer, client, bar, due, ended: Vec::new(), window: 1, max_window: MAX_BATCH_LINES }
+        let window = pace.window.get();
+        Self {
+            pace,
+            payer,
+            client,
+            bar,
+            due,
+            ended: Vec::new(),
+            window,
+            max_window: MAX_BATCH_LINES,
+        }
     }
 
     pub(super) fn is_done(&self) -> bool {
@@ -64,7 +99,7 @@ impl<'a> Sender<'a> {
             let mut unpaid = self.take_unpaid();
             let sent = match unpaid.len() {
                 0 => break,
-                1..MIN_BATCH_LINES => {
+                count if count < self.pace.min_batch_lines => {
                     self.put_back(unpaid.split_off(1));
                     self.send_one(unpaid[0]).await
                 }
@@ -75,6 +110,7 @@ impl<'a> Sender<'a> {
                     let window =
                         if left.is_empty() { self.window * GROWTH } else { self.window / 2 };
                     self.window = window.clamp(1, self.max_window);
+                    self.pace.window.set(self.window);
                     self.put_back(left);
                 }
                 Err(error) => {

@@ -58,7 +58,7 @@ impl Request {
 
     pub(super) fn with_nonce(&self, nonce: Nonce) -> Transfer {
         let Self { payer, payee, amount, reference, currency } = *self;
-        Transfer { payer, nonce, payee, amount, reference, currency, is_binding: false }
+        Transfer { currency, ..Transfer::new(payer, nonce, payee, amount, reference) }
     }
 
     fn parse([payer, payee, amount, reference]: [&str; 4], glossary: &Glossary) -> Result<Self> {

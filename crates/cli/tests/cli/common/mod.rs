@@ -1,6 +1,7 @@
 //! Runs the real `kedge` binary, and whole ledgers with cheap proofs.
 
 mod http;
+mod outages;
 mod turns;
 
 use std::{

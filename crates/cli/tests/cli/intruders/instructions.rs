@@ -66,7 +66,9 @@ fn no_node_can_instruct_another_with_anything_that_it_is_shown() {
     assert!(
         shown.iter().any(|(_, it)| it.kind == Some(Kind::Drain(true)) && !it.signature.is_empty())
     );
-    for (token, question) in shown {
+    // It is given the operator's token too, which it has not been shown.
+    let token = dev.cluster().token;
+    for (_, question) in shown {
         let forged = proto::Question { kind: Some(Kind::Drain(true)), ..question.clone() };
         assert!(is_unsigned(ask(&dev, VICTIM, &token, forged)), "{question:?} drained {VICTIM}");
     }

@@ -6,6 +6,7 @@ mod certificates;
 mod instructions;
 mod nodes;
 mod old_builds;
+mod passes;
 mod requests;
 mod retired_keys;
 mod strangers;
@@ -13,6 +14,7 @@ mod tokens;
 mod wire;
 
 use std::{
+    fmt::Display,
     fs, thread,
     time::{Duration, Instant},
 };
@@ -53,7 +55,7 @@ fn authorized<M>(dev: &Dev, message: M) -> tonic::Request<M> {
     showing(&dev.cluster().token, message)
 }
 
-fn showing<M>(token: &Token, message: M) -> tonic::Request<M> {
+fn showing<M>(token: &impl Display, message: M) -> tonic::Request<M> {
     let (mut request, bearer) = (tonic::Request::new(message), format!("Bearer {token}"));
     request.metadata_mut().insert("authorization", bearer.parse().unwrap());
     request

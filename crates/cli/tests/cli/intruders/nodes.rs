@@ -31,8 +31,8 @@ use crate::common::{Process, eventually, kedge};
 /// Serves a node's client port in its place.
 #[derive(Clone, Default)]
 pub(crate) struct Impostor {
-    /// All that it has been asked, and with which token.
-    pub(crate) shown: Arc<Mutex<Vec<(Token, proto::Question)>>>,
+    /// All that it has been asked, and with which token or pass.
+    pub(crate) shown: Arc<Mutex<Vec<(String, proto::Question)>>>,
     /// What it wants signed with each question.
     challenge: Arc<Mutex<Option<u64>>>,
     /// What it says when it is asked for its map, and for its status. It refuses all else.
@@ -81,7 +81,7 @@ impl node_server::Node for Impostor {
 
     async fn ask(&self, request: tonic::Request<proto::Question>) -> Answer<proto::Reply> {
         let header = request.metadata().get("authorization").and_then(|it| it.to_str().ok());
-        let token = header.and_then(|it| it.strip_prefix("Bearer ")?.parse::<Token>().ok());
+        let token = header.and_then(|it| it.strip_prefix("Bearer ")).map(String::from);
         let question = request.into_inner();
         self.shown.lock().unwrap().extend(token.map(|token| (token, question.clone())));
         let challenge = *self.challenge.lock().unwrap();

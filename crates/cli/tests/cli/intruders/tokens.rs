@@ -2,7 +2,7 @@
 
 use kedge_api::{MAX_REQUEST_BYTES, proto};
 use kedge_ledger::testing::transfer;
-use kedge_service::Request;
+use kedge_service::{Probe, Probes, Reply, Request};
 
 use super::{wire::*, *};
 use crate::common::{self, Dev};
@@ -188,6 +188,27 @@ fn a_node_that_is_cut_off_turns_a_revoked_token_away() {
     assert!(soon(|| status(&dev, name).is_ok()));
     let asked = as_holder(&dev, &leaked, async |it| it.node(name.parse().unwrap()).status().await);
     assert!(asked.is_err(), "a node that is cut off takes a revoked token");
+}
+
+/// K34. It cannot tell whether the token has been revoked since.
+#[test]
+fn a_member_that_is_cut_off_shows_no_payment() {
+    let dev = Dev::start(&["--shards", "1"]);
+    let (token, payment) = (issue(&dev, "read", 7), transfer(5, 0, 6, 1));
+    let submit =
+        async |it: Client| it.submit(signed(&dev, payment), kedge_client::Stage::Final).await;
+    as_holder(&dev, &dev.cluster().token, submit);
+    let shows = || {
+        let probes = Request::Probes(Probes(vec![Probe::Order(payment.id())]));
+        let ask = async |it: Client| {
+            it.with_timeout(Duration::from_secs(2)).node(NODE.parse().unwrap()).ask(probes).await
+        };
+        matches!(as_holder(&dev, &token, ask), Ok(Reply::Traces(it)) if it.0[0].is_some())
+    };
+    assert!(soon(shows));
+    dev.nodes().iter().filter(|node| node.name != NODE).for_each(|node| node.kill());
+    assert!(soon(|| status(&dev, NODE).is_ok_and(|it| it.leader.is_none())));
+    assert!(!shows());
 }
 
 /// Each listens for its peers where none of them calls.

@@ -27,11 +27,14 @@ fn a_trial_ledger_keeps_old_history_in_a_directory_and_an_empty_member_finds_it_
     succeed(&mut dev.command_line("wait shard-0-2"));
     assert!(emptied.data_dir.join("evicted").exists());
 
-    // A volume that is not mounted is not made afresh on the disk beneath it.
-    let (objects, aside) = (dev.path().join("objects"), dev.path().join("aside"));
-    fs::rename(&objects, &aside).unwrap();
+    let (objects, aside) = (dev.path().join("objects"), dev.take_store_down());
     pay(&dev, 3);
     await_alarm(&dev, "is not a directory");
+    // A volume that is not mounted is not made afresh on the disk beneath it.
+    fs::remove_file(&objects).unwrap();
+    pay(&dev, 3);
+    await_alarm(&dev, "is not a directory");
+    assert!(!objects.exists());
     fs::rename(&aside, &objects).unwrap();
     await_calm(&dev);
     dev.ask("audit");
@@ -45,8 +48,7 @@ fn an_evicted_opening_is_known_to_be_final_while_the_store_is_down() {
     dev.ask(&format!("open 2000000 --owner {}", owner.trim()));
     pay(&dev, 10);
     await_eviction(&dev);
-    fs::rename(dev.path().join("objects"), dev.path().join("away")).unwrap();
-    fs::write(dev.path().join("objects"), "").unwrap();
+    dev.take_store_down();
     assert!(!dev.command_line("statement 2000000 --timeout 2").output().unwrap().status.success());
 
     tokio::runtime::Runtime::new().unwrap().block_on(async {

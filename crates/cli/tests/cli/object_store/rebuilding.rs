@@ -2,7 +2,8 @@
 
 use std::{
     fs,
-    path::Path,
+    os::unix::fs::symlink,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     thread,
@@ -123,6 +124,20 @@ pub(crate) fn await_stored(dev: &Dev, order: OrderId) {
     });
 }
 
+/// Makes a folder of this name that is the store without the history of shard 0, and gives where that
+/// would be. The store itself is left alone, since main members may still be passing deposits on to it.
+fn link_store_without_shard_0(dev: &Dev, name: &str) -> PathBuf {
+    let ledger = dev.cluster().genesis.id().to_string();
+    let [whole, lacking] = ["objects", name].map(|it| dev.path().join(it).join(&ledger));
+    fs::create_dir_all(&lacking).unwrap();
+    for entry in fs::read_dir(whole).unwrap().map(Result::unwrap) {
+        symlink(entry.path(), lacking.join(entry.file_name())).unwrap();
+    }
+    let history = lacking.join("shard-0");
+    fs::remove_file(&history).unwrap();
+    history
+}
+
 #[test]
 fn a_shard_is_rebuilt_under_load_and_nothing_that_was_called_final_is_lost() {
     let dev = Dev::start(&[
@@ -148,14 +163,12 @@ fn a_shard_is_rebuilt_under_load_and_nothing_that_was_called_final_is_lost() {
         refuse(&mut rebuild(&dev), "is not empty");
         let mut old = take_away(&dev);
 
-        let (objects, aside) = (dev.path().join("objects"), dev.path().join("aside"));
-        let history = objects.join(ledger.to_string()).join("shard-0");
-        fs::rename(&history, &aside).unwrap();
+        let missing = link_store_without_shard_0(&dev, "lacking");
         refuse(
-            &mut rebuild(&dev),
+            rebuild(&dev).args(["--set", "objects.url=lacking"]),
             "block 1 of shard 0 is final, and the object store cannot give it",
         );
-        fs::rename(&aside, &history).unwrap();
+        assert!(!missing.exists(), "a rebuild that was refused has written to the store");
         succeed(&mut rebuild(&dev));
 
         // The old machines come back first, at their old addresses, and clients still trust them.

@@ -48,8 +48,7 @@ fn a_resend_is_told_from_another_call_while_the_store_is_down() {
             (!has_it).then_some(())
         });
     }
-    fs::rename(dev.path().join("objects"), dev.path().join("away")).unwrap();
-    fs::write(dev.path().join("objects"), "").unwrap();
+    dev.take_store_down();
     // A member may still have the block in memory.
     proxy.fail(|_, it| {
         matches!(it, Request::Query(Query::Requests { .. }))

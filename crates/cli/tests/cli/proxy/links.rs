@@ -54,8 +54,9 @@ pub(super) fn accept(
 }
 
 async fn serve(mut pipe: Pipe<TlsStream<TcpStream>, ()>, front: Front) -> io::Result<()> {
-    let (token, ()) = pipe.first(|_| Some(())).await?.payload.unwrap();
-    let token = AsciiMetadataValue::try_from(token).unwrap();
+    // A link outlasts the pass that opened it, so its messages go on with the operator's token.
+    pipe.first(|_| Some(())).await?;
+    let token = AsciiMetadataValue::try_from(format!("Bearer {}", front.token)).unwrap();
     let ((way_back, mut answers), mut messages) = (mpsc::unbounded_channel(), Vec::new());
     loop {
         tokio::select! {
@@ -73,8 +74,11 @@ async fn answer(front: Front, token: AsciiMetadataValue, message: Received<()>) 
     let (payload, ()) = message.payload.unwrap();
     let mut call = Call::new(());
     call.metadata_mut().insert("authorization", token);
+    call.metadata_mut().insert(kedge_api::LEVEL_HEADER, proto::question::Feed::WHOLE.into());
     let answer = match message.kind {
-        Kind::Question => front.ask(call.map(|()| link::read(payload).unwrap())).await,
+        Kind::Question | Kind::LazyQuestion => {
+            front.ask(call.map(|()| link::read(payload).unwrap())).await
+        }
         _ => front.submit(call.map(|()| link::read(payload).unwrap())).await,
     };
     let mut bytes = Vec::new();

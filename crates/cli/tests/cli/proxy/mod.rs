@@ -2,6 +2,7 @@
 //! order back or refuse it, and can have a member answer another question than it was asked.
 
 mod links;
+mod probes;
 
 use std::{
     fs,
@@ -21,7 +22,7 @@ use kedge_api::{
         node_server::{Node, NodeServer},
     },
 };
-use kedge_client::{Client, Cluster, ClusterFile, Stage};
+use kedge_client::{Client, Cluster, ClusterFile, Stage, Token};
 use kedge_ledger::{Height, Input, NodeId, Orders, Signed};
 use kedge_service::{Overload, Refusal, Reply, Request};
 use tokio::{net::TcpListener, runtime::Runtime, sync::mpsc, task::block_in_place};
@@ -89,7 +90,7 @@ impl Proxy {
             let read = |name| fs::read(dev.path().join(format!("nodes/{node}/{name}"))).unwrap();
             let listener = runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
             *address = listener.local_addr().unwrap().to_string();
-            let front = Front { node, behind, script: script.clone() };
+            let front = Front { node, behind, token: direct.token.clone(), script: script.clone() };
             let identity = (read("certificate.pem"), read("tls.key"));
             let incoming = links::accept(listener, identity, front.clone());
             let server = Server::builder().add_service(NodeServer::new(front));
@@ -221,6 +222,7 @@ impl Proxy {
 struct Front {
     node: NodeId,
     behind: NodeClient<Channel>,
+    token: Token,
     script: Arc<Script>,
 }
 
@@ -230,8 +232,9 @@ type Replies<M> = BoxStream<'static, Result<M, Status>>;
 
 fn like<M, N>(call: &Call<M>, message: N) -> Call<N> {
     let mut onward = Call::new(message);
-    let token = call.metadata().get("authorization").unwrap().clone();
-    onward.metadata_mut().insert("authorization", token);
+    for name in ["authorization", kedge_api::ONWARD_HEADER, kedge_api::LEVEL_HEADER] {
+        call.metadata().get(name).map(|it| onward.metadata_mut().insert(name, it.clone()));
+    }
     onward
 }
 
@@ -239,7 +242,9 @@ impl Front {
     fn edited(&self, call: &Call<proto::Question>) -> Call<proto::Question> {
         let mut request = Request::try_from(call.get_ref().clone()).unwrap();
         let edit = self.script.on_question.lock().unwrap().clone();
-        edit.inspect(|edit| block_in_place(|| edit(self.node, &mut request)));
+        edit.inspect(|edit| {
+            block_in_place(|| probes::edit(&mut request, |it| edit(self.node, it)))
+        });
         like(call, proto::Question::try_from(&request).unwrap())
     }
 
@@ -308,7 +313,10 @@ impl Node for Front {
     async fn ask(&self, call: Call<proto::Question>) -> Answer<proto::Reply> {
         let excuse = self.script.excuse.lock().unwrap().clone();
         let request = Request::try_from(call.get_ref().clone()).unwrap();
-        if let Some(error) = excuse.and_then(|it| it(self.node, &request)) {
+        let asked = probes::with_ordinary(&request);
+        if let Some(error) =
+            excuse.and_then(|excuse| asked.iter().find_map(|it| excuse(self.node, it)))
+        {
             return Err(error.into());
         }
         if let (Some(proto::question::Kind::Roster(_)), Some(old)) =
@@ -346,8 +354,7 @@ impl Node for Front {
         if let Some(parts) = self.script.false_downloads.lock().unwrap().pop() {
             return Ok(Response::new(parts));
         }
-        let (mut onward, level) = (self.edited(&call), kedge_api::LEVEL_HEADER);
-        onward.metadata_mut().insert(level, call.metadata().get(level).unwrap().clone());
+        let onward = self.edited(&call);
         let parts = self.behind.clone().download(onward).await?;
         let Some(&time_per_byte) = self.script.time_per_byte.get() else {
             return Ok(parts.map(StreamExt::boxed));

@@ -1,10 +1,10 @@
 //! Reads while the leader is under load.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use kedge_committee::MessageKind::{Append, AppendReply, Confirm, Read};
 use kedge_committee::{ReadId, Rivals};
-use kedge_ledger::Level;
+use kedge_ledger::{Level, Seat};
 
 use crate::harness::{ALL, BUSY, Cluster, Ending, Letter, among, any, ms};
 
@@ -162,18 +162,73 @@ fn a_read_does_not_wait_long_for_entries_that_never_come() {
 }
 
 #[test]
-fn a_confirmation_goes_with_the_reply_to_its_append_unless_the_disk_is_behind() {
+fn two_confirmations_wait_for_no_disk_and_the_others_go_with_replies_unless_that_is_behind() {
     let mut cluster = busy();
     cluster.machines.iter_mut().for_each(|machine| machine.disk_delay = ms(1000));
-    let first = cluster.read(0);
-    next_round(&mut cluster);
-    cluster.deliver(any);
-    assert!(!is_served(&cluster, first));
+    for confirmations in [2, 4] {
+        let read = cluster.read(0);
+        next_round(&mut cluster);
+        let letters = deliver(&mut cluster);
+        assert_eq!(letters.iter().filter(|it| it.to == 0 && it.is(Confirm)).count(), confirmations);
+        assert!(is_served(&cluster, read));
+    }
+}
 
-    let second = cluster.read(0);
-    next_round(&mut cluster);
+#[test]
+fn a_question_that_just_misses_a_round_gets_its_own_and_moves_no_other() {
+    let (mut cluster, _) = between_entries();
     cluster.deliver(any);
-    assert!(is_served(&cluster, first) && is_served(&cluster, second));
+    tick(&mut cluster);
+    let [own, late] = [0, 3].map(|at| cluster.read(at));
+    cluster.deliver(any);
+    assert!(is_served(&cluster, late) && is_served(&cluster, own));
+
+    let next = [0, 3, 4].map(|at| cluster.read(at));
+    for _ in 9..16 {
+        cluster.deliver(any);
+        assert!(!next.iter().any(|read| is_served(&cluster, *read)));
+        tick(&mut cluster);
+    }
+    propose(&mut cluster);
+    cluster.deliver(any);
+    assert!(next.iter().all(|read| is_served(&cluster, *read)));
+}
+
+/// If they missed it, they would wait with a timer for the next, and the next intake would miss that.
+#[test]
+fn the_reads_of_an_intake_make_the_next_round_though_a_timer_has_just_asked_for_earlier_ones() {
+    for late_us in [0, 900] {
+        let mut cluster = busy_with(16);
+        let early = cluster.read(4);
+        let intake = cluster.member(4).rhythm().intake.unwrap().since(cluster.machines[4].now);
+        let until_brought = intake + Duration::from_micros(late_us);
+        ALL.iter().for_each(|&at| cluster.advance(at, until_brought));
+        let brought = cluster.read(4);
+        cluster.deliver(any);
+        ALL.iter().for_each(|&at| cluster.advance(at, ms(8) - until_brought));
+        cluster.deliver(any);
+        assert!(is_served(&cluster, early) && is_served(&cluster, brought));
+    }
+}
+
+#[test]
+fn a_follower_with_a_witness_asks_every_tick_while_earlier_questions_are_on_their_way() {
+    let mut cluster = Cluster::led_by_0(0);
+    let (mut reads, mut slow_letters) = (Vec::new(), Vec::new());
+    for _ in 0..=24 {
+        let read = cluster.record.begin_read();
+        cluster.call(1, |member, now| {
+            member.set_witness(Some(Seat::ALL[2]));
+            member.read(now, read);
+        });
+        reads.push(read);
+        cluster.advance(1, ms(1));
+        slow_letters.extend(cluster.intercept(any));
+    }
+    assert_eq!(slow_letters.iter().filter(|it| it.from == 1 && it.is(Read)).count(), 4);
+    slow_letters.into_iter().for_each(|letter| cluster.post(letter));
+    cluster.hop(any);
+    assert!(reads.into_iter().all(|read| is_served(&cluster, read)));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The table of keys: a row for each use of an idempotency key, one for each adoption of a bucket, and
 //! one for each second key under its series. The last finds a resent refund's key once its
-//! leg cannot be read.
+//! leg cannot be read. The decision of an entry that travels has a row under the entry's key, which only
+//! a listing shows. A backup learns from it how the entry ended, without the block.
 //!
 //! A row names its key by its [`Fingerprint`].
 
@@ -11,16 +12,26 @@ use kedge_ledger::{
     CallKind, Debit, Digest, Height, KeyUse, Nonce, Outcome, Piece, Place, Record, ScopedKey,
     Sequence, ShardId, Tag,
 };
-use kedge_locality::{WINDOW, prefetch, spread};
-use kedge_service::{Fingerprint, KeyListing, KeyPage, KeySeries, ListedKey, MAX_PAGE};
+use kedge_locality::{Room, WINDOW, prefetch, spread};
+use kedge_service::{Fingerprint, KeyListing, KeyPage, KeySeries, ListedKey, MAX_PAGE, Usage};
 use kedge_shard::{Adoption, AnchoredBlock};
 use kedge_store::runs::Batch;
 
-use super::{Index, Miss, lookups::read, packing::pack};
+use super::{
+    Index, Miss,
+    lookups::read,
+    packing::{pack, pack_pairs, pair_at},
+};
+use crate::history::History;
 
 /// No key's group has the top bit.
 const ADOPTIONS: u64 = 1 << 63;
 
+/// The keys of so many records are hashed together.
+const RUN_RECORDS: usize = 4 * WINDOW;
+
+/// No [`KeyRow`] is longer before it is packed. Its first word is its `check`.
+const ROW_BYTES: usize = 64;
 /// A row with no receipt takes a little less.
 const USUAL_ROW_BYTES: usize = 52;
 
@@ -37,10 +48,13 @@ struct KeyRow {
     /// The kind and the other half of a full digest. Packing leaves out zeros at the end, so a row with
     /// a short digest takes no room for this.
     full: Option<(CallKind, [u8; 8])>,
+    /// What the block did with an entry that travels. It takes no room in the row of any other request.
+    travel: Option<Usage>,
 }
 
 impl KeyRow {
-    fn new(check: u64, KeyUse { digest, outcome, first, place: _ }: KeyUse) -> Self {
+    #[inline]
+    fn new(KeyUse { digest, outcome, first, place: _ }: KeyUse, travel: Option<Usage>) -> Self {
         let nonce = first.map(|it| it.nonce).unwrap_or_default();
         let (digest, full) = match digest {
             Digest::Short(bytes) => (bytes, None),
@@ -49,11 +63,26 @@ impl KeyRow {
                 (halves[0], Some((kind, halves[1])))
             }
         };
-        Self { check, digest, nonce, outcome, first: first.map(|it| it.sent), full }
+        Self { check: 0, digest, nonce, outcome, first: first.map(|it| it.sent), full, travel }
+    }
+
+    fn decision(usage: Usage) -> Self {
+        let (check, digest, nonce, first, full) = Default::default();
+        let outcome = Outcome::Done { records: 0 };
+        Self { check, digest, nonce, outcome, first, full, travel: Some(usage) }
+    }
+
+    fn usage(&self) -> Usage {
+        self.travel.unwrap_or(Usage::of_outcome(self.outcome))
+    }
+
+    /// Whether it is a use of the key with that `check`. A decision is none.
+    fn uses(&self, check: u64) -> bool {
+        self.check == check && matches!(self.travel, None | Some(Usage::SetOut))
     }
 
     fn at(self, place: Place) -> KeyUse {
-        let Self { digest, nonce, outcome, first, full, check: _ } = self;
+        let Self { digest, nonce, outcome, first, full, .. } = self;
         let digest = full.map_or(Digest::Short(digest), |(kind, rest)| {
             Digest::Full(
                 kind,
@@ -80,33 +109,61 @@ fn group_of(series: KeySeries) -> u64 {
 /// A block's rows in the table of keys.
 pub(super) fn rows(AnchoredBlock { block, .. }: &AnchoredBlock) -> Batch {
     let height = block.header.height();
-    let (mut batch, buffer) = (Batch::new(height.0), &mut [0; 256]);
-    for record in &block.records {
+    let batches = block.pieces.iter().flat_map(Piece::batches);
+    let requests = batches.map(|it| it.screened.len()).sum();
+    let mut batch = Batch::with_capacity(height.0, requests, USUAL_ROW_BYTES);
+    // An adoption changes the map.
+    for record in block.records.iter().take_while(|_| !block.shifts.is_empty()) {
         if let Record::Adopted(hand_over, ticket) = record {
             let adoption: Adoption = (hand_over.bucket, hand_over.epoch, ticket.source);
-            batch.push(ADOPTIONS, 0, pack(&adoption, buffer));
+            batch.push_with(ADOPTIONS, 0, |room| pack(&adoption, room));
         }
     }
-    let (mut all, mut window) = (KeyUse::all(height, &block.records), Vec::new());
-    let batches = block.pieces.iter().flat_map(Piece::batches);
-    batch.reserve(batches.map(|it| it.screened.len()).sum(), USUAL_ROW_BYTES);
-    let mut last_with_series = None;
-    loop {
-        window.clear();
-        window.extend(all.by_ref().take(WINDOW));
-        let Some((_, last)) = window.last() else { break };
-        block.records[last.place.index as usize..].chunks(2 * WINDOW).next().map(prefetch);
-        for ((group, check), (_, used)) in fingerprints(window.iter().map(|it| it.0)).zip(&window) {
-            batch.push(group, used.place.index, pack(&KeyRow::new(check, *used), buffer));
+    let (mut keys, mut rows) = (Vec::new(), Vec::new());
+    let runs = block.records.chunks(RUN_RECORDS);
+    for (run, first) in runs.zip((0..).step_by(RUN_RECORDS)) {
+        keys.clear();
+        rows.clear();
+        // A row's words are read only once its bytes have long been written, which spares a stall.
+        for (index, record) in (first..).zip(run) {
+            block.records[index as usize..].get(WINDOW).map(prefetch);
+            let mut push = |key, row: &KeyRow| {
+                keys.push(key);
+                let (_, bytes) = rows.push_mut((index, [0; ROW_BYTES]));
+                Room::fill(bytes, |room| row.serialize(room)).expect("no key's row is longer");
+            };
+            if let Some(requested) = record.requested() {
+                let used = KeyUse::at(Place { height, index }, &block.records);
+                let sets_out =
+                    block.records[..index as usize].last().is_some_and(Usage::is_departure);
+                let travel = sets_out.then_some(Usage::SetOut);
+                let row = KeyRow::new(used.expect("the record is a request's"), travel);
+                requested.keys().for_each(|key| push(key, &row));
+            } else if let Some((key, usage)) = Usage::of_decision(record) {
+                push(key, &KeyRow::decision(usage));
+            }
+        }
+        let mut last_index = None;
+        for ((group, check), &(index, ref bytes)) in fingerprints(keys.iter().copied()).zip(&rows) {
+            let mut pairs: [_; ROW_BYTES / 16] = std::array::from_fn(|nth| pair_at(bytes, nth));
+            pairs[0][0] = check;
+            batch.push_with(group, index, |room| pack_pairs(pairs, room));
             // A request with two keys comes here twice.
-            if let Some(series) = KeySeries::used_by(&block.records[used.place.index as usize])
-                && last_with_series.replace(used.place) != Some(used.place)
+            if last_index.replace(index) != Some(index)
+                && let Some(series) = KeySeries::used_by(&block.records[index as usize])
             {
-                batch.push(group_of(series), used.place.index, pack(&series, buffer));
+                batch.push_with(group_of(series), index, |room| pack(&series, room));
             }
         }
     }
     batch
+}
+
+impl History {
+    /// Whether the index shows that the block at `height` has adopted no bucket.
+    pub(crate) fn adopts_nothing(&self, height: Height) -> bool {
+        self.index().adoptions(height..=height, false).is_ok_and(|all| all.is_empty())
+    }
 }
 
 impl Index {
@@ -120,7 +177,7 @@ impl Index {
         let (groups, checks): (Vec<_>, Vec<_>) = fingerprints(keys.iter().copied()).unzip();
         let mut found = vec![None; keys.len()];
         self.visit_keys(&groups, (blocks, reaches_store), |nth, place, row: KeyRow| {
-            if row.check == checks[nth] {
+            if row.uses(checks[nth]) {
                 found[nth] = Some(row.at(place));
             }
         })?;
@@ -137,7 +194,7 @@ impl Index {
         let (groups, checks): (Vec<_>, Vec<_>) = fingerprints(keys.iter().copied()).unzip();
         let mut found = vec![None; keys.len()];
         self.visit_keys(&groups, (blocks, reaches_store), |nth, place, row: KeyRow| {
-            if row.check == checks[nth] && found[nth].is_none_or(|first| place < first) {
+            if row.uses(checks[nth]) && found[nth].is_none_or(|first| place < first) {
                 found[nth] = Some(place);
             }
         })?;
@@ -157,14 +214,12 @@ impl Index {
                 return;
             }
             match read(row) {
-                Some((Place { height, .. }, KeyRow { check, outcome, .. })) => {
-                    keys.push(ListedKey {
-                        position: spread(group),
-                        fingerprint: Fingerprint { group, check },
-                        height,
-                        was_done: matches!(outcome, Outcome::Done { records: 1.. }),
-                    })
-                }
+                Some((Place { height, .. }, row @ KeyRow { check, .. })) => keys.push(ListedKey {
+                    position: spread(group),
+                    fingerprint: Fingerprint { group, check },
+                    height,
+                    usage: row.usage(),
+                }),
                 None => is_legible = false,
             }
         });

@@ -5,13 +5,14 @@
 
 use std::io;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use kedge_ledger::{
     AccountId, Amount, Currency, Delivery, MainHeight, Nonce, Receipt, Record, Reference, Sequence,
     ShardId, Standing, Ticket, Timestamp, Transfer,
 };
+use kedge_store::runs::ValueRoom;
 
-use super::packing::MAX_PLAIN_BYTES;
+use super::packing::{MAX_PLAIN_BYTES, pack, pack_pairs};
 
 /// A whole line of a statement, so that no block need be read.
 #[derive(Debug, PartialEq, Eq)]
@@ -33,40 +34,44 @@ const CREDITED: u64 = 3;
 const KIND_BITS: u32 = 2;
 /// The bit above the currency says that the payment is binding.
 const BINDING_SHIFT: u32 = KIND_BITS + u16::BITS;
+/// The bit above that one says that the payment was carried.
+const CARRIED_SHIFT: u32 = BINDING_SHIFT + 1;
 
-impl BorshSerialize for LineRow {
-    #[inline]
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { before, time, anchored, record } = self;
+impl LineRow {
+    /// Packs the row that has these fields into `room`, and tells how much of that it used.
+    #[inline(always)]
+    pub(super) fn pack(
+        (before, record): (Option<Standing>, &Record),
+        (time, anchored): (Timestamp, MainHeight),
+        room: &mut ValueRoom,
+    ) -> usize {
         let (kind, transfer, ticket, before) = match (record, before) {
             (Record::Paid(it), Some(before)) => (PAID, it, None, before),
             (Record::Sent(it, ticket), Some(before)) => (SENT, it, Some(ticket), before),
             (Record::Received(Receipt::Credit(it), ticket, Delivery::Credited), Some(before)) => {
                 (CREDITED, it, Some(ticket), before)
             }
-            _ => return (OTHER, time, anchored, before, record).serialize(writer),
+            _ => return pack(&(OTHER, time, anchored, before, record), room),
         };
-        let Transfer { payer, nonce, payee, amount, reference, currency, is_binding } = transfer;
+        let Transfer { payer, nonce, payee, amount, reference, currency, is_binding, is_carried } =
+            transfer;
         let (channel, sequence) = ticket.map_or((0, 0), |it| {
             (it.source.get() << u16::BITS | it.destination.get(), it.sequence.0)
         });
         let reference = u128::from_le_bytes(reference.0);
-        let words = [
-            kind | u64::from(currency.0) << KIND_BITS | u64::from(*is_binding) << BINDING_SHIFT,
-            time.0,
-            anchored.0,
-            before.balance.0,
-            before.nonce.0,
-            payer.get(),
-            payee.get(),
-            amount.0,
-            nonce.0 ^ before.nonce.0,
-            channel,
-            sequence,
-            reference as u64,
-            (reference >> u64::BITS) as u64,
+        let marks =
+            u64::from(*is_binding) << BINDING_SHIFT | u64::from(*is_carried) << CARRIED_SHIFT;
+        let head = kind | u64::from(currency.0) << KIND_BITS | marks;
+        let pairs = [
+            [head, time.0],
+            [anchored.0, before.balance.0],
+            [before.nonce.0, payer.get()],
+            [payee.get(), amount.0],
+            [nonce.0 ^ before.nonce.0, channel],
+            [sequence, reference as u64],
+            [(reference >> u64::BITS) as u64, 0],
         ];
-        writer.write_all(words.map(u64::to_le_bytes).as_flattened())
+        pack_pairs(pairs, room)
     }
 }
 
@@ -85,8 +90,9 @@ impl BorshDeserialize for LineRow {
 
         let (nonce, currency) =
             (Nonce(nonce ^ before.nonce.0), Currency((head >> KIND_BITS) as u16));
-        let is_binding = head >> BINDING_SHIFT != 0;
-        let transfer = Transfer { payer, nonce, payee, amount, reference, currency, is_binding };
+        let [is_binding, is_carried] = [BINDING_SHIFT, CARRIED_SHIFT].map(|it| head >> it & 1 != 0);
+        let transfer =
+            Transfer { payer, nonce, payee, amount, reference, currency, is_binding, is_carried };
         let ticket = Ticket { source, destination, sequence };
         let record = match head & !(u64::MAX << KIND_BITS) {
             PAID => Record::Paid(transfer),
@@ -102,10 +108,7 @@ impl BorshDeserialize for LineRow {
 mod tests {
     use kedge_ledger::testing::{shard, transfer};
 
-    use super::{
-        super::packing::{pack, unpack},
-        *,
-    };
+    use super::{super::packing::unpack, *};
 
     #[test]
     fn every_kind_of_line_comes_back_and_a_plain_payment_is_short() {
@@ -114,7 +117,8 @@ mod tests {
         let full =
             Transfer { reference, currency, amount: Amount(u64::MAX), is_binding: true, ..plain };
         let ticket = Ticket { source: shard(1023), destination: shard(2), sequence: Sequence(9) };
-        let records = [plain, full].into_iter().flat_map(|it| {
+        let carried = Transfer { is_carried: true, ..plain };
+        let records = [plain, full, carried].into_iter().flat_map(|it| {
             [
                 Record::Paid(it),
                 Record::Sent(it, ticket),
@@ -129,11 +133,13 @@ mod tests {
         for record in records {
             for before in [None, Some(standing), Some(Standing::default())] {
                 let row = LineRow { before, time, anchored, record };
-                let packed = pack(&row, &mut [0; 256]).to_vec();
+                let mut room = [0; 256];
+                let length = LineRow::pack((before, &record), (time, anchored), &mut room);
+                let packed = &room[..length];
                 if (before, record) == (Some(standing), Record::Paid(plain)) {
                     assert_eq!(packed.len(), 27);
                 }
-                assert_eq!(unpack(&packed), Some(row));
+                assert_eq!(unpack(packed), Some(row));
             }
         }
     }

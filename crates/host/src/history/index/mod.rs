@@ -9,6 +9,7 @@ mod line;
 mod lookups;
 mod packing;
 mod rows;
+mod standings;
 mod stored;
 
 use std::sync::{

@@ -6,38 +6,43 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_locality::Room;
-use kedge_store::runs::MAX_VALUE_BYTES;
+use kedge_store::runs::{MAX_VALUE_BYTES, ValueRoom};
 
 const WORD_BYTES: usize = 8;
 const PAIR_BYTES: usize = 2 * WORD_BYTES;
 /// The longest encoding that fits in a row even if it has no zero.
 pub(super) const MAX_PLAIN_BYTES: usize = MAX_VALUE_BYTES / (PAIR_BYTES + 1) * PAIR_BYTES;
 
-/// Packs `row` into `buffer`, and gives the part that it used.
-#[allow(clippy::arithmetic_side_effects, reason = "each number is a position in a small array")]
+/// Packs `row` into `room`, and tells how much of that it used.
 #[inline]
-pub(super) fn pack<'a>(row: &impl BorshSerialize, buffer: &'a mut [u8; 256]) -> &'a [u8] {
+pub(super) fn pack(row: &impl BorshSerialize, room: &mut ValueRoom) -> usize {
     let mut plain = [0; MAX_PLAIN_BYTES];
     let length = Room::fill(&mut plain, |room| row.serialize(room));
     let pairs = length.expect("no kind of row is longer").div_ceil(PAIR_BYTES);
-    let mut pairs = &plain.as_chunks::<WORD_BYTES>().0.as_chunks::<2>().0[..pairs];
-    while let [earlier @ .., last] = pairs
-        && last.map(u64::from_le_bytes) == [0; 2]
-    {
-        pairs = earlier;
-    }
+    pack_pairs((0..pairs).map(|nth| pair_at(&plain, nth)), room)
+}
 
-    let mut end = 0;
+/// The `nth` pair of words of an encoding that has zeros after it.
+#[inline(always)]
+pub(super) fn pair_at(plain: &[u8], nth: usize) -> [u64; 2] {
+    plain.as_chunks::<WORD_BYTES>().0.as_chunks::<2>().0[nth].map(u64::from_le_bytes)
+}
+
+/// The same for a row that is given as its words.
+#[allow(clippy::arithmetic_side_effects, reason = "each number is a position in a small array")]
+#[inline(always)]
+pub(super) fn pack_pairs(pairs: impl IntoIterator<Item = [u64; 2]>, room: &mut ValueRoom) -> usize {
+    let (mut end, mut used) = (0, 0);
     for pair in pairs {
-        let [first, second] =
-            pair.map(|word| WORD_BYTES - u64::from_le_bytes(word).leading_zeros() as usize / 8);
-        let room = &mut buffer[end..][..1 + PAIR_BYTES];
+        let [first, second] = pair.map(|word| WORD_BYTES - word.leading_zeros() as usize / 8);
+        let room = &mut room[end..][..1 + PAIR_BYTES];
         room[0] = (first << 4 | second) as u8;
-        room[1..][..WORD_BYTES].copy_from_slice(&pair[0]);
-        room[1 + first..][..WORD_BYTES].copy_from_slice(&pair[1]);
+        room[1..][..WORD_BYTES].copy_from_slice(&pair[0].to_le_bytes());
+        room[1 + first..][..WORD_BYTES].copy_from_slice(&pair[1].to_le_bytes());
         end += 1 + first + second;
+        used = if pair == [0; 2] { used } else { end };
     }
-    &buffer[..end]
+    used
 }
 
 /// Reads a row back, unless the bytes are not one of this kind.
@@ -60,10 +65,12 @@ mod tests {
     fn any_pattern_of_zeros_comes_back_and_the_longest_row_fits() {
         for mask in 0..=u8::MAX {
             let row: [u8; MAX_PLAIN_BYTES] = std::array::from_fn(|nth| mask & 1 << (nth % 8));
-            let packed = pack(&row, &mut [7; 256]).to_vec();
+            let mut room = [7; 256];
+            let length = pack(&row, &mut room);
+            let packed = &room[..length];
             let pair_bytes = mask.checked_ilog2().map_or(0, |top| 1 + 2 * (top as usize + 1));
             assert_eq!(packed.len(), MAX_PLAIN_BYTES / PAIR_BYTES * pair_bytes);
-            assert_eq!(unpack(&packed), Some(row));
+            assert_eq!(unpack(packed), Some(row));
         }
     }
 }

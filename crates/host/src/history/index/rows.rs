@@ -11,20 +11,20 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_ledger::{
-    AccountId, BucketId, Change, Record, Sequence, ShardId, Stamp, Standing, Timestamp,
+    AccountId, BucketId, MainHeight, Record, Sequence, ShardId, Stamp, Standing, Timestamp,
 };
-use kedge_locality::{HashIndex, WINDOW, prefetch, spread};
+use kedge_locality::{WINDOW, prefetch};
 use kedge_shard::AnchoredBlock;
 use kedge_store::runs::Batch;
 
 pub(super) use super::line::LineRow;
-use super::packing::pack;
+use super::{packing::pack, standings::Standings};
 
 /// Raising it has every member build its index again.
 pub(super) const VERSION: u8 = 2;
 
 /// A line of a payment with no reference takes a little less.
-const USUAL_ROW_BYTES: usize = 48;
+const USUAL_ROW_BYTES: usize = 40;
 
 /// Whose rows lie together.
 #[derive(Clone, Copy)]
@@ -63,95 +63,109 @@ pub(super) struct ArrivalRow {
 
 /// A block's rows in the table of lines.
 pub(super) fn lines(AnchoredBlock { anchor, block }: &AnchoredBlock) -> Batch {
-    let (mut batch, buffer) = (Batch::new(block.header.height().0), &mut [0; 256]);
-    batch.reserve(
-        block.records.len().saturating_mul(2).saturating_add(block.stamps.len()),
-        USUAL_ROW_BYTES,
-    );
+    let rows = block.records.len().saturating_add(block.records.len() / 4);
+    let mut lines = Lines {
+        batch: Batch::with_capacity(block.header.height().0, rows, USUAL_ROW_BYTES),
+        standings: Standings::before(&block.changes),
+        time: Timestamp(0),
+        anchored: anchor.main_height(),
+    };
     for shift in &block.shifts {
-        for group in [Group::Map, Group::Bucket(shift.bucket)] {
-            batch.push(group.number(), 0, pack(shift, buffer));
-        }
+        lines.push(Group::Map, 0, shift);
+        lines.push(Group::Bucket(shift.bucket), 0, shift);
     }
     if let Some(earliest) = timed(&block.stamps, block.records.len()).map(|it| it.time).min() {
-        batch.set_earliest(earliest.0);
-        batch.push(Group::Blocks.number(), 0, pack(&earliest, buffer));
+        lines.batch.set_earliest(earliest.0);
+        lines.push(Group::Blocks, 0, &earliest);
     }
-    let (mut stamps, mut time) =
-        (timed(&block.stamps, block.records.len()).peekable(), Timestamp(0));
-    let (mut standings, anchored) = (Standings::before(&block.changes), anchor.main_height());
-    for (index, &record) in (0..).zip(&block.records) {
+    let mut stamps = timed(&block.stamps, block.records.len()).peekable();
+    for (index, record) in (0..).zip(&block.records) {
         if let Some(stamp) = stamps.next_if(|it| it.first == index) {
-            time = stamp.time;
-            batch.push(Group::Times.number(), index, pack(&time, buffer));
+            lines.time = stamp.time;
+            lines.push(Group::Times, index, &stamp.time);
         }
-        if (index as usize).is_multiple_of(WINDOW) {
-            standings.prefetch(&block.records[index as usize..]);
-        }
-        let line = |before| LineRow { before, time, anchored, record };
-        let mut owner = None;
-        record.accounts().for_each(|account| {
-            let standing = standings.get_mut(account);
-            let before = standing.replace(record.leaves(account, standing.unwrap_or_default()));
-            batch.push(Group::Account(account).number(), index, pack(&line(before), buffer));
-            owner = Some(account);
-        });
-        if let Some(ticket) = record.arrival() {
-            let row = ArrivalRow { sequence: ticket.sequence, account: owner };
-            batch.push(Group::Source(ticket.source).number(), index, pack(&row, buffer));
-            if owner.is_none() {
-                batch.push(Group::Unowned.number(), index, pack(&line(None), buffer));
-            }
-        }
+        lines.look_ahead(&block.records[index as usize..]);
+        lines.add(index, record);
     }
     debug_assert!(
-        block.changes.iter().all(|it| *standings.get_mut(it.id) == Some(it.after))
+        block.changes.iter().all(|it| *lines.standings.get_mut(it.id) == Some(it.after))
             || !block.matches_past(),
         "a balance or a nonce changed, and no line of a statement shows it"
     );
-    batch
+    lines.batch
 }
 
-/// How each account stands at some point within a block.
-struct Standings {
-    all: Vec<(AccountId, Option<Standing>)>,
-    /// These accounts exist, so no stranger chose their numbers.
-    index: HashIndex,
+/// The rows of a block's records up to some point.
+struct Lines {
+    batch: Batch,
+    standings: Standings,
+    time: Timestamp,
+    anchored: MainHeight,
 }
 
-impl Standings {
-    fn before(changes: &[Change]) -> Self {
-        let all = Vec::from_iter(changes.iter().map(|it| (it.id, it.before)));
-        let mut index = HashIndex::default();
-        index.reserve(all.len());
-        index.extend(all.iter().map(|(id, _)| spread(id.get())).zip(0..));
-        Self { all, index }
+impl Lines {
+    #[inline(always)]
+    fn add(&mut self, index: u32, record: &Record) {
+        // The first two cases only spare the commonest records the questions of the third.
+        match *record {
+            Record::Requested(_) => {}
+            Record::Paid(it) if it.payer != it.payee => {
+                self.add_line(it.payer, index, record);
+                self.add_line(it.payee, index, record);
+            }
+            _ => self.add_any(index, record),
+        }
     }
 
-    /// Starts to bring into the cache what the first window of `records` needs.
-    fn prefetch(&self, records: &[Record]) {
-        let mut hashes = Vec::with_capacity(2 * WINDOW);
-        for record in records.iter().take(WINDOW) {
-            record.accounts().for_each(|id| hashes.push(spread(id.get())));
+    fn add_any(&mut self, index: u32, record: &Record) {
+        let mut owner = None;
+        for account in record.accounts() {
+            self.add_line(account, index, record);
+            owner = Some(account);
         }
-        hashes.iter().for_each(|&hash| self.index.prefetch(hash));
-        for place in hashes.into_iter().filter_map(|hash| self.index.find(hash, |_| true)) {
-            prefetch(&self.all[place as usize]);
+        if let Some(ticket) = record.arrival() {
+            let row = ArrivalRow { sequence: ticket.sequence, account: owner };
+            self.push(Group::Source(ticket.source), index, &row);
+            if owner.is_none() {
+                self.push_line(Group::Unowned, index, (None, record));
+            }
         }
-        records.get(WINDOW..2 * WINDOW).map(prefetch);
     }
 
-    #[inline]
-    fn get_mut(&mut self, id: AccountId) -> &mut Option<Standing> {
-        let hash = spread(id.get());
-        let place = self.index.find(hash, |place| self.all[place as usize].0 == id);
-        let place = place.unwrap_or_else(|| {
-            let place = self.all.len() as u32;
-            self.all.push((id, None));
-            self.index.insert(hash, place);
-            place
-        });
-        &mut self.all[place as usize].1
+    #[inline(always)]
+    fn add_line(&mut self, account: AccountId, index: u32, record: &Record) {
+        let standing = self.standings.get_mut(account);
+        let before = standing.replace(record.leaves(account, standing.unwrap_or_default()));
+        self.push_line(Group::Account(account), index, (before, record));
+    }
+
+    #[inline(always)]
+    fn push_line(&mut self, group: Group, index: u32, line: (Option<Standing>, &Record)) {
+        let when = (self.time, self.anchored);
+        self.batch.push_with(
+            group.number(),
+            index,
+            #[inline(always)]
+            |room| LineRow::pack(line, when, room),
+        );
+    }
+
+    fn push(&mut self, group: Group, index: u32, row: &impl BorshSerialize) {
+        self.batch.push_with(group.number(), index, |room| pack(row, room));
+    }
+
+    /// Starts to bring into the cache what some of the `coming` records need.
+    #[inline(always)]
+    fn look_ahead(&self, coming: &[Record]) {
+        coming.get(WINDOW).map(prefetch);
+        match coming.get(WINDOW / 2) {
+            None | Some(Record::Requested(_)) => {}
+            Some(Record::Paid(it)) => {
+                self.standings.prefetch(it.payer);
+                self.standings.prefetch(it.payee);
+            }
+            Some(record) => record.accounts().for_each(|id| self.standings.prefetch(id)),
+        }
     }
 }
 

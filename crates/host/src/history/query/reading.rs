@@ -219,7 +219,7 @@ impl InFlight {
             let anchor = anchor(&sealed)?;
             let sent = sealed.block.prove_bundles(&past.history.genesis.limits).into_iter();
             for bundle in sent.filter(|it| it.claim.end() > received(it.claim.destination)) {
-                self.receipts += bundle.claim.receipts.len() + EVIDENCE_RECEIPTS;
+                self.receipts += bundle.claim.weight() + EVIDENCE_RECEIPTS;
                 self.bundles.push(bundle.anchored(anchor.clone()));
             }
             if sealed.block.prior_channels.iter().all(|it| it.sent.count <= received(it.peer)) {

@@ -243,7 +243,8 @@ impl Past<'_> {
         let Err(refusal) = self.history.has_kept(height) else { return Ok(()) };
         match self.standing(account, self.history.pruned()) {
             Ok(None) => Ok(()),
-            Ok(Some(_)) | Err(Refusal::Pruned(_)) => Err(refusal),
+            // If the bucket had left by then, this whole stay has been pruned since the view was taken.
+            Ok(Some(_)) | Err(Refusal::Pruned(_) | Refusal::Elsewhere(_)) => Err(refusal),
             Err(other) => Err(other),
         }
     }

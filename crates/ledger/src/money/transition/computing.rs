@@ -21,7 +21,6 @@ impl<A: PriorState> Execution<'_, A> {
         Ok(require(is_within, Decline::CheckFailed)?)
     }
 
-    /// A step that comes to nothing debits nothing, so a freeze does not decline it.
     pub(super) fn pay_computed(
         &mut self,
         running: &mut Running,
@@ -29,6 +28,24 @@ impl<A: PriorState> Execution<'_, A> {
         measure: Measure,
         less: StepSet,
     ) -> Result<(), Stop> {
+        let Some(amount) = self.compute(running, leg, measure, less)? else {
+            self.block.records.push(Record::Noted(Note::PaidNothing));
+            return Ok(());
+        };
+        match measure == Measure::Forced {
+            true => self.force(running, Leg { amount, ..leg }),
+            false => self.pay_leg(running, Leg { amount, ..leg }),
+        }
+    }
+
+    /// What a payment comes to, if anything. One of nothing debits nothing, so a freeze does not decline it.
+    pub(super) fn compute(
+        &mut self,
+        running: &mut Running,
+        leg: Leg,
+        measure: Measure,
+        less: StepSet,
+    ) -> Result<Option<Amount>, Stop> {
         let payer = self.owned(running, leg.payer)?;
         require(payer.terms.currency == leg.currency, Decline::WrongCurrency)?;
 
@@ -36,16 +53,12 @@ impl<A: PriorState> Execution<'_, A> {
         let less: i128 = results.map(|(_, result)| result).sum();
         let (asked, funds) = (i128::from(leg.amount.0).saturating_sub(less), payer.own_funds());
         let amount = match measure {
-            Measure::Exactly => asked,
+            Measure::Exactly | Measure::Forced => asked,
             Measure::UpTo => asked.min(funds),
             Measure::All => funds.saturating_sub(less).min(funds),
         };
-        if amount <= 0 {
-            self.block.records.push(Record::Noted(Note::PaidNothing));
-            return Ok(());
-        }
         require(amount <= MAX_COMPUTED.0.into(), Decline::AmountTooLarge)?;
-        self.pay_leg(running, Leg { amount: Amount(amount as u64), ..leg })
+        Ok((amount > 0).then_some(Amount(amount as u64)))
     }
 
     /// The result of the step that has just run, before which the block had `known` records.

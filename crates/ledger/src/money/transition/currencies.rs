@@ -23,7 +23,7 @@ impl Surplus {
         }
     }
 
-    /// Whether the accounts gained just what `records` received or issued, less what they sent.
+    /// Whether the accounts gained just what `records` received, issued or lent, less what they sent.
     pub fn is_explained_by(mut self, records: &[Record]) -> bool {
         for record in records.iter().filter(|record| record.currency() != Currency::FIRST) {
             let currency = record.currency();
@@ -32,6 +32,16 @@ impl Surplus {
             }
             if let Record::Received(receipt, ..) = record {
                 self.add(currency, -1, receipt.transfer().amount);
+            }
+            if let Record::Lent(loan) = record {
+                self.add(currency, -1, loan.after);
+                self.add(currency, 1, loan.before);
+            }
+            if let Record::Debited(leg, _) = record {
+                self.add(currency, 1, leg.amount);
+            }
+            if let Record::Resolved(leg, _) = record {
+                self.add(currency, -1, leg.amount);
             }
             if let Some((_, receipt)) = record.departure() {
                 self.add(currency, 1, receipt.transfer().amount);

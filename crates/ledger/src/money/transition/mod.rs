@@ -7,18 +7,21 @@
 //! could not be proved, would stop its shard for good.
 //!
 //! Arithmetic is safe because of one invariant: the balances of the first currency add up to
-//! `Books::balances`, which is within the supply. Every step keeps it, and a verifier checks it of a
+//! `Books::balances`, which is within [its bound](Books::most_money). Every step keeps it, and a verifier checks it of a
 //! witness before executing. It checks the other currencies afterwards, by their [`Surplus`].
 
 mod computing;
 mod currencies;
+mod debts;
 mod holds;
 mod moving;
 mod operator;
+mod plain;
 mod prefetch;
 mod requests;
 mod rules;
 mod steps;
+mod travelling;
 
 use std::collections::BTreeMap;
 
@@ -26,7 +29,8 @@ pub use self::{currencies::Surplus, rules::Rules};
 use crate::{
     Account, AccountId, Amount, BatchRun, Books, BucketId, BucketMap, BucketSummary, Busy, Checked,
     Currency, Decline, Delivery, Flaw, Flaws, Genesis, Input, Invalid, Order, Overlay, Piece,
-    PublicKey, Receipt, Record, ShardId, Shipment, Size, Stamp, Terms, Ticket, Touched, Transfer,
+    PublicKey, Receipt, Record, ShardId, Shipment, Size, Stamp, Terms, Ticket, Timestamp, Touched,
+    Transfer,
 };
 
 /// Some accounts.
@@ -128,6 +132,7 @@ pub struct OpenBlock {
     pub(crate) stamps: Vec<Stamp>,
     pub(crate) flaws: Flaws,
     batches: Vec<BatchRun>,
+    unsure: Vec<Ticket>,
     prior_map: BucketMap,
     size: Size,
 }
@@ -143,6 +148,7 @@ impl OpenBlock {
             stamps: Vec::new(),
             flaws: Flaws(BTreeMap::new()),
             batches: Vec::new(),
+            unsure: Vec::new(),
             prior_map: prior.map.clone(),
             size: Size::default(),
         }
@@ -170,7 +176,9 @@ impl OpenBlock {
         self.stamps.push(Stamp { first: self.records.len() as u32, time });
 
         let (rules, supply) = (Rules::of(genesis, &self.books), genesis.supply);
-        let mut execution = Execution { block: self, prior, busy: &busy, rules, supply };
+        let bundle_receipts = genesis.limits.bundle_receipts;
+        let mut execution =
+            Execution { block: self, prior, busy: &busy, rules, supply, bundle_receipts };
         let mut voids = Vec::new();
         for (index, input) in inputs.iter().enumerate() {
             execution.look_ahead(&inputs, index);
@@ -195,7 +203,9 @@ impl OpenBlock {
                             .filter_map(|it| execution.open(it, Terms::default()).err()),
                     );
                 }
-                Ok(Input::Bundle(shipment)) => voids.extend(execution.receive(shipment).err()),
+                Ok(Input::Bundle(shipment)) => {
+                    voids.extend(execution.receive(shipment, time).err())
+                }
                 Ok(Input::Move(order)) => {
                     let (buckets, to) = (&order.signed.body.buckets, order.signed.body.destination);
                     voids
@@ -257,6 +267,12 @@ impl OpenBlock {
         &self.batches
     }
 
+    /// The receipts that could come to another end if they were delivered again, in order: each entry, and
+    /// each credit for an account with a ceiling. What became of them is sure only once the block is final.
+    pub fn unsure_arrivals(&self) -> &[Ticket] {
+        &self.unsure
+    }
+
     /// When it happened.
     pub fn stamps(&self) -> &[Stamp] {
         &self.stamps
@@ -276,6 +292,7 @@ struct Execution<'a, A> {
     busy: &'a [Busy],
     rules: Rules,
     supply: Amount,
+    bundle_receipts: u64,
 }
 
 impl<A: PriorState> Execution<'_, A> {
@@ -319,8 +336,10 @@ impl<A: PriorState> Execution<'_, A> {
                 self.debit(transfer.payer, transfer.amount);
                 Ok(Record::Sent(transfer, self.send(shard, Receipt::Credit(transfer))))
             }
-            None if !self.takes(transfer.payee, transfer.currency) => Err(Decline::NoSuchPayee),
             None => {
+                self.slot(transfer.payee).read(|payee| {
+                    payee.ok_or(Decline::NoSuchPayee)?.can_take(transfer.currency, transfer.amount)
+                })?;
                 self.debit(transfer.payer, transfer.amount);
                 self.credit(transfer.payee, transfer.amount);
                 Ok(Record::Paid(transfer))
@@ -329,7 +348,7 @@ impl<A: PriorState> Execution<'_, A> {
     }
 
     /// Only the next bundle of a channel is taken, which is all that exactly-once needs.
-    fn receive(&mut self, shipment: &Shipment) -> Result<(), Void> {
+    fn receive(&mut self, shipment: &Shipment, time: Timestamp) -> Result<(), Void> {
         let (source, bundle) = (shipment.source, &shipment.claim);
         let destination = self.block.books.shard;
         if bundle.destination != destination {
@@ -338,47 +357,69 @@ impl<A: PriorState> Execution<'_, A> {
         if bundle.first != self.block.books.channel(source).received.count {
             return Err(Void::OutOfSequence);
         }
-        let room = self.supply.checked_sub(self.block.books.balances);
+        let room = self.block.books.most_money(self.supply).checked_sub(self.block.books.balances);
         if room.is_none_or(|room| bundle.total() > room.into()) {
             return Err(Void::Impossible);
         }
-        match (&bundle.hand_overs[..], &bundle.receipts[..]) {
-            ([], _) => {}
-            (hand_overs, []) => return self.adopt(source, hand_overs),
+        match (&bundle.hand_overs[..], &bundle.receipts[..], &bundle.entries[..]) {
+            ([], ..) if bundle.has_possible_entries() => {}
+            (hand_overs, [], []) => return self.adopt(source, hand_overs),
             _ => return Err(Void::Impossible),
         }
         let lacks_payer = |&Transfer { payer, currency, .. }: &Transfer| {
             let is_other = |it: Option<&Account>| it.is_none_or(|it| it.terms.currency != currency);
             self.resident(payer).is_ok_and(|payer| payer.read(is_other))
         };
-        if bundle.receipts.iter().map(Receipt::transfer).any(lacks_payer) {
+        if bundle.transfers().any(lacks_payer) {
             return Err(Void::Impossible);
         }
 
-        for (nth, &receipt) in bundle.receipts.iter().enumerate() {
+        let (mut entries, mut nth) = (bundle.entries.iter().peekable(), 0);
+        for position in 0..bundle.count() {
+            let ticket = |books: &mut Books, total| {
+                let sequence = books.channel_mut(source).received.add(total);
+                Ticket { source, destination, sequence }
+            };
+            if let Some((_, entry)) = entries.next_if(|it| usize::from(it.0) == position) {
+                let ticket = ticket(&mut self.block.books, travelling::total_of(entry));
+                self.block.unsure.push(ticket);
+                self.arrive(entry, ticket, time);
+                continue;
+            }
             self.look_ahead(&bundle.receipts, nth);
-            let channel = self.block.books.channel_mut(source);
-            let sequence = channel.received.add(receipt.transfer().total());
-            let delivery = self.deliver(receipt);
-            let ticket = Ticket { source, destination, sequence };
+            let receipt = bundle.receipts[nth];
+            nth = nth.saturating_add(1);
+            let ticket = ticket(&mut self.block.books, receipt.transfer().total());
+            let delivery = self.deliver(receipt, ticket);
             self.block.records.push(Record::Received(receipt, ticket, delivery));
         }
         Ok(())
     }
 
     /// The money has to go somewhere. So returns and forwards are never declined as busy, and a
-    /// return is credited even to a closed account.
-    fn deliver(&mut self, receipt: Receipt) -> Delivery {
+    /// return is credited even to a closed account, or above a ceiling.
+    fn deliver(&mut self, receipt: Receipt, ticket: Ticket) -> Delivery {
         let (beneficiary, transfer) = (receipt.beneficiary(), *receipt.transfer());
         if let Some(shard) = self.elsewhere(beneficiary) {
             return Delivery::Forwarded(self.send(shard, receipt));
         }
-        let takes =
-            |payee: Option<&Account>| payee.is_some_and(|it| it.takes_receipt_of(&transfer));
-        if matches!(receipt, Receipt::Return(_)) || self.slot(beneficiary).read(takes) {
-            self.credit(beneficiary, transfer.amount);
-            return Delivery::Credited;
+        if let Receipt::Credit(_) = receipt {
+            let (is_taken, has_max) = self.slot(beneficiary).read(|payee| match payee {
+                Some(it) => (it.takes_receipt_of(&transfer), it.terms.role.max().is_some()),
+                None => (false, false),
+            });
+            if has_max && !transfer.is_binding {
+                self.block.unsure.push(ticket);
+            }
+            if !is_taken {
+                return self.give_back(transfer);
+            }
         }
+        self.credit(beneficiary, transfer.amount);
+        Delivery::Credited
+    }
+
+    fn give_back(&mut self, transfer: Transfer) -> Delivery {
         if let Some(shard) = self.elsewhere(transfer.payer) {
             return Delivery::Returned(self.send(shard, Receipt::Return(transfer)));
         }
@@ -387,8 +428,12 @@ impl<A: PriorState> Execution<'_, A> {
     }
 
     fn send(&mut self, destination: ShardId, receipt: Receipt) -> Ticket {
-        let sequence =
-            self.block.books.channel_mut(destination).sent.add(receipt.transfer().total());
+        self.number(destination, receipt.transfer().total())
+    }
+
+    /// Takes the next number of a channel, for a receipt with so much of the first currency.
+    fn number(&mut self, destination: ShardId, total: Amount) -> Ticket {
+        let sequence = self.block.books.channel_mut(destination).sent.add(total);
         Ticket { source: self.block.books.shard, destination, sequence }
     }
 
@@ -407,11 +452,6 @@ impl<A: PriorState> Execution<'_, A> {
         if currency == Currency::FIRST {
             self.block.books.balances = change(self.block.books.balances);
         }
-    }
-
-    /// Whether the account `id` of this shard exists, and accepts a payment in `currency`.
-    fn takes(&mut self, id: AccountId, currency: Currency) -> bool {
-        self.slot(id).read(|account| account.is_some_and(|account| account.takes(currency)))
     }
 
     fn is_busy(&self, destination: ShardId, payee: AccountId) -> bool {

@@ -3,8 +3,8 @@
 
 use super::{Execution, PriorState, Rules, Void};
 use crate::{
-    Account, AccountId, Amount, Appointment, Clause, Currency, Level, Opening, Record, Rights,
-    Role, StrictSince, Terms,
+    Account, AccountId, Amount, Appointment, Clause, Currency, Debts, Level, Opening, Record,
+    Rights, Role, StrictSince, Terms,
 };
 
 impl<A: PriorState> Execution<'_, A> {
@@ -52,6 +52,12 @@ impl<A: PriorState> Execution<'_, A> {
         if let Clause::Strike(keys) = *clause {
             let books = &mut self.block.books;
             return books.struck.add(books.height, keys).then_some(()).ok_or(Void::NotForShards);
+        }
+        if let Clause::Debts = clause {
+            let books = &mut self.block.books;
+            let is_new = books.debts.is_none();
+            books.debts.get_or_insert(Debts { since: books.height, ..Debts::default() });
+            return is_new.then_some(()).ok_or(Void::NotForShards);
         }
         if let Clause::Level(level) = *clause {
             let books = &mut self.block.books;

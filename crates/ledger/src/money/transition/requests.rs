@@ -4,9 +4,9 @@ use derive_more::From;
 
 use super::{Execution, PriorState, Void};
 use crate::{
-    Account, AccountId, Assumption, Batch, BatchRun, Decline, HoldFault, Home, KeyedRequest, Order,
-    OrderId, Outcome, PublicKey, Receipt, Record, Rights, Screened, Step, Timestamp, Transfer,
-    Unused,
+    Account, AccountId, Amount, Assumption, Batch, BatchRun, Decline, HoldFault, Home,
+    KeyedRequest, Order, OrderId, Outcome, PublicKey, Receipt, Record, Rights, Screened, Step,
+    Timestamp, Transfer, Unused,
 };
 
 /// Why a step could not be done. Only a decline uses the request's key.
@@ -37,6 +37,38 @@ pub(super) struct Running {
 }
 
 impl Running {
+    pub(super) fn new(
+        signer: PublicKey,
+        rights: Rights,
+        time: Timestamp,
+        scope: AccountId,
+    ) -> Self {
+        Self {
+            signer,
+            rights,
+            time,
+            scope,
+            reopens: false,
+            assumes: Assumption::Nothing,
+            slot: None,
+            made: None,
+            saved: Vec::new(),
+            results: Vec::new(),
+        }
+    }
+
+    /// What comes of the request if the step at `position` fails.
+    pub(super) fn outcome_of(&self, position: u8, stop: Stop) -> Result<Outcome, Unused> {
+        match stop {
+            Stop::Unused(why) => Err(why),
+            Stop::Hold(fault) => Err(Unused::Hold(position, fault)),
+            Stop::Declined(Decline::WrongCurrency) if self.assumes == Assumption::Currency => {
+                Err(Unused::OtherCurrency)
+            }
+            Stop::Declined(why) => Ok(Outcome::Declined { step: position, why }),
+        }
+    }
+
     /// An account that a step has looked at, as it was before the request.
     pub(super) fn at_start(&self, id: AccountId) -> Option<Account> {
         self.saved.iter().find(|saved| saved.0 == id)?.1
@@ -53,24 +85,16 @@ impl<A: PriorState> Execution<'_, A> {
         let lane = self.slot(body.lane.payer).after().expect("it has just given an order");
         let is_powerless = self.rules.are_strict() && lane.is_reserved();
         let rights = if is_powerless { Rights::default() } else { lane.terms.role.rights() };
-        let mut running = Running {
-            signer,
-            rights,
-            time,
-            scope: body.lane.payer,
-            reopens: false,
-            assumes: Assumption::Nothing,
-            slot: None,
-            made: None,
-            saved: Vec::new(),
-            results: Vec::new(),
-        };
+        let mut running = Running::new(signer, rights, time, body.lane.payer);
         let mut slots = batch.slots.iter().peekable();
         let (mut unused, mut made) = (Vec::new(), Vec::new());
         for ((position, request), screened) in (0u16..).zip(&body.requests).zip(&batch.screened) {
             self.look_ahead(&body.requests, position.into());
-            running.scope = request.id.scope;
             running.slot = slots.next_if(|dealt| dealt.0 == position).map(|dealt| dealt.1);
+            if *screened == Screened::Passed && self.pay_plainly(signer, request) {
+                continue;
+            }
+            running.scope = request.id.scope;
             running.reopens = request.steps.contains(&Step::Close(request.id.scope, false));
             running.assumes = request.remarks.assumes;
             running.saved.clear();
@@ -98,12 +122,16 @@ impl<A: PriorState> Execution<'_, A> {
         }
         let is_owner = self.slot(id.scope).read(|scope| Some(scope?.obeys(running.signer)));
         let is_owner = is_owner.ok_or(Unused::NoSuchAccount(id.scope))?;
-        if !is_owner && !self.may_use_key(running, request) {
+        // A lane that may freeze could reopen a payee anyway.
+        let may_bind = running.rights.freeze || !request.binds();
+        if !may_bind || (!is_owner && !self.may_use_key(running, request)) {
             return Err(Unused::NotAllowed(id.scope));
         }
 
         let outcome = if deadline.is_some_and(|deadline| running.time > deadline) {
             Outcome::Declined { step: 0, why: Decline::Expired }
+        } else if request.travels() {
+            self.set_out(running, request)?
         } else {
             self.all_or_nothing(running, request)?
         };
@@ -135,6 +163,10 @@ impl<A: PriorState> Execution<'_, A> {
             | Step::Check { .. }
             | Step::OpenChild { .. }
             | Step::Adjust { .. }
+            | Step::RemoteDebits(..)
+            | Step::Max(..)
+            | Step::Min(..)
+            | Step::Convert { .. }
             | Step::Capture { .. } => false,
         };
         request.steps.iter().all(is_covered)
@@ -156,25 +188,22 @@ impl<A: PriorState> Execution<'_, A> {
                 }
                 continue;
             };
-            for &(id, before) in running.saved.iter().rev() {
-                self.slot(id).set(before);
-            }
-            running.made = None;
-            self.block.records.truncate(first);
-            self.block.books.balances = balances;
-            return match stop {
-                Stop::Unused(why) => Err(why),
-                Stop::Hold(fault) => Err(Unused::Hold(position, fault)),
-                Stop::Declined(Decline::WrongCurrency)
-                    if running.assumes == Assumption::Currency =>
-                {
-                    Err(Unused::OtherCurrency)
-                }
-                Stop::Declined(why) => Ok(Outcome::Declined { step: position, why }),
-            };
+            self.take_back(running, first, balances);
+            return running.outcome_of(position, stop);
         }
-        self.give_tickets(first, self.is_binding(running, request));
+        self.give_tickets(first, request.binds() || self.is_binding(running, request));
         Ok(Outcome::Done { records: (self.block.records.len() - first) as u8 })
+    }
+
+    /// Undoes a request's steps, before which the block had `known` records and these `balances`.
+    pub(super) fn take_back(&mut self, running: &mut Running, known: usize, balances: Amount) {
+        for &(id, before) in running.saved.iter().rev() {
+            self.slot(id).set(before);
+        }
+        running.made = None;
+        self.block.books.undo_loans(&self.block.records[known..]);
+        self.block.records.truncate(known);
+        self.block.books.balances = balances;
     }
 
     /// A till pays one side of an exchange, or gives its source's money back. If a closing on another
@@ -202,7 +231,8 @@ impl<A: PriorState> Execution<'_, A> {
     fn give_tickets(&mut self, first: usize, is_binding: bool) {
         for index in first..self.block.records.len() {
             if let Record::Sent(transfer, blank) = self.block.records[index] {
-                let transfer = Transfer { is_binding, ..transfer };
+                let transfer =
+                    Transfer { is_binding: is_binding || transfer.is_binding, ..transfer };
                 let ticket = self.send(blank.destination, Receipt::Credit(transfer));
                 self.block.records[index] = Record::Sent(transfer, ticket);
             }

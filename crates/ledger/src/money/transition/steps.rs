@@ -66,18 +66,45 @@ impl<A: PriorState> Execution<'_, A> {
                 let amount = amount.map(|it| Amount(it.get()));
                 self.capture(running, hold, (to, amount, reference), keep)
             }
+            Step::RemoteDebits(id, is_on) => {
+                let opened = running.made.map(|made| made.payer).filter(|_| id.is_none());
+                let id = id.or(opened).ok_or(Unused::NotAllowed(running.scope))?;
+                let may = opened.is_some() || self.may_configure(running, id)?;
+                self.change(running, id, may, |it| it.terms.remote_debits = is_on)
+            }
+            Step::Max(id, max) => {
+                let may = self.may_configure(running, id)?;
+                let role = self.local(running, id)?.terms.role.with_max(max);
+                let role = role.ok_or(Unused::NotAllowed(id))?;
+                self.change(running, id, may, |it| it.terms.role = role)
+            }
+            Step::Min(id, limit) => self.set_min(running, id, limit),
+            Step::Convert { account, lender, lent } => {
+                self.convert(running, (account, lender), lent)
+            }
         }
+    }
+
+    /// Whether the signer may set who debits `id`, and its ceiling. A freeze must hold against whoever has
+    /// stolen the owner's key.
+    fn may_configure(&mut self, running: &mut Running, id: AccountId) -> Result<bool, Unused> {
+        let account = self.owned(running, id)?;
+        Ok((running.rights.freeze || !account.terms.is_frozen) && account.till().is_none())
     }
 
     pub(super) fn pay_leg(&mut self, running: &mut Running, leg: Leg) -> Result<(), Stop> {
         self.check_payer(running, &leg)?;
+        self.pay_from_funds(running, leg)
+    }
+
+    /// Makes a payment whose payer has been saved, and has the money on hand.
+    #[inline]
+    pub(super) fn pay_from_funds(&mut self, running: &mut Running, leg: Leg) -> Result<(), Stop> {
         let Some(destination) = self.elsewhere(leg.payee) else {
-            let payee = self.saved(running, leg.payee);
-            let takes = |it: Account| {
-                it.takes(leg.currency)
-                    || (self.gives_back(running, &leg) && it.could_take(leg.currency))
-            };
-            require(payee.is_some_and(takes), Decline::NoSuchPayee)?;
+            let payee = self.saved(running, leg.payee).ok_or(Decline::NoSuchPayee)?;
+            payee.can_take(leg.currency, leg.amount).or_else(|why| {
+                require(self.gives_back(running, &leg) && payee.could_take(leg.currency), why)
+            })?;
             self.pay_here(leg);
             return Ok(());
         };
@@ -146,6 +173,9 @@ impl<A: PriorState> Execution<'_, A> {
         require(borrower != till, Decline::NoSuchPayee)?;
         require(lender.takes(currency), self.blame(till, &lender, Decline::NoSuchPayee))?;
 
+        let is_bounded = matches!(terms.role, Role::Capped { .. } | Role::Debtor { .. });
+        require(!is_bounded, Unused::NotAllowed(borrower))?;
+
         let before = terms.role.lent();
         if self.rules.are_strict() {
             let is_guarded = running.at_start(borrower).is_some_and(|it| it.guards_its_credit());
@@ -192,7 +222,7 @@ impl<A: PriorState> Execution<'_, A> {
         self.block.records.push(Record::Paid(transfer));
     }
 
-    fn withdraw(&mut self, leg: Leg) -> Transfer {
+    pub(super) fn withdraw(&mut self, leg: Leg) -> Transfer {
         self.debit(leg.payer, leg.amount);
         let (_, _, nonce) = self.slot(leg.payer).funds();
         leg.with(std::mem::replace(nonce, nonce.next()))
@@ -236,7 +266,7 @@ impl<A: PriorState> Execution<'_, A> {
         Ok(id)
     }
 
-    fn saved(&mut self, running: &mut Running, id: AccountId) -> Option<Account> {
+    pub(super) fn saved(&mut self, running: &mut Running, id: AccountId) -> Option<Account> {
         let account = self.slot(id).after();
         running.saved.push((id, account));
         account

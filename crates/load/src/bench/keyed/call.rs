@@ -1,6 +1,7 @@
 //! One group of payments, from its first call to its last answer.
 
 use std::{
+    fmt::Display,
     hash::BuildHasher,
     sync::{
         Arc,
@@ -16,6 +17,7 @@ use rustc_hash::FxBuildHasher;
 use serde::Deserialize;
 
 use super::{
+    Market,
     connections::{Lost, Request, Response},
     credited::CreditedKeys,
     router::{Kind, Router},
@@ -34,7 +36,9 @@ const BACKOFF: (Duration, Duration) = (Duration::from_millis(20), Duration::from
 const CALL_TIMEOUT: Duration = Duration::from_secs(12);
 
 pub(super) struct Caller {
-    router: Router,
+    pub(super) router: Router,
+    /// If it calls accounts by name, which those are.
+    pub(super) names: Option<Arc<Market>>,
     wait_for: String,
     clock: Clock,
     deadline: Instant,
@@ -103,6 +107,7 @@ impl Caller {
         let (calls, reads, refusals, wrong_reads) = Default::default();
         Self {
             router,
+            names: None,
             wait_for,
             clock,
             deadline,
@@ -126,11 +131,13 @@ impl Caller {
 
     /// Tells whether a teller gave an answer that can be true. That it does not know a key yet is one.
     pub(super) async fn read(&self, payer: AccountId, read: Read<Key>, end: Instant) -> bool {
+        let name = self.names.as_ref().map(|it| it.spelling(payer));
+        let account: &(dyn Display + Sync) = if let Some(name) = &name { name } else { &payer };
         let path = match read {
-            Read::Balance => format!("/v1/accounts/{payer}"),
-            Read::Status(key) => format!("/v1/accounts/{payer}/keys/{}", key.as_str()),
+            Read::Balance => format!("/v1/accounts/{account}"),
+            Read::Status(key) => format!("/v1/accounts/{account}/keys/{}", key.as_str()),
             Read::Statement => {
-                format!("/v1/accounts/{payer}/statement?order=desc&limit={PAGE_LINES}")
+                format!("/v1/accounts/{account}/statement?order=desc&limit={PAGE_LINES}")
             }
         };
         let turn = self.reads.fetch_add(1, Ordering::Relaxed);
@@ -220,8 +227,13 @@ impl Caller {
                 let opening = if position == 0 { r#""transfers":[{"# } else { "},{" };
                 body.extend([opening, r#""key":""#, it.key.as_str(), r#"","#]);
             }
-            body.extend([r#""from":""#, digits.format(payer.get())]);
-            body.extend([r#"","to":""#, digits.format(payee.get())]);
+            if let Some(names) = &self.names {
+                body.extend([r#""currency":""#, names.code(), r#"","from":""#]);
+                body.extend([&names.spelling(payer), r#"","to":""#, &names.spelling(payee)]);
+            } else {
+                body.extend([r#""from":""#, digits.format(payer.get())]);
+                body.extend([r#"","to":""#, digits.format(payee.get())]);
+            }
             body.extend([r#"","amount":""#, digits.format(amount.0), "\""]);
         }
         body + if is_batch { "}]}" } else { "}" }

@@ -31,6 +31,8 @@ use crate::BenchError;
 const HTTP_2_CONNECTIONS: usize = 32;
 /// A thread opens more while all are full, up to this many. Beyond that, calls are not sent.
 const MAX_HTTP_2_CONNECTIONS: usize = 256;
+/// The fewest tellers in a group, so that a thread has others to turn to.
+const LEAST_GROUP: usize = 8;
 /// How many connections a call is tried on, while the teller turns it away unread.
 const MAX_TRIES: usize = 4;
 /// How many connections are made at once to each teller before the run.
@@ -72,6 +74,17 @@ pub(super) enum Lost {
     /// The teller has said that it did not read the call, by GOAWAY or REFUSED_STREAM.
     TurnedAway,
     Unanswered,
+}
+
+/// Whose connections a thread makes. Many tellers are dealt into equal groups, and a thread calls
+/// only one group. Any call can still reach any teller, but a tick's calls take fewer packets.
+#[derive(Clone, Copy)]
+pub(super) struct Share {
+    parts: usize,
+    /// Those that call each group.
+    threads: usize,
+    groups: usize,
+    group: usize,
 }
 
 pub(super) struct Tellers {
@@ -124,25 +137,34 @@ impl<'a> Request<'a> {
     }
 }
 
+impl Share {
+    pub(super) const WHOLE: Self = Self { parts: 1, threads: 1, groups: 1, group: 0 };
+
+    /// One share for each of at least so many `threads`, in one of so many `parts` of a run.
+    pub(super) fn deal(parts: usize, threads: usize, tellers: usize) -> impl Iterator<Item = Self> {
+        let most = threads.next_power_of_two().min(tellers / LEAST_GROUP);
+        let groups = (1..=most).rfind(|&it| tellers.is_multiple_of(it)).unwrap_or(1);
+        let threads = threads.div_ceil(groups);
+        (0..threads * groups).map(move |it| Self { parts, threads, groups, group: it % groups })
+    }
+}
+
 impl Tellers {
-    /// Makes the share of one of so many `threads`, in one of so many `parts` of a run.
-    pub(super) async fn connect(
-        keyed: &Keyed,
-        (parts, threads): (usize, usize),
-    ) -> Result<Self, BenchError> {
+    pub(super) async fn connect(keyed: &Keyed, share: Share) -> Result<Self, BenchError> {
+        let Share { parts, threads, groups, group } = share;
         let http_1 = keyed.connections.map(|count| count.div_ceil(keyed.tellers.len()));
         // Parts that have few tellers are taken to have them to themselves.
         let http_2 = HTTP_2_CONNECTIONS.div_ceil(parts.min(keyed.tellers.len()));
         let count = http_1.unwrap_or(http_2).div_ceil(threads);
         let mut connecting = Vec::new();
-        for address in keyed.tellers.iter().chain(&keyed.spares) {
+        for address in keyed.tellers.iter().skip(group).step_by(groups).chain(&keyed.spares) {
             connecting.push(async move {
                 let teller = Teller::connect(address, http_1.is_none(), count).await;
                 teller.map_err(|error| BenchError::Teller(address.url.clone(), error))
             });
         }
         let mut tellers = try_join_all(connecting).await?;
-        Ok(Self { spares: tellers.split_off(keyed.tellers.len()), regular: tellers })
+        Ok(Self { spares: tellers.split_off(keyed.tellers.len() / groups), regular: tellers })
     }
 }
 
@@ -184,6 +206,14 @@ impl Teller {
 
     pub(super) fn url(&self) -> &Uri {
         &self.dialer.url
+    }
+
+    /// Fails the open calls of HTTP/2. Their connections could take long to recover from a silence,
+    /// so later calls open new ones.
+    pub(super) fn reconnect(&self) {
+        if let Pool::Http2(_, connections) = &self.pool {
+            connections.lock().0.iter().for_each(http2::Connection::abort);
+        }
     }
 
     /// Makes a call, and reads the whole answer.
@@ -311,4 +341,19 @@ fn connector(address: &TellerAddress, is_http_2: bool) -> Fallible<TlsConnector>
         .with_no_client_auth();
     config.alpn_protocols = vec![if is_http_2 { "h2" } else { "http/1.1" }.into()];
     Ok(Arc::new(config).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_group_of_tellers_has_as_many_threads_as_the_next() {
+        let groups = |threads, tellers| {
+            Vec::from_iter(Share::deal(1, threads, tellers).map(|it| (it.group, it.groups)))
+        };
+        assert_eq!(groups(3, 15), [(0, 1); 3]);
+        assert_eq!(groups(3, 32), [(0, 4), (1, 4), (2, 4), (3, 4)]);
+        assert_eq!(groups(3, 18), [(0, 2), (1, 2), (0, 2), (1, 2)]);
+    }
 }

@@ -11,7 +11,7 @@ use tokio::{
 use super::{
     Keyed, Market,
     call::{Caller, Key},
-    connections::Tellers,
+    connections::{Share, Tellers},
 };
 use crate::{
     BenchError, Payment, Row,
@@ -59,10 +59,7 @@ struct Window {
 
 impl Worker {
     /// Starts a thread, and makes its `share` of the connections.
-    pub(super) async fn start(
-        keyed: &Keyed,
-        share: (usize, usize),
-    ) -> Result<(Self, Tellers), BenchError> {
+    pub(super) async fn start(keyed: &Keyed, share: Share) -> Result<(Self, Tellers), BenchError> {
         let (stop, stopped) = oneshot::channel();
         let (started, handle) = oneshot::channel();
         let work = move || match runtime::Builder::new_current_thread().enable_all().build() {
@@ -78,6 +75,11 @@ impl Worker {
         let connect = async move { Tellers::connect(&keyed, share).await };
         let tellers = runtime.spawn(connect).await.expect("connecting does not panic")?;
         Ok((Self { runtime, _stop: stop }, tellers))
+    }
+
+    /// Probes the tellers of this thread's `caller`, until the thread stops.
+    pub(super) fn watch_tellers(&self, caller: Arc<Caller>) {
+        self.runtime.spawn(async move { caller.router.watch_tellers().await });
     }
 }
 

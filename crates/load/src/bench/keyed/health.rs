@@ -39,24 +39,39 @@ impl Health {
     }
 
     /// The teller for a call, given the one `in_turn`.
-    pub(super) fn choose(&mut self, now_us: u64, in_turn: usize) -> usize {
-        if !self.is_slow(now_us, in_turn) {
-            return in_turn;
-        }
-        let turns = &mut self.tellers[in_turn].turns_while_slow;
-        *turns += 1;
-        if turns.is_multiple_of(TURNS_FOR_A_PROBE) {
+    pub(super) fn choose(
+        &mut self,
+        now_us: u64,
+        in_turn: usize,
+        is_down: impl Fn(usize) -> bool,
+    ) -> usize {
+        if is_down(in_turn) {
+            // What it did before says nothing of it once it is back, nor of the others meanwhile.
+            self.tellers[in_turn] = Standing { usual_us: self.median_us, ..Standing::default() };
+        } else if self.is_slow(now_us, in_turn) {
+            let turns = &mut self.tellers[in_turn].turns_while_slow;
+            *turns += 1;
+            if turns.is_multiple_of(TURNS_FOR_A_PROBE) {
+                return in_turn;
+            }
+        } else {
             return in_turn;
         }
         self.diverted += 1;
-        self.other_than(in_turn).unwrap_or(in_turn)
+        self.other_than(in_turn, is_down).unwrap_or(in_turn)
     }
 
-    /// The next of the other tellers that are not slow.
-    pub(super) fn other_than(&mut self, teller: usize) -> Option<usize> {
+    /// The next of the other tellers that are up, and if possible not slow.
+    pub(super) fn other_than(
+        &mut self,
+        teller: usize,
+        is_down: impl Fn(usize) -> bool,
+    ) -> Option<usize> {
         let count = self.tellers.len();
-        let mut next = (1..=count).map(|step| (self.substitute + step) % count);
-        self.substitute = next.find(|&it| it != teller && !self.tellers[it].is_slow)?;
+        let next = (1..=count).map(|step| (self.substitute + step) % count);
+        let mut up = next.filter(|&it| it != teller && !is_down(it));
+        let quick = up.clone().find(|&it| !self.tellers[it].is_slow);
+        self.substitute = quick.or_else(|| up.next().filter(|_| is_down(teller)))?;
         Some(self.substitute)
     }
 
@@ -111,7 +126,7 @@ mod tests {
         let mut shares = [0; 8];
         for turn in 0..2 * 3200 {
             *now_us += 1000;
-            let teller = health.choose(*now_us, turn % 8);
+            let teller = health.choose(*now_us, turn % 8, |_| false);
             health.note_call(*now_us, teller);
             waits_ms[teller].into_iter().for_each(|ms| health.note_end(teller, Some(ms * 1000)));
             shares[teller] += usize::from(turn >= 3200);
@@ -130,6 +145,14 @@ mod tests {
             shares(&mut health, &mut now_us, usual);
             assert_eq!(shares(&mut health, &mut now_us, usual), [400; 8]);
         }
+    }
+
+    #[test]
+    fn tellers_that_are_down_get_no_calls_however_many_they_are() {
+        let mut health = Health::new(8);
+        let mut shares = [0; 8];
+        (0..800).for_each(|turn| shares[health.choose(0, turn % 8, |it| it < 6)] += 1);
+        assert_eq!(shares, [0, 0, 0, 0, 0, 0, 400, 400]);
     }
 
     #[test]

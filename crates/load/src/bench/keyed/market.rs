@@ -4,6 +4,7 @@
 //! and in the end changes no balance. The others are the capture's legs, and are due when that is.
 
 use std::{
+    collections::HashMap,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -16,7 +17,7 @@ use serde::Deserialize;
 use super::{
     Keyed,
     call::{Caller, Key, Keys},
-    connections::Tellers,
+    connections::{Share, Tellers},
     credited::CreditedKeys,
     router::Router,
 };
@@ -38,6 +39,8 @@ pub struct Market {
     map: BucketMap,
     /// By shard.
     accounts: Vec<Vec<AccountId>>,
+    /// The number in each one's name.
+    names: HashMap<AccountId, u64, rustc_hash::FxBuildHasher>,
 }
 
 /// An account or a hold.
@@ -55,7 +58,7 @@ impl Market {
         else {
             return Err(BenchError::SecondCurrency("the ledger has only one".into()));
         };
-        let tellers = Tellers::connect(keyed, (1, 1)).await?;
+        let tellers = Tellers::connect(keyed, Share::WHOLE).await?;
         let start = Instant::now();
         let caller = Caller::new(
             Router::new(tellers, Clock { start }, None),
@@ -66,7 +69,8 @@ impl Market {
             Arc::new(CreditedKeys::new()),
         );
         let shards = map.shards() as u64;
-        let count = trial.accounts.clamp(ACCOUNTS.0 * shards, ACCOUNTS.1 * shards);
+        let count = keyed.named_accounts.unwrap_or(trial.accounts.min(ACCOUNTS.1 * shards));
+        let count = count.max(ACCOUNTS.0 * shards);
         // Every run draws the same keys, so that it pays no account a second time.
         let mut keys = Keys::new([0; 32]);
         let open = |number| open_account(&caller, (code, issuer), number, keys.draw());
@@ -79,7 +83,17 @@ impl Market {
             if own.len() < 2 { Err(WorkloadError::TooFewAccounts(shard)) } else { Ok(own) }
         };
         let accounts = ShardId::first(map.shards()).map(of_shard).collect::<Result<_, _>>()?;
-        Ok(Self { code: code.to_owned(), map, accounts })
+        let names = opened.into_iter().zip(0..).collect();
+        Ok(Self { code: code.to_owned(), map, accounts, names })
+    }
+
+    /// How a call names one of its accounts.
+    pub(super) fn spelling(&self, account: AccountId) -> String {
+        format!("@{}", name(&self.code, self.names[&account]))
+    }
+
+    pub(super) fn code(&self) -> &str {
+        &self.code
     }
 
     /// Makes the order that has these `legs`, each with a key that it may use.
@@ -120,7 +134,7 @@ impl Market {
     }
 
     /// The same payment in the second currency, between the same shards.
-    fn stand_in(&self, payment: Payment) -> Payment {
+    pub(super) fn stand_in(&self, payment: Payment) -> Payment {
         let twin = |account: AccountId, step| {
             let own = &self.accounts[self.map.shard_of(account).index()];
             // The numbers of one shard's accounts share their low bits.
@@ -131,6 +145,10 @@ impl Market {
         let payee = twin(payment.payee, usize::from(twin(payment.payee, 0) == payer));
         Payment { payer, payee, ..payment }
     }
+}
+
+fn name(code: &str, number: u64) -> String {
+    format!("bench:{code}:{number}")
 }
 
 async fn open_account(
@@ -144,7 +162,7 @@ async fn open_account(
         text => BenchError::SecondCurrency(text.into()),
     };
     let mut row = Row::unsent(Payment { due_us: 0, payer: issuer, payee: issuer, amount: FUNDS });
-    let members = format!(r#""name":"bench:{code}:{number}","currency":"{code}""#);
+    let members = format!(r#""name":"{}","currency":"{code}""#, name(code, number));
     let answer = caller.write("/v1/accounts", key, &members, &mut row).await;
     let id = serde_json::from_slice(&answer).ok().and_then(|it: Made| it.id.parse().ok());
     let id = id.ok_or_else(|| refusal(&answer))?;

@@ -11,6 +11,7 @@ mod health;
 mod hedging;
 mod http2;
 mod market;
+mod outages;
 mod pacer;
 mod router;
 
@@ -27,7 +28,7 @@ use kedge_ledger::BucketMap;
 
 use self::{
     call::{Caller, Keys},
-    connections::Tellers,
+    connections::{Share, Tellers},
     credited::CreditedKeys,
     crew::{Crew, Ended, Worker},
     pacer::{DueReads, Pacer},
@@ -37,7 +38,7 @@ pub use self::{connections::TellerAddress, market::Market};
 use super::{
     BenchError, MAX_UNWRITTEN, MIN_DRAIN, Options, Plan, Reads, SHORT_LEAD, describe,
     driver::LAST_WORDS,
-    plan::Drawn,
+    plan::{Drawn, Payments},
     reads::Schedule,
     set_clock,
     watch::{self, Watch},
@@ -61,7 +62,7 @@ pub struct Keyed {
     pub tellers: Vec<TellerAddress>,
     /// A late call goes to one of these too.
     pub spares: Vec<TellerAddress>,
-    /// Whether to avoid tellers that are slow, and send late calls to another.
+    /// Whether to avoid tellers that are slow or down, and send late calls to another.
     pub balances: bool,
     /// Calls that fall due within this leave together.
     pub tick: Duration,
@@ -71,6 +72,8 @@ pub struct Keyed {
     pub connections: Option<usize>,
     /// The calls' `wait_for`.
     pub wait_for: String,
+    /// Pay between so many accounts of the `market`, and call them by name.
+    pub named_accounts: Option<u64>,
     /// The workload `marketplace` needs it.
     pub market: Option<Market>,
 }
@@ -106,8 +109,8 @@ impl KeyedBench {
         let drawn = plan.draw(client, trial, options.part).await?;
         let nodes = client.with_timeout(watch::PATIENCE).status().await.len();
         let threads = threads(&plan, &options, &keyed);
-        let share = (options.part.siblings().count(), threads);
-        let workers = try_join_all((0..threads).map(|_| Worker::start(&keyed, share))).await?;
+        let shares = Share::deal(options.part.siblings().count(), threads, keyed.tellers.len());
+        let workers = try_join_all(shares.map(|share| Worker::start(&keyed, share))).await?;
         Ok(Self { client: client.clone(), trial, plan, options, keyed, drawn, workers, nodes })
     }
 
@@ -129,7 +132,10 @@ impl KeyedBench {
         let watch = if options.part.is_first() { Some(Watch::new(&client).await) } else { None };
         let (clock, start_at) = set_clock(&options, SHORT_LEAD)?;
         let end = clock.instant(length_us);
-        let market = keyed.market.filter(|_| plan.is_marketplace()).map(Arc::new);
+        let market = keyed.market.map(Arc::new);
+        let names = market.clone().filter(|_| keyed.named_accounts.is_some());
+        let [payments, for_reads] = [payments, for_reads].map(|it| between(names.clone(), it));
+        let market = market.filter(|_| plan.is_marketplace());
         let dwell = Duration::from_micros(if market.is_some() { market::DWELL_US } else { 0 });
         let deadline = end + dwell + options.drain.max(MIN_DRAIN);
         let watch = watch.map(|watch| tokio::spawn(watch.during(clock.start, end)));
@@ -144,9 +150,16 @@ impl KeyedBench {
         let caller = |tellers| {
             let router = Router::new(tellers, clock, keyed.balances.then_some(timed));
             let (wait_for, credited) = (keyed.wait_for.clone(), credited.clone());
-            Arc::new(Caller::new(router, wait_for, clock, deadline, options.give_up, credited))
+            let mut caller =
+                Caller::new(router, wait_for, clock, deadline, options.give_up, credited);
+            caller.names.clone_from(&names);
+            Arc::new(caller)
         };
         let callers = Vec::from_iter(tellers.into_iter().map(caller));
+        // A probe in HTTP/1.1 would wait for a connection behind the payments.
+        if keyed.balances && keyed.connections.is_none() {
+            workers.iter().zip(&callers).for_each(|(it, caller)| it.watch_tellers(caller.clone()));
+        }
         let seed = rand::random();
         let reads = options.reads.map(|reads| {
             let schedule =
@@ -186,6 +199,12 @@ impl KeyedBench {
         }
         Ok(measurements)
     }
+}
+
+/// The `payments`, between the accounts that have `names` if there are any.
+fn between(names: Option<Arc<Market>>, payments: Payments) -> Payments {
+    let Some(names) = names else { return payments };
+    Box::new(payments.map(move |it| Ok(names.stand_in(it?))))
 }
 
 /// Whether the ledger comes to rest by `deadline`. A look asks every shard, so many parts look seldom.

@@ -13,6 +13,7 @@ use super::{
     connections::{Lost, Request, Response, Teller, Tellers},
     health::Health,
     hedging::Hedging,
+    outages::Outages,
 };
 use crate::{Counts, bench::clock::Clock};
 
@@ -32,6 +33,7 @@ pub(super) struct Router {
     clock: Clock,
     /// If slow tellers are avoided: which those are, and the kind of call that they are timed by.
     health: Option<(Mutex<Health>, Kind)>,
+    outages: Outages,
     /// By kind.
     hedging: [Mutex<Hedging>; 2],
 }
@@ -40,7 +42,13 @@ impl Router {
     /// It avoids slow tellers if it is given a kind of call to time them by.
     pub(super) fn new(tellers: Tellers, clock: Clock, timed: Option<Kind>) -> Self {
         let health = timed.map(|kind| (Mutex::new(Health::new(tellers.regular.len())), kind));
-        Self { tellers, clock, health, hedging: Default::default() }
+        let outages = Outages::new(tellers.regular.len());
+        Self { tellers, clock, health, outages, hedging: Default::default() }
+    }
+
+    /// While this runs, tellers that are down get no calls.
+    pub(super) async fn watch_tellers(&self) {
+        self.outages.watch(&self.tellers.regular).await;
     }
 
     /// Only those that it keeps.
@@ -60,14 +68,33 @@ impl Router {
         request: Request<'_>,
         end: Instant,
     ) -> (Answer, bool) {
-        let mut teller = turn % self.tellers.regular.len();
+        let in_turn = turn % self.tellers.regular.len();
         if self.health.is_none() && self.tellers.spares.is_empty() {
-            return (self.tellers.regular[teller].call(request, end).await, false);
+            return (self.tellers.regular[in_turn].call(request, end).await, false);
         }
+        let teller = self.choose(in_turn);
+        let (answer, was_resent) = self.hedged_call(kind, (teller, turn), request, end).await;
+        if answer.is_ok() || !self.outages.is_down(teller) {
+            return (answer, was_resent);
+        }
+        // The first attempt has ended, so this is no extra load, and needs no budget.
+        let again = self.hedged_call(kind, (self.choose(in_turn), turn), request, end);
+        (Box::pin(again).await.0, true)
+    }
+
+    fn choose(&self, in_turn: usize) -> usize {
+        let Some((health, _)) = &self.health else { return in_turn };
+        health.lock().choose(self.clock.now_us(), in_turn, |it| self.outages.is_down(it))
+    }
+
+    async fn hedged_call(
+        &self,
+        kind: Kind,
+        (teller, turn): (usize, usize),
+        request: Request<'_>,
+        end: Instant,
+    ) -> (Answer, bool) {
         let (began_us, hedging) = (self.clock.now_us(), &self.hedging[kind as usize]);
-        if let Some((health, _)) = &self.health {
-            teller = health.lock().choose(began_us, teller);
-        }
         let mut first = Box::pin(self.timed_call(kind, teller, request, end));
         let usual = hedging.lock().begin(began_us);
         let (answer, was_resent) =
@@ -132,7 +159,8 @@ impl Router {
     fn second(&self, turn: usize, first: usize) -> Option<&Teller> {
         let Tellers { regular, spares } = &self.tellers;
         let Some(next) = (turn / regular.len()).checked_rem(spares.len()) else {
-            return Some(&regular[self.health.as_ref()?.0.lock().other_than(first)?]);
+            let mut health = self.health.as_ref()?.0.lock();
+            return Some(&regular[health.other_than(first, |it| self.outages.is_down(it))?]);
         };
         spares[next..].iter().chain(&spares[..next]).find(|it| it.url() != regular[first].url())
     }

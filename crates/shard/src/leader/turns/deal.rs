@@ -33,6 +33,8 @@ const BLIND_COPY_AFTER: Duration = millis(3000);
 const MAX_QUEUEING: Duration = millis(100);
 /// Blocks that cannot grow are cut only so far that they take this part of the provers' time.
 const MAX_UTILISATION: f64 = 0.9;
+/// Verifiers lag once they have so many of a shard's proofs. With fewer, one may just be a straggler.
+const VERIFIERS_BEHIND: usize = 3;
 /// What counts as added to the time of a member that has failed this very block.
 const FAILED: Duration = millis(5000);
 /// What a gatherer's slowness counts for: the time that it would take for this much CPU.
@@ -90,7 +92,7 @@ impl Turns {
         let settings = &context.settings;
         // A proof in segments is longer, which verifiers that lag have no time for.
         let with_verifiers = self.unproved.values().filter(|it| it.submitted_at().is_some());
-        if !self.backoff.is_over(context.now) || with_verifiers.count() >= 2 {
+        if !self.backoff.is_over(context.now) || with_verifiers.count() >= VERIFIERS_BEHIND {
             return 1;
         }
         // Blocks that come less often carry as much as before, unless they are full.
@@ -163,11 +165,14 @@ impl Turns {
         }
         let second = self.second_opinion(context, prover, turn).filter(|_| has_failed);
         let have_all_failed = self.provers(context).iter().all(|it| turn.failed[it.index()]);
+        // A cut block remembers its failure, so that the next has it proved whole. A sole prover would
+        // otherwise be given the same segment for ever, and it delivers that only once.
+        let is_round_over = have_all_failed && !turn.is_cut();
         let failed = &mut self.turn_mut(height).failed;
         match second {
             // Each has one try in a round, or one that is silent would be asked again and again.
             Some(seat) => failed[seat.index()] = true,
-            None if have_all_failed => *failed = [false; SEATS],
+            None if is_round_over => *failed = [false; SEATS],
             None => {}
         }
         if let Some(left) = left {
@@ -202,10 +207,12 @@ impl Turns {
         if is_stranded { way + LAST_RESORT } else { way }
     }
 
-    /// Names a gatherer for a sealed block that is cut and has none.
-    fn find_gatherer(&mut self, context: &Context, height: Height) {
+    /// Names a gatherer for a block that is cut and has none. Preloading needs one, so an open block gets
+    /// it as soon as one of its provers is as good as any that may join them.
+    pub(super) fn find_gatherer(&mut self, context: &Context, height: Height) {
         let turn = &self.unproved[&height];
-        if turn.gatherer.is_some() || !turn.is_cut() || !turn.is_all_dealt() {
+        let is_due = turn.is_all_dealt() || context.settings.proof.preloaded;
+        if turn.gatherer.is_some() || !turn.is_cut() || !is_due {
             return;
         }
         let rank = |&seat: &Seat| {
@@ -216,6 +223,10 @@ impl Turns {
             (turn.failed[seat.index()], grains(delay), seat == context.seat, rota)
         };
         let gatherer = turn.awaited().filter(|it| !it.is_lost).map(|it| it.prover).min_by_key(rank);
-        self.turn_mut(height).set_gatherer(context.now, gatherer);
+        let delay = |seat: Seat| rank(&seat).1;
+        let least = self.provers(context).into_iter().map(delay).min();
+        if turn.is_all_dealt() || gatherer.map(delay) <= least {
+            self.turn_mut(height).set_gatherer(context.now, gatherer);
+        }
     }
 }

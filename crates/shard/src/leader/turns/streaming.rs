@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kedge_committee::Moment;
 use kedge_ledger::{Level, Piece, SEATS, Seat};
-use kedge_proof::{Span, is_divisible};
+use kedge_proof::{Share, Span, is_divisible};
 
 use super::{
     Turns,
@@ -18,8 +18,12 @@ use crate::{Chain, context::Context, settings::millis};
 
 /// So near to the seal, a segment gains too little to pay for a witness of its own.
 const MIN_LEAD: Duration = millis(15);
+/// How long blocks must have been filling before their rate is believed.
+const MIN_SAMPLE: Duration = millis(40);
 /// A segment waits for more pieces while it would have less than this part of what it should.
 const MIN_FILL: f64 = 0.6;
+/// Bundles wait for a seal that is nearer than this part of their cost, and than this.
+const PUT_OFF: (f64, Duration) = (0.4, millis(60));
 
 /// How fast blocks fill.
 #[derive(Default)]
@@ -30,8 +34,10 @@ pub(in crate::leader) struct Flow {
     pub(in crate::leader) proposed: u64,
     /// Who has just been dealt some of it.
     pub(super) waiting: [bool; SEATS],
-    /// When the last block was closed, and its operations.
-    last: (Moment, u64),
+    /// When the open block began to fill, and its operations at the last look.
+    open: (Moment, u64),
+    /// How long the block before it took to fill, and its operations. After a pause there is none.
+    last: (Duration, u64),
 }
 
 impl Flow {
@@ -42,17 +48,29 @@ impl Flow {
     }
 
     pub(super) fn note_seal(&mut self, closed_at: Moment, operations: u64) {
-        self.last = (closed_at, operations);
+        self.last = (closed_at.since(self.open.0), operations);
+        self.open = (closed_at, 0);
+    }
+
+    /// A block that has stayed empty for an `interval` begins with its first piece.
+    fn note_size(&mut self, now: Moment, interval: Duration, present: u64) {
+        let (opened_at, before) = self.open;
+        if before == 0 && now.since(opened_at) >= interval {
+            (self.open.0, self.last) =
+                (if present > 0 { now } else { opened_at }, Default::default());
+        }
+        self.open.1 = present;
     }
 
     /// How long the open block has left, and how many more operations should join its `present`
-    /// ones. There is no telling after a pause.
+    /// ones.
     fn forecast(&self, context: &Context, present: u64) -> Option<(Duration, u64)> {
         let (now, interval) = (context.now, millis(context.settings.block.interval_ms));
-        let ((opened_at, before), seal_at) = (self.last, self.seal_at?);
+        let ((opened_at, _), (lasted, before), seal_at) = (self.open, self.last, self.seal_at?);
         let age = now.since(opened_at);
         let closes_in = (seal_at + context.distances.to_majority()).since(now);
-        let rate = before.saturating_add(present) as f64 / (interval + age).as_secs_f64();
+        let sample = Some(lasted.min(interval) + age).filter(|it| *it >= MIN_SAMPLE)?;
+        let rate = before.saturating_add(present) as f64 / sample.as_secs_f64();
         let unproposed = (rate * seal_at.since(now).as_secs_f64()).ceil() as u64;
         let coming = self.proposed.saturating_sub(present).saturating_add(unproposed);
         let is_steady = closes_in >= MIN_LEAD && age + closes_in < 2 * interval;
@@ -61,6 +79,24 @@ impl Flow {
 }
 
 impl Turns {
+    /// Whether bundles with so many `operations` should wait for the next block. A bundle cannot be
+    /// cut, so a large one just before the seal would delay the whole proof by more than it waits itself.
+    pub(crate) fn puts_off(
+        &self,
+        context: &Context,
+        chain: &Chain,
+        operations: impl FnOnce() -> u64,
+    ) -> bool {
+        let is_streamed = self.unproved.contains_key(&chain.closed().next());
+        let left = self.flow.seal_at.map(|at| at.since(context.now));
+        let Some(left) = left.filter(|it| is_streamed && !it.is_zero() && *it < PUT_OFF.1) else {
+            return false;
+        };
+        let (price, operations) = (context.settings.proof, operations());
+        let share = Share::at_most(operations, self.flow.proposed.saturating_add(operations));
+        left < (price.of_share(share) - price.fixed()).mul_f64(PUT_OFF.0)
+    }
+
     /// Deals the next segment of the open block, once that has all the pieces that it should.
     pub(super) fn stream(&mut self, context: &mut Context, chain: &Chain) {
         let (now, height, price) = (context.now, chain.closed().next(), context.settings.proof);
@@ -70,6 +106,9 @@ impl Turns {
             && height > self.inherited
             && self.known == chain.closed();
         let present = chain.open_size().operations;
+        if self.known == chain.closed() {
+            self.flow.note_size(now, interval, present);
+        }
         let forecast = self.flow.forecast(context, present).filter(|_| is_due);
         let Some((closes_in, coming)) = forecast else { return };
 
@@ -111,5 +150,6 @@ impl Turns {
         let part = Part { span, operations, share: Some(share), cost: price.of_share(share) };
         self.unproved.entry(height).or_insert(fresh).parts.push(part);
         self.give(context, height, part, thread.seat, Role::Awaited);
+        self.find_gatherer(context, height);
     }
 }

@@ -252,9 +252,13 @@ impl Turn {
         self.parts.sort_by_key(|part| part.span);
         if self.parts.len() + usize::from(!self.is_all_dealt()) > MAX_SEGMENTS {
             self.start_over();
-        } else if self.is_cut() && self.is_all_dealt() {
-            let was_gatherer =
-                |&seat: &Seat| claims.iter().any(|it| (it.0, it.1.gatherer) == (seat, seat));
+        } else if self.is_cut() {
+            let naming = |seat| claims.iter().filter(move |it| it.1.gatherer == seat);
+            // While there is no gatherer, each task names its own prover.
+            let was_gatherer = |&seat: &Seat| {
+                naming(seat).any(|it| it.0 == seat)
+                    && (self.is_all_dealt() || naming(seat).any(|it| it.0 != seat))
+            };
             let gatherer = self.awaited().map(|it| it.prover).find(was_gatherer);
             self.set_gatherer(context.now, gatherer);
         }
@@ -267,12 +271,15 @@ impl Turn {
         seat: Seat,
         said: &ProofTask,
     ) -> Option<&mut Attempt> {
-        let gatherer = self.gatherer.unwrap_or(seat);
+        let (gatherer, is_named) = (self.gatherer.unwrap_or(seat), self.gatherer.is_some());
         let attempt = self.attempt_mut(seat, said.span)?;
         attempt.heard_at = context.machine.awake_time(context.now);
         (attempt.is_confirmed, attempt.is_lost) = (true, false);
         if said.gatherer == gatherer {
             attempt.remind_at = None;
+        } else if is_named && attempt.role == Role::Awaited {
+            // A deputy has named another, while this leader was not heard.
+            attempt.remind_at.get_or_insert(context.now);
         }
         Some(attempt)
     }

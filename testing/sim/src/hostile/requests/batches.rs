@@ -46,7 +46,8 @@ impl Attacker<'_> {
     pub(super) fn appointments(&mut self, world: &World) -> (ShardId, Input) {
         let founder = self.banker();
         let opening = Opening { account: officer_of(founder), owner: self.owner(founder).public() };
-        let rights = Rights { open: true, freeze: true, recover: founder.get() == 0 };
+        let recover = founder.get() == 0;
+        let rights = Rights { open: true, freeze: true, recover, credit: !recover };
         let open = Appointment::Open { opening, currency: Currency::FIRST, name: None, rights };
         let draw = |this: &mut Self| match this.choices.below(8) {
             0 => Appointment::Dismiss(opening.account),

@@ -101,19 +101,23 @@ fn a_block_waits_for_a_quick_prover_when_only_very_slow_ones_are_free() -> Check
 /// With proofs this cheap, the round trip to a prover is over 40% of what its segment costs.
 #[test]
 fn blocks_regain_their_pace_after_a_shortage_of_cpu_though_provers_are_distant() -> Check {
-    let mut steady = Steady::idle_with(Mode::Segmented, |plan| {
-        (plan.settings.proof.cpu_ms, plan.settings.block.interval_ms) = (400, 200);
-    })?;
-    let members = committee(0).members();
-    for link in members.into_iter().flat_map(|from| members.map(|to| (from, to))) {
-        steady.run.world.network.distances.insert(link, millis(25));
+    for (proof_percent, most_blocks) in [(200, 40), (400, 25)] {
+        let mut steady = Steady::idle_with(Mode::Segmented, |plan| {
+            (plan.settings.proof.cpu_ms, plan.settings.block.interval_ms) = (400, 200);
+        })?;
+        let members = committee(0).members();
+        for link in members.into_iter().flat_map(|from| members.map(|to| (from, to))) {
+            steady.run.world.network.distances.insert(link, millis(25));
+        }
+        steady.load(seconds(4))?;
+        steady.set_speed(&members, proof_percent);
+        let short = steady.load(seconds(10))?.blocks();
+        steady.set_speed(&members, 100);
+        steady.load(seconds(10))?;
+        let later = steady.load(seconds(10))?.blocks();
+        println!("at {proof_percent}%: {short} blocks, and then {later}");
+        assert!(short <= most_blocks && later >= 35.max(short + 5), "{short}, and then {later}");
+        steady.finish()?;
     }
-    steady.load(seconds(4))?;
-    steady.set_speed(&members, 200);
-    steady.load(seconds(10))?;
-    steady.set_speed(&members, 100);
-    steady.load(seconds(10))?;
-    let later = steady.load(seconds(10))?;
-    assert!(later.blocks() >= 35, "{later:?}");
-    steady.finish()
+    Ok(())
 }

@@ -20,10 +20,10 @@ use crate::{
 };
 
 /// The longest credit. It is about 100 ms shorter than if proving began at the seal.
-const STREAMED_WAIT: Duration = millis(850);
+pub(super) const STREAMED_WAIT: Duration = millis(850);
 
 impl Steady {
-    fn streaming_with(change: impl FnOnce(&mut Plan)) -> Check<Self> {
+    pub(super) fn streaming_with(change: impl FnOnce(&mut Plan)) -> Check<Self> {
         let mut steady = Self::idle_with(Mode::Segmented, |plan| {
             plan.has_spare_cores = true;
             change(plan);
@@ -32,7 +32,7 @@ impl Steady {
         Ok(steady)
     }
 
-    fn streaming() -> Check<Self> {
+    pub(super) fn streaming() -> Check<Self> {
         Self::streaming_with(|_| ())
     }
 

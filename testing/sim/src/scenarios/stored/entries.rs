@@ -23,16 +23,16 @@ struct Cast {
     shop: AccountId,
 }
 
-fn keyed(key: u8) -> Keyed {
+pub(super) fn keyed(key: u8) -> Keyed {
     Key([key; 16]).into()
 }
 
-fn between(payer: AccountId, payee: AccountId, amount: u64) -> Leg {
+pub(super) fn between(payer: AccountId, payee: AccountId, amount: u64) -> Leg {
     leg(payer.get(), payee.get(), amount)
 }
 
 fn open_promo(ann: AccountId) -> Task {
-    Task::open_child((ann, "promo".parse().unwrap()), Currency::FIRST, Vec::new()).unwrap()
+    Task::open_child((ann, "promo".parse().unwrap()), Currency::FIRST, Vec::new(), false).unwrap()
 }
 
 impl Run {
@@ -45,14 +45,14 @@ impl Run {
         Ok((run, Cast { ann, promo: holder.id, shop }))
     }
 
-    fn outcome_of(&mut self, task: &Task) -> Check<Transfer> {
+    pub(super) fn outcome_of(&mut self, task: &Task) -> Check<Transfer> {
         match self.chore(task.clone(), MAX_TIMEOUT)? {
             Answer::Transfer(transfer) => Ok(transfer),
             other => panic!("{other:?}"),
         }
     }
 
-    fn holder_of(&mut self, account: impl Into<Naming>) -> Check<Holder> {
+    pub(super) fn holder_of(&mut self, account: impl Into<Naming>) -> Check<Holder> {
         let Answer::Account(it) = self.chore(Task::read_account(account), MAX_TIMEOUT)? else {
             panic!()
         };
@@ -64,7 +64,7 @@ impl Run {
         Ok(*it)
     }
 
-    fn entry(&self, key: u8, steps: Vec<Instruction>) -> Task {
+    pub(super) fn entry(&self, key: u8, steps: Vec<Instruction>) -> Task {
         Task::entry(steps, market::wall_clock(&self.world), keyed(key)).unwrap()
     }
 
@@ -79,12 +79,12 @@ impl Run {
         Ok(HoldId { payer: leg.payer, hold: placed.content.unwrap().hold().unwrap() })
     }
 
-    fn lose_shard_0(&mut self) -> Check {
+    pub(super) fn lose_shard_0(&mut self) -> Check {
         self.rebuild()?;
         self.finalise_all()
     }
 
-    fn move_bucket_of(&mut self, account: AccountId, to: u64) -> Check {
+    pub(super) fn move_bucket_of(&mut self, account: AccountId, to: u64) -> Check {
         self.clients.move_buckets(&self.world, &[account.bucket()], shard(to));
         self.finalise_all()
     }
@@ -96,7 +96,7 @@ fn part(key: u8, hold: HoldId, amount: u64, by: AccountId) -> Task {
         .unwrap()
 }
 
-fn amounts(transfer: &Transfer) -> Vec<u64> {
+pub(super) fn amounts(transfer: &Transfer) -> Vec<u64> {
     transfer.content.iter().flat_map(|it| it.legs()).map(|leg| leg.amount.0).collect()
 }
 
@@ -183,20 +183,16 @@ fn a_changed_hold_expires_once_whether_its_time_passes_in_a_rebuild_or_after_a_m
     run.audit()
 }
 
-/// An open bug, which plain payments show: the new members wait for blocks that are in the store.
+/// Some new members evict blocks that they never had, while others keep the rest of those blocks' file.
 #[test]
-#[should_panic(expected = "FillingHistory")]
-fn a_shard_that_is_rebuilt_just_after_its_first_blocks_left_its_disks_becomes_healthy() {
-    let story = || -> Check {
-        let mut run = Run::rebuildable(Plan { market: true, ..Plan::quiet(2) }.with_store(4))?;
-        run.market_storm(8, Duration::ZERO)?;
-        let [ann, far, near] = [0, 1, 2].map(|role| market::accounts().nth(role).unwrap().0);
-        for (key, payee) in (0..).zip([near, near, far, far, far]) {
-            run.outcome_of(
-                &Task::steps(ann, vec![Step::Pay(between(ann, payee, 1))], keyed(key)).unwrap(),
-            )?;
-        }
-        run.lose_shard_0()
-    };
-    story().unwrap();
+fn a_shard_that_is_rebuilt_just_after_its_first_blocks_left_its_disks_becomes_healthy() -> Check {
+    let mut run = Run::rebuildable(Plan { market: true, ..Plan::quiet(2) }.with_store(4))?;
+    run.market_storm(8, Duration::ZERO)?;
+    let [ann, far, near] = [0, 1, 2].map(|role| market::accounts().nth(role).unwrap().0);
+    for (key, payee) in (0..).zip([near, near, far, far, far]) {
+        run.outcome_of(
+            &Task::steps(ann, vec![Step::Pay(between(ann, payee, 1))], keyed(key)).unwrap(),
+        )?;
+    }
+    run.lose_shard_0()
 }

@@ -76,6 +76,7 @@ impl Run {
         // Nothing that was written may have been left unsynced.
         self.cut_power(&members)?;
         members.into_iter().try_for_each(|node| self.world.start(node))?;
+        self.clients.forget_moves_after(&self.world, shard(0), rebuilder.height());
         Ok(self.clients.send_again(self.world.now, shard(0), rebuilder.height()))
     }
 

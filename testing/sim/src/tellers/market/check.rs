@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kedge_ledger::{
-    AccountId, AccountName, Amount, Decline, Order, OrderId, Outcome, Record, ScopedKey, Step,
+    AccountId, AccountName, Amount, Decline, Order, OrderId, Outcome, Record, ScopedKey, Stay,
+    StayEnd, Step,
 };
 use kedge_service::Hold;
 use kedge_teller::{Ending, Failure, HoldReport, Kind, LegStatus, Status, Till, TransferId};
@@ -33,11 +34,19 @@ impl Market {
         let named = named_accounts(records, used);
         let mut done = Vec::new();
         for (&id, deal) in &self.deals {
-            let legs = debits_of(id, deal.subject, records, &named);
-            let outcome = used.get(&id).and_then(|(request, it)| {
+            let mut legs = debits_of(id, deal.subject, records, &named);
+            let mut outcome = used.get(&id).and_then(|(request, it)| {
                 Some((request.steps.is_empty(), it.record.requested()?.outcome))
             });
-            deal.judge(id, outcome, &legs)?;
+            let has_travelled =
+                records.iter().any(|it| matches!(it, Record::Stayed(it) if it.id == id));
+            if has_travelled {
+                let decision = decision_of((id, &used[&id].0.steps), records, &mut legs)?;
+                let is_declined = matches!(decision, Outcome::Declined { .. });
+                world.paths.add(Path::Deal("late decline"), is_declined.into());
+                outcome = Some((false, decision));
+            }
+            deal.judge(id, outcome, (&legs, has_travelled))?;
             if let Some((_, Outcome::Declined { why: Decline::NoSuchHold, .. })) = outcome {
                 world.paths.count(Path::HoldsNotEndedTwice);
             }
@@ -118,7 +127,12 @@ impl Market {
 
 impl Deal {
     /// Invariant 2: the key has one outcome at most, and every answer agrees with it.
-    fn judge(&self, id: ScopedKey, outcome: Option<(bool, Outcome)>, legs: &Legs) -> Check {
+    fn judge(
+        &self,
+        id: ScopedKey,
+        outcome: Option<(bool, Outcome)>,
+        (legs, has_travelled): (&Legs, bool),
+    ) -> Check {
         let Some((is_cancelled, outcome)) = outcome else {
             let is_untold =
                 self.told.is_empty() && self.changed.is_empty() && self.reused.is_empty();
@@ -142,7 +156,10 @@ impl Deal {
         let name = legs.first().map_or(TransferId::Key(id), |it| TransferId::Nonce(it.0.id()));
         for (_, told) in &self.told {
             let kind = told.content.as_ref().and_then(|it| it.kind());
+            let is_undecided = has_travelled && told.status == Status::InFlight && !told.is_final;
+            let count = if is_undecided { told.legs.len().min(legs.len()) } else { legs.len() };
             let has_status = match (outcome, told.status) {
+                _ if is_undecided => true,
                 (_, Status::Cancelled) => is_cancelled,
                 (Outcome::Declined { why, .. }, Status::Declined { reason, .. }) => why == reason,
                 (_, Status::Declined { .. }) => false,
@@ -153,7 +170,7 @@ impl Deal {
             let amounts = told.content.iter().flat_map(|it| it.legs()).map(|it| it.amount);
             let is_borne_out = has_status
                 && (is_cancelled || self.subject.is(kind))
-                && (told.id, told.legs.len()) == (name, legs.len())
+                && (told.id, told.legs.len()) == (name, count)
                 && told.legs.iter().zip(legs).all(is_true)
                 && amounts.zip(legs).all(|(amount, leg)| amount == leg.0.amount);
             require!(is_borne_out, "keys", "{told:?} is told of {outcome:?} and {legs:?}");
@@ -176,12 +193,48 @@ impl Subject {
             Self::Payment => "payment",
             Self::Sweep => "sweep",
             Self::Exchange => "exchange",
+            Self::Entry => "entry",
             Self::Hold => "hold",
             Self::Ending(_) => "ending",
             Self::Refund(_) => "refund",
             Self::Update => "update",
         }
     }
+}
+
+/// The one decision of an entry that has travelled, which has paid all of its legs or none. It puts the
+/// `legs` in the order of their steps.
+fn decision_of(
+    (id, steps): (ScopedKey, &[Step]),
+    records: &[Record],
+    legs: &mut Legs,
+) -> Check<Outcome> {
+    let decisions = Vec::from_iter(records.iter().filter_map(|record| match *record {
+        Record::Stayed(Stay { id: of, end, .. }) if of == id => match end {
+            StayEnd::Onward(_) => None,
+            StayEnd::Done => Some(Outcome::Done { records: 0 }),
+            StayEnd::Declined { step, why } => Some(Outcome::Declined { step, why }),
+        },
+        _ => None,
+    }));
+    let mut unplaced = std::mem::take(legs);
+    unplaced.sort_by_key(|it| it.0.nonce);
+    for step in steps {
+        let position = unplaced.iter().position(|it| *step == Step::Pay(it.0.leg()));
+        legs.extend(position.map(|it| unplaced.remove(it)));
+    }
+    let are_all = |status| legs.iter().all(|it| it.1 == status);
+    let is_whole = match decisions[..] {
+        [Outcome::Done { .. }] => legs.len() == steps.len() && are_all(LegStatus::Credited),
+        [Outcome::Declined { .. }] => are_all(LegStatus::Returned),
+        _ => false,
+    };
+    require!(
+        is_whole && unplaced.is_empty(),
+        "entries",
+        "{id}: {decisions:?}, {legs:?}, {unplaced:?}"
+    );
+    Ok(decisions[0])
 }
 
 /// Invariant 10: a leg's refunds never add up to more than its payee got.
@@ -194,7 +247,8 @@ fn judge_refunds(done: &[(Subject, Legs)], records: &[Record]) -> Check {
     for (payment, legs) in refunds.into_values() {
         let credits = |it: &&Record| {
             let is_own = match it {
-                Record::Received(receipt, ..) => *receipt.transfer() == payment,
+                Record::Received(receipt, ..) => receipt.transfer().id() == payment.id(),
+                Record::Resolved(leg, _) => leg.id() == payment.id(),
                 _ => it.order() == Some(Order::Pay(payment)),
             };
             is_own && it.change_to(payment.payee) > 0

@@ -3,12 +3,13 @@
 use std::{ops::Range, time::Duration};
 
 use kedge_ledger::{
-    AccountId, AccountName, Amount, Currency, Key, Leg, ScopedKey, testing::account,
+    AccountId, AccountName, Amount, Currency, Key, Leg, Measure, ScopedKey, Timestamp,
+    testing::account,
 };
 use kedge_service::Hold;
 use kedge_teller::{
-    Capture, Change, CreditLine, FoundLeg, HoldId, InvalidPayment, Keyed, NewAccount, Payment,
-    Payout, Refund, Task,
+    Capture, Change, CreditLine, FoundLeg, HoldId, Instruction, InvalidPayment, Keyed, NewAccount,
+    Payment, Payout, Refund, Task,
 };
 
 use super::{Deal, Errand, MAX_UNFINISHED, Market, wall_clock};
@@ -32,6 +33,8 @@ pub(super) enum Subject {
     Payment,
     Sweep,
     Exchange,
+    /// Its steps are in several buckets.
+    Entry,
     Hold,
     /// A capture or a release of this hold.
     Ending(Hold),
@@ -47,14 +50,19 @@ pub(crate) fn accounts() -> impl Iterator<Item = (AccountId, Currency)> {
 }
 
 pub(super) fn open(name: AccountName) -> Task {
-    let (currency, metadata) = (Currency::FIRST, Vec::new());
-    Task::open(NewAccount { name, currency, owner: None, metadata }).expect("it is valid")
+    Task::open(NewAccount::new(name, Currency::FIRST)).expect("it is valid")
 }
 
 impl Market {
     pub(in crate::tellers) fn begin(&mut self, world: &World) {
         if self.unfinished >= MAX_UNFINISHED {
             return;
+        }
+        if self.has_debts && self.dice.percent(35) {
+            return self.begin_owing(world);
+        }
+        if self.dice.percent(25) {
+            return self.begin_travelling(world);
         }
         let payer = account(self.dice.within(CUSTOMERS));
         let (payee, other) = (self.other_than(payer), self.other_than(payer));
@@ -94,13 +102,7 @@ impl Market {
             }),
             62..78 => {
                 let change = self.any_change();
-                self.add(world, (Subject::Update, payer), |id, more| {
-                    Task::update(
-                        payer,
-                        change,
-                        Keyed { metadata: vec![7; more as usize], ..id.key.into() },
-                    )
-                });
+                self.add_update(world, payer, change);
             }
             78..85 => {
                 let number = self.dice.within(0..NAMES);
@@ -110,6 +112,86 @@ impl Market {
             }
             _ => self.due.push((world.now, Errand::ReleaseDue(self.dice.pick(&world.shards())))),
         }
+    }
+
+    /// Begins an entry across buckets, or changes what one will meet.
+    fn begin_travelling(&mut self, world: &World) {
+        let payer = account(self.dice.within(CUSTOMERS));
+        let (second, amount) = (self.other_than(payer), self.dice.within(2..9));
+        let payers = [payer, second, self.other_than(second)];
+        let legs = payers.map(|it| (it, self.other_than(it)));
+        let leg = move |(payer, to), id, more| {
+            let payout = Payout { to, amount: Amount(amount + more), reference: reference_of(id) };
+            payout.paid_by(payer, Currency::FIRST)
+        };
+        match self.dice.within(0..10) {
+            0..5 => {
+                let legs = &legs[..self.dice.pick(&[2, 3])];
+                self.add(world, (Subject::Entry, payer), |id, more| {
+                    let pay = |&it| Instruction::Pay {
+                        leg: leg(it, id, more),
+                        measure: Measure::Exactly,
+                        less: Vec::new(),
+                    };
+                    let entry =
+                        Task::entry(legs.iter().map(pay).collect(), Timestamp(0), id.key.into());
+                    Ok(entry.expect("it is valid"))
+                });
+            }
+            // This dealer is the custodian's, so it needs no till.
+            5..7 => self.add(world, (Subject::Exchange, payer), |id, more| {
+                let buy =
+                    Leg { currency: EUROS, ..leg((account(IN_EUROS), bank::issuer()), id, 0) };
+                Task::exchange(
+                    leg(legs[0], id, more),
+                    Leg { amount: Amount(2), ..buy },
+                    id.key.into(),
+                )
+            }),
+            _ => {
+                let change =
+                    Change { remote_debits: Some(self.dice.percent(90)), ..Change::default() };
+                self.add_update(world, payer, change);
+            }
+        }
+    }
+
+    /// Sets how far a customer may overdraw, forces a payment, or begins an entry whose later payer may
+    /// have to overdraw. Customers begin with 1,000 at most.
+    fn begin_owing(&mut self, world: &World) {
+        let payer = account(self.dice.within(CUSTOMERS));
+        let (other, amount) = (self.other_than(payer), self.dice.pick(&[30, 400, 1200]));
+        let pay = move |(payer, to), measure, (id, more): (ScopedKey, u64)| {
+            let payout = Payout { to, amount: Amount(amount + more), reference: reference_of(id) };
+            Instruction::Pay {
+                leg: payout.paid_by(payer, Currency::FIRST),
+                measure,
+                less: Vec::new(),
+            }
+        };
+        let steps = match self.dice.within(0..3) {
+            0 => vec![((payer, other), Measure::Forced)],
+            1 => vec![
+                ((payer, other), Measure::Exactly),
+                ((other, self.other_than(other)), Measure::Exactly),
+            ],
+            _ => {
+                let debt_limit = Some(Amount(self.dice.pick(&[0, 50, 3000])));
+                let change = Change { debt_limit, remote_debits: Some(true), ..Change::default() };
+                return self.add_update(world, payer, change);
+            }
+        };
+        self.add(world, (Subject::Entry, payer), |id, more| {
+            let steps = steps.iter().map(|&(parties, measure)| pay(parties, measure, (id, more)));
+            Ok(Task::entry(steps.collect(), Timestamp(0), id.key.into()).expect("it is valid"))
+        });
+    }
+
+    fn add_update(&mut self, world: &World, account: AccountId, change: Change) {
+        self.add(world, (Subject::Update, account), |id, more| {
+            let keyed = Keyed { metadata: vec![7; more as usize], ..id.key.into() };
+            Task::update(account, change, keyed)
+        });
     }
 
     pub(super) fn race_to_end(&mut self, world: &World, hold: Hold) {
@@ -137,9 +219,11 @@ impl Market {
         for _ in 0..self.dice.within(2..5) {
             let most = leg.payment.amount.0;
             let amount = self.dice.percent(80).then(|| Amount(self.dice.within(1..most + 1)));
+            let is_forced = self.has_debts && self.dice.percent(50);
             self.add(world, (Subject::Refund(leg.payment), leg.payment.payee), |id, more| {
                 let keyed = Keyed { metadata: vec![7; more as usize], ..id.key.into() };
                 Task::refund(Refund { leg, amount, reference: reference_of(id) }, keyed)
+                    .map(|it| it.forced(is_forced))
             });
         }
     }
@@ -182,6 +266,6 @@ impl Market {
             share: None,
         });
         let [is_frozen, is_closed] = [(); 2].map(|()| Some(self.dice.percent(10)));
-        Change { is_frozen, is_closed, owner: None, limit }
+        Change { is_frozen, is_closed, limit, ..Change::default() }
     }
 }

@@ -9,7 +9,7 @@ mod deals;
 
 use std::collections::BTreeMap;
 
-use kedge_ledger::{AccountId, AccountName, ScopedKey, ShardId, Timestamp};
+use kedge_ledger::{AccountId, AccountName, ScopedKey, ShardId, Timestamp, TravellingEntry};
 use kedge_service::Refusal;
 use kedge_teller::{
     Answer, Call, Failure, HoldId, HoldReport, LegId, Status, Task, Transfer, TransferId, WaitFor,
@@ -70,11 +70,13 @@ pub(super) struct Market {
     unfinished: usize,
     /// Errands that have yet to be put on the agenda.
     due: Vec<(Time, Errand)>,
+    /// Whether its deals also have the ledger lend.
+    has_debts: bool,
     dice: Dice,
 }
 
 impl Market {
-    pub(super) fn new(dice: Dice) -> Self {
+    pub(super) fn new(dice: Dice, has_debts: bool) -> Self {
         let (deals, opened, holds, refusals, due) = Default::default();
         Self {
             deals,
@@ -84,6 +86,7 @@ impl Market {
             refusals,
             unfinished: 0,
             due,
+            has_debts,
             dice,
         }
     }
@@ -165,6 +168,12 @@ impl Market {
             (Answer::Failed(failure), _, Some(deal)) if is_definite && deal.was_told => {
                 broken!("keys", "{errand:?} is refused with {failure:?}, after {deal:?}")
             }
+            (Answer::Failed(Failure::Refused(Refusal::TooLarge)), _, Some(deal))
+                if deal.subject == Subject::Entry && has_small_bundles(world) => {}
+            // No account has both a debt and a line that another account funds.
+            (Answer::Failed(Failure::FundedLine(_)), ..) if self.has_debts => {}
+            (Answer::Failed(Failure::NotAllowed(_)), _, Some(deal))
+                if self.has_debts && deal.subject == Subject::Update => {}
             (Answer::Failed(failure), ..) if is_fair(failure) => self.refusals.push(failure),
             (answer, ..) if is_definite => broken!("keys", "{errand:?} gets {answer:?}"),
             _ => {}
@@ -189,7 +198,7 @@ fn is_fair(failure: Failure) -> bool {
     use Failure::{CannotFund, ExceedsHold, ExceedsRefundable, NoSuchPayee, NotRefundable};
     match failure {
         Failure::NoSuchAccount(id) | Failure::NotOwner(id) => id == crate::bank::issuer(),
-        Failure::Refused(refusal) => refusal == Refusal::NotKept,
+        Failure::Refused(refusal) => matches!(refusal, Refusal::NotKept | Refusal::NeedsUpgrade),
         _ => matches!(
             failure,
             CannotFund(_)
@@ -199,6 +208,11 @@ fn is_fair(failure: Failure) -> bool {
                 | NotRefundable(_)
         ),
     }
+}
+
+/// Whether the market's longest entry cannot travel.
+fn has_small_bundles(world: &World) -> bool {
+    world.fixture.genesis.limits.bundle_receipts < TravellingEntry::weight_of(3) as u64
 }
 
 pub(crate) fn wall_clock(world: &World) -> Timestamp {

@@ -66,6 +66,11 @@ impl Connection {
         self.0.lock().session.is_closing()
     }
 
+    /// Fails its open calls, and takes no more.
+    pub(super) fn abort(&self) {
+        self.0.lock().session.end(Lost::Unanswered);
+    }
+
     /// Begins a call, if there is room for one.
     pub(super) fn send(&self, origin: &Origin, request: Request) -> Option<Pending> {
         let mut shared = self.0.lock();

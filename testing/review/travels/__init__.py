@@ -1,0 +1,1 @@
+"""Entries that travel between buckets, on real processes that fail."""
