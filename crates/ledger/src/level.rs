@@ -40,10 +40,12 @@ impl Level {
     pub const STRICT: Self = Self(4);
     /// The roster has the ledger's [`Policy`](crate::Policy), and formats have later versions.
     pub const VERSIONED: Self = Self(5);
+    /// The ledger keeps debts, entries travel between shards, and records say what each leg did.
+    pub const EXPLICIT: Self = Self(6);
 
     /// The highest level that this build has.
     pub const fn highest() -> Self {
-        Self::VERSIONED
+        Self::EXPLICIT
     }
 
     /// How far it is above [`BASE`](Self::BASE). The versions of a data folder and of the messages
