@@ -71,7 +71,7 @@ def switch_through_crashes(machines):
     has_policy = "key window" in ledger.kedge("policy", exit_code={0, 1})
     has_alarm = "run `kedge upgrade` again" in ledger.kedge("status", exit_code={0, 1})
     rerun = ledger.ask(f"upgrade {WITHOUT_LATE}")
-    assert rerun["level"] == 5
+    assert rerun["level"] == 6
     assert has_policy or has_alarm or rerun["level_before"] == 4
 
 
@@ -104,7 +104,7 @@ def test_a_used_ledger_rolls_and_switches_while_exchanges_and_refunds_go_on(thaw
                     go_on()
             machines.stop("teller")
             machines.start_teller()
-            assert "at level 4, ready for level 5" in ledger.kedge("status", exit_code={0, 1})
+            assert "at level 4, ready for level 6" in ledger.kedge("status", exit_code={0, 1})
             assert {machines.folder_version(it) for it in machines.nodes} == {9}
 
             machines.stop(*LATE)
@@ -112,7 +112,7 @@ def test_a_used_ledger_rolls_and_switches_while_exchanges_and_refunds_go_on(thaw
             assert {machines.folder_version(it) for it in LATE} == {9}
             machines.start(*LATE)
             machines.wait()
-            assert {machines.folder_version(it) for it in machines.nodes} == {10}
+            assert {machines.folder_version(it) for it in machines.nodes} == {11}
             for _ in range(5):
                 go_on()
         finally:

@@ -26,8 +26,8 @@ from .timing import at_once
 MAIN_BLOCK_BYTES, VOTE_BYTES = 168, 1 + 64
 #: The index of a roster among the kinds of gossip, and how a gRPC message begins.
 ROSTER, PREFIX_BYTES = 1, 5
-#: A frame between nodes adds this to its version, for a ledger at level 5.
-LEVEL_STEPS = 3
+#: A frame between nodes adds this to its version, for a ledger at level 6.
+LEVEL_STEPS = 4
 #: The protocol of a teller's link. A message's head ends with its length.
 LINK, LINK_HEAD_BYTES = "kedge-link/1", 13
 

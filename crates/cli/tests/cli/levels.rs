@@ -135,7 +135,7 @@ fn a_ledger_whose_bootstrap_was_cut_short_is_at_the_highest_level() {
     let fleet = Fleet::barely_bootstrapped(&dev);
     let upgrade = dev.ask("upgrade");
     assert_eq!(upgrade["level_before"], Level::highest().0);
-    assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "10"));
+    assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "11"));
     succeed(&mut dev.command_line("pay 1 2 5"));
 }
 
@@ -161,9 +161,9 @@ fn a_ledger_rolls_under_load_and_no_node_takes_a_level_that_it_lacks() {
             let signed = Signed::new(cluster.genesis.id(), amendment, operator);
             assert!(client.amend(&signed).await.is_err());
         });
-        assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 5 already"));
+        assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 6 already"));
     });
-    assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "10"));
+    assert!(dev.nodes().iter().all(|node| fleet.folder_version(&node.name) == "11"));
 }
 
 #[test]
@@ -179,7 +179,7 @@ fn a_roll_ends_at_the_first_failure_and_stops_nothing_that_is_needed() {
     assert_eq!(Vec::from_iter(fleet.restarted.keys()), ["main-0"]);
     let own = format!("--build {}", env!("CARGO_PKG_VERSION"));
     assert_eq!(fleet.roll(&own), Ok(Vec::new()));
-    assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 5 already"));
+    assert!(succeed(&mut dev.command_line("upgrade")).contains("at level 6 already"));
 
     ["main-3", "main-4"].iter().for_each(|name| fleet.stop(name, Signal::KILL));
     let said = fleet.roll("--without main-3 --without main-4 --timeout 3").unwrap_err();
