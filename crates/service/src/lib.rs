@@ -19,6 +19,7 @@ mod cursor;
 mod deed;
 mod events;
 mod failure;
+mod heard;
 mod holding;
 mod key_bytes;
 mod key_rows;
@@ -41,6 +42,7 @@ pub use cursor::{Cursor, ForeignCursor, List, Mark};
 pub use deed::{Deed, HoldChange, fixed_leg, refund_claim};
 pub use events::{Alteration, Cause, Entry, Fact, Held, MAX_SECTIONS, Section, Sections};
 pub use failure::{Failure, Overload, Refusal};
+pub use heard::{Heard, Silent};
 pub use holding::{Holding, MAX_HOLD};
 pub use key_rows::{Fingerprint, KeyListing, KeyPage, ListedKey, MAX_LISTED_BLOCKS, Usage};
 pub use keys::{

@@ -144,11 +144,8 @@ impl<'a> Search<'a> {
                 Ok(anchor) => Some((anchor.unwrap_or_else(origin), Remains::Members)),
                 Err(error) => {
                     output::remark!("Shard {shard} cannot be read from its members: {error}.");
-                    if await_deposits(self.client, PATIENCE).await > 0 {
-                        output::remark!(
-                            "WARNING: main members still keep blocks for the object store. Mend the \
-                             store for them, and back up again."
-                        );
+                    if let Err(doubt) = await_deposits(self.client, PATIENCE).await {
+                        output::remark!("WARNING: {doubt}, and back up again.");
                     }
                     let shown = self.anchors(shard, patience).await;
                     last = shown.iter().map(|it| it.header.height().0).fold(last, u64::max);

@@ -65,7 +65,8 @@ pub(super) async fn truncation(
                     (None, Some(own)) => client.books_of(&own).await?.channel(shard).received.count,
                     (None, None) => Sequence(0),
                 };
-                await_deposits(&client, MAP_PATIENCE).await;
+                // A block that the store still lacks is an error below.
+                _ = await_deposits(&client, MAP_PATIENCE).await;
                 let source = (header, &anchors[shard.index()][..]);
                 block_in_place(|| learn_stored(survivors, source, (lost, received), &mut map))
                     .with_context(|| {

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use kedge_client::Client;
 use kedge_ledger::{Anchor, Clause, Grounds, Height, MAJORITY, NodeId, SEATS, Seat, ShardId};
 use kedge_node::{Assignment, Config, Rebuilder, begin_rebuild, file, finish_rebuild};
-use kedge_service::{Gauges, Reply, Request};
+use kedge_service::{Gauges, Heard, Readiness, Reply, Request};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -243,34 +243,50 @@ impl Args {
     ) -> Result<()> {
         read().or_else(|_| {
             let timeout = self.office.timeout;
-            let left = self.office.run(ledger, async |it| Ok(await_deposits(&it.client, timeout).await))?;
-            read().map_err(|error| match left {
-                0 => error,
-                _ => error.context(
-                    "main members still keep blocks for the object store. Mend the store for them, and \
-                     run this again before you give anything up",
-                ),
+            let doubt = self
+                .office
+                .run(ledger, async |it| Ok(await_deposits(&it.client, timeout).await))?;
+            read().map_err(|error| match doubt {
+                Ok(()) => error,
+                Err(doubt) => error
+                    .context(format!("{doubt}, and run this again before you give anything up")),
             })
         })
     }
 }
 
-/// Waits while main members pass on the blocks that they keep for the store. Gives how many bytes are
-/// left once there are none, or none have gone for `patience`.
-pub(crate) async fn await_deposits(client: &Client, patience: Duration) -> u64 {
+/// Waits while main members pass on the blocks that they keep for the store, until none have gone for
+/// `patience`. Unless all five then say that they keep none, it tells the operator what to do.
+pub(crate) async fn await_deposits(client: &Client, patience: Duration) -> Result<(), String> {
     let client = client.with_timeout(REQUEST_TIMEOUT);
-    let ask = async |seat| match client.node(NodeId::Main(seat)).ask(Request::Status).await {
-        Ok(Reply::Status(status)) => status.gauges.get(Gauges::DEPOSITS).map_or(0, |it| it.used),
-        _ => 0,
+    let ask = async |seat| {
+        let node = NodeId::Main(seat);
+        let status = client.node(node).status().await.ok();
+        let status = status.filter(|it| it.readiness != Readiness::Replaced);
+        (node, status.map(|it| it.gauges.get(Gauges::DEPOSITS).map_or(0, |it| it.used)))
     };
     let (mut least, mut deadline) = (u64::MAX, Instant::now());
     loop {
-        let left = join_all(Seat::ALL.map(&ask)).await.into_iter().fold(0, u64::saturating_add);
+        let answers = join_all(Seat::ALL.map(&ask)).await;
+        let left = answers.iter().filter_map(|it| it.1).fold(0, u64::saturating_add);
         if left < least {
             (least, deadline) = (left, Instant::now() + patience);
         }
-        if left == 0 || Instant::now() >= deadline {
-            return left;
+        if left == 0 {
+            // A block can have only one copy.
+            return match Heard::from_at_least(SEATS, answers) {
+                Heard::Answer(_) => Ok(()),
+                Heard::Silence(silent) => Err(format!(
+                    "{silent} did not answer, and may keep blocks for the object store. Bring back \
+                     each main member whose disk is left"
+                )),
+            };
+        }
+        if Instant::now() >= deadline {
+            return Err(
+                "main members still keep blocks for the object store. Mend the store for them"
+                    .into(),
+            );
         }
         sleep(POLL_INTERVAL).await;
     }

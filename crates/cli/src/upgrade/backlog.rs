@@ -7,8 +7,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, bail};
 use kedge_client::Client;
-use kedge_ledger::{NodeId, ShardId};
-use kedge_service::{Counter, Readiness, Status};
+use kedge_ledger::{MAJORITY, NodeId, Seat, ShardId};
+use kedge_service::{Counter, Heard, Readiness, Status};
 use tokio::time::{Instant, sleep};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,7 +28,7 @@ pub(super) async fn await_stored(client: &Client, timeout: Duration) -> Result<(
         async || client.with_timeout(STATUS_TIMEOUT).status().await.into_values().flatten();
     let first = Vec::from_iter(statuses().await);
     let mut awaited = heights(first.iter().cloned());
-    if first.iter().any(has_store) {
+    if is_store_used(&first)? {
         // A shard that cannot say what it has stored counts as having stored nothing.
         for header in client.cut(None).await?.anchors.iter().map(|it| it.header) {
             let is_member =
@@ -53,6 +53,16 @@ pub(super) async fn await_stored(client: &Client, timeout: Duration) -> Result<(
         for (shard, now) in heights(statuses().await) {
             awaited.entry(shard).and_modify(|it| it.stored = now.stored);
         }
+    }
+}
+
+/// It takes three main members' word that there is none.
+fn is_store_used(statuses: &[Status]) -> Result<bool> {
+    let status_of = |node| (node, statuses.iter().find(|it| it.node == node));
+    match Heard::from_at_least(MAJORITY, Seat::ALL.map(NodeId::Main).map(status_of)) {
+        _ if statuses.iter().any(has_store) => Ok(true),
+        Heard::Answer(_) => Ok(false),
+        Heard::Silence(silent) => bail!("{silent} did not say whether there is an object store"),
     }
 }
 
@@ -84,4 +94,14 @@ fn heights(statuses: impl Iterator<Item = Status>) -> BTreeMap<ShardId, Heights>
         (shard, Heights { anchored, stored: members[members.len() / 2].stored })
     };
     shards.into_iter().map(together).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_that_do_not_answer_do_not_show_that_there_is_no_store() {
+        assert!(is_store_used(&[]).is_err());
+    }
 }

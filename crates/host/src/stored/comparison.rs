@@ -3,20 +3,27 @@
 //! Each deposit is on three disks, and a member cannot tell what an old or damaged disk has lost. So it
 //! compares at every start, and whenever its [scrub](super::spool_scrub) finds damage. Faults that
 //! reach the main members one at a time then lose nothing.
+//!
+//! Two colleagues have whatever this member has lost, so any three of the four show it. No timeout stands
+//! in for one of those three.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kedge_committee::Moment;
-use kedge_ledger::{Hash, MAJORITY, SEATS, Seat, Tag};
+use kedge_ledger::{Hash, MAJORITY, NodeId, SEATS, Seat, Tag};
+use kedge_service::Heard;
 use kedge_store::{Spool, SpoolPlace};
 use kedge_wire::{Deposit, MAX_ITEMS};
 
 use super::depot::DepotOutcome;
 use crate::{Lane, effect::Outlet};
 
-/// A request is repeated after this long, and health does not wait for a colleague after a few.
+/// A request is repeated once nothing has come for this long.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// What is arriving may be something else, so it puts a repeat off for no longer than this.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(32);
+/// The fourth colleague is waited for too, until so many requests in a row have brought nothing.
 const MOST_ASKS: u32 = 6;
 /// The first request may be lost on a link that is not up yet, so it is repeated sooner at first.
 const FIRST_REPEAT: Duration = Duration::from_millis(125);
@@ -41,6 +48,7 @@ pub(super) struct Comparison {
 struct Source {
     /// There is none once all has been compared.
     next: Option<SpoolPlace>,
+    asked_at: Moment,
     ask_at: Moment,
     unanswered: u32,
     /// Its last answer, until the disk has all of that.
@@ -94,10 +102,15 @@ impl Comparison {
         self.sources.iter().any(|it| it.next.is_some() && it.unanswered <= MOST_ASKS)
     }
 
-    /// Whether there may be deposits: the comparison that is under way has met one, or fewer than two
-    /// colleagues have shown all that they have.
-    pub(super) fn may_find_any(&self) -> bool {
-        self.has_found_any || self.sources.iter().filter(|it| it.next.is_none()).count() < MAJORITY
+    /// Whether the comparison that is under way has met a deposit.
+    pub(super) fn has_found_any(&self) -> bool {
+        self.has_found_any
+    }
+
+    /// There is an answer once three colleagues have shown all that they have, and the disk has that.
+    pub(super) fn shown(&self) -> Heard<Vec<()>> {
+        let of = |seat: Seat| self.sources[seat.index()].next.is_none().then_some(());
+        Heard::from_at_least(MAJORITY, self.seat.others().map(|it| (NodeId::Main(it), of(it))))
     }
 
     /// What would take the spool beyond its `spare_bytes` waits until there is room.
@@ -110,7 +123,7 @@ impl Comparison {
                 let repeat = FIRST_REPEAT * 2_u32.pow(source.unanswered.min(MOST_ASKS));
                 let is_first = place == SpoolPlace::default();
                 source.ask_at = now + if is_first { repeat.min(PATIENCE) } else { PATIENCE };
-                source.unanswered = source.unanswered.saturating_add(1);
+                (source.asked_at, source.unanswered) = (now, source.unanswered.saturating_add(1));
                 outlet.tell(seat, Deposit::WantCopies(place));
             }
             if let Some(answer) = source.answer.as_ref().filter(|it| now >= it.copy_at)
@@ -170,6 +183,14 @@ impl Comparison {
         } else {
             source.answer = Some(Answer { objects, next, copy_at: Moment::default() });
             (source.unanswered, self.has_found_any) = (0, true);
+        }
+    }
+
+    /// More has come of a long message from `seat`.
+    pub(super) fn handle_arriving(&mut self, now: Moment, seat: Seat) {
+        let source = &mut self.sources[seat.index()];
+        if source.unanswered > 0 && now.since(source.asked_at) < LONGEST_PATIENCE {
+            (source.ask_at, source.unanswered) = (now + PATIENCE, 1);
         }
     }
 

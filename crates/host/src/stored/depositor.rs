@@ -2,7 +2,8 @@
 //! final and only on its own committee's disks.
 //!
 //! Finality needs three main members anyway, so it can afford to wait for three. A deposit that only
-//! [hedges](super::hedging) a slow write counts for nothing unless three keep it.
+//! [hedges](super::hedging) a slow write counts for nothing unless three keep it. Any other can do with
+//! fewer if some refuse it, but a block that none keeps waits for room or for the store.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -20,7 +21,7 @@ use kedge_wire::{BlockPart, Deposit, Traffic};
 use super::{StoreOutcome, hedging::Hedging, parts::split, shelf::body_of};
 use crate::{Lane, ObjectSettings, effect::Outlet, kind::Kind};
 
-/// How long a part waits for three main members, once it has been sent. After that, one will do.
+/// How long a part waits for three copies, once it has been sent. After that, three answers will do.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Three are asked at first. All are asked after this time, and again after each twice as long.
 const FIRST_REPEAT: Duration = Duration::from_millis(500);
@@ -41,6 +42,8 @@ pub(super) struct Depositor {
     part_bytes: usize,
     /// Whether every main member can read a block in parts.
     pub(super) may_split: bool,
+    /// Whether the ledger's policy has no store, so that main members refuse every block.
+    pub(super) may_lack_copies: bool,
     /// A sealed block that the store lacks, and since when.
     awaited: Option<(u64, Moment)>,
     /// Once the store has been too slow, blocks are deposited at once until it has them all.
@@ -66,6 +69,9 @@ struct Parcel {
     answers: BTreeMap<Seat, bool>,
     /// Whether fewer than three keep an earlier part.
     is_short: bool,
+    /// Whether that part has been offered again, since nobody had room for it.
+    was_refused: bool,
+    may_lack_copies: bool,
     /// No message holds it, and it may not be split. Only the store can take it.
     is_too_large: bool,
     /// Whether the store may still take the block in time.
@@ -82,6 +88,7 @@ impl Depositor {
             wait: settings.wait(),
             part_bytes: part_bytes.clamp(*PART_BYTES.start(), *PART_BYTES.end()),
             may_split: false,
+            may_lack_copies: false,
             awaited: None,
             is_store_behind: false,
             hedging: Hedging::new(settings.hedge_percent, settings.wait()),
@@ -104,6 +111,11 @@ impl Depositor {
     /// The block that waits for the store because it cannot be deposited, if there is one.
     pub(super) fn too_large(&self) -> Option<u64> {
         self.under_way.iter().find(|it| it.is_too_large && !it.is_hedge).map(|it| it.part.height.0)
+    }
+
+    /// The block that waits for the store because no main member has room for it, if there is one.
+    pub(super) fn refused(&self) -> Option<u64> {
+        self.under_way.front().filter(|it| it.was_refused).map(|it| it.part.height.0)
     }
 
     pub(super) fn deadline(&self) -> Option<Moment> {
@@ -173,14 +185,13 @@ impl Depositor {
         self.under_way.retain(|it| !it.is_hedge);
     }
 
-    /// Ends the deposits that are done, and goes on with the others. A large block is not worth sending
-    /// once it is `safe` by other means.
+    /// Ends the deposits that are done, and goes on with the others. Once a block is `safe` by other
+    /// means, it is not sent again, nor at all if it is large.
     pub(super) fn advance(&mut self, outlet: &mut Outlet, safe: u64) {
         let now = outlet.now.moment;
         self.under_way.retain(|it| !it.is_hedge || it.part.height.0 > safe);
         // A later block vouches for all before it, so it cannot outlast one that has failed.
-        let has_failed =
-            |it: &Parcel| it.is_hedge && it.is_part_over(now) && it.copies() < MAJORITY;
+        let has_failed = |it: &Parcel| it.is_hedge && it.is_answered(now) && it.copies() < MAJORITY;
         if let Some(first) = self.under_way.iter().position(has_failed) {
             self.under_way.truncate(first);
         }
@@ -196,7 +207,8 @@ impl Depositor {
                 parcel.send_next(outlet, &self.unhelpful, &self.distances);
             }
         }
-        let is_needless = |it: &Parcel| it.is_large() && it.part.height.0 <= safe;
+        let is_needless =
+            |it: &Parcel| (it.is_large() || it.is_due(now)) && it.part.height.0 <= safe;
         while let Some(parcel) =
             self.under_way.pop_front_if(|it| it.is_over(now) || is_needless(it))
         {
@@ -207,8 +219,16 @@ impl Depositor {
             let is_short = parcel.is_over(now) && (parcel.is_short || parcel.copies() < MAJORITY);
             outlet.counters.add(Counter::DepositsFailed, is_short.into());
         }
-        for parcel in self.under_way.iter_mut().filter(|it| now >= it.repeat_at) {
-            if parcel.sent.is_some() && !parcel.is_part_over(now) {
+        // Later blocks cannot be final before the first, so only that one looks for room.
+        if let Some(first) = self.under_way.front_mut().filter(|it| it.is_due(now))
+            && first.is_answered(now)
+            && !first.is_part_over(now)
+        {
+            first.was_refused = true;
+            first.answers.clear();
+        }
+        for parcel in self.under_way.iter_mut().filter(|it| it.is_due(now)) {
+            if !parcel.is_answered(now) {
                 let silent = Seat::ALL.into_iter().filter(|it| !parcel.answers.contains_key(it));
                 let silent = Vec::from_iter(silent);
                 self.unhelpful.extend(&silent);
@@ -251,6 +271,8 @@ impl Depositor {
             repeat_at: Moment::default(),
             answers: BTreeMap::new(),
             is_short: false,
+            was_refused: false,
+            may_lack_copies: self.may_lack_copies,
             is_too_large: false,
             is_hedge,
             spare: None,
@@ -273,13 +295,21 @@ impl Parcel {
         self.is_too_large || !self.part.is_whole()
     }
 
-    /// Silence never ends a part. It ends with no copy only if three refuse, since the other two may be down.
-    fn is_part_over(&self, now: Moment) -> bool {
+    /// Whether it is time to send the present part again.
+    fn is_due(&self, now: Moment) -> bool {
+        self.sent.is_some() && now >= self.repeat_at
+    }
+
+    /// It takes three answers, however long those take. The other two members may be down.
+    fn is_answered(&self, now: Moment) -> bool {
         let Some((_, since)) = &self.sent else { return false };
-        let is_late = now.since(*since) >= PATIENCE;
         self.copies() >= MAJORITY
             || self.answers.len() == SEATS
-            || is_late && (self.copies() > 0 || self.answers.len() >= MAJORITY)
+            || self.answers.len() >= MAJORITY && now.since(*since) >= PATIENCE
+    }
+
+    fn is_part_over(&self, now: Moment) -> bool {
+        self.is_answered(now) && (self.copies() > 0 || self.may_lack_copies)
     }
 
     /// The later parts are of no use once one has no copy.
@@ -302,6 +332,7 @@ impl Parcel {
         });
         self.spare = self.is_hedge.then(|| (outlet.now.moment + SPARE_AFTER, seats[MAJORITY]));
         self.sent = self.later_parts.pop_front().map(|object| (object, outlet.now.moment));
+        self.was_refused = false;
         self.answers.clear();
         self.send(outlet, &seats[..MAJORITY]);
     }

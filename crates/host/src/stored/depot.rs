@@ -131,7 +131,7 @@ impl Depot {
 
     fn handle_block(&mut self, outlet: &mut Outlet, asker: Asker, object: Bytes) {
         let (from @ NodeId::Shard(shard, _), part) = asker else { return };
-        // A refusal can let the block become final with no copy, so none is made on a guess.
+        // A refusal can let the block become final with fewer copies, so none is made on a guess.
         let Some(spare_bytes) = self.spare_bytes else { return };
         let queued_bytes: usize = self.queued.iter().map(|(_, bytes)| bytes.len()).sum();
         let is_in_hand = self.writing.iter().flatten().chain(&self.askers).any(|it| *it == asker);

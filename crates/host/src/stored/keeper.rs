@@ -210,6 +210,7 @@ impl Keeper {
         self.keys = self.shelf.keys(roster);
         self.main_keys = self.shelf.of_main().keys(roster);
         self.gate.depositor.may_split = roster.level() >= Level::VERSIONED;
+        self.gate.depositor.may_lack_copies = roster.policy().is_some_and(|it| it.store.is_none());
         self.terms.set_roster(roster);
         let store_id = roster.policy().and_then(|it| it.store);
         if store_id != std::mem::replace(&mut self.store_id, store_id) {

@@ -15,7 +15,7 @@ use super::{
     writes::{Names, currencies_of, transfer_in},
 };
 
-/// How long a refusal waits for a main shard that may be down.
+/// How long a refusal waits for a main shard that may be down, before it reads its key's request instead.
 const ROSTER_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Caller {
@@ -30,17 +30,17 @@ impl Caller {
         let recalled = self.recalled_numbers(id, (names, parties)).await;
         let task = make(recalled.as_ref().unwrap_or(names)).map(|task| task.spelling(parties));
         let result = self.write(id, task).await;
-        if !is_reuse(&result) || !has_name(parties) || !self.has_lost_blocks().await {
+        if !is_reuse(&result) || !has_name(parties) || !self.may_have_lost_blocks().await {
             return result.map_err(|problem| problem.among_payees(names, parties));
         }
         Box::pin(self.reconsider_reuse(id, (names, parties), make)).await
     }
 
-    /// Whether any shard ever has, by the newest roster that can be had at once.
-    pub(super) async fn has_lost_blocks(&self) -> bool {
+    /// Whether any shard ever may have. Only a roster that has just been read shows that none has.
+    pub(super) async fn may_have_lost_blocks(&self) -> bool {
         let read = Box::pin(self.app.directory.currencies(|it| !it.rebuilds.is_empty()));
         let known = timeout(ROSTER_PATIENCE.min(self.time_left()), read).await;
-        matches!(known, Ok(Ok(it)) if !it.rebuilds.is_empty())
+        !matches!(known, Ok(Ok(it)) if it.rebuilds.is_empty())
     }
 
     /// Answers a write that differs from its key's request, which may have had lost numbers for its names.

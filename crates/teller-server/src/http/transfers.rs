@@ -157,7 +157,7 @@ async fn show_one(
     mut result: Result<Answer, Problem>,
 ) -> Result<Response, Problem> {
     if let Some((request, names, currencies)) = kept {
-        if is_reuse(&result) && !names.is_empty() && Box::pin(caller.has_lost_blocks()).await {
+        if is_reuse(&result) && !names.is_empty() && Box::pin(caller.may_have_lost_blocks()).await {
             result = Box::pin(request.reconsider(caller, id, (&names, &currencies))).await;
         }
         result = result.map_err(|problem| problem.among_payees(&names, &request.payees()));
@@ -319,7 +319,7 @@ async fn reconsider_all(
         }
     }
     kept.retain(|it| is_reuse(&results[it.0]));
-    if kept.is_empty() || names.is_empty() || !caller.has_lost_blocks().await {
+    if kept.is_empty() || names.is_empty() || !caller.may_have_lost_blocks().await {
         return Ok(known);
     }
     let mut pending = Vec::new();

@@ -18,7 +18,10 @@ use kedge_ledger::{
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
 
-use crate::common::{BALANCE, Dev, Node, PATIENCE, Process, eventually, kedge, refuse, succeed};
+use crate::{
+    common::{BALANCE, Dev, Node, PATIENCE, Process, eventually, kedge, refuse, succeed},
+    proxy::run,
+};
 
 const PAYERS: u64 = 32;
 
@@ -259,6 +262,21 @@ fn a_rebuild_fences_nothing_while_the_store_has_a_gap_or_a_new_member_would_have
     refuse(&mut rebuild(&dev), "is not empty");
     let _new = Vec::from_iter(named(&dev, "shard-0").iter().map(Node::restart));
     dev.ask("pay 4 2 1 --wait final");
+}
+
+#[test]
+fn a_rebuild_that_lacks_a_block_names_the_silent_main_member_that_may_keep_it() {
+    let dev = Dev::start(&["--shards", "1"]);
+    dev.ask("pay 4 2 1 --wait final");
+    await_stored(&dev, OrderId { payer: account(4), nonce: Default::default() });
+    named(&dev, "shard-0").iter().for_each(Node::kill);
+    named(&dev, "main-4").iter().for_each(Node::kill);
+    take_away(&dev);
+    link_store_without_shard_0(&dev, "lacking");
+    eventually("the rebuild names it", || {
+        let said = run(rebuild(&dev).args(["--set", "objects.url=lacking"])).to_string();
+        said.contains("main-4 did not answer, and may keep blocks").then_some(())
+    });
 }
 
 /// Ends the load, however the test ends.

@@ -1,7 +1,8 @@
 //! Joins the keeper to the two ends of a deposit: a shard's leader, and a main member.
 
-use kedge_ledger::NodeId;
-use kedge_service::{Readiness, Status};
+use kedge_committee::Moment;
+use kedge_ledger::{NodeId, Seat};
+use kedge_service::{Heard, Readiness, Status};
 use kedge_shard::Chain;
 use kedge_wire::Deposit;
 
@@ -16,6 +17,11 @@ impl Keeper {
             self.gate.depositor.handle_answer(from, &deposit);
             self.witnesses.handle_answer(from, &deposit);
         }
+    }
+
+    /// More has come of a long message from the colleague in `seat`.
+    pub(crate) fn handle_arriving(&mut self, now: Moment, seat: Seat) {
+        self.depot.iter_mut().for_each(|it| it.comparison.handle_arriving(now, seat));
     }
 
     /// Keeps the anchors that the store may lack. It must be called before `chain` can have forgotten any.
@@ -54,18 +60,24 @@ impl Keeper {
         self.depot = Some(depot);
     }
 
-    /// Health waits for a comparison if the store is away or refuses writes, or if there may be deposits at
-    /// all, as with a slow store. Otherwise a colleague that is down need not hold it up.
+    /// Health always waits for three colleagues' deposits. A block can have fewer than three copies, so it
+    /// waits a while for the fourth too, if there is any sign of deposits.
     pub(super) fn report_depot(&self, status: &mut Status) {
         let Some(depot) = &self.depot else { return };
         depot.gauge(&mut status.gauges);
         let is_damaged = depot.scrub.has_found_damage();
         let is_store_away = !self.words.are_shared() || self.is_store_failing();
-        let matters = is_store_away || is_damaged || depot.comparison.may_find_any();
-        if matters && depot.comparison.is_under_way() && status.readiness == Readiness::Healthy {
+        let matters = is_store_away || is_damaged || depot.comparison.has_found_any();
+        let keepers = match depot.comparison.shown() {
+            Heard::Silence(silent) => Some(silent.to_string()),
+            Heard::Answer(_) => {
+                (matters && depot.comparison.is_under_way()).then(|| "its colleagues".into())
+            }
+        };
+        if let Some(keepers) = keepers.filter(|_| status.readiness == Readiness::Healthy) {
             status.readiness = Readiness::FillingHistory;
             status.waiting_for =
-                Some("the blocks that its colleagues keep for the object store".into());
+                Some(format!("the blocks that {keepers} keep for the object store"));
         }
         if is_damaged {
             status.alarms.push(format!(

@@ -13,6 +13,9 @@ impl Keeper {
         let mut alarms = Vec::from_iter(self.gate.depositor.too_large().map(|height| {
             format!("block {height} is too large to deposit before `kedge upgrade`, so it waits for the object store")
         }));
+        alarms.extend(self.gate.depositor.refused().map(|height| {
+            format!("no main member has room for block {height}, so it waits for the object store")
+        }));
         if !self.is_store_set() {
             alarms.push("objects.url is not set, and the ledger has an object store".into());
         } else {

@@ -213,22 +213,40 @@ fn main_members_that_lack_the_setting_keep_deposits_until_they_have_it() -> Chec
     run.assert_outlasts_its_shard()
 }
 
-/// U1. Payments must outlast the store, and nothing outside the shard can keep their blocks.
+/// The store is down, and a shard has blocks that every main member has refused for some time.
+fn with_refused_blocks() -> Check<Run> {
+    let mut run = settled(plan(2))?;
+    run.objects().set_weather(Weather::Down);
+    for node in Committee::Main.members() {
+        run.world.stop(node, Stop::Crash)?;
+        let spool = kedge_store::Spool::open(run.world.machine(node).disk.shared()).unwrap();
+        spool.append(&[("earlier".to_owned(), vec![0; 1 << 20])]).unwrap();
+        leave_room(&mut run, &[node], RESERVE_BYTES + (1 << 19));
+        run.world.start(node)?;
+    }
+    let before = run.world.oracle.final_height(shard(0));
+    run.write_lines(3)?;
+    run.run_for(seconds(20))?;
+    assert_eq!(run.world.oracle.final_height(shard(0)), before);
+    let leader = run.leader(committee(0))?;
+    assert!(run.has_alarm(leader, "no main member has room for block"));
+    Ok(run)
+}
+
 #[test]
-#[should_panic(expected = "the object store cannot give it")]
-fn a_block_outlasts_its_shard_though_main_members_refuse_it_and_the_store_is_down() {
-    let story = || {
-        let mut run = settled(plan(2))?;
-        run.objects().set_weather(Weather::Down);
-        for node in Committee::Main.members() {
-            run.world.stop(node, Stop::Crash)?;
-            let spool = kedge_store::Spool::open(run.world.machine(node).disk.shared()).unwrap();
-            spool.append(&[("earlier".to_owned(), vec![0; 1 << 20])]).unwrap();
-            leave_room(&mut run, &[node], RESERVE_BYTES + (1 << 19));
-            run.world.start(node)?;
-        }
-        run.write_lines(3)?;
-        run.assert_outlasts_its_shard()
-    };
-    story().unwrap();
+fn a_block_that_main_members_refuse_waits_until_one_has_room_and_then_outlasts_its_shard() -> Check
+{
+    let mut run = with_refused_blocks()?;
+    run.world.machine(Committee::Main.members()[3]).disk.set_capacity(None);
+    run.assert_outlasts_its_shard()
+}
+
+#[test]
+fn a_block_that_main_members_refuse_is_final_once_the_store_is_back() -> Check {
+    let mut run = with_refused_blocks()?;
+    run.objects().set_weather(Weather::Fair);
+    run.await_all_final()?;
+    run.run_for(seconds(10))?;
+    run.assert_no_alarm(committee(0));
+    run.finish()
 }

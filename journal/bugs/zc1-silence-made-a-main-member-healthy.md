@@ -1,0 +1,23 @@
+# ZC1. Silence made a main member healthy without its deposits
+
+**Found by** a tester, with links of 10 Mbit/s. Another reproduced it with 100 ms for each read of a spool.
+
+## How it showed
+
+During an outage of the store, three main members got new disks, one at a time. `kedge wait` returned 8 s after each start, while the member held 0 of 10 MB. A shard that was then lost could not be rebuilt: "block 20 of shard 0 is final, and the object store cannot give it".
+
+## Cause
+
+The comparison counted a colleague as gone after six unanswered requests, which took 6 s. Four answers of 4 MiB took 13 s. So all four counted as gone while their answers were arriving. Each repeated request brought another copy too.
+
+## Fix
+
+A main member is healthy only once three colleagues have shown all that they keep. No timeout stands in for one, and its status names those that are missing. A request is not repeated while bytes arrive. [The decision](../decisions/805-silence.md) lists every other place that waits, of which four were mended too.
+
+## Cost
+
+A main member that starts while two colleagues are down votes and serves, but is not healthy until one of them is back.
+
+## Tests
+
+`a_main_member_on_a_slow_link_is_not_healthy_before_it_has_the_deposits`, `a_main_member_beside_slow_disks_is_not_healthy_before_it_has_the_deposits`, `a_new_main_disk_is_not_healthy_while_two_colleagues_are_silent_and_says_which`, `main_members_that_are_slow_to_answer_leave_no_final_block_with_one_copy`, `a_rebuild_that_lacks_a_block_names_the_silent_main_member_that_may_keep_it`, `nodes_that_do_not_answer_do_not_show_that_there_is_no_store`
