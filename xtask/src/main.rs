@@ -2,7 +2,9 @@
 //! tools that `.ci/run` installs. `cargo xtask quick` is the check to run while editing, and needs
 //! only `cargo-nextest`.
 
+mod repeat;
 mod schedule;
+mod scratch;
 mod shell;
 mod steps;
 
@@ -12,9 +14,6 @@ use anyhow::Result;
 use clap::{Parser, builder::PossibleValuesParser};
 
 use crate::{shell::Shell, steps::STEPS};
-
-/// CI runs one step at a time for every so many cores, so that no ledger under test is starved.
-const CORES_PER_STEP: usize = 3;
 
 /// The tests that start no ledger, real or simulated, as a nextest filter.
 const QUICK_TESTS: &str = "not (binary_id(kedge-cli::cli) | package(kedge-sim) | package(kedge-lab) \
@@ -26,9 +25,11 @@ enum Task {
     /// Runs every check, side by side where there are cores for it, and reports all that fail.
     Ci {
         /// Runs only these steps, and the builds that they need.
-        #[arg(value_parser = PossibleValuesParser::new(STEPS.iter().map(|step| step.name)))]
+        #[arg(value_parser = step_names())]
         only: Vec<String>,
     },
+    /// Repeats the tests of real processes beside a CPU load, and names each one that ever fails.
+    Repeat(repeat::Args),
     /// Writes the generated pages of docs/reference, and checks every link.
     Docs,
     /// Runs rustfmt, clippy and the tests that start no ledger.
@@ -38,26 +39,31 @@ enum Task {
     },
 }
 
+fn step_names() -> PossibleValuesParser {
+    PossibleValuesParser::new(STEPS.iter().map(|step| step.name))
+}
+
 fn main() -> Result<()> {
     let task = Task::parse();
     env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;
+    let cores = thread::available_parallelism()?.get();
+    let shell = Shell::to_terminal(cores);
     match task {
         Task::Ci { only } => {
-            let width = (thread::available_parallelism()?.get() / CORES_PER_STEP).max(1);
             let chosen = schedule::choose(STEPS, &only);
-            schedule::summarise(&schedule::run(&chosen, width, Path::new("target/ci")))
+            schedule::summarise(&schedule::run(&chosen, cores, Path::new("target/ci")))
         }
+        Task::Repeat(args) => repeat::run(&args, cores),
         Task::Docs => ["cargo build", steps::WRITE_REFERENCE, steps::CHECK_LINKS]
             .into_iter()
-            .try_for_each(|line| Shell::Terminal.run(line)),
-        Task::Quick { also } => quick(&also),
+            .try_for_each(|line| shell.run(line)),
+        Task::Quick { also } => quick(&shell, &also),
     }
 }
 
-fn quick(also: &[String]) -> Result<()> {
-    let shell = Shell::Terminal;
+fn quick(shell: &Shell, also: &[String]) -> Result<()> {
     shell.run("cargo fmt --all --check")?;
-    steps::clippy(&shell)?;
+    steps::clippy(shell)?;
     let mut filters = vec![format!("--filterset={QUICK_TESTS}")];
     filters.extend(also.iter().map(|name| format!("--filterset=test({name})")));
     shell.run_with("cargo nextest run --workspace --status-level slow", filters)

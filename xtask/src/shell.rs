@@ -5,18 +5,31 @@ use std::{
     ffi::OsStr,
     fs::File,
     io::Write,
+    path::PathBuf,
     process::{Command, Stdio},
 };
 
 use anyhow::{Context, Result, ensure};
 
-/// Where commands print. A command is given as one line, whose words hold no spaces.
-pub(crate) enum Shell {
-    Terminal,
-    Log(File),
+/// Where commands print, and what they may use. A command is given as one line, whose words hold no spaces.
+pub(crate) struct Shell {
+    /// Commands print to the terminal if there is none.
+    log: Option<File>,
+    /// How many cores its commands may keep busy.
+    pub(crate) cores: usize,
+    /// Where its commands make their temporary files, if not in the usual place.
+    pub(crate) scratch: Option<PathBuf>,
 }
 
 impl Shell {
+    pub(crate) fn to_terminal(cores: usize) -> Self {
+        Self { log: None, cores, scratch: None }
+    }
+
+    pub(crate) fn to_log(log: File, cores: usize) -> Self {
+        Self { log: Some(log), cores, scratch: None }
+    }
+
     /// Runs a command that must succeed.
     pub(crate) fn run(&self, line: &str) -> Result<()> {
         self.run_with(line, [""; 0])
@@ -40,6 +53,9 @@ impl Shell {
         let mut words = line.split_whitespace();
         let mut command = Command::new(words.next().context("the command is empty")?);
         command.args(words).env("RUSTDOCFLAGS", "--deny warnings");
+        command
+            .envs(["CARGO_BUILD_JOBS", "RUST_TEST_THREADS"].map(|it| (it, self.cores.to_string())));
+        command.envs(self.scratch.iter().map(|folder| ("TMPDIR", folder)));
         // `cargo run` sets these for xtask. The build script of `ring` watches them, so passing them
         // on would rebuild it, and every crate above it, after each plain cargo command.
         for (name, _) in env::vars_os() {
@@ -48,12 +64,12 @@ impl Shell {
                 command.env_remove(&name);
             }
         }
-        match self {
-            Self::Terminal => {
+        match &self.log {
+            None => {
                 println!("$ {line}");
                 command.stdout(Stdio::inherit()).stderr(Stdio::inherit());
             }
-            Self::Log(file) => {
+            Some(file) => {
                 writeln!(&*file, "$ {line}")?;
                 command.stdout(file.try_clone()?).stderr(file.try_clone()?);
             }

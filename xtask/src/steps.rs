@@ -3,62 +3,67 @@
 //! Steps start programs by their paths in `target`. Another choice of packages or targets would
 //! give dependencies other features, and cargo would compile them again under a running test.
 
-use std::{collections::BTreeMap, env, fs, path::Path, thread};
+use std::{collections::BTreeMap, env, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 
 use crate::{
-    schedule::{Check, Step},
+    schedule::{
+        Check,
+        Ledgers::{InMemory, OnDisk},
+        Step,
+    },
     shell::Shell,
 };
 
 pub(crate) const WRITE_REFERENCE: &str = ".venv/bin/python scripts/docs/reference.py";
 pub(crate) const CHECK_LINKS: &str = ".venv/bin/python scripts/docs/links.py";
 
-/// Tests of real ledgers mostly wait, and four folders of them run at once.
-const CORES_PER_PYTEST: usize = 8;
+/// A ledger that is not under load mostly waits.
+const CORES_PER_LEDGER: usize = 2;
 
-/// Where there are too few cores to start all that are due, an earlier step goes first.
+/// Steps start in this order, as the budget of cores allows. Their shares are chosen for 32 cores.
 ///
-/// Work that reads no clock is niced, so that it takes only the cores that ledgers under test leave.
+/// Work that reads no clock is also niced, so that ledgers go first if the machine is slower than it seems.
 pub(crate) const STEPS: &[Step] = &[
     // Any other cargo command would quietly bring a stale lock file up to date.
-    step("lock", |shell| shell.run("cargo fetch --locked")),
-    step("typos", |shell| shell.run(".venv/bin/typos")),
-    step("ruff", |shell| shell.run(".venv/bin/ruff check --no-cache")),
-    step("mypy", mypy),
-    step("eslint-and-tsc", eslint_and_tsc),
-    step("links", |shell| shell.run(CHECK_LINKS)),
-    step("planted", planted),
-    step("format", |shell| shell.run("cargo fmt --all --check")).after("lock"),
-    step("dependencies", dependencies).after("lock"),
-    step("build", build).after("lock"),
+    Step::new("lock", |shell| shell.run("cargo fetch --locked")),
+    Step::new("build", build).after("lock").on(18),
     // The program as users build it, with none of the features that only tests turn on.
-    step("release", |shell| shell.run("cargo build --release")).after("lock"),
-    step("clippy", clippy).after("lock"),
-    step("docs", docs).after("clippy"),
-    step("test", test).after("build"),
-    step("simulation", simulation).after("build"),
-    step("keyed", keyed).after("build"),
-    step("review", review).after("build"),
-    step("losses", |shell| pytest_spread(shell, "load", "testing/losses")).after("build"),
-    step("web", |shell| pytest_spread(shell, "loadfile", "testing/web")).after("build"),
-    step("frozen", |shell| pytest_spread(shell, "loadscope", "testing/frozen")).after("build"),
-    step("python", python).after("build"),
-    step("open-bugs", open_bugs).after("build"),
-    step("interop", |shell| shell.run("cargo test --workspace --test interop")).after("build"),
-    step("chaos", chaos).after("build"),
-    step("promises", promises).after("build"),
-    step("typescript", |shell| shell.run("clients/typescript/test/run.sh")).after("build"),
-    step("go", |shell| pytest(shell, "clients/go")).after("build"),
-    step("books", |shell| pytest(shell, "testing/books")).after("build"),
-    step("reference", |shell| shell.run_with(WRITE_REFERENCE, ["--check"])).after("build"),
-    step("tutorial", |shell| pytest(shell, "testing/tutorial")).after("release"),
-    step("package", |shell| pytest(shell, "testing/package")).after("release"),
+    Step::new("release", |shell| shell.run("nice cargo build --release")).after("lock").on(8),
+    Step::new("clippy", clippy).after("lock").on(4),
+    Step::new("typos", |shell| shell.run(".venv/bin/typos")),
+    Step::new("ruff", |shell| shell.run(".venv/bin/ruff check --no-cache")),
+    Step::new("mypy", mypy),
+    Step::new("eslint-and-tsc", eslint_and_tsc),
+    Step::new("links", |shell| shell.run(CHECK_LINKS)),
+    Step::new("planted", planted),
+    Step::new("format", |shell| shell.run("cargo fmt --all --check")).after("lock"),
+    Step::new("dependencies", dependencies).after("lock"),
+    live("test", test).on(14),
+    Step::new("docs", docs).after("clippy").on(4),
+    live("web", |shell| pytest_spread(shell, "loadfile", "testing/web")).on(6),
+    Step::new("simulation", simulation).after("build").on(8),
+    live("python", python).on(6),
+    live("frozen", |shell| pytest_spread(shell, "loadscope", "testing/frozen")).on(6),
+    live("losses", |shell| pytest_spread(shell, "load", "testing/losses")).on(6),
+    live("keyed", keyed).with(OnDisk).on(4),
+    live("review", review).with(OnDisk).on(4),
+    live("chaos", chaos).with(OnDisk).on(4),
+    live("promises", promises).with(OnDisk).on(4),
+    live("open-bugs", open_bugs).on(6),
+    live("interop", |shell| shell.run("cargo test --workspace --test interop")).on(4),
+    live("typescript", |shell| shell.run("clients/typescript/test/run.sh")),
+    live("go", |shell| pytest(shell, "clients/go")),
+    live("books", |shell| pytest(shell, "testing/books")),
+    Step::new("reference", |shell| shell.run_with(WRITE_REFERENCE, ["--check"])).after("build"),
+    live("tutorial", |shell| pytest(shell, "testing/tutorial")).with(OnDisk).after("release"),
+    live("package", |shell| pytest(shell, "testing/package")).with(OnDisk).after("release"),
 ];
 
-const fn step(name: &'static str, check: Check) -> Step {
-    Step { name, needs: None, check }
+/// A step that runs real ledgers of the tests' build.
+const fn live(name: &'static str, check: Check) -> Step {
+    Step::new(name, check).after("build").on(CORES_PER_LEDGER).with(InMemory)
 }
 
 fn build(shell: &Shell) -> Result<()> {
@@ -129,8 +134,6 @@ fn test(shell: &Shell) -> Result<()> {
     shell.run(&format!("{COMMAND} --no-fail-fast"))
 }
 
-/// Each sweep has a thread for every core, so side by side they would outweigh the nodes' provers.
-/// Those with the slowest seeds go first, while other steps fill the cores that their last seeds leave.
 fn simulation(shell: &Shell) -> Result<()> {
     let sweeps = [
         "--mixed --seeds 0..120",
@@ -139,7 +142,8 @@ fn simulation(shell: &Shell) -> Result<()> {
         "--regions --seeds 0..110",
         "--seeds 0..1040",
     ];
-    let sweep = |flags| shell.run(&format!("nice -n 19 target/debug/kedge-lab sim {flags}"));
+    let sim = format!("nice -n 19 target/debug/kedge-lab sim --threads {}", shell.cores);
+    let sweep = |flags| shell.run(&format!("{sim} {flags}"));
     sweeps.map(sweep).into_iter().collect()
 }
 
@@ -147,16 +151,20 @@ fn pytest(shell: &Shell, arguments: &str) -> Result<()> {
     shell.run(&format!(".venv/bin/python -m pytest -p no:cacheprovider {arguments}"))
 }
 
+fn ledgers_at_once(shell: &Shell) -> usize {
+    (shell.cores / CORES_PER_LEDGER).max(1)
+}
+
 /// Spreads a folder's tests over processes, in the groups that pytest-xdist's `--dist` names.
 fn pytest_spread(shell: &Shell, groups: &str, folder: &str) -> Result<()> {
-    let processes = (thread::available_parallelism()?.get() / CORES_PER_PYTEST).max(1);
+    let processes = ledgers_at_once(shell);
     let plugin = "--disable-plugin-autoload -p xdist.plugin";
     pytest(shell, &format!("{plugin} --numprocesses {processes} --dist {groups} {folder}"))
 }
 
 /// Each open bug still shows, so a fix cannot leave its bug among the known issues.
 fn open_bugs(shell: &Shell) -> Result<()> {
-    shell.run(".venv/bin/python -m testing.open_bugs")
+    shell.run(&format!(".venv/bin/python -m testing.open_bugs --jobs {}", ledgers_at_once(shell)))
 }
 
 /// The Python client and its marketplace, as pip installs them from a wheel that it builds.
