@@ -115,8 +115,8 @@ async fn a_payment_that_was_only_ever_refused_is_given_up_as_refused() {
 #[tokio::test]
 async fn a_shard_with_no_leader_refuses_and_stops_no_other() {
     let mut rig = Rig::new();
+    let impatient = rig.connected().await.with_patience(SHORT);
     (0..3).for_each(|seat| rig.kill(member(0, seat)));
-    let impatient = rig.client.with_patience(SHORT);
     let stranded = impatient.submit(rig.signed(transfer(0, 0, 2, 1)), Stage::Final);
     rig.pay(transfer(1, 0, 3, 1)).await;
     assert_eq!(stranded.await, [Fate::Refused(Refusal::NoMajority.into())]);
@@ -139,7 +139,7 @@ async fn a_shard_whose_leader_has_yet_to_answer_is_not_said_to_have_no_majority(
 async fn a_shard_whose_elected_member_cannot_lead_is_not_said_to_be_silent() {
     let rig = Rig::new();
     rig.set_mood(member(0, 0), Mood::Unready);
-    let impatient = rig.client.with_patience(SHORT);
+    let impatient = rig.connected().await.with_patience(SHORT);
     let fates = impatient.submit(rig.signed(transfer(0, 0, 2, 1)), Stage::Acknowledged).await;
     assert_eq!(fates, [Fate::Refused(Refusal::NoMajority.into())]);
 }
@@ -150,7 +150,7 @@ async fn is_unknown_after(mood: Mood, strike: impl FnOnce(&mut Rig)) {
     rig.pay(transfer(0, 0, 2, 1)).await;
     rig.set_mood(member(0, 0), mood);
     rig.set_mood(member(0, 1), Mood::Fails(Refusal::TooLarge.into()));
-    let client = rig.client.with_patience(SHORT).with_timeout(2 * SHORT);
+    let client = rig.connected().await.with_patience(SHORT).with_timeout(2 * SHORT);
     let start = Instant::now();
     let fates = client.submit(rig.signed(transfer(0, 1, 2, 1)), Stage::Final);
     rig.until(|world| world.attempts.len() >= 2).await;

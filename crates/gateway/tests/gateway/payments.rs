@@ -186,15 +186,20 @@ async fn a_payment_that_is_cancelled_does_not_take_another_nonce() {
     let wallet = rig.wallet(&rig.client, 0);
     let pay = async || wallet.pay(account(2), Amount(1), BLANK).await.unwrap();
     pay().await.wait(Stage::Credited).await.unwrap();
-    rig.wallet(&rig.client, 0).cancel(Nonce(1)).await.unwrap();
-    assert!(matches!(pay().await.wait(Stage::Credited).await, Err(PayError::Conflict(_))));
+    rig.set_mood(member(0, 0), Mood::Hoards);
+    let payment = pay().await;
+    let cancel = Orders(vec![Order::Cancel(payment.transfer().id())]);
+    let cancel = Input::Orders(rig.ledger.sign(cancel, &rig.ledger.keys.owner(account(0))));
+    rig.world().execute(0, &cancel, Mood::Helpful).unwrap();
+    rig.world().relent();
+    assert!(matches!(payment.wait(Stage::Credited).await, Err(PayError::Conflict(_))));
     assert_eq!(rig.balance(2), FUNDS + 1);
 }
 
 #[tokio::test]
 async fn a_wallet_keeps_an_unknown_nonce_until_a_resend_or_a_cancellation_settles_it() {
     let rig = Rig::new();
-    let wallet = rig.wallet(&rig.client.with_timeout(SHORT), 0);
+    let wallet = rig.wallet(&rig.connected().await.with_timeout(SHORT), 0);
     let pay = async || wallet.pay(account(2), Amount(1), BLANK).await.unwrap();
     pay().await.wait(Stage::Acknowledged).await.unwrap();
 

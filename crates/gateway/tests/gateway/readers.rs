@@ -3,7 +3,7 @@
 use std::{
     io::{Read, Write},
     net::TcpStream,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures_util::stream;
@@ -15,7 +15,10 @@ use kedge_service::{Overload, Query, Refusal, Request};
 use tokio::{task::JoinSet, time::sleep};
 use tonic::{Code, Streaming};
 
-use crate::{fake::Mood, rig::*};
+use crate::{
+    fake::{Mood, World},
+    rig::*,
+};
 
 fn reader(rig: &Rig, id: u64) -> Token {
     let grant = Grant { id: 1000 + id, scope: Scope::Read };
@@ -205,7 +208,7 @@ async fn a_reader_can_take_no_place_among_those_who_wait_for_payments() {
 #[tokio::test]
 async fn a_payer_whose_stream_is_refused_is_told_why() {
     let rig = Rig::with(Settings { streams: 0, ..Settings::default() });
-    let client = rig.client.with_patience(SHORT);
+    let client = rig.connected().await.with_patience(SHORT);
     let fates = client.submit(rig.signed(transfer(0, 0, 2, 1)), Stage::Acknowledged).await;
     let [Fate::Refused(Error::Refused(refusal))] = fates[..] else { panic!("{fates:?}") };
     assert!(matches!(refusal, Refusal::Overloaded { cause: Overload::Queue, .. }), "{refusal}");
@@ -216,13 +219,21 @@ async fn a_search_is_asked_of_three_members_at_most_and_they_hear_when_its_calle
     let rig = Rig::new();
     (0..SEATS).for_each(|seat| rig.set_mood(member(0, seat), Mood::Hoards));
     let client = rig.client_with(reader(&rig, 0));
+    // The client also asks nodes for the roster, whenever one has not answered in time.
+    let is_wanted = |(_, call): &&(_, kedge_gateway::Call)| {
+        let is_search = matches!(call.request, Request::Query(Query::Statement { .. }));
+        is_search && call.responder.is_of_reader() && !call.responder.is_abandoned()
+    };
+    let wanted = |world: &World| {
+        let wanted = world.hoard.iter().filter(is_wanted).count();
+        assert!(wanted <= 3, "{wanted} members search at once");
+        wanted
+    };
     let watch = async {
-        rig.until(|world| world.hoard.len() >= 3).await;
-        sleep(SHORT).await;
-        let is_wanted = |(_, call): &&(_, kedge_gateway::Call)| {
-            call.responder.is_of_reader() && !call.responder.is_abandoned()
-        };
-        assert_eq!(rig.world().hoard.iter().filter(is_wanted).count(), 3);
+        rig.until(|world| wanted(world) == 3).await;
+        // A fourth member would be asked a second after the third.
+        let end = Instant::now() + SHORT;
+        rig.until(|world| wanted(world) == 3 && Instant::now() >= end).await;
     };
     tokio::select! {
         _ = client.statement(account(0), Place::default(), 1) => panic!("no member answered"),

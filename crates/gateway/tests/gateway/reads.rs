@@ -90,7 +90,7 @@ async fn evidence_of_a_payment_waits_for_it_to_be_final() {
     let pay = transfer(0, 0, 2, 30);
     assert_eq!(rig.client.payment_evidence(pay.id()).await, Err(Refusal::NoSuchRecord.into()));
     rig.pay(pay).await;
-    let too_soon = rig.client.with_timeout(SHORT).payment_evidence(pay.id()).await;
+    let too_soon = rig.connected().await.with_timeout(SHORT).payment_evidence(pay.id()).await;
     assert_eq!(too_soon, Err(Refusal::NotYet.into()));
     rig.world().anchor();
     assert_eq!(rig.client.payment_evidence(pay.id()).await.unwrap().claim, Record::Paid(pay));

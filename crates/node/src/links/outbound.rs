@@ -419,8 +419,9 @@ mod tests {
 
     use super::*;
 
-    /// Linux drops first packets while a listener's queue is full, as a partition would.
-    #[tokio::test]
+    /// Linux drops first packets while a listener's queue is full, as a partition would. It repeats
+    /// them by the real clock, and the dial goes by the paused one.
+    #[tokio::test(start_paused = true)]
     async fn a_dial_whose_first_packet_is_lost_does_not_wait_for_tcp_to_repeat_it() {
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
