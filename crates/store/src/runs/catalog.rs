@@ -72,9 +72,11 @@ impl Catalog {
     /// span that is complete, or the largest stretch if there is too much in memory.
     pub(super) fn next_flush(&self, layout: &Layout) -> Option<&[Entry]> {
         // Merging it with a neighbour or two would cost a pass over its rows, and save few files.
+        // But a table that is behind waits for syncs, and each file costs some.
+        let is_behind = self.buffered_bytes() / 2 >= layout.buffer_bytes;
         let is_large =
             |it: &&Entry| it.run.is_in_memory() && it.run.size_bytes >= layout.buffer_bytes / 4;
-        if let Some(large) = self.entries.iter().rev().find(is_large) {
+        if let Some(large) = self.entries.iter().rev().find(is_large).filter(|_| !is_behind) {
             return Some(std::slice::from_ref(large));
         }
         let stretches =

@@ -86,6 +86,16 @@ impl Index {
         self.tables().all(Table::has_room)
     }
 
+    /// Whether memory could take an old block out of turn, and still have room for new ones.
+    pub(super) fn is_half_free(&self) -> bool {
+        self.tables().all(|it| it.buffered_bytes() / (MOST_BUFFERS / 2) < self.buffer_bytes)
+    }
+
+    /// The rows that wait to be written.
+    pub(super) fn buffered_bytes(&self) -> u64 {
+        self.tables().map(Table::buffered_bytes).sum()
+    }
+
     /// Whether memory has room for any block at all.
     pub(super) fn has_any_room(&self) -> bool {
         self.tables().all(|it| self.takes_more(it))
