@@ -3,8 +3,6 @@
 import json
 import os
 import random
-import signal
-import socket
 import subprocess
 import threading
 import time
@@ -13,6 +11,9 @@ from pathlib import Path
 from typing import Any
 
 import requests
+
+from testing import processes
+from testing.ports import claim_ports
 
 #: Only a failing run waits this many seconds for anything.
 PATIENCE = 120
@@ -27,11 +28,8 @@ class Run(ExitStack):
         self.token = json.loads((folder / "teller.json").read_text())["token"]
         self.nodes = {it["name"]: it for it in json.loads((folder / "nodes.json").read_text())}
         self.log = self.enter_context((folder / "logs/started-again.log").open("w"))
-        with (
-            socket.create_server(("127.0.0.1", 0)) as a,
-            socket.create_server(("127.0.0.1", 0)) as b,
-        ):
-            self.addresses = [f"127.0.0.1:{it.getsockname()[1]}" for it in (a, b)]
+        ports = claim_ports(self)
+        self.addresses = [f"127.0.0.1:{next(ports)}" for _ in range(2)]
         self.tellers = [self.start_teller(it) for it in self.addresses]
         self.events: list[dict[str, Any]] = []
         self.cursor, self.connections = "beginning", 0
@@ -106,14 +104,11 @@ class Run(ExitStack):
             assert time.monotonic() < deadline, f"{committee} has no leader"
             time.sleep(0.1)
         node = self.nodes[name]
-        os.kill(node["pid"], signal.SIGKILL)
+        assert processes.end([node["pid"]], self.folder), f"{name} had ended"
         time.sleep(1.5)
         node["pid"] = self.start(node["argv"]).pid
 
     def stop_shard(self, shard: int, seconds: float) -> None:
-        with ExitStack() as stack:
-            for seat in range(5):
-                pid = self.nodes[f"shard-{shard}-{seat}"]["pid"]
-                os.kill(pid, signal.SIGSTOP)
-                stack.callback(os.kill, pid, signal.SIGCONT)
+        pids = [self.nodes[f"shard-{shard}-{seat}"]["pid"] for seat in range(5)]
+        with processes.paused(pids, self.folder):
             time.sleep(seconds)

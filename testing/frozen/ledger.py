@@ -3,7 +3,6 @@
 import json
 import os
 import select
-import signal
 import subprocess
 import sys
 import time
@@ -14,6 +13,8 @@ from http.client import HTTPConnection
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any, TypeVar
+
+from testing import processes
 
 Json = Any
 T = TypeVar("T")
@@ -136,9 +137,9 @@ class Ledger:
 
     def kill(self, prefix: str) -> None:
         """Kills the nodes whose names start with `prefix`, as a crash would."""
-        for node in json.loads((self.folder / "ledger/nodes.json").read_text()):
-            if node["name"].startswith(prefix):
-                os.kill(node["pid"], signal.SIGKILL)
+        nodes = json.loads((self.folder / "ledger/nodes.json").read_text())
+        pids = [it["pid"] for it in nodes if it["name"].startswith(prefix)]
+        assert processes.end(pids, self.folder), f"no node of {prefix}* was running"
 
     def _run(self, line: str, exit_codes: set[int]) -> tuple[str, str]:
         with self._spawn(line, stderr=subprocess.PIPE) as process:

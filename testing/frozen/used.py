@@ -1,10 +1,10 @@
 """What a custodian's callers do to a ledger before it is frozen, and what they are told."""
 
 import json
-import os
-import signal
 from concurrent.futures import ThreadPoolExecutor
 from itertools import count
+
+from testing import processes
 
 from .ledger import Json, Ledger, eventually
 from .questions import settle
@@ -107,7 +107,7 @@ def cut_an_exchange_short(ledger: Ledger, record: Record, dealer: int) -> None:
     with ThreadPoolExecutor() as pool:
         answer = pool.submit(call, ledger, *exchange)
         eventually("the dealer has paid its till", lambda: ledger.balance(dealer) == 1000 - 108)
-        os.kill(teller["pid"], signal.SIGKILL)
+        assert processes.end([teller["pid"]], ledger.folder)
         assert answer.exception(), "the exchange has ended"
     record.saved["cut_short"] = {"call": exchange, "dealer": dealer}
 

@@ -1,29 +1,13 @@
 """Statements with credits that followed a moved account from a shard that was once rebuilt."""
 
-import os
-import signal
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 
 from testing.open_bugs.deployed import Deployed
-from testing.open_bugs.ledger import BUCKETS, is_paused, members
+from testing.open_bugs.ledger import BUCKETS, members
 from testing.open_bugs.site import Site
 from testing.open_bugs.waiting import eventually
 
 IN_FLIGHT = ("--wait", "acknowledged", "--allow-in-flight")
-
-
-@contextmanager
-def paused(ledger: Deployed, names: list[str]) -> Iterator[None]:
-    pids = [ledger.pids[it] for it in names]
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
-    eventually(f"{names} are paused", lambda: all(map(is_paused, pids)))
-    try:
-        yield
-    finally:
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
 
 
 def test_a_forwarded_credit_keeps_its_id_while_the_rebuilt_shard_is_stopped(site: Site) -> None:
@@ -39,9 +23,9 @@ def test_a_forwarded_credit_keeps_its_id_while_the_rebuilt_shard_is_stopped(site
         before = teller.balance(payee)
         main = [it for it in ledger.pids if it.startswith("main-")]
         with ExitStack() as payers_shard:
-            with paused(ledger, main):
+            with ledger.paused(*main):
                 ledger.ask("pay", payer, payee, 1, "--key", "owner.key", *IN_FLIGHT)
-                payers_shard.enter_context(paused(ledger, list(members(1))))
+                payers_shard.enter_context(ledger.paused(*members(1)))
             ledger.ask("move", int(payee) % BUCKETS, "--to", home)
         eventually("the credit has arrived", lambda: teller.balance(payee) > before)
 

@@ -1,7 +1,5 @@
 """A repayment that other changes of the same limit overtake."""
 
-import os
-import signal
 import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -63,10 +61,6 @@ def test_a_teller_that_stalls_while_it_chooses_repays_no_lender_twice(site: Site
     ledger = Deployed(site, shards=2).init().boot()
     teller, slow, count = ledger.custodian(), ledger.serve(name="slow"), 30
 
-    def send(names, number):
-        for name in names:
-            os.kill(ledger.pids[name], number)
-
     with ThreadPoolExecutor(2 * count) as pool, ThreadPoolExecutor(count) as stalled:
         ids = list(pool.map(lambda it: teller.open(f"customer-{it}"), range(8 * count)))
         homes = ledger.node().get("ledger")["bucket_shards"]
@@ -90,14 +84,14 @@ def test_a_teller_that_stalls_while_it_chooses_repays_no_lender_twice(site: Site
                 stalled.submit(slow.update, it, limit="0", lender=lender, timeout_ms=60_000)
             )
             time.sleep(0.001)
-        send(["slow"], signal.SIGSTOP)
+        ledger.pause("slow")
         set_limits("0", far)
         # It chooses from the borrowers' shard, and then waits to read the lenders.
-        send(members(1), signal.SIGSTOP)
-        send(["slow"], signal.SIGCONT)
+        ledger.pause(*members(1))
+        ledger.resume("slow")
         time.sleep(3)
         set_limits("100", near, wait_for="acknowledged")
-        send(members(1), signal.SIGCONT)
+        ledger.resume(*members(1))
         for it in calls:
             it.result()
     eventually("all is repaid", lambda: all(teller.balance(it) >= 100 for it in far))

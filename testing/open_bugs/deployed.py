@@ -1,14 +1,12 @@
 """A ledger that is deployed as docs/operating/deploying.md says, with a folder for each machine."""
 
 import json
-import os
 import shutil
-import signal
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Self
 
-from .ledger import Ledger, is_paused, members
+from .ledger import Ledger, members
 from .site import Site
 from .waiting import TIMEOUT_S, eventually
 
@@ -81,14 +79,10 @@ class Deployed(Ledger):
 
     def snapshot(self, *names: str) -> Path:
         """Copies running nodes' disks as of one moment. Gives a folder with one for each name."""
-        folder, pids = self.site.root / "snapshots", [self.pids[it] for it in names]
-        for pid in pids:
-            os.kill(pid, signal.SIGSTOP)
-        eventually(f"{names} are paused", lambda: all(map(is_paused, pids)))
-        for name in names:
-            shutil.copytree(self.data(name), folder / name)
-        for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+        folder = self.site.root / "snapshots"
+        with self.paused(*names):
+            for name in names:
+                shutil.copytree(self.data(name), folder / name)
         return folder
 
     def await_store(self) -> None:

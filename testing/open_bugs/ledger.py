@@ -2,13 +2,13 @@
 
 import json
 import os
-import select
 import signal
 import subprocess
 import tomllib
 from collections.abc import Iterator, Mapping
-from contextlib import ExitStack, suppress
-from pathlib import Path
+from contextlib import AbstractContextManager
+
+from testing import processes
 
 from .caller import Caller, Json
 from .site import KEDGE, Site
@@ -75,15 +75,16 @@ class Ledger:
             self.pids[name] = self.site.spawn(log, self.arguments[name], environment).pid
 
     def kill(self, *names: str, how: signal.Signals = signal.SIGKILL) -> None:
-        """Goes by descriptors, because a busy machine gives an id away within seconds."""
-        with ExitStack() as stack:
-            processes = []
-            for pid in [self.pids.pop(name) for name in names]:
-                with suppress(OSError):
-                    processes.append(os.pidfd_open(pid))
-                    stack.callback(os.close, processes[-1])
-                    signal.pidfd_send_signal(processes[-1], how)
-            eventually(f"{names} have ended", lambda: all(map(has_ended, processes)))
+        processes.end([self.pids.pop(name) for name in names], self.site.root, how)
+
+    def pause(self, *names: str) -> None:
+        processes.pause([self.pids[name] for name in names], self.site.root)
+
+    def resume(self, *names: str) -> None:
+        processes.resume([self.pids[name] for name in names], self.site.root)
+
+    def paused(self, *names: str) -> AbstractContextManager[None]:
+        return processes.paused([self.pids[name] for name in names], self.site.root)
 
     def stop(self, *names: str) -> None:
         self.kill(*names, how=signal.SIGTERM)
@@ -158,17 +159,3 @@ def reports(status: Json) -> Iterator[Json]:
     elif isinstance(status, dict | list):
         for part in status.values() if isinstance(status, dict) else status:
             yield from reports(part)
-
-
-def is_paused(pid: int) -> bool:
-    """A thread finishes its system call before it obeys SIGSTOP."""
-    try:
-        stats = [it.read_text() for it in Path(f"/proc/{pid}/task").glob("*/stat")]
-    except OSError:
-        return False
-    return {it.rsplit(")", 1)[1].split()[0] for it in stats} == {"T"}
-
-
-def has_ended(process: int) -> bool:
-    """Whether the last thread has ended. Until then a process holds its ports and locks."""
-    return bool(select.select([process], [], [], 0)[0])

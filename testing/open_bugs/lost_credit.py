@@ -1,7 +1,5 @@
 """A credit that its shard reports and then loses."""
 
-import os
-import signal
 from collections.abc import Callable
 
 from .caller import Json, terms
@@ -48,20 +46,16 @@ class LostCredit:
 
     def close_payee(self, bring_back: Callable[[], object]) -> Json:
         """Closes the payee while the source is paused, and gives the payment as it then ends."""
-        self._signal(members(0), signal.SIGSTOP)
+        self.ledger.pause(*members(0))
         bring_back()
         self.ledger.ask("wait", *members(1))
         close = ["account", "close", self.payee, "--config", "teller"]
         assert self.teller.balance(self.payee) == 400
         self.ledger.attempt(*close, seconds=20)
-        self._signal(members(0), signal.SIGCONT)
+        self.ledger.resume(*members(0))
         eventually("the payment has ended", lambda: self._send()["status"] != "in_flight")
         self.ledger.ask(*close)
         return self._send()
 
     def _send(self) -> Json:
         return self.teller.post("transfers", terms(self.payer, self.payee, 400), "invoice").ok()
-
-    def _signal(self, names: list[str], how: signal.Signals) -> None:
-        for name in names:
-            os.kill(self.ledger.pids[name], how)

@@ -1,28 +1,24 @@
 """What one test owns: a folder, some loopback ports, and the processes that it starts."""
 
 import os
-import random
 import shutil
-import socket
 import subprocess
 import tempfile
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
+from testing.ports import claim_ports
+
 ROOT = Path(__file__).resolve().parents[2]
 KEDGE = Path(os.environ.get("KEDGE", ROOT / "target/debug/kedge")).resolve()
-
-# As in `kedge dev`, whoever listens on a block's first port owns the block.
-BLOCK_PORTS = 64
-BLOCKS = range(12_288, 32_768, BLOCK_PORTS)
 
 
 class Site:
     def __init__(self) -> None:
         self.root = Path(tempfile.mkdtemp(prefix="kedge-open-bug-"))
         self.cleanup = ExitStack()
-        self._ports = self._claim_ports()
+        self._ports = claim_ports(self.cleanup)
 
     def close(self, keep_folder: bool) -> None:
         self.cleanup.close()
@@ -63,13 +59,3 @@ class Site:
         if not library.exists():
             subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
         return {"LD_PRELOAD": str(library)} | {name: str(it) for name, it in variables.items()}
-
-    def _claim_ports(self) -> Iterator[int]:
-        for block in random.sample(BLOCKS, len(BLOCKS)):
-            try:
-                self.cleanup.enter_context(socket.create_server(("127.0.0.1", block)))
-                for port in range(block + 1, block + BLOCK_PORTS):
-                    socket.create_server(("127.0.0.1", port)).close()
-            except OSError:
-                continue
-            yield from range(block + 2, block + BLOCK_PORTS, 2)

@@ -3,16 +3,17 @@
 import itertools
 import json
 import os
-import signal
 import struct
 import subprocess
 import time
 import tomllib
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 import requests
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from testing import processes
 
 ROOT = Path(__file__).resolve().parents[2]
 KEDGE = os.environ.get("KEDGE", str(ROOT / "target/debug/kedge"))
@@ -67,22 +68,11 @@ class Ledger:
         return found
 
     def kill(self, name):
-        pid = self.nodes[name]["pid"]
-        os.kill(pid, signal.SIGKILL)
-        with suppress(ProcessLookupError):
-            eventually(lambda: os.kill(pid, 0))
+        assert processes.end([self.nodes[name]["pid"]], self.folder), f"{name} had ended"
 
-    @contextmanager
     def paused(self, *names):
         """Freezes these nodes, with their sockets open."""
-        pids = [self.nodes[name]["pid"] for name in names]
-        try:
-            for pid in pids:
-                os.kill(pid, signal.SIGSTOP)
-            yield
-        finally:
-            for pid in pids:
-                os.kill(pid, signal.SIGCONT)
+        return processes.paused([self.nodes[name]["pid"] for name in names], self.folder)
 
     def url(self, path, node="main-0"):
         return f"http://{self.addresses[node]}{path}"

@@ -11,8 +11,9 @@ from contextlib import ExitStack
 import pytest
 import requests
 import yaml
-
 from ledger import ROOT, eventually
+
+from testing.ports import claim_ports
 
 FLAGS = ["--verifiers", "1"]
 ALERTS = ROOT / "deploy/alerts.yml"
@@ -106,8 +107,8 @@ def query(ledger, tmp_path_factory):
     (folder / "token").write_text(ledger.kedge("token", "read"))
     shutil.copy(ALERTS, folder)
     shutil.copy(ledger.authority, folder)
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    ports = ExitStack()
+    address = f"127.0.0.1:{next(claim_ports(ports))}"
 
     def ask(expression):
         try:
@@ -118,7 +119,7 @@ def query(ledger, tmp_path_factory):
 
     command = ["prometheus", "--config.file=prometheus.yml", f"--web.listen-address={address}"]
     command += ["--storage.tsdb.path=data", "--log.level=warn"]
-    with subprocess.Popen(command, cwd=folder) as prometheus:
+    with ports, subprocess.Popen(command, cwd=folder) as prometheus:
         try:
             eventually(lambda: ask(f"sum(up) == {len(ledger.addresses) + 1}"))
             yield ask

@@ -1,14 +1,11 @@
 """What proxies do to a teller's calls: they change paths, and put many callers on one connection."""
 
 import json
-import os
 import posixpath
-import signal
 import socket
 import struct
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, closing, contextmanager
+from contextlib import AbstractContextManager, closing
 from http.client import HTTPConnection
 from urllib.parse import quote, unquote, urlsplit
 
@@ -16,6 +13,8 @@ import pytest
 import requests
 from ledger import PATIENCE, Ledger
 from test_teller import Teller, summary
+
+from testing.processes import paused
 
 FLAGS = ["--custodial"]
 DATA, HEADERS, RESET, SETTINGS, GOAWAY, WINDOW_UPDATE = 0, 1, 3, 4, 7, 8
@@ -125,17 +124,8 @@ def text(string: str) -> bytes:
     return bytes([length] if length < 127 else [127, length - 127]) + string.encode()
 
 
-@contextmanager
-def paused(pid: int) -> Iterator[None]:
-    os.kill(pid, signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGCONT)
-
-
 def paused_teller(ledger: Ledger) -> AbstractContextManager[None]:
-    return paused(json.loads((ledger.folder / "teller.json").read_text())["pid"])
+    return paused([json.loads((ledger.folder / "teller.json").read_text())["pid"]], ledger.folder)
 
 
 def test_a_full_connection_of_bodies_in_small_frames_is_answered(

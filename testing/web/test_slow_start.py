@@ -1,21 +1,16 @@
 """`kedge dev` starts however long the main shard takes."""
 
 import json
-import os
-import signal
 import subprocess
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 
 from ledger import KEDGE, eventually
 
+from testing.processes import paused
+
 #: Longer than a client's default timeout.
 PAUSE_S = 12
-
-
-def resume(pid):
-    with suppress(ProcessLookupError):
-        os.kill(pid, signal.SIGCONT)
 
 
 def test_it_outlasts_a_main_shard_that_stalls_before_its_first_block(tmp_path):
@@ -29,10 +24,7 @@ def test_it_outlasts_a_main_shard_that_stalls_before_its_first_block(tmp_path):
         stack.callback(dev.terminate)
         eventually(has_begun)
         eventually((tmp_path / "nodes.json").exists)
-        with ExitStack() as paused:
-            for node in json.loads((tmp_path / "nodes.json").read_text()):
-                if node["shard"] == "main":
-                    os.kill(node["pid"], signal.SIGSTOP)
-                    paused.callback(resume, node["pid"])
+        nodes = json.loads((tmp_path / "nodes.json").read_text())
+        with paused([it["pid"] for it in nodes if it["shard"] == "main"], tmp_path):
             time.sleep(PAUSE_S)
         assert dev.stdout.readline().startswith("ready")

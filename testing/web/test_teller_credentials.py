@@ -2,9 +2,9 @@
 
 import json
 import re
-import socket
 import ssl
 import subprocess
+from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -13,6 +13,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from ledger import KEDGE, Ledger, eventually
 from test_teller import Teller
+
+from testing.ports import claim_ports
 
 
 def test_a_revoked_token_is_turned_away_and_loses_its_stream_with_no_restart(ledger):
@@ -48,8 +50,8 @@ def test_a_certificate_that_callers_would_refuse_does_not_replace_a_good_one(
     (folder / "tls.key").write_bytes(key.private_bytes(*form, serialization.NoEncryption()))
     tls = '\n[tls]\ncertificate = "tls.pem"\nkey = "tls.key"\n'
     (folder / "tls.toml").write_text((folder / "teller.toml").read_text() + tls)
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        host, port = probe.getsockname()
+    ports = ExitStack()
+    host, port = "127.0.0.1", next(claim_ports(ports))
 
     def install(text: str) -> str:
         (folder / "new.pem").write_text(text)
@@ -64,7 +66,11 @@ def test_a_certificate_that_callers_would_refuse_does_not_replace_a_good_one(
 
     good = install(certificate(key, -1, 90))
     command = [KEDGE, "teller", "--config", str(folder / "tls.toml"), "--listen", f"{host}:{port}"]
-    with log.open("w") as sink, subprocess.Popen(command, stdout=sink, stderr=sink) as process:
+    with (
+        ports,
+        log.open("w") as sink,
+        subprocess.Popen(command, stdout=sink, stderr=sink) as process,
+    ):
         try:
             assert eventually(served) == good
             for bad, cause in [

@@ -154,7 +154,6 @@ fn a_payment_that_a_liar_acknowledged_and_gave_to_nobody_is_kept_or_listed() {
     let dev = Dev::start(&["--shards", "1"]);
     let honest = &committee(&dev, "shard-0")[1..];
     honest.iter().for_each(|node| node.signal(Signal::STOP));
-    honest.iter().for_each(Node::await_standstill);
     let copies = Vec::from_iter(honest.iter().map(|node| copy(&node.data_dir)));
     honest.iter().for_each(|node| node.signal(Signal::CONT));
     dev.ask("pay 1 2 70 --wait acknowledged");

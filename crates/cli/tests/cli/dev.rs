@@ -9,10 +9,10 @@ use std::{
 
 use kedge_client::Client;
 use kedge_service::Readiness;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::json;
 
-use crate::common::{Dev, Lines, Node, Process, eventually, kedge, refuse, succeed};
+use crate::common::{Dev, Lines, Node, Process, eventually, kedge, refuse, signal_listed, succeed};
 
 #[test]
 fn the_bare_command_shows_a_payment_and_resumes() {
@@ -65,7 +65,7 @@ fn a_closed_terminal_stops_every_node_unless_dev_runs_under_nohup() {
 
     dev.run(&mut under(&["nohup"], &dev));
     let pid = fs::read_to_string(dev.path().join("dev.pid")).unwrap();
-    kill_process(Pid::from_raw(pid.trim().parse().unwrap()).unwrap(), Signal::HUP).unwrap();
+    signal_listed(pid.trim().parse().unwrap(), dev.path(), Signal::HUP);
     succeed(&mut dev.command_line("pay 1 2 5 --wait final"));
     assert!(dev.nodes().iter().all(Node::is_alive));
     dev.stop(Signal::TERM);

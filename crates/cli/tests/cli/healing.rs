@@ -5,10 +5,10 @@ use std::{fs, process::Stdio};
 use kedge_client::{Client, Error, Grant, Scope, Token};
 use kedge_ledger::{Amendment, Clause, Generation, Signed, Vacancy};
 use kedge_service::{Refusal, Request};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::common::{Dev, Process, eventually, glance, kedge, refuse, succeed};
+use crate::common::{Dev, Process, eventually, glance, kedge, refuse, signal_listed, succeed};
 
 /// A spare that is not heard within `heal.after_ms` loses its seat to the next one.
 const HASTY: [&str; 4] = ["--set", "heal.after_ms=9000", "--set", "committee.excuse_closed_ms=500"];
@@ -31,7 +31,7 @@ fn await_seated(dev: &Dev, count: usize) -> Value {
 fn signal_healer(dev: &Dev, signal: Signal) {
     let listing = fs::read(dev.path().join("healer.json")).unwrap();
     let pid = serde_json::from_slice::<Value>(&listing).unwrap()["pid"].as_i64().unwrap();
-    kill_process(Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
+    signal_listed(pid as i32, dev.path(), signal);
 }
 
 fn operate(dev: &Dev, line: &str) -> std::process::Command {

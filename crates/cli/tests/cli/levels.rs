@@ -56,7 +56,7 @@ impl<'a> Fleet<'a> {
             process.wait();
         } else {
             node.signal(signal);
-            eventually("it is reaped", || fs::metadata(format!("/proc/{}", node.pid)).err());
+            eventually("it ends", || (!node.is_alive()).then_some(()));
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod http;
 mod outages;
+mod processes;
 mod turns;
 
 use std::{
@@ -10,23 +11,25 @@ use std::{
     io::{BufRead, BufReader},
     net::{Ipv4Addr, TcpListener},
     path::{Path, PathBuf},
-    process::{Child, Command, ExitStatus, Output, Stdio},
+    process::{Command, ExitStatus, Output, Stdio},
     sync::{Mutex, mpsc},
     thread,
     time::{Duration, Instant},
 };
 
 use kedge_client::Cluster;
-use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 use rustls::{
     ClientConfig, ClientConnection, RootCertStore,
     crypto::CryptoProvider,
     pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
 };
-use serde::Deserialize;
 use tempfile::TempDir;
 
-pub(crate) use self::http::Call;
+pub(crate) use self::{
+    http::Call,
+    processes::{Node, Process, signal_listed},
+};
 
 /// Only a failing test waits this long.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
@@ -90,100 +93,6 @@ pub(crate) fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) 
         }
         assert!(began.elapsed() < PATIENCE, "gave up waiting until {what}");
         thread::sleep(Duration::from_millis(20));
-    }
-}
-
-/// A child that cannot outlive its test.
-pub(crate) struct Process(pub(crate) Child);
-
-impl Process {
-    pub(crate) fn signal(&self, signal: Signal) {
-        kill_process(Pid::from_child(&self.0), signal).unwrap();
-    }
-
-    pub(crate) fn wait(&mut self) -> ExitStatus {
-        eventually("a process ends", || self.0.try_wait().unwrap())
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        let _ = self.0.kill().and_then(|()| self.0.wait());
-    }
-}
-
-/// An entry of `nodes.json`.
-#[derive(Clone, Debug, Deserialize)]
-pub(crate) struct Node {
-    pub(crate) name: String,
-    pub(crate) shard: serde_json::Value,
-    pub(crate) pid: i32,
-    pub(crate) data_dir: PathBuf,
-    pub(crate) argv: Vec<String>,
-}
-
-impl Node {
-    /// Signals the process that `kedge dev` started.
-    pub(crate) fn signal(&self, signal: Signal) {
-        assert!(!self.has_lost_its_id(), "{} has ended", self.name);
-        kill_process(Pid::from_raw(self.pid).unwrap(), signal).unwrap();
-    }
-
-    /// Whether that process has ended, and another process or thread has been given its id. Tests
-    /// use up all ids within a minute. A process that is ending has a name, but no arguments.
-    fn has_lost_its_id(&self) -> bool {
-        let read = |file| fs::read(format!("/proc/{}/{file}", self.pid)).unwrap_or_default();
-        let (name, arguments) = (read("comm"), read("cmdline"));
-        // They are read in pieces, and so are cut short if it ends meanwhile.
-        if arguments.is_empty() || arguments != read("cmdline") {
-            return !name.is_empty() && name != b"kedge\n";
-        }
-        let folder = self.data_dir.as_os_str().as_encoded_bytes();
-        !arguments.split(|&byte| byte == 0).any(|it| it == folder)
-    }
-
-    /// Waits until SIGSTOP has reached every thread, so that none changes the folder any more.
-    pub(crate) fn await_standstill(&self) {
-        let has_stopped = |thread: fs::DirEntry| {
-            fs::read_to_string(thread.path().join("stat")).is_ok_and(|it| it.contains(") T "))
-        };
-        eventually("every thread has stopped", || {
-            let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).unwrap();
-            threads.flatten().all(has_stopped).then_some(())
-        });
-    }
-
-    /// Whether that process is still there. An orphan that waits to be reaped is not, once its last
-    /// thread has ended. The first is a zombie while the others still hold the folder and the ports.
-    pub(crate) fn is_alive(&self) -> bool {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).unwrap_or_default();
-        let threads = fs::read_dir(format!("/proc/{}/task", self.pid)).map_or(0, Iterator::count);
-        let has_ended = stat.contains(") Z ") && threads <= 1;
-        test_kill_process(Pid::from_raw(self.pid).unwrap()).is_ok()
-            && !has_ended
-            && !self.has_lost_its_id()
-    }
-
-    /// Kills that process, and waits until it is quite gone.
-    pub(crate) fn kill(&self) {
-        self.signal(Signal::KILL);
-        let pid = Pid::from_raw(self.pid).unwrap();
-        eventually("a killed node is reaped", || {
-            (test_kill_process(pid).is_err() || self.has_lost_its_id()).then_some(())
-        });
-    }
-
-    pub(crate) fn command(&self) -> Command {
-        let mut command = Command::new(&self.argv[0]);
-        command.args(&self.argv[1..]);
-        command
-    }
-
-    /// Starts the node again, as a script would, and waits for it to listen.
-    pub(crate) fn restart(&self) -> Process {
-        let mut process = Process(self.command().stderr(Stdio::piped()).spawn().unwrap());
-        Lines::of(process.0.stderr.take().unwrap()).expect("serves peers");
-        process
     }
 }
 

@@ -329,7 +329,6 @@ fn a_shard_that_is_told_to_serve_from_old_disks_gives_no_lost_id_to_another() {
     let snapshot = |member: &Node| member.data_dir.with_extension("old");
     main.iter().for_each(Node::kill);
     members.iter().for_each(|it| it.signal(Signal::STOP));
-    members.iter().for_each(Node::await_standstill);
     for member in &members {
         succeed(Command::new("cp").arg("-a").arg(&member.data_dir).arg(snapshot(member)));
     }
