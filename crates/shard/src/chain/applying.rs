@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use kedge_committee::Position;
 use kedge_ledger::{
-    AccountId, Anchor, Checked, Clause, Delivery, Genesis, Height, LeftOut, Move, Piece, Receipt,
-    Record, Sealed, Size, Step, Suspension, hand_overs,
+    Anchor, Checked, Clause, Genesis, Height, LeftOut, Move, Piece, Sealed, Size, Suspension,
+    hand_overs,
 };
 use kedge_service::Counter;
 
@@ -147,8 +147,7 @@ impl Chain {
         self.screen_names(&mut piece);
         let indexed = catalog::indexed_accounts(&piece);
         let known = self.executor.open().records().len();
-        let (reopened, known_unsure) =
-            (self.reopened_by(&piece), self.executor.open().unsure_arrivals().len());
+        let before = self.before(&piece);
         if piece.inputs.iter().any(|input| input.sound().is_err()) {
             self.doubt();
         }
@@ -166,53 +165,10 @@ impl Chain {
         }
         self.open_directory.extend(self.executor.open(), known);
         self.update_index(&indexed, known);
-        self.note_openings(&reopened, known);
-        self.note_unsure_arrivals(known_unsure);
+        self.note_unsure(before);
         self.note_credits(position.index, known);
         for (it, ticket) in hand_overs(&self.executor.open().records()[known..]) {
             self.departed.keep(it, ticket, self.executor.residents(it.bucket));
-        }
-    }
-
-    /// The closed accounts that `piece` asks to reopen, and those whose ceilings it asks to change.
-    fn reopened_by(&self, piece: &Piece<Checked>) -> BTreeSet<AccountId> {
-        let batches = piece.inputs.iter().filter_map(|input| input.as_ref().batch());
-        let reopens = |step: &Step| {
-            if let Step::Max(id, _) = *step {
-                return Some(id);
-            }
-            let Step::Close(id, false) = *step else { return None };
-            self.account(id).ok()??.terms.is_closed.then_some(id)
-        };
-        batches.flat_map(|it| it.signed.other_steps()).filter_map(reopens).collect()
-    }
-
-    /// Notes the openings after the open block's first `known` records, and the credits that rest on any.
-    fn note_openings(&mut self, reopened: &BTreeSet<AccountId>, known: usize) {
-        let open = self.closed().next();
-        for record in &self.executor.open().records()[known..] {
-            match record {
-                Record::Opened(opening) | Record::OpenedIn(opening, _) => {
-                    self.unfinal_openings.insert(opening.account, open);
-                }
-                Record::Changed(account) if reopened.contains(account) => {
-                    self.unfinal_openings.insert(*account, open);
-                }
-                Record::Received(Receipt::Credit(transfer), ticket, Delivery::Credited) => {
-                    if let Some(&opened) = self.unfinal_openings.get(&transfer.payee) {
-                        self.unsure_credits.insert((ticket.source, ticket.sequence), opened);
-                    }
-                }
-                _ => {}
-            }
-        }
-    }
-
-    /// Keeps back what became of the open block's unsure arrivals after the first `known`, until it is final.
-    fn note_unsure_arrivals(&mut self, known: usize) {
-        let open = self.closed().next();
-        for ticket in &self.executor.open().unsure_arrivals()[known..] {
-            self.unsure_credits.insert((ticket.source, ticket.sequence), open);
         }
     }
 
@@ -269,8 +225,7 @@ impl Chain {
         let stage = std::mem::replace(&mut recent.stage, Stage::Anchored(anchor.clone()));
         let Stage::Unanchored { books, .. } = stage else { unreachable!("it was the next") };
         self.anchored = Some((anchor.clone(), books));
-        self.unfinal_openings.retain(|_, opened| *opened > height);
-        self.unsure_credits.retain(|_, opened| *opened > height);
+        self.unsure.settle(height);
         context.act(Action::Final(self.finality()));
         context.act(Action::Archive(AnchoredBlock { anchor, block }));
         self.note_anchor(context);

@@ -65,7 +65,7 @@ impl Chain {
 
     /// Whether a loss of blocks could undo the opening or reopening of `account`.
     pub(crate) fn has_unfinal_opening(&self, account: AccountId) -> bool {
-        self.unfinal_openings.contains_key(&account)
+        self.unsure.has_account(account)
     }
 
     /// The accounts of `bucket`, but for those that the open block has opened.

@@ -155,7 +155,7 @@ impl Chain {
     /// Notes the arrivals after the open block's first `known` records, once it is known which are unsure.
     pub(super) fn note_credits(&mut self, index: LogIndex, known: usize) {
         let open = self.executor.open();
-        let is_unsure = |it: Ticket| self.unsure_credits.contains_key(&(it.source, it.sequence));
+        let is_unsure = |it: Ticket| self.unsure.contains(it);
         self.credited.extend(index, &open.records()[known..], &open.books().channels, is_unsure);
     }
 }

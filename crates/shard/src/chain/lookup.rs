@@ -155,7 +155,7 @@ impl Chain {
         block.is_some_and(|block| Executed::has_payment_by_key(block.records, place.index))
     }
 
-    /// What became of a receipt for this shard. A credit is told only once no loss could turn it back.
+    /// What became of a receipt for this shard. Its end is told only once no loss could change it.
     pub(crate) fn delivery(&self, ticket: Ticket) -> Lookup {
         if ticket.sequence >= self.books().channel(ticket.source).received.count
             || self.is_unsure(ticket)
@@ -167,7 +167,7 @@ impl Chain {
 
     /// Whether a receipt has arrived, and the loss of a block that is not final could give it another end.
     pub(crate) fn is_unsure(&self, ticket: Ticket) -> bool {
-        self.unsure_credits.contains_key(&(ticket.source, ticket.sequence))
+        self.unsure.contains(ticket)
     }
 
     /// What came of this very batch, if it took its lane's nonce in a block that is in memory.

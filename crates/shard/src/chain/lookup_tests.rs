@@ -1,4 +1,4 @@
-//! Credits that are not told yet, because a lost block could turn them back.
+//! Arrivals that are not told yet, because a lost block could give them another end.
 
 use kedge_ledger::{
     Amount, Input, Opening, Openings, Sequence,
@@ -105,4 +105,56 @@ fn a_range_has_the_open_blocks_credits_and_never_one_that_was_unsure_or_returned
         assert_eq!(home.chain.credit_report(0).ranges, report.ranges);
         assert_eq!(home.chain.credit_report(report.version).ranges, []);
     }
+}
+
+/// Shard 1 pays `payee`, and adopts the payee's bucket before shard 0 has forwarded the payment to it.
+fn forwarded_to_its_payers_shard(payee: u64, is_adoption_final: bool) -> (Rig, Ticket) {
+    let [mut former, mut home] = [0, 1].map(Rig::new);
+    home.execute([home.ledger.pay(transfer(4, 0, payee, 5))]);
+    let payment = home.ship();
+    former.hand_payer_to(&mut home);
+    if is_adoption_final {
+        home.finish_block();
+    }
+    former.execute([payment]);
+    home.execute([former.ship()]);
+    (home, Ticket { source: shard(0), destination: shard(1), sequence: Sequence(1) })
+}
+
+/// What is said of `ticket` by its record, by its ticket and by its channel's range.
+fn said_of(home: &Rig, ticket: Ticket) -> [Option<Arrival>; 3] {
+    let by_record = match home.chain.delivery(ticket) {
+        Lookup::Found(it) => Arrival::of(&it.record),
+        _ => None,
+    };
+    let Reply::Bulk(BulkReply::Progress { arrivals, .. }) = home.chain.progress(&[ticket]) else {
+        panic!("that is no progress")
+    };
+    let by_ticket = Some(arrivals[0]).filter(|&it| it != Arrival::Archived);
+    [by_record, by_ticket, home.chain.credit_report(0).ranges[0].arrival(ticket.sequence)]
+}
+
+fn make_final(home: &mut Rig) {
+    home.apply(crate::Entry::Seal);
+    let job = home.take_seal_job();
+    home.hash_and_anchor(*job);
+}
+
+#[test]
+fn a_payment_that_comes_back_within_one_shard_is_told_only_once_that_is_final() {
+    let (mut home, ticket) = forwarded_to_its_payers_shard(PAYER + 4096, true);
+    assert_eq!(said_of(&home, ticket), [None; 3]);
+    make_final(&mut home);
+    assert_eq!(said_of(&home, ticket), [Some(Arrival::Returned), Some(Arrival::Returned), None]);
+}
+
+#[test]
+fn a_credit_is_told_only_once_the_adoption_of_its_payees_bucket_is_final() {
+    let (mut home, ticket) = forwarded_to_its_payers_shard(PAYER, false);
+    assert_eq!(said_of(&home, ticket), [None; 3]);
+    make_final(&mut home);
+    assert_eq!(said_of(&home, ticket), [Some(Arrival::Credited), Some(Arrival::Credited), None]);
+
+    let (home, ticket) = forwarded_to_its_payers_shard(PAYER, true);
+    assert_eq!(said_of(&home, ticket), [Some(Arrival::Credited); 3]);
 }

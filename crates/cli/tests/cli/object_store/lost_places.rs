@@ -34,6 +34,20 @@ fn a_cursor_that_was_saved_after_lost_records_skips_no_later_payment() {
 }
 
 #[test]
+fn following_from_a_lost_records_next_skips_no_later_payment() {
+    let dev = stall(Dev::start(&["--shards", "2"]));
+    dev.ask("pay 2 6 5 --wait acknowledged");
+    let kept = dev.ask("follow 0 --from 0 --limit 1");
+    let lost = dev.ask(&format!("follow 0 --limit 1 --from {}", kept["next"].as_str().unwrap()));
+    assert!(lost["amount"] == "5" && lost["anchored"].is_null(), "{lost}");
+
+    let _new = lose_shard(&dev);
+    (77..80).for_each(|amount| _ = dev.ask(&format!("pay 4 6 {amount}")));
+    let next = lost["next"].as_str().unwrap();
+    assert_eq!(dev.ask(&format!("follow 0 --limit 1 --from {next}"))["amount"], "77");
+}
+
+#[test]
 fn a_statement_goes_on_when_the_epoch_of_a_lost_move_is_used_again() {
     let (dev, runtime) = (stall(Dev::start(&["--shards", "4"])), Runtime::new().unwrap());
     let client = connect(&dev, &runtime);
