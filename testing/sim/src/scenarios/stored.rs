@@ -5,6 +5,7 @@ mod deposits;
 mod entries;
 mod faults;
 mod identity;
+mod lasting;
 mod parity;
 mod rebuilds;
 mod retention;

@@ -63,6 +63,9 @@ enum Wish {
     Errand(Errand),
     /// A call that is made once.
     Chore(Call),
+    /// The same, of a story that goes on meanwhile, and the position of its answer.
+    #[cfg(test)]
+    Aside(Call, usize),
 }
 
 pub(super) struct Tellers {
@@ -83,6 +86,8 @@ pub(super) struct Tellers {
     calls: BTreeMap<(Process, CallId), Wish>,
     /// The answer to the last chore.
     chore: Option<Answer>,
+    #[cfg(test)]
+    asides: Vec<Option<Answer>>,
     /// When a teller last heard from each shard that it had no room.
     full_at: BTreeMap<ShardId, Time>,
     /// Whether their wall clocks stand still. No resend is late then, so resends alone must empty the tills.
@@ -122,6 +127,8 @@ impl Tellers {
             questions: BTreeMap::new(),
             calls: BTreeMap::new(),
             chore: None,
+            #[cfg(test)]
+            asides: Vec::new(),
             full_at: BTreeMap::new(),
             are_clocks_still: false,
             dice,
@@ -216,6 +223,8 @@ impl Tellers {
                     Wish::Attempt(attempt) => self.callers.call(attempt),
                     Wish::Errand(errand) => self.market.call(world, *errand),
                     Wish::Chore(call) => call.clone(),
+                    #[cfg(test)]
+                    Wish::Aside(call, _) => call.clone(),
                 };
                 let teller = self.running.get_mut(&process).expect("it was just picked");
                 teller.handle_level(world.roster.level());
@@ -278,6 +287,11 @@ impl Tellers {
                         Wish::Errand(errand) => self.market.hear(world, *errand, answer),
                         Wish::Chore(_) => {
                             self.chore = Some(answer);
+                            Ok(true)
+                        }
+                        #[cfg(test)]
+                        &Wish::Aside(_, position) => {
+                            self.asides[position] = Some(answer);
                             Ok(true)
                         }
                     }?;

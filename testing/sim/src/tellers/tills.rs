@@ -70,6 +70,21 @@ impl Run {
         self.wait_for(|run| run.tellers.chore.is_none().then(|| "a call has no answer".into()))?;
         Ok(self.tellers.chore.take().expect("it has come"))
     }
+
+    /// Makes a call once, and does not wait for [its answer](Self::answer_to).
+    #[cfg(test)]
+    pub(crate) fn begin_call(&mut self, task: Task, wait_for: WaitFor, timeout: Duration) -> usize {
+        let (call, position) =
+            (Call { tasks: vec![task], wait_for, timeout }, self.tellers.asides.len());
+        self.tellers.asides.push(None);
+        self.tellers.agenda.add(self.world.now, Due::Call(Wish::Aside(call, position)));
+        position
+    }
+
+    #[cfg(test)]
+    pub(crate) fn answer_to(&self, call: usize) -> Option<&Answer> {
+        self.tellers.asides[call].as_ref()
+    }
 }
 
 #[cfg(test)]
