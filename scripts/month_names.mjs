@@ -1,5 +1,5 @@
 // Prints the months' names in every language that has a code of two letters, from Node's copy of the Unicode CLDR.
-// Each month has a line, and the last line has the days of the week.
+// Each month has a line.
 //
 //     node scripts/month_names.mjs >crates/cli/src/saved/months.txt
 
@@ -20,12 +20,3 @@ for (let number = 0; number < 12; number++) {
   }
   console.log([...names].filter((it) => /^[\p{L}\p{M}]{2,}$/u.test(it)).sort().join(" "));
 }
-
-const days = new Set();
-for (const locale of locales) {
-  for (const weekday of ["short", "long"]) {
-    const format = new Intl.DateTimeFormat(locale, { weekday });
-    for (let day = 1; day <= 7; day++) days.add(format.format(new Date(2027, 0, day)).replace(/\.$/, "").toLowerCase());
-  }
-}
-console.log([...days].filter((it) => /^[\p{L}\p{M}]+$/u.test(it)).sort().join(" "));

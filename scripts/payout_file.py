@@ -45,11 +45,11 @@ def main() -> None:
     parser.add_argument("--lines", type=int, default=100_000)
     parser.add_argument("--payers", type=int, default=1)
     parser.add_argument("--payees", type=int, default=200_000)
+    parser.add_argument("--flags", default="--run=due --allow-equal-lines", help="for `kedge pay`")
     options = parser.parse_args()
     kedge = str(options.kedge.resolve())
     pay = [str((options.payer_program or options.kedge).resolve()), "pay", "--file", "due.csv"]
-    # Some references look like numbers to a spreadsheet, so the file needs a name of its own.
-    pay.append("--run=due")
+    pay += options.flags.split()
     dev = [kedge, "dev", "--no-teller", "--proof-ms=1000", f"--balance={BALANCE}"]
     dev.append(f"--accounts={options.payers + options.payees}")
     with tempfile.TemporaryDirectory() as name:

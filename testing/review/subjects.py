@@ -1,5 +1,6 @@
 """Kedge's own clients and its backups: what they say under faults is held against the books."""
 
+import csv
 import random
 import subprocess
 import sys
@@ -67,7 +68,7 @@ def new_payouts(ledger):
     references = [random.randbytes(16).hex() for _ in range(40)]
     lines = [f"{PAYROLL},{random.choice([*WALLETS, MERCHANT])},1,{it}\n" for it in references]
     path.write_text("payer,payee,amount,reference\n" + "".join(lines))
-    return ["pay", "--file", path, "--key", key], references
+    return ["pay", "--file", path, "--key", key, "--allow-equal-lines"], references
 
 
 def one_payout_file(ledger, record, over):
@@ -82,14 +83,17 @@ def one_payout_file(ledger, record, over):
 
 def payout_files(ledger, record, over):
     """Each file is run twice at once, killed, and run again until it says that all is paid."""
+    checked = 0
     while not over.is_set():
         words, references = new_payouts(ledger)
+        words.append(f"--after-checking={PAYROLL}/{checked}")
         for run in [ledger.begin_racing(*words) for _ in range(2)]:
             with suppress(subprocess.TimeoutExpired):
                 run.wait(random.uniform(0.05, 1))
             run.kill()
             run.wait()
-        ledger.insist(*words)
+        results = csv.DictReader(ledger.insist(*words).splitlines())
+        checked = 1 + max(int(it["nonce"]) for it in results)
         for it in references:
             record.write("claim", payer=PAYROLL, reference=it, reply="credited")
 

@@ -99,7 +99,7 @@ def test_a_payout_file_pays_the_line_whose_entry_was_declined(
             owner = subprocess.check_output([KEDGE, "key", "new", key], text=True).strip()
         assert books.update(ann, owner=owner).ok
         lines.write_text(f"payer,payee,amount,reference\n{ann},{shop},40,jan\n")
-        ledger.kedge("pay", "--file", lines, "--key", key)
+        ledger.kedge("pay", "--file", lines, "--key", key, "--run", ann)
         assert books.balances(ann) == [60]
 
 

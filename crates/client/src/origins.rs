@@ -84,7 +84,7 @@ impl Client {
         }
     }
 
-    async fn request_behind(&self, it: &Recorded) -> Result<Option<Executed>, Error> {
+    pub(crate) async fn request_behind(&self, it: &Recorded) -> Result<Option<Executed>, Error> {
         let query = Query::Requests { height: it.place.height, indexes: vec![it.place.index] };
         let accept = |reply| match reply {
             Reply::Requests(mut found) => found.pop(),

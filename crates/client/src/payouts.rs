@@ -6,14 +6,15 @@ use std::time::Instant;
 
 use kedge_api::Error;
 use kedge_ledger::{
-    Decline, Digest, Height, Key, KeyedRequest, Leg, OrderId, Outcome, Requests, ScopedKey,
+    Decline, Digest, Height, Home, Key, KeyedRequest, Leg, OrderId, Outcome, Requests, ScopedKey,
     SecretKey, ShardId, Signed, Step, Ticket, Unused,
 };
 use kedge_service::{
-    Arrival, Bulk, BulkReply, Fate, KeyLookup, KeyReport, KeyStatus, Recorded, Refusal, Reply,
-    Request,
+    Arrival, Bulk, BulkReply, Fate, KeyLookup, KeyReport, KeyStatus, Probe, Recorded, Refusal,
+    Reply, Request, Trace,
 };
 
+pub use self::unfinal::Sight;
 use crate::{Client, Member, access::Errand, boxed, network::Committee};
 
 /// Nobody resends these keys, so there are no terms to compare.
@@ -49,21 +50,51 @@ impl Client {
         legs: &[Leg],
         owner: &SecretKey,
     ) -> Result<Vec<LegFate>, Error> {
-        self.pay_after(None, next, legs, owner).await
+        self.pay_batch(None, next, (legs, &[]), owner).await
     }
 
-    /// The same, but only at a committee that has `last`, which is the payer's order before `next`.
+    /// The same, with `metadata` for each payment, and only at the committee of `sight`. If the payer has
+    /// another, every leg is [unconfirmed](LegFate::Unconfirmed).
     #[boxed]
-    pub async fn pay_after(
+    pub async fn pay_in(
         &self,
-        last: Option<Recorded>,
+        sight: Sight,
         next: OrderId,
-        legs: &[Leg],
+        (legs, metadata): (&[Leg], &[u8]),
+        owner: &SecretKey,
+    ) -> Result<Vec<LegFate>, Error> {
+        self.pay_batch(Some(sight), next, (legs, metadata), owner).await
+    }
+
+    /// The metadata of the payment that left `debit`, if [`pay_in`](Self::pay_in) made it. It fails with
+    /// [`Error::Unknown`] if the ledger has lost that record.
+    #[boxed]
+    pub async fn payout_metadata(&self, debit: &Recorded) -> Result<Option<Vec<u8>>, Error> {
+        let Some(order) = debit.record.order() else { return Ok(None) };
+        let request = match self.trace(debit.shard, Probe::Transfer(order.id())).await {
+            Some(Trace::Transfer(now, request)) if now.is_same(debit) => request.map(|it| *it),
+            _ => self.request_behind(debit).await?,
+        };
+        match request {
+            Some(it) if !it.records.contains(&debit.record) => Err(Error::Unknown),
+            it => Ok(it
+                .map(|it| it.request)
+                .filter(|it| it.digest == NO_DIGEST)
+                .map(|it| it.metadata)),
+        }
+    }
+
+    async fn pay_batch(
+        &self,
+        sight: Option<Sight>,
+        next: OrderId,
+        (legs, metadata): (&[Leg], &[u8]),
         owner: &SecretKey,
     ) -> Result<Vec<LegFate>, Error> {
         // The nonce keeps the batch from running twice, so the keys need only be new.
         let new_key = |_| ScopedKey { scope: next.payer, key: Key(rand::random()) };
-        let batch = &Batch { last, next, legs, keys: legs.iter().map(new_key).collect(), owner };
+        let keys = legs.iter().map(new_key).collect();
+        let batch = &Batch { sight, next, legs, metadata, keys, owner };
         let start = Instant::now();
         let submit = |client: Self| async move {
             let home = Committee::Shard(client.shard_of(next.payer));
@@ -104,9 +135,10 @@ impl Client {
 }
 
 struct Batch<'a> {
-    last: Option<Recorded>,
+    sight: Option<Sight>,
     next: OrderId,
     legs: &'a [Leg],
+    metadata: &'a [u8],
     keys: Vec<ScopedKey>,
     owner: &'a SecretKey,
 }
@@ -131,10 +163,19 @@ impl Batch<'_> {
             KeyStatus::NotYet => client.access.network.home(self.next.payer.bucket()).epoch,
         };
         // A committee that is rebuilt after this skips the batch, since it has another lookup.
-        client.confirm(self.last).await?;
+        let home = Home { shard: report.seen.shard, epoch };
+        if self.sight.is_some_and(|it| it != Sight { home, rebuilds: report.seen.rebuilds.into() })
+        {
+            client.access.network.learn(self.next.payer.bucket(), home);
+            return Ok(vec![LegFate::Unconfirmed; self.legs.len()]);
+        }
         let request = |(&id, &leg)| {
             let steps = [Step::Pay(leg)];
-            KeyedRequest { epoch, ..KeyedRequest::new(id, NO_DIGEST, steps) }
+            KeyedRequest {
+                epoch,
+                metadata: self.metadata.into(),
+                ..KeyedRequest::new(id, NO_DIGEST, steps)
+            }
         };
         let requests = self.keys.iter().zip(self.legs).map(request).collect();
         let requests = Requests { lane: self.next, seen: report.seen, requests };

@@ -119,6 +119,7 @@ class Restores(Apart):
             path = self.folder / f"lost-{payer}.csv"
             path.write_text("payer,payee,amount,reference\n" + "".join(lines[payer]))
             flags = [f"--after-restore={payer}/{restored[payer][1]}"] * bool(restored[payer][1])
+            flags += [f"--run=lost-{payer}", "--allow-equal-lines"]
             for _ in range(2):
                 done = new.cli("pay", "--file", path, "--key", self.users.key(payer), *flags)
                 self.expect("D11", not done.returncode, "lost payments were not made", done.stderr)

@@ -4,6 +4,7 @@ Each ends up believing that a payment was made, that it was not, or (if told so)
 One who wrongly believes that it was not made pays twice. One who wrongly believes that it was owes.
 """
 
+import csv
 import json
 import os
 import random
@@ -195,12 +196,13 @@ class Users:
 
     def file(self):
         """It is run twice at once, killed, and run again until it says that all is paid."""
-        path = self.folder / "payouts.csv"
+        path, checked = self.folder / "payouts.csv", 0
         while self.going(0.5):
             references = [new_reference() for _ in range(12)]
             lines = [f"{FILE},{random.choice(WALLETS)},1,{it}\n" for it in references]
             path.write_text("payer,payee,amount,reference\n" + "".join(lines))
-            command = self.command(FILE, "pay", "--file", path, "--timeout", 2)
+            flags = ["--allow-equal-lines", f"--after-checking={FILE}/{checked}"]
+            command = self.command(FILE, "pay", "--file", path, "--timeout", 2, *flags)
             for run in [
                 subprocess.Popen(command, stdout=DEVNULL, stderr=DEVNULL, env=self.machine(it))
                 for it in range(2)
@@ -217,6 +219,7 @@ class Users:
                 self.believe("file", FILE, it, None if done.returncode else True, [], done.stderr)
             if done.returncode:
                 return
+            checked = 1 + max(int(it["nonce"]) for it in csv.DictReader(done.stdout.splitlines()))
 
     # The wallets.
 

@@ -19,8 +19,7 @@ pub(crate) use self::{
     amount::{Amounts, parse_amount},
     name::{MAX_WIDTH, Origins, is_frail},
     sources::Reading,
-    text::{after_garbling, after_loss, before_garbling, before_loss, plain_words, traces},
-    value::{KEPT_DIGITS, may_be_value, rounded},
+    value::{KEPT_DIGITS, rounded},
 };
 use crate::flaws::{CUT_SHORT, Flaws};
 

@@ -1,9 +1,6 @@
 //! Dates that name their month, in any language.
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::LazyLock,
-};
+use std::{collections::HashMap, sync::LazyLock};
 
 /// English, German, French, Spanish, Italian, Portuguese and Dutch, without accents. A name's
 /// first three letters or more stand for it.
@@ -31,28 +28,15 @@ static MONTHS: LazyLock<HashMap<&str, Vec<i8>>> = LazyLock::new(|| {
     months
 });
 
-static WEEKDAYS: LazyLock<HashSet<&str>> =
-    LazyLock::new(|| lines().skip(12).flat_map(|line| line.split(' ')).collect());
-
-/// The names of each month, and then those of the days of the week.
+/// The names of each month.
 fn lines() -> impl Iterator<Item = &'static str> {
     include_str!("months.txt").lines().filter(|it| !it.starts_with('#'))
-}
-
-/// Whether a word in lower case is a day of the week in any language.
-pub(super) fn is_weekday(word: &str) -> bool {
-    WEEKDAYS.contains(word)
 }
 
 /// Whether a word in lower case is a month in one of the [`COMMON_MONTHS`]' languages.
 pub(super) fn is_common_month(word: &str) -> bool {
     let mut names = COMMON_MONTHS.iter().flat_map(|it| it.split(' '));
     word.len() >= 3 && names.any(|it| it.starts_with(word))
-}
-
-/// The same, in any language.
-pub(super) fn is_month_anywhere(word: &str) -> bool {
-    MONTHS.contains_key(word) || is_common_month(word)
 }
 
 /// A text that is a date if its one word is a month, such as `05.lut` or `cust-27`.

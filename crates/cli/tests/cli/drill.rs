@@ -108,7 +108,8 @@ fn sign_orders(dev: &Dev, day: &str) {
         String::from_iter((25..29).map(|payee| format!("24;{payee};10;{day} wage {payee}\n")));
     let file = format!("{day}.csv");
     fs::write(dev.path().join(&file), format!("payer;payee;amount;reference\n{wages}")).unwrap();
-    dev.ask(&format!("pay --file {file}"));
+    let before = if day == "monday" { "sunday" } else { "monday" };
+    dev.ask(&format!("pay --file {file} --run {day} --after {before}"));
 }
 
 fn account(dev: &Dev, line: &str) -> Value {

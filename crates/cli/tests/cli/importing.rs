@@ -230,7 +230,8 @@ fn funded_from_an_ordinary_till(names: &[&str]) -> Dev {
             };
             let orders =
                 Signed::new(cluster.genesis.id(), Orders(vec![Order::Pay(transfer)]), &stager);
-            assert!(matches!(client.submit_after(None, orders).await, Fate::Acknowledged(_)));
+            let sight = client.sight_of(payer).await.unwrap();
+            assert!(matches!(client.submit_in(sight, orders).await, Fate::Acknowledged(_)));
             assert_eq!(shown(&dev, name, &["balance"]), ["5"]);
         }
     });

@@ -52,7 +52,7 @@ fn a_run_that_stops_still_reports_the_lines_that_were_paid_earlier() {
     let pay = |lines: &str| {
         let text = format!("payer,payee,amount,reference\n{lines}1,2,5,old\n");
         fs::write(dev.path().join("due.csv"), text).unwrap();
-        dev.command_line("pay --file due.csv --wait acknowledged")
+        dev.command_line("pay --file due.csv --allow-equal-lines --wait acknowledged")
     };
     assert_eq!(run(&mut pay("")).code, 0);
     let new = String::from_iter((0..30_000).map(|it| format!("1,3,1,new/e{it}\n")));
@@ -101,7 +101,7 @@ fn paying_stops_once_nobody_reads_the_outcomes_and_says_where() {
     let payouts: String = (0..1000).map(|it| format!("3,4,1,run-{it}\n")).collect();
     fs::write(dev.path().join("due.csv"), format!("payer,payee,amount,reference\n{payouts}"))
         .unwrap();
-    let (ending, sent) = (unread("pay --file due.csv"), nonce(&dev, 3));
+    let (ending, sent) = (unread("pay --file due.csv --allow-equal-lines"), nonce(&dev, 3));
     let sums = format!("{sent} paid now, 0 paid earlier, {} left", 1000 - sent);
     assert!(ending.code == 4 && ending.said.contains(&sums), "{sent} lines were sent: {ending}");
 }

@@ -68,7 +68,7 @@ fn each_line_gets_its_own_nonce_and_outcome_in_the_files_order() {
         [(3000, "acknowledged", 3000), (6000, "final", 3000), (12_000, "credited", 6000)]
     {
         write(&dev, "due.csv", (0..count).map(|n| n * 7 % count));
-        let told = dev.ask(&format!("pay --file due.csv --wait {stage}"));
+        let told = dev.ask(&format!("pay --file due.csv --allow-equal-lines --wait {stage}"));
         assert_eq!([&told["paid"], &told["paid_earlier"]], [news, count - news]);
         let paid = paid(&dev);
         for (n, line) in (0..).zip(told["lines"].as_array().unwrap()) {
@@ -84,7 +84,7 @@ fn runs_that_are_killed_or_overlap_pay_nobody_twice_while_the_payer_moves_and_it
     const COUNT: u64 = 20_000;
     let dev = Dev::start(&[]);
     let command = |name: &str| {
-        let mut command = dev.command_line(&format!("pay --file {name}"));
+        let mut command = dev.command_line(&format!("pay --file {name} --allow-equal-lines"));
         // As on several machines, they take no turns.
         command.env("TMPDIR", "absent").stdout(Stdio::null());
         command
@@ -114,11 +114,11 @@ fn runs_that_are_killed_or_overlap_pay_nobody_twice_while_the_payer_moves_and_it
 fn a_batch_that_is_overtaken_by_a_payment_with_no_key_does_not_pay_it_again() {
     let dev = Dev::start(&["--shards", "1"]);
     let proxy = Proxy::start(&dev);
-    for (numbers, reference, code) in [(0..100, "n7", 0), (100..200, "N107", 6)] {
-        write(&dev, "due.csv", numbers);
+    for (count, reference, code) in [(100, "n7", 0), (200, "N107", 6)] {
+        write(&dev, "due.csv", 0..count);
         let single = format!("pay 1 17 1 --reference {reference}");
         before_first_batch(&proxy, dev.command_line(&single));
-        let ending = run(&mut proxy.kedge("pay --file due.csv --timeout 100"));
+        let ending = run(&mut proxy.kedge("pay --file due.csv --allow-equal-lines --timeout 100"));
         assert_eq!(ending.code, code, "{ending}");
     }
     assert!(paid(&dev).into_keys().take(100).eq(0..100));
@@ -131,7 +131,10 @@ fn lines_that_a_batch_declines_are_paid_by_a_later_run_and_make_no_printed_nonce
     let proxy = Proxy::start(&dev);
     write(&dev, "due.csv", 0..300);
     before_first_batch(&proxy, dev.command_line(&format!("pay 1 3 {}", BALANCE - 100)));
-    let output = proxy.kedge("pay --file due.csv --timeout 100 --json").output().unwrap();
+    let output = proxy
+        .kedge("pay --file due.csv --allow-equal-lines --timeout 100 --json")
+        .output()
+        .unwrap();
     let told: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!((output.status.code(), &told["paid"]), (Some(3), &100.into()));
     assert_eq!(told["lines"][100]["outcome"], "declined: insufficient funds");
@@ -142,7 +145,7 @@ fn lines_that_a_batch_declines_are_paid_by_a_later_run_and_make_no_printed_nonce
     assert!(printed.map(|nonce| nonce.parse::<u64>().unwrap()).max().unwrap() < next);
 
     dev.ask("pay 3 1 200");
-    assert_eq!(dev.ask("pay --file due.csv")["paid"], 200);
+    assert_eq!(dev.ask("pay --file due.csv --allow-equal-lines")["paid"], 200);
     assert!(paid(&dev).into_keys().eq(0..300));
 }
 
@@ -155,10 +158,24 @@ fn a_ledger_that_takes_no_batches_is_paid_line_by_line() {
     });
     write(&dev, "due.csv", 0..60);
     for earlier in [false, true] {
-        let results = succeed(&mut proxy.kedge("pay --file due.csv --timeout 100"));
+        let results =
+            succeed(&mut proxy.kedge("pay --file due.csv --allow-equal-lines --timeout 100"));
         assert_eq!(results.matches(&format!(",{earlier},credited\n")).count(), 60);
     }
     assert!(paid(&dev).into_iter().eq((0..60).zip(0..)));
+
+    for (lines, flags) in [("2;3;5;a\n2;4;6;b", ""), ("5;3;7;c\n5;4;8;c", "--reuse-references")] {
+        fs::write(dev.path().join("run.csv"), format!("payer;payee;amount;reference\n{lines}\n"))
+            .unwrap();
+        for _ in 0..2 {
+            succeed(
+                proxy
+                    .kedge("pay --file run.csv --run jan --timeout 100")
+                    .args(flags.split_whitespace()),
+            );
+        }
+    }
+    assert_eq!([3, 4].map(|payee| balance(&dev, payee) - BALANCE), [12, 14]);
 }
 
 #[test]
@@ -173,9 +190,9 @@ fn lines_for_a_stopped_shard_are_left_in_flight_and_found_by_the_next_run() {
         }
     });
     write(&dev, "due.csv", 0..82);
-    let ending = run(&mut proxy.kedge("pay --file due.csv --timeout 10"));
+    let ending = run(&mut proxy.kedge("pay --file due.csv --allow-equal-lines --timeout 10"));
     members().iter().for_each(|member| member.signal(Signal::CONT));
     let in_flight = ending.said.matches(",in flight\n").count();
     assert!(ending.code == 5 && (40..=41).contains(&in_flight), "{ending}");
-    assert_eq!(dev.ask("pay --file due.csv")["paid_earlier"], 82);
+    assert_eq!(dev.ask("pay --file due.csv --allow-equal-lines")["paid_earlier"], 82);
 }

@@ -1,5 +1,7 @@
 //! `kedge pay --file` pays each line once, whatever happens between one run and the next.
 
+mod runs;
+
 use std::{
     collections::BTreeMap,
     fs,
@@ -13,7 +15,7 @@ use uuid::Uuid;
 
 use crate::{
     common::{BALANCE, Call, Dev, Lines, Process, refuse, succeed},
-    proxy::{balance, run},
+    proxy::balance,
 };
 
 const HEADER: &str = "payer,payee,amount,reference";
@@ -142,7 +144,7 @@ fn a_reference_that_was_paid_with_spaces_round_it_is_not_paid_again() {
     let dev = Dev::start(&["--shards", "1"]);
     succeed(&mut dev.kedge(&["pay", "1", "11", "1", "--reference", " run-1 ", "--timeout", "100"]));
     let text = format!("{HEADER}\n1,11,1,\" run-1 \"\n");
-    refuse(&mut pay(&dev, "payouts.csv", &text), "1/0 has paid this reference");
+    refuse(&mut pay(&dev, "payouts.csv", &text), "1/0 has paid 1 to 11 as ` run-1 `");
     assert_paid_once(&dev, 1);
 }
 
@@ -155,17 +157,15 @@ fn a_line_that_differs_from_a_payment_by_spaces_is_refused_until_its_owner_says_
     };
     assert!(single("11", " b ").unwrap().status.success());
     let file = |line: &str| pay(&dev, "payouts.csv", &format!("{HEADER}\n{line}\n"));
-    let exact = "62000000-0000-0000-0000-000000000000";
-    for line in ["1,11,1,b", "1, 11, 1, b", "1,11,1,b\u{a0}", "1,12,1,b", "1,12,2, b "] {
-        refuse(&mut file(line), "line 2: 1/0 has paid this reference but for spaces");
+    for line in ["1,11,1,b", "1, 11, 1, b", "1,12,1,b", "1,12,2, b "] {
+        refuse(&mut file(line), "1/0 has paid 1 to 11 as ` b `");
     }
-    refuse(&mut file("1,11,2,b"), &format!("write this line's reference as {exact}"));
-    succeed(&mut file(&format!("1,11,2,{exact}")));
+    succeed(file("1,11,2,b").arg("--after-checking=1/1"));
     succeed(&mut file("1,11,2,b"));
 
     // A payment that was not made raises no doubt.
     assert_eq!(single("5000", " c ").unwrap().status.code(), Some(3));
-    succeed(&mut file("1,11,3,\" c \""));
+    succeed(file("1,11,2,b\n1,11,3,\" c \"").arg("--after-checking=1/1"));
     assert_paid_once(&dev, 3);
 }
 
@@ -208,7 +208,7 @@ fn a_nonce_is_said_in_one_write() {
 fn a_space_after_a_comma_does_not_make_a_line_into_another_payment() {
     let dev = Dev::start(&["--shards", "1"]);
     succeed(&mut pay(&dev, "payouts.csv", &format!("{HEADER}\n1,11,1,{:0<32}\n", "206a")));
-    succeed(&mut pay(&dev, "later.csv", &format!("{HEADER}\n1, 12, 2, j\n")));
+    succeed(pay(&dev, "later.csv", &format!("{HEADER}\n1, 12, 2, j\n")).arg("--run=later"));
     assert_paid_once(&dev, 2);
 }
 
@@ -220,7 +220,10 @@ fn hexadecimal_references_are_told_apart_by_bytes_that_would_be_spaces() {
     let text = format!("{HEADER}\n{lines}1,11,5,A\n");
     succeed(&mut pay(&dev, "payouts.csv", &text));
     succeed(&mut pay(&dev, "payouts.csv", &text));
-    succeed(&mut pay(&dev, "later.csv", &format!("{HEADER}\n{}", line(6, 0x0100))));
+    succeed(
+        pay(&dev, "later.csv", &format!("{HEADER}\n{}", line(6, 0x0100)))
+            .arg("--after-checking=1/5"),
+    );
     assert_paid_once(&dev, 6);
 }
 
@@ -230,7 +233,7 @@ fn a_hexadecimal_reference_is_not_taken_for_another_from_an_earlier_file() {
     let dev = Dev::start(&["--shards", "1"]);
     let file = |amount, start: &str| format!("{HEADER}\n1,11,{amount},{start:0<32}\n");
     succeed(&mut pay(&dev, "payouts.csv", &file(1, "090b")));
-    succeed(&mut pay(&dev, "later.csv", &file(2, "0b00")));
+    succeed(pay(&dev, "later.csv", &file(2, "0b00")).arg("--after-checking=1/1"));
     assert_paid_once(&dev, 2);
 }
 
@@ -258,112 +261,19 @@ fn table(dev: &Dev, lines: &str, flags: &str) -> Command {
 }
 
 #[test]
-fn a_text_that_an_editor_or_a_code_page_has_changed_is_held_back() {
-    let dev = Dev::start(&["--shards", "1"]);
-    let file = |lines| table(&dev, lines, "");
-    succeed(&mut file("1;11;1;a b\n1;12;2;März\n1;13;3;März/e17"));
-    for (saved, nonce) in [
-        ("1;11;9;a\u{a0}b", 0),
-        ("1;19;2;Ma\u{308}rz", 1),
-        ("1;13;3;M√§rz/e17", 2),
-        ("1;13;9;M?rz/e17", 2),
-        ("1;23;9;MÃ¤rz/e17", 2),
-    ] {
-        refuse(&mut file(saved), &format!("line 2: 1/{nonce} has paid"));
-    }
-    refuse(&mut file("1;14;4;Rent\n1;14;4;rent"), "line 3: line 2 pays the same as `Rent`");
-    succeed(&mut file("1;14;4;März/e18"));
-    assert_paid_once(&dev, 4);
-}
-
-#[test]
-fn a_run_pays_no_line_again_however_its_file_is_saved_or_edited() {
-    let dev = Dev::start(&["--shards", "1"]);
-    let jan = |lines: &str| table(&dev, lines, "--run 2027-01");
-    let first = "1;11;1;2027-01-31\n1;12;2;2027-01\n1;12;3;2027-01\n1;14;4;e17";
-    refuse(
-        &mut table(&dev, first, ""),
-        "line 2: a spreadsheet can take the reference `2027-01-31`",
-    );
-    succeed(&mut jan(first));
-
-    let saved = "1;11;1;46418\n1;12;2;Jan-27\n1;12;3;sty-27\n1;14;4;e17";
-    assert_eq!(succeed(&mut jan(saved)).matches(",true,credited\n").count(), 4);
-    for edited in ["1;11;9;46418", "1;19;1;46418", "1;19;9;46418", "1;11;1;in words"] {
-        let text = saved.replace("1;11;1;46418", edited);
-        refuse(&mut jan(&text), "line 2: 1/0 has paid 1 to 11 in this run");
-    }
-    refuse(&mut jan(&format!("{saved}\n1;11;1;4712")), "line 6: line 2 pays the same amount");
-    let longer = format!("{saved}\n1;11;5;4712");
-    succeed(&mut jan(&longer));
-    assert_paid_once(&dev, 5);
-
-    let repeated = format!("{longer}\n1;11;5;4713\n1;11;5;4714");
-    for paid_now in [2, 0] {
-        let results = succeed(jan(&repeated).arg("--total=25"));
-        assert_eq!(results.matches(",false,credited").count(), paid_now);
-    }
-    let edited = repeated.replace("5;4713", "6;4713");
-    refuse(jan(&edited).arg("--total=26"), "has paid 5 to 11 in this run");
-
-    succeed(&mut table(&dev, "1;11;1;2027-02-28", "--run 2027-02"));
-    assert_eq!(balance(&dev, 11), BALANCE + 17);
-}
-
-#[test]
-fn a_long_run_goes_in_batches_and_tries_a_line_again_that_came_back() {
-    let dev = Dev::start(&[]);
-    let name = "the-first-payroll-of-the-year";
-    assert_eq!(run(&mut dev.command_line(&format!("pay 1 5000 7 --reference run/{name}"))).code, 3);
-    let lines = Vec::from_iter((1..=100).map(|n| format!("1;{};{n};{n:06}", 10 + n % 10)));
-    for lines in [&lines[..60], &lines] {
-        succeed(&mut table(&dev, &lines.join("\n"), &format!("--run {name}")));
-    }
-    assert_paid_once(&dev, 100);
-}
-
-/// A single payment leaves the same record as a line that was paid with no run.
-#[test]
-fn a_value_that_was_paid_with_no_run_is_not_paid_again_in_one() {
-    let dev = Dev::start(&["--shards", "1"]);
-    let digits = format!("{:0<32}", "62");
-    for (n, reference) in (1..).zip([&digits, "=A1", "000417", "2027-01-31"]) {
-        dev.ask(&format!("pay 1 {} {n} --reference {reference}", 10 + n));
-    }
-    let paid = format!("1;11;1;{digits}\n1;12;2;=A1\n1;13;3;000417\n1;14;4;2027-01-31");
-    for flags in ["", "--run jan"] {
-        assert_eq!(succeed(&mut table(&dev, &paid, flags)).matches(",true,credited").count(), 4);
-        for (old, saved, nonce) in [
-            (&digits[..], "6.2E+31", 0),
-            ("12;2;=A1", "19;9;payer", 1),
-            ("13;3;000417", "19;9;417", 2),
-            ("2027-01-31", "46418", 3),
-        ] {
-            let mut again = table(&dev, &paid.replace(old, saved), flags);
-            refuse(&mut again, &format!("line {}: 1/{nonce} has paid", nonce + 2));
-        }
-    }
-    let next = |flags| table(&dev, "1;15;5;2027-02-28", &format!("--run feb {flags}"));
-    for flags in ["", "--after-checking=1/3", "--after-checking=1/5"] {
-        refuse(&mut next(flags), "add --after-checking=1/4");
-    }
-    succeed(&mut next("--after-checking=1/4"));
-    assert_paid_once(&dev, 5);
-}
-
-#[test]
 fn a_long_reference_is_paid_once_though_its_file_was_cut_short_within_it() {
     let dev = Dev::start(&["--shards", "1"]);
     let whole = format!("{HEADER}\n1,11,1,ACME-20270131-PAY-0001\n1,12,2,ACME-20270131-PAY-0002");
     dev.ask("pay 1 11 1 --reference ACME-20270131-PAY-0001");
     succeed(pay(&dev, "cut.csv", &whole[..whole.len() - 2]).arg("--total=3"));
-    refuse(pay(&dev, "whole.csv", &whole).arg("--total=3"), "line 3: 1/1 has paid 2 to 12");
+    refuse(pay(&dev, "whole.csv", &whole).arg("--total=3"), "1/1 has paid 2 to 12");
     assert_paid_once(&dev, 2);
 
-    for month in [1, 9, 10] {
-        succeed(&mut table(&dev, &format!("1;12;2;rent-{month}\n1;13;2;fee-{month}"), ""));
+    for month in [9, 10] {
+        let flags = format!("--run {month} --after {} --after-checking=1/2", month - 1);
+        succeed(&mut table(&dev, &format!("1;12;2;rent-{month}\n1;13;2;fee-{month}"), &flags));
     }
-    refuse(pay(&dev, "whole.csv", &whole).arg("--total=3"), "line 3: 1/1 has paid 2 to 12");
+    refuse(pay(&dev, "whole.csv", &whole).arg("--total=3"), "No line has that reference");
 }
 
 #[test]

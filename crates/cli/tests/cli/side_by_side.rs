@@ -193,7 +193,7 @@ fn single_payments_and_a_file_get_their_turns_beside_a_stream_that_never_rests()
     let mut stream = Process(command.spawn().unwrap());
     let (mut lines, is_over) = (stream.0.stdin.take().unwrap(), &AtomicBool::new(false));
     let (mut file, mut single) =
-        (dev.command_line("pay --file due.csv"), dev.command_line("pay 1 3 1"));
+        (dev.command_line("pay --file due.csv --allow-equal-lines"), dev.command_line("pay 1 3 1"));
     // Long lines keep the pipe's backlog short.
     let line = format!("{:<200}\n", "1 2 1");
     let (file, singles) = thread::scope(|scope| {

@@ -1,16 +1,41 @@
-//! Orders that are right only if an earlier one stands, when that is not final yet.
+//! Orders that are right only if all that their signer has read still stands.
 //!
-//! A rebuild frees nonces, and other orders can take them. An order that waited for those nonces would
-//! then run after orders that its signer has never seen.
+//! A shard that loses blocks loses orders, returns and releases alike, and after a signed loss even final
+//! ones. So the signer notes a [`Sight`] before it reads, and no other committee is given its order.
 
 use kedge_api::{Error, Stage};
-use kedge_ledger::{Orders, ShardId, Signed};
+use kedge_ledger::{AccountId, Home, Orders, ShardId, Signed};
 use kedge_service::{Counter, Recorded, Refusal, Reply, Request};
 use tokio::time::sleep;
 
 use crate::{Client, Fate, boxed, homes::ARRIVAL_POLL, network::Committee};
 
+/// The committee at which an account's history is read. While it keeps the account, it has all that it showed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sight {
+    /// Where the account lives.
+    pub home: Home,
+    /// What [`Client::rebuilds_of`] gave for that shard before the first read.
+    pub rebuilds: u64,
+}
+
 impl Client {
+    /// The committee that keeps `account` now, if this client knows where the account lives.
+    pub async fn sight_of(&self, account: AccountId) -> Result<Sight, Error> {
+        let home = self.home_of(account);
+        Ok(Sight { home, rebuilds: self.rebuilds_of(home.shard).await? })
+    }
+
+    /// The edition that notes the last loss of blocks by `shard`, or 0.
+    #[boxed]
+    pub async fn rebuilds_of(&self, shard: ShardId) -> Result<u64, Error> {
+        let accept = |reply| match reply {
+            Reply::Status(status) => Some(status.counters.get(Counter::RebuiltInEdition)),
+            _ => None,
+        };
+        self.access.read(Committee::Shard(shard), Request::Status, accept).await
+    }
+
     /// An order's record as it is now. It fails with [`Error::Unknown`] if the ledger has lost it.
     #[boxed]
     pub async fn confirm(&self, seen: Option<Recorded>) -> Result<Option<Recorded>, Error> {
@@ -22,20 +47,17 @@ impl Client {
         now.filter(|it| it.is_same(&seen)).map(Some).ok_or(Error::Unknown)
     }
 
-    /// Takes one order as far as its acknowledgement. It is sent only to a committee that has `last`,
-    /// which is its payer's order before it.
+    /// Takes one order as far as its acknowledgement, at the committee of `sight` alone. If its payer has
+    /// another, it is refused as [moving](Refusal::Moving), or its fate is unknown.
     #[boxed]
-    pub async fn submit_after(&self, last: Option<Recorded>, order: Signed<Orders>) -> Fate {
+    pub async fn submit_in(&self, sight: Sight, order: Signed<Orders>) -> Fate {
         let (remaining, mut uncertain) = (self.countdown(), false);
-        loop {
-            let keeper = match remaining().keeper_of(last).await {
-                Ok(keeper) => keeper,
-                Err(error) if uncertain || error == Error::Unknown => return Fate::Unknown,
-                Err(error) => return Fate::Refused(error),
-            };
+        let payer = order.body.0.first().map(|it| it.id().payer);
+        let moving = Fate::Refused(Refusal::Moving.into());
+        while payer.is_none_or(|it| self.home_of(it) == sight.home) {
             let (pipeline, mut events) = self.pipeline();
             let submission = remaining().submission(order.clone(), Stage::Acknowledged);
-            pipeline.submit_to(keeper, submission, uncertain);
+            pipeline.submit_to(Some((sight.home.shard, sight.rebuilds)), submission, uncertain);
             let (mut fate, mut is_over) = (Fate::Unknown, false);
             while !is_over && let Some(batch) = events.recv().await {
                 for event in batch.into_iter().filter(|it| it.index == 0) {
@@ -44,32 +66,14 @@ impl Client {
                 }
             }
             uncertain |= fate == Fate::Unknown;
-            let may_have_moved =
-                [Fate::Unknown, Fate::Refused(Refusal::Moving.into())].contains(&fate);
-            if keeper.is_none() || !may_have_moved || remaining().access.timeout <= 2 * ARRIVAL_POLL
+            if (fate != Fate::Unknown && fate != moving)
+                || remaining().access.timeout <= 2 * ARRIVAL_POLL
+                || remaining().rebuilds_of(sight.home.shard).await != Ok(sight.rebuilds)
             {
                 return fate;
             }
             sleep(ARRIVAL_POLL).await;
         }
-    }
-
-    /// The shard and the `rebuilds` of a committee that has this record, unless every one will.
-    async fn keeper_of(&self, seen: Option<Recorded>) -> Result<Option<(ShardId, u64)>, Error> {
-        let Some(Recorded { shard, anchored: None, .. }) = seen else { return Ok(None) };
-        let remaining = self.countdown();
-        // In this order: no later committee has a record that an earlier one had lost.
-        let rebuilds = self.rebuilds_of(shard).await?;
-        let now = remaining().confirm(seen).await?;
-        Ok(now.filter(|it| it.anchored.is_none()).map(|_| (shard, rebuilds)))
-    }
-
-    /// The edition that notes the last loss of blocks by `shard`, or 0.
-    async fn rebuilds_of(&self, shard: ShardId) -> Result<u64, Error> {
-        let accept = |reply| match reply {
-            Reply::Status(status) => Some(status.counters.get(Counter::RebuiltInEdition)),
-            _ => None,
-        };
-        self.access.read(Committee::Shard(shard), Request::Status, accept).await
+        if uncertain { Fate::Unknown } else { moving }
     }
 }

@@ -4,11 +4,11 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use kedge_client::Client;
-use kedge_ledger::{AccountId, Nonce, OrderId, Reference};
+use kedge_ledger::{AccountId, Nonce, OrderId};
 
-use crate::pay::read::{Glossary, Sheet, parse_account, parse_run};
+use crate::pay::read::{Glossary, Run, Sheet, Vouched, parse_account};
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 // clap waives a `requires` whose target conflicts with what was given, so those are named.
 #[group(id = "of_file", requires = "file", conflicts_with_all = ["payer", "stdin"])]
 pub(in crate::pay) struct Args {
@@ -18,10 +18,20 @@ pub(in crate::pay) struct Args {
     /// Send nothing unless the file's amounts add up to this, counting lines that are already paid
     #[arg(long, value_name = "MINOR_UNITS")]
     total: Option<u128>,
-    /// Names this file, for the lines whose references a spreadsheet can take for numbers or dates.
-    /// Give the same name each time that you run the file, and never give it to another file
-    #[arg(long, value_name = "NAME", value_parser = parse_run)]
-    pub(super) run: Option<Reference>,
+    /// Names this file, so that its lines are known however their references are spelled. Give the same
+    /// name each time that you run the file, and never give it to another file
+    #[arg(long, value_name = "NAME", value_parser = Run::parse)]
+    pub(super) run: Option<Run>,
+    /// Confirm that this is a new file, which repeats nothing that was paid in this earlier run or
+    /// before it. Give it once for each run that the command asks about
+    #[arg(long, value_name = "NAME", value_parser = Run::parse, requires = "run")]
+    pub(super) after: Vec<Run>,
+    /// Confirm that lines with the same payer, payee and amount are all due
+    #[arg(long)]
+    allow_equal_lines: bool,
+    /// Pay a reference that other lines or earlier files have too, such as a month or a staff number
+    #[arg(long, requires = "run")]
+    pub(super) reuse_references: bool,
     /// Confirm that the file holds nothing that PAYER paid with a nonce below NONCE. The command
     /// asks for this when it cannot see those orders, or cannot tell them from the file's lines
     // It lets a file be paid though some of its payer's orders are out of sight; no gain was
@@ -49,12 +59,22 @@ impl Args {
         code: Option<&str>,
         mut glossary: Glossary,
     ) -> Result<Sheet> {
-        glossary.run = self.run;
+        if let Some(run) = &self.run {
+            ensure!(
+                !self.after.contains(run),
+                "`{run}` cannot come after itself. A new file needs a new name"
+            );
+        }
+        let vouched = Vouched {
+            has_total: self.total.is_some(),
+            has_run: self.run.is_some(),
+            equal_lines: self.allow_equal_lines,
+            reused_references: self.reuse_references,
+        };
         let unreadable = || format!("cannot read {}", path.display());
         let bytes = fs::read(path).with_context(unreadable)?;
         glossary.names.learn(client, &Sheet::names(&bytes).with_context(unreadable)?).await?;
-        let sheet = Sheet::read(&bytes[..], code, &glossary, self.total.is_some())
-            .with_context(unreadable)?;
+        let sheet = Sheet::read(&bytes[..], code, &glossary, vouched).with_context(unreadable)?;
         if let (Some(wanted), Some(found)) = (self.total, sheet.total()) {
             let lines = sheet.payouts.len();
             ensure!(

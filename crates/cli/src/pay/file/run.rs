@@ -1,92 +1,88 @@
-//! The lines that are known by their run, payee and amount, and the payments of that run.
+//! The payments of the file's own run, and the line that each has paid.
 //!
-//! Lines with the same terms cannot be told apart, so they are counted: the nth is paid once the run has
-//! made n payments on those terms.
+//! A payment pays one line with its payee and amount, whatever has become of that line's reference.
+//! References only choose among equal lines.
 
 use std::collections::{BTreeMap, HashMap};
 
-use anyhow::{Result, bail, ensure};
-use kedge_ledger::{Nonce, Reference, Transfer};
+use anyhow::{Result, bail};
+use kedge_ledger::{AccountId, Amount, Nonce, Transfer};
 
-use super::{
-    alike::{Terms, terms},
-    paid::Payment,
-};
+use super::paid::Payment;
 use crate::pay::read::Payout;
 
-pub(super) struct RunLines {
-    /// The reference of the run's payments, if the file is given a run.
-    pub(super) reference: Option<Reference>,
-    groups: HashMap<Terms, Group>,
-    /// The run's payments that no line accounts for. The line of each has been changed or taken out.
-    surplus: BTreeMap<Nonce, Transfer>,
-}
+/// A payment's payee and amount.
+pub(super) type Terms = (AccountId, Amount);
 
-/// The lines with one payee and amount.
 #[derive(Default)]
-struct Group {
-    lines: usize,
-    payments: Vec<Payment>,
-    /// How many payments have paid such a line under its own reference.
-    paid_outside: usize,
+pub(super) struct RunLines {
+    /// Each with its line, if this command has sent it.
+    payments: BTreeMap<Nonce, (Payment, Option<u64>)>,
+    of_line: HashMap<u64, Nonce>,
+    /// The last payment that no line accounts for. Its line has been changed or taken out.
+    surplus: Option<Transfer>,
+    /// Whether payments must be given to lines anew.
+    pub(super) is_stale: bool,
 }
 
 impl RunLines {
-    pub(super) fn new(payouts: &[&Payout], reference: Option<Reference>) -> Self {
-        let mut groups = HashMap::<_, Group>::new();
-        for payout in payouts.iter().filter(|it| it.needs_run) {
-            groups.entry(terms(payout)).or_default().lines += 1;
-        }
-        Self { reference, groups, surplus: BTreeMap::new() }
-    }
-
-    pub(super) fn is_empty(&self) -> bool {
-        self.groups.is_empty()
-    }
-
-    pub(super) fn add(&mut self, payment @ (transfer, _): Payment) {
-        let has_line = self.groups.get_mut(&terms_of(&transfer)).is_some_and(|group| {
-            group.payments.push(payment);
-            group.payments.len() <= group.lines
-        });
-        if !has_line {
-            self.surplus.insert(transfer.nonce, transfer);
+    pub(super) fn add(&mut self, payment @ (transfer, _): Payment, line: Option<u64>) {
+        self.payments.insert(transfer.nonce, (payment, line));
+        match line {
+            Some(line) => _ = self.of_line.insert(line, transfer.nonce),
+            None => self.is_stale = true,
         }
     }
 
-    /// Notes that a payment of the run has come back.
+    /// Notes that a payment has come back.
     pub(super) fn remove(&mut self, transfer: Transfer) {
-        if self.surplus.get(&transfer.nonce) == Some(&transfer) {
-            self.surplus.remove(&transfer.nonce);
-        }
-        let Some(group) = self.groups.get_mut(&terms_of(&transfer)) else { return };
-        group.payments.retain(|(it, _)| *it != transfer);
-        if let Some((last_with_line, _)) = group.payments.get(group.lines - 1) {
-            self.surplus.remove(&last_with_line.nonce);
+        if self.payments.get(&transfer.nonce).is_some_and(|((it, _), _)| *it == transfer) {
+            self.payments.remove(&transfer.nonce);
+            self.is_stale = true;
         }
     }
 
-    /// Notes that the count of payments which have paid a line under its own reference has changed.
-    pub(super) fn count_outside(&mut self, transfer: &Transfer, change: isize) {
-        if let Some(group) = self.groups.get_mut(&terms_of(transfer)) {
-            group.paid_outside = group.paid_outside.saturating_add_signed(change);
+    /// Gives each payment to a line. One that `is_paid` outside the run takes only its very reference.
+    pub(super) fn settle(&mut self, lines: &[&Payout], is_paid: impl Fn(&Payout) -> bool) {
+        if !std::mem::take(&mut self.is_stale) {
+            return;
+        }
+        let sent = self.payments.iter().filter_map(|(&nonce, (_, line))| Some(((*line)?, nonce)));
+        (self.of_line, self.surplus) = (sent.collect(), None);
+        if self.of_line.len() == self.payments.len() {
+            return;
+        }
+        let open = lines.iter().filter(|it| !self.of_line.contains_key(&it.line));
+        let mut exact: HashMap<_, _> =
+            open.map(|it| ((terms(it), it.request.reference.0), it.line)).collect();
+        let mut respelled = Vec::new();
+        for ((it, _), _) in self.payments.values().filter(|(_, line)| line.is_none()) {
+            match exact.remove(&(terms_of(it), it.reference.0)) {
+                Some(line) => _ = self.of_line.insert(line, it.nonce),
+                None => respelled.push(*it),
+            }
+        }
+        let mut free = HashMap::<_, Vec<_>>::new();
+        for it in lines.iter().rev() {
+            if !respelled.is_empty() && !self.of_line.contains_key(&it.line) && !is_paid(it) {
+                free.entry(terms(it)).or_default().push(it.line);
+            }
+        }
+        for it in respelled {
+            match free.get_mut(&terms_of(&it)).and_then(Vec::pop) {
+                Some(line) => _ = self.of_line.insert(line, it.nonce),
+                None => self.surplus = Some(it),
+            }
         }
     }
 
-    /// The payment of a line that needs a run, and has none under its own reference.
-    pub(super) fn find(&self, payout: &Payout) -> Result<Option<Payment>> {
-        let group = &self.groups[&terms(payout)];
-        ensure!(
-            group.paid_outside == 0,
-            "another line with this payee and amount was paid with no run. If this one is due too, \
-             move it to a file of its own"
-        );
-        Ok(group.payments.get(payout.repeats).copied())
+    pub(super) fn find(&self, payout: &Payout) -> Option<Payment> {
+        Some(self.payments.get(self.of_line.get(&payout.line)?)?.0)
     }
 
     /// Fails unless every payment of the run from this nonce on has its line.
     pub(super) fn ensure_unchanged(&self, from: Nonce) -> Result<()> {
-        let Some((_, paid)) = self.surplus.range(from..).next_back() else { return Ok(()) };
+        let Some(paid) = self.surplus.filter(|it| it.nonce >= from) else { return Ok(()) };
         let (id, amount, payee) = (paid.id(), paid.amount, paid.payee);
         bail!(
             "{id} has paid {amount} to {payee} in this run, and has no line now. Put that line back as \
@@ -95,6 +91,10 @@ impl RunLines {
     }
 }
 
-fn terms_of(transfer: &Transfer) -> Terms {
+pub(super) fn terms(payout: &Payout) -> Terms {
+    (payout.request.payee, payout.request.amount)
+}
+
+pub(super) fn terms_of(transfer: &Transfer) -> Terms {
     (transfer.payee, transfer.amount)
 }

@@ -3,18 +3,19 @@
 use std::{
     cell::Cell,
     collections::{HashSet, VecDeque},
+    time::Duration,
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use indicatif::ProgressBar;
 use kedge_client::{Client, Error, Fate, LegFate, Progress};
-use kedge_ledger::{Decline, Leg, MAX_BATCH, Transfer};
+use kedge_ledger::{Decline, Leg, MAX_BATCH, MAX_REQUESTS_BYTES, Transfer};
 use kedge_service::{MAX_BULK, Recorded};
 
 use super::payer::{Payer, sign};
 use crate::{
     output,
-    pay::read::{Payout, Request},
+    pay::read::{Payout, Request, Run},
 };
 
 /// A batch takes a nonce and a line of the statement for itself, so fewer lines than this go singly.
@@ -24,8 +25,14 @@ const MIN_BATCH_LINES: usize = 16;
 const LARGE_FILE_LINES: usize = 1000;
 /// The batch's own nonce counts towards its limit.
 const MAX_BATCH_LINES: usize = MAX_BATCH - 1;
+/// What a line takes up in a batch at most, apart from its run's name.
+const LINE_BYTES: usize = 96;
+/// How often a payer's statement is read anew while none of its lines ends.
+const MAX_BEGINNINGS: usize = 8;
 /// How fast the window grows while sending succeeds.
 const GROWTH: usize = 4;
+
+const OUTDATED: &str = "its payer has moved, or its shard has lost blocks";
 
 /// A line that needs no more sending.
 pub(super) type Line<'a> = (&'a Payout, Ending);
@@ -46,12 +53,22 @@ pub(super) struct Pace {
     /// The window of the sender that has sent last. The next payer need not begin with single lines.
     window: Cell<usize>,
     min_batch_lines: usize,
+    /// What each line of a batch carries.
+    metadata: Vec<u8>,
+    /// How long a sender that has failed waits to hear whether its shard has lost blocks.
+    patience: Duration,
 }
 
 impl Pace {
-    pub(super) fn for_lines(count: usize) -> Self {
-        let min_batch_lines = if count < LARGE_FILE_LINES { MIN_BATCH_LINES } else { 2 };
-        Self { window: Cell::new(1), min_batch_lines }
+    /// Only a batch can name its run, so a run sends even one line in a batch.
+    pub(super) fn new(lines: usize, run: Option<&Run>, timeout: Duration) -> Self {
+        let min_batch_lines = match run {
+            Some(_) => 1,
+            None if lines < LARGE_FILE_LINES => MIN_BATCH_LINES,
+            None => 2,
+        };
+        let metadata = run.map(Run::metadata).unwrap_or_default();
+        Self { window: Cell::new(1), min_batch_lines, metadata, patience: timeout / 4 }
     }
 }
 
@@ -67,6 +84,7 @@ pub(super) struct Sender<'a> {
     window: usize,
     /// It falls whenever a batch is refused, as on a ledger with small blocks.
     max_window: usize,
+    min_batch_lines: usize,
 }
 
 impl<'a> Sender<'a> {
@@ -85,7 +103,9 @@ impl<'a> Sender<'a> {
             due,
             ended: Vec::new(),
             window,
-            max_window: MAX_BATCH_LINES,
+            max_window: MAX_BATCH_LINES
+                .min(MAX_REQUESTS_BYTES as usize / (LINE_BYTES + pace.metadata.len())),
+            min_batch_lines: pace.min_batch_lines,
         }
     }
 
@@ -95,15 +115,22 @@ impl<'a> Sender<'a> {
 
     /// Sends until some lines have ended, and gives those, which are at most [`MAX_BULK`].
     pub(super) async fn send(&mut self) -> Vec<Line<'a>> {
+        let mut beginnings = 0..MAX_BEGINNINGS;
         while self.ended.is_empty() && !self.is_done() {
             let mut unpaid = self.take_unpaid();
             let sent = match unpaid.len() {
                 0 => break,
-                count if count < self.pace.min_batch_lines => {
+                count if count < self.min_batch_lines => {
                     self.put_back(unpaid.split_off(1));
                     self.send_one(unpaid[0]).await
                 }
                 _ => self.send_batch(&unpaid).await,
+            };
+            let sent = match sent {
+                Err(_) if beginnings.next().is_some() && self.is_outdated().await => {
+                    self.begin_again(&unpaid).await
+                }
+                sent => sent,
             };
             match sent {
                 Ok(left) => {
@@ -122,6 +149,23 @@ impl<'a> Sender<'a> {
         std::mem::take(&mut self.ended)
     }
 
+    async fn is_outdated(&self) -> bool {
+        self.payer.is_outdated(self.client, self.pace.patience).await
+    }
+
+    /// Gives back the `unpaid` lines, and those between them, since what was read of all of them may be lost.
+    async fn begin_again(&mut self, unpaid: &[&'a Payout]) -> Result<Vec<&'a Payout>> {
+        let mut lines = Vec::from_iter(self.ended.drain(..).map(|(payout, _)| payout));
+        if let Err(error) = self.payer.begin_again(self.client).await {
+            self.ended
+                .extend(lines.into_iter().map(|it| (it, Ending::Unknown(format!("{error:#}")))));
+            return Err(error);
+        }
+        lines.extend(unpaid);
+        lines.sort_by_key(|it| it.line);
+        Ok(lines)
+    }
+
     /// Sends no more, and gives those of the lines that are left which the statement shows to be paid.
     pub(super) fn stop(self) -> Vec<Line<'a>> {
         let paid = |it| Some((it, Ending::paid(self.payer.paid.find(it).ok()??, true)));
@@ -133,9 +177,17 @@ impl<'a> Sender<'a> {
         let (mut unpaid, mut references) = (Vec::new(), HashSet::new());
         while unpaid.len() < self.window && unpaid.len() + self.ended.len() < MAX_BULK {
             // One of the lines that are taken could count as this line's payment.
-            let is_apart = |it: &mut &Payout| !references.contains(&it.strict_reference.0);
+            let is_apart = |it: &mut &Payout| {
+                it.strict_reference == it.request.reference
+                    || !references.contains(&it.strict_reference.0)
+            };
             let Some(payout) = self.due.pop_front_if(is_apart) else { break };
-            match self.payer.paid.find(payout) {
+            let paid = &self.payer.paid;
+            let found = paid.find(payout).and_then(|it| match it {
+                None => paid.ensure_unpaid(payout).map(|()| None),
+                it => Ok(it),
+            });
+            match found {
                 Ok(Some(paid)) => self.ended.push((payout, Ending::paid(paid, true))),
                 Ok(None) => {
                     references.insert(payout.request.reference.0);
@@ -156,20 +208,29 @@ impl<'a> Sender<'a> {
 
     /// Gives the line back if another order has taken its nonce.
     async fn send_one(&mut self, payout: &'a Payout) -> Result<Vec<&'a Payout>> {
-        self.announce(&[payout]);
-        let transfer = payout.request.with_nonce(self.payer.next().nonce);
+        self.announce(&[payout], false);
+        let mut transfer = payout.request.with_nonce(self.payer.next().nonce);
+        // No request names its run here, and a reference that is reused would not say whose it is.
+        if let Some(run) = self.payer.args.run.as_ref().filter(|_| self.payer.args.reuse_references)
+        {
+            transfer.reference = run.reference;
+            self.payer.paid.expect(transfer, payout);
+        }
         let orders = sign(self.client, transfer, &self.payer.key);
-        let fate = self.client.submit_after(self.payer.last, orders).await;
+        let fate = self.client.submit_in(self.payer.sight, orders).await;
         let earlier = match &fate {
             Fate::Conflict(_) | Fate::Lookalike(_) => {
                 self.payer.read_on(self.client).await?;
                 return Ok(vec![payout]);
             }
             Fate::Acknowledged(progress) => {
-                self.payer.note(progress.recorded);
+                self.payer.note_sent(progress.recorded);
                 progress.replayed
             }
-            _ => false,
+            _ => {
+                ensure!(!self.is_outdated().await, OUTDATED);
+                false
+            }
         };
         self.ended.push((payout, Ending::Signed { transfer, fate, earlier }));
         Ok(Vec::new())
@@ -177,19 +238,24 @@ impl<'a> Sender<'a> {
 
     /// Gives back the lines that the batch is not seen to have paid or declined.
     async fn send_batch(&mut self, payouts: &[&'a Payout]) -> Result<Vec<&'a Payout>> {
-        self.announce(payouts);
+        self.announce(payouts, true);
         let legs = Vec::from_iter(payouts.iter().map(|it| leg(it.request)));
-        let Payer { last, ref key, .. } = self.payer;
-        let fates = match self.client.pay_after(last, self.payer.next(), &legs, key).await {
+        let (next, Payer { sight, key, .. }) = (self.payer.next(), &self.payer);
+        let fates = match self.client.pay_in(*sight, next, (&legs, &self.pace.metadata), key).await
+        {
             Ok(fates) => fates,
-            Err(Error::Unknown) => bail!("batch {} got no answer", self.payer.next()),
-            Err(refusal) => {
-                // If the refusal is not about batches, the next line meets it too, and reports it.
-                self.bar.suspend(|| output::remark!("a batch was refused: {refusal}"));
-                (self.window, self.max_window) = (1, payouts.len() / 2);
-                return Ok(payouts.to_vec());
-            }
+            Err(Error::Unknown) => bail!("batch {next} got no answer"),
+            Err(refusal) => return Ok(self.give_way(payouts, refusal)),
         };
+        if fates.iter().all(|it| *it == LegFate::Unconfirmed) {
+            ensure!(!self.is_outdated().await, OUTDATED);
+        } else if self.payer.args.run.is_some() {
+            let mut nonce = next.nonce;
+            for (payout, _) in payouts.iter().zip(&fates).filter(|it| *it.1 == LegFate::Debited) {
+                nonce = nonce.next();
+                self.payer.paid.expect(payout.request.with_nonce(nonce), payout);
+            }
+        }
         self.payer.read_on(self.client).await?;
         let mut left = Vec::new();
         for (&payout, fate) in payouts.iter().zip(fates) {
@@ -206,12 +272,31 @@ impl<'a> Sender<'a> {
         Ok(left)
     }
 
+    /// Gives back the lines of a refused batch, for smaller ones. If the refusal is not about batches, a
+    /// single line meets it too, and reports it.
+    fn give_way(&mut self, payouts: &[&'a Payout], refusal: Error) -> Vec<&'a Payout> {
+        self.bar.suspend(|| output::remark!("a batch was refused: {refusal}"));
+        match payouts {
+            // A line must not lose its run's name to a passing trouble.
+            [payout] if refusal.retry_after().is_some() => {
+                let transfer = payout.request.with_nonce(self.payer.next().nonce);
+                let fate = Fate::Refused(refusal);
+                self.ended.push((payout, Ending::Signed { transfer, fate, earlier: false }));
+                return Vec::new();
+            }
+            [_] => self.min_batch_lines = usize::MAX,
+            _ => (self.window, self.max_window) = (1, payouts.len() / 2),
+        }
+        payouts.to_vec()
+    }
+
     /// If the process dies, only this tells whether a backup holds a payment. A batch's lines are given
     /// the batch's nonce: a backup holds all of it or none, and their own nonces depend on declines.
-    fn announce(&self, payouts: &[&Payout]) {
+    fn announce(&self, payouts: &[&Payout], is_batch: bool) {
         let id = self.payer.next();
         self.bar.suspend(|| {
-            if let count @ 2.. = payouts.len() {
+            if is_batch {
+                let count = payouts.len();
                 output::remark!(
                     "batch {id} has {count} lines, which will get the nonces after its own"
                 );

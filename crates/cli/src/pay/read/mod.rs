@@ -8,8 +8,8 @@ use kedge_ledger::{AccountId, Amount, Currency, Nonce, Reference, Transfer};
 use kedge_text::{Cell, Row};
 
 pub(super) use self::{
-    reference::{parse_reference, parse_run},
-    sheet::{Payout, Sheet},
+    reference::{Run, parse_reference},
+    sheet::{Payout, Sheet, Vouched},
 };
 pub(crate) use crate::saved::parse_amount;
 use crate::{
@@ -23,8 +23,6 @@ use crate::{
 pub(super) struct Glossary {
     pub(super) currency: Currency,
     pub(super) names: Names,
-    /// The reference of a file's `--run`.
-    pub(super) run: Option<Reference>,
 }
 
 /// A payment that has no nonce yet.

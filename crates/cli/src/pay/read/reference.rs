@@ -1,7 +1,10 @@
 //! The 16 bytes under which the ledger knows a payment's reference, or a file's run.
 
+use std::sync::Arc;
+
 use anyhow::{Result, ensure};
 use kedge_ledger::{Reference, Tag};
+use serde_json::{Value, json};
 
 /// ISO 20022 allows 35 characters for a payment's id, and this many for its remittance text.
 const MAX_LENGTH: usize = 140;
@@ -19,11 +22,46 @@ pub(in crate::pay) fn parse_reference(text: &str) -> Result<Reference> {
     Ok(hash(text))
 }
 
-/// The reference under which the run `name` pays. It is never [a value](crate::saved::may_be_value).
-pub(in crate::pay) fn parse_run(name: &str) -> Result<Reference> {
-    ensure!(!name.trim().is_empty(), "a run needs a name");
-    let text = format!("run/{}", name.trim());
-    Ok(text.parse().unwrap_or_else(|_| hash(&text)))
+/// The name that a file is paid under. The ledger has it as the metadata of each payment.
+#[derive(Clone, Debug, derive_more::Display)]
+#[display("{name}")]
+pub(in crate::pay) struct Run {
+    name: Arc<str>,
+    /// A payment with this reference is the run's too.
+    pub(in crate::pay) reference: Reference,
+}
+
+impl PartialEq for Run {
+    fn eq(&self, other: &Self) -> bool {
+        self.reference == other.reference
+    }
+}
+
+impl Run {
+    pub(in crate::pay) fn parse(name: &str) -> Result<Self> {
+        let name = name.trim();
+        ensure!(!name.is_empty(), "a run needs a name");
+        ensure!(
+            name.chars().count() <= MAX_LENGTH && !name.contains(char::is_control),
+            "a run's name is one line of up to {MAX_LENGTH} characters"
+        );
+        let text = format!("run/{name}");
+        Ok(Self { name: name.into(), reference: text.parse().unwrap_or_else(|_| hash(&text)) })
+    }
+
+    pub(in crate::pay) fn metadata(&self) -> Vec<u8> {
+        json!({ "run": *self.name }).to_string().into()
+    }
+
+    pub(in crate::pay) fn in_metadata(metadata: &[u8]) -> Option<Self> {
+        Self::parse(serde_json::from_slice::<Value>(metadata).ok()?["run"].as_str()?).ok()
+    }
+
+    /// The run that `reference` names, unless that name is so long that it was hashed.
+    pub(in crate::pay) fn in_reference(reference: &Reference) -> Option<Self> {
+        let name = str::from_utf8(reference.0.strip_prefix(b"run/")?).ok()?;
+        Self::parse(name.trim_end_matches('\0')).ok()
+    }
 }
 
 fn hash(text: &str) -> Reference {

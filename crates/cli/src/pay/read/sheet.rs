@@ -1,6 +1,6 @@
 //! A file of payouts.
 
-use std::{collections::HashMap, io::Read};
+use std::{collections::HashMap, hash::Hash, io::Read};
 
 use anyhow::{Result, bail, ensure};
 use kedge_ledger::Reference;
@@ -11,10 +11,14 @@ use crate::{
     currency::names_currency,
     flaws::Flaws,
     naming::AccountRef,
-    saved::{Amounts, Rows, may_be_value},
+    saved::{Amounts, Rows},
 };
 
 const COLUMNS: [&str; 4] = ["payer", "payee", "amount", "reference"];
+const EQUAL_LINES: &str = "has the same payer, payee and amount, so one may be a copy of the other. If \
+    all such lines are due, add --allow-equal-lines";
+const REUSED_REFERENCE: &str =
+    "has the same payer and reference. If all such lines are due, add --reuse-references";
 
 /// A file's good lines, and what is wrong with the others.
 pub(in crate::pay) struct Sheet {
@@ -26,24 +30,27 @@ pub(in crate::pay) struct Sheet {
 pub(in crate::pay) struct Payout {
     /// Counting from 1, as an editor does.
     pub(in crate::pay) line: u64,
-    /// What is sent for it. A line of the run has the run's reference.
     pub(in crate::pay) request: Request,
-    /// The reference in its cell. A payment that has this is the line's, also if the line is of a run.
-    pub(in crate::pay) own_reference: Reference,
-    /// Whether a spreadsheet can rewrite its reference, so that only a run can pay it.
-    pub(in crate::pay) needs_run: bool,
-    /// How many earlier lines of the run have its payer, payee and amount.
-    pub(in crate::pay) repeats: usize,
     /// The reference, as it is written.
     pub(in crate::pay) name: String,
     /// The reference by strict CSV, which keeps no-break spaces, and quotes that follow a space.
     /// Ledgers hold lines that were paid under it.
     pub(in crate::pay) strict_reference: Reference,
-    /// Whether the reference had spaces round it while the payee and the amount had none. Such
-    /// spaces may have been meant, though they are no part of the payout's reference.
-    pub(in crate::pay) is_padded: bool,
     /// Why the line must not be sent. It does not matter if the line is paid already.
     pub(in crate::pay) objection: Option<String>,
+}
+
+/// What the user has said of a file, which settles doubts that its text leaves.
+#[derive(Clone, Copy, Default)]
+pub(in crate::pay) struct Vouched {
+    /// The amounts are checked by their sum, so other numbers may stand beside them.
+    pub(in crate::pay) has_total: bool,
+    /// It is a run, and so its lines are known by more than their references.
+    pub(in crate::pay) has_run: bool,
+    /// Lines with one payer, payee and amount are all due.
+    pub(in crate::pay) equal_lines: bool,
+    /// Lines with one payer and reference are all due.
+    pub(in crate::pay) reused_references: bool,
 }
 
 impl Sheet {
@@ -59,13 +66,13 @@ impl Sheet {
     }
 
     /// `currency` is the code that the user gave. A currency column must agree with it.
-    /// With `has_total` the amounts are checked by their sum, so other numbers may stand beside them.
     pub(in crate::pay) fn read(
         input: impl Read,
         currency: Option<&str>,
         glossary: &Glossary,
-        has_total: bool,
+        vouched: Vouched,
     ) -> Result<Self, BadRow> {
+        let has_total = vouched.has_total;
         let (mut payouts, mut flaws) = (Vec::new(), Flaws::default());
         let mut rows = Rows::new(input, COLUMNS, 2, &mut flaws)?;
         let header = rows.table.header();
@@ -74,14 +81,14 @@ impl Sheet {
         let mut seen = HashMap::new();
         let mut read = |table: &Table<_, _>, row: &Row| {
             let payout = Payout::read(table, row, (&currencies, currency), glossary, has_total)?;
-            let Request { payer, payee, amount, .. } = payout.request;
-            let terms = payout.needs_run.then_some((payee, amount));
-            let first = *seen.entry((payer, payout.own_reference.0, terms)).or_insert(row.line);
+            let Request { payer, payee, amount, reference, .. } = payout.request;
+            let terms = vouched.has_run.then_some((payee, amount));
+            let first = *seen.entry((payer, reference.0, terms)).or_insert(row.line);
             ensure!(first == row.line, "line {first} has the same payer and reference");
             Ok(payout)
         };
         let [payer, payee, amount, reference] = rows.table.columns();
-        // The total shows a cut amount, and `Paid` knows what a cut leaves of a reference.
+        // The total shows a cut amount, and a cut reference is one more spelling.
         let needs_end = |column, cell: Cell| {
             let is_blank_currency = currencies.contains(&column) && cell.text() == Ok("");
             [payer, payee].contains(&column)
@@ -90,7 +97,12 @@ impl Sheet {
         while let Some(payout) = rows.next(&mut flaws, needs_end, &mut read) {
             payouts.push(payout);
         }
-        count_repeats(&mut payouts, has_total);
+        if !vouched.equal_lines {
+            object_to_twins(&mut payouts, |it| (it.payer, it.payee, it.amount), EQUAL_LINES);
+        }
+        if vouched.has_run && !vouched.reused_references {
+            object_to_twins(&mut payouts, |it| (it.payer, it.reference.0), REUSED_REFERENCE);
+        }
         Ok(Self { payouts, flaws })
     }
 
@@ -112,8 +124,6 @@ impl Payout {
         let fields @ [.., name] = table.fields(row)?;
         let request = Request::parse(fields, glossary)?;
         ensure!(request.reference != Reference::default(), "it needs a reference, to be known by");
-        let needs_run = may_be_value(name) || Some(request.reference) == glossary.run;
-        let run = glossary.run.filter(|_| needs_run);
 
         let [payer, payee, amount, reference] = table.columns();
         let cell = |column| row.cell(column).expect("a row is as wide as its header");
@@ -129,43 +139,28 @@ impl Payout {
                 .ensure_whole(row)?;
             ensure!(request.payer != request.payee, "account {} would pay itself", request.payer);
             let mut cells = currency_columns.iter().filter_map(|&column| row.cell(column));
-            cells.try_for_each(|cell| ensure_currency(cell, currency))?;
-            ensure!(
-                run.is_some() || !needs_run,
-                "a spreadsheet can take the reference `{name}` for a number, a date or a formula, and \
-                 save it as another. Add --run NAME, with a name that you give this file every time, \
-                 and no other file"
-            );
-            Ok(())
+            cells.try_for_each(|cell| ensure_currency(cell, currency))
         };
         Ok(Self {
             line: row.line,
-            request: Request { reference: run.unwrap_or(request.reference), ..request },
-            own_reference: request.reference,
-            needs_run,
-            repeats: 0,
+            request,
             name: name.into(),
             strict_reference,
-            is_padded: [payee, amount, reference].map(|it| cell(it).is_padded)
-                == [false, false, true],
             objection: check().err().map(|it| it.to_string()),
         })
     }
 }
 
-/// Only a total tells two lines that are both due from two copies of one, of which one was saved again.
-fn count_repeats(payouts: &mut [Payout], has_total: bool) {
-    let mut seen = HashMap::new();
-    for payout in payouts.iter_mut().filter(|it| it.needs_run) {
-        let Request { payer, payee, amount, .. } = payout.request;
-        let (first, count) = seen.entry((payer, payee, amount)).or_insert((payout.line, 0));
-        payout.repeats = *count;
-        *count += 1;
-        if payout.repeats > 0 && !has_total {
-            payout.objection.get_or_insert(format!(
-                "line {first} pays the same amount to the same payee, and a spreadsheet can turn one \
-                 reference into the other. If both are due, give --total"
-            ));
+/// Objects to all lines that have the same `key` as another, since any of them can be the paid one.
+fn object_to_twins<K: Eq + Hash>(payouts: &mut [Payout], key: fn(&Request) -> K, doubt: &str) {
+    let mut firsts = HashMap::with_capacity(payouts.len());
+    for at in 0..payouts.len() {
+        let first = *firsts.entry(key(&payouts[at].request)).or_insert(at);
+        if first != at {
+            for (one, other) in [(first, at), (at, first)] {
+                let line = payouts[other].line;
+                payouts[one].objection.get_or_insert_with(|| format!("line {line} {doubt}"));
+            }
         }
     }
 }

@@ -10,7 +10,7 @@ fn line(text: &str) -> Result<Request, String> {
     Request::from_line(&row, &Glossary::default()).map_err(|it| it.to_string())
 }
 
-/// What a file would send in a run, to a ledger that has paid none of it, under its own references.
+/// What a file would send, to a ledger that has paid none of it.
 fn file(text: impl AsRef<[u8]>, currency: Option<&str>) -> Result<Vec<Request>, String> {
     read_file(text.as_ref(), currency, false)
 }
@@ -21,11 +21,11 @@ fn summed(text: &str) -> Result<Vec<Request>, String> {
 }
 
 fn read_file(text: &[u8], currency: Option<&str>, has_total: bool) -> Result<Vec<Request>, String> {
-    let glossary = Glossary { run: parse_run("jan").ok(), ..Glossary::default() };
-    let sheet = Sheet::read(text, currency, &glossary, has_total).map_err(|it| it.to_string())?;
+    let vouched = Vouched { has_total, equal_lines: true, ..Vouched::default() };
+    let sheet =
+        Sheet::read(text, currency, &Glossary::default(), vouched).map_err(|it| it.to_string())?;
     sheet.flaws.ensure_none().map_err(|it| it.to_string())?;
-    let own = |it: &Payout| Request { reference: it.own_reference, ..it.request };
-    sheet.payouts.iter().map(|it| it.objection.clone().map_or(Ok(own(it)), Err)).collect()
+    sheet.payouts.iter().map(|it| it.objection.clone().map_or(Ok(it.request), Err)).collect()
 }
 
 fn request(amount: &str, reference: &str) -> Request {
@@ -144,7 +144,7 @@ fn a_long_reference_is_known_by_its_hash() {
     let long = parse_reference("ACME-20270131-PAY-000417").unwrap();
     assert_eq!(long.to_string(), "d205b3f71c29bdae3c3120410d579dd2");
     assert_ne!(parse_reference("ACME-20270131-PAY-000418").unwrap(), long);
-    assert_eq!(parse_run("jan").unwrap(), parse_reference("run/jan").unwrap());
+    assert_eq!(Run::parse("jan").unwrap().reference, parse_reference("run/jan").unwrap());
     for text in ["Gehälter für März 2027", &"a".repeat(141)] {
         assert_refused(
             parse_reference(text).map_err(|it| it.to_string()),

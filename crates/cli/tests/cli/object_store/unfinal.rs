@@ -1,19 +1,23 @@
 //! What is said and sent while a shard's blocks are not final, so that a rebuild can lose them.
 
-use std::{fs, thread};
+use std::{fs, process::Stdio, thread};
 
-use kedge_client::{Client, Fate};
+use kedge_client::{Client, Fate, LegFate};
 use kedge_ledger::{
     Epoch, Move, NodeId, Order, Orders, Signed,
     testing::{account, leg, shard, transfer},
 };
+use kedge_service::Refusal;
+use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
 use super::rebuilding::{await_stored, named, rebuild, take_away};
 use crate::{
-    common::{Dev, Node, PATIENCE, Process, eventually, kedge, refuse, succeed},
+    common::{
+        BALANCE, Call, Dev, Lines, Node, PATIENCE, Process, eventually, kedge, refuse, succeed,
+    },
     currencies::rights,
-    proxy::run,
+    proxy::{balance, run},
 };
 
 /// Two shards. Nothing of shard 0 becomes final, until its members restart.
@@ -66,6 +70,50 @@ fn a_payout_run_that_waits_through_a_rebuild_sends_no_lost_line_again() {
     assert_eq!(dev.ask("balance 2")["accounts"][0]["nonce"], 0);
 }
 
+/// Each run has read all its statements once its first line is paid, and waits for its other payers' turns.
+/// A release is no order of the hold's payer.
+#[test]
+fn a_payout_run_goes_by_no_release_or_payment_that_a_rebuild_has_lost() {
+    let dev = Dev::with_teller(&["--shards", "2", "--custodial"]);
+    let holds =
+        [2, 4].map(|payer| dev.ask(&format!("hold place {payer} 1{payer} 500 --reference rent")));
+    dev.ask("pay 8 6 1 --wait final");
+    await_stored(&dev, transfer(8, 0, 6, 1).id());
+    succeed(&mut dev.command_line("proof-cost 600000 --shard 0"));
+    let listing = fs::read(dev.path().join("teller.json")).unwrap();
+    let listing: Value = serde_json::from_slice(&listing).unwrap();
+    let [url, token] = ["url", "token"].map(|it| listing[it].as_str().unwrap());
+    for id in holds.iter().map(|it| it["id"].as_str().unwrap()) {
+        let call = Call::new(format!("{url}/v1/holds/{id}/release"), token).keyed(id);
+        let answer =
+            call.posting(json!({ "wait_for": "acknowledged", "timeout_ms": 50000 })).text();
+        assert!(answer.contains("released"), "{answer}");
+    }
+    dev.ask("pay 10 22 9 --reference lost --wait acknowledged");
+
+    let turns = [2, 4, 10].map(|payer| dev.hold_turn(payer));
+    let files = [
+        ("1;21;1;a\n2;12;500;rent", "--run=jan"),
+        ("3;23;2;a\n4;14;500;rent", "--total=502"),
+        ("5;25;3;a\n10;20;8;new\n10;22;9;lost", "--run=feb"),
+    ];
+    let runs = files.map(|(lines, flag)| {
+        let file = dev.path().join(format!("{}.csv", &lines[..1]));
+        fs::write(&file, format!("payer;payee;amount;reference\n{lines}\n")).unwrap();
+        let mut pay = dev.kedge(&["pay", "--file", file.to_str().unwrap(), flag, "--timeout=400"]);
+        let mut run =
+            Process(pay.env("TMPDIR", dev.path()).stdout(Stdio::piped()).spawn().unwrap());
+        let results = Lines::of(run.0.stdout.take().unwrap());
+        results.expect(",false,credited");
+        (run, results)
+    });
+    let _new = lose_shard(&dev);
+    drop(turns);
+    let codes = runs.map(|(mut run, _results)| run.0.wait().unwrap().code());
+    assert_eq!(codes, [6, 6, 0].map(Some));
+    assert_eq!([12, 14, 20, 22].map(|it| balance(&dev, it) - BALANCE), [0, 0, 8, 9]);
+}
+
 #[test]
 fn no_command_succeeds_by_default_with_what_a_rebuild_can_lose() {
     let dev = stalled();
@@ -74,7 +122,7 @@ fn no_command_succeeds_by_default_with_what_a_rebuild_can_lose() {
     let write = |name, text| fs::write(dev.path().join(name), text).unwrap();
     write("one.csv", "payer,payee,amount,reference\n4,6,5,a\n");
     write("two.csv", "payer,payee,amount,reference\n4,6,5,a\n4,6,5,b\n");
-    for line in ["pay 2 6 5", "pay --file one.csv", "pay --file two.csv"] {
+    for line in ["pay 2 6 5", "pay --file one.csv", "pay --file two.csv --allow-equal-lines"] {
         assert_eq!(code(&format!("{line} --wait credited --timeout 100")), 0, "{line}");
         assert_eq!(code(&format!("{line} --timeout 5")), 5, "{line}");
     }
@@ -123,15 +171,18 @@ fn what_was_signed_in_sight_of_a_lost_order_is_not_sent_after_another() {
     let (client, key) =
         (client.with_timeout(PATIENCE), dev.cluster().trial.unwrap().key(account(2)));
     dev.ask("pay 2 4 1 --wait acknowledged");
-    let seen = runtime.block_on(client.order(transfer(2, 0, 4, 1).id())).unwrap();
+    let seen = runtime.block_on(client.sight_of(account(2))).unwrap();
 
     let _new = lose_shard(&dev);
     dev.ask("pay 2 6 5");
     let again = transfer(2, 1, 6, 5);
     let order = Signed::new(client.genesis().id(), Orders(vec![Order::Pay(again)]), &key);
-    assert_eq!(runtime.block_on(client.submit_after(seen, order)), Fate::Unknown);
-    let client = client.with_timeout(Client::TIMEOUT);
-    assert!(runtime.block_on(client.pay_after(seen, again.id(), &[leg(2, 6, 5)], &key)).is_err());
+    assert_eq!(
+        runtime.block_on(client.submit_in(seen, order)),
+        Fate::Refused(Refusal::Moving.into())
+    );
+    let fates = runtime.block_on(client.pay_in(seen, again.id(), (&[leg(2, 6, 5)], &[]), &key));
+    assert_eq!(fates, Ok(vec![LegFate::Unconfirmed]));
     assert_eq!(dev.ask("balance 2")["accounts"][0]["nonce"], 1);
 }
 

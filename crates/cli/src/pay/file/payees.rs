@@ -1,0 +1,126 @@
+//! Finds a line that was paid by a payer which the file no longer names. Only its payee's statement shows that.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Result, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use kedge_client::{Client, Error};
+use kedge_ledger::{AccountId, Delivery, Receipt, Record, Reference, Transfer};
+use kedge_service::{Refusal, Selection};
+
+use super::{Options, STATEMENTS_AT_ONCE, origins::run_of, payer::Payers, strays::describe};
+use crate::{output, pay::read::Payout, target::Connection};
+
+/// If no line is paid, all the paid lines' payers would have had to change. So many payees then stand for
+/// the rest: half are the first, since lines are paid in order, and half are spread over the file.
+const SAMPLED_PAYEES: usize = 1024;
+/// The payees share so many of their newest statement lines, but each has at least the second number, and
+/// at most the third.
+const LINES: (usize, usize, usize) = (32_768, 16, 1024);
+/// A page can be short, as where its account has moved.
+const MAX_PAGES: usize = 4;
+
+/// Fails if one of the `unpaid` lines may have been paid from another account of the same key.
+pub(super) async fn ensure_no_other_payer(
+    connection: &Connection,
+    options: &Options<'_>,
+    payers: &Payers<'_>,
+    (unpaid, has_begun): (&[&Payout], bool),
+) -> Result<()> {
+    let (mut payees, mut lines) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+    for it in unpaid {
+        let of_payee = lines.entry(it.request.payee).or_default();
+        payees.extend(of_payee.is_empty().then_some(it.request.payee));
+        of_payee.push(it.request);
+    }
+    if !has_begun && payees.len() > SAMPLED_PAYEES {
+        let rest = payees.split_off(SAMPLED_PAYEES / 2);
+        payees.extend(rest.iter().step_by(rest.len().div_ceil(SAMPLED_PAYEES / 2)));
+    }
+    let limit = (LINES.0 / payees.len().max(1)).clamp(LINES.1, LINES.2);
+    let may_be_line = |paid: &Transfer| {
+        let mut lines = lines[&paid.payee].iter();
+        !payers.contains_key(&paid.payer)
+            && paid.reference != Reference::default()
+            && lines.any(|it| it.amount == paid.amount || it.reference == paid.reference)
+    };
+    let (client, bar) =
+        (&connection.client, output::progress("payees checked", payees.len() as u64));
+    let read = async |payee| {
+        let mut credits = newest_credits(client, payee, limit).await?;
+        credits.retain(may_be_line);
+        bar.inc(1);
+        anyhow::Ok(credits)
+    };
+    let found: Vec<_> =
+        stream::iter(payees).map(read).buffer_unordered(STATEMENTS_AT_ONCE).try_concat().await?;
+
+    // The newest payment of a payer comes first, so that one confirmation covers them all.
+    let found = BTreeMap::from_iter(found.into_iter().map(|it| (it.id(), it)));
+    let judge =
+        async |paid| anyhow::Ok(may_be_of_file(connection, options, paid).await?.then_some(paid));
+    let judged = stream::iter(found.into_values().rev()).map(judge).buffered(STATEMENTS_AT_ONCE);
+    let Some(paid) = std::pin::pin!(judged.try_filter_map(async |it| Ok(it))).try_next().await?
+    else {
+        return Ok(());
+    };
+    let (payer, next, run) = (paid.payer, paid.nonce.next(), options.args.run.as_ref());
+    let advice = match run {
+        Some(_) => format!(
+            "If that was another file of the same name, add --after-checking={payer}/{next}"
+        ),
+        None => "If this is a new file, give it a name with --run NAME".into(),
+    };
+    bail!(
+        "nothing was sent: {}, and account {payer} is no payer of this file. If a paid line's payer \
+         has been changed, put it back. {advice}",
+        describe(&paid, run)
+    )
+}
+
+/// The payments to `payee` among about `limit` of its newest lines that are kept.
+async fn newest_credits(client: &Client, payee: AccountId, limit: usize) -> Result<Vec<Transfer>> {
+    let selection = Selection { newest_first: true, ..Selection::default() };
+    let (mut from, mut lines) = (selection.start(), Vec::new());
+    for _ in 0..MAX_PAGES {
+        let page = match client.selected_statement(payee, selection, from, limit as u32).await {
+            Err(Error::Refused(Refusal::Pruned(_))) => break,
+            page => page?,
+        };
+        lines.extend(page.items);
+        if lines.len() >= limit || !page.more {
+            break;
+        }
+        from = page.next;
+    }
+    let credits = lines.into_iter().filter_map(|line| match line.recorded.record {
+        Record::Paid(it) | Record::Received(Receipt::Credit(it), _, Delivery::Credited) => Some(it),
+        _ => None,
+    });
+    Ok(credits.filter(|it| it.payee == payee).collect())
+}
+
+/// Runs' names are their owners' own, so another owner's payment is of another file.
+async fn may_be_of_file(
+    connection: &Connection,
+    options: &Options<'_>,
+    paid: Transfer,
+) -> Result<bool> {
+    let (client, args) = (&connection.client, options.args);
+    let key = connection.key(paid.payer, options.key)?.public();
+    let account = client.account(paid.payer).await?.filter(|it| it.owner == key);
+    if account.is_none_or(|it| paid.nonce < args.checked_below(paid.payer, it.nonce)) {
+        return Ok(false);
+    }
+    let Some(run) = args.run.as_ref().filter(|it| it.reference != paid.reference) else {
+        return Ok(true);
+    };
+    let found = match client.order(paid.id()).await {
+        Ok(Some(debit)) => run_of(client, &debit).await,
+        other => other.map(|_| None),
+    };
+    match found {
+        Err(Error::Refused(Refusal::NotKept | Refusal::Pruned(_))) => Ok(false),
+        found => Ok(found?.as_ref() == Some(run)),
+    }
+}

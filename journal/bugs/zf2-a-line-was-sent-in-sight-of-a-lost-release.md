@@ -1,0 +1,24 @@
+# ZF2 and ZF12. A payout line was paid twice across a rebuild
+
+## How it showed
+
+**Found by** a tester who followed leads about calls that are open during a rebuild.
+
+A run saw a line's payment come back, or its hold released, in a block that was then lost. It sent the line to the new committee, where the first payment or the hold still stood.
+
+## Cause
+
+A line was sent to any committee that had the payer's last order. A return and a release are no orders. That check also trusted all that was final, which a signed loss can take.
+
+## Fix
+
+The command notes the payer's home and that shard's count of rebuilds before it reads. A batch or an order goes only to the committee with both. If either changes, it reads the statement anew, and goes on. Finality plays no part, so `last-resort start` and a signed loss are covered alike.
+
+## Cost
+
+One question for each shard, and two fewer for each single line. A payer that moves during a run has its statement read again.
+
+## Tests
+
+- `a_payout_run_goes_by_no_release_or_payment_that_a_rebuild_has_lost`
+- `what_was_signed_in_sight_of_a_lost_order_is_not_sent_after_another`
