@@ -49,6 +49,8 @@ pub mod file {
     pub const HAS_RUN: &str = "state/has-run";
     /// The latest time that the node is sure of, in seconds since 1970.
     pub const TIME: &str = "state/time";
+    /// The places where a member has had its object store.
+    pub const STORES: &str = "state/stores.toml";
 }
 
 /// `node.toml`, as it is written.

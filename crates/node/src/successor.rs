@@ -14,7 +14,7 @@ use kedge_host::name_of_word;
 use kedge_ledger::{Format, Genesis, LedgerId, NodeId, SecretKey, Signed, Successor};
 use kedge_store::objects::{ObjectError, Objects, Want};
 
-use crate::{Config, NodeError, open_store};
+use crate::{Config, NodeError, former_stores, open_store};
 
 /// How long a start waits for the store. A ledger must start while its store is down.
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
@@ -73,15 +73,32 @@ pub fn mark_successor(
     objects.put(name_of_mark(genesis), signed.encode())
 }
 
-/// Fails if a member's store shows the mark at once, and otherwise calls `stop` if it ever does.
+/// Fails if a member's store, or one that it had before, shows the mark at once. Otherwise it calls
+/// `stop` if one ever does.
 pub(crate) fn watch(
     config: &Config,
-    stop: impl FnOnce(NodeError) + Send + 'static,
+    stop: impl FnOnce(NodeError) + Clone + Send + 'static,
 ) -> Result<(), NodeError> {
     if config.node.seat().is_none() {
         return Ok(());
     }
-    let Some(objects) = open_store(&config.settings, &config.folder)? else { return Ok(()) };
+    let present = open_store(&config.settings, &config.folder)?;
+    let stores = present.into_iter().chain(former_stores::recall(config));
+    let first_looks = stores.map(|objects| watch_store(config, objects, stop.clone()));
+    let first_looks = first_looks.collect::<Result<Vec<_>, _>>()?;
+    let deadline = Instant::now() + FIRST_PATIENCE;
+    let found = first_looks.into_iter().find_map(|look| {
+        look.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok().flatten()
+    });
+    found.map_or(Ok(()), Err)
+}
+
+/// Looks in one store from now on. What the first look finds goes to the receiver, if that still waits.
+fn watch_store(
+    config: &Config,
+    objects: Arc<dyn Objects>,
+    stop: impl FnOnce(NodeError) + Send + 'static,
+) -> Result<mpsc::Receiver<Option<NodeError>>, NodeError> {
     let (genesis, (tell, first_look)) = (config.genesis.clone(), mpsc::sync_channel(0));
     let (node, mut answered) = (config.node, None);
     let mut look = move || {
@@ -112,7 +129,7 @@ pub(crate) fn watch(
     };
     let spawned = thread::Builder::new().name("successor".into()).spawn(keep_looking);
     spawned.map_err(NodeError::System)?;
-    first_look.recv_timeout(FIRST_PATIENCE).ok().flatten().map_or(Ok(()), Err)
+    Ok(first_look)
 }
 
 fn name_of_mark(genesis: &Genesis) -> String {

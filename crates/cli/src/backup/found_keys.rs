@@ -14,6 +14,7 @@ use super::{
     folder::{Folder, Part},
     keys::{KeyList, KeysWriter},
     old_keys::save,
+    reach::Reach,
     survivors::Blocks,
 };
 use crate::output;
@@ -33,7 +34,7 @@ struct Found {
 /// Writes into `scratch` the keys up to the block of `header`, from `blocks` and from earlier restores.
 pub(super) fn gather(
     (backup, scratch): (&Folder, &Folder),
-    header: Header,
+    (header, reach): (Header, Reach),
     blocks: &Blocks,
 ) -> Result<KeyList> {
     let (shard, last) = (header.shard(), header.height());
@@ -46,11 +47,12 @@ pub(super) fn gather(
     if let Some(earlier) = earlier {
         writer.take_list(earlier.list, (&place, shard))?;
     }
-    let whole_from = writer.take_window(blocks.down_from(last), last, blocks.settings)?;
+    let whole_from = writer.take_window(blocks.down_from(last), (last, reach), blocks.settings)?;
     let named_hours = blocks.named_window_hours.or(earlier.map(|it| it.window_hours));
     let window_hours = named_hours.unwrap_or(blocks.settings.key_window_hours);
     let long_enough = earlier.filter(|it| it.window_hours >= window_hours);
-    let whole_from = whole_from.or(long_enough.and_then(|it| it.list.whole_from));
+    let whole_from = whole_from
+        .or(long_enough.and_then(|it| it.list.whole_from).filter(|&it| reach.is_met_by(it)));
     let has_any = last.0 > 0 && (whole_from.is_some() || !writer.is_empty());
     let list = writer.finish(whole_from)?;
 

@@ -84,7 +84,8 @@ impl Hindsight {
                 hindsight.read_after(&blocks, last.state, &mut lost).with_context(context)?;
             ends.push(format!("block {whole_to} of shard {shard}"));
             if !notes.has_every_key_of(shard) {
-                let list = found_keys::gather((backup, scratch), last, &blocks);
+                let reach = notes.reach((shard, anchors), &survivors.backups);
+                let list = found_keys::gather((backup, scratch), (last, reach), &blocks);
                 hindsight.keys.push((shard, list.with_context(context)?));
             }
         }

@@ -1,5 +1,5 @@
-//! The idempotency keys in a backup: those of each shard's window, so that none is paid again after
-//! a restore. After the magic, a shard's file has each key with its block.
+//! The idempotency keys in a backup: those of each shard's window and [reach](Reach), so that none is
+//! paid again after a restore. After the magic, a shard's file has each key with its block.
 
 use std::{
     collections::HashSet,
@@ -20,6 +20,7 @@ use tokio::task::block_in_place;
 use super::{
     feed::Feed,
     folder::{BUFFER_BYTES, Folder, MAGIC, Part},
+    reach::Reach,
     statuses,
 };
 
@@ -121,11 +122,12 @@ impl KeysWriter {
     }
 
     /// Takes the window that ends at `last`, by both its count of blocks and its hours, from `blocks`
-    /// that come newest first. Gives the window's first block, unless one is lacking.
+    /// that come newest first, and goes on to the end of `reach`. Gives the first block that it has
+    /// taken, unless one is lacking.
     pub(super) fn take_window(
         &mut self,
         blocks: impl Iterator<Item = Result<Option<AnchoredBlock>>>,
-        last: Height,
+        (last, reach): (Height, Reach),
         block: BlockSettings,
     ) -> Result<Option<Height>> {
         let count = Settings { block, ..Settings::default() }.key_window_blocks();
@@ -143,6 +145,7 @@ impl KeysWriter {
             lacking_in_a_row = 0;
             let height = block.header.height();
             if last.since(height) >= count
+                && !reach.has(&block)
                 && block.stamps.last().is_some_and(|it| i128::from(it.time.0) < start.into())
             {
                 return Ok(is_whole.then_some(height.next()));
@@ -155,18 +158,23 @@ impl KeysWriter {
     }
 
     /// Takes the blocks `first` to `last` from a shard's members, and tells whether it got them all.
+    /// It does without those that leave the window meanwhile, if they are before `needed`.
     pub(super) async fn download(
         &mut self,
         (client, shard): (&Client, ShardId),
         (mut first, last): (Height, Height),
-        evicted: Height,
+        (evicted, needed): (Height, Option<Height>),
     ) -> Result<bool> {
+        let present_start = async || {
+            let start = window_start(&statuses(client).await, shard);
+            needed.map_or(start, |needed| needed.min(start))
+        };
         // The store may be down, so the keys of evicted blocks come from the members' indexes.
         while first <= evicted.min(last) {
             if self.take_indexed((client, shard), (first, evicted.min(last))).await? {
                 first = evicted.next();
             }
-            match window_start(&statuses(client).await, shard) {
+            match present_start().await {
                 moved_on if moved_on > first => first = moved_on,
                 _ => break,
             }
@@ -177,7 +185,7 @@ impl KeysWriter {
             let next = match feed.read(from).await {
                 // The window may have moved on since it was asked for. A gap within it is lost history.
                 Err(Error::Refused(Refusal::Pruned(kept))) => {
-                    let start = from.height.max(window_start(&statuses(client).await, shard));
+                    let start = from.height.max(present_start().await);
                     let end = last.min(Height(kept.place.height.0.saturating_sub(1)));
                     is_whole &= self.take_indexed((client, shard), (start, end)).await?;
                     kept.place

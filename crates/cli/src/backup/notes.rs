@@ -5,21 +5,24 @@ use std::io;
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use kedge_client::Cut;
-use kedge_ledger::{Anchor, OrderId, Receipt, ScopedKey, ShardId, Ticket, Transfer};
+use kedge_ledger::{Anchor, OrderId, Receipt, ScopedKey, ShardId, Ticket, Timestamp, Transfer};
 
 use super::{
     folder::{Folder, Part},
     keys::KeyList,
+    older::Older,
+    reach::Reach,
 };
 
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default)]
 pub(super) struct Notes {
     /// By shard. A backup of the first format has none.
     pub(super) keys: Vec<KeyList>,
     /// The payments in flight that their payees' shards have since sent back, in order.
     pub(super) came_back: Vec<OrderId>,
-    #[borsh(serialize_with = "write_partial", deserialize_with = "read_partial")]
     pub(super) partial: Option<Partial>,
+    /// The backup has every request that ran before this. One from below level 6 does not say.
+    pub(super) whole_until: Option<Timestamp>,
 }
 
 /// How a partial backup differs from a cut.
@@ -50,24 +53,42 @@ enum Written {
     Whole,
     Partial(Vec<ShardId>, Vec<(Ticket, Receipt)>),
     WithEntries(Vec<ShardId>, Vec<(Ticket, Receipt)>, Vec<UnsentEntry>),
+    /// One of the others follows.
+    Timed(Timestamp),
 }
 
-fn write_partial(partial: &Option<Partial>, writer: &mut impl io::Write) -> io::Result<()> {
-    let written = match partial.clone() {
-        None => Written::Whole,
-        Some(it) if it.unsent_entries.is_empty() => Written::Partial(it.unheard, it.unsent),
-        Some(it) => Written::WithEntries(it.unheard, it.unsent, it.unsent_entries),
-    };
-    written.serialize(writer)
+impl BorshSerialize for Notes {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.keys, &self.came_back).serialize(writer)?;
+        self.whole_until.iter().try_for_each(|&time| Written::Timed(time).serialize(writer))?;
+        let written = match self.partial.clone() {
+            None => Written::Whole,
+            Some(it) if it.unsent_entries.is_empty() => Written::Partial(it.unheard, it.unsent),
+            Some(it) => Written::WithEntries(it.unheard, it.unsent, it.unsent_entries),
+        };
+        written.serialize(writer)
+    }
 }
 
-fn read_partial(reader: &mut impl io::Read) -> io::Result<Option<Partial>> {
-    let (unheard, unsent, unsent_entries) = match Written::deserialize_reader(reader)? {
-        Written::Whole => return Ok(None),
-        Written::Partial(unheard, unsent) => (unheard, unsent, Vec::new()),
-        Written::WithEntries(unheard, unsent, entries) => (unheard, unsent, entries),
-    };
-    Ok(Some(Partial { unheard, unsent, unsent_entries }))
+impl BorshDeserialize for Notes {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (keys, came_back, first) = BorshDeserialize::deserialize_reader(reader)?;
+        let (whole_until, written) = match first {
+            Written::Timed(time) => (Some(time), Written::deserialize_reader(reader)?),
+            written => (None, written),
+        };
+        let partial = match written {
+            Written::Whole => None,
+            Written::Partial(unheard, unsent) => {
+                Some(Partial { unheard, unsent, unsent_entries: Vec::new() })
+            }
+            Written::WithEntries(unheard, unsent, unsent_entries) => {
+                Some(Partial { unheard, unsent, unsent_entries })
+            }
+            Written::Timed(_) => return Err(io::Error::other("it has two times")),
+        };
+        Ok(Self { keys, came_back, partial, whole_until })
+    }
 }
 
 impl Partial {
@@ -116,6 +137,25 @@ impl Notes {
 
     pub(super) fn has_every_key_of(&self, shard: ShardId) -> bool {
         self.keys.get(shard.index()).is_some_and(|it| it.whole_from.is_some())
+    }
+
+    /// How far back the keys of `shard` must go, in the backup with these `anchors`.
+    pub(super) fn reach(&self, place: (ShardId, &[Anchor]), backups: &[Older]) -> Reach {
+        match self.partial {
+            Some(_) => Reach::of_partial(place, self.whole_until, backups),
+            None => self.whole_until.map(Reach::of_cut).unwrap_or_default(),
+        }
+    }
+
+    /// Takes no list for whole that ends too early. An earlier release listed only the key window.
+    pub(super) fn doubt_short_lists(&mut self, anchors: &[Anchor], backups: &[Older]) {
+        if self.whole_until.is_some() {
+            return;
+        }
+        for shard in ShardId::first(self.keys.len()) {
+            let reach = self.reach((shard, anchors), backups);
+            self.keys[shard.index()].whole_from.take_if(|from| !reach.is_met_by(*from));
+        }
     }
 
     fn checksum(&self, anchors: &[Anchor]) -> Result<[u8; 32]> {

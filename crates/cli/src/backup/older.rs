@@ -96,7 +96,7 @@ impl Older {
     ) -> Vec<Self> {
         let mut kept = Vec::<Self>::new();
         for older in all.iter().rev() {
-            if !kept.iter().any(|it| it.has_reached(older))
+            if !kept.iter().any(|it| older.is_within(&it.anchors))
                 && let Err(error) = older.check(genesis, Some(survivors)).await
             {
                 output::remark!("WARNING: {} is left out: {error:#}.", older.folder.0.display());
@@ -107,10 +107,11 @@ impl Older {
         kept
     }
 
-    fn has_reached(&self, other: &Self) -> bool {
-        let mut pairs = self.anchors.iter().zip(&other.anchors);
-        self.anchors.len() >= other.anchors.len()
-            && pairs.all(|(own, other)| own.header.height() >= other.header.height())
+    /// Whether a backup with these `anchors` has all that it has.
+    pub(super) fn is_within(&self, anchors: &[Anchor]) -> bool {
+        let mut pairs = self.anchors.iter().zip(anchors);
+        self.anchors.len() <= anchors.len()
+            && pairs.all(|(own, other)| own.header.height() <= other.header.height())
     }
 
     /// Those of `all` that have `shard`, each with its block. The latest block comes first.

@@ -11,11 +11,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future::join_all, stream};
 use kedge_client::Cut;
 use kedge_ledger::{
     Books, Bundle, Delivery, Evidence, Height, OrderId, Place, Receipt, Record, Residents,
-    RosterEvidence, Scan, Sequence, ShardId, State, StepState, Ticket,
+    RosterEvidence, Scan, Sequence, ShardId, State, StepState, Ticket, Timestamp,
 };
 
 use super::{
@@ -25,6 +25,8 @@ use super::{
     folder::Part,
     keys::{KeyList, KeysWriter},
     notes::{Notes, Partial, UnsentEntry},
+    older::Older,
+    reach::{self, Reach},
     remains::{Remains, Search},
 };
 use crate::output;
@@ -121,7 +123,10 @@ pub(super) async fn write(copying: &Copying, search: &Search<'_>, with_keys: boo
     for own in &books {
         salvage.copy_in_flight(own, &books).await.with_context(|| unreadable(own.shard))?;
     }
-    let copies = stream::iter(shards().filter(|_| with_keys)).map(|shard| salvage.copy_keys(shard));
+    let times = join_all(shards().map(|shard| salvage.whole_until(shard))).await;
+    let whole_until = reach::noted(times.into_iter().min().flatten(), &roster.roster);
+    let copies = stream::iter(shards().filter(|_| with_keys))
+        .map(|shard| salvage.copy_keys(shard, whole_until));
     let keys = copies.buffered(SHARDS_AT_ONCE).try_collect().await?;
 
     came_back.extend(copying.returns(&salvage.cut, &running).await?);
@@ -129,7 +134,7 @@ pub(super) async fn write(copying: &Copying, search: &Search<'_>, with_keys: boo
     came_back.sort();
     came_back.dedup();
     let partial = Some(Partial { unheard: Vec::from_iter(unheard), unsent, unsent_entries });
-    Notes { keys, came_back, partial }.write(folder, &salvage.cut.anchors)
+    Notes { keys, came_back, partial, whole_until }.write(folder, &salvage.cut.anchors)
 }
 
 fn unreadable(shard: ShardId) -> String {
@@ -268,15 +273,38 @@ impl Salvage<'_> {
         Ok(())
     }
 
+    /// The time before which every request of `shard` is saved, if that is known.
+    async fn whole_until(&self, shard: ShardId) -> Option<Timestamp> {
+        let anchor = &self.cut.anchors[shard.index()];
+        let own = match &self.remains[shard.index()] {
+            Remains::Members => reach::whole_until(&self.copying.client, anchor).await.ok(),
+            Remains::Store(stored) => stored.time().ok().flatten(),
+            Remains::Older(_) | Remains::Origin => None,
+        };
+        // A backup that has no more of the shard was whole until its own time.
+        let has_no_more = |it: &&Older| {
+            let saved = it.anchors.get(shard.index());
+            saved.is_none_or(|it| it.header.height() <= anchor.header.height())
+        };
+        let earlier = self.search.older.iter().filter(has_no_more).map(|it| it.notes.whole_until);
+        earlier.fold(own, Option::max)
+    }
+
     /// Keys that cannot be read do not keep the money from being saved. The restore warns of them.
-    async fn copy_keys(&self, shard: ShardId) -> Result<KeyList> {
+    async fn copy_keys(&self, shard: ShardId, whole_until: Option<Timestamp>) -> Result<KeyList> {
+        let reach = Reach::of_partial((shard, &self.cut.anchors), whole_until, self.search.older);
         let mut writer = KeysWriter::create(&self.copying.folder, shard)?;
         let whole_from = match &self.remains[shard.index()] {
             Remains::Members => {
-                self.search.copy_keys(&self.cut.anchors[shard.index()], &mut writer).await
+                self.search.copy_keys((&self.cut.anchors[shard.index()], reach), &mut writer).await
             }
-            Remains::Store(stored) => stored.copy_keys(&mut writer),
-            Remains::Older(older) => older.copy_keys(shard, &mut writer),
+            Remains::Store(stored) => stored.copy_keys(reach, &mut writer),
+            Remains::Older(older) => older.copy_keys(shard, &mut writer).map(|whole_from| {
+                // Another shard may be older still than this backup's keys were listed for.
+                let is_early_enough =
+                    whole_until.is_none() || whole_until >= older.notes.whole_until;
+                whole_from.filter(|&it| it == Height(1) || (is_early_enough && reach.is_met_by(it)))
+            }),
             Remains::Origin => Ok(Some(Height(1))),
         };
         writer.finish(whole_from.unwrap_or_else(|error| {

@@ -7,16 +7,18 @@
 use std::{
     io,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use kedge_client::{Client, Cluster, Error};
 use kedge_files::{PUBLIC, write_file};
-use kedge_ledger::{Genesis, NodeId, Seat};
+use kedge_ledger::{Genesis, NodeId, Seat, ShardId};
 use kedge_node::{
-    Assignment, Config, Settings, file, mark_successor, members_at_store, open_store,
+    Assignment, Config, Settings, SurvivingData, file, mark_successor, members_at_store, open_store,
 };
+use kedge_store::objects::Objects;
 use serde::{Deserialize, Serialize};
 
 use crate::{output, provision::Ledger, target::operator_key};
@@ -25,6 +27,8 @@ use crate::{output, provision::Ledger, target::operator_key};
 const NOTE: &str = "predecessor.toml";
 /// How long an old node has to show that it runs.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A store that is in use can lack the last blocks of a backup, which main members then keep.
+const STORE_LAG_BLOCKS: u64 = 64;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -36,17 +40,25 @@ pub(super) struct Predecessor {
     /// What the restore was told of how to reach its object store.
     #[serde(default)]
     objects: toml::Table,
+    /// The last block of each shard in the backup.
+    #[serde(default)]
+    heights: Vec<u64>,
 }
 
 impl Predecessor {
     /// The ledger whose folder has `genesis_file` in its `operator/`.
-    pub(super) fn new(old: &Genesis, genesis_file: &Path, set: &[Assignment]) -> Result<Self> {
+    pub(super) fn new(
+        (old, heights): (&Genesis, &[u64]),
+        genesis_file: &Path,
+        set: &[Assignment],
+    ) -> Result<Self> {
         let genesis_file = genesis_file.canonicalize()?;
         let folder = genesis_file.ancestors().nth(2).unwrap_or(&genesis_file).into();
         let mut settings = toml::Table::new();
         set.iter().for_each(|it| it.apply(&mut settings));
         let objects = settings.get("objects").and_then(|it| it.as_table()).cloned();
-        Ok(Self { ledger: old.id().to_string(), folder, objects: objects.unwrap_or_default() })
+        let (objects, heights) = (objects.unwrap_or_default(), heights.to_vec());
+        Ok(Self { ledger: old.id().to_string(), folder, objects, heights })
     }
 
     /// Notes it in the folder of a ledger that is being restored.
@@ -93,8 +105,24 @@ impl Predecessor {
         let running = members_at_store(&objects, &cluster.genesis, cluster.nodes.keys().copied())?;
         if running.is_empty() {
             mark_successor(&objects, (&old.genesis, operator_key(cluster)?), successor.id())?;
+            self.ensure_current(&objects, &cluster.genesis)?;
         }
         Ok(running)
+    }
+
+    /// Fails if the store may be a copy that the ledger had left before the backup.
+    fn ensure_current(&self, objects: &Arc<dyn Objects>, old: &Arc<Genesis>) -> Result<()> {
+        for (shard, &last) in ShardId::first(self.heights.len()).zip(&self.heights) {
+            let store = Some(objects.clone());
+            let stored = SurvivingData::new((old.clone(), Some(shard)), store, Arc::default());
+            let recent = Vec::from_iter((1..=last).rev().take(STORE_LAG_BLOCKS as usize));
+            ensure!(
+                last <= STORE_LAG_BLOCKS || stored.blocks(&recent)?.iter().any(Option::is_some),
+                "its store lacks the last {STORE_LAG_BLOCKS} blocks of shard {shard} in the backup, so \
+                 it may be an old copy that no member looks at"
+            );
+        }
+        Ok(())
     }
 }
 
@@ -141,8 +169,8 @@ pub(crate) fn retire(folder: &Path, restored: &Genesis) -> Result<()> {
     Ok(())
 }
 
-/// The shards' members that answer, without which nothing is paid. Only the old ledger's nodes have
-/// its certificates, whoever has taken their addresses.
+/// The members that answer. A main member shows that nobody has stopped the ledger, though its shards
+/// may be silent. Only the old ledger's nodes have its certificates, whoever has taken their addresses.
 fn running_members(cluster: &Cluster) -> Result<Vec<NodeId>> {
     let runtime = tokio::runtime::Runtime::new()?;
     let answers = runtime.block_on(async {
@@ -150,5 +178,5 @@ fn running_members(cluster: &Cluster) -> Result<Vec<NodeId>> {
     });
     runtime.shutdown_background();
     let running = answers?.into_iter().filter(|(_, it)| !matches!(it, Err(Error::Unreachable(_))));
-    Ok(running.map(|(node, _)| node).filter(|it| matches!(it, NodeId::Shard(..))).collect())
+    Ok(running.map(|(node, _)| node).filter(|it| it.seat().is_some()).collect())
 }

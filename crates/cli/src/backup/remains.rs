@@ -16,6 +16,7 @@ use super::{
     folder::Folder,
     keys::{KeysWriter, last_evicted, window_start},
     older::Older,
+    reach::Reach,
     stored::{Gap, StoredShard},
     survivors::Survivors,
 };
@@ -234,20 +235,27 @@ impl<'a> Search<'a> {
         Ok((origin_anchor(genesis, shard, roster), Remains::Origin))
     }
 
-    /// Writes a running shard's keys up to the block of `anchor`. Gives the window's first block, if
-    /// it has them all.
+    /// Writes a running shard's keys up to the block of `anchor`. Gives the first block of the window
+    /// or of `reach`, if it has them all.
     pub(super) async fn copy_keys(
         &self,
-        anchor: &Anchor,
+        (anchor, reach): (&Anchor, Reach),
         writer: &mut KeysWriter,
     ) -> Result<Option<Height>> {
         let (shard, last) = (anchor.header.shard(), anchor.header.height());
-        let first = window_start(self.statuses, shard).min(last.next());
+        let start = window_start(self.statuses, shard).min(last.next());
+        let needed =
+            if start > Height(1) { reach.first_at(self.client, shard).await } else { Ok(None) };
+        // If the reach is pruned, the window's keys are still worth having.
+        let (is_known, needed) = (needed.is_ok(), needed.unwrap_or_default());
+        let first = needed.map_or(start, |needed| needed.min(start));
         let lender = Older::by_block_of(self.older, shard).into_iter().next();
         let rest =
             lender.map_or(Ok(first), |(_, it)| it.lend_keys(shard, (first, last), writer))?;
         let evicted = last_evicted(self.statuses, shard);
-        Ok(writer.download((self.client, shard), (rest, last), evicted).await?.then_some(first))
+        let is_whole =
+            writer.download((self.client, shard), (rest, last), (evicted, needed)).await?;
+        Ok((is_whole && is_known).then_some(first))
     }
 
     /// The anchor that the main shard has `listed`, or else the last that the shard has logged for a

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use kedge_ledger::{
     Anchor, Books, Bundle, Evidence, HandOver, Height, Limits, NodeId, Record, Residents, Roster,
-    Seat, Sequence, ShardId, State,
+    Seat, Sequence, ShardId, State, Timestamp,
 };
 use kedge_node::{Config, RebuildError, Rebuilder, begin_rebuild};
 use kedge_shard::{AnchoredBlock, BlockSettings};
@@ -14,6 +14,7 @@ use tokio::task::block_in_place;
 use super::{
     folder::{Folder, Part},
     keys::KeysWriter,
+    reach::Reach,
     remains::Search,
     stand_ins::{block_before, is_stand_in, line_to},
     survivors::Blocks,
@@ -152,13 +153,23 @@ impl StoredShard {
         Ok(())
     }
 
-    /// Writes the keys of the window. Gives its first block, unless the store lacks one of its blocks.
-    pub(super) fn copy_keys(&self, writer: &mut KeysWriter) -> Result<Option<Height>> {
+    /// Writes the keys of the window and of `reach`. Gives their first block, unless the store lacks one.
+    pub(super) fn copy_keys(
+        &self,
+        reach: Reach,
+        writer: &mut KeysWriter,
+    ) -> Result<Option<Height>> {
         writer.take_window(
             self.newest_first().map(|it| Ok(it.ok())),
-            self.books.height,
+            (self.books.height, reach),
             self.settings,
         )
+    }
+
+    /// The time of its last block, unless it has none.
+    pub(super) fn time(&self) -> Result<Option<Timestamp>> {
+        let last = self.newest_first().next().transpose()?;
+        Ok(last.and_then(|it| it.block.stamps.last().map(|stamp| stamp.time)))
     }
 
     fn newest_first(&self) -> impl Iterator<Item = Result<AnchoredBlock>> {

@@ -88,6 +88,46 @@ fn a_restored_ledger_does_not_start_beside_the_old_one_which_then_never_runs_aga
     old.stop(Signal::TERM);
 }
 
+/// Restores the `backup` in the folder of `old`, and starts no node.
+fn successor_of(old: &Dev) -> Dev {
+    let new = Dev::empty();
+    let restore = "restore backup operator/topology.toml --genesis operator/genesis.bin --dir";
+    succeed(run_in(old.path(), restore).arg(new.path()));
+    new
+}
+
+fn bootstrap_beside(new: &Dev) -> String {
+    let output = run_in(new.path(), "bootstrap --timeout 1 --dir .").output().unwrap();
+    String::from_utf8(output.stderr).unwrap()
+}
+
+#[test]
+fn a_ledger_whose_shard_is_only_paused_is_not_taken_for_stopped() {
+    let old = Dev::start(&["--shards", "1"]);
+    old.ask("backup backup");
+    let new = successor_of(&old);
+    (0..5).for_each(|seat| old.node(&format!("shard-0-{seat}")).signal(Signal::STOP));
+    let said = bootstrap_beside(&new);
+    assert!(said.contains("the old ledger still runs on main-"), "{said}");
+    assert!(!old.path().join(format!("objects/{}/successor", old.cluster().genesis.id())).exists());
+}
+
+#[test]
+fn a_mark_in_the_copy_that_a_store_was_moved_from_stops_the_old_members() {
+    let old = Dev::start(&["--shards", "1"]);
+    old.ask("backup backup");
+    await_store(&old);
+    let new = successor_of(&old);
+    old.nodes().iter().for_each(|it| it.kill());
+    succeed(Command::new("cp").args(["-r", "objects", "moved"]).current_dir(old.path()));
+    let said = bootstrap_beside(&new);
+    assert!(said.contains("now stops any of its members"), "{said}");
+
+    let mut member = old.node("shard-0-0").command();
+    member.arg(format!("--set=objects.url={}", old.path().join("moved").display()));
+    refuse(&mut member, "this ledger has been restored as ledger");
+}
+
 #[test]
 fn a_restore_keeps_the_old_policy_though_its_topology_does_not_have_it() {
     const FIRST_DEALT: u64 = BUCKETS as u64 * BucketId::SLOTS as u64 / 2;

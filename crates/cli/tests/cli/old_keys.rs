@@ -1,12 +1,13 @@
-//! A backup lists the keys of blocks that cannot be read, from the members' indexes.
+//! A backup lists every key that callers may send again, also those of blocks that cannot be read.
 
-use std::{fs, path::PathBuf};
+use std::{fs, path::PathBuf, process::Command};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
-    common::{BALANCE, Dev, eventually},
+    common::{BALANCE, Dev, eventually, kedge, succeed},
+    partial_backups::salvage,
     restores::{balance, restored_with, send, teller_of},
 };
 
@@ -106,4 +107,45 @@ fn a_whole_backup_is_made_while_the_store_and_a_member_are_down() {
     fs::rename(old.path().join("objects"), old.path().join("away")).unwrap();
     old.node("shard-0-2").kill();
     assert_each_key_is_listed(old, &opened);
+}
+
+/// ZO6. All clocks go on by two hours, and a long interval makes the key window a few blocks.
+#[test]
+fn a_key_from_after_the_last_whole_backup_does_not_pay_again_though_its_window_has_passed() {
+    let mut old =
+        Dev::with_teller(&["--shards=1", "--custodial", "--set=block.key_window_hours=1"]);
+    old.ask("backup whole");
+    assert_eq!(send(&teller_of(&old), "rent", &payment())["status"], "credited");
+    (0..10).for_each(|_| drop(old.ask("pay 0 4 1 --wait final")));
+    old.stop(Signal::TERM);
+
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/web/wrong_clock.c");
+    let library = old.path().join("clock.so");
+    succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library));
+    let mut later = old.command();
+    later.env("LD_PRELOAD", &library).env("CLOCK_OFFSET_S", "7200");
+    old.run(later.args(["--no-teller", "--set=block.interval_ms=1800000"]));
+    salvage(&old, &["main"]);
+
+    let dev = restored_with(old.into_folder().path(), "--partial");
+    let answer = send(&teller_of(&dev), "rent", &payment());
+    assert!(answer.to_string().contains("was carried out"), "{answer}");
+    assert_eq!(balance(&dev, "2"), BALANCE + 1);
+}
+
+#[test]
+fn callers_are_sent_back_to_the_first_request_that_a_backup_of_an_earlier_height_lacks() {
+    let old = Dev::start(&["--shards=1"]);
+    old.ask("pay 1 2 5 --wait final");
+    let height = old.ask("audit")["height"].to_string().replace('"', "");
+    old.ask("pay 1 2 6 --wait final");
+    let lost = old.ask("statement 2")["lines"][1]["time"].as_str().unwrap().to_owned();
+    old.ask(&format!("backup backup --at {height}"));
+
+    let restore = "restore backup operator/topology.toml --genesis operator/genesis.bin --dir new";
+    let said = succeed(kedge(restore.split(' ')).arg("--json").current_dir(old.path()));
+    let said: Value = serde_json::from_str(&said).unwrap();
+    let [lost, from] = [&lost, said["resend_from"].as_str().unwrap()]
+        .map(|it| it.parse::<jiff::Timestamp>().unwrap().as_millisecond());
+    assert_eq!(lost - from, 5 * 60 * 1000);
 }
