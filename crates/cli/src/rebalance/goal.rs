@@ -1,5 +1,6 @@
 //! What a rebalance is to bring about.
 
+use anyhow::{Result, ensure};
 use kedge_ledger::{BucketId, BucketMap, ShardId};
 use serde::Serialize;
 
@@ -49,6 +50,22 @@ impl Goal {
         };
         let steps = map.lines().zip(homes).map(|((bucket, from), &to)| Step { bucket, from, to });
         steps.filter(|it| it.from.shard != it.to).collect()
+    }
+
+    /// Takes account of the buckets that somebody else has moved between two surveys. None is taken back,
+    /// since two commands would move it to and fro. It stays where it is, unless that undoes the goal.
+    pub(super) fn give_way(&mut self, before: &BucketMap, now: &BucketMap) -> Result<()> {
+        let Some(Placing { takers, homes, .. }) = &mut self.placing else { return Ok(()) };
+        for (bucket, home) in now.lines().filter(|&(bucket, home)| home != before.home(bucket)) {
+            ensure!(
+                takers.contains(&home.shard),
+                "another command has moved bucket {bucket} to shard {}, which was to be emptied. Run \
+                 this again once that has ended, with every shard that is to be empty",
+                home.shard
+            );
+            homes[bucket.index()] = home.shard;
+        }
+        Ok(())
     }
 
     /// What to say if no move is left.

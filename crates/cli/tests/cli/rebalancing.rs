@@ -78,3 +78,18 @@ fn a_hot_shards_load_is_spread_and_stays_so_and_a_shard_is_emptied_in_two_runs()
     dev.ask("move 6 --to 1");
     dev.ask("rebalance");
 }
+
+/// With one bucket at a time, it would run for an hour.
+#[test]
+fn a_rebalance_fails_once_another_command_fills_the_shard_that_it_empties() {
+    let dev = Dev::start(&["--shards", "3"]);
+    let mut emptying = dev.command_line("rebalance --without 1 --wave 1");
+    let mut emptying = Process(emptying.stderr(Stdio::piped()).spawn().unwrap());
+    let said = Lines::of(emptying.0.stderr.take().unwrap());
+    said.expect("buckets moved");
+    dev.ask("move 3 --to 2");
+    dev.ask("move 6 --to 1");
+    said.expect("another command has moved bucket 6 to shard 1");
+    assert_eq!(emptying.wait().code(), Some(1));
+    assert_eq!(dev.ask("move 3 --to 2")["epoch"], 1);
+}
