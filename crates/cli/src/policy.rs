@@ -24,6 +24,10 @@ use crate::{
     target::{Connection, LONG_TIMEOUT, Target, operator_key},
 };
 
+/// It leaves each bucket about 24 million numbers. Each rebuild deals from a smaller range of those, and each
+/// restore passes over some.
+const MAX_FIRST_DEALT: u64 = 1_000_000_000_000;
+
 #[derive(clap::Args)]
 #[command(after_help = "With no flag it only shows the policy. A change is checked against every \
 member first, and the command returns once all go by it. It is safe to run again.")]
@@ -117,9 +121,11 @@ impl Args {
             "numbers are dealt from {}, and those below that are your own, so it can only rise",
             old.first_dealt
         );
-        if first_dealt > old.first_dealt {
-            kedge_ledger::AccountId::new(first_dealt).context("no account can have that number")?;
-        }
+        ensure!(
+            first_dealt <= MAX_FIRST_DEALT.max(old.first_dealt),
+            "that would leave too few numbers for new accounts and holds, for good. It can be up to \
+             {MAX_FIRST_DEALT}"
+        );
         let store = match old.store {
             _ if self.no_store => members.ensure_none_has_evicted().map(|()| None)?,
             None if self.new_store => members.ensure_one_store().map(|()| Some(new_id()))?,

@@ -134,6 +134,9 @@ fn the_key_window_and_the_first_dealt_number_are_the_ledgers_whatever_members_ar
     assert_eq!(terms(&dev), (24, 10_000_000_000));
     refuse(&mut dev.command_line("policy --key-window-hours 23"), "--forget-older-keys");
     refuse(&mut dev.command_line("policy --first-dealt 5"), "it can only rise");
+    for number in [1_000_000_000_001_u64, (1 << 40) - 1] {
+        refuse(&mut dev.command_line(&format!("policy --first-dealt {number}")), "too few numbers");
+    }
 
     // With a window of 0, they would refuse every payment by key.
     let members = restart_with(named(&dev, "shard-0"), "block.key_window_hours=0");
