@@ -170,3 +170,22 @@ def test_an_order_that_was_refused_is_never_placed_and_a_deposit_is_no_sale(site
     assert [site.put(path, **order) for _ in range(2)] == ["cannot_fund", "cancelled"]
     assert "there is no sale" in site.put(f"/sales/{json.loads(deposit)['id']}/return")
     assert site.balances("member:rich:USD") == [90_000]
+
+
+def test_a_shipment_or_a_credit_line_that_was_refused_is_not_made_by_a_late_copy(site):
+    for member in ("gil", "hal"):
+        site.put(f"/members/{member}")
+    site.ledger.kedge("transfer", "pay", 1, "@member:gil:USD", 2000)
+    site.put("/members/gil/USD/orders/1", seller="hal", price=1000)
+    site.ledger.kedge("account", "close", "@member:hal:USD")
+    (funds,) = site.balances("float:USD")
+    requests = {"/members/gil/USD/orders/1/shipment": {}, "/members/gil/USD/credit/1": {"limit": funds + 1}}
+
+    def statuses():
+        return [httpx.put(site.urls[0] + it, json=body, timeout=PATIENCE).status_code for it, body in requests.items()]
+
+    assert statuses() == [409, 409]
+    site.ledger.kedge("account", "reopen", "@member:hal:USD")
+    site.ledger.kedge("transfer", "pay", 1, "@float:USD", 1)
+    assert statuses() == [409, 409]
+    assert site.balances("member:hal:USD", "float:USD") == [0, funds + 1]

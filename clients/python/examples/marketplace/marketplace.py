@@ -55,14 +55,16 @@ class Market:
     def review(self, member: str, case: str, *, frozen: bool) -> Json:
         """The first wallet has the decision, under its own key, so a late retry undoes no later one."""
         first, *others = (wallet(member, currency) for currency in WORTH)
-        self.teller.update_account(first, frozen=frozen, key=f"review/{case}")
+        with self.refused_for_good(first, f"review/{case}") as key:
+            self.teller.update_account(first, frozen=frozen, key=key)
         for other in others:
             while (wanted := self.teller.account(first).frozen) != self.teller.account(other).frozen:
                 self.teller.update_account(other, frozen=wanted)
         return self.wallets(member)
 
     def lend(self, member: str, currency: str, case: str, *, limit: int) -> Json:
-        self.teller.update_account(wallet(member, currency), limit=limit, key=f"credit/{case}")
+        with self.refused_for_good(wallet(member, currency), f"credit/{case}") as key:
+            self.teller.update_account(wallet(member, currency), limit=limit, key=key)
         return self.wallets(member)
 
     def order(
@@ -84,11 +86,10 @@ class Market:
             cost = ceil(Fraction(total * WORTH[currency], WORTH[pay_in]))
             sell = Side(wallet(buyer, pay_in), f"@dealer:{pay_in}", cost, pay_in)
             buy = Side(f"@dealer:{currency}", payer, total, currency)
-            key = f"order/{order}/exchange"
-            with self.refused_for_good(wallet(buyer, pay_in), key):
+            with self.refused_for_good(wallet(buyer, pay_in), f"order/{order}/exchange") as key:
                 self.teller.exchange(sell=sell, buy=buy, key=key)
         terms = {"order": order, "buyer": buyer, "seller": seller, "price": price}
-        with self.refused_for_good(payer, f"order/{order}"):
+        with self.refused_for_good(payer, f"order/{order}") as key:
             hold = self.teller.place_hold(
                 payer,
                 payee,
@@ -96,19 +97,19 @@ class Market:
                 currency=currency,
                 expires_in_s=ORDER_LIFETIME_S,
                 metadata=terms,
-                key=f"order/{order}",
+                key=key,
             )
         return {"status": self.teller.hold(hold.id).status}
 
     @contextmanager
-    def refused_for_good(self, payer: str, key: str) -> Iterator[None]:
+    def refused_for_good(self, payer: int | str, key: str) -> Iterator[str]:
         """A refusal leaves the key free, so a late copy of the request could still use it."""
         try:
-            yield
-        except kedge.Refused:
+            yield key
+        except kedge.Refused as refusal:
             # If a copy has been quicker, this raises `TooLate`, and the caller asks again.
             self.teller.cancel(payer, key)
-            raise
+            raise kedge.Cancelled(refusal.reason, refusal.detail) from None
 
     def ship(self, buyer: str, currency: str, order: str) -> Json:
         """Pays the seller, the market and the courier, in one step."""
@@ -119,14 +120,14 @@ class Market:
             Leg(f"@fees:{currency}", fee),
             Leg(f"@courier:{currency}", POSTAGE),
         ]
-        return {
-            "sale": self.teller.capture(hold, legs, metadata=terms, key=f"order/{order}/ship").id
-        }
+        with self.refused_for_good(wallet(buyer, currency), f"order/{order}/ship") as key:
+            return {"sale": self.teller.capture(hold, legs, metadata=terms, key=key).id}
 
     def cancel(self, buyer: str, currency: str, order: str) -> Json:
         """If it races with the shipment, the ledger lets one of the two end the hold."""
         hold, _ = self.find(buyer, currency, order)
-        return {"status": self.teller.release(hold, key=f"order/{order}/cancel").status}
+        with self.refused_for_good(wallet(buyer, currency), f"order/{order}/cancel") as key:
+            return {"status": self.teller.release(hold, key=key).status}
 
     def take_back(self, sale: str) -> Json:
         """The seller and the market give their shares back. The courier keeps the postage."""
@@ -134,8 +135,11 @@ class Market:
         ours = [self.teller.account(f"@{it}:{paid.currency}").id for it in ("fees", "courier")]
         if [leg.payee for leg in paid.legs[1:]] != ours:
             raise LookupError(f"there is no sale {sale}")
-        refunds = [self.teller.refund(sale, "all", leg=it, key=f"return/{sale}") for it in (0, 1)]
-        return {"refunded": sum(it.legs[0].amount for it in refunds)}
+        refunded = 0
+        for at, leg in enumerate(paid.legs[:2]):
+            with self.refused_for_good(leg.payee, f"return/{sale}") as key:
+                refunded += self.teller.refund(sale, "all", leg=at, key=key).legs[0].amount
+        return {"refunded": refunded}
 
     def new_orders(self, cursor: str) -> Json:
         """For the warehouse, which keeps the cursor. It hears of each order once."""
@@ -172,7 +176,8 @@ def answer(market: Market, request: str, body: bytes) -> tuple[HTTPStatus, Json]
             if found := re.fullmatch(route.replace("*", r"([\w-]+)"), request):
                 return HTTPStatus.OK, act(market, *found.groups(), **json.loads(body or "{}"))
         raise LookupError("there is no such route")
-    except (kedge.NotPaid, kedge.PartlyPaid, kedge.KeyReused, kedge.Refused) as error:
+    except (kedge.NotPaid, kedge.PartlyPaid, kedge.KeyReused) as error:
+        # Each of these has used its key. A mere refusal has not, and so is no last word.
         return HTTPStatus.CONFLICT, {"error": error.reason}
     except (kedge.InvalidArgument, TypeError, ValueError) as error:
         return HTTPStatus.BAD_REQUEST, {"error": str(error)}
