@@ -31,3 +31,20 @@ def test_a_client_follows_a_seat_to_its_spare_with_no_new_file(tmp_path, monkeyp
             balance = client.account(1).balance
             ledger.kill(OTHER)
             assert (client.account(1).balance, client.node) == (balance, DEAD)
+
+
+def test_a_running_client_learns_of_a_spare_that_it_has_not_missed(tmp_path, monkeypatch):
+    monkeypatch.setattr("random.sample", lambda names, _: names)
+    monkeypatch.setattr("kedge.spares.REST_SECONDS", 0)
+    with Ledger.run(tmp_path, "--shards", "1", "--spares", "1", "--no-teller", *HASTY) as ledger:
+        cluster = kedge.Cluster.load(tmp_path / "cluster.toml")
+        cluster = replace(cluster, nodes={it: cluster.nodes[it] for it in (OTHER, DEAD)})
+        with kedge.Client(cluster, timeout=PATIENCE) as client:
+            balance = client.account(1).balance
+            ledger.kill(DEAD)
+            eventually(lambda: is_healed(ledger))
+            eventually(lambda: ledger.get("/v1/spares", node=OTHER).json()["spares"])
+            # A starved node may be too slow for any one question.
+            eventually(lambda: client.account(1) and client._nodes._routes._spares)
+            ledger.kill(OTHER)
+            assert (client.account(1).balance, client.node) == (balance, DEAD)

@@ -120,7 +120,7 @@ class Nodes:
             time.sleep(pause)
 
     def _ask_for_spares(self, node: str, deadline: float) -> None:
-        """Asks a node that has just answered, if another could not be reached."""
+        """Asks a node that has just answered, if it is time to."""
         seconds = min(SPARES_PATIENCE, deadline - time.monotonic())
         if self._follows_spares and seconds > 0 and self._routes.take_question():
             request = self._request(node, Call("spares"), seconds, 0)

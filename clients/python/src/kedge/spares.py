@@ -7,7 +7,7 @@ from .model import Model
 
 # An address that is listed under any other name, such as a load balancer's, may lead to any node.
 NODE_NAME = re.compile(r"(main|verifier|shard-\d+)-\d+")
-# The least time between two questions about spares.
+# The time between two questions about spares, while a client makes calls.
 REST_SECONDS = 5.0
 
 
@@ -29,8 +29,9 @@ class Routes:
         self._listed, self._retired = addresses, retired
         self._spares: dict[str, SeatedSpare] = {}
         self._renewed: set[str] = set()
-        self._has_missed = False
-        self._next_question = 0.0
+        self._has_members = any(node.startswith("shard-") for node in addresses)
+        self._has_asked = False
+        self._next_question = time.monotonic() + REST_SECONDS
 
     def to(self, node: str) -> tuple[str, str]:
         spare = self._spares.get(node)
@@ -43,15 +44,19 @@ class Routes:
 
     def note_miss(self, node: str) -> None:
         """No connection could be made. A spare gets its seat's name once its certificate is renewed."""
-        self._has_missed |= node.startswith("shard-")
+        if node.startswith("shard-") and not self._has_asked:
+            self._next_question = 0.0
         if node in self._spares:
             self._renewed ^= {node}
 
     def take_question(self) -> bool:
-        """Whether it is time to ask where the spares are."""
-        if not self._has_missed or time.monotonic() < self._next_question:
+        """Whether it is time to ask where the spares are.
+
+        A client stays with a node that answers, so it may miss no other until that one is gone too.
+        """
+        if not self._has_members or time.monotonic() < self._next_question:
             return False
-        self._has_missed, self._next_question = False, time.monotonic() + REST_SECONDS
+        self._has_asked, self._next_question = True, time.monotonic() + REST_SECONDS
         return True
 
     def follow(self, answer: SeatedSpares) -> None:

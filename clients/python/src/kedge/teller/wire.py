@@ -9,6 +9,7 @@ import os
 import selectors
 import socket
 import ssl
+import sys
 import time
 from collections import defaultdict, deque
 from contextlib import suppress
@@ -24,7 +25,9 @@ from ..deadline import within
 
 # To each teller.
 MAX_IDLE_CONNECTIONS = 1024
-# A connection that has been idle for longer is not used, since a proxy may be about to close it.
+# Those to all tellers take no more than one in so many of the descriptors that a process may have.
+DESCRIPTOR_SHARE = 4
+# A connection that has been idle for longer is closed, since a proxy may be about to close it.
 MAX_IDLE_SECONDS = 5.0
 # One that has been idle for longer than this is first looked at.
 FRESH_SECONDS = 0.05
@@ -114,11 +117,17 @@ class _Reading:
             self.keeps_connection = self._parser.should_keep_alive()
 
 
+def _most_idle() -> int:
+    """How many idle connections a client may have to all its tellers."""
+    descriptors = os.sysconf("SC_OPEN_MAX") if hasattr(os, "sysconf") else -1
+    return descriptors // DESCRIPTOR_SHARE if descriptors > 0 else sys.maxsize
+
+
 class Blocking:
     """For threads. A connection is one thread's alone while it is in use, so no other closes it."""
 
     def __init__(self, tls: ssl.SSLContext) -> None:
-        self._tls, self._is_closed = tls, False
+        self._tls, self._is_closed, self._most_idle = tls, False, _most_idle()
         # By process id too. A forked process leaves its parent's connections alone, or it could read the
         # answer to another process's request.
         self._idle: defaultdict[tuple[int, Address], deque[tuple[socket.socket, float]]]
@@ -139,7 +148,8 @@ class Blocking:
         except BaseException:
             connection.close()
             raise
-        if reading.keeps_connection and len(idle) < MAX_IDLE_CONNECTIONS:
+        room = min(MAX_IDLE_CONNECTIONS, self._most_idle // len(self._idle))
+        if reading.keeps_connection and len(idle) < room:
             idle.append((connection, time.monotonic()))
         else:
             connection.close()
@@ -168,6 +178,9 @@ class Blocking:
 def _take(idle: deque[tuple[socket.socket, float]]) -> socket.socket | None:
     """The connection that was used last, of those that are still good."""
     with suppress(IndexError):
+        # If another thread comes between the look and the closing, that costs only a good connection.
+        while time.monotonic() - idle[0][1] >= MAX_IDLE_SECONDS:
+            idle.popleft()[0].close()
         while True:
             connection, since = idle.pop()
             rest = time.monotonic() - since
@@ -196,8 +209,10 @@ class Awaitable:
     """For one event loop."""
 
     def __init__(self, tls: ssl.SSLContext) -> None:
-        self._tls, self._is_closed = tls, False
-        self._idle: defaultdict[Address, list[_Connection]] = defaultdict(list)
+        self._tls, self._is_closed, self._most_idle = tls, False, _most_idle()
+        self._idle: defaultdict[Address, deque[_Connection]] = defaultdict(deque)
+        # The loop on which a sweep is due, if one is.
+        self._sweeping: asyncio.AbstractEventLoop | None = None
 
     async def send(self, request: Request) -> Response:
         if self._is_closed:
@@ -212,9 +227,12 @@ class Awaitable:
             response, is_kept = await connection.ask(request, end)
             return response
         finally:
+            room = min(MAX_IDLE_CONNECTIONS, self._most_idle // len(self._idle))
             # After a cancellation the answer may still come, and must not be taken for another's.
-            if is_kept and not self._is_closed and len(idle) < MAX_IDLE_CONNECTIONS:
+            if is_kept and not self._is_closed and len(idle) < room:
                 idle.append(connection)
+                if self._sweeping is not loop:
+                    self._sweep(loop)
             else:
                 connection.close()
 
@@ -225,6 +243,15 @@ class Awaitable:
                 idle.pop().close()
         # The loop closes the sockets at its next turn.
         await asyncio.sleep(0)
+
+    def _sweep(self, loop: asyncio.AbstractEventLoop) -> None:
+        """Closes the connections that have been idle for too long, until none is left."""
+        for idle in self._idle.values():
+            while idle and not idle[0].is_usable(loop):
+                idle.popleft().close()
+        self._sweeping = loop if any(self._idle.values()) else None
+        if self._sweeping:
+            loop.call_later(MAX_IDLE_SECONDS / 4, self._sweep, loop)
 
     async def _connect(self, loop: asyncio.AbstractEventLoop, request: Request) -> "_Connection":
         to, new = request.address, partial(_Connection, loop)
