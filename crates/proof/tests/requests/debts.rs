@@ -116,6 +116,17 @@ fn a_forced_payment_passes_the_min_and_is_undone_with_its_request() {
 }
 
 #[test]
+fn a_closed_account_gets_no_higher_limit_and_is_forced_to_pay_only_its_own() {
+    let mut world = World::with_debts();
+    world.on(BANKER, &[Step::Close(account(ANN), true)]).unwrap();
+    assert_eq!(world.on(BANKER, &[min(1)]), Err(Ok(Decline::NoSuchPayee)));
+    assert_eq!(world.on(BANKER, &[force(1, 101)]), Err(Ok(Decline::InsufficientFunds)));
+    assert_eq!([force(1, 100), min(0)].map(|step| world.on(BANKER, &[step])), [DONE; 2]);
+    world.on(BANKER, &[Step::Close(account(ANN), false), min(5)]).unwrap();
+    assert_eq!(world.ann(), (0, 5));
+}
+
+#[test]
 fn a_ceiling_and_a_limit_leave_each_other_alone() {
     let mut world = World::with_debts();
     world.on(LENDER, &[Step::Max(account(ANN), Some(Amount(110))), min(500)]).unwrap();

@@ -10,12 +10,16 @@ impl Run<'_> {
     pub(super) fn min(&mut self, account: Account, limit: u64) -> Result<(), Stop> {
         let state = self.on_credit(account)?;
         void_unless(!matches!(state.terms.role, Role::Borrower { .. }), "its line is funded")?;
+        let is_raised = limit > state.credit_line().1;
+        decline((is_raised && state.terms.is_closed).then_some(Decline::NoSuchPayee))?;
         self.owe(account, state.own_funds(), limit)?;
         self.change(account, true, self.beside(account)?)
     }
 
     pub(super) fn force(&mut self, leg: Leg) -> Result<(), Stop> {
         let state = self.on_credit(leg.payer)?;
+        let is_short = state.own_funds() < leg.amount.into();
+        decline((is_short && state.terms.is_closed).then_some(Decline::InsufficientFunds))?;
         if let Role::Borrower { .. } = state.terms.role {
             void_unless(leg.amount <= state.standing.balance, "its line is funded")?;
         } else {

@@ -20,14 +20,19 @@ impl<A: PriorState> Execution<'_, A> {
     ) -> Result<(), Stop> {
         let account = self.creditable(running, id)?;
         require(!matches!(account.terms.role, Role::Borrower { .. }), Unused::OtherLoan)?;
+        let is_raised = limit > account.terms.role.limit();
+        require(!is_raised || !account.terms.is_closed, Decline::NoSuchPayee)?;
         self.lend(id, account, limit, Amount::ZERO)?;
         self.block.records.push(Record::Changed(id));
         Ok(())
     }
 
-    /// Pays `leg` whatever its payer's limit is, and lends what that lacks.
+    /// Pays `leg` whatever its payer's limit is, and lends what that lacks. A closed payer is lent nothing,
+    /// since nobody could repay it.
     pub(super) fn force(&mut self, running: &mut Running, leg: Leg) -> Result<(), Stop> {
         let payer = self.creditable(running, leg.payer)?;
+        let has_enough = payer.own_funds() >= leg.amount.0.into();
+        require(has_enough || !payer.terms.is_closed, Decline::InsufficientFunds)?;
         if let Role::Borrower { .. } = payer.terms.role {
             // Its lender has agreed to no more.
             require(leg.amount <= payer.balance, Unused::OtherLoan)?;
