@@ -84,7 +84,8 @@ def test_a_float_lends_until_debts_are_allowed_and_is_repaid_when_its_line_is_co
         assert fault(books.entry(pay(shop, ann, 31, force=True))) == (*NO_CREDIT, 0)
 
         ledger.kedge("allow-debts")
-        eventually(lambda: summary(books.update(shop, limit="1")) == NO_CREDIT)
+        assert summary(books.update(shop, limit="1", lender=bank)) == (409, "wrong_lender")
+        assert summary(books.update(shop, limit="1")) == NO_CREDIT
         assert books.update(ann, limit="70").ok
         assert books.balances(bank) == [30]
 

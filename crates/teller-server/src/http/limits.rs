@@ -109,10 +109,16 @@ impl Caller {
     ) -> Result<Source, Problem> {
         let borrower = self.holder(borrower).await?;
         let role = borrower.account.terms.role;
-        let has_debts = self.app.client.known_roster().debts_allowed().is_some()
-            || matches!(role, Role::Debtor { .. });
+        let has_debts = || {
+            self.app.client.known_roster().debts_allowed().is_some()
+                || matches!(role, Role::Debtor { .. })
+        };
+        // The operator may just have allowed them, and every shard then knows.
+        if limit > role.lent() && !has_debts() {
+            self.in_time(Box::pin(self.app.client.learn_roster_of_any_shard())).await?;
+        }
         match named {
-            _ if !has_debts || (is_funded(&borrower) && limit <= role.lent()) => {
+            _ if !has_debts() || (is_funded(&borrower) && limit <= role.lent()) => {
                 self.lender_for(&borrower, limit, named).await.map(Source::Account)
             }
             None => Ok(Source::Ledger),
