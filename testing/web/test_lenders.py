@@ -28,6 +28,17 @@ def test_a_named_lender_is_not_repaid_what_others_have_lent(bank: Bank) -> None:
     assert bank.balances(first, second, stranger) == [100, 50, 0]
 
 
+def test_a_payment_to_a_till_repays_no_loan(bank: Bank) -> None:
+    borrower, lender, stranger = bank.open("USD", 100), bank.open("USD", 90), bank.open("USD")
+    assert bank.update(borrower, limit="90", lender=lender).ok
+    assert bank.update(borrower, limit="80").ok
+    till = bank.get(f"accounts/{borrower}/statement")["lines"][-1]["to"]
+    assert bank.write("transfers", from_=borrower, to=till, amount="80").ok
+    assert summary(bank.update(borrower, limit="0", lender=stranger)) == (409, "wrong_lender")
+    assert bank.update(borrower, limit="0").ok
+    assert bank.balances(borrower, stranger) == [20, 0]
+
+
 def test_a_line_of_two_lenders_can_be_ended_while_its_money_is_spent(bank: Bank) -> None:
     borrower, shop = bank.open("USD"), bank.open("USD")
     first, second = bank.open("USD", 100), bank.open("USD", 50)

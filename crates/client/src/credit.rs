@@ -10,7 +10,7 @@ use std::{
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kedge_api::{Error, Malformed};
-use kedge_ledger::{Account, AccountId, Amount, Epoch, Nonce, Record, Timestamp};
+use kedge_ledger::{Account, AccountId, Amount, Epoch, Nonce, Place, Record, Step, Timestamp};
 use kedge_service::{
     Catalog, CatalogReply, Credit, Cursor, Line, MAX_PAGE, Recorded, Refusal, Selection,
 };
@@ -21,6 +21,17 @@ use crate::{Client, homes::SILENCE};
 
 /// The most tills whose statements are read at once.
 const TILLS_AT_ONCE: usize = 16;
+/// The most payments to a till whose requests are read at once.
+const BLOCKS_AT_ONCE: usize = 8;
+
+/// What one till's statement shows of one borrower.
+#[derive(Default)]
+struct Debt {
+    owed: Amount,
+    last_dealing: Option<(Timestamp, Place)>,
+    /// The borrower's payments that were counted as repayments.
+    paid_in: Vec<Recorded>,
+}
 
 /// What to call the money that an account had on hand.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,26 +142,65 @@ impl Client {
         let tills = self.credit_of(&[borrower]).await?.remove(0).tills;
         // What comes to the borrower through its own till is a repayment of what it has lent.
         for (till, source) in tills.into_iter().filter(|&(_, source)| source != borrower) {
-            let (mut net, mut owed, mut last_dealing) = (0i128, Amount::ZERO, None);
-            let count = |Line { recorded, .. }: &Line| {
-                if recorded.record.concerns(borrower) {
-                    last_dealing.get_or_insert((recorded.time, recorded.place));
-                    net = net.saturating_add(recorded.record.change_to(borrower));
-                    // An older repayment may be of a loan that history does not show.
-                    owed = owed.max(u64::try_from(net).map(Amount).unwrap_or_default());
+            let mut debt = careful.debt_through(till, (borrower, enough), &[]).await?;
+            if debt.owed < enough {
+                let strays = careful.strays_among(&debt.paid_in, till).await?;
+                if !strays.is_empty() {
+                    debt = careful.debt_through(till, (borrower, enough), &strays).await?;
                 }
-                if owed >= enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-            };
-            match careful.search_back(till, Selection::default(), count).await {
-                Ok(_) | Err(Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) => {}
-                Err(error) => return Err(error),
             }
+            let Debt { owed, last_dealing, .. } = debt;
             if owed != Amount::ZERO {
                 lenders.push((last_dealing, source, owed));
             }
         }
         lenders.sort_unstable();
         Ok(lenders.into_iter().rev().map(|(_, source, owed)| (source, owed)).collect())
+    }
+
+    /// What `borrower` owes by the statement of `till`, without the payments that are `strays`.
+    async fn debt_through(
+        &self,
+        till: AccountId,
+        (borrower, enough): (AccountId, Amount),
+        strays: &[Record],
+    ) -> Result<Debt, Error> {
+        let (mut net, mut debt) = (0i128, Debt::default());
+        let count = |Line { recorded, .. }: &Line| {
+            if recorded.record.concerns(borrower) && !strays.contains(&recorded.record) {
+                let change = recorded.record.change_to(borrower);
+                debt.last_dealing.get_or_insert((recorded.time, recorded.place));
+                debt.paid_in.extend((change < 0).then_some(*recorded));
+                net = net.saturating_add(change);
+                // An older repayment may be of a loan that history does not show.
+                debt.owed = debt.owed.max(u64::try_from(net).map(Amount).unwrap_or_default());
+            }
+            if debt.owed >= enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        };
+        match self.search_back(till, Selection::default(), count).await {
+            Ok(_) | Err(Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) => Ok(debt),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Those of a borrower's `payments` to `till` that repaid nothing. Anybody can pay a till, and only a
+    /// change of limit lowers a loan.
+    async fn strays_among(
+        &self,
+        payments: &[Recorded],
+        till: AccountId,
+    ) -> Result<Vec<Record>, Error> {
+        let sets_limit = |step: &Step| matches!(*step, Step::Limit { till: it, .. } if it == till);
+        let judge = |paid: Recorded| async move {
+            match self.request_behind(&paid).await {
+                Ok(Some(it)) if it.request.steps.iter().any(sets_limit) => Ok(None),
+                Ok(_) => Ok(Some(paid.record)),
+                Err(Error::Refused(Refusal::Pruned(_) | Refusal::NotKept)) => Ok(None),
+                Err(error) => Err(error),
+            }
+        };
+        let judged = stream::iter(payments.to_vec()).map(judge).buffered(BLOCKS_AT_ONCE);
+        Ok(judged.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
     async fn figure_since(
