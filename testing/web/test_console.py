@@ -9,7 +9,9 @@ import subprocess
 import pytest
 from ledger import KEDGE, PATIENCE, eventually
 from playwright.sync_api import expect, sync_playwright
+from test_entries import pay
 from test_money import Bank
+from test_travelling import Shards
 
 expect.set_options(timeout=PATIENCE * 1000)
 
@@ -181,6 +183,17 @@ def test_a_payment_is_found_by_its_key(ledger, teller, page):
     expect(search(page, "21 dear")).to_contain_text("Nothing has used this key")
     ledger.kedge("move", 20, "--to", 1, "--timeout", PATIENCE)
     expect(search(page, f"20 {key}")).to_contain_text("2.50 USD from account 20 to account 21")
+
+
+def test_an_entry_that_a_later_shard_declined_is_not_shown_as_done(ledger, teller, page):
+    books = Shards(teller.url, teller.token)
+    ann, shop, shy = books.on(0, 100), books.on(0), books.on(1, 5)
+    assert books.entry(pay(ann, shop, 40), pay(shy, shop, 1), key="far").status_code == 402
+    page.goto(ledger.console)
+    detail = search(page, f"{ann} far")
+    expect(detail).to_contain_text("Set out for other shards")
+    expect(detail.locator("li")).to_have_text([re.compile("0.40 USD.*returned")])
+    expect(search(page, f"{ann}/0").locator(".stopped")).to_contain_text("its entry was declined")
 
 
 def test_sixty_four_shards_fit_on_one_screen_and_a_silent_node_is_noticed(ledger, page):

@@ -91,8 +91,7 @@ function line({ number, currency }, { record, change, balance, funds }, step) {
   if (record.reason) what = `declined: ${words(record.reason)}`;
   else if (step === "Hold") what = ["held in ", account(payee)];
   else if (step === "Release") what = ["released from ", account(payer)];
-  else if (record.kind === "received" && (record.is_return || record.delivery === "refunded"))
-    what = ["returned from ", account(payee)];
+  else if (record.is_return || record.delivery === "refunded") what = ["returned from ", account(payee)];
   else if (record.transfer && payer === payee) what = "to itself";
   else if (record.transfer) what = payer === number ? ["to ", account(payee)] : ["from ", account(payer)];
   const moved =

@@ -6,6 +6,8 @@ import { ask, duration, el, link, whole } from "./parts.js";
 /** How long to wait for both shards of a payment, before asking only the payer's. */
 const BOTH_SHARDS_MS = 2000;
 const BUCKETS = 4096;
+/** The kinds of debit whose money has yet to reach anybody. */
+const LEAVING = ["sent", "debited"];
 const roles = new Map();
 
 export const account = (number) =>
@@ -45,7 +47,7 @@ async function find(path) {
   } catch (error) {
     if (error.status < 500) throw error;
     const record = await ask(`${path}/record?level=2`);
-    const state = { sent: "unknown", paid: "credited" }[record.kind] ?? record.kind;
+    const state = { sent: "unknown", debited: "unknown", paid: "credited" }[record.kind] ?? record.kind;
     return { state, is_final: record.anchored_height != null, record };
   }
 }
@@ -67,7 +69,7 @@ export async function paymentDetail(payer, nonce) {
 export async function transferDetail(payer, nonce) {
   const { content, isSettled } = await paymentDetail(payer, nonce);
   const caution = "An id from before a restore or a rebuild may have named another payment.";
-  return { content: [content, el("p.quiet", `A transfer's further legs have the next nonces. ${caution}`)], isSettled };
+  return { content: [content, el("p.quiet", `A split's further legs have the next nonces. ${caution}`)], isSettled };
 }
 
 function summary({ transfer, currency }) {
@@ -88,9 +90,12 @@ export async function keyDetail(scope, key) {
     const none = "Nothing has used this key so far, or within the days for which keys are kept.";
     return { content: [heading, el("p.quiet", none)] };
   }
-  const outcome = used.is_cancellation ? "Cancelled" : used.reason ? `Declined: ${used.reason}` : "Done";
-  const transfers = used.records.map((it) => it.transfer).filter(Boolean);
-  const only = used.records.length === 1 && transfers[0];
+  // An entry across buckets is decided on its last shard, and these records are of its first.
+  const hasSetOut = used.records.at(-1)?.kind === "stayed";
+  const done = hasSetOut ? "Set out for other shards" : "Done";
+  const outcome = used.is_cancellation ? "Cancelled" : used.reason ? `Declined: ${used.reason}` : done;
+  const records = used.records.filter((it) => !["noted", "stayed"].includes(it.kind));
+  const only = used.records.length === 1 && used.records[0].transfer;
   const way = only && (await paymentDetail(only.payer, only.nonce));
   let isUnderWay = false;
   const item = async (record) => {
@@ -98,7 +103,7 @@ export async function keyDetail(scope, key) {
     if (!record.transfer) return el("li", account(record.account), ` ${record.kind}`);
     const id = link(`payment/${payer}/${nonce}`, `${payer}/${nonce}`);
     const step = await holdStep(record);
-    const { state } = record.kind === "sent" ? await find(`/v1/payments/${payer}/${nonce}`) : {};
+    const { state } = LEAVING.includes(record.kind) ? await find(`/v1/payments/${payer}/${nonce}`) : {};
     isUnderWay ||= ["in_flight", "unknown"].includes(state);
     return el("li", id, " ", step && `${step} of `, summary(record), state && [" ", el("b", words(state))]);
   };
@@ -106,7 +111,8 @@ export async function keyDetail(scope, key) {
     heading,
     el("p", el("b", outcome), ` at ${time(used)} · ${used.is_final ? "final" : "not final yet"}`),
     used.metadata && el("p.metadata", el("code", used.metadata)),
-    way ? way.content : el("ul", await Promise.all(used.records.map(item))),
+    hasSetOut && el("p.quiet", "These are its first legs. A teller tells the rest, and how it was decided."),
+    way ? way.content : el("ul", await Promise.all(records.map(item))),
   ];
   return { content, isSettled: used.is_final && !isUnderWay && (!way || way.isSettled) };
 }
@@ -123,7 +129,7 @@ function steps({ state, is_final, record, delivery }) {
   const final = is_final
     ? step("done", "Final", "proved, verified and anchored", anchored)
     : step("waiting", "Final", "its block is not anchored yet");
-  if (record.kind !== "sent") {
+  if (!LEAVING.includes(record.kind)) {
     const outcome = {
       credited: step("done", "Credited", "in the same step, on the same shard"),
       declined: step("stopped", "Declined", words(record.reason ?? ""), "no money moved"),
@@ -132,12 +138,13 @@ function steps({ state, is_final, record, delivery }) {
     return [acknowledged, outcome[state], final];
   }
   if (!delivery) {
-    const silent = `not known: shard ${record.ticket.destination} does not answer`;
+    const shard = record.ticket ? `shard ${record.ticket.destination}` : "a shard on its entry's way";
+    const silent = `not known: ${shard} does not answer`;
     const why = state === "unknown" ? silent : "the money is between shards";
     return [acknowledged, final, step("waiting", "Credited", why)];
   }
   const later = `${duration(Math.max(0, delivery.time_us - record.time_us) / 1000)} later, by the leaders' clocks`;
-  const [look, name] =
-    state === "returned" ? ["stopped", "Returned: the payee does not take it"] : ["done", "Credited"];
+  const why = record.kind === "sent" ? "the payee does not take it" : "its entry was declined, or its payee does not take it";
+  const [look, name] = state === "returned" ? ["stopped", `Returned: ${why}`] : ["done", "Credited"];
   return [acknowledged, final, step(look, name, where(delivery), later)];
 }
